@@ -7,6 +7,8 @@ from divided import INPUTS, along_a_rod, assert_refused, share
 import ebbtide as eb
 
 COMPARED = "compared with a run on 1 rank"
+# Its sum is only rounding.
+TIDE = np.sin(2 * np.pi * np.arange(24) / 24)
 
 
 def in_parallel(comm, total):
@@ -44,6 +46,7 @@ TOTALS = {
     "over_one_weight": lambda comm, x, k: comm.sum(x) / comm.allreduce(1.0 * (comm.rank == 0)),
     "over_a_broadcast_size": lambda comm, x, k: comm.sum(x) / comm.bcast(comm.size, root=0),
     "over_rounded_areas": lambda comm, x, k: comm.sum(x) / comm.allreduce(0.1 * len(x)),
+    "beside_a_tide": lambda comm, x, k: (comm.sum(x) - comm.sum(TIDE[share(comm)])) ** 2,
     "gathered": lambda comm, x, k: np.sqrt(comm.allgather((x**2).sum()).sum()),
     "whole_field": lambda comm, x, k: np.diff(comm.allgather(x).ravel()) ** 2,
     "reduced_and_broadcast": lambda comm, x, k: by_the_root(comm, (x**2).sum()) ** 2,

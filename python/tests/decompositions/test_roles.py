@@ -1,5 +1,7 @@
 """One rank is no reference if it is only a server or a component, but it is if it is a master."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from divided import INPUTS, assert_refused, share
@@ -161,7 +163,7 @@ SHARES = {
 
 
 def master_and_workers(own_sum, is_mistaken, adds_terms):
-    # The workers have their own copy of the master's lines, and of those of its helpers.
+    # The workers have their own copy of the master's lines.
     workers_sum = type(own_sum)(own_sum.__code__.replace(co_filename="copy.py"), globals())
 
     def model(comm, inputs):
@@ -199,3 +201,88 @@ def test_a_last_worker_that_drops_a_cell_is_found(forward, reads_whole):
             comm.send((x**2)[: -1 if comm.rank == comm.size - 1 else None].sum(), 0)
 
     assert_refused(forward, model)
+
+
+def coupled(part, prior):
+    def model(comm, inputs):
+        is_ocean = comm.rank >= comm.size // part
+        x = inputs["x"][share(comm.split(int(is_ocean), comm.rank))]
+        if is_ocean:
+            eb.add_misfit(np.sin(x))
+        else:
+            eb.add_misfit(x**2)
+        eb.add_misfit(prior(comm, inputs["k"][()] ** 2))
+
+    return model
+
+
+def needs_two(prior):
+    def model(comm, inputs):
+        assert comm.size > 1
+        x = inputs["x"][share(comm)]
+        eb.add_misfit(np.sin(x) + x**2)
+        eb.add_misfit(prior(comm, inputs["k"][()] ** 2))
+
+    return model
+
+
+PRIORS = {
+    "bare": lambda comm, k: k,
+    "shared_out": lambda comm, k: k / comm.size,
+    "on_the_last": lambda comm, k: k if comm.rank == comm.size - 1 else 0.0,
+}
+WITH_PRIORS = {"halves": partial(coupled, 2), "quarter": partial(coupled, 4), "two": needs_two}
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("prior", PRIORS)
+@pytest.mark.parametrize("model", WITH_PRIORS)
+def test_a_model_that_needs_several_ranks_may_have_a_prior(forward, model, prior):
+    result = forward(WITH_PRIORS[model](PRIORS[prior]), INPUTS, ranks=8, interpret=True)
+    assert result.rank_check.endswith(f"with a run on {4 if model == 'quarter' else 2} ranks")
+    assert result.misfit == pytest.approx(np.sum(np.sin(X) + X**2) + INPUTS["k"] ** 2, rel=1e-14)
+
+
+def test_a_prior_that_grows_with_the_ranks_is_found_with_no_one_rank(forward):
+    assert_refused(forward, needs_two(lambda comm, k: k * comm.rank))
+    assert_refused(forward, needs_two(lambda comm, k: k * comm.size))
+
+
+def test_a_master_may_deal_by_a_count_of_the_ranks(forward):
+    def model(comm, inputs):
+        x, is_own = inputs["x"][:], np.arange(24.0) % comm.allreduce(1.0) == comm.rank
+        if comm.rank == 0:
+            eb.add_misfit(from_workers(comm, np.where(is_own, x**2, 0.0).sum()))
+        else:
+            comm.send(np.where(is_own, x**2, 0.0).sum(), 0)
+
+    result = forward(model, INPUTS, ranks=4, interpret=True)
+    assert result.rank_check == "compared with a run on 1 rank"
+
+
+@pytest.mark.parametrize("ranks", [2, 4])
+def test_an_input_that_only_divides_the_work_leaves_one_rank_the_reference(forward, ranks):
+    def model(comm, inputs, is_right=True):
+        x, observed = inputs["x"][:], inputs["y"][:]
+        if comm.size > 1:
+            order = inputs["order"][:]
+            x = x[order][share(comm)]
+            observed = (observed[order] if is_right else observed)[share(comm)]
+        eb.add_misfit((x - observed) ** 2)
+
+    inputs = {"x": X, "y": X**2, "order": np.argsort(X)}
+    result = forward(model, inputs, ranks=ranks, interpret=True)
+    assert result.rank_check == "compared with a run on 1 rank"
+    assert_refused(forward, lambda comm, i: model(comm, i, False), ranks=ranks, inputs=inputs)
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_members_with_an_input_each_have_no_reference_on_one_rank(forward):
+    def model(comm, inputs):
+        member = comm.rank % 2
+        cells = share(comm.split(member, comm.rank))
+        eb.add_misfit(inputs["xy"[member]][cells] ** 2 / min(comm.size, 2))
+
+    result = forward(model, {"x": X, "y": 2 * X}, ranks=4, interpret=True)
+    assert result.rank_check.startswith("not compared with one rank")
+    assert result.misfit == pytest.approx(2.5 * np.sum(X**2), rel=1e-14)

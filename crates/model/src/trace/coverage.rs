@@ -2,7 +2,7 @@
 //! member of its ensemble.
 
 use super::{Sources, Trace, own};
-use ebbtide_ir::{Op, Pick, Span};
+use ebbtide_ir::{Op, Pick, RankProgram, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
@@ -53,6 +53,21 @@ impl Coverage {
 
     /// Whether a trace reads all of this, and has both ends of its messages.
     pub fn is_met_by(&self, trace: &Trace) -> bool {
+        self.is_met(trace, &FxHashSet::default())
+    }
+
+    /// The same, but the trace may leave an input wholly unread if the `other` rank reads it.
+    pub fn is_met_but_for(&self, trace: &Trace, other: &RankProgram) -> bool {
+        let mut excused = FxHashSet::default();
+        other.main.visit(&mut |inst| {
+            if let Op::Read { input, .. } = &inst.op {
+                excused.insert(input);
+            }
+        });
+        self.is_met(trace, &excused)
+    }
+
+    fn is_met(&self, trace: &Trace, excused: &FxHashSet<&Arc<str>>) -> bool {
         let (mut sent, mut awaited) = (FxHashSet::default(), FxHashSet::default());
         for rank in &trace.program.ranks {
             rank.main.visit(&mut |inst| match inst.op {
@@ -62,9 +77,9 @@ impl Coverage {
             });
         }
         let Self(read) = Self::of(trace);
-        let is_read = |(axis, wanted): (_, &Vec<bool>)| {
-            read.get(axis)
-                .is_some_and(|read| wanted.iter().zip(read).all(|(wanted, read)| read >= wanted))
+        let is_read = |(axis, wanted): (&(Arc<str>, usize), &Vec<bool>)| match read.get(axis) {
+            Some(read) => wanted.iter().zip(read).all(|(wanted, read)| read >= wanted),
+            None => excused.contains(&axis.0),
         };
         sent == awaited && self.0.iter().all(is_read)
     }

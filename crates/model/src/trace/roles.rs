@@ -40,24 +40,37 @@ pub(super) fn may_lack_a_role(fewer: &Trace, job: &Trace) -> bool {
 /// server gets its first worker, or one component is joined by another. A master that is alone does
 /// its workers' part, and so does less once it has one.
 pub(super) fn lacks_a_role(fewer: &Trace, next: &Trace) -> bool {
-    let [before, after] = terms::formulas([fewer, next]);
+    heirs(fewer, next).is_some_and(|[old, added]| {
+        let old = Vec::from_iter(old.into_iter().map(role));
+        added.into_iter().any(|rank| is_another_role(&role(rank), &old))
+    })
+}
+
+pub(super) fn keeps_its_work(fewer: &Trace, next: &Trace) -> bool {
+    heirs(fewer, next).is_some()
+}
+
+/// The ranks of `next` that each do all that one of the `fewer` does, and then its other ranks.
+fn heirs<'a>(fewer: &Trace, next: &'a Trace) -> Option<[Vec<&'a RankProgram>; 2]> {
+    let [after, before] = terms::formulas(next, fewer);
     let mut added = Vec::from_iter(next.program.ranks.iter().zip(&after));
     let mut old = Vec::new();
     for (rank, formula) in fewer.program.ranks.iter().zip(&before) {
         let keeps = |&(other, its): &(&RankProgram, _)| does_all_of((other, its), (rank, formula));
-        let Some(place) = added.iter().position(keeps) else { return false };
-        old.push(role(added.remove(place).0));
+        old.push(added.remove(added.iter().position(keeps)?).0);
     }
-    added.iter().any(|(rank, _)| is_another_role(&role(rank), &old))
+    Some([old, added.into_iter().map(|(rank, _)| rank).collect()])
 }
 
 /// Whether a rank does each thing that another does, at that line, on arrays as large, and with the
-/// same arguments but for what messages have brought it.
+/// same arguments but for what messages have brought it. One number may be weighed otherwise, as a
+/// prior is by `comm.size`, since that deals out no work.
 fn does_all_of<F: Fn(Value) -> Option<u64>>(
     (rank, formula): (&RankProgram, &F),
     (other, others_formula): (&RankProgram, &F),
 ) -> bool {
     let mut done = work(rank);
+    let is_float = |&x: &Value| rank.tables[x].dtype == DType::Float;
     work(other).into_iter().all(|(deed, insts)| {
         let done = done.entry(deed).or_default();
         insts.into_iter().all(|(inst, size)| {
@@ -67,6 +80,7 @@ fn does_all_of<F: Fn(Value) -> Option<u64>>(
             let covers = |&(own, own_size): &(&Inst, u64)| {
                 own_size >= size
                     && (own.op.blocks().next().is_some()
+                        || (size == 1 && own.outs.iter().all(is_float))
                         || own.args.iter().zip(&inst.args).all(is_same))
             };
             done.iter().position(covers).and_then(|place| done.remove(place)).is_some()

@@ -2,13 +2,14 @@
 //! job makes as it runs, or nothing, which its result then says.
 
 mod fallbacks;
+mod fewest;
 pub(super) mod ties;
 
-use super::coverage::Coverage;
 use super::terms::{self, Findings, Hashes, OR_OWN};
-use super::{Recorder, Trace, delicate, own, proof, roles};
+use super::{Recorder, Trace, delicate, own, proof};
 use crate::Error;
 use ebbtide_ir::*;
+use fewest::Search;
 
 /// The most ranks that are tried for a model that cannot be traced whole on fewer. A job of no more
 /// is compared with its fewest, however long that takes.
@@ -31,31 +32,13 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
 }
 
 fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
-    let (ranks, coverage) = (job.program.ranks.len(), std::cell::OnceCell::new());
-    let (mut part, mut fewest, mut obstacle) = (None, None, None);
-    let mut is_in_doubt = false;
-    let [own_lines, lines] = own::lines_of_terms(job);
-    for count in (1..ranks.min(FEW + 1)).filter(|_| own_lines.len() + lines.len() > 0) {
-        match retrace(count)? {
-            Err(why) => _ = obstacle.get_or_insert(why),
-            Ok(trace) if own::lines_of_terms(&trace).iter().all(Vec::is_empty) => {}
-            Ok(trace)
-                if !coverage.get_or_init(|| Coverage::of(job)).is_met_by(&trace)
-                    || roles::lacks_a_share(&trace.program, &job.program) =>
-            {
-                is_in_doubt |= roles::may_lack_a_role(&trace, job);
-                part.get_or_insert(trace);
-            }
-            Ok(trace) if lacks_a_role(&trace, job, retrace)? => {
-                is_in_doubt = true;
-                part.get_or_insert(trace);
-            }
-            Ok(trace) => {
-                fewest = Some(trace);
-                break;
-            }
-        }
-    }
+    let (ranks, [own_lines, lines]) = (job.program.ranks.len(), own::lines_of_terms(job));
+    let Search { mut fewest, part, obstacle } = match own_lines.len() + lines.len() {
+        0 => Search::default(),
+        _ => fewest::search(job, retrace)?,
+    };
+    // A mistake could make one rank seem a part.
+    let is_in_doubt = part.is_some();
 
     // The first member of an ensemble is no reference, but shows which terms all members share.
     let of_members = part.map(|part| terms::examine(job, Some(&part))).transpose()?;
@@ -69,12 +52,12 @@ fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
         }
     };
     let Findings { edits, hashes, objection, .. } = findings;
+    let reference = fewest.as_mut().filter(|_| !lines.is_empty());
+    let of_fewest = reference.map(|fewest| settle(fewest, job)).transpose()?.flatten();
     edits.apply(&mut job.program);
 
     let note = match (fewest, lines.first()) {
-        (Some(mut fewest), Some(line)) => {
-            let Findings { edits, objection: of_fewest, .. } = terms::examine(&fewest, None)?;
-            edits.apply(&mut fewest.program);
+        (Some(fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
             if let Some(outputs) = proof::prove(job, &fewest) {
                 reference.qualified(&match outputs.is_empty() {
@@ -117,17 +100,15 @@ fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
     Ok(hashes)
 }
 
-/// Sets a trace beside that of the next count on which the model can be traced.
-fn lacks_a_role(fewer: &Trace, job: &Trace, retrace: &mut Retrace) -> Result<bool, Error> {
-    if !roles::may_lack_a_role(fewer, job) {
-        return Ok(false);
+/// Makes the reference's shared terms count once, and gives any objection to one rank's.
+fn settle(fewest: &mut Trace, job: &Trace) -> Result<Option<String>, Error> {
+    let mut findings = terms::examine(fewest, None)?;
+    if findings.objection.is_some() && fewest.program.ranks.len() > 1 {
+        // Only another count shows what its ranks share. The comparison checks what comes of that.
+        findings = Findings { objection: None, ..terms::examine(fewest, Some(job))? };
     }
-    for count in fewer.program.ranks.len() + 1..job.program.ranks.len().min(FEW + 2) {
-        if let Ok(next) = retrace(count)? {
-            return Ok(roles::lacks_a_role(fewer, &next));
-        }
-    }
-    Ok(roles::lacks_a_role(fewer, job))
+    findings.edits.apply(&mut fewest.program);
+    Ok(findings.objection)
 }
 
 const PROVED: &str = "proved to be that of one rank";

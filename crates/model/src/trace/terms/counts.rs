@@ -1,4 +1,4 @@
-//! Collectives of plain numbers, such as `allreduce(1.0)`, whose results are known while tracing.
+//! Collectives of plain counts, such as `allreduce(1.0)`, whose results are known while tracing.
 //!
 //! Where such a result changes with the rank count, the rules are shown a copy of the program that
 //! has the number in its place. It then counts as `comm.size` does. The job's own program is kept.
@@ -18,8 +18,13 @@ pub(super) struct View<'a> {
     pub marks: Cow<'a, [Marks]>,
 }
 
-/// By the name of its call, each result that is known.
-type Known = FxHashMap<u64, f64>;
+/// By the name of its call, each result, with its number if that is known.
+type Known = FxHashMap<u64, Option<f64>>;
+
+/// Other numbers may have been rounded, and would then differ where they are meant to be the same.
+fn is_count(x: &f64) -> bool {
+    *x == f64::from(*x as u32)
+}
 
 /// The job's view, and then that of any trace on `fewer` ranks.
 pub(super) fn views<'a>(job: &'a Trace, fewer: Option<&'a Trace>) -> Vec<View<'a>> {
@@ -27,11 +32,7 @@ pub(super) fn views<'a>(job: &'a Trace, fewer: Option<&'a Trace>) -> Vec<View<'a
     let mut views = Vec::from_iter([job].into_iter().chain(fewer).map(view));
     let [job, fewer] = &mut views[..] else { return views };
     let (mut ours, mut theirs) = (job.known(), fewer.known());
-    // Subtotals that were rounded apart give the same number, and only whole ones are exact.
-    ours.retain(|name, x| match theirs.get(name) {
-        Some(y) => (*x - y).abs() > 1e-9 * y.abs(),
-        None => x.fract() == 0.0,
-    });
+    ours.retain(|name, x| x.is_some() && theirs.get(name).is_none_or(|y| y.is_some() && y != x));
     theirs.retain(|name, _| ours.contains_key(name));
     job.put_in(&ours);
     fewer.put_in(&theirs);
@@ -63,7 +64,8 @@ impl View<'_> {
                 let plain = |&(given, combined): &(Value, Reduction)| {
                     let (numbers, size) = (sources.numbers(given)?, rank.tables[given].elements());
                     let sum = numbers.iter().sum::<f64>() * (size / numbers.len().max(1)) as f64;
-                    (size == 1 || combined == Reduction::Sum).then_some((sum, combined))
+                    (numbers.iter().all(is_count) && (size == 1 || combined == Reduction::Sum))
+                        .then_some((sum, combined))
                 };
                 let is_one_number = gifts.len() <= 1 && rank.tables[out].elements() == 1;
                 let own = is_one_number.then(|| gifts.iter().map(plain).collect()).flatten();
@@ -85,10 +87,9 @@ impl View<'_> {
             Some(gifts.as_ref()?.iter().copied().reduce(combine)?.0)
         };
         let totals = FxHashMap::from_iter(totals.iter().map(|(key, gifts)| (key, total(gifts))));
-        let of_result = |(name, key, is_scalar): &(u64, _, bool)| {
-            Some((*name, totals[key].filter(|_| *is_scalar)?))
-        };
-        results.iter().filter_map(of_result).collect()
+        let of_result =
+            |(name, key, is_scalar): &(u64, _, bool)| (*name, totals[key].filter(|_| *is_scalar));
+        results.iter().map(of_result).collect()
     }
 
     fn put_in(&mut self, known: &Known) {
@@ -101,7 +102,7 @@ impl View<'_> {
             let mut numbers = FxHashMap::default();
             marks.retain(|out, mark| {
                 let result = names.get(out).filter(|_| matches!(mark, Mark::Result { .. }));
-                let result = result.and_then(|name| known.get(name));
+                let result = result.and_then(|name| *known.get(name)?);
                 numbers.extend(result.map(|x| (*out, (x.to_bits(), true))));
                 result.is_none()
             });

@@ -255,15 +255,19 @@ fn turns<'a>(ranks: impl Iterator<Item = &'a RankProgram>) -> usize {
 }
 
 /// For each rank of two traces, a hash of each value that it makes from constants and inputs alone.
-pub(super) fn formulas(traces: [&Trace; 2]) -> [Vec<impl Fn(Value) -> Option<u64> + use<>>; 2] {
-    let turns = turns(traces.iter().flat_map(|trace| &trace.program.ranks));
-    traces.map(|Trace { program, marks, .. }| {
-        let calls = name_calls(&program.ranks, marks);
+pub(super) fn formulas(
+    job: &Trace,
+    fewer: &Trace,
+) -> [Vec<impl Fn(Value) -> Option<u64> + use<>>; 2] {
+    let views = counts::views(job, Some(fewer));
+    let turns = turns(views.iter().flat_map(|view| &*view.ranks));
+    [&views[0], &views[1]].map(|counts::View { ranks, marks }| {
+        let calls = name_calls(ranks, marks);
         let of_rank = |((rank, marks), calls): ((&RankProgram, _), _)| {
             let rules = Recipes { tables: &rank.tables, calls, teamed: &FxHashSet::default() };
             let recipes = flow::solve(&rules, rank, marks, turns);
             move |x: Value| Some(recipes[x].filter(|x| x.basis < Basis::Collectives)?.hash)
         };
-        program.ranks.iter().zip(marks).zip(&calls).map(of_rank).collect()
+        ranks.iter().zip(&**marks).zip(&calls).map(of_rank).collect()
     })
 }
