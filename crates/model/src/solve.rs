@@ -1,12 +1,15 @@
 //! Linear systems, differentiated through their equation and not through a solver's iterations.
 
+mod level;
 mod rows;
 
 use crate::error::ensure;
 use crate::trace::{self, Mark, keeping_site, mark};
 use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
+use level::without_level;
 use rows::Attempt;
+use std::cell::Cell;
 
 /// Two solves to this tolerance differ by far less than two divisions of a job may.
 const TIGHT: f64 = 1e-10;
@@ -121,16 +124,24 @@ impl ConjugateGradient {
             ensure!(fits, Shape, "the guess is {given}, but the right side is {wanted}");
         }
         let apply = |x| keeping_site(|| apply(x));
-        let precondition = |residual| keeping_site(|| precondition(residual));
-        let solve = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
-        let hint = match guess {
-            Some(_) => {
-                " If it is singular, the solution keeps a part of the guess, which the misfit must not depend on"
-            }
-            None => "",
+        let is_plain = Cell::new(guess.is_none());
+        let precondition = |residual: Traced| {
+            let descent = keeping_site(|| precondition(residual));
+            is_plain.set(is_plain.get() && descent.value() == residual.value());
+            descent
         };
+        let solve = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
+        let kept = match guess {
+            Some(_) => "keeps a part of the guess",
+            None => "has a part that the method chose",
+        };
+        let hint = format!(
+            " If it is singular, the solution {kept}, which the misfit must not depend on: \
+             take the mean out of the solution, in each basin"
+        );
         let solve_transposed = |cotangent| {
-            let solution = transposed(comm, &apply, cotangent, |b| solve(b, None, hint));
+            let solve = |b| solve(b, None, &hint);
+            let solution = transposed(comm, &apply, cotangent, is_plain.get(), solve);
             mark(zeros(&[0]), Mark::ExactRule);
             solution
         };
@@ -257,18 +268,20 @@ fn start_from(
 ///
 /// A *lone* row, as on land or a closed edge, reads no other unknown. Others may read its unknown
 /// all the same, which spoils the solution in that row alone. It is then NaN there, so that the job
-/// fails only if the gradient needs it.
+/// fails only if the gradient needs it. A solver `is_plain` if it has no guess and no preconditioner.
 fn transposed(
     comm: &Comm,
     apply: &impl Fn(Traced) -> Traced,
     b: Traced,
+    is_plain: bool,
     solve: impl FnOnce(Traced) -> Traced,
 ) -> Traced {
     let noise = noise(comm, &b.shape());
     let (image, row_sums) = (apply(noise), apply(zeros(&b.shape()) + 1.0));
     let is_lone = (image - row_sums * noise).abs().le(1e-13 * image.abs());
     let was_spoilt = is_lone & !b.eq(b);
-    let solution = solve(select(was_spoilt, 0.0, b));
+    let b = select(was_spoilt, 0.0, b);
+    let solution = solve(without_level(comm, apply, b, (!is_lone, image), is_plain));
 
     let (u, _) = normalised(comm, solution);
     let au = apply(u);

@@ -1,0 +1,15 @@
+# A pressure projection ran forward, but its gradient failed
+
+**How it showed.** A rigid-lid flow that used only differences of its pressure failed in reverse, with "did not converge". **Found by** a tester of ordinary models.
+
+**Cause.** The matrix is singular, so a right side must add up to zero. The adjoint's is the divergence of a flow that has just been projected. Its sum is rounding, but far above 1e-12 of it.
+
+**Fix.** If the matrix sends a level field to zero, the adjoint's right side loses its mean. With no guess and no preconditioner the solution has no mean, so that is exact. With either, the mean
+is taken out only if it is below 1e-9 of the terms.
+
+**Limits.** With a guess or a preconditioner, a right side that is all rounding cannot be told from a tiny one that truly depends on the level: the solver sees only the cotangent, and is
+linear in it. The job then fails, and says to take the mean out of the solution. So it does for several basins that are not joined, whose cells the solver does not know.
+
+**Tests.** `python/tests/test_projection.py`.
+
+**Cost.** One more product with the matrix and one more sum in each adjoint solve.
