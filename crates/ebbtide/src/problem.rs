@@ -7,6 +7,7 @@ use ebbtide_model::{Arrays, Comm, check_shaping};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::{Format, PROGRAM};
 use ebbtide_runtime::Goal;
+use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -137,8 +138,11 @@ pub fn save_program(program: &Program, path: &Path) -> Result<()> {
     write_whole(path, |file| PROGRAM.write(program, file))
 }
 
+/// An old file is converted on threads that end with the call, so the process may still be forked.
 pub fn load_program(path: &Path) -> Result<Program> {
-    File::open(path).and_then(|file| PROGRAM.read(file)).map_err(Error::io("read", path))
+    let read = |pool: &ThreadPool| pool.install(|| PROGRAM.read(File::open(path)?));
+    let program = ThreadPoolBuilder::new().build_scoped(ThreadBuilder::run, read);
+    program.map_err(io::Error::other).flatten().map_err(Error::io("read", path))
 }
 
 #[test]
