@@ -5,7 +5,7 @@ Most wrong gradients have come from a shortcut whose condition was not quite rig
 
 The last column says what fails when the condition is weakened. *Random* means that we weakened it in a copy, and a random program then failed.
 The [journal of those programs](random-programs.md#where-shortcuts-meet) says which weakenings they missed.
-The named tests are in the two crates, or in `python/tests/test_shortcuts.py` and `test_infinities.py`. We did not weaken the code for those.
+The named tests are in the two crates, or in `python/tests`. We did not weaken the code for those.
 
 ## Before differentiation
 
@@ -47,11 +47,11 @@ The named tests are in the two crates, or in `python/tests/test_shortcuts.py` an
 | Constant factors are gathered | Their product stays between 1e-100 and 1e100. A cotangent beyond 1e200, or below 1e-200, may still overflow or underflow. | `constant_factors_may_cancel_but_not_underflow` |
 | A literal is folded into a rule | It gets its true cotangent too, since a custom rule may make it active. | Random |
 | `c / x` squares its quotient | `c` lies between 1e-50 and 1e50. | `a_constant_of_any_size_may_be_divided` |
-| A quotient multiplies by a reciprocal | The divisor is not subnormal. If it is, the slope is infinite and the job fails. | None |
-| `tanh` takes its slope from its output | An error of 1e-16 in a slope of at most 1 does not matter. The slope is 0 beyond 19. | `functions_of_one_number` |
+| A quotient multiplies by a reciprocal | The divisor is not subnormal. One that has a derivative is lifted by a power of two first. For any other, the slope is infinite and the job fails. | `a_limiter_may_divide_by_a_subnormal_number` |
 | A product is divided by each factor | The smallest is kept out, so that only slopes far below the greatest can underflow. | `a_product_may_underflow_though_a_slope_does_not` |
 | Zero times anything is zero | An infinity that nothing masks is marked, and a kink is counted. | Random |
-| A NaN at a square of zero is such a mark | No two kinks add up to a NaN. So their infinities are all made positive, unless a custom rule could see that. | Random, and `a_speed_at_rest_may_lie_under_a_root_of_a_quotient` |
+| A NaN at a square of zero is such a mark | No two kinks add up to a NaN. So a root of squares gives none, and other infinities are made positive, unless a custom rule could see that. | Random, and `a_speed_at_rest_may_lie_under_a_root_of_a_quotient` |
+| An infinity of an order above 1 is not marked | No root that is out of sight lies behind it. Such a root counts a kink. | `any_other_still_fails` |
 | A plainly positive argument has no kinks | Its form proves that, but for underflow. A positive number over an infinity is zero. | Random, and `a_positive_argument_needs_no_count_of_kinks` |
 | Marks are steered only where a cotangent is NaN | The plain term is NaN there too, so a quick kernel may take it. `kernels` proves that for itself. | `a_quick_form_leaves_out_only_what_a_nan_would_show` in `kernels` |
 | Kernels choose the sign of a zero cotangent | No custom rule sees it. | Random |

@@ -8,7 +8,7 @@ values were counted only where the loops' cotangent was not zero.
 
 | Option | Outcome |
 |---|---|
-| Give the true slope | It needs the order of each infinity, and so another arithmetic. Not tried. |
+| Give the true slope | It needs the order of each infinity, and so another arithmetic. That is used only to [prove a slope of zero](hill-function-fails.md). |
 | Fail at any infinite value that has a cotangent | It would fail land that was masked before the division. |
 | **Mark the infinity with NaN, and let masks drop the mark** | Chosen. |
 

@@ -274,9 +274,3 @@ def test_a_root_whose_exponent_is_out_of_sight_still_fails(gradient):
 @pytest.mark.parametrize("root", [np.sqrt, np.cbrt, lambda x: x**0.5])
 def test_a_root_of_the_zero_that_an_infinity_made_is_a_kink(gradient, root, zero):
     assert run(gradient, lambda k: root(zero(k))).kinks == 1
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="no mark knows an infinity's order")
-def test_a_square_of_an_infinity_hides_no_slope(gradient):
-    found = run(gradient, lambda k: 1 / (1 + (0.5 / k) ** 2)).gradient["k"].values
-    np.testing.assert_allclose(found, slopes(lambda k: k**2 / (k**2 + 0.25), K), atol=1e-15)

@@ -111,7 +111,7 @@ pub fn differentiate(
     let is_reversed = phases.reduce_with(either).unwrap_or_default();
 
     let lower = |(rank, activity): (Hoisted, Activity)| {
-        let mut reverser = RankReverser::new(&activity, &sums.loose);
+        let mut reverser = RankReverser::new(&rank.main, &activity, &sums.loose);
         let sweeps = lower::lower(rank, |emitter, position, phase| {
             let hoisted = is_reversed[position].then(|| reverser.reverse(emitter, position, phase));
             reverser.leave(phase);

@@ -7,11 +7,13 @@
 //!
 //! A zero that is a square would drop the NaN too, and `1 / (1 + 1 / a²)` is indeed flat at 0. But
 //! a root or a logarithm on the way undoes the square, so the NaN is then taken past that as well.
+//! No NaN is given where the [orders](super::orders) of the infinities show that the slope is zero.
 //!
 //! All this steering changes a term only where the cotangent is NaN, and is written as a selection on
 //! that. A kernel's quick form then leaves it out, so it costs nothing until there is such a NaN.
 
 use super::Reverser;
+use super::kinks::Kinks;
 use super::roots::{Roots, data_exponent, may_be_root};
 use crate::activity::{is_logarithm, pole};
 use ebbtide_ir::elementwise::{Scaled, Writer};
@@ -20,14 +22,16 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use {Binary::*, Unary::*};
 
 /// What an operation takes of [`DEPTH`], unless it only moves cells, as the many of an exchange do.
-const STEP: usize = 8;
+pub const STEP: usize = 8;
 /// How far the NaN is kept away from finite arguments. Further back it spreads, so that a job may
 /// fail though a mask would have dropped it.
 const DEPTH: usize = 10 * STEP;
 /// The same, for an infinity that can come only from the state or a message. Few do.
 const UNSEEN_DEPTH: usize = 3 * STEP;
+/// How far back the order of an infinity is worked out.
+const ORDER_DEPTH: usize = 16 * STEP;
 /// A divisor or a base that is smaller than this is the cause of an infinite result.
-const NEARLY_ZERO: f64 = 1e-100;
+pub const NEARLY_ZERO: f64 = 1e-100;
 
 /// The values whose cotangents may hold such a NaN.
 #[derive(Default)]
@@ -79,15 +83,15 @@ impl Steering {
 }
 
 /// The depth that is left for an operation's arguments.
-fn behind(op: &Op, depth: usize) -> usize {
+pub fn behind(op: &Op, depth: usize) -> usize {
     let moves = matches!(op, Op::Window { .. } | Op::Slice(_) | Op::Update { add: false, .. })
         || matches!(op, Op::Broadcast | Op::Reshape | Op::Transpose { .. });
     depth.saturating_sub(if moves { 1 } else { STEP })
 }
 
-impl Reverser<'_> {
+impl<'a> Reverser<'a> {
     /// Comes before the instruction's own rule, which has to [`steer`](Self::steer) its terms.
-    pub fn heed_infinities(&mut self, inst: &Inst) -> Steering {
+    pub fn heed_infinities(&mut self, inst: &Inst, kinks: &mut Kinks<'a>) -> Steering {
         let (Some(&y), true) = (inst.outs.first(), inst.op.is_pure()) else {
             return Steering::default();
         };
@@ -113,7 +117,7 @@ impl Reverser<'_> {
         if !absorbed.is_empty()
             && let Some(g) = self.take(y)
         {
-            absorbed.into_iter().for_each(|at| self.spoil(inst, at, g));
+            absorbed.into_iter().for_each(|at| self.spoil(inst, at, g, kinks));
             self.add(y, g);
         }
         let mixes = matches!(inst.op, Op::Binary(Add | Sub | Mul | Div | Pow))
@@ -209,7 +213,7 @@ impl Reverser<'_> {
     }
 
     /// Gives NaN to the infinite cells of an argument, where they count.
-    fn spoil(&mut self, inst: &Inst, at: usize, g: Scaled) {
+    fn spoil(&mut self, inst: &Inst, at: usize, g: Scaled, kinks: &mut Kinks<'a>) {
         let x = self.primal.of(inst.args[at]);
         let zero_or_nan = self.e.binary(Sub, x, x);
         let term = if let Op::Tridiagonal { axis, .. } = inst.op {
@@ -227,7 +231,8 @@ impl Reverser<'_> {
                 _ => data_exponent(inst, self.e).filter(|_| at == 0),
             };
             let counts = factor.map_or(g, |factor| self.times(g, self.primal.of(factor)));
-            counts.on(self.e.binary(Scale, counts.value, zero_or_nan))
+            let marks = self.e.binary(Scale, counts.value, zero_or_nan);
+            counts.on(self.heed_orders(inst, at, g.value, marks, kinks))
         };
         self.add(inst.args[at], term);
         let roots = if at == 0 { Roots::of(inst, self.e) } else { Roots::default() };
@@ -235,6 +240,49 @@ impl Reverser<'_> {
             self.count_marks(inst, &roots, term.value);
         }
         self.doubt(inst.args[at], DEPTH, roots);
+    }
+
+    /// Takes the marks away where the result is flat, and counts a kink where it is steep but has none.
+    fn heed_orders(
+        &mut self,
+        inst: &Inst,
+        at: usize,
+        g: Value,
+        marks: Value,
+        kinks: &mut Kinks<'a>,
+    ) -> Value {
+        let y = inst.outs[0];
+        let can_vanish = inst.op == Op::Binary(Pow) && pole(inst, self.e).is_some();
+        if at == 0 && may_be_root(inst, self.e) && !can_vanish {
+            return marks;
+        }
+        let survey = self.survey(y, ORDER_DEPTH);
+        if !survey.has_bent_pole && !survey.has_slow_pole {
+            return marks;
+        }
+        let (was_infinite, is_finite) =
+            (self.is_infinite(inst.args[at]), self.is_finite(self.primal.of(y)));
+        let absorbs = self.e.binary(And, was_infinite, is_finite);
+        if survey.has_slow_pole {
+            // As for `sqrt(p)²`, a zero further on hides what the slope is.
+            let is_hidden = self.e.with_number(Equal, g, 0.0);
+            let tests = vec![absorbs, is_hidden, self.steep_cells(&survey, y)];
+            self.count_unless_masked(y, tests, kinks);
+        }
+        if !survey.has_bent_pole {
+            return marks;
+        }
+        // An infinite cotangent, or another mark, says that a root further on may undo the flatness.
+        let tests =
+            [self.flat_cells(&survey, y), self.is_finite(g), self.e.binary(NotEqual, marks, marks)];
+        let cells = tests.into_iter().fold(absorbs, |a, b| self.e.binary(And, a, b));
+        let zero = self.e.float(0.0);
+        self.e.select(cells, zero, marks)
+    }
+
+    fn is_finite(&mut self, value: Value) -> Value {
+        let size = self.e.unary(Abs, value);
+        self.e.with_number(Less, size, f64::INFINITY)
     }
 
     /// A root's marks count as kinks, since a square that lies in the state will drop them.
@@ -265,7 +313,7 @@ impl Reverser<'_> {
         causes.into_iter().fold(is_infinite, |cells, is_cause| self.e.binary(Less, is_cause, cells))
     }
 
-    fn is_infinite(&mut self, x: Value) -> Value {
+    pub fn is_infinite(&mut self, x: Value) -> Value {
         let size = self.e.unary(Abs, self.primal.of(x));
         self.e.with_number(Equal, size, f64::INFINITY)
     }

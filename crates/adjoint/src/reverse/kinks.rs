@@ -117,9 +117,8 @@ impl<'a> Reverser<'a> {
         if zeros.is_empty() || (inst.op == Op::Binary(Pow) && !self.activity.value(zeros[0])) {
             return;
         }
-        let is_positive = |&x: &Value| self.least(x, SIGN_DEPTH) == Least::Positive;
         let y = inst.outs[0];
-        if !self.has_cotangent(y) || zeros.iter().any(is_positive) {
+        if !self.has_cotangent(y) || zeros.iter().any(|&x| self.is_positive(x)) {
             return;
         }
         let mut conditions = Vec::new();
@@ -135,26 +134,21 @@ impl<'a> Reverser<'a> {
             conditions.push(self.e.with_number(Equal, self.primal.of(x), 0.0));
         }
         if let [x] = *zeros {
-            // Squares drop the infinity before any custom rule can see its sign.
-            if self.e.is_square(x) || !self.activity.has_rules {
-                self.make_infinities_positive(y, &conditions);
-            }
+            self.tame_kinks(x, y, &conditions);
             conditions.extend(self.varying_cells(x));
         }
+        self.count_unless_masked(y, conditions, kinks);
+    }
+
+    pub fn count_unless_masked(
+        &mut self,
+        y: Value,
+        mut conditions: Vec<Value>,
+        kinks: &mut Kinks<'a>,
+    ) {
         conditions.extend(self.mask(y, kinks, MASK_DEPTH));
         let points = conditions.into_iter().reduce(|a, b| self.e.binary(And, a, b));
         self.e.push(Op::CountKinks, Vec::from_iter(points), None);
-    }
-
-    /// A zero drops the infinite slope at a kink, or the job fails, whatever its sign. But two signs
-    /// would add up to NaN, which a square may take for the mark of an infinity and hand on.
-    fn make_infinities_positive(&mut self, y: Value, conditions: &[Value]) {
-        let Some(g) = self.take(y) else { return };
-        let points = conditions.iter().copied().reduce(|a, b| self.e.binary(And, a, b));
-        let size = self.e.unary(Abs, g.value);
-        let size = if g.by < 0.0 { self.e.unary(Neg, size) } else { size };
-        let value = self.e.select(points.expect("the argument is tested"), size, g.value);
-        self.add(y, g.on(value));
     }
 
     /// Leaves out the cells that `where` or `maximum` filled with something inactive.
@@ -236,6 +230,10 @@ impl<'a> Reverser<'a> {
         let args = args.iter().map(|&arg| self.at_hand(arg, kinks, depth - 1));
         let args = args.collect::<Option<_>>()?;
         Some(self.e.expression(op.clone(), args, self.e.tables[value].clone()))
+    }
+
+    pub fn is_positive(&self, value: Value) -> bool {
+        self.least(value, SIGN_DEPTH) == Least::Positive
     }
 
     /// A lower bound that the way a value is written proves, as for a sum of squares.

@@ -13,10 +13,13 @@ mod keep;
 mod kinks;
 mod limits;
 mod messages;
+mod orders;
 mod recover;
 mod replay;
+mod rest;
 mod roots;
 mod rules;
+mod survey;
 
 pub use limits::check_limits;
 
@@ -32,6 +35,7 @@ use infinities::Doubts;
 use kinks::{Kinks, Later};
 use recover::Recoveries;
 use rustc_hash::{FxHashMap, FxHashSet};
+use survey::Steady;
 
 /// What one rank carries from each phase to the one before it.
 pub struct RankReverser<'a> {
@@ -41,12 +45,13 @@ pub struct RankReverser<'a> {
     running: FxHashMap<Value, Vec<Value>>,
     doubts: Doubts,
     later: Vec<Later>,
+    steady: Steady,
 }
 
 impl<'a> RankReverser<'a> {
-    pub fn new(activity: &'a Activity<'a>, loose: &'a FxHashSet<Context>) -> Self {
+    pub fn new(main: &Block, activity: &'a Activity<'a>, loose: &'a FxHashSet<Context>) -> Self {
         let (running, doubts, later) = Default::default();
-        Self { activity, loose, running, doubts, later }
+        Self { activity, loose, running, doubts, later, steady: survey::steady(main, activity) }
     }
 
     /// Ends the rank. A cotangent that no phase has taken would be missing from the gradient.
@@ -114,6 +119,7 @@ struct Reverser<'a> {
     running: &'a mut FxHashMap<Value, Vec<Value>>,
     doubts: &'a mut Doubts,
     later: &'a [Later],
+    steady: &'a Steady,
     phase: usize,
     state: &'a [Value],
     definitions: FxHashMap<Value, &'a Inst>,
@@ -150,6 +156,7 @@ impl<'a> Reverser<'a> {
             running: &mut rank.running,
             doubts: &mut rank.doubts,
             later: &rank.later,
+            steady: &rank.steady,
             phase,
             state: &body.params,
             definitions,
@@ -245,7 +252,7 @@ impl<'a> Reverser<'a> {
                 array_ops!() | Op::Step | Op::Read { .. } | result_ops!() => {
                     self.doubts.exponents.extend(roots::data_exponent(inst, self.e));
                     self.count_kinks(inst, &mut kinks);
-                    let steering = self.heed_infinities(inst);
+                    let steering = self.heed_infinities(inst, &mut kinks);
                     self.rule(inst, steering);
                 }
             }

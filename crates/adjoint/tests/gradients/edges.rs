@@ -87,9 +87,17 @@ fn a_speed_at_rest_may_lie_under_a_root_of_a_quotient() {
 }
 
 #[test]
-#[should_panic(expected = "is not finite")]
 fn a_weighted_speed_may_rest_there_beside_a_custom_rule() {
     rests_under_a_root(|u, v| read("h") * (u * u + clipped(v).pow(2)));
+    rests_under_a_root(|u, v| (u * u + v * v) / clipped(read("h")));
+    rests_under_a_root(|u, v| read("h") * u * u + u * clipped(v) + v.pow(2));
+}
+
+#[test]
+fn a_rule_sees_the_sign_of_an_infinite_slope_at_a_weight_of_zero() {
+    let case = with("k", &[], &[0.0]).with("u", &[], &[2.0]);
+    let case = case.serial(|| add_misfit(-(clipped(read("k")) * read("u").pow(2)).sqrt()));
+    case.expect(0.0, &[("k", &[-1.0]), ("u", &[0.0])]);
 }
 
 #[test]

@@ -151,9 +151,14 @@ fn quotient(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2]
         let twice = e.times(once, y);
         return [e.times_number(once, 1.0 / number), e.times_number(twice, -1.0 / number)];
     }
-    let inverse = e.reciprocal(b);
-    let over_b = e.times(g, inverse);
-    let y = if e.output_is_free() { e.output() } else { e.binary(Mul, a, inverse) };
+    // A limiter divides by differences that fall through the subnormal numbers in a plume's tail.
+    let factors =
+        if e.last_is_active() { e.split_reciprocal(b).to_vec() } else { vec![e.reciprocal(b)] };
+    let over_b = factors.iter().fold(g, |g, &factor| e.times(g, factor));
+    let y = match e.output_is_free() {
+        true => e.output(),
+        false => factors.iter().fold(a, |y, &factor| e.binary(Mul, y, factor)),
+    };
     [over_b, -e.times(over_b, y)]
 }
 
@@ -188,11 +193,16 @@ fn power(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
     [e.times(times_b, lower), e.times(times_y, log)]
 }
 
-fn angle(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
+/// Tiny sides are lifted, since their squares would underflow.
+fn angle(e: &mut dyn ChainRule, sides: [Value; 2], g: Scaled) -> [Scaled; 2] {
+    let [a, b] = sides.map(|x| e.unary(Unary::Abs, x));
+    let size = e.binary(Add, a, b);
+    let lift = e.lift(size, 1e-140);
+    let [a, b] = sides.map(|x| e.binary(Mul, x, lift));
     let [aa, bb] = [a, b].map(|x| e.binary(Mul, x, x));
     let norm = e.binary(Add, aa, bb);
     let inverse = e.reciprocal(norm);
-    let g = e.times(g, inverse);
+    let (g, [a, b]) = (e.times(g, lift), [a, b].map(|x| e.binary(Scale, x, inverse)));
     [e.times(g, b), -e.times(g, a)]
 }
 

@@ -1,0 +1,72 @@
+"""Ahead of a wave or a plume, values fall through the least numbers. Their slopes stay finite."""
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+TAIL = np.array([1.0, -1e-100, 1e-150, -1e-170, 1e-300, -1e-312, 0.0])
+
+SPEEDS = {
+    "a root": lambda u, v, k: np.sqrt(u * u + v * v),
+    "a power": lambda u, v, k: (u**2 + v**2) ** 0.5,
+    "a norm": lambda u, v, k: np.linalg.norm(np.stack([u, v]), axis=0),
+    "weighted": lambda u, v, k: np.sqrt(1e-3 * k * (u**2 + v**2)) / np.sqrt(1e-3),
+    "weighted by parts": lambda u, v, k: np.sqrt(k * u * u + k * v * v),
+    "by its angle": lambda u, v, k: u * np.cos(a := np.arctan2(v, u)) + v * np.sin(a),
+}
+
+
+def run(gradient, terms, interpret, **inputs):
+    def model(comm, given):
+        eb.add_misfit(terms(*(given[name][...] for name in inputs)))
+
+    return gradient(model, inputs, wrt=[*inputs], ranks=1, interpret=interpret)
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("name", SPEEDS)
+def test_drag_has_a_slope_where_squares_underflow(gradient, name, interpret):
+    def terms(u, v, k):
+        return u + u * SPEEDS[name](u, v, k)
+
+    found = run(gradient, terms, interpret, u=3 * TAIL, v=4 * TAIL, k=1.0).gradient
+    np.testing.assert_allclose(found["u"], 1 + 6.8 * abs(TAIL), rtol=1e-12)
+    np.testing.assert_allclose(found["v"], 2.4 * abs(TAIL), rtol=1e-12, atol=1e-160)
+
+
+def test_a_speed_that_underflows_is_at_rest(gradient):
+    result = run(gradient, lambda u: np.sqrt(u * u), True, u=TAIL)
+    assert result.kinks == 4
+    np.testing.assert_allclose(result.gradient["u"], [1, -1, 1, 0, 0, 0, 0])
+
+
+def test_a_weight_of_zero_still_fails(gradient):
+    with pytest.raises(eb.RunError, match="gradient for `k` is not finite"):
+        run(gradient, lambda u, k: np.sqrt(k * u**2), True, u=1.0, k=0.0)
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+def test_an_angle_has_its_slope_at_any_size(gradient, interpret):
+    u = TAIL[:-2]
+    found = run(gradient, np.arctan2, interpret, v=4 * u, u=3 * u).gradient
+    np.testing.assert_allclose(found["v"], 0.12 / u, rtol=1e-12)
+    np.testing.assert_allclose(found["u"], -0.16 / u, rtol=1e-12)
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+def test_a_limiter_may_divide_by_a_subnormal_number(gradient, interpret):
+    def flux(upwind, local):
+        ratio = np.where(local != 0, upwind / local, 0.0)
+        return local * 2 * ratio / (1 + ratio)
+
+    found = run(gradient, flux, interpret, upwind=3 * TAIL, local=TAIL).gradient
+    np.testing.assert_allclose(found["upwind"], 0.125 * (TAIL != 0), rtol=1e-9)
+    np.testing.assert_allclose(found["local"], 1.125 * (TAIL != 0), rtol=1e-9)
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+def test_an_entropy_has_its_slope_at_a_subnormal_number(gradient, interpret):
+    c = abs(TAIL[:-1])
+    found = run(gradient, lambda c: c * np.log(c), interpret, c=c).gradient
+    np.testing.assert_allclose(found["c"], 1 + np.log(c), rtol=1e-12)
