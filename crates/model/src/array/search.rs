@@ -35,8 +35,9 @@ pub fn interpolate_in_time(
     blend(read(record), read(record + 1), weight)
 }
 
-/// Exact at both ends, where the other end may be a NaN.
+/// Exact at both ends, where the other end may be a NaN. The weight then has no slope.
 fn blend(before: Traced, after: Traced, weight: Traced) -> Traced {
+    let weight = select(before.isnan() | after.isnan(), weight.stop_gradient(), weight);
     let known = |x: Traced, unused: f64| select(weight.eq(unused) & x.isnan(), 0.0, x);
     (1.0 - weight) * known(before, 1.0) + weight * known(after, 0.0)
 }
