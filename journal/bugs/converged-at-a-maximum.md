@@ -14,3 +14,7 @@ them lead down, and the search goes on from the lowest point along that way. Cel
 **Cost.** Two more gradients at the end for each input with such cells, as most fields that a few gauges see have.
 
 **What is left.** A product of two cells of one input, both at zero, is left only if they should have the same sign.
+A cell at which the model fails on one side of zero keeps the others from being tried on that side, unless it has a bound there.
+
+**What failed.** A second tester showed three starts that the first fix missed: a flat field that acts through its differences, a product
+with a prior, and an input whose unit is far below its scale. The step is now uneven, and is shortened where the cost does not climb as a parabola.

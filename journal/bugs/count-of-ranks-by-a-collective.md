@@ -20,3 +20,6 @@ A few of those had passed by luck. Working out every plain collective was reject
 
 **No fix is possible** for `total / inputs["parts"]` in a model that cannot be traced on fewer ranks. Its trace is that of `total / inputs["sigma"]`
 but for the name, and there is no other count to try. The manual's rule decides: what all ranks add alike counts once.
+
+**The tester of this fix** showed that it took a tide's sum, which is only rounding, for a count, since two such sums differ by more than any part of
+their size. Only sums of whole numbers are now worked out.

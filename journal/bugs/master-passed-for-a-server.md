@@ -14,11 +14,14 @@ A master gives work away to its first worker, in whatever form, so it fails that
 
 **Test.** `test_roles.py`. Of its 48 cases, 34 failed before, four of them for a slip in the test.
 
-**Cost.** A model whose ranks have different lines of arithmetic is traced once more, on two ranks. A component that first appears on three ranks
-or more, and reads no input of its own, now fails the comparison unless the model asserts its least count.
+**Cost.** A model whose ranks have different lines of arithmetic is traced again on each count until a role appears. A component that first appears on more than 16 ranks,
+and reads no input of its own, now fails the comparison unless the model asserts its least count.
 
 **What failed.** Comparing the largest array, and then the largest of each line. A checker evaded each within minutes.
 
 **No fix is possible** for two cases. A first rank that does the whole model beside workers that add more is, as a program, a server: it is
 labelled as not compared with one rank. A component whose arithmetic is only a part of the other's is, as a program, a rank that has left a
 line out: it fails the comparison.
+
+**The tester of this fix** found a master that broadcasts its partition. What one rank gives to a collective, and constants that all give, are
+now followed through it (`terms/formulas.rs`). A partition that comes back in a worker's message is not, and the job then says that it was not compared with one rank.

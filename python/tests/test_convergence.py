@@ -192,6 +192,8 @@ LEVEL_STARTS = {
     "stress": lambda x, y: (x[:2] * abs(x[:2]) - np.array([4, -9])) ** 2,
     "square": lambda x, y: (x[:2] ** 2 - 4) ** 2,
     "beside_a_slope": lambda x, y: (x[0] ** 2 - 4) ** 2 + (x[1] - 2) ** 2 + (y - 3) ** 2,
+    "differences": lambda x, y: (np.diff(x[:2]) * abs(np.diff(x[:2])) - 4) ** 2,
+    "small_unit": lambda x, y: ((1e4 * x[0]) ** 2 - 4) ** 2,
     "product": lambda x, y: (x[0] * y + 4) ** 2,
 }
 
@@ -204,6 +206,24 @@ def test_a_start_with_no_gradient_is_left_if_it_is_not_the_least(calibrate, cost
     best = calibrate(model, {"x": np.zeros(3), "y": 0.0}, wrt=["x", "y"])
     assert best.misfit < 1e-8
     assert cost == "product" or (best.converged and best.fields["x"][2] == 0)
+
+
+def test_a_product_with_a_prior_leaves_a_start_with_no_gradient(calibrate):
+    def model(comm, inputs):
+        eb.add_misfit((inputs["x"] * inputs["y"] - 4) ** 2)
+
+    assert calibrate(model, {"x": 0.0, "y": 0.0}, wrt=["x", "y"], prior_sigma=3).misfit < 0.01
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="all of an input's cells step at once"
+)
+def test_a_cell_that_fails_below_zero_keeps_no_other_from_going_there(calibrate):
+    def model(comm, inputs):
+        x = inputs["x"][:]
+        eb.add_misfit((x[0] * abs(x[0]) + 4) ** 2 + x[1] ** 2.5)
+
+    assert calibrate(model, {"x": np.zeros(2)}).misfit < 1
 
 
 def test_a_start_with_no_gradient_is_kept_if_it_is_the_least(calibrate):

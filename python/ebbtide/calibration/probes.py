@@ -15,7 +15,7 @@ ROUNDING = 1e-12
 # least that is near, and neither on a slope nor at a kink.
 CLIMB = 10
 # Steps of unknown length are tried this factor apart, and at most so many of them.
-FACTOR, TRIES = 100, 20
+FACTOR, TRIES, SHORTER_TRIES = 100, 20, 4
 # A valley is sought with at most so many probes, until they explain all but this part of the
 # gradient. It matters if it leads further than this part of an input's size.
 VALLEY_PROBES, UNEXPLAINED, FAR = 12, 1e-8, 0.01
@@ -96,18 +96,30 @@ class Probes:
         is_level = point.gradient == 0
         sizes = [c.start.size for c in self._controls.each]
         inputs = np.repeat(np.arange(len(sizes)), sizes)
+        # A field that acts through its differences would not feel an even step.
+        uneven = np.random.default_rng(0).uniform(0.5, 1, is_level.size)
         for input, sign in product(np.unique(inputs[is_level]), (1.0, -1.0)):
-            is_moved = is_level & (inputs == input)
-            beyond = self._visit(point, self._part * sign * is_moved)
-            if beyond is None:
-                continue
-            way = np.where(is_level, -np.sign(beyond.gradient), 0.0)
+            step = sign * uneven * (is_level & (inputs == input))
+            length, beyond = self._within_a_parabola(point, step)
+            pull = -beyond.gradient * is_level
+            ways = [step * (pull * step > 0), pull] if (pull * step > 0).any() else []
             # In a product, one factor's step shows which way the other should go.
-            is_factor = (way == 0) & way[~is_moved].any()
-            way = np.where(is_moved, sign * ((way == sign) | is_factor), way)
-            if length := self._step_out(point, way, self._part):
-                return self._visit(point, length * way)
+            if (others := pull * (step == 0)).any():
+                ways.append(step + others / abs(others).max())
+            for way in (way / abs(way).max() for way in ways):
+                if found := self._step_out(point, way, length):
+                    return self._visit(point, found * way)
         return None
+
+    def _within_a_parabola(self, point: Point, way: Vector) -> tuple[float, Point]:
+        """A short step and its end. A cost that climbs otherwise may have dipped on the way."""
+        for tries in range(SHORTER_TRIES):
+            length = self._part / FACTOR**tries
+            beyond = self._visit(point, length * way) or point
+            rise = beyond.cost - point.cost
+            if not is_lower(point, beyond) or _slope(beyond, point, beyond) < 3 * rise:
+                break
+        return length, beyond
 
     def step_down(self, point: Point) -> float | None:
         """The length of a step downhill that lowers the cost, if there is one. The scale may be

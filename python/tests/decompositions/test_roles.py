@@ -248,9 +248,16 @@ def test_a_prior_that_grows_with_the_ranks_is_found_with_no_one_rank(forward):
     assert_refused(forward, needs_two(lambda comm, k: k * comm.size))
 
 
-def test_a_master_may_deal_by_a_count_of_the_ranks(forward):
+OWNERS = {
+    "counted": lambda comm: np.arange(24.0) % comm.allreduce(1.0),
+    "broadcast": lambda comm: comm.bcast(owner(comm), root=0),
+}
+
+
+@pytest.mark.parametrize("owners", OWNERS)
+def test_a_master_may_deal_by_the_result_of_a_collective(forward, owners):
     def model(comm, inputs):
-        x, is_own = inputs["x"][:], np.arange(24.0) % comm.allreduce(1.0) == comm.rank
+        x, is_own = inputs["x"][:], OWNERS[owners](comm) == comm.rank
         if comm.rank == 0:
             eb.add_misfit(from_workers(comm, np.where(is_own, x**2, 0.0).sum()))
         else:

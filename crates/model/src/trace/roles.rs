@@ -2,7 +2,8 @@
 //!
 //! A part is no reference, so each sign must be one that no porting mistake gives.
 
-use super::{Source, Sources, Trace, terms};
+use super::terms::{Formulas, formulas};
+use super::{Source, Sources, Trace};
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeSet, VecDeque};
@@ -52,7 +53,7 @@ pub(super) fn keeps_its_work(fewer: &Trace, next: &Trace) -> bool {
 
 /// The ranks of `next` that each do all that one of the `fewer` does, and then its other ranks.
 fn heirs<'a>(fewer: &Trace, next: &'a Trace) -> Option<[Vec<&'a RankProgram>; 2]> {
-    let [after, before] = terms::formulas(next, fewer);
+    let [after, before] = formulas([next, fewer]);
     let mut added = Vec::from_iter(next.program.ranks.iter().zip(&after));
     let mut old = Vec::new();
     for (rank, formula) in fewer.program.ranks.iter().zip(&before) {
@@ -65,9 +66,9 @@ fn heirs<'a>(fewer: &Trace, next: &'a Trace) -> Option<[Vec<&'a RankProgram>; 2]
 /// Whether a rank does each thing that another does, at that line, on arrays as large, and with the
 /// same arguments but for what messages have brought it. One number may be weighed otherwise, as a
 /// prior is by `comm.size`, since that deals out no work.
-fn does_all_of<F: Fn(Value) -> Option<u64>>(
-    (rank, formula): (&RankProgram, &F),
-    (other, others_formula): (&RankProgram, &F),
+fn does_all_of(
+    (rank, formula): (&RankProgram, &Formulas),
+    (other, others_formula): (&RankProgram, &Formulas),
 ) -> bool {
     let mut done = work(rank);
     let is_float = |&x: &Value| rank.tables[x].dtype == DType::Float;
@@ -75,7 +76,7 @@ fn does_all_of<F: Fn(Value) -> Option<u64>>(
         let done = done.entry(deed).or_default();
         insts.into_iter().all(|(inst, size)| {
             let is_same = |(&a, &b): (&Value, &Value)| {
-                formula(a).is_none_or(|x| Some(x) == others_formula(b))
+                formula.of(a).is_none_or(|x| Some(x) == others_formula.of(b))
             };
             let covers = |&(own, own_size): &(&Inst, u64)| {
                 own_size >= size

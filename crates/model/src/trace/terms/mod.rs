@@ -11,6 +11,7 @@ mod cells;
 mod counts;
 mod edit;
 mod flow;
+mod formulas;
 mod kind;
 mod ledger;
 mod marks;
@@ -25,6 +26,7 @@ mod totals;
 mod turns;
 
 pub(crate) use axis::{Axis, Label, Role};
+pub(super) use formulas::{Formulas, formulas};
 pub(super) use ledger::OR_OWN;
 pub(crate) use marks::{Field, Made, Mark, Marks};
 pub(crate) use recipe::hash;
@@ -40,7 +42,7 @@ use kind::{Kind, Sorting};
 use ledger::{Entry, Verdict};
 use parts::Term;
 use rayon::prelude::*;
-use recipe::{Basis, Recipe, Recipes, name_calls};
+use recipe::{Recipe, name_calls};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
@@ -252,22 +254,4 @@ fn turns<'a>(ranks: impl Iterator<Item = &'a RankProgram>) -> usize {
         });
     }
     most + 2
-}
-
-/// For each rank of two traces, a hash of each value that it makes from constants and inputs alone.
-pub(super) fn formulas(
-    job: &Trace,
-    fewer: &Trace,
-) -> [Vec<impl Fn(Value) -> Option<u64> + use<>>; 2] {
-    let views = counts::views(job, Some(fewer));
-    let turns = turns(views.iter().flat_map(|view| &*view.ranks));
-    [&views[0], &views[1]].map(|counts::View { ranks, marks }| {
-        let calls = name_calls(ranks, marks);
-        let of_rank = |((rank, marks), calls): ((&RankProgram, _), _)| {
-            let rules = Recipes { tables: &rank.tables, calls, teamed: &FxHashSet::default() };
-            let recipes = flow::solve(&rules, rank, marks, turns);
-            move |x: Value| Some(recipes[x].filter(|x| x.basis < Basis::Collectives)?.hash)
-        };
-        ranks.iter().zip(&**marks).zip(&calls).map(of_rank).collect()
-    })
 }

@@ -1,0 +1,83 @@
+//! Hashes of the values that no other rank has a hand in, which hold between traces.
+
+use super::flow::{Facts, Rules, solve};
+use super::recipe::{Basis, Recipe, Recipes, hash};
+use super::{Mark, Marks, turns};
+use crate::trace::Trace;
+use ebbtide_ir::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// By call and team, what the ranks give to a collective.
+type Gifts = FxHashMap<(Context, Option<Rank>), Vec<Option<Recipe>>>;
+
+pub(crate) struct Formulas(Facts<Option<Recipe>>);
+
+impl Formulas {
+    pub fn of(&self, value: Value) -> Option<u64> {
+        Some(self.0[value]?.hash)
+    }
+}
+
+/// For each rank of each trace.
+pub(in crate::trace) fn formulas(traces: [&Trace; 2]) -> [Vec<Formulas>; 2] {
+    let turns = turns(traces.iter().flat_map(|trace| &trace.program.ranks));
+    traces.map(|Trace { program, marks, .. }| {
+        let (calls, teamed) = (&FxHashMap::default(), &FxHashSet::default());
+        let with = |gifts: &Gifts| {
+            let of_rank = |(rank, marks): (&RankProgram, _)| {
+                let recipes = Recipes { tables: &rank.tables, calls, teamed };
+                Formulas(solve(&SeeingThrough { recipes, gifts }, rank, marks, turns))
+            };
+            Vec::from_iter(program.ranks.iter().zip(marks).map(of_rank))
+        };
+        with(&gifts(marks, &with(&Gifts::default())))
+    })
+}
+
+fn gifts(marks: &[Marks], formulas: &[Formulas]) -> Gifts {
+    let mut gifts = Gifts::default();
+    for (marks, formulas) in marks.iter().zip(formulas) {
+        let teams = FxHashMap::from_iter(marks.values().filter_map(|mark| match *mark {
+            Mark::Result { call, team, .. } => Some((call, team)),
+            _ => None,
+        }));
+        for mark in marks.values() {
+            if let Mark::Gives { call, given, .. } = *mark
+                && let Some(&team) = teams.get(&call)
+            {
+                gifts.entry((call, team)).or_default().push(formulas.0[given]);
+            }
+        }
+    }
+    gifts
+}
+
+/// A collective's result has a formula if one rank gives it all, or all give constants.
+struct SeeingThrough<'a> {
+    recipes: Recipes<'a>,
+    gifts: &'a Gifts,
+}
+
+impl Rules for SeeingThrough<'_> {
+    type Fact = Option<Recipe>;
+
+    fn made(&self, inst: &Inst, out: Value, facts: &Facts<Self::Fact>) -> Self::Fact {
+        self.recipes.made(inst, out, facts)
+    }
+
+    fn either(&self, inst: &Inst, out: Value, facts: [&Self::Fact; 3]) -> Self::Fact {
+        self.recipes.either(inst, out, facts)
+    }
+
+    fn marked(&self, _: Value, mark: &Mark, fact: Self::Fact, _: &Facts<Self::Fact>) -> Self::Fact {
+        let Mark::Result { call, team, .. } = *mark else { return fact };
+        match &self.gifts.get(&(call, team))?[..] {
+            [only] => *only,
+            gifts => {
+                let plain = |x: &Self::Fact| Some(x.filter(|x| x.basis == Basis::Constants)?.hash);
+                let hash = hash(gifts.iter().map(plain).collect::<Option<Vec<_>>>()?);
+                Some(Recipe { hash, elements: hash, basis: Basis::Constants })
+            }
+        }
+    }
+}

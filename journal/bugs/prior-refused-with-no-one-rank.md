@@ -1,0 +1,13 @@
+# A model that needs two ranks could have no prior
+
+**Seen.** With `assert comm.size > 1`, or with two components, a prior that every rank adds was refused. So was `prior / comm.size`.
+
+**Found by** a tester of the fix for masters and servers.
+
+**Cause.** The reference on two ranks was examined by itself, where nothing shows whether a term that both add is a copy or a share.
+
+**Fix.** If that leaves a doubt, the reference is set beside the job, as the job is set beside it. The comparison checks the outcome.
+
+**Test.** `test_a_model_that_needs_several_ranks_may_have_a_prior`, and `test_a_prior_that_grows_with_the_ranks_is_found_with_no_one_rank`.
+
+**Cost.** Such a job is examined twice, which was not timed. On its fewest ranks it has no other count, and is still asked to add the prior on one rank.
