@@ -7,10 +7,14 @@ constants. An edit there was missed, and so was one to a module that `import_mod
 
 **Cause.** Only modules directly beside the model, and only those in `import` statements, counted.
 
-**Fix.** The subfolders that a model's file adds are part of its folder. If one hides a namesake that
-is already imported, the file is run again without that. Code that imports by name may import any
+**Fix.** The folders that a model adds, and the modules from them, make way when another model's file
+is run. If that finds the same file, it gets the same module. Code that imports by name may import any
 neighbour, so all are checked for edits.
 
-**Test.** `test_a_model_gets_the_modules_of_its_own_subfolder`.
+**What failed.** The first version put a model's subfolders first on the path, and ran its file again.
+A tester of the fix showed that an appended `vendor` then hid the right module, and that `../lib` was
+still mixed up.
 
-**Cost.** Such a file may be run twice the first time.
+**Test.** `test_added_paths.py`, and `test_a_model_gets_the_modules_of_its_own_subfolder`.
+
+**Cost.** A folder that one model has added is off `sys.path` after another has run.

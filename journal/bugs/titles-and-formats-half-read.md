@@ -12,8 +12,11 @@ whose length was the heading's was dropped with all its other words.
 down from a datum is refused. Marks of feet and inches are units. A format is dropped only if it is
 nothing but a unit, and one that shows another sign or scale is refused.
 
+**What failed.** A tester of the first version showed that it took Swiss thousands for feet, and a level
+`below weir` for one that counts downwards.
+
 **Limits.** A title in words that Ebbtide does not know, with no unit, still passes for a place's name.
 
-**Test.** The last five in `test_gauge_sources.py`.
+**Test.** Those of titles and formats in `test_gauge_sources.py`.
 
 **Cost.** A table of levels whose only note is such as `Battery (V)` needs the title `Water level`.

@@ -13,11 +13,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
-from importlib.util import MAGIC_NUMBER
+from importlib.util import MAGIC_NUMBER, spec_from_file_location
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
 
+from ebbtide.errors import InputError
 from ebbtide.tracing.contents import EBBTIDE, INSTALLED
 
 LIBRARIES = (*INSTALLED, EBBTIDE, os.path.dirname(os.__file__) + os.sep)
@@ -26,9 +27,13 @@ SOURCES: dict[int, tuple[ModuleSpec, bytes]] = {}
 IS_FOR_A_MODEL = ContextVar("whether imports pass over cached bytecode", default=False)
 
 
-def is_edited(module: ModuleType) -> bool:
+def require_unedited(module: ModuleType) -> None:
     spec, source = SOURCES.get(id(module.__spec__), (None, b""))
-    return spec is not None and (source != _source(spec) or _ran_other_bytecode(spec))
+    if spec is not None and (source != _source(spec) or _ran_other_bytecode(spec)):
+        raise InputError(
+            f"{spec.origin} has been edited since this Python imported it. Call "
+            f"`importlib.reload` on `{spec.name}`, and on what imports from it"
+        )
 
 
 def note_imported() -> None:
@@ -89,6 +94,8 @@ class _Witness:
     @staticmethod
     def find_spec(name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         spec = PathFinder.find_spec(name, path, target)
+        if not spec and (was := getattr(target, "__spec__", None)) and id(was) in SOURCES:
+            spec = spec_from_file_location(name, was.origin)  # Its folder has left the path.
         if spec and _is_the_users(spec):
             SOURCES[id(spec)] = spec, _source(spec)
             if type(spec.loader) is SourceFileLoader and (target or IS_FOR_A_MODEL.get()):

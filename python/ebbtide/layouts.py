@@ -49,13 +49,13 @@ def check_outputs(program: Any, dataset: Dataset) -> None:
     sizes = {dim: n for x in labels for dim, n in zip(x.dims, x.shape, strict=True)}
     flipped = {dim: sizes[dim] for x in labels for dim in x.flipped}
     for name, shape in program.outputs.items() if flipped else ():
-        if f"axes of {name}" in notes:
-            continue
         rows = (0,) * (f"rows in {name}" in notes)
         try:
             label = label_of_output(dataset.labels(), read, notes, name, (*rows, *shape))
         except InputError:
             continue  # Its result says that it cannot be labelled.
+        if label.flipped and f"axes of {name}" in notes:
+            continue
         own = shape[:-1] if f"gauges in {name}" in notes else shape
         for length, axis in zip(own, label.order[len(rows) :], strict=False):
             if axis in label.flipped or not axis.startswith("dim_"):

@@ -270,7 +270,16 @@ def test_titles_that_only_look_like_those_are_let_pass(read, title):
             (shown, 1)
             for shown in ("#'##0.00", "0.00E+00", "General", r"_-* #,##0.0_-;\-* #,##0.0_-")
         ),
-        *((shown, 1) for shown in ("[Blue]0.0", "[$-409]0.0", '0.0" m above";0.0" m below"')),
+        *(
+            (shown, 1)
+            for shown in (
+                r"#\'##0.00",
+                '#"\'"##0.00',
+                "[Blue]0.0",
+                "[$-409]0.0",
+                '0.0" m above";0.0" m below"',
+            )
+        ),
     ],
 )
 def test_a_format_may_show_its_unit_by_a_mark(workbook, shown, metres):
@@ -300,6 +309,7 @@ DAYS = "date,time,level\n2024-01-01,{},0.1\n2024-01-02,{},0.2\n"
         ("# Pier\n" + PARTS.format("Weir"), "`Weir` between its rows"),
         (DAYS.format("06:00-07:00", "06:00-07:00"), "a span of time"),
         ("time,level,uncertainty %\n2024-01-01 01:00,0.5,4\n", "standard errors"),
+        ("time (UTC),level\n2024-01-01 06:00-07:00,0.1\n", "a span of time"),
         ("time,salinity %\n2024-01-01 01:00,3.4\n", "psu"),
     ],
 )
@@ -315,6 +325,10 @@ def test_what_changes_the_meaning_of_some_cells_is_not_passed_over(read, text, c
         f"time,level,download time,salinity\n{TWICE}",
         f"time,level,time2,battery %\n{TWICE}",
         "# Pier\n" + PARTS.format("battery changed"),
+        "# Pier\n" + PARTS.format("Maintenance"),
+        "# Water level below weir (m)\n" + PARTS.format(""),
+        "# Water levels below are in m\n" + PARTS.format(""),
+        f"time,level,Julian date,salinity\n{TWICE}",
         "# January\n" + PARTS.format("February"),
         DAYS.format("06:00-07:00", "08:00-07:00"),
         DAYS.format("06:00:00-07:00", "06:00:00-07:00"),
@@ -337,5 +351,9 @@ def test_frames_that_were_joined_keep_their_stations_apart():
         assert eb.read_gauges(pd.concat(each, names=["station", None]))["station"].nunique() == 2
         with pytest.raises(eb.InputError, match="several gauges"):
             eb.read_gauges(pd.concat(each))
+    wide = pd.DataFrame({name: part.set_index("time")["eta"] for name, part in parts.items()})
+    with pytest.raises(eb.InputError, match="several gauges"):
+        eb.read_gauges(wide.stack().dropna().to_frame("eta"))
     assert len(eb.read_gauges(pd.concat(parts.values()))) == 4
+    assert len(eb.read_gauges(pd.concat(parts).assign(station="Pier"))) == 4
     assert len(eb.read_gauges(pier.set_axis(["first", "second"]))) == 2

@@ -147,3 +147,11 @@ def test_a_step_in_groups_may_go_through_a_dict_that_it_reorders(forward, ranks)
         return forward(model, {"x": np.eye(16)}, ranks=ranks, interpret=True).misfit
 
     assert misfit("vu") == misfit("uv")
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="the stack itself has an order")
+def test_fields_may_be_stacked_in_any_order_to_be_summed():
+    def model(comm, inputs):
+        eb.add_misfit(np.stack([*either(eb, inputs["x"] < 0, inputs["x"]).values()]).sum())
+
+    eb.trace(model, {"x": 2.0})

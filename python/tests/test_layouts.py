@@ -493,7 +493,9 @@ def test_a_coarser_map_with_no_dims_runs_the_way_of_the_file(forward):
     assert_array_equal(forward(model, stored, interpret=True).outputs["out"], right)
 
 
-@pytest.mark.parametrize("make", [lambda h: h, lambda h: h > 0, lambda h: (h > 0) * 1.0])
+@pytest.mark.parametrize(
+    "make", [lambda h: h, lambda h: h > 0, lambda h: h == 0, lambda h: (h > 0) * 1.0]
+)
 def test_a_plain_copy_of_a_flipped_input_is_refused(make):
     def trace(stored, weight):
         eb.trace(lambda comm, i: eb.add_misfit(i["h"] * make(weight(i))), stored)
@@ -512,3 +514,51 @@ def test_a_plain_array_in_a_model_goes_with_its_file(forward):
         eb.add_misfit(inputs["h"] * SOUTHWARDS.h.values**2)
 
     assert forward(model, SOUTHWARDS, interpret=True).misfit == (MAP**3).sum()
+
+
+def test_bounds_shape_a_program_unless_their_coordinate_has_left_them(forward):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (3, 4))
+        eb.add_misfit(
+            eb.Readings(grid, inputs, dt=60, steps=1).gauges.sample(grid.read(inputs["h"]))
+        )
+
+    def sea(edges, shift=0):
+        lon = "lon", SEA.lon.values + shift, {"bounds": "ends"}
+        ends = ("lon", "nv"), np.c_[edges[:-1], edges[1:]]
+        table = pd.DataFrame({"lat": [50], "lon": 2.4, "time (s)": 60, "eta": 0.1})
+        return eb.with_gauges(SEA.assign(mask=SEA.h + 1, ends=ends).assign_coords(lon=lon), table)
+
+    even, uneven = np.arange(5) + 0.5, [0.5, 1.5, 2.2, 3.5, 4.5]
+    cases = sea(even), sea(uneven), sea(even, shift=1)
+    assert [forward(model, each, interpret=True).misfit for each in cases] == [1, 2, 0]
+    with pytest.raises(eb.Error, match="`ends`"):
+        forward(eb.trace(model, cases[0]), cases[1], interpret=True)
+
+
+def test_a_flipped_inputs_values_are_refused_in_slabs_too():
+    def model(comm, inputs):
+        rows = slice(comm.rank * 3 // comm.size, (comm.rank + 1) * 3 // comm.size)
+        eb.add_misfit(inputs["h"][rows] * SOUTHWARDS.h.values[rows])
+
+    with pytest.raises(eb.TraceError, match="`h` as it is stored"):
+        eb.trace(model, SOUTHWARDS, ranks=3)
+
+
+def test_dims_must_reach_to_an_axis_that_may_be_flipped():
+    def trace(*dims):
+        def model(comm, inputs):
+            eb.record("out", inputs["h"][:, :2])
+            eb.label_output("out", dims=dims)
+
+        eb.trace(model, TALL.isel(lat=BACK))
+
+    trace("lat", "coast")
+    trace("moment", "coast")
+    with pytest.raises(eb.InputError, match="may run along `lat`"):
+        trace("coast")
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it runs with either order")
+def test_a_model_to_which_a_sections_order_is_no_matter_is_not_refused():
+    eb.trace(lambda comm, inputs: eb.add_misfit(inputs["v"] ** 2), SECTION.transpose())

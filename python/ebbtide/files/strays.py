@@ -60,7 +60,7 @@ def stored_digests(label: Label, read: Callable[[], Any]) -> set[bytes]:
         return set()
     if label.model_shape != stored.shape:
         return set()  # It cannot pass for the other layout.
-    forms = stored, stored > 0, np.isfinite(stored)
+    forms = stored, stored > 0, ~(stored > 0), stored == 0, np.isfinite(stored), np.isnan(stored)
     return {*map(digest_of, forms)} - {digest_of(x) for x in map(label.arrange, forms)}
 
 

@@ -56,17 +56,26 @@ def _with_its_index(table: pd.DataFrame) -> pd.DataFrame:
     """An unnamed level may hold times, or the stations of frames that were joined. The last one
     may only number the rows."""
     names: list[Any] = []
+    given = [*table.columns, *filter(None, table.index.names)]
+    has_station = any(Heading.of(x).role == "station" for x in given)
     for at, name in enumerate(table.index.names):
         is_last, kind = at == table.index.nlevels - 1, table.index.get_level_values(at).dtype.kind
         has_times = any(Heading.of(x).role in TIME_ROLES for x in [*table.columns, *names] if x)
         if not name and (kind in "mM" or (is_last and at and kind not in "iu" and not has_times)):
             name = "time"
-        elif not name and (not is_last or (kind not in "iuf" and not table.index.is_unique)):
+        elif not (name or has_station) and (not is_last or _may_name_things(table.index)):
             name = "unnamed site" if at == 0 else f"unnamed site {at}"
         names.append(name)
     kept = [name for name in names if name]
     rows = table.rename_axis(names)
     return (rows.reset_index(kept, allow_duplicates=True) if kept else rows).reset_index(drop=True)
+
+
+def _may_name_things(index: "pd.Index") -> bool:
+    """Whether its last level is more than a label for each row."""
+    last = index.get_level_values(-1)
+    is_timed = any(index.get_level_values(at).dtype.kind == "M" for at in range(index.nlevels))
+    return not last.is_unique and (is_timed or last.dtype.kind not in "iuf")
 
 
 def _read_sheet(path: Path) -> Sheet:

@@ -39,7 +39,13 @@ class Chart:
         self._units = {str(label.units).lower() for label in labels} & METRES.keys()
         #: The metres in a unit of `y` and of `x`. Rows, columns and a map's degrees have none.
         self.metres = [_metres(dataset, name) for name in names]
-        self._bounds = [_bounds(dataset, name) for name in names]
+        stated = [_name_of_bounds(dataset, name) for name in names]
+        #: The inputs that hold the ends of its cells, or would if they were there.
+        self.bounds = [*filter(None, stated)]
+        self._bounds = [
+            _bounds(dataset, name, ends, wraps=geographic and axis == 1)
+            for axis, (name, ends) in enumerate(zip(names, stated, strict=True))
+        ]
         y, x = (
             dataset[name] if name in self.names else np.arange(extent)
             for name, extent in zip(names, self.wet.shape, strict=True)
@@ -146,14 +152,21 @@ class Chart:
         return EARTH_RADIUS * np.stack(outward, axis=-1)
 
 
-def _bounds(dataset: Dataset, name: str) -> NDArray[Any] | None:
-    """The two ends of each cell along a coordinate, if it names them as CF does."""
+def _name_of_bounds(dataset: Dataset, name: str) -> str:
     variable = dataset.variables[name] if name in dataset.names and dataset.label(name) else None
     stated = getattr(variable, "encoding", {}) | getattr(variable, "attrs", {})
-    if (bounds := str(stated.get("bounds", ""))) not in dataset.names:
+    return str(stated.get("bounds", "")) if getattr(variable, "ndim", 0) == 1 else ""
+
+
+def _bounds(dataset: Dataset, name: str, ends: str, *, wraps: bool) -> NDArray[Any] | None:
+    """The two ends of each cell. They are left behind when xarray changes a coordinate, and are
+    then not around its points."""
+    if ends not in dataset.names or dataset[ends].shape != (dataset[name].size, 2):
         return None
-    is_fit = dataset[name].ndim == 1 and dataset[bounds].shape == (dataset[name].size, 2)
-    return dataset[bounds] if is_fit else None
+    first, last = dataset[ends].T - dataset[name]
+    if wraps:
+        first, last = (first + 180) % 360 - 180, (last + 180) % 360 - 180
+    return dataset[ends] if (first * last <= 0).all() else None
 
 
 def _metres(dataset: Dataset, name: str) -> float:

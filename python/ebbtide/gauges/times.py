@@ -114,7 +114,7 @@ def parse_times(
     for own, rows in parts.groupby(zones).groups.items():
         times[rows] = in_utc(column[rows], local[rows], own or stated, zone, stations)
     _check_zones(column, zones, stations, bool(stated or zone))
-    if not (stated or zone):
+    if not (stated or zone) or is_utc(stated or zone or ""):
         _check_spans(column)
     return times
 
@@ -141,9 +141,7 @@ def _check_spans(column: "pd.Series") -> None:
     if column.head(1).astype(str).str.contains(r"\d ?- ?\d\d:\d\d$").all():
         ends = column.astype(str).str.extract(span).fillna("")
         if (is_span := ends[0].str.zfill(5) < ends[1]).all():
-            why = (
-                "may be a span of time: give only its beginning, or `zone` if it ends in an offset"
-            )
+            why = "may be a span of time: give only its beginning, or a `T` before it if it is none"
             refuse(column, is_span, why)
 
 

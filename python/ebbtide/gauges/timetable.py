@@ -74,7 +74,7 @@ def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
     order = np.arange(reading.size)
     is_new = np.append(True, (np.diff(last[reading]) != 0) | (np.diff(whose[reading]) != 0))
     return Timetable(
-        [mask, *chart.names, *of_gauges, *of_readings],
+        [mask, *chart.names, *chart.bounds, *of_gauges, *of_readings],
         placed.rows.tolist(),
         placed.columns.tolist(),
         span > 1,

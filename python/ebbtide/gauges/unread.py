@@ -83,6 +83,7 @@ def check_second_time(
     rest = " ".join(word for word in words(heading.name) if not re.fullmatch(times, word))
     subject = Heading.of(rest)
     is_named = any(h.name == subject.name or h.role == (subject.role or "") for h in read)
+    is_between &= not says(r"julian|decimal|serial|unix|epoch|elapsed|excel|matlab", heading.name)
     if distinct(cells) and (is_named or is_between or (rest.isdigit() and len(read) > 1)):
         raise InputError(
             f"the column `{heading.text}` may hold the times of some of its readings: give each "

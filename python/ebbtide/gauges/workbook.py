@@ -21,7 +21,7 @@ from ebbtide.gauges.words import LENGTHS, lengths_in, says, words, zones_in
 #: In a number format: text in quotes, an escaped letter, or a currency.
 LITERAL = r'"([^"]*)"|\\(.)|\[\$([^]-]*)[^]]*]'
 #: In that of a number, letters and marks show without quotes too, if they are no code.
-BARE = rf"{LITERAL}|\[[^]]*]|[_*].|(?i:general|e[-+])|([^\W\d_]+|['\u2019\u2032\u2033](?![#0?]))"
+BARE = rf"{LITERAL}|\[[^]]*]|[_*].|(?i:general|e[-+])|([^\W\d_]+|['\u2019\u2032\u2033])"
 MARKS = dict.fromkeys("'\u2019\u2032", "ft") | dict.fromkeys(['"', "''", "\u2033", "in"], "inches")
 HEMISPHERE = r"(?<![A-Za-z])[NSEW]$"
 COMPASS = r"^(?:°|deg(?:rees?)?)?[ _]*([NSEW])(?:orth|outh|ast|est)?$"
@@ -126,6 +126,7 @@ def _literal(number_format: str, pattern: str = LITERAL) -> str:
 
 def _unit(section: str) -> str:
     """The words beside a number, with those for a mark of feet or inches."""
+    section = re.sub(r"(?<=[#0?])[\\\"]?['\u2019]\"?(?=[#0?]{3})", "", section)  # Swiss thousands
     mark, *rest = _literal(section, BARE).split(" ", 1)
     mark = MARKS.get(mark, mark) if mark != "in" or not rest else mark
     return " ".join([mark, *rest])

@@ -370,7 +370,8 @@ def require_laid_out(values: Any) -> None:
             inputs.require_laid_out("this `DataArray`", values)
             inputs.require_no_copy(values)
         except InputError as error:
-            refuse(str(error))
+            inputs.stray = _native.trace_error(str(error))
+            raise inputs.stray from None
 
 
 def from_plain(values: Any) -> Any:

@@ -43,6 +43,8 @@ class WatchedDataset(Dataset):
 
     def __init__(self, dataset: Dataset, notes: dict[str, str]) -> None:
         self._dataset, self._notes = dataset, notes
+        #: The refusal of an array that does not lie as the inputs do, on whatever rank count.
+        self.stray: Exception | None = None
         self._floats: set[str] = set()
         self._read_names: set[str] = set()
         self._plain_shapes: set[tuple[int, ...]] = set()

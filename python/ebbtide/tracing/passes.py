@@ -41,6 +41,8 @@ class Passes:
     def program(self) -> Any:
         large = LargeArrays(trusts_earlier_ranks=True)
         program = self._trace(orders := OpenOrders(), large)
+        if self._watched.stray:  # Only one rank may take enough of it to show that.
+            raise self._watched.stray
         if large.has_changed():
             program = self._trace(orders := OpenOrders())
         if self._has_copied:

@@ -1,0 +1,109 @@
+"""The folders that a model puts on `sys.path`, and the modules that it imports from them.
+
+They make way when another model's file is run, so that Python looks afresh for what that imports.
+If it finds the same file, it gets the same module, with all that the user has set in it.
+"""
+
+import os
+import sys
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from importlib.abc import Loader
+from importlib.machinery import ModuleSpec, PathFinder
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+from ebbtide.user_modules import Modules, file_of, homes, take, with_importers
+
+
+@dataclass
+class _Added:
+    entries: list[str] = field(default_factory=list)
+    modules: Modules = field(default_factory=dict)
+
+
+class AddedPaths:
+    def __init__(self) -> None:
+        self._file = Path()
+        self._by_file: dict[Path, _Added] = defaultdict(_Added)
+        #: By its file, each module that has made way, with the others from its folder.
+        self._idle: dict[str, Modules] = {}
+        #: While a model runs, the path and the modules that it began with.
+        self._before: tuple[list[str], set[str]] | None = None
+
+    def turn_to(self, file: Path) -> None:
+        last, is_other_folder = self._by_file[self._file], file.parent != self._file.parent
+        if file == self._file:
+            return
+        self._file = file
+        for entry in last.entries:
+            if entry in sys.path:
+                sys.path.remove(entry)
+        known, usual = homes(), {*map(os.path.realpath, sys.path)}
+        own = {k: known[k] for k, x in last.modules.items() if k in known and sys.modules[k] is x}
+        own = {name: home for name, home in own.items() if home not in usual}
+        for home in {*own.values()}:
+            # One that holds what it took from another folder may not suit the next model.
+            names = {name for name in own if own[name] == home}
+            names -= with_importers(own.keys() - names)
+            family = {name: sys.modules[name] for name in names}
+            self._idle |= {os.path.realpath(file_of(x)): family for x in family.values()}
+        gone = with_importers({*own}) if is_other_folder else {*own}
+        last.modules = {k: x for k, x in last.modules.items() if k not in sys.modules} | take(gone)
+
+    def begin(self) -> None:
+        self._before = [*sys.path], {*sys.modules}
+        for name, module in self._by_file[self._file].modules.items():
+            sys.modules.setdefault(name, module)
+        sys.meta_path.insert(0, self)
+
+    def end(self) -> None:
+        if self._before:
+            added, new = self._by_file[self._file], Counter(sys.path) - Counter(self._before[0])
+            added.entries = [*(x for x in added.entries if x in self._before[0]), *new.elements()]
+            added.modules |= {name: sys.modules[name] for name in self.names()}
+            self._idle = {
+                file: family
+                for file, family in self._idle.items()
+                if not any(sys.modules.get(name) is x for name, x in family.items())
+            }
+            self._before = None
+            sys.meta_path.remove(self)
+
+    def names(self) -> set[str]:
+        """The modules that the running model has from folders that it has added."""
+        if not self._before:
+            return set()
+        (path, earlier), added = self._before, self._by_file[self._file]
+        usual = {*map(os.path.realpath, Counter(path) - Counter(added.entries))}
+        return {
+            name
+            for name, home in homes().items()
+            if home not in usual and (name not in earlier or name in added.modules)
+        }
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        """A neighbour that adds a folder runs only once, so what the models of this folder have
+        added is a last resort."""
+        others = [x for file, x in self._by_file.items() if file.parent == self._file.parent]
+        if target or not (self._idle or any(x.entries for x in others)):
+            return None
+        finders = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
+        spec = next(filter(None, (finder.find_spec(name, path) for finder in finders)), None)
+        for entry in (entry for x in others for entry in x.entries) if path is None else ():
+            spec = spec or PathFinder.find_spec(name, [entry])
+        family = self._idle.get(os.path.realpath(spec.origin or ""), {}) if spec else {}
+        return ModuleSpec(name, _Again(family)) if name in family else spec
+
+
+class _Again(Loader):
+    """Brings back a module that has been run before, and those that it may have imported."""
+
+    def __init__(self, family: Modules) -> None:
+        self._family = family
+
+    def exec_module(self, module: ModuleType) -> None:
+        sys.modules[module.__name__] = self._family[module.__name__]
+        for name, each in self._family.items():
+            sys.modules.setdefault(name, each)

@@ -1,0 +1,93 @@
+"""The modules that the user has written: where each is from, and what it imports."""
+
+import functools
+import os
+import re
+import sys
+import types
+from pathlib import Path
+
+from ebbtide.tracing.contents import is_installed, usage_of
+
+Modules = dict[str, types.ModuleType]
+
+
+def file_of(module: types.ModuleType) -> str:
+    """For a package with no `__init__.py`, its folder."""
+    space = vars(module)
+    return str(
+        space.get("__file__")
+        or next(iter(vars(space.get("__path__", module)).get("_path", ())), "")
+    )
+
+
+def _read(file: str) -> bytes:
+    return Path(file).read_bytes() if os.path.isfile(file) else b""
+
+
+def take(names: set[str]) -> Modules:
+    return {name: sys.modules.pop(name) for name in names}
+
+
+def homes() -> dict[str, str]:
+    """For each module that the user has written, the folder that it was imported from."""
+    found = {}
+    for name, module in [*sys.modules.items()]:
+        top = name.partition(".")[0]
+        if type(module) is not types.ModuleType or top.startswith("__"):
+            continue
+        if top in sys.stdlib_module_names or is_installed(module):
+            continue
+        file = Path(file_of(module))
+        is_package = file.name == "__init__.py"
+        depth = name.count(".") + is_package
+        if file.name and (file.suffix == ".py" or file.is_dir()) and depth < len(file.parents):
+            found[name] = os.path.realpath(file.parents[depth])
+    return found
+
+
+def neighbours(folder: str) -> set[str]:
+    return {name for name, home in homes().items() if home == folder}
+
+
+def rivals(folder: str) -> set[str]:
+    """The modules from elsewhere that have namesakes in this folder."""
+    places = {
+        name: Path(folder, name.partition(".")[0])
+        for name, home in homes().items()
+        if home != folder
+    }
+    return {
+        name
+        for name, place in places.items()
+        if place.with_suffix(".py").is_file() or (place / "__init__.py").is_file()
+    }
+
+
+def with_importers(names: set[str]) -> set[str]:
+    """With the user's other modules that may hold what they took from these."""
+    imports = {name: _imports(_read(file_of(sys.modules[name]))) for name in homes() if names}
+    while more := {name for name in imports if imports[name] & names} - names:
+        names = names | more
+    return names
+
+
+def imported_by(source: bytes) -> set[str]:
+    """The user's modules that some code imports, at any remove, each with its whole package."""
+    known, found, queue = homes(), set[str](), [source]
+    for text in queue:
+        if re.search(rb"\b(import_module|__import__)\b", text):  # It may name any of them.
+            return {*known}
+        tops = {name.partition(".")[0] for name in _imports(text)}
+        more = {name for name in known if name.partition(".")[0] in tops} - found
+        found |= more
+        queue += (_read(file_of(sys.modules[name])) for name in more)
+    return found
+
+
+@functools.lru_cache(1024)
+def _imports(source: bytes) -> frozenset[str]:
+    try:
+        return frozenset(usage_of(compile(source, "", "exec", dont_inherit=True)).imports)
+    except (SyntaxError, ValueError):
+        return frozenset()
