@@ -16,4 +16,4 @@ a span pass under `time (UTC)`, and refused a `Julian date` and a note `# Mainte
 **Test.** The last three in `test_gauge_sources.py`.
 
 **Cost.** A frame that was joined from named months, with no `station`, needs that level dropped. A table with no `T` and
-no seconds, all of whose times are earlier in the day than their western offset, needs `zone`.
+no seconds, all of whose times are earlier in the day than their western offset, needs a `T`.
