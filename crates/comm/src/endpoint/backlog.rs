@@ -38,6 +38,11 @@ impl Reserve {
         size_of::<OpenSum>().max(size_of::<Message>()) + Array::footprint(totals)
     }
 
+    /// What a rank that keeps to its plan can have, in its mailbox or out of it.
+    pub(crate) fn within_a_step(self) -> usize {
+        self.forward.saturating_add(self.reverse).saturating_add(self.in_flight)
+    }
+
     /// Leaves no more in memory than may cross from one step to the next, beside the open requests.
     pub(super) fn tidy(
         self,
@@ -67,8 +72,7 @@ impl Endpoint {
 
     /// Within a step, sends to disk a burst of messages that are for later steps.
     pub(super) fn tidy_arrivals(&mut self) {
-        let Reserve { forward, reverse, in_flight, .. } = self.reserve;
-        if self.queued_bytes() > forward.saturating_add(reverse).saturating_add(in_flight) {
+        if self.queued_bytes() > self.reserve.within_a_step() {
             let Self { early, matcher, repeated, cotangents, exchange, .. } = self;
             let queues = [early, &mut matcher.messages, repeated, cotangents];
             queues.into_iter().for_each(|queue| queue.keep_within(0, &exchange.annex));

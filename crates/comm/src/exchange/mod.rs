@@ -157,7 +157,7 @@ impl Exchange {
         reserve: Reserve,
     ) -> Endpoint {
         self.mailbox(rank).sites.set(sites.into()).expect("a rank has one endpoint");
-        lock(&self.mailbox(rank).inbox).room = Some(reserve.in_flight);
+        lock(&self.mailbox(rank).inbox).room = Some(reserve.within_a_step());
         Endpoint::new(self.clone(), rank, reserve)
     }
 
