@@ -21,5 +21,8 @@ Three in four of the simulated jobs in `comm` now have little or no memory for m
 **Cost.** Such a job writes and reads its late messages, and needs a sound disk with room for them whatever `--disk` says. A durable checkpoint holds them all. A model that never
 receives what it sends is stopped later than it was. The ledger's format changed.
 
-**What is left.** A burst that is larger than a rank's room for messages in flight can take that room twice for a moment, in the mailbox and in the rank. The index of the pages
+**What failed.** A mailbox first had room only for the messages in flight, so delay lines that were planned for went to disk too. A trace of every spill showed that. With the room for the
+backlog added, none of 300 random programs and none of the planned lines wrote a message.
+
+**What is left.** A burst that is larger than a rank's room for messages can take that room twice for a moment, in the mailbox and in the rank. The index of the pages
 is outside the budget. Bursts make a worker give up that block of its kept payloads.

@@ -21,3 +21,4 @@ had one rank of eight record, and named a size that it had not reached.
 
 A node's workers now add to one count, in a file in memory that each of them maps. `test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides` and
 `test_one_worker_may_take_the_room_for_rows_that_the_others_leave` hold it from both sides. It costs a node one descriptor for each job.
+The fixed limit of 2.8 GiB on a worker's parts is deleted, since on that count it would have stopped jobs that the held memory can save.

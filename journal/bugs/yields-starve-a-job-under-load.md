@@ -18,3 +18,7 @@ and for a second at most.
 **Test.** That test, unchanged. Its forward sweep took 14 s, against 58, in one run each.
 
 **Cost.** One more reading of the clock for each yield. The main job was not timed with it.
+
+**How near the limit is.** The 240 s are for each wait, and not for the test. In a run of 284 s, on a machine with a load average near 300, the longest waits were 106 s for the first
+job and 71 s for the next reverse sweep. A second run, with a stopwatch on each process, had 96 s for the first job. Of that, 46 s went to the rest of `rustc`'s 11.6 s of work
+at a tenth of a core, and 50 s to the sweeps, in which each of three workers used 2.5 s. No time went to waiting, so nothing was changed.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 /// The most that rows which no plan can count may add to a result, whatever the memory.
 const RESULT_BYTES: u64 = 2 << 30;
-/// The same for one machine's parts of it, which may overlap.
+/// Memory is held for the ranks' parts of it, which may overlap, to be this much larger.
 const PARTS_BYTES: u64 = 2900 << 20;
 /// What a row takes on its way, beside its numbers.
 const ROW_BYTES: u64 = 16;
@@ -165,7 +165,7 @@ impl ResultSize {
     /// The same for the parts that the workers of one machine have written.
     pub(crate) fn check_parts(&self, bytes: u64) -> Result<(), Error> {
         let what = "the ranks' parts of the result have";
-        self.check(what, bytes, [self.parts_bytes, self.more[0]], PARTS_BYTES)
+        self.check(what, bytes, [self.parts_bytes, self.more[0]], u64::MAX)
     }
 
     /// Of the `more` that data may add to the `least`, it allows the share that memory is held for.
@@ -232,4 +232,16 @@ fn gradient_parts(program: &ClassedProgram, sweeps: &Sweeps) -> Vec<([f64; 2], f
         .iter()
         .map(|((_, selection), &most)| ([1.0, most.max(1.0)], elements(selection)))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_memory_limits_the_parts_that_a_machines_workers_write_together() {
+        let size =
+            ResultSize { more: [8 << 30, 24 << 30], held_bytes: 12 << 30, ..ResultSize::default() };
+        assert!(size.check_parts(4 << 30).is_ok() && size.check_parts(5 << 30).is_err());
+    }
 }
