@@ -15,3 +15,5 @@ the same one.
 **Cost.** Failures in older logbooks are computed once more.
 
 **Found by.** The review of 282d52d that listed the known bugs.
+
+Late messages now wait on disk, so the first test has a model that passes the bound on what a rank may leave waiting.

@@ -127,11 +127,31 @@ def delayed(comm, inputs):
     eb.add_misfit((eb.time_loop(step, x * inputs["ones"][comm.rank], steps=600) - 2) ** 2)
 
 
-def test_a_lack_of_memory_is_no_failure_of_the_model(calibrate):
+def test_late_messages_need_no_more_memory(calibrate):
     inputs = {"x": np.ones(1), "ones": np.ones((2, 1000))}
+    best = calibrate(delayed, inputs, ranks=2, iterations=3, memory="2MiB")
+    assert not best.stats.failed
+    assert_allclose(best.fields["x"], 2, rtol=1e-5)
+
+
+def test_a_lack_of_memory_is_no_failure_of_the_model(calibrate):
+    def piling(comm, inputs):
+        """Above 1.05, rank 0 leaves 75 MiB waiting. It may leave its budget and 64 MiB."""
+        delay = np.where(inputs["x"][0] > 1.05, 300, 0)
+
+        def step(u, n):
+            if comm.rank == 0:
+                eb.when(n < 600 - delay, lambda: comm.send(u * np.ones(2**15), 0))
+                old = eb.when(n >= delay, lambda: comm.recv(2**15, 0).mean(), lambda: 0 * u)
+                u = u + 1e-9 * np.sin(old)
+            return u
+
+        eb.add_misfit((eb.time_loop(step, inputs["x"][0], steps=600) - 2) ** 2, own=True)
+
+    inputs = {"x": np.ones(1)}
     with pytest.raises(eb.Refused, match="more memory"):
-        calibrate(delayed, inputs, ranks=2, iterations=3, memory="2MiB")
-    best = calibrate(delayed, inputs, ranks=2, iterations=3, memory="256MiB")
+        calibrate(piling, inputs, ranks=64, iterations=3, memory="8MiB")
+    best = calibrate(piling, inputs, ranks=64, iterations=3, memory="32MiB")
     assert not best.stats.failed
     assert_allclose(best.fields["x"], 2, rtol=1e-5)
 
