@@ -7,6 +7,8 @@
 **Fix.** If the matrix sends a level field to zero, the adjoint's right side loses its mean. With no guess and no preconditioner the solution has no mean, so that is exact. With either, the mean
 is taken out only if it is below 1e-9 of the terms.
 
+**What failed.** The first version did not ask whether the columns add up to zero too. A matrix that was not symmetric then got a gradient of 0 for a mean pressure, as the same tester saw.
+
 **Limits.** With a guess or a preconditioner, a right side that is all rounding cannot be told from a tiny one that truly depends on the level: the solver sees only the cotangent, and is
 linear in it. The job then fails, and says to take the mean out of the solution. So it does for several basins that are not joined, whose cells the solver does not know.
 

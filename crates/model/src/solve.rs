@@ -1,15 +1,15 @@
 //! Linear systems, differentiated through their equation and not through a solver's iterations.
 
-mod level;
 mod rows;
+mod transpose;
 
 use crate::error::ensure;
 use crate::trace::{self, Mark, keeping_site, mark};
 use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
-use level::without_level;
 use rows::Attempt;
 use std::cell::Cell;
+use transpose::Transpose;
 
 /// Two solves to this tolerance differ by far less than two divisions of a job may.
 const TIGHT: f64 = 1e-10;
@@ -24,19 +24,19 @@ pub fn linear_solve(
     solve: impl FnOnce(Traced) -> Traced,
     solve_transposed: impl FnOnce(Traced) -> Traced,
 ) -> Traced {
-    solve_beside(apply, b, zeros(&[0]), solve, solve_transposed)
+    solve_beside(apply, b, zeros(&[0]), solve, |cotangent, _| solve_transposed(cotangent))
 }
 
 /// The transposed system is also solved if only `guess` needs a derivative. That derivative is zero
 /// if the system has a solution. If it has none, the result kept a part of the guess that a singular
-/// matrix does not see, and the solver fails the job.
+/// matrix does not see, and the solver fails the job. It is given the forward solution too.
 #[track_caller]
 fn solve_beside(
     apply: impl FnOnce(Traced) -> Traced,
     b: Traced,
     guess: Traced,
     solve: impl FnOnce(Traced) -> Traced,
-    solve_transposed: impl FnOnce(Traced) -> Traced,
+    solve_transposed: impl FnOnce(Traced, Traced) -> Traced,
 ) -> Traced {
     let b = b.cast(DType::Float);
     // Inside `custom`, the solver's messages have no adjoints even if they share `apply`'s tags.
@@ -48,8 +48,8 @@ fn solve_beside(
     custom(
         (solution, b - image, guess),
         |(solution, ..)| solution,
-        |_, _, cotangent| {
-            (zeros(&solution.shape()), solve_transposed(cotangent), zeros(&guess.shape()))
+        |(solution, ..), _, cotangent| {
+            (zeros(&solution.shape()), solve_transposed(cotangent, solution), zeros(&guess.shape()))
         },
     )
 }
@@ -139,9 +139,11 @@ impl ConjugateGradient {
             " If it is singular, the solution {kept}, which the misfit must not depend on: \
              take the mean out of the solution, in each basin"
         );
-        let solve_transposed = |cotangent| {
+        let solve_transposed = |cotangent, forward| {
             let solve = |b| solve(b, None, &hint);
-            let solution = transposed(comm, &apply, cotangent, is_plain.get(), solve);
+            let transpose =
+                Transpose { comm, apply: &apply, forward, tolerance, is_plain: is_plain.get() };
+            let solution = transpose.solve(cotangent, solve);
             mark(zeros(&[0]), Mark::ExactRule);
             solution
         };
@@ -263,56 +265,14 @@ fn start_from(
     (part(guess), b - part(image), scale)
 }
 
-/// Solves for the transpose of a matrix, by a solver for the matrix itself. The method may converge
-/// on a matrix that is not symmetric, so that is checked: `u . A v` must equal `v . A u`.
-///
-/// A *lone* row, as on land or a closed edge, reads no other unknown. Others may read its unknown
-/// all the same, which spoils the solution in that row alone. It is then NaN there, so that the job
-/// fails only if the gradient needs it. A solver `is_plain` if it has no guess and no preconditioner.
-fn transposed(
-    comm: &Comm,
-    apply: &impl Fn(Traced) -> Traced,
-    b: Traced,
-    is_plain: bool,
-    solve: impl FnOnce(Traced) -> Traced,
-) -> Traced {
-    let noise = noise(comm, &b.shape());
-    let (image, row_sums) = (apply(noise), apply(zeros(&b.shape()) + 1.0));
-    let is_lone = (image - row_sums * noise).abs().le(1e-13 * image.abs());
-    let was_spoilt = is_lone & !b.eq(b);
-    let b = select(was_spoilt, 0.0, b);
-    let solution = solve(without_level(comm, apply, b, (!is_lone, image), is_plain));
-
-    let (u, _) = normalised(comm, solution);
-    let au = apply(u);
-    // Measured by the terms themselves, since rows may differ in size by their units.
-    let agrees = |v: Traced| {
-        let (av, size) = (apply(v), u.abs());
-        let [a, b, terms, others] = dots(comm, [(u, av), (v, au), (size, av.abs()), (v, au.abs())]);
-        (a - b).abs().le(1e-7 * (terms + others))
-    };
-    // This shows a slight and smooth lack of symmetry, but none if `u` is level.
-    let v = u * u.abs();
-    let av = apply(v);
-    let [a, b, uu, vv, auau, avav] =
-        dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
-    let is_near = (a - b).abs().le(1e-7 * ((uu * avav).sqrt() + (vv * auau).sqrt()));
-    let is_symmetric = is_near & agrees(select(is_lone, 0.0, noise));
-    insist(is_symmetric, "conjugate gradients need a symmetric matrix");
-    // A row of zeros has no equation, and so no derivative.
-    let is_fixed = is_lone & !image.eq(0);
-    let is_spoilt = was_spoilt | is_fixed & !agrees(select(is_fixed, noise, 0.0));
-    // A division is what the error's message traces a NaN back to.
-    select(is_spoilt, 0.0, solution) / select(is_spoilt, 0.0, 1.0)
-}
-
 /// Numbers between 1 and 2 with no pattern.
 fn noise(comm: &Comm, shape: &[usize]) -> Traced {
     // Ranks that differ in a constant are compiled apart, so only those with few cells do.
     let len: usize = shape.iter().product();
     let first = if len < 16 { 16 * comm.rank() } else { 0 };
-    let places = (zeros(&[len]) + 1.0).cumsum(0) + first;
-    (1.0 + (1e4 * places.sin()) % 1.0).reshape(shape)
+    let places = (zeros(&[len]) + 1.0).cumsum(0);
+    trace::with(|recorder| recorder.ordered_sums.extend(places.value()));
+    (1.0 + (1e4 * (places + first).sin()) % 1.0).reshape(shape)
 }
 
 fn dots<const N: usize>(comm: &Comm, pairs: [(Traced, Traced); N]) -> [Traced; N] {

@@ -38,15 +38,16 @@ pub(crate) fn check_closures(program: &ClassedProgram, wrt: &[&str]) -> Result<(
 
 /// Refuses a rule that is not linear for a result that several ranks hold, since each rank has only
 /// its part of the cotangent. Values with one `recipe` are equal, on whichever ranks.
-pub(super) fn check_linear(
-    program: &Program,
+pub(super) fn check_linear<'a>(
+    program: &'a Program,
     marks: &[Marks],
     recipe: impl Fn(usize, Value) -> Option<u64> + Sync,
 ) -> Result<(), Error> {
-    let results = |(number, rank)| {
+    let results = |(number, rank): (_, &'a RankProgram)| {
         let bent = customs(rank).into_iter().filter(|(inst, _, rule)| bends(rule, inst.outs.len()));
         let outs = bent
             .flat_map(|(inst, _, rule)| inst.outs.iter().map(move |&out| (out, (inst.site, rule))));
+        let outs = outs.filter(|&(out, _)| rank.tables[out].elements() > 0);
         Vec::from_iter(outs.filter_map(|(out, made)| Some((recipe(number, out)?, made))))
     };
     let found: Vec<_> = program.ranks.par_iter().enumerate().map(results).collect();

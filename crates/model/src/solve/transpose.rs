@@ -1,0 +1,95 @@
+//! Solves for the transpose of a matrix, by a solver for the matrix itself.
+//!
+//! The method may converge on a matrix that is not symmetric, so that is checked: `u . A v` must
+//! equal `v . A u`, for the solution `u` and several `v`.
+
+use super::{dots, noise, normalised};
+use crate::{Comm, Traced, insist, select, zeros};
+
+/// By how much the two products may differ, relative to their terms.
+const ASYMMETRY: f64 = 1e-7;
+/// What rounding leaves of a row's product, relative to its image of noise.
+const NIL: f64 = 1e-14;
+/// A sum that is this small, relative to its terms, is taken for rounding.
+const NEGLIGIBLE: f64 = 1e-9;
+
+pub struct Transpose<'a> {
+    pub comm: &'a Comm,
+    pub apply: &'a dyn Fn(Traced) -> Traced,
+    /// The solution that is being differentiated.
+    pub forward: Traced,
+    pub tolerance: f64,
+    /// Whether the solver has no guess and no preconditioner.
+    pub is_plain: bool,
+}
+
+impl Transpose<'_> {
+    /// A *lone* row, as on land or a closed edge, reads no other unknown. Others may read its unknown
+    /// all the same, which spoils the solution in that row alone. It is then NaN there, so that the
+    /// job fails only if the gradient needs it.
+    pub fn solve(&self, b: Traced, solve: impl FnOnce(Traced) -> Traced) -> Traced {
+        let Self { comm, apply, .. } = *self;
+        let noise = noise(comm, &b.shape());
+        let (image, row_sums) = (apply(noise), apply(zeros(&b.shape()) + 1.0));
+        let is_lone = (image - row_sums * noise).abs().le(1e-13 * image.abs());
+        let was_spoilt = is_lone & !b.eq(b);
+        let (b, varying) = self.without_level(select(was_spoilt, 0.0, b), !is_lone, image);
+        let solution = solve(b);
+
+        let (u, _) = normalised(comm, solution);
+        let au = apply(u);
+        // Measured by the terms themselves, since rows may differ in size by their units. Against
+        // noise, a mistake adds up only as their norm does. An inner solver's errors may do worse.
+        let agrees = |v: Traced| {
+            let terms = [u * apply(v), v * au];
+            let (gap, size) = (terms[0] - terms[1], terms[0].abs() + terms[1].abs());
+            let (one, (size, total)) = (zeros(&u.shape()) + 1.0, normalised(comm, size));
+            let [gap, square] = dots(comm, [(one, gap), (size, size)]);
+            let inner = (10.0 * self.tolerance).clamp(1e-11, ASYMMETRY);
+            gap.abs().le(total * (ASYMMETRY * square.sqrt() + inner))
+        };
+        // Noise hardly shows a slight and smooth lack of symmetry. This does, unless `u` is level.
+        let v = u * u.abs();
+        let av = apply(v);
+        let [a, b, uu, vv, auau, avav] =
+            dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
+        let is_near = (a - b).abs().le(ASYMMETRY * ((uu * avav).sqrt() + (vv * auau).sqrt()));
+        // And this does, unless the forward solution is.
+        let (v, _) = normalised(comm, varying);
+        let (av, [us, vs]) = (apply(v), [u, v].map(Traced::abs));
+        let pairs = [(u, av), (v, au), (us, av.abs()), (vs, au.abs()), (us * vs, image.abs())];
+        let [a, b, terms, others, rows] = dots(comm, pairs);
+        let fits_forward = (a - b).abs().le(ASYMMETRY * (terms + others) + NIL * rows);
+
+        // One noise may miss a mistake by chance.
+        let [first, second] =
+            [noise, 1.0 + (997.3 * noise) % 1.0].map(|v| agrees(select(is_lone, 0.0, v)));
+        let is_symmetric = is_near & fits_forward & first & second;
+        insist(is_symmetric, "conjugate gradients need a symmetric matrix");
+        // A row of zeros has no equation, and so no derivative.
+        let is_fixed = is_lone & !image.eq(0);
+        let is_spoilt = was_spoilt | is_fixed & !agrees(select(is_fixed, noise, 0.0));
+        // A division is what the error's message traces a NaN back to.
+        select(is_spoilt, 0.0, solution) / select(is_spoilt, 0.0, 1.0)
+    }
+
+    /// A matrix may send a level field to zero, as that of a pressure under a rigid lid does. A right
+    /// side must then add up to zero, and the adjoint's is often little more than rounding. Taking
+    /// its mean out is exact if the solver's solutions have none. Otherwise only rounding may go.
+    ///
+    /// Gives that right side, and the forward solution without its mean over the `joined` rows.
+    fn without_level(&self, b: Traced, joined: Traced, image: Traced) -> (Traced, Traced) {
+        let level = select(joined, 1.0, 0.0);
+        let own = |x| (level, select(joined, x, 0.0));
+        let (x, of_level) = (self.forward, (self.apply)(level).abs());
+        let terms = [level, of_level, image, image.abs(), b, b.abs(), x, x.abs()];
+        let [rows, of_level, columns, usual, sum, size, held, length] =
+            dots(self.comm, terms.map(own));
+        let is_singular = of_level.lt(NIL * usual);
+        let has_no_mean =
+            columns.abs().le(100.0 * NIL * usual) & held.abs().le(NEGLIGIBLE * length);
+        let may_go = sum.abs().le(NEGLIGIBLE * size) | has_no_mean & self.is_plain;
+        let b = select(joined & is_singular & may_go, b - sum / rows, b);
+        (b, select(joined, x - held / rows, 0.0))
+    }
+}

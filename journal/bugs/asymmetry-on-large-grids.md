@@ -1,0 +1,19 @@
+# On a large grid, conjugate gradients passed a matrix that was not symmetric
+
+**How it showed.** Diffusion on 128 x 128 cells whose areas vary with latitude gave a gradient that was off by 14% to 175%, if the misfit was a mean. On 64 x 64 the job failed, as it should.
+**Found by** a tester who read the [earlier fix](symmetry-that-was-not-tested.md).
+
+**Cause.** Against noise, the mistakes of n rows add up to the root of n. They were held against the sum of all n terms.
+
+**Fix.** They are held against the terms' norm, for two noises. The forward solution without its mean is a further probe, and a smooth one.
+
+**Evidence.** 500 random systems on 96 x 96 cells were held against a direct solver. Off by more than 1e-5 were 32 before, and 4 with one noise, by 6e-5 at most. The same 172 of the 176
+symmetric ones passed both times. One of the 4 was symmetric, with a penalty and a misfit that cancels.
+
+**Not done.** The engine could apply the true transpose, and so test the adjoint's residual itself. That needs the matrix traced twice, and a derivative of all that it calls.
+
+**Limits.** A faint lack of symmetry passes if both solutions are level. That is a known issue.
+
+**Tests.** `python/tests/test_symmetry.py`.
+
+**Cost.** A reverse solve applies the matrix nine times beside its iterations, where it did six times.

@@ -1,0 +1,68 @@
+"""Conjugate gradients may solve a matrix that is nearly symmetric, but not its transpose."""
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+SIDES = {"x": 1}, {"x": -1}, {"y": 1}, {"y": -1}
+
+
+def diffusion(gradient, n, degrees, own, *, is_weighted=False, spot=1.0):
+    """The mean of a dye on a grid of latitudes, whose rows are symmetric only if weighted."""
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (n, n))
+        inside, area = grid.exchange(eb.ones(grid.tile_shape)), grid.read(inputs["area"])
+        weight = area if is_weighted else 1.0
+
+        def apply(x):
+            padded = grid.exchange(x)
+            loss = sum(grid.at(inside, **side) * (x - grid.at(padded, **side)) for side in SIDES)
+            return weight * (own * x + 3000 * loss / area)
+
+        b = grid.read(inputs["dye"])
+        b = b if own else b - grid.sum(area * b) / grid.sum(area)
+        eb.add_misfit(eb.conjugate_gradient(comm, apply, weight * b, most=5000) / n**2)
+
+    y, x = np.indices((n, n)) / (n - 1)
+    area = np.cos(np.radians(50 + degrees * y))
+    dye = 1 + spot * np.exp(-((y - 0.15) ** 2 + (x - 0.4) ** 2) / 0.01)
+    return gradient(model, {"area": area, "dye": dye}, wrt="dye", ranks=1, interpret=True)
+
+
+@pytest.mark.parametrize(("degrees", "spot"), [(1, 1.0), (0.01, 1.0), (1, 0.0)])
+def test_areas_that_vary_slowly_are_found_on_a_large_grid(gradient, degrees, spot):
+    with pytest.raises(eb.RunError, match="need a symmetric matrix"):
+        diffusion(gradient, 128, degrees, 1.0, spot=spot)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing smooth shows it")
+def test_a_faint_lack_of_symmetry_is_found_though_both_solutions_are_level(gradient):
+    with pytest.raises(eb.RunError, match="need a symmetric matrix"):
+        diffusion(gradient, 128, 0.001, 1.0, spot=0.0)
+
+
+def test_weighted_rows_pass(gradient):
+    found = diffusion(gradient, 128, 1, 1.0, is_weighted=True).gradient["dye"]
+    assert found.sum() == pytest.approx(1, rel=1e-9)
+
+
+def test_a_singular_matrix_must_be_symmetric_too(gradient):
+    with pytest.raises(eb.RunError, match="symmetric"):
+        diffusion(gradient, 16, 1, 0.0)
+
+
+def test_several_ranks_may_have_no_rows(gradient):
+    matrix = np.array([[3.0, 1], [1, 3]])
+
+    def model(comm, inputs):
+        mine = np.arange(2)[comm.rank :: comm.size]
+
+        def apply(x):
+            return matrix[mine] @ comm.allreduce(eb.zeros(2).at[mine].set(x))
+
+        eb.add_misfit(eb.conjugate_gradient(comm, apply, inputs["b"][mine]))
+
+    found = gradient(model, {"b": np.arange(2.0)}, wrt="b", ranks=4, interpret=True)
+    np.testing.assert_allclose(found.gradient["b"], 0.25)
