@@ -13,6 +13,7 @@ SPEEDS = {
     "a norm": lambda u, v, k: np.linalg.norm(np.stack([u, v]), axis=0),
     "weighted": lambda u, v, k: np.sqrt(1e-3 * k * (u**2 + v**2)) / np.sqrt(1e-3),
     "weighted by parts": lambda u, v, k: np.sqrt(k * u * u + k * v * v),
+    "from a branch": lambda u, v, k: np.sqrt(eb.when(k > 0, lambda: u * u + v * v, lambda: u)),
     "by its angle": lambda u, v, k: u * np.cos(a := np.arctan2(v, u)) + v * np.sin(a),
 }
 

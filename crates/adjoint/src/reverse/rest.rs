@@ -8,6 +8,9 @@ use ebbtide_ir::{Binary::*, Unary::*, Value};
 
 /// How far back the squares under a root are looked for.
 const SQUARE_DEPTH: usize = 8 * STEP;
+/// A cotangent below this counts as zero. In a drag it has the speed's own components for a factor,
+/// which shows a speed at rest even if its squares are out of sight.
+const FAINT: f64 = 1e-140;
 
 impl Reverser<'_> {
     /// Comes before the rule of the root `y` of `x`, which has a kink where all the conditions hold.
@@ -15,28 +18,27 @@ impl Reverser<'_> {
         let Some(g) = self.take(y) else { return };
         let points = conditions.iter().copied().reduce(|a, b| self.e.binary(And, a, b));
         let (points, mut value) = (points.expect("the argument is tested"), g.value);
-        let mut at_rest = Some(points);
+        // Squares of zero would drop the infinity, but not those that have underflowed, as they do
+        // ahead of a wave. So it is dropped here. A mark goes on.
+        let mut is_dropped = self.e.binary(Equal, g.value, g.value);
         if !self.e.is_square(x) {
+            let size = self.e.unary(Abs, value);
             // A zero drops the infinity, or the job fails, whatever its sign. But two signs would add
             // up to NaN, which a square may take for a mark. Only a custom rule could see the sign.
             if !self.activity.has_rules {
-                let size = self.e.unary(Abs, value);
-                let size = if g.by < 0.0 { self.e.unary(Neg, size) } else { size };
-                value = self.e.select(points, size, value);
+                let signed = if g.by < 0.0 { self.e.unary(Neg, size) } else { size };
+                value = self.e.select(points, signed, value);
             }
+            let mut at_rest = self.e.with_number(Less, size, FAINT / g.by.abs());
             let survey = Survey { nil: NEARLY_ZERO, ..self.survey(x, SQUARE_DEPTH) };
-            at_rest = survey.has_power.then(|| {
+            if survey.has_power {
                 let is_flat = self.flat_cells(&survey, x);
-                self.e.binary(And, points, is_flat)
-            });
+                at_rest = self.e.binary(Or, at_rest, is_flat);
+            }
+            is_dropped = self.e.binary(And, is_dropped, at_rest);
         }
-        // Squares of zero would drop it, but not those that have underflowed, as they do ahead of a
-        // wave. A mark goes on.
-        if let Some(at_rest) = at_rest {
-            let (is_number, zero) = (self.e.binary(Equal, g.value, g.value), self.e.float(0.0));
-            let cells = self.e.binary(And, at_rest, is_number);
-            value = self.e.select(cells, zero, value);
-        }
+        let (cells, zero) = (self.e.binary(And, points, is_dropped), self.e.float(0.0));
+        let value = self.e.select(cells, zero, value);
         self.add(y, g.on(value));
     }
 }
