@@ -89,7 +89,6 @@ def trace(
 
 def load(path: str | os.PathLike[str]) -> TracedModel:
     """Reads a program file."""
-    claim_threads()
     return TracedModel(_native.Program.load(path))
 
 

@@ -79,7 +79,6 @@ def test_an_edit_to_a_module_that_the_model_does_not_import_is_no_matter(
         (tmp_path / "my_plots.py").write_text("# Edited")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load may have started threads")
 def test_a_process_may_be_forked_after_a_load(tmp_path):
     eb.trace(lambda comm, inputs: eb.add_misfit(1.0), {}).save(file := tmp_path / "program")
     script = FORKS.replace("\nmember()\n", f"\neb.load({str(file)!r})\n")
