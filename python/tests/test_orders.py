@@ -149,6 +149,12 @@ def test_a_hill_function_may_be_calibrated_at_zero(gradient, interpret):
         result(np.where(X > 0, 2.0, 1.0))
 
 
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="orders are not carried in the state")
+def test_an_infinity_in_the_state_keeps_its_order(gradient):
+    result = run(gradient, lambda x: eb.time_loop(lambda r, n: 1 / (1 + r**2), 0.5 / x, 1))
+    np.testing.assert_allclose(result.gradient["x"], slopes(safe_hill, X), atol=1e-15)
+
+
 def test_a_root_of_a_flat_zero_is_a_kink_as_for_a_speed(gradient):
     assert run(gradient, lambda x: np.sqrt(hill(x))).kinks == 1
 
