@@ -13,3 +13,6 @@
 **Test.** `test_an_input_that_only_divides_the_work_leaves_one_rank_the_reference`.
 
 **Cost.** Such a model is traced once more, on two ranks.
+
+**What failed.** At first any change in the first rank's arguments counted as giving work away, so an ensemble whose lone member is not
+perturbed failed against that member. A tester showed it. Both of two ranks must now do less at some line, and read all that the job does.

@@ -11,3 +11,6 @@
 **Test.** `test_a_model_that_needs_several_ranks_may_have_a_prior`, and `test_a_prior_that_grows_with_the_ranks_is_found_with_no_one_rank`.
 
 **Cost.** Such a job is examined twice, which was not timed. On its fewest ranks it has no other count, and is still asked to add the prior on one rank.
+
+**What failed.** At first the comparison could not check one guess: a term at each end of a channel has two ranks on any count, so it counted
+once in both runs, and they agreed. A tester showed it. A term is now a copy only if the two counts differ in how many ranks add it.

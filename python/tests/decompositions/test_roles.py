@@ -293,3 +293,27 @@ def test_members_with_an_input_each_have_no_reference_on_one_rank(forward):
     result = forward(model, {"x": X, "y": 2 * X}, ranks=4, interpret=True)
     assert result.rank_check.startswith("not compared with one rank")
     assert result.misfit == pytest.approx(2.5 * np.sum(X**2), rel=1e-14)
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("ranks", [2, 4])
+def test_a_lone_member_that_is_not_perturbed_is_no_reference(forward, ranks):
+    def model(comm, inputs):
+        x = inputs["x"][:] + inputs["e"][comm.rank] if comm.size > 1 else inputs["x"][:]
+        eb.add_misfit(x**2 / comm.size)
+
+    noise = np.random.default_rng(0).random((ranks, 24))
+    result = forward(model, {"x": X, "e": noise}, ranks=ranks, interpret=True)
+    assert result.misfit == pytest.approx(np.sum((X + noise) ** 2) / ranks, rel=1e-14)
+
+
+def test_a_term_at_each_end_of_a_channel_counts_twice_with_no_one_rank(forward):
+    model = needs_two(lambda comm, k: k if comm.rank in (0, comm.size - 1) else 0.0)
+    misfit = forward(model, INPUTS, ranks=4, interpret=True).misfit
+    assert misfit == pytest.approx(np.sum(np.sin(X) + X**2) + 2 * INPUTS["k"] ** 2, rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="no other count shows what is shared")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_a_model_on_its_fewest_ranks_may_have_a_prior(forward):
+    forward(needs_two(PRIORS["bare"]), INPUTS, ranks=2, interpret=True)

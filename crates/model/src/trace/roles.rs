@@ -41,26 +41,24 @@ pub(super) fn may_lack_a_role(fewer: &Trace, job: &Trace) -> bool {
 /// server gets its first worker, or one component is joined by another. A master that is alone does
 /// its workers' part, and so does less once it has one.
 pub(super) fn lacks_a_role(fewer: &Trace, next: &Trace) -> bool {
-    heirs(fewer, next).is_some_and(|[old, added]| {
-        let old = Vec::from_iter(old.into_iter().map(role));
-        added.into_iter().any(|rank| is_another_role(&role(rank), &old))
-    })
-}
-
-pub(super) fn keeps_its_work(fewer: &Trace, next: &Trace) -> bool {
-    heirs(fewer, next).is_some()
-}
-
-/// The ranks of `next` that each do all that one of the `fewer` does, and then its other ranks.
-fn heirs<'a>(fewer: &Trace, next: &'a Trace) -> Option<[Vec<&'a RankProgram>; 2]> {
     let [after, before] = formulas([next, fewer]);
     let mut added = Vec::from_iter(next.program.ranks.iter().zip(&after));
     let mut old = Vec::new();
     for (rank, formula) in fewer.program.ranks.iter().zip(&before) {
         let keeps = |&(other, its): &(&RankProgram, _)| does_all_of((other, its), (rank, formula));
-        old.push(added.remove(added.iter().position(keeps)?).0);
+        let Some(place) = added.iter().position(keeps) else { return false };
+        old.push(role(added.remove(place).0));
     }
-    Some([old, added.into_iter().map(|(rank, _)| rank).collect()])
+    added.iter().any(|(rank, _)| is_another_role(&role(rank), &old))
+}
+
+/// Whether a rank does more at some line than each of the `others`, which all go through it.
+pub(super) fn does_more(rank: &RankProgram, others: &[RankProgram]) -> bool {
+    let amount = |insts: &VecDeque<(&Inst, u64)>| insts.iter().map(|x| x.1).sum::<u64>();
+    let others = Vec::from_iter(others.iter().map(work));
+    work(rank).iter().any(|(deed, insts)| {
+        others.iter().all(|other| other.get(deed).is_some_and(|x| amount(x) < amount(insts)))
+    })
 }
 
 /// Whether a rank does each thing that another does, at that line, on arrays as large, and with the

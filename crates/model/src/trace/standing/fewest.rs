@@ -61,7 +61,8 @@ fn needs_less_alone(
         let [ours, theirs] = [fewer, job].map(|x| own::lines_of_terms(x).concat());
         theirs.iter().all(|line| ours.contains(line))
             && coverage.is_met_but_for(fewer, &two.program.ranks[0])
-            && !roles::keeps_its_work(fewer, two)
+            && coverage.is_met_by(two)
+            && roles::does_more(&fewer.program.ranks[0], &two.program.ranks)
     };
     Ok(match job.program.ranks.len() {
         2 => is_shared(job),

@@ -352,12 +352,15 @@ fn gathered_by_hand(entries: &[Entry], subtotals: &FxHashSet<Type>) -> impl Iter
     adders.into_iter().filter(|(_, ranks)| ranks.len() == 1).map(|(line, _)| line)
 }
 
-/// If the job to compare with has several ranks, what they add alike is left to the first.
+/// If the job to compare with has several ranks, what they add alike is left to the first. As many
+/// ranks in both jobs show no copy, though: they may be the two ends of a channel.
 fn count_once_in_serial(group: &mut Vec<Entry>) {
     let start = group.partition_point(|entry| entry.rank.is_some());
     let ranks = Vec::from_iter(group[start..].chunk_by(|a, b| std::ptr::eq(a.survey, b.survey)));
     let weight = |entries: &[Entry]| entries.iter().map(Entry::weight).sum::<f64>();
+    let adders = group[..start].chunk_by(|a, b| a.rank == b.rank).count();
     if let [first, rest @ ..] = &ranks[..]
+        && (adders != ranks.len() || first[0].is_total())
         && first[0].kind() == Kind::Whole
         && rest.iter().all(|other| weight(other) == weight(first))
     {
