@@ -70,6 +70,26 @@ def test_a_comparison_with_more_ranks_outlives_its_lead(cluster, desk):
     assert tight["rank_check"].endswith("too large, but with a run on 5 ranks")
 
 
+@pytest.mark.parametrize("leak", [0.0, 1e-4])
+def test_a_comparison_on_ranks_of_its_own_outlives_a_node_in_each_sweep(cluster, desk, leak):
+    inputs = desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 2000, "leak": leak})
+    job = cluster.submit(inputs, MODEL, wrt="x", memory="1.75MiB", max_recompute=6, disk=0)
+    for sweep, seat in ("forward", 0), ("reverse", -1):
+        before = job.checkpointed(sweep)
+        lost = before["nodes"][seat]
+        with cluster.without(cluster.nodes[lost], SIGKILL):
+            job.resumed(before, without=lost)
+    if leak:
+        done = ebbtide("wait", job.id, cluster=cluster.folder)
+        assert done.returncode == 1 and "on 6 ranks and" in done.stderr
+        assert "on 25 ranks" in done.stderr
+    else:
+        roomy = {"ranks": 6, "wrt": "x", "out": desk.folder / "a.npz", "fresh": True}
+        tight = job.checksum(), cluster.ask("result", job.id, out=desk.folder / "b.npz")
+        assert "too large, but with a run on 25 ranks" in tight[1]["rank_check"]
+        assert tight[0] == cluster.ask("gradient", MODEL, inputs, **roomy)["checksum"]
+
+
 def test_the_command_warns_of_an_undecided_result(desk):
     def model(comm, inputs):
         own = inputs["x"][12 * comm.rank : 12 * (comm.rank + 2 // comm.size)]

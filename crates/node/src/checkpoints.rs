@@ -212,7 +212,7 @@ impl Lead {
         let shared = stored.as_ref().filter(|stored| stored.stage == reached.stage);
         let fixed = shared.map_or(capture.fixed, |shared| shared.group);
         manifest.fixed = shared.map_or(manifest.fixed, |shared| shared.pieces.clone());
-        let ranks = self.allocation.spec.ranks as usize;
+        let ranks = self.ranks.load(Relaxed) as usize;
         assert!(
             manifest.fixed.len() == ranks && manifest.moving.len() == ranks,
             "a rank is missing"

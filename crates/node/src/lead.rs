@@ -46,6 +46,8 @@ pub struct Lead {
     pub has_checkpoint: AtomicBool,
     /// That of the compiled job, once it is ready.
     pub fallen_back: AtomicU32,
+    /// Those of its plan, which has more than the job if its comparison has ranks of its own.
+    pub ranks: AtomicU32,
     /// By seat.
     pub seat_statuses: watch::Sender<Vec<SeatStatus>>,
     pub timesheet: Mutex<Timesheet>,
@@ -81,6 +83,7 @@ impl Node {
             has_checkpoint: (!allocation.resume.is_empty()).into(),
             fallen_back: AtomicU32::new(0),
             timesheet: Mutex::default(),
+            ranks: AtomicU32::default(),
             seats_of_workers: Mutex::default(),
             allocation,
         };
@@ -170,7 +173,9 @@ impl Lead {
     async fn start(&self, ready: &PreparedJob, resume: &Manifests) -> Result<(), EpochError> {
         let planned = &ready.planned;
         let Allocation { job, spec, seats, .. } = &self.allocation;
-        let mut placement = vec![0; spec.ranks as usize];
+        let mut placement =
+            vec![0; planned.workers.iter().map(|portion| portion.pieces.len()).sum()];
+        self.ranks.store(placement.len() as u32, Relaxed);
         let mut portions = vec![BTreeMap::new(); seats.len()];
         for (worker, portion) in (0..).zip(&planned.workers) {
             portion.pieces.keys().for_each(|&rank| placement[rank as usize] = worker);

@@ -2,7 +2,7 @@
 
 mod fallback;
 
-pub use fallback::lacks_room;
+pub use fallback::next_choice;
 
 use super::Node;
 use super::compiled::Entries;

@@ -3,7 +3,7 @@
 use super::Node;
 use super::compiled::Entries;
 use super::epoch_error::EpochError;
-use super::preparation::lacks_room;
+use super::preparation::next_choice;
 use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Prospect;
@@ -88,11 +88,11 @@ impl Node {
                 options.free_disk_bytes.get_or_insert(roomiest.saturating_mul(seats.len() as u64));
                 let room = Room { options: options.clone(), seats: seats.clone() };
                 let mut worker =
-                    WorkerProcess::start(&*self.host, Order::Screen(job.summary, room))?;
+                    WorkerProcess::start(&*self.host, Order::Screen(job.summary.clone(), room))?;
                 // The job's lead will then find it in the store.
                 match futures::join!(worker.answer(), OptionFuture::from(keeping)).0 {
-                    Err(failure) if job.has_fallback && lacks_room(&failure) => {
-                        entries.fallen_back += 1
+                    Err(failure) if let Some(next) = next_choice(&job, &failure) => {
+                        entries.fallen_back = next
                     }
                     answer => break answer,
                 }

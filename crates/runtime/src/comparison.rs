@@ -1,4 +1,4 @@
-//! Holds a job's answer against that of its reference, which is the same model on fewer ranks.
+//! Holds a job's answer against that of its reference, which is the same model on other ranks.
 
 use crate::{ModelFailure, Outcome, Tensor};
 use ebbtide_ir::{ExactSum, Rank, RankCount, Reference, Run, outputs_text};
@@ -25,6 +25,8 @@ const MARGIN: f64 = 256.0;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Compared {
     pub ranks: u32,
+    /// The plan has more if the later runs have ranks of their own.
+    pub job_ranks: u32,
     /// The runs that follow the job's own, each with its first phase.
     pub runs: Vec<(Run, usize)>,
     pub(crate) advice: Arc<str>,
@@ -47,6 +49,8 @@ pub struct Tally {
     input_sizes: BTreeMap<Arc<str>, f64>,
     /// The first. It ends nothing, since a right model may lack the room to run on fewer ranks.
     pub failed_check: Option<ModelFailure>,
+    /// Whether one failed in the serial run, which then shows nothing.
+    pub is_serial_void: bool,
 }
 
 impl Tally {
@@ -69,6 +73,7 @@ impl Tally {
         self.terms += other.terms;
         self.leverage = self.leverage.hypot(other.leverage);
         other.input_sizes.iter().for_each(|(name, &most)| self.note_size(name, most));
+        self.is_serial_void |= other.is_serial_void;
         self.failed_check = self.failed_check.take().or_else(|| other.failed_check.clone());
     }
 }
@@ -86,7 +91,7 @@ pub(crate) struct Comparison {
 impl Comparison {
     /// Fails if the misfits or the gradients differ. It takes the reference's outputs out of the
     /// job's, and only names those that differ, since an output may be about the ranks themselves.
-    pub fn conclude(&self, job: &mut Outcome, ranks: usize) -> Result<(), ModelFailure> {
+    pub fn conclude(&self, job: &mut Outcome) -> Result<(), ModelFailure> {
         let outputs = std::mem::take(&mut job.outputs).into_iter();
         let theirs: BTreeMap<_, _>;
         (job.outputs, theirs) = outputs.partition(|(name, _)| Reference::original(name) == &**name);
@@ -94,27 +99,35 @@ impl Comparison {
             !theirs.get(&Run::Reference.alias(name)).is_some_and(|x| agree(&job.outputs[*name], x))
         };
         let others = Vec::from_iter(job.outputs.keys().filter(differs).cloned());
-        let verdict = self.judge(job, ranks);
+        let verdict = self.judge(job);
         if let (Err(_), Some(failure)) = (&verdict, &self.tally.failed_check) {
             job.rank_check = Some(format!("not compared, since a check failed: {failure}"));
             return Ok(());
         }
-        job.rank_check = match verdict? {
-            Some(why) => Some(format!("undecided: {why}")),
-            None if others.is_empty() => None,
-            None => Some(format!(
-                "{}, which has other numbers for {}",
-                self.plan.note,
-                outputs_text(&others)
-            )),
-        };
+        let mut note = self.plan.note.to_string();
+        if !others.is_empty() {
+            note += &format!(", which has other numbers for {}", outputs_text(&others));
+        }
+        if self.has_serial() {
+            note += ". Only its misfit was compared with one rank";
+        }
+        let undecided = verdict?.map(|why| format!("undecided: {why}"));
+        job.rank_check = undecided.or((note != *self.plan.note).then_some(note));
         Ok(())
+    }
+
+    fn has(&self, run: Run) -> bool {
+        self.plan.runs.iter().any(|&(other, _)| other == run)
+    }
+
+    fn has_serial(&self) -> bool {
+        self.has(Run::Serial) && !self.tally.is_serial_void
     }
 
     /// Fails if the answers differ. If rounding or ties may explain that, as near a perfect fit or
     /// in a chaotic model, it gives the reason why it could not decide.
-    fn judge(&self, job: &Outcome, ranks: usize) -> Result<Option<String>, ModelFailure> {
-        let (ours, theirs) = (RankCount(ranks), RankCount(self.plan.ranks as usize));
+    fn judge(&self, job: &Outcome) -> Result<Option<String>, ModelFailure> {
+        let [ours, theirs] = [self.plan.job_ranks, self.plan.ranks].map(|x| RankCount(x as usize));
         let mut undecided = None;
         let mut weigh = |what: &str, how: String, [gap, size, rounding, nudge]: [f64; 4]| {
             let why = match () {
@@ -135,8 +148,7 @@ impl Comparison {
         };
 
         let Tally { leverage, terms, .. } = self.tally;
-        let [reference, own, nudged] = self.tally.misfits.each_ref().map(ExactSum::round);
-        let is_nudged = self.plan.runs.iter().any(|&(run, _)| run == Run::Nudged);
+        let [reference, own, nudged, serial] = self.tally.misfits.each_ref().map(ExactSum::round);
         let (found, wanted) = (job.misfit, reference + own);
         let misfit = found.abs().max(wanted.abs());
         // A misfit of squares is rounded as its residuals are, which are about its root. That takes
@@ -146,8 +158,12 @@ impl Comparison {
             + INPUT_ROUNDING * leverage
             + may_fit * (RESIDUE + ROUNDING * misfit.sqrt());
         let how = format!("it is {found:?} on {ours} and {wanted:?} on {theirs}");
-        let nudge = if is_nudged { (nudged - reference).abs() } else { 0.0 };
+        let nudge = if self.has(Run::Nudged) { (nudged - reference).abs() } else { 0.0 };
         weigh("the misfit", how, [(found - wanted).abs(), misfit, rounding, nudge])?;
+        if self.has_serial() {
+            let how = format!("it is {found:?} on {ours} and {:?} on 1 rank", serial + own);
+            weigh("the misfit", how, [(found - (serial + own)).abs(), misfit, rounding, nudge])?;
+        }
         let noise = if found == wanted {
             0.0
         } else {

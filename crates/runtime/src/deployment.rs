@@ -2,7 +2,7 @@
 //! those read.
 
 use crate::{Error, Graph, Size, blocks_read};
-use ebbtide_ir::{ClassedProgram, Member, Op, RankProgram};
+use ebbtide_ir::{ClassedProgram, Op, RankProgram};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -146,15 +146,29 @@ pub fn blocks_to_deliver(
         reads
     };
     let classes: Vec<_> = program.classes.par_iter().map(only_reads).collect();
-    let of_rank = |(rank, member): (usize, &Member)| {
-        let mut reads = classes[member.class as usize].clone();
-        member.bind(&mut reads.main);
-        let reference = program.reference.as_ref().and_then(|reference| reference.ranks.get(rank));
-        reads.main.insts.extend(reference.into_iter().flat_map(|x| only_reads(x).main.insts));
+    let of_job = |rank: usize| {
+        let member = &program.ranks[rank];
+        let mut reads = classes[member.class as usize].main.clone();
+        member.bind(&mut reads);
+        reads.insts
+    };
+    let teams = program.teams();
+    let of_rank = |rank: usize| {
+        let mut reads = RankProgram::default();
+        reads
+            .main
+            .insts
+            .extend((rank < program.ranks.len()).then(|| of_job(rank)).into_iter().flatten());
+        for (run, team) in teams.iter().filter(|(_, team)| team.contains(&rank)) {
+            reads
+                .main
+                .insts
+                .extend(only_reads(&program.rank_of(*run, rank - team.start)).main.insts);
+        }
         let inputs = program.inputs.iter().filter(|(_, ty)| ty.elements() <= most);
         inputs.map(|(name, ty)| (name.clone(), blocks_read(&reads, name, &ty.shape, len))).collect()
     };
-    program.ranks.par_iter().enumerate().map(of_rank).collect()
+    (0..program.joined_ranks()).into_par_iter().map(of_rank).collect()
 }
 
 #[cfg(test)]

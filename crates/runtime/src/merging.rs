@@ -7,7 +7,7 @@
 use crate::comparison::{Comparison, Tally, norm};
 use crate::rank::{Contribution, Entry};
 use crate::{Error, ModelFailure, Outcome, Plan, Share, Tensor};
-use ebbtide_ir::{ExactSum, Rank, Reference, add_selected, write_selected};
+use ebbtide_ir::{ExactSum, Rank, Reference, Run, add_selected, write_selected};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -129,7 +129,8 @@ impl Merger {
             outcome.gradients.insert(name.clone(), filled(plan.inputs[name].shape.to_vec(), 0.0)?);
         }
         let comparison = plan.compared.clone().map(|plan| {
-            let zeros = plan.runs.iter().flat_map(|(run, _)| {
+            let runs = plan.runs.iter().filter(|(run, _)| *run != Run::Serial);
+            let zeros = runs.flat_map(|(run, _)| {
                 outcome.gradients.iter().map(|(name, zeros)| (run.alias(name), zeros.clone()))
             });
             let gradients = zeros.collect();
@@ -194,7 +195,7 @@ impl Merger {
             }
         }
         if let Some(comparison) = &self.comparison {
-            comparison.conclude(&mut self.outcome, self.ranks.len())?;
+            comparison.conclude(&mut self.outcome)?;
         }
         let outputs = self.outcome.outputs.values_mut().flat_map(|output| &mut output.elements);
         outputs.filter(|x| x.is_nan()).for_each(|x| *x = f64::NAN);

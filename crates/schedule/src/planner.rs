@@ -61,7 +61,7 @@ pub struct Refusal {
     /// Whether a loop's steps are grouped, which takes more memory than running them as written.
     #[serde(default)]
     pub is_grouped: bool,
-    /// Whether the sizes include a run on fewer ranks, with which the job is compared.
+    /// Whether the sizes include a run on other ranks, with which the job is compared.
     #[serde(default)]
     pub is_compared: bool,
 }
@@ -97,7 +97,7 @@ impl fmt::Display for Refusal {
         if self.is_compared {
             write!(
                 f,
-                ". That includes the run on fewer ranks with which the job is compared, which a \
+                ". That includes the run on other ranks with which the job is compared, which a \
                  model that was traced with `compare=False` leaves out"
             )?;
         }

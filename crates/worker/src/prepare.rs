@@ -16,7 +16,9 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
     let Compilation { program, ranks, goal, fuses, fallen_back } = compilation;
     let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
     let mut program: ClassedProgram = PROGRAM.decode(&program).map_err(unreadable)?;
-    (0..fallen_back).for_each(|_| program.fall_back());
+    let is_gradient = goal != ebbtide_runtime::Goal::Forward;
+    let fallbacks = program.fallbacks(is_gradient);
+    program.fall_back(fallen_back, is_gradient);
     if program.ranks.len() != ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
     }
@@ -32,7 +34,7 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
         shaped_by: program.shaped_by.clone(),
         result_bytes: job.summary.result.least_bytes,
         fallen_back,
-        has_fallback: program.has_fallback(),
+        fallbacks,
     };
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));

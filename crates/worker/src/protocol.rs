@@ -106,7 +106,7 @@ pub struct Compilation {
     pub ranks: u32,
     pub goal: Goal,
     pub fuses: bool,
-    /// How many of the divisions that the job could be compared with it passes over.
+    /// Which of its fallbacks the job is compared with, or 0 for its reference.
     pub fallen_back: u32,
 }
 
@@ -126,8 +126,8 @@ pub struct Compiled {
     pub result_bytes: u64,
     /// As in its [`Compilation`].
     pub fallen_back: u32,
-    /// Whether it could be compared with more ranks, each of which needs less memory.
-    pub has_fallback: bool,
+    /// What else it could be compared with, in less memory.
+    pub fallbacks: ebbtide_ir::Fallbacks,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

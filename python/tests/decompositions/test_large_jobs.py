@@ -48,16 +48,55 @@ def test_a_budget_with_no_room_for_any_comparison_is_refused_with_one_that_works
     with pytest.raises(eb.Refused, match="with which the job is compared") as refusal:
         forward(program, LONG, memory="1MiB", interpret=True)
     least = str(refusal.value).split("the job needs ")[1].split()[0]
-    with pytest.warns(UserWarning, match=f"{TOO_LARGE} 3 ranks"):
+    with pytest.warns(UserWarning, match=f"{TOO_LARGE} 9 ranks"):
         forward(program, LONG, memory=least, interpret=True)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="both runs are in memory at once")
-def test_a_budget_that_fits_the_jobs_own_ranks_has_room_to_compare(forward):
+def least_memory(run, program, **options):
     with pytest.raises(eb.Refused) as refusal:
-        forward(eb.trace(rod(), LONG, ranks=2, compare=False), LONG, memory="1MiB", interpret=True)
-    least = str(refusal.value).split("the job needs ")[1].split()[0]
-    forward(rod(), LONG, ranks=2, memory=least, interpret=True)
+        run(program, LONG, memory="1KiB", interpret=True, **options)
+    return str(refusal.value).split("the job needs ")[1].split()[0]
+
+
+def test_a_budget_that_fits_the_jobs_own_ranks_has_room_to_compare(forward):
+    least = least_memory(forward, eb.trace(rod(), LONG, ranks=2, compare=False))
+    with pytest.warns(UserWarning, match=f"{TOO_LARGE} 9 ranks"):
+        forward(rod(), LONG, ranks=2, memory=least, interpret=True)
+    assert_refused(forward, rod(swaps_ends=True), 2, LONG, memory=least)
+
+
+def solver(comm, inputs):
+    def apply(x):
+        return along_a_rod(comm, x, -inputs["k"])
+
+    x = inputs["x"][share(comm, 240_000)]
+    eb.add_misfit(eb.conjugate_gradient(comm, apply, x, tolerance=0.1, most=2000) ** 2)
+
+
+def relay(comm, inputs):
+    """It has open receives, peers that are traced, teams, a third run and terms of its own."""
+
+    def step(t, n):
+        comm.send(t[:1] * 0 + comm.rank, (comm.rank + n + 1) % comm.size)
+        status = eb.Status()
+        sender = comm.recv((1,), eb.ANY_SOURCE, status=status)
+        eb.check(status.source == sender[0], "the source is another rank")
+        eb.check(team.allreduce(1.0) == team.size, "the team has other members")
+        return along_a_rod(comm, t, inputs["k"]) / (1 + 1e-9 * comm.allreduce(t.sum()))
+
+    x, team = inputs["x"][share(comm, len(inputs["x"]))], comm.split(comm.rank % 2)
+    t = eb.time_loop(step, x, 9, until=lambda t: comm.sum(t) < 0.999 * comm.sum(x))
+    eb.add_misfit(t**2)
+    eb.add_misfit(t[0], own=True)
+
+
+@pytest.mark.parametrize("model", [rod(steps=20), solver, relay], ids=["rod", "solver", "relay"])
+def test_the_least_budget_of_a_gradient_has_room_to_compare(gradient, model):
+    alone, options = eb.trace(model, LONG, ranks=3, compare=False), {"wrt": "k", "interpret": True}
+    least = least_memory(gradient, alone, wrt="k")
+    with pytest.warns(UserWarning, match=f"{TOO_LARGE} 4 ranks"):
+        tight = gradient(model, LONG, ranks=3, memory=least, **options)
+    assert tight.checksum == gradient(alone, LONG, **options).checksum
 
 
 def test_a_right_model_that_looks_wrong_runs_with_no_room_for_one_rank(forward):
@@ -104,6 +143,30 @@ def with_a_shared_mistake(steps):
 
 def test_a_mistake_that_all_counts_share_is_found_in_a_very_large_job(forward):
     assert_refused(forward, with_a_shared_mistake(10**6), 8, {"x": np.ones(100_000), "k": 0.1})
+
+
+def test_a_mistake_that_all_counts_share_is_found_with_room_for_a_forward_run(gradient):
+    def model(comm, inputs, is_wrong=True):
+        rod(steps=200)(comm, inputs)
+        if comm.rank == 0:
+            comm.send(inputs["k"] * (comm.size == 1 or not is_wrong), 0)
+            eb.add_misfit(comm.recv((), 0))
+
+    inputs, options = {"x": LONG["x"][:50_000], "k": 0.1}, {"wrt": "k", "memory": "6MiB", "disk": 0}
+    assert_refused(gradient, model, 8, inputs, **options)
+    with pytest.warns(UserWarning, match=f"{TOO_LARGE} .* Only its misfit was compared with one"):
+        gradient(lambda *given: model(*given, False), inputs, ranks=8, interpret=True, **options)
+
+
+def test_a_check_that_fails_only_on_one_rank_excuses_no_mistake(gradient):
+    def model(comm, inputs, swaps_ends=True):
+        eb.check(inputs["k"] * comm.size > 0.15, "there is no room")
+        rod(swaps_ends, steps=200)(comm, inputs)
+
+    inputs, options = {"x": LONG["x"][:50_000], "k": 0.1}, {"wrt": "k", "memory": "6MiB", "disk": 0}
+    assert_refused(gradient, model, 8, inputs, **options)
+    with pytest.warns(UserWarning, match=rf"{TOO_LARGE} \d+ ranks$"):
+        gradient(lambda *given: model(*given, False), inputs, ranks=8, interpret=True, **options)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only one rank can show it")

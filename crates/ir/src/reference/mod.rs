@@ -1,11 +1,14 @@
-//! A second division of a job among fewer ranks, whose answer the job's must agree with.
+//! A second division of a job among other ranks, whose answer the job's must agree with.
 //!
 //! They run as one program, which `join` makes. So schedules, checkpoints and recoveries cover both,
 //! and know of neither.
 
+mod fallback;
 mod join;
 mod nudge;
+mod team;
 
+pub use fallback::Fallbacks;
 pub use nudge::chain_at;
 
 use crate::*;
@@ -43,7 +46,8 @@ pub struct Reference {
     pub ranks: Vec<RankProgram>,
     /// Where to look if the answers differ.
     pub advice: Arc<str>,
-    /// Divisions among more and more ranks. A job takes the first that it has the memory for.
+    /// Divisions among more and more ranks. A job takes the first that it has the memory for. The
+    /// last may have more ranks than the job.
     #[serde(default)]
     pub fallbacks: Vec<Division>,
     /// The lines whose terms are each rank's own. The reference takes them from the job's ranks.
@@ -52,6 +56,9 @@ pub struct Reference {
     /// The lines at which the division decides how a sum is rounded, or how a tie is shared.
     #[serde(default)]
     pub delicate_lines: Vec<Arc<str>>,
+    /// The model on one rank, if a job that has fallen back still has room for its forward run.
+    #[serde(skip)]
+    pub serial: Option<Division>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,7 +67,7 @@ pub struct Division {
     pub ranks: Vec<RankProgram>,
 }
 
-/// What may follow the job's own run, in this order.
+/// What may follow the job's own run.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Run {
     /// The model on fewer ranks, without the terms that are each rank's own.
@@ -69,10 +76,12 @@ pub enum Run {
     OwnTerms,
     /// The reference again, with its delicate lines nudged. It shows how much they can matter.
     Nudged,
+    /// The model on one rank, with no gradient, beside a reference that has more.
+    Serial,
 }
 
 impl Run {
-    pub const COUNT: usize = 3;
+    pub const COUNT: usize = 4;
 
     /// Its name for an input or an output.
     pub fn alias(self, name: &str) -> Arc<str> {
@@ -86,10 +95,12 @@ impl Reference {
         name.trim_start_matches(ALIAS)
     }
 
+    /// In their order.
     pub fn runs(&self) -> impl Iterator<Item = Run> + use<> {
         let own = (!self.own_lines.is_empty()).then_some(Run::OwnTerms);
         let nudged = (!self.delicate_lines.is_empty()).then_some(Run::Nudged);
-        [Some(Run::Reference), own, nudged].into_iter().flatten()
+        let serial = self.serial.is_some().then_some(Run::Serial);
+        [serial, Some(Run::Reference), own, nudged].into_iter().flatten()
     }
 
     /// What a result says of the terms that it has compared, given what is said of those alone.
@@ -138,18 +149,5 @@ impl ClassedProgram {
             program.notes.insert(RANK_CHECK.into(), note.into());
         }
         program
-    }
-
-    /// Whether it has another division, for a job that lacks the memory for its reference.
-    pub fn has_fallback(&self) -> bool {
-        self.reference.as_ref().is_some_and(|reference| !reference.fallbacks.is_empty())
-    }
-
-    /// Makes that the reference.
-    pub fn fall_back(&mut self) {
-        if let Some(reference) = self.reference.as_mut().filter(|x| !x.fallbacks.is_empty()) {
-            reference.fall_back();
-            self.notes.insert(RANK_CHECK.into(), reference.note(false).into());
-        }
     }
 }

@@ -39,7 +39,7 @@ impl Display for Program {
         };
         print(f, &self.ranks)?;
         let Some(reference) = &self.reference else { return Ok(()) };
-        let Reference { ranks, advice, fallbacks, own_lines, delicate_lines } = reference;
+        let Reference { ranks, advice, fallbacks, own_lines, delicate_lines, .. } = reference;
         writeln!(f, "\nreference {advice:?} own {own_lines:?} delicate {delicate_lines:?}")?;
         print(f, ranks)?;
         fallbacks

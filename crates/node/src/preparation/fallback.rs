@@ -14,11 +14,18 @@ use ebbtide_worker::{Compiled, Deal, Order, Planned, Room};
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 
-pub fn lacks_room(failure: &EpochError) -> bool {
+fn lacks_room(failure: &EpochError) -> bool {
     matches!(
         failure,
         EpochError::Fatal(Error::Refused(_) | Error::Job(Refused(_)) | Error::Full(_))
     )
+}
+
+/// What to compare the job with next, if that may cure the failure.
+pub fn next_choice(job: &Compiled, failure: &EpochError) -> Option<u32> {
+    let is_budget_short =
+        matches!(failure, EpochError::Fatal(Error::Job(Refused(refusal))) if !refusal.of_machines);
+    job.fallbacks.after(job.fallen_back, !is_budget_short).filter(|_| lacks_room(failure))
 }
 
 impl Lead {
@@ -29,7 +36,7 @@ impl Lead {
         mut job: Compiled,
         earlier: &Option<Deal>,
     ) -> Result<(Compiled, Option<Planned>), EpochError> {
-        if !job.has_fallback {
+        if job.fallbacks.after(0, false).is_none() {
             return Ok((job, None));
         }
         let resumed = self.manifests().await?.values().flatten().map(|it| it.fallen_back).next();
@@ -39,18 +46,28 @@ impl Lead {
                 job = entries.compiled().await?.0;
             }
             // A job with checkpoints would rather wait for its machines than start again.
-            if !job.has_fallback || resumed.is_some() || self.could_fit(&job).await? {
-                match self.plan(&job, earlier.clone()).await {
-                    Err(failure) if job.has_fallback && lacks_room(&failure) => {}
-                    // The usual plan leaves a rank's room on each machine, which the ranks may need.
-                    Err(failure) if lacks_room(&failure) => {
-                        let all = self.room().0.iter().map(|seat| seat.memory_bytes).sum();
-                        break self.plan_within(all, &job, None).await.map_err(|_| failure)?;
+            if resumed.is_none()
+                && job.fallbacks.after(job.fallen_back, false).is_some()
+                && let Err(failure) = self.screen_alone(&job).await
+            {
+                match next_choice(&job, &failure) {
+                    Some(next) => {
+                        entries.fallen_back = next;
+                        continue;
                     }
-                    planned => break planned?,
+                    None if !lacks_room(&failure) => return Err(failure),
+                    None => {}
                 }
             }
-            entries.fallen_back += 1;
+            entries.fallen_back = match self.plan(&job, earlier.clone()).await {
+                Err(failure) if let Some(next) = next_choice(&job, &failure) => next,
+                // The usual plan leaves a rank's room on each machine, which the ranks may need.
+                Err(failure) if lacks_room(&failure) => {
+                    let all = self.room().0.iter().map(|seat| seat.memory_bytes).sum();
+                    break self.plan_within(all, &job, None).await.map_err(|_| failure)?;
+                }
+                planned => break planned?,
+            };
         };
         if resumed.is_some_and(|resumed| resumed != job.fallen_back) {
             let reason = "it has no room for the comparison in its checkpoints, so it starts again";
@@ -60,8 +77,8 @@ impl Lead {
         Ok((job, Some(planned)))
     }
 
-    /// Whether the machines that are up would have room for the job, if it had them to itself.
-    async fn could_fit(&self, job: &Compiled) -> Result<bool, EpochError> {
+    /// Fails if the machines that are up would have no room for the job, though it had them to itself.
+    async fn screen_alone(&self, job: &Compiled) -> Result<(), EpochError> {
         let spec = &self.allocation.spec;
         let mut wholes = {
             let known = self.node.known.borrow();
@@ -71,16 +88,13 @@ impl Lead {
         wholes.sort_by_key(|whole| Reverse(whole.memory_bytes));
         wholes.truncate(spec.layout.machines.unwrap_or(usize::MAX).min(spec.ranks as usize));
         if wholes.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         let (seats, own_bytes) = self.room_in(&wholes);
         let all = own_bytes * u64::from(spec.ranks);
         let machine_bytes = Some(spec.options.machine_bytes.unwrap_or(all).min(all));
         let room = Room { options: Options { machine_bytes, ..spec.options.clone() }, seats };
         let order = Order::Screen(job.summary.clone(), room);
-        match WorkerProcess::start(&*self.node.host, order)?.answer().await {
-            Err(failure) if lacks_room(&failure) => Ok(false),
-            answer => answer.map(|_| true),
-        }
+        WorkerProcess::start(&*self.node.host, order)?.answer().await.map(drop)
     }
 }

@@ -7,10 +7,12 @@ use crate::code::Sizes;
 use crate::{Compared, Error};
 use ebbtide_comm::{Gather, MOST_STEPS};
 use ebbtide_compiler::{CompiledClasses, compile_classes};
-use ebbtide_ir::{ClassedProgram, Member, Op, Reference, Sweeps, Type};
+use ebbtide_ir::{Block, ClassedProgram, Group, Member, Op, Rank, Reference, Run, Sweeps, Type};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// A program that has been verified, differentiated, fused and accounted for.
@@ -57,10 +59,11 @@ impl CompiledJob {
         program.classes.iter().try_for_each(limits::check)?;
         let wrt = wrt(program, goal)?;
         let (inputs, compared) = (program.inputs.clone(), compared(program));
-        let runs = program.reference.iter().flat_map(Reference::runs);
+        let runs =
+            program.reference.iter().flat_map(Reference::runs).filter(|&run| run != Run::Serial);
         let aliases = runs.flat_map(|run| wrt.iter().map(move |name| run.alias(name)));
         let both = Vec::from_iter(wrt.iter().cloned().chain(aliases));
-        let program = &*program.joined();
+        let (teams, program) = (teams(program), &*program.joined());
         let compiled = compile_classes(program, &both, fuses).map_err(Error::invalid)?;
         let result = ResultSize::new(program, &compiled, &both);
         let CompiledClasses { classes, ranks: members, source } = compiled;
@@ -72,7 +75,9 @@ impl CompiledJob {
         for (now, before) in members.iter().zip(&program.ranks) {
             backlogs[now.class as usize] = traced[before.class as usize];
         }
-        let account = |(sweeps, backlog)| Account::new(sweeps, &program.inputs, &sizes, backlog);
+        let account = |(sweeps, backlog)| {
+            Account::new(&as_if_alone(sweeps, &teams), &program.inputs, &sizes, backlog)
+        };
         let accounts: Vec<_> = classes.par_iter().zip(backlogs).map(account).collect();
         let summary = Summary {
             wrt,
@@ -102,7 +107,50 @@ fn compared(program: &ClassedProgram) -> Option<Compared> {
     let Reference { ranks, advice, .. } = program.reference.as_ref()?;
     let note = ebbtide_ir::rank_check(&program.notes, program.ranks.len()).into();
     let (ranks, runs) = (ranks.len() as u32, program.later_runs());
-    Some(Compared { ranks, runs, advice: advice.clone(), note })
+    Some(Compared {
+        ranks,
+        job_ranks: program.ranks.len() as u32,
+        runs,
+        advice: advice.clone(),
+        note,
+    })
+}
+
+/// The first phase and the ranks of the job's own run and of each later one, unless they have all.
+fn teams(program: &ClassedProgram) -> Vec<(usize, Option<Group>)> {
+    let later = program.later_runs().into_iter().zip(program.teams());
+    let later = later.map(|((_, phase), (_, team))| (phase, team));
+    let group = |team: Range<usize>| {
+        let is_part = team.len() < program.joined_ranks();
+        is_part.then(|| Group::Only(team.map(|rank| Rank(rank as u32)).collect()))
+    };
+    let all = [(0, 0..program.ranks.len())].into_iter().chain(later);
+    all.map(|(phase, team)| (phase, group(team))).collect()
+}
+
+/// A sum over all ranks bounds the messages of a solver's loop. So does one over all of a run's.
+fn as_if_alone<'a>(sweeps: &'a Sweeps, teams: &[(usize, Option<Group>)]) -> Cow<'a, Sweeps> {
+    fn widen(block: &mut Block, team: &Group) {
+        for inst in &mut block.insts {
+            match &mut inst.op {
+                Op::StartSum { group, .. } if group == team => *group = Group::All,
+                op @ (Op::Repeat { .. } | Op::When { .. }) => {
+                    op.blocks_mut().for_each(|nested| widen(nested, team));
+                }
+                _ => {}
+            }
+        }
+    }
+    let mut sweeps = Cow::Borrowed(sweeps);
+    for p in 0..sweeps.phases.len() {
+        if let Some((_, Some(team))) = teams.iter().rfind(|(first, _)| *first <= p) {
+            let ebbtide_ir::Phase { first, reverse, .. } = &mut sweeps.to_mut().phases[p];
+            let reverse =
+                reverse.iter_mut().flat_map(|r| [&mut r.again, &mut r.start, &mut r.step]);
+            reverse.chain([first]).for_each(|block| widen(block, team));
+        }
+    }
+    sweeps
 }
 
 fn phases(program: &ClassedProgram, classes: &[Sweeps]) -> Result<Vec<PhaseSummary>, Error> {

@@ -139,12 +139,21 @@ pub struct Piece {
 
 pub fn prepare(program: &impl AsClasses, options: &Options) -> Result<PlannedJob, Error> {
     options.check()?;
-    let mut program = program.as_classes();
+    let (whole, is_gradient) = (program.as_classes(), options.goal != Goal::Forward);
+    let (fallbacks, mut choice) = (whole.fallbacks(is_gradient), 0);
     loop {
+        let mut program = std::borrow::Cow::Borrowed(&*whole);
+        if choice > 0 {
+            program.to_mut().fall_back(choice, is_gradient);
+        }
         let CompiledJob { summary, classes, source } =
             CompiledJob::new(&program, &options.goal, options.compiled)?;
         match summary.plan(options) {
-            Err(Error::Refused(_)) if program.has_fallback() => program.to_mut().fall_back(),
+            Err(Error::Refused(refusal))
+                if let Some(next) = fallbacks.after(choice, refusal.of_machines) =>
+            {
+                choice = next
+            }
             planned => {
                 let mut job = PlannedJob { source, ..planned? };
                 Piece::join(&mut job.pieces, (0..).zip(classes));

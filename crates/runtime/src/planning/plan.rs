@@ -231,7 +231,7 @@ impl fmt::Display for Plan {
         let Self { ranks, steps, recomputed_steps, reverse_estimate, .. } = *self;
         let [fullest, budget, total] =
             [self.rank_bytes, self.budget_bytes, self.total_bytes].map(Size);
-        writeln!(f, "ranks       {ranks}")?;
+        writeln!(f, "ranks       {}", self.compared.as_ref().map_or(ranks, |x| x.job_ranks))?;
         writeln!(f, "steps       {steps}")?;
         if let Some(compared) = &self.compared {
             let count = RankCount(compared.ranks as usize);

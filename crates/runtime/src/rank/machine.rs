@@ -251,6 +251,10 @@ impl Machine {
                         let said = Reference::original(message);
                         if *said == **message || !self.around.plan.is_reference(self.step.number) {
                             return Poll::Ready(Err(self.failure(message, site)));
+                        } else if self.around.plan.run_of(self.step.number)
+                            == Some(ebbtide_ir::Run::Serial)
+                        {
+                            self.ledger.reference.is_serial_void = true;
                         } else if self.ledger.reference.failed_check.is_none() {
                             let failure = self.place(said.into(), site);
                             self.ledger.reference.failed_check = Some(failure);

@@ -6,7 +6,7 @@ use crate::Error;
 use crate::trace::Trace;
 use crate::trace::coverage::Coverage;
 use crate::trace::terms::{self, Findings, hash};
-use ebbtide_ir::{Op, RankProgram};
+use ebbtide_ir::{MAX_RANKS, Op, RankProgram};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
@@ -31,11 +31,14 @@ pub(super) fn other_cuts(
         |&count: &usize| !(2..=count).any(|x| is_factor(&x) && count.is_multiple_of(x));
     let fewer = [ranks / 16, ranks / 4, ranks - 1]
         .map(|about| (about, [(about..ranks).find(is_coprime), (2..=about).rfind(is_factor)]));
+    // These fit wherever the job's own ranks do. A square makes tiles with little halo.
+    let square = (2..).map(|x| x * x).filter(|&count| 8 * count > 9 * ranks).find(is_coprime);
+    let more = [square, Some(2 * ranks)].map(|x| x.filter(|x| 2 * (x + ranks) <= MAX_RANKS));
 
     let (coverage, mut found) = (Coverage::of(fewest), Vec::<Trace>::new());
     let mut patterns = Patterns::of(fewest);
     patterns.keep_those_of(job);
-    for (about, counts) in fewer {
+    for (about, counts) in fewer.into_iter().chain([(ranks, more)]) {
         let last = found.last().unwrap_or(fewest).program.ranks.len();
         for count in counts.into_iter().flatten().filter(|&count| count > last && about > last) {
             if let Ok(mut other) = retrace(count)?

@@ -86,11 +86,15 @@ impl Writer<'_> {
                 (inst.op, inst.args) = (Op::Binary(Max), vec![of_args[0], self.number(NO_COUNT)]);
                 return self.insts.push(inst);
             }
-            Op::Reduce { .. } | Op::Binary(_) => {
+            Op::Reduce { .. } | Op::Binary(Min | Max) => {
                 if is_reduction(&inst.op) && operands[0].is_none() {
                     of_args[0] = self.number(1.0);
                 }
                 self.extreme(inst, &of_args)
+            }
+            Op::Binary(_) => {
+                self.insts.push(inst);
+                self.binary(Max, of_args[0], of_args[1])
             }
             _ => {
                 match inst.op {

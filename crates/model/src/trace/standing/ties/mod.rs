@@ -54,8 +54,8 @@ fn is_reduction(op: &Op) -> bool {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Level {
     Whole,
-    /// It is a part or a shift, which may hold cells of a halo. Their counts were not exchanged, so
-    /// a reduction takes each element for one.
+    /// It is a part or a shift, which may hold cells of a halo whose counts were not exchanged, or it
+    /// repeats an extreme. So a reduction takes each element for one.
     Cut,
     /// It is a function of several extremes, and no extreme itself.
     Mixed,
@@ -133,16 +133,18 @@ impl Stages {
             Op::Scatter { add: false, .. } => highest(&[args[0], args[2]]).map(new),
             Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Reshape | Op::Broadcast => {
                 let (test, args) = args.split_at(usize::from(inst.op == Op::Select));
-                let alike = args.iter().filter(|&&x| tables[x].elements() == out.elements());
+                let least = self.least_counted(inst, tables);
+                let alike = args.iter().filter(|&&x| tables[x].elements() >= least);
                 let alike = Vec::from_iter(alike.filter_map(|x| self.counted.get(x)));
                 let level = alike.iter().map(|counted| counted.level).max()?;
-                let origin = alike[0].origin;
+                let (origin, spreads) = (alike[0].origin, least < out.elements());
                 let is_one = alike.iter().all(|counted| counted.origin == origin);
                 let chooses = matches!(inst.op, Op::Select | Op::Binary(Binary::Min | Binary::Max));
                 Some(match () {
+                    _ if is_one && spreads => new(level.max(Level::Cut)),
                     _ if is_one && (!chooses || alike.len() == 2) => Counted { level, origin },
                     // A test between two extremes gives a tie to one of them.
-                    _ if chooses && (is_one || highest(test).is_none()) => new(level),
+                    _ if chooses && (is_one || highest(test).is_none()) && !spreads => new(level),
                     _ => new(Level::Mixed),
                 })
             }
@@ -150,17 +152,25 @@ impl Stages {
         }
     }
 
+    /// The size of the arguments that an elementwise operation takes counts from. Those that it
+    /// broadcasts give theirs only if no other has any.
+    fn least_counted(&self, inst: &Inst, tables: &Tables) -> usize {
+        let args = inst.args.iter().skip(usize::from(inst.op == Op::Select));
+        let sizes = args.filter(|x| self.counted.contains_key(x)).map(|&x| tables[x].elements());
+        sizes.max().unwrap_or(0)
+    }
+
     fn origin(&self, x: Value) -> Option<Value> {
         self.counted.get(&x).filter(|x| x.level < Level::Mixed).map(|x| x.origin)
     }
 
     /// For each argument of an origin or a place, the origin of its counts, if it takes any from it.
-    fn operands(&self, Inst { op, args, outs, .. }: &Inst, tables: &Tables) -> Vec<Option<Value>> {
+    fn operands(&self, inst @ Inst { op, args, .. }: &Inst, tables: &Tables) -> Vec<Option<Value>> {
         let gives = |position, x: Value| match op {
             _ if tables[x].dtype != DType::Float => false,
             _ if is_reduction(op) => self.counted.get(&x).is_some_and(|x| x.level == Level::Whole),
             Op::Select if position == 0 => false,
-            Op::Select | Op::Binary(_) => tables[x].elements() == tables[outs[0]].elements(),
+            Op::Select | Op::Binary(_) => tables[x].elements() == self.least_counted(inst, tables),
             _ => true,
         };
         let origin = |(position, &x)| self.origin(x).filter(|_| gives(position, x));
