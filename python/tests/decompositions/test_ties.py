@@ -143,6 +143,65 @@ def test_a_tie_excuses_no_mistake(gradient):
     assert_refused(gradient, model, inputs=LEVEL, wrt="f")
 
 
+def rows_of(comm, inputs):
+    return inputs["f"][:, share(comm, 12)]
+
+
+def inner_rows(comm, inputs):
+    tops = rows_of(comm, inputs).max(axis=0)
+    inner = tops[int(comm.rank == 0) : len(tops) - (comm.rank == comm.size - 1)]
+    return comm.allreduce(inner.max(), eb.MAX)
+
+
+def only_in_parallel(comm, inputs):
+    peak = rows_of(comm, inputs).max(axis=0).max()
+    return comm.allreduce(peak, eb.MAX) if comm.size > 1 else peak
+
+
+def cut_to_a_share(comm, inputs):
+    return comm.allreduce(inputs["f"][:].max(axis=0)[share(comm, 12)].max(), eb.MAX)
+
+
+@pytest.mark.parametrize("peak", [inner_rows, only_in_parallel, cut_to_a_share])
+def test_one_rank_decides_which_stages_share_by_counts(gradient, peak):
+    def model(comm, inputs):
+        eb.add_misfit(peak(comm, inputs) * inputs["k"])
+
+    assert_as_on_one_rank(gradient, model, counts=[4])
+
+
+@pytest.mark.parametrize("is_checked_alone", [False, True])
+def test_a_check_of_the_greatest_changes_no_other_derivative(gradient, is_checked_alone):
+    def model(comm, inputs):
+        f = eb.Grid(comm, (12, 12)).read(inputs["f"])
+        high = np.maximum(f[:1].max(axis=0), (inputs["k"] * f[1:]).max(axis=0))
+        eb.add_misfit(high)
+        if is_checked_alone or comm.size > 1:
+            eb.check(comm.allreduce(high.max(), eb.MAX) < 100, "it is too high")
+
+    for ranks in 1, 4:
+        found = gradient(model, {"f": np.ones((3, 12, 12)), "k": 1.0}, wrt="k", ranks=ranks, interpret=True)
+        assert found.gradient["k"] == pytest.approx(72)
+
+
+def test_the_greater_and_the_lesser_of_two_maxima_add_up_to_their_sum(gradient):
+    def model(comm, inputs):
+        a, b = inputs["f"][0].max(), (inputs["k"] * inputs["f"][1:]).max()
+        high, low = (comm.allreduce(pick(a, b), eb.MAX) for pick in (np.maximum, np.minimum))
+        eb.add_misfit(high + low)
+
+    assert gradient(model, LEVEL, wrt="k", interpret=True).gradient["k"] == pytest.approx(1)
+
+
+def test_a_tie_with_an_array_that_all_ranks_hold_fails_no_job(gradient):
+    def model(comm, inputs):
+        peak = np.maximum(rows_of(comm, inputs).max(), inputs["f"][0, -1].max())
+        eb.add_misfit(comm.allreduce(peak, eb.MAX))
+
+    with pytest.warns(UserWarning, match="undecided.* ties"):
+        gradient(model, LEVEL, wrt="f", ranks=4, interpret=True)
+
+
 BY_HAND = {
     "gathered": lambda comm, x: comm.allgather(x).max(),
     "in_teams": lambda comm, x: comm.allreduce(

@@ -10,6 +10,7 @@ use super::{Recorder, Trace, delicate, own, proof};
 use crate::Error;
 use ebbtide_ir::*;
 use fewest::Search;
+use ties::Weighing;
 
 /// The most ranks that are tried for a model that cannot be traced whole on fewer. A job of no more
 /// is compared with its fewest, however long that takes.
@@ -26,12 +27,6 @@ pub(super) type Retrace<'a> = dyn FnMut(usize) -> Result<Result<Trace, String>, 
 
 /// Makes shared terms count once and ties share alike, and gives the program its reference and its note.
 pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
-    let hashes = decide(job, retrace)?;
-    ties::count(job);
-    Ok(hashes)
-}
-
-fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
     let (ranks, [own_lines, lines]) = (job.program.ranks.len(), own::lines_of_terms(job));
     let Search { mut fewest, part, obstacle } = match own_lines.len() + lines.len() {
         0 => Search::default(),
@@ -55,6 +50,7 @@ fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
     let of_fewest = reference.map(|fewest| settle(fewest, job)).transpose()?.flatten();
     edits.apply(&mut job.program);
+    let weighing = Weighing::of(fewest.as_ref().unwrap_or(job));
 
     let note = match (fewest, lines.first()) {
         (Some(fewest), Some(line)) => {
@@ -70,11 +66,15 @@ fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
                 let looks_wrong = objection.is_some();
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();
-                reference.delicate_lines = delicate::lines(job, &fewest);
+                reference.delicate_lines = delicate::lines(job, &fewest, &weighing);
                 let others = fallbacks::other_cuts(job, &fewest, looks_wrong, retrace)?;
                 // Another count may share a mistake, so a job that looks wrong has all the time.
                 let has_deadline = ranks > FEW && !looks_wrong;
-                let note = attach(&mut job.program, reference, fewest, others, has_deadline);
+                let divisions = [fewest].into_iter().chain(others).map(|mut trace| {
+                    ties::count(&mut trace, &weighing);
+                    trace
+                });
+                let note = attach(&mut job.program, reference, divisions, has_deadline);
                 if is_in_doubt { note.replace("compared with a run", ONE_COMPONENT) } else { note }
             }
         }
@@ -82,7 +82,10 @@ fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
         (None, Some(_)) if let Some(line) = rows_left_over => {
             return Err(refusal(format!("{line}: {ROWS_LEFT_OVER}")));
         }
-        _ if ranks == 1 => return Ok(hashes),
+        _ if ranks == 1 => {
+            ties::count(job, &weighing);
+            return Ok(hashes);
+        }
         (_, None) if own_lines.is_empty() => {
             "nothing to compare, since the model has no misfit".into()
         }
@@ -96,6 +99,7 @@ fn decide(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
             None => "not compared with fewer ranks, which do only a part of the model".into(),
         },
     };
+    ties::count(job, &weighing);
     job.program.notes.insert(RANK_CHECK.into(), String::into(note));
     Ok(hashes)
 }
@@ -130,12 +134,10 @@ fn refusal(objection: String) -> Error {
 fn attach(
     job: &mut Program,
     mut reference: Reference,
-    fewest: Trace,
-    others: Vec<Trace>,
+    divisions: impl Iterator<Item = Trace>,
     has_deadline: bool,
 ) -> String {
-    let mut divisions = [fewest].into_iter().chain(others).map(|mut trace| {
-        ties::count(&mut trace);
+    let mut divisions = divisions.map(|trace| {
         let Program { inputs, shaped_by, mut ranks, .. } = trace.program;
         for (rank, recorder) in ranks.iter_mut().zip(&trace.recorders) {
             excuse_checks(&mut rank.main, recorder);

@@ -20,7 +20,7 @@ pub(super) fn write(RankProgram { tables, main }: &mut RankProgram, stages: &Sta
 }
 
 struct Writer<'a> {
-    stages: &'a Stages,
+    stages: &'a Stages<'a>,
     tables: &'a mut Tables,
     /// By origin.
     counts: FxHashMap<Value, Value>,

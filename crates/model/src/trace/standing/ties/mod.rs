@@ -3,47 +3,23 @@
 //!
 //! If each stage shared equally among its operands, the slope would depend on the division, which
 //! decides what a stage holds. So each counts the elements that it stands for, and shares by those
-//! counts. This module finds the stages, and `counts` writes that into the program.
+//! counts. This module finds the stages, `weighing` chooses among them, and `counts` writes them.
 
 mod counts;
+mod weighing;
 
 use crate::trace::{Mark, Source, Sources, Trace};
 use ebbtide_ir::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::sync::Arc;
+pub(in crate::trace) use weighing::Weighing;
 
 /// Writes the counts into a trace whose terms have been examined.
-pub(super) fn count(trace: &mut Trace) {
-    let all = Vec::from_iter((0..trace.marks.len()).map(|rank| Stages::of(trace, rank)));
+pub(super) fn count(trace: &mut Trace, weighing: &Weighing) {
+    let stages = |rank| Stages::of(trace, rank, Some(weighing));
+    let all = Vec::from_iter((0..trace.marks.len()).map(stages));
     let ranks = trace.program.ranks.par_iter_mut().zip(all);
     ranks.for_each(|(rank, stages)| counts::write(rank, &stages));
-}
-
-/// The lines at which the job's extremes along an axis share a tie as those of the `fewest` do.
-pub(in crate::trace) fn settled_lines(job: &Trace, fewest: &Trace) -> FxHashSet<Arc<str>> {
-    let [(ours, has_stages), (theirs, _)] = [job, fewest].map(|trace| {
-        let (mut lines, mut has_stages) = (FxHashMap::default(), false);
-        for (rank, RankProgram { tables, main }) in trace.program.ranks.iter().enumerate() {
-            let stages = Stages::of(trace, rank);
-            main.visit(&mut |inst| {
-                has_stages |= stages.is_weighed(inst, tables);
-                if is_reduction(&inst.op) && tables[inst.outs[0]].dtype == DType::Float {
-                    let line = tables.sites[inst.site.line as usize].clone();
-                    *lines.entry(line).or_insert(true) &= stages.needed.contains(&inst.outs[0]);
-                }
-            });
-        }
-        (lines, has_stages)
-    });
-    // Counts do not come out of a team's extreme, which may be a stage of the job's.
-    let is_of_team =
-        |mark: &Mark| matches!(mark, Mark::Result { team: Some(_), is_sum: false, .. });
-    let has_teams = job.marks.iter().flat_map(|marks| marks.values()).any(is_of_team);
-    let is_settled = |(line, is_counted): &(Arc<str>, bool)| {
-        *is_counted && !has_teams && (!has_stages || theirs.get(line) != Some(&false))
-    };
-    ours.into_iter().filter(is_settled).map(|(line, _)| line).collect()
 }
 
 fn is_reduction(op: &Op) -> bool {
@@ -55,7 +31,7 @@ fn is_reduction(op: &Op) -> bool {
 enum Level {
     Whole,
     /// It is a part or a shift, which may hold cells of a halo whose counts were not exchanged, or it
-    /// repeats an extreme. So a reduction takes each element for one.
+    /// repeats an extreme. On one rank, no reduction of it is weighed.
     Cut,
     /// It is a function of several extremes, and no extreme itself.
     Mixed,
@@ -70,7 +46,9 @@ struct Counted {
 
 /// The values of one rank that come from its own extremes.
 #[derive(Default)]
-struct Stages {
+struct Stages<'a> {
+    /// With `None`, every stage is weighed.
+    weighing: Option<&'a Weighing>,
     counted: FxHashMap<Value, Counted>,
     /// Each stands for the counts of its argument, which goes into a collective.
     places: FxHashSet<Value>,
@@ -78,10 +56,10 @@ struct Stages {
     needed: FxHashSet<Value>,
 }
 
-impl Stages {
-    fn of(trace: &Trace, rank: usize) -> Self {
+impl<'a> Stages<'a> {
+    fn of(trace: &Trace, rank: usize, weighing: Option<&'a Weighing>) -> Self {
         let places = trace.recorders[rank].tie_counts.clone();
-        let mut stages = Self { places, ..Self::default() };
+        let mut stages = Self { weighing, places, ..Self::default() };
         if stages.places.is_empty() {
             return stages;
         }
@@ -168,7 +146,7 @@ impl Stages {
     fn operands(&self, inst @ Inst { op, args, .. }: &Inst, tables: &Tables) -> Vec<Option<Value>> {
         let gives = |position, x: Value| match op {
             _ if tables[x].dtype != DType::Float => false,
-            _ if is_reduction(op) => self.counted.get(&x).is_some_and(|x| x.level == Level::Whole),
+            _ if is_reduction(op) => self.may_weigh(inst, tables),
             Op::Select if position == 0 => false,
             Op::Select | Op::Binary(_) => tables[x].elements() == self.least_counted(inst, tables),
             _ => true,
@@ -178,9 +156,21 @@ impl Stages {
     }
 
     /// Whether it takes an extreme of extremes, on the way to a collective.
+    fn is_stage(&self, inst: &Inst, tables: &Tables) -> bool {
+        let is_needed = || self.needed.contains(&inst.outs[0]);
+        match inst.op {
+            Op::Binary(Binary::Min | Binary::Max) => {
+                is_needed() && self.operands(inst, tables).iter().all(Option::is_some)
+            }
+            ref op => is_reduction(op) && is_needed() && self.origin(inst.args[0]).is_some(),
+        }
+    }
+
+    fn may_weigh(&self, inst: &Inst, tables: &Tables) -> bool {
+        self.weighing.is_none_or(|weighing| weighing.has(inst, tables))
+    }
+
     fn is_weighed(&self, inst: &Inst, tables: &Tables) -> bool {
-        (is_reduction(&inst.op) || matches!(inst.op, Op::Binary(Binary::Min | Binary::Max)))
-            && self.needed.contains(&inst.outs[0])
-            && self.operands(inst, tables).iter().all(Option::is_some)
+        self.is_stage(inst, tables) && self.may_weigh(inst, tables)
     }
 }
