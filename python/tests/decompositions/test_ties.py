@@ -11,6 +11,7 @@ import ebbtide as eb
 RNG = np.random.default_rng(1)
 LEVEL = {"f": 1.0 * (RNG.random((3, 12, 12)) < 0.2), "k": 1.0}
 LEVEL["f"][:, :6, :6] = 0
+UNTIED = LEVEL | {"f": 0.9 + RNG.random((3, 12, 12))}
 
 
 def running(start, peak_of, loop=lambda step, start: eb.time_loop(step, start, 3)):
@@ -60,6 +61,18 @@ PEAKS = {
         lambda peak, n: np.maximum(peak, f[1:].max(axis=0) / (n + 1)), f[0], 3
     ).max(),
 }
+# The misfit's slope if all the tied elements rise together, or half of it at a floor.
+SLOPES = {
+    "of_functions": 1 - np.tanh(1) ** 2,
+    "of_a_quotient": 0.25,
+    "at_its_floor": 0.5,
+    "at_a_floor_with_a_slope": 0.5,
+    "below_a_floor_with_a_slope": 0,
+    "spread": 6,
+    "spread_over_floors": 1.5,
+    "spread_where": 2,
+    "broadcast": 6,
+}
 
 
 def peaked(peak, reduce=lambda comm, x: comm.allreduce(x, eb.MAX)):
@@ -70,9 +83,9 @@ def peaked(peak, reduce=lambda comm, x: comm.allreduce(x, eb.MAX)):
     return model
 
 
-def assert_as_on_one_rank(gradient, model, counts=(2, 6), interpret=True):
+def assert_as_on_one_rank(gradient, model, counts=(2, 6), interpret=True, inputs=LEVEL):
     options = {"wrt": ["f", "k"], "interpret": interpret}
-    one, *others = (gradient(model, LEVEL, ranks=n, **options) for n in (1, *counts))
+    one, *others = (gradient(model, inputs, ranks=n, **options) for n in (1, *counts))
     for other in others:
         assert other.rank_check == "compared with a run on 1 rank"
         for name in options["wrt"]:
@@ -82,7 +95,10 @@ def assert_as_on_one_rank(gradient, model, counts=(2, 6), interpret=True):
 
 @pytest.mark.parametrize("peak", PEAKS)
 def test_a_tie_is_shared_as_on_one_rank(gradient, peak):
-    assert_as_on_one_rank(gradient, peaked(peak))
+    slopes = assert_as_on_one_rank(gradient, peaked(peak))
+    assert slopes.min() == 0 and not slopes[LEVEL["f"] == 0].any()
+    assert slopes.sum() == pytest.approx(SLOPES.get(peak, 1))
+    assert_as_on_one_rank(gradient, peaked(peak), counts=[4], inputs=UNTIED)
 
 
 @pytest.mark.parametrize("peak", ["of_three_stages", "running"])
@@ -180,7 +196,9 @@ def test_a_check_of_the_greatest_changes_no_other_derivative(gradient, is_checke
             eb.check(comm.allreduce(high.max(), eb.MAX) < 100, "it is too high")
 
     for ranks in 1, 4:
-        found = gradient(model, {"f": np.ones((3, 12, 12)), "k": 1.0}, wrt="k", ranks=ranks, interpret=True)
+        found = gradient(
+            model, {"f": np.ones((3, 12, 12)), "k": 1.0}, wrt="k", ranks=ranks, interpret=True
+        )
         assert found.gradient["k"] == pytest.approx(72)
 
 
@@ -216,6 +234,7 @@ def test_a_tie_in_a_reduction_by_hand_gives_one_of_its_slopes(gradient, reduce):
         model = peaked("picked", BY_HAND[reduce])
         slopes = gradient(model, LEVEL, wrt="f", ranks=4, interpret=True).gradient["f"].values
     assert slopes.min() == 0 and (slopes * LEVEL["f"]).sum() == pytest.approx(1) == slopes.sum()
+    assert_as_on_one_rank(gradient, model, counts=[4], inputs=UNTIED)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no counts go with its messages")

@@ -50,12 +50,14 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
     let of_fewest = reference.map(|fewest| settle(fewest, job)).transpose()?.flatten();
     edits.apply(&mut job.program);
-    let weighing = Weighing::of(fewest.as_ref().unwrap_or(job));
+    let mut weighing = Weighing::of(fewest.as_ref().unwrap_or(job));
 
     let note = match (fewest, lines.first()) {
         (Some(fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
             if let Some(outputs) = proof::prove(job, &fewest) {
+                // The proof is of the program as it stands, whose misfit has no extreme over the ranks.
+                weighing = Weighing::default();
                 reference.qualified(&match outputs.is_empty() {
                     true => PROVED.into(),
                     false => format!("{PROVED}, but for {}", outputs_text(&outputs)),
