@@ -33,6 +33,10 @@ def first(fields):
     return next(iter(fields.values()))
 
 
+def stacked(eb, x):
+    return np.stack([v * np.ones(2) for v in either(eb, x < 0, x).values()])
+
+
 def relaxed(eb, x):
     def step(state, n):
         state = {key: 0.5 * field + sum(state.values()) for key, field in state.items()}
@@ -56,6 +60,8 @@ def drained(eb, x):
         lambda eb, x: first(dict(sorted(either(eb, x < 0, x).items()))),
         lambda eb, x: (lambda u, v, w: u - v * w)(**either(eb, x < 0, x)),
         lambda eb, x: first(either(eb, x < 0, x, "uvw", "uwv")),
+        lambda eb, x: stacked(eb, x).sum(),
+        lambda eb, x: stacked(eb, x).max(axis=0).sum(),
         relaxed,
         drained,
     ],
@@ -98,6 +104,10 @@ def nested(x, *, is_first):
         lambda x: first(eb.when(x < 0, lambda: [terms(x, "uv")], lambda: [terms(x, "vu")])[0]),
         lambda x: nested(x, is_first=True),
         lambda x: nested(x, is_first=False),
+        lambda x: stacked(eb, x).sum(axis=1)[0],
+        lambda x: stacked(eb, x)[:2].sum(),
+        lambda x: stacked(eb, x).at[1].set(0).sum(),
+        lambda x: (stacked(eb, x).ravel() * np.arange(6)).sum(),
         paired,
         in_a_step,
         after_no_turn,
@@ -147,11 +157,3 @@ def test_a_step_in_groups_may_go_through_a_dict_that_it_reorders(forward, ranks)
         return forward(model, {"x": np.eye(16)}, ranks=ranks, interpret=True).misfit
 
     assert misfit("vu") == misfit("uv")
-
-
-@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="the stack itself has an order")
-def test_fields_may_be_stacked_in_any_order_to_be_summed():
-    def model(comm, inputs):
-        eb.add_misfit(np.stack([*either(eb, inputs["x"] < 0, inputs["x"]).values()]).sum())
-
-    eb.trace(model, {"x": 2.0})

@@ -436,7 +436,8 @@ def test_a_data_array_in_a_model_must_lie_as_its_inputs_do(use):
     trace(SEA, SEA.h)
     trace(SOUTHWARDS, SOUTHWARDS.h.sortby("lat"))
     trace({"h": SOUTHWARDS.h.values}, SOUTHWARDS.h)
-    for inputs, weight in (SEA, SOUTHWARDS.h), (SOUTHWARDS, SOUTHWARDS.h.variable):
+    unplaced = SOUTHWARDS.h.drop_vars("lat"), SOUTHWARDS.h.variable
+    for inputs, weight in (SEA, SOUTHWARDS.h), *((SOUTHWARDS, x) for x in unplaced):
         with pytest.raises(eb.TraceError, match="its axis `lat`"):
             trace(inputs, weight)
     with pytest.raises(eb.TraceError, match="its axis `lat`"):

@@ -7,7 +7,7 @@ use super::{Recorder, with};
 use crate::State;
 use crate::grid::Origin;
 use crate::state::flatten;
-use ebbtide_ir::{Binary, Inst, Op, Value};
+use ebbtide_ir::{Binary, Inst, Op, Span, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -44,11 +44,20 @@ struct Effects {
     latest: BTreeMap<Queue, u128>,
 }
 
+/// Arrays that are joined along an axis, as far as `filled`, and the sum of their gists.
+#[derive(Clone, Copy)]
+struct Stack {
+    axis: usize,
+    filled: usize,
+    parts: u128,
+}
+
 struct Reader<'a> {
     recorder: &'a Recorder,
     gists: FxHashMap<Value, u128>,
     /// For a sum, a product or the like: its operation, and the sum of the gists of its terms.
     terms: FxHashMap<Value, (Binary, u128)>,
+    stacks: FxHashMap<Value, Stack>,
     /// What exchanges of halos make. Each has its own channel, so its place in the order is moot.
     in_exchanges: FxHashSet<u32>,
 }
@@ -60,7 +69,8 @@ impl<'a> Reader<'a> {
             Origin::Read { .. } => None,
         });
         let in_exchanges = made.flatten().collect();
-        Self { recorder, gists: Default::default(), terms: Default::default(), in_exchanges }
+        let (gists, terms, stacks) = Default::default();
+        Self { recorder, gists, terms, stacks, in_exchanges }
     }
 
     /// A value from outside the block is known by its number.
@@ -93,6 +103,14 @@ impl<'a> Reader<'a> {
         if let Some(terms) = self.terms_of(inst) {
             self.terms.insert(inst.outs[0], terms);
             return digest(terms);
+        }
+        if let Some(stack) = self.stack_of(inst) {
+            self.stacks.insert(inst.outs[0], stack);
+        }
+        if let Op::Reduce { axis, .. } = inst.op
+            && let Some(stack) = self.stacks.get(&inst.args[0]).filter(|stack| stack.axis == axis)
+        {
+            return digest((&inst.op, stack.parts, self.recorder.builder.type_of(inst.args[0])));
         }
         let (args, mut queues) = (self.all(&inst.args), Vec::new());
         let is_in_exchange = inst.outs.iter().any(|out| self.in_exchanges.contains(&out.0));
@@ -127,6 +145,37 @@ impl<'a> Reader<'a> {
             effects.all = effects.all.wrapping_add(gist);
         }
         gist
+    }
+
+    /// A stack begins as a window on its first part. Each other part is written behind the last.
+    fn stack_of(&self, inst: &Inst) -> Option<Stack> {
+        let shape = |value| &self.recorder.builder.type_of(value).shape;
+        let (&first, &out) = (inst.args.first()?, inst.outs.first()?);
+        let whole = shape(out);
+        match &inst.op {
+            Op::Window { offset } if offset.iter().all(|&by| by == 0) => {
+                let mut axes = (0..whole.len()).filter(|&axis| shape(first)[axis] != whole[axis]);
+                let (axis, other) = (axes.next()?, axes.next());
+                let (filled, parts) = (shape(first)[axis], self.of(first));
+                (other.is_none() && filled < whole[axis]).then_some(Stack { axis, filled, parts })
+            }
+            Op::Update { region, add: false } => {
+                let (Stack { axis, filled, parts }, part) =
+                    (*self.stacks.get(&first)?, inst.args[1]);
+                let end = filled + shape(part).get(axis)?;
+                let span = |at| Span::from(if at == axis { filled..end } else { 0..whole[at] });
+                let is_next = (0..whole.len()).map(span).eq(region.iter().copied());
+                is_next.then(|| Stack {
+                    axis,
+                    filled: end,
+                    parts: parts.wrapping_add(self.of(part)),
+                })
+            }
+            Op::Reshape if whole.len() == 1 => {
+                Some(Stack { axis: 0, filled: whole[0], parts: self.stacks.get(&first)?.parts })
+            }
+            _ => None,
+        }
     }
 
     /// Unless the order of the instruction's terms matters to more than its rounding.
