@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide import _native
+from ebbtide.edits import require_unedited
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import claim_threads
@@ -163,7 +164,8 @@ def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:
 
 def _imported(name: str) -> Any:
     try:
-        return importlib.import_module(name)
+        require_unedited(module := importlib.import_module(name))
+        return module
     except ModuleNotFoundError as error:
         if not f"{name}.".startswith(f"{error.name}."):
             raise  # It is there, and one of its own imports is not.

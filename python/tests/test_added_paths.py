@@ -64,3 +64,12 @@ def test_models_that_add_one_folder_share_its_modules(cases, other, is_by_a_neig
             run(name)
     importlib.reload(sys.modules["laws"])
     assert [run("a/m.py"), run(other)] == [30, 30]
+
+
+def test_an_edit_to_the_module_of_a_model_is_noticed(cases, forward, tmp_path):
+    sys.path.append(str(tmp_path))
+    cases({"laws.py": "K = 2.0"})
+    assert forward("laws:f", {}, interpret=True).misfit == 2
+    cases({"laws.py": "K = 30.0"})
+    with pytest.raises(eb.InputError, match="has been edited"):
+        eb.trace("laws:f", {})
