@@ -125,7 +125,17 @@ these runs, for the second row and the sixth, so a seed may no longer give the s
 
 Another 38 conditions of [shortcuts](shortcuts.md) were weakened in the same way. A program failed for 33, and for one of those only the 611th did. None failed for
 these five: bundling on an irregular channel, a strip's filling from a box of another shape, one of two tests for a loose sum, and two conditions for handing on a
-scalar's terms. `bundles.rs` tests the first with an open choice. We think that the other four are implied by conditions beside them, but have not proved it.
+scalar's terms. Each now has a test of its own, which failed when we weakened it again.
+
+| Condition | Its test |
+|---|---|
+| A bundle's channel is regular | `a_channel_that_leaves_a_message_over_is_not_bundled` |
+| A filling has the strip's shape | `a_strip_is_not_filled_by_a_shift_of_a_box_that_is_broadcast` |
+| A sum that is finished in another block is loose | `a_sum_may_also_be_finished_in_a_branch_that_is_not_taken` |
+| Terms are not handed on without their patches | `a_multiple_of_a_number_hands_on_the_cotangent_of_its_slice_too` |
+| Only a scalar hands its terms on | `the_bits_do_not_change_unnoticed`. We found no way for it to change more than rounding and cost. |
+
+We had thought that the test of an open choice covered the first, and that the others were implied by conditions beside them. That was wrong for all but the last.
 
 ## The long run for 0.2.0
 

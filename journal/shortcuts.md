@@ -20,7 +20,7 @@ The named tests are in the two crates, or in `python/tests`. We did not weaken t
 | An update of zeros needs no select | They are +0. | Random |
 | A layer is read from what was set there | That update set the whole layer, and those after it touch others. | Random |
 | A gather becomes a pad | Its indices are constant, in bounds, and hold the whole axis in order. | Random |
-| A strip is filled by a select | It is made, cell by cell, of numbers and of boxes with the strip's shape. | Random, for a strip that is added |
+| A strip is filled by a select | It is made, cell by cell, of numbers and of boxes with the strip's shape. | Random, and `a_strip_is_not_filled_by_a_shift_of_a_box_that_is_broadcast` |
 | Equal expressions are shared | They have no effects, and constants are equal by their bits. | `arithmetic_that_could_change_a_zero_or_a_nan_stays` |
 | An expression leaves its loop | It cannot fail, or the loop would run it at least once. | Random |
 | A light value is computed again | It is a pure function of values in sight. It is only a matter of cost. | `hoisting_leaves_in_the_loop_what_is_cheaper_than_memory` |
@@ -68,7 +68,7 @@ The named tests are in the two crates, or in `python/tests`. We did not weaken t
 | It lags past a later step of its body | The body's steps are copies of one step, so each rank can tell which contexts a choice has seen. | `a_later_step_of_the_same_body_holds_a_sum_back_only_if_a_choice_could_take_its_messages` |
 | `simplify` drops an operation | No bit changes, not even of a zero, and no check of an integer's range is lost. | Random |
 | A layer is read past an update | That update is of another whole layer. | Random |
-| Messages are bundled | The sends have no wait between them in any pass. Every message of their channels is known, and matched within its step. | Random for the waits, and `no_send_is_put_off_past_a_wait_or_taken_from_an_open_choice` |
+| Messages are bundled | The sends have no wait between them in any pass. Every message of their channels is known, and matched within its step. | Random for the waits, and `a_channel_that_leaves_a_message_over_is_not_bundled` |
 
 ## What rests on another crate
 

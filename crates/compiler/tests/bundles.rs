@@ -83,3 +83,10 @@ fn no_send_is_put_off_past_a_wait_or_taken_from_an_open_choice() {
         assert_eq!(again, first);
     }
 }
+
+/// The first receive of the next step would take the message that is left over.
+#[test]
+fn a_channel_that_leaves_a_message_over_is_not_bundled() {
+    let ([first, ..], _) = sent(["v41: int[4] = send(v2, v5, v6, v7) c1/0", ""], "v5", "v4");
+    assert_eq!(first, [vec![4, 2, 32], vec![4, 2, 32], vec![4, 66]]);
+}

@@ -138,3 +138,17 @@ fn an_index_out_of_range_is_still_looked_up() {
     let (_, text) = listings.unwrap().into_iter().find(|listing| listing.0 == Pass::Prune).unwrap();
     assert_eq!(text.matches("int = gather(").count(), 2);
 }
+
+/// A shift would give each cell of the strip another cell of the corner's column.
+#[test]
+fn a_strip_is_not_filled_by_a_shift_of_a_box_that_is_broadcast() {
+    let body = |rows: usize| {
+        format!(
+            "v3: SHAPE = sin(v2)\nv4: float[40, 1] = slice(v3) [0:40, 1:2]
+            v5: float[{rows}, 1] = slice(v3) [0:{rows}, 2:3]\nv6: float[40, 1] = add(v4, v5)
+            v7: SHAPE = update(v3, v6) region=[0:40, 0:1] add=false\nv99: SHAPE = cos(v7)"
+        )
+    };
+    let is_updated = |rows| step(&[40, 50], &body(rows)).contains(&"update[40, 50]".into());
+    assert_eq!([40, 1].map(is_updated), [false, true]);
+}

@@ -105,3 +105,34 @@ fn a_rule_sees_the_sign_of_an_infinite_slope() {
     let case = with("x", &[], &[0.0]).serial(|| add_misfit(-clipped(read("x")).sqrt()));
     case.expect(0.0, &[("x", &[-1.0])]);
 }
+
+/// One rank, whose `body` makes the misfit `v99` of the number `v0`.
+fn written(x: f64, body: &str) -> Case {
+    let mut case = with("x", &[], &[x]);
+    let text = format!(
+        "input \"x\": float\nrank 0 {{\nat \"test:1\"\nv0: float = read input=\"x\" selection=[]
+        {body}\nadd_misfit(v99)\n}}"
+    );
+    case.program = text.parse().unwrap();
+    case.program.verify().unwrap();
+    case
+}
+
+/// Its start has a finish in its own block, so only the other finish shows that it is loose.
+#[test]
+fn a_sum_may_also_be_finished_in_a_branch_that_is_not_taken() {
+    let body = "v1: int = start_sum(v0) context=c1 group=all totals=1
+        v2: float = const [0.0]\nv3: bool = less(v0, v2)
+        v5: float = when(v3) then={
+            v4: float = finish_sum(v1) context=c1\nyield v4
+        } otherwise={\nyield v0\n}
+        v6: float = finish_sum(v1) context=c1\nv99: float = mul(v5, v6)";
+    written(3.0, body).expect(9.0, &[("x", &[6.0])]);
+}
+
+#[test]
+fn a_multiple_of_a_number_hands_on_the_cotangent_of_its_slice_too() {
+    let body = "v1: float = const [0.5]\nv2: float = mul(v0, v1)
+        v3: float = slice(v2) []\nv99: float = mul(v2, v3)";
+    written(3.0, body).expect(2.25, &[("x", &[1.5])]);
+}
