@@ -26,11 +26,11 @@ settle it, but would break the manual's way to start a cluster. So there are thr
    It also reads the revocations that `revoke` has noted there.
 3. If both fail, a second ledger is founded. No node of the first follows it, and its controllers stop once the first's leader greets them.
 
-**The limit.** Take a machine that is installed afresh from the original file, while every other node is off or cut off. Its disk, its
-file and all that it hears are the same as at the cluster's first start, when it must serve every token. So until it meets another
-node it honours a revoked one, with an empty ledger. No protocol without a founding step avoids that. Naming the ledger in each
-token was weighed. Files that were granted before the first start, and those of both releases, name none, and a cluster that is formed anew on
-purpose would refuse all its users.
+**The limit.** Take a machine that is installed afresh from the original file, while every other node is off or cut off. A user comes with a
+token. In one story the cluster has never run, in a second it has run and that user is in good standing, and in a third the user was revoked.
+The machine's disk, its file and all that it hears are the same in all three. The first two must let the user in, and the third must not. So until
+it meets another node it honours a revoked token, with an empty ledger. Naming the ledger in each token would set the first story apart, but
+not the second, since a revocation does not change the user's file. A machine that was reinstalled would then refuse all its users, for good if it was the only one.
 
 ## A lone controller
 

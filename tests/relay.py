@@ -1,7 +1,8 @@
-"""A link between two loopback addresses, which a test can take away."""
+"""A link between two loopback addresses, which a test can slow down or take away."""
 
 import socket
 import threading
+import time
 from contextlib import contextmanager, suppress
 
 
@@ -10,16 +11,17 @@ def place(address):
     return host, int(port)
 
 
-def pour(source, sink):
+def pour(source, sink, bytes_per_s):
     with suppress(OSError):
-        while data := source.recv(1 << 16):
+        while data := source.recv(1 << 14):
+            time.sleep(len(data) / bytes_per_s)
             sink.sendall(data)
     with suppress(OSError):
         sink.shutdown(socket.SHUT_WR)
 
 
 @contextmanager
-def relay(address, target):
+def relay(address, target, bytes_per_s=float("inf")):
     listener = socket.create_server(place(address))
     sockets = [listener]
 
@@ -33,7 +35,7 @@ def relay(address, target):
                     near.close()
                     continue
                 for ends in ((near, far), (far, near)):
-                    threading.Thread(target=pour, args=ends, daemon=True).start()
+                    threading.Thread(target=pour, args=(*ends, bytes_per_s), daemon=True).start()
 
     accepting = threading.Thread(target=accept)
     accepting.start()

@@ -3,16 +3,22 @@
 import contextlib
 import io
 import itertools
+import json
 import os
 import threading
+import time
 from http.client import HTTPResponse, IncompleteRead
 from pathlib import Path
 
 import numpy as np
 import pytest
 from blake3 import blake3
-from callers import Caller, answer_on, name_of
+from by_hand import free_address
+from callers import Caller, answer_on, name_of, squares
 from harness import MODELS, ask, ebbtide, eventually, nodes
+from relay import relay
+
+import ebbtide as eb
 
 MIB = 1 << 20
 X = np.arange(8.0 * MIB)
@@ -149,3 +155,48 @@ def test_a_stalled_transfer_is_given_up(grant, links):
     with pytest.raises((OSError, IncompleteRead)):
         for reader in readers:
             reader.read()
+
+
+def test_a_slow_link_delays_a_job_and_its_result_and_fails_neither(grant, tmp_path):
+    """Each way takes 23 s, which is longer than a node may be silent."""
+    far, address = grant("far"), free_address()
+    far.file.write_text(json.dumps(far.keys | {"addresses": [address]}))
+    np.savez(tmp_path / "in.npz", x=X[: MIB // 8])
+    eb.trace(squares, tmp_path / "in.npz").save(tmp_path / "squares.program")
+    with relay(address, far.keys["addresses"][0], bytes_per_s=MIB / 23):
+        files, options = (tmp_path / "squares.program", tmp_path / "in.npz"), {"interpret": True}
+        ask("gradient", *files, wrt="x", out=tmp_path / "g.npz", cluster=far.file, **options)
+
+
+def test_a_job_whose_upload_is_slow_keeps_its_room_in_a_quota(lone, grant):
+    ask("limit", "slow", storage="10MB", cluster=lone)
+    slow, sent, sending, other = grant("slow"), b"1" * 3 * MIB, b"2" * 3 * MIB, b"3" * 8 * MIB
+    assert slow.reserve(name_of(sent), name_of(sending))[0] == slow.put(sent)[0] == 200
+    with slow.begin("PUT", f"/v1/uploads/{name_of(sending)['hash']}", len(sending)) as link:
+        link.sendall(sending[:MIB])
+        time.sleep(32)
+        assert slow.reserve(name_of(other))[0] == 422
+        link.sendall(sending[MIB:])
+        assert answer_on(link) == (200, None)
+    assert slow.reserve(name_of(sent), name_of(sending)) == (200, [])
+
+
+def test_an_owner_with_a_full_quota_gets_a_saved_job_whose_uploads_have_gone(lone, grant, tmp_path):
+    full, stranger, program = grant("full"), grant("stranger"), tmp_path / "squares.program"
+    eb.trace(squares, {"x": X[:10_000]}).save(program)
+
+    def gradient(number, caller=full):
+        np.savez(tmp_path / "in.npz", x=X[:10_000] + number)
+        options = {"wrt": "x", "interpret": True, "series": "fit", "out": tmp_path / "g.npz"}
+        where = {"cluster": caller.file, "json": True}
+        return ebbtide("gradient", program, tmp_path / "in.npz", **options, **where)
+
+    # The second job of a series drops the first one's input.
+    first, _ = (json.loads(gradient(number).stdout) for number in range(2))
+    ask("limit", "full", storage="170kB", cluster=lone)
+    ask("limit", "stranger", storage="10kB", cluster=lone)
+    again = gradient(0)
+    assert again.returncode == 0, again.stderr
+    assert json.loads(again.stdout)["job"] == first["job"]
+    assert "quota" in gradient(2).stderr
+    assert "quota" in gradient(0, stranger).stderr

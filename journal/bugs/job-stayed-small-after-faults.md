@@ -10,3 +10,6 @@ machine looked like a straggler began the count again.
 **Fix.** The leader's wish is counted apart from other verdicts, and at most 12 recoveries lengthen the wait.
 
 **Test.** `gale`. **Cost.** A job with many recoveries may move to a machine that keeps failing after 70 s, where it waited longer.
+
+**It showed again** in `gale`, for the developer of clusters. A window does not end during a checkpoint, and on slow machines each lasted for 44 to 153 s in
+place of 5, so the job waited 1,176 s. The wait is now timed by the clock.

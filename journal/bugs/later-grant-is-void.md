@@ -10,9 +10,10 @@ waited for half a second.
 **Fix.** It waits for ten seconds, unless every node's port is closed. First controllers note every
 revocation beside their nodes' file, as `revoke` does, and `grant` reads that note.
 
-**Still open.** On a machine with no such note, while the cluster stays out of reach, the file is void.
-`grant` warns of that. That machine makes the same file, but for its clock's reading, whether the
-revocation came before or after. One of the two must be void, and only a clock could say which.
+**No fix is possible on a machine with no such note,** while the cluster stays out of reach. There the file is void, and `grant` warns of that.
+In one story the grant comes before the revocation, and in the other after it. The machine holds the same in both, hears nothing, and may
+read the same time from a clock that is wrong, so it writes the same file. The cluster first sees that file after both, and has the same ledger.
+The file must be void in the first story, and work in the second.
 
 **What failed.** Numbering such a file by the local clock would let a fast clock escape the next
 revocation, which was the older and worse bug. Refusing would break grants before a cluster's first

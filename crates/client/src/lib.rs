@@ -4,6 +4,7 @@ mod embedded;
 mod grants;
 mod link;
 mod memo;
+mod pace;
 mod proxy;
 mod submission;
 

@@ -1,16 +1,16 @@
 //! HTTP requests to whichever node answers.
 
 use super::embedded::Embedded;
+use super::pace::{Pace, receive};
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::ErrorBody;
 use ebbtide_protocol::timeouts::{
-    ANSWER_PATIENCE, DIAL_STAGGER, FULL_DISK_PATIENCE, SEARCH_PATIENCE, UPKEEP_INTERVAL,
+    DIAL_STAGGER, FULL_DISK_PATIENCE, SEARCH_PATIENCE, UPKEEP_INTERVAL,
 };
 use ebbtide_protocol::tls::dial;
-use ebbtide_protocol::{At, Error, Result, limits};
+use ebbtide_protocol::{At, Error, Result};
 use futures::future::select_ok;
-use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, Response, header};
 use hyper_util::rt::TokioIo;
 use serde::Serialize;
@@ -21,8 +21,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
-
-const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
 
 pub struct Link {
     /// Read at every request: a shared folder's controller moves.
@@ -71,22 +69,24 @@ impl Link {
         patience: Duration,
     ) -> Result<Response<Bytes>> {
         let (mut first_failure, start) = (None, Instant::now());
+        let mut pace = Pace::default();
         for attempt in 0.. {
-            let error = match self.attempt(None, method.clone(), path, body.clone()).await {
-                Err(error) if error.is_transient() => error,
-                // Others make room on a shared cluster, and a calibration should outlast that.
-                Err(full @ Error::Full(_))
-                    if self.embedded.is_none() && start.elapsed() < FULL_DISK_PATIENCE =>
-                {
-                    *self.last_error.lock().unwrap() = Some(full.to_string());
-                    sleep(UPKEEP_INTERVAL).await;
-                    continue;
-                }
-                answer => {
-                    *self.last_error.lock().unwrap() = None;
-                    return answer;
-                }
-            };
+            let error =
+                match self.attempt(None, &mut pace, method.clone(), path, body.clone()).await {
+                    Err(error) if error.is_transient() => error,
+                    // Others make room on a shared cluster, and a calibration should outlast that.
+                    Err(full @ Error::Full(_))
+                        if self.embedded.is_none() && start.elapsed() < FULL_DISK_PATIENCE =>
+                    {
+                        *self.last_error.lock().unwrap() = Some(full.to_string());
+                        sleep(UPKEEP_INTERVAL).await;
+                        continue;
+                    }
+                    answer => {
+                        *self.last_error.lock().unwrap() = None;
+                        return answer;
+                    }
+                };
             if first_failure.get_or_insert_with(Instant::now).elapsed() > patience {
                 return Err(Error::Unavailable(format!("cannot use the cluster: {error}")));
             }
@@ -113,7 +113,9 @@ impl Link {
         let Ok(credentials) = Credentials::read(&self.file) else { return false };
         let asks = (0..credentials.addresses.len()).map(|index| {
             Box::pin(async move {
-                let ask = self.attempt(Some(index), Method::GET, "/v1/users", Bytes::new());
+                let mut pace = Pace::default();
+                let ask =
+                    self.attempt(Some(index), &mut pace, Method::GET, "/v1/users", Bytes::new());
                 match ask.await {
                     Err(error) if error.is_transient() => Err(()),
                     _ => Ok(index),
@@ -131,6 +133,7 @@ impl Link {
     async fn attempt(
         &self,
         only: Option<usize>,
+        pace: &mut Pace,
         method: Method,
         path: &str,
         body: Bytes,
@@ -157,24 +160,23 @@ impl Link {
 
         let broken =
             |why: &dyn std::fmt::Display| Error::Unavailable(format!("node {address}: {why}"));
-        let allowed =
-            |bytes: u64| ANSWER_PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
         let handshake = hyper::client::conn::http1::handshake(TokioIo::new(connection)).await;
         let (mut sender, connection) = handshake.map_err(|error| broken(&error))?;
         let _connection = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(connection));
-        let time = allowed(body.len() as u64);
         let request = Request::builder().method(method).uri(path).header(header::HOST, address);
         let request =
             request.header(header::AUTHORIZATION, format!("Bearer {}", credentials.token));
-        let request = request.body(Full::new(body));
+        let request = request.header(header::CONTENT_LENGTH, body.len());
+        let (pieces, stalled) = pace.sending(body);
+        let request = request.body(pieces);
         let request = request.map_err(|_| Error::Rejected("the token is malformed".into()))?;
-        let response = timeout(time, sender.send_request(request)).await.map_err(|e| broken(&e))?;
+        let response = tokio::select! {
+            biased;
+            response = sender.send_request(request) => response,
+            () = stalled => return Err(broken(&"it does not answer")),
+        };
         let (head, body) = response.map_err(|error| broken(&error))?.into_parts();
-        // Only a result may be longer than a frame, and it says how long it is.
-        let length = hyper::body::Body::size_hint(&body).lower();
-        let body = Limited::new(body, limits::FRAME_BYTES.max(length) as usize);
-        let body = timeout(allowed(length), body.collect()).await;
-        let body = body.map_err(|e| broken(&e))?.map_err(|error| broken(&error))?.to_bytes();
+        let body = receive(body).await.map_err(|error| broken(&error))?;
         if !head.status.is_success() {
             return Err(parse::<ErrorBody>(&body)?.error);
         }

@@ -50,6 +50,8 @@ pub enum LeaderRequest {
     As(Bearer, Box<LeaderRequest>),
     /// Gives a submission's [`Prospect`](super::ledger::Prospect), if it is yet to be planned.
     Prospect(String, Box<Spec>),
+    /// Whether a submission names a result that is the user's already, and is not lost.
+    Owns(String, Box<Spec>),
     /// Whether any job is to go on with no client.
     AnyDetached,
     /// Gives a [`Status`](ebbtide_protocol::Status) once the job has ended, or after `hold`.
@@ -256,6 +258,12 @@ impl Controller {
                     }
                     Err(error) => return Err(error),
                 }
+            }
+            LeaderRequest::Owns(user, mut spec) => {
+                self.search_for(&user, &mut spec).await?;
+                let ledger = self.ledger.borrow();
+                let receipt = ledger.saved.get(&ledger.id_for(&user, &spec));
+                wire::encode(&receipt.is_some_and(|receipt| receipt.owners.contains_key(&user)))
             }
             LeaderRequest::AnyDetached => {
                 let detached = |job: &Job| job.is_live() && job.spec.detached;

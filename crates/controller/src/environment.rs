@@ -17,6 +17,8 @@ pub enum Request {
     RaftStatus,
     /// Ends the node's lease.
     Led,
+    /// Is answered once the node has reached this address by a call of its own.
+    CallBack(String),
     /// Has a controller call these nodes, and say how well it is placed to lead.
     Fitness(Vec<String>),
     Leader(LeaderRequest),

@@ -7,7 +7,7 @@
 use super::failure_detector::FailureDetector;
 use super::ledger::{Member, NodeId};
 use super::raft::{Raft, Vote};
-use super::{Controller, Probe, Request};
+use super::{Controller, Request};
 use ebbtide_protocol::timeouts::{
     DOUBTFUL, ELECTION_MAX, OPINION_PATIENCE, REACH_PATIENCE, SLOW_WRITE, SLOWNESS_DOUBTED,
     STEPPED_ASIDE, TICK,
@@ -28,7 +28,7 @@ const MOST_HANDOVERS: usize = 3;
 /// How well a controller is placed to lead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fitness {
-    /// Whether each of the nodes that it was asked about answers it.
+    /// Whether each of the nodes that it was asked about answers it, and can call it, as a heartbeat does.
     reaches: Vec<bool>,
     /// Of its log, if it has written enough of late to tell.
     write_time: Option<Duration>,
@@ -160,12 +160,12 @@ impl Controller {
     }
 
     pub async fn fitness(&self, addresses: &[String]) -> Fitness {
-        let calls = addresses
-            .iter()
-            .map(|address| self.node.probe(address, Request::RaftStatus, REACH_PATIENCE));
-        let answers = join_all(Vec::from_iter(calls)).await;
+        let calls = addresses.iter().map(|address| {
+            let request = Request::CallBack(self.node.address().into());
+            self.node.call::<()>(address, request, REACH_PATIENCE)
+        });
         Fitness {
-            reaches: answers.iter().map(|answer| matches!(answer, Probe::Answered)).collect(),
+            reaches: join_all(Vec::from_iter(calls)).await.iter().map(Result::is_ok).collect(),
             write_time: self.log.write_time(),
             has_stepped_aside: self.recent_handovers() > 0,
         }

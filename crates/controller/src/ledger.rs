@@ -96,6 +96,7 @@ impl Ledger {
             Command::Reserve(user, uploads) => self.reserve(&user, &uploads)?,
             Command::Sent(user, blob) => self.note_sent(&user, blob)?,
             Command::Abandon(user, uploads) => self.abandon(&user, &uploads),
+            Command::Renew(user, hash) => self.renew(&user, hash),
             Command::Pin(user, uploads) => self.reserve_for_anyone(&user, &uploads)?,
             Command::PinPage(page) => self.pin(uploads::NOBODY, &[page]),
             Command::Submit { user, spec, blobs, searched } => {

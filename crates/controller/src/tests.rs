@@ -4,6 +4,7 @@ mod express;
 mod fairness;
 mod forecasts;
 mod lab;
+mod mergers;
 mod results;
 
 use super::ledger::*;

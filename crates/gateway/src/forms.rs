@@ -84,13 +84,26 @@ async fn take(
 ) -> Result<Status> {
     let (spec, mut conversion) = converter.job(user, &files, options).await?;
     let uploads = BTreeMap::from_iter(spec.uploads().map(|upload| (upload.hash, upload)));
-    let missing = node.reserve(user, uploads.values().copied().collect()).await?;
-    for upload in uploads.into_values() {
-        let bytes = conversion.next(upload).await?;
-        if missing.contains(&upload) {
-            node.upload(user, upload.hash, bytes).await?;
+    let missing = match node.reserve(user, uploads.values().copied().collect()).await {
+        // A result that the user has already needs no room.
+        Err(refusal @ Error::Refused(_)) => {
+            return match node.submit(user, spec, false).await {
+                Err(Error::Lost(_)) => Err(refusal),
+                answer => answer,
+            };
         }
-    }
+        missing => missing?,
+    };
+    let sending = async {
+        for upload in uploads.into_values() {
+            let bytes = conversion.next(upload).await?;
+            if missing.contains(&upload) {
+                node.upload(user, upload.hash, bytes).await?;
+            }
+        }
+        Ok::<_, Error>(())
+    };
+    node.while_sending(user, spec.program.hash, sending).await?;
     drop((conversion, files));
     node.submit(user, spec, false).await
 }

@@ -25,7 +25,8 @@ pub async fn put(
 ) -> Result<Json<()>> {
     limits::check("bytes in a request", body.size_hint().lower(), limits::BLOB_BYTES)?;
     let mut pieces = receive(body);
-    let stored = store(&node, &user.0, &transfers, hash, &mut pieces).await;
+    let storing = store(&node, &user.0, &transfers, hash, &mut pieces);
+    let stored = node.while_sending(&user.0, hash, storing).await;
     if stored.is_err() {
         // Closing on a client that is still sending would reset the connection, and lose the answer.
         let mut left = limits::BLOB_BYTES;

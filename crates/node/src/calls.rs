@@ -25,6 +25,8 @@ pub enum Request {
     RaftStatus,
     /// Any node answers it.
     Ping,
+    /// Is answered once the node has had an answer to a `Ping` at this address.
+    CallBack(String),
     Greet(super::founding::Greeting),
     /// Gives the revocations that the node knows of.
     Revoked,
@@ -127,6 +129,7 @@ impl From<controller::Request> for Request {
         match request {
             controller::Request::Raft(to, message) => Self::Raft(to, message),
             controller::Request::RaftStatus => Self::RaftStatus,
+            controller::Request::CallBack(address) => Self::CallBack(address),
             controller::Request::Led => Self::Led,
             controller::Request::Fitness(nodes) => Self::Fitness(nodes),
             controller::Request::Leader(request) => Self::Leader(request),

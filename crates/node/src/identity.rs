@@ -273,6 +273,11 @@ impl Node {
             if let Some((controller, ledger)) = self.controller.as_ref().zip(ledger) {
                 _ = controller.log.bind(ledger);
             }
+            // Damage that is found only at a start would leave all that is on the shelf inherited.
+            let kept = stored::read::<Allegiance, _>(&*self.disk, FILE);
+            if kept.is_err_and(|error| Verdict::of(&error) == Verdict::Damaged) {
+                *written = Allegiance::default();
+            }
             if *written != now && self.disk.write(FILE, &[&stored::seal(&now)]).is_ok() {
                 written.clone_from(&now);
             }

@@ -153,8 +153,8 @@ impl Node {
         if asker != ADMIN {
             return Err(Error::rejected("only the operator may do that"));
         }
-        // Heartbeats may have stopped only just now.
-        sleep((IDLE_HOLD + PING_INTERVAL) * self.slack()).await;
+        // The loss may have come just now, and a leader answers the heartbeats that it was holding.
+        sleep(2 * (IDLE_HOLD + PING_INTERVAL) * self.slack()).await;
         let contacts = self.contacts(self.everyone()).await;
         if let Some((node, _)) = contacts.iter().find(|(_, contact)| contact.is_answered) {
             let why = format!("the controllers are not lost: node {node} has a leader");

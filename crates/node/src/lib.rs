@@ -51,7 +51,7 @@ use calls::Calls;
 use ebbtide_controller::ledger::{Member, Stamp};
 use ebbtide_controller::metrics::METRICS;
 use ebbtide_controller::{ClusterRecord, Controller, Log, RaftStatus, Roster, StoreStatus, View};
-use ebbtide_protocol::timeouts::RECORD_INTERVAL;
+use ebbtide_protocol::timeouts::{REACH_PATIENCE, RECORD_INTERVAL};
 use ebbtide_protocol::{At, Error, Result, scaling, stored, wire};
 use ebbtide_store::{Copies, Disk, Group, Shelf, Store};
 use std::collections::{BTreeMap, BTreeSet};
@@ -287,6 +287,9 @@ impl Node {
             }
             Request::Whereabouts => Ok(wire::encode(&self.whereabouts())),
             Request::Ping => Ok(wire::encode(&())),
+            Request::CallBack(address) => {
+                self.calls.send_within(&address, Request::Ping, REACH_PATIENCE).await
+            }
             Request::UntilLeading => Ok(wire::encode(&controller()?.until_leading().await?)),
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),

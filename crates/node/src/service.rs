@@ -53,8 +53,15 @@ impl Node {
     async fn offer(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
         let numerics = ebbtide_runtime::NUMERICS_VERSION;
         let mut spec = Spec { numerics, planned_bytes: 0, ..spec };
-        let blobs = self.uploads_of(user, &spec).await?;
-        spec.planned_bytes = self.screen(user, &spec, blobs[blobs.len() - 1], is_followed).await?;
+        let owns = LeaderRequest::Owns(user.into(), Box::new(spec.clone()));
+        let blobs = match self.uploads_of(user, &spec).await {
+            // Its owner has sent them once, and may have no room to send them again.
+            Err(Error::Lost(_)) if self.ask_leader(owns).await? => Vec::new(),
+            blobs => blobs?,
+        };
+        if let Some(&program) = blobs.last() {
+            spec.planned_bytes = self.screen(user, &spec, program, is_followed).await?;
+        }
         let command =
             Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
         let status = match self.ask_leader(LeaderRequest::Commit(command)).await? {

@@ -8,6 +8,7 @@ use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
 use ebbtide_protocol::timeouts::{STEP_AWAITED, STRAGGLER_WINDOW};
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// How often in a window the lead looks whether another job waits for its machines.
 const GLANCES: u32 = 25;
@@ -109,7 +110,7 @@ impl Lead {
             efforts[portion.seat].threads += portion.threads;
         }
         let (mut verdict, mut windows, mut is_ending) = (Verdict::Stay, 0, true);
-        let mut wishes = 0;
+        let mut wished = None;
         let reason = || *self.worker_group.move_reason.lock().unwrap();
         loop {
             let before = self.seat_statuses.borrow().clone();
@@ -140,7 +141,11 @@ impl Lead {
             };
             (verdict, windows) = (latest, if latest == verdict { windows + 1 } else { 1 });
             // Counted apart, or a machine that is a straggler now and then would keep the job small.
-            wishes = if !is_ending && reason() == Some(MoveReason::Grow) { wishes + 1 } else { 0 };
+            // It goes by the clock, since a window lasts for all of any checkpoint that falls in it.
+            let is_wished = !is_ending && reason() == Some(MoveReason::Grow);
+            wished = wished.or(Some(Instant::now())).filter(|_| is_wished);
+            let wishes = wished
+                .map_or(0, |since| 1 + since.elapsed().div_duration_f32(STRAGGLER_WINDOW) as u32);
             match verdict {
                 Verdict::Shun(seat) if windows >= LASTING << self.allocation.blames.min(8) => {
                     if let Some((_, slowness)) = straggler

@@ -4,10 +4,12 @@ use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES, Reservation};
+use ebbtide_protocol::timeouts::UPLOADS_AWAITED;
 use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
 use ebbtide_store::{Blob, Hash, blocking};
 use futures::stream::{self, StreamExt};
 use std::ops::Range;
+use tokio::time::sleep;
 
 impl Node {
     /// Keeps room for uploads, and gives those whose bytes are still needed.
@@ -22,6 +24,27 @@ impl Node {
     /// The most bytes that the user may send under this name.
     pub async fn room_for(&self, user: &str, hash: Hash) -> Result<u64> {
         Ok(self.reservations(user, &[Upload { hash, len: 0 }]).await?[0].blob.len)
+    }
+
+    /// Keeps an upload and all that were reserved with it for as long as `sending` takes.
+    pub async fn while_sending<T>(
+        &self,
+        user: &str,
+        hash: Hash,
+        sending: impl Future<Output = T>,
+    ) -> T {
+        let renewing = async {
+            loop {
+                sleep(UPLOADS_AWAITED / 3).await;
+                let renew = LeaderRequest::Commit(Command::Renew(user.into(), hash));
+                _ = self.ask_leader::<Applied>(renew).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            sent = sending => sent,
+            never = renewing => never,
+        }
     }
 
     pub async fn upload(&self, user: &str, hash: Hash, bytes: Bytes) -> Result<()> {

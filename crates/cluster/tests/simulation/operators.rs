@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 18] = [
+pub const SCENES: [(&str, fn()); 19] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("edited", a_file_that_names_one_node_founds_nothing),
@@ -25,6 +25,7 @@ pub const SCENES: [(&str, fn()); 18] = [
     ("moved back", moves::a_node_follows_controllers_that_have_moved_and_moved_back),
     ("cold copies", moves::copies_that_start_while_the_originals_are_off_stay_apart),
     ("moved retirees", moves::former_controllers_that_move_take_nobody_along),
+    ("rotten allegiance", a_running_node_mends_its_allegiance),
     ("cloned", a_clone_is_another_machine),
     ("diskless", a_start_without_the_disk_costs_no_checkpoint),
     ("restored", a_ledger_that_went_back_deletes_nothing),
@@ -95,6 +96,14 @@ fn copies_of_all_controllers_leave_the_originals_alone() {
     lab.storm.relent();
     lab.storm.pass(SETTLING);
     lab.assert_is_one_cluster(6, result);
+}
+
+fn a_running_node_mends_its_allegiance() {
+    let mut lab = Lab::new(3, 3);
+    let disk = lab.user.disks[0].clone();
+    let whole = disk.state().contents.files.insert("allegiance".into(), "rotten".into());
+    lab.storm.pass(Duration::from_secs(5));
+    assert_eq!(disk.state().contents.files.get("allegiance"), whole.as_ref());
 }
 
 fn a_clone_is_another_machine() {

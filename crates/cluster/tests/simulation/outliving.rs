@@ -16,7 +16,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 31] = [
+pub const SCENES: [(&str, fn()); 32] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -44,6 +44,7 @@ pub const SCENES: [(&str, fn()); 31] = [
     ("one way", leases::a_leader_ends_the_lease_of_a_node_that_cannot_call_it),
     ("salvaged sleeper", leases::a_salvaged_node_that_wakes_asks_before_it_serves),
     ("no transcript", leases::the_controllers_that_are_left_stand_in_for_a_lost_transcript),
+    ("prompt salvage", leases::salvage_works_at_once_after_the_loss),
     ("two groups", parting::a_former_group_of_controllers_does_not_last_beside_the_present),
     ("lifted", a_merger_brings_back_no_retention),
     ("up and known", what_a_witness_knows_is_known_once_it_is_up),

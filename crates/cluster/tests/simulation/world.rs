@@ -54,6 +54,8 @@ pub struct Shared {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Whether a cut is a firewall that refuses calls.
     pub cuts_refuse: bool,
+    /// A machine that no other can call, though its own calls are answered.
+    pub deaf: Option<usize>,
     /// Whether connections break, and requests come late or twice.
     pub flaky: bool,
     /// What each crossing between machines takes.
@@ -144,6 +146,9 @@ struct Surroundings {
 impl Host for Surroundings {
     async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
         *self.network.shared().calls.entry((self.machine, machine_at(address))).or_default() += 1;
+        if self.network.shared().deaf == Some(machine_at(address)) {
+            return std::future::pending().await;
+        }
         let call = || {
             let request = request.clone();
             let serve = |node: Arc<Node>| async move { node.serve(request).await };

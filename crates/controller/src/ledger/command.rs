@@ -2,7 +2,7 @@
 
 use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
 use ebbtide_protocol::{Change, Error, JobId, Spec, Spent, Upload, abridge, limits};
-use ebbtide_store::Blob;
+use ebbtide_store::{Blob, Hash};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -64,6 +64,8 @@ pub enum Command {
     Mark,
     /// Takes in what another ledger of this cluster knew.
     TakeIn(Box<super::Merged>),
+    /// The user is still sending this upload, so all that were reserved with it are still awaited.
+    Renew(String, Hash),
 }
 
 impl Command {

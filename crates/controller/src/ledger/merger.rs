@@ -22,7 +22,7 @@ pub struct Merged {
 pub struct Merger<'a> {
     ours: &'a Ledger,
     theirs: &'a Ledger,
-    /// Whether theirs knows all that ours does, so that no page need be read.
+    /// Whether theirs knows all that ours does and has run as long, so that no page need be read.
     is_behind: bool,
     merged: Ledger,
     taken: BTreeSet<JobId>,
@@ -48,7 +48,9 @@ enum Newer {
 
 impl<'a> Merger<'a> {
     pub fn new(ours: &'a Ledger, theirs: &'a Ledger) -> Self {
-        let is_behind = theirs.knows(ours.last_change());
+        // One that has idled for longer would age all their results, so each claim must be looked at.
+        let is_behind =
+            theirs.knows(ours.last_change()) && ours.results.lived <= theirs.results.lived;
         let (base, other) = if is_behind { (theirs, ours) } else { (ours, theirs) };
         let mut merged = base.clone();
         merged.stamp = ours.stamp.max(theirs.stamp);

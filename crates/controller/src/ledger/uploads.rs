@@ -93,6 +93,15 @@ impl Ledger {
         Ok(())
     }
 
+    pub(super) fn renew(&mut self, user: &str, hash: Hash) {
+        let Some(&sent) = self.pins.get(&hash).and_then(|pin| pin.holds.get(user)) else { return };
+        for pin in self.pins.values_mut() {
+            if let Some(hold) = pin.holds.get_mut(user).filter(|hold| hold.asked == sent.asked) {
+                (hold.asked, hold.is_abandoned, pin.used) = (self.stamp, false, self.stamp);
+            }
+        }
+    }
+
     pub(super) fn abandon(&mut self, user: &str, uploads: &[Upload]) {
         for upload in uploads {
             if let Some(hold) = self.pins.get_mut(&upload.hash).and_then(|p| p.holds.get_mut(user))

@@ -122,3 +122,13 @@ pub fn the_controllers_that_are_left_stand_in_for_a_lost_transcript() {
     assert!(lab.is_served(left[1], "user", kept));
     assert!(!lab.is_served(left[1], "user", removed) && !lab.is_served(left[1], "bob", kept));
 }
+
+pub fn salvage_works_at_once_after_the_loss() {
+    let mut lab = Lab::new(4, 3);
+    lab.storm.world.network.shared().only_processes_die = true;
+    let leader = lab.leader();
+    lab.storm.pass(chance::millis(0..1000));
+    let others = (0..3).filter(|&machine| machine != leader);
+    others.for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    assert_eq!(lab.salvage(leader, "admin").map(|nodes| nodes.len()), Ok(2));
+}
