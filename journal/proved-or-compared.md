@@ -74,6 +74,16 @@ constant, and the program of 512 ranks on 1024 x 1024 x 16 grew from 1.9 to 3.0 
 The lead takes the first that fits the budget and the machines that are up (`node/src/preparation/fallback.rs`). A checkpoint's manifest names the choice,
 so a recovery keeps it. Steps of four leave three divisions, whose ranks add up to 1.3 N. Steps of two would have 2 N.
 
+A budget that the job's own run fills has room for none of those.
+
+| Option | Against it |
+|---|---|
+| Run the two one after the other, in the same memory | They would be two plans in one job, and its checkpoints are ordered within one. Fewer ranks would still not fit. |
+| Let the comparison repeat more steps | It breaks `max_recompute`, and does nothing for a forward run. |
+| **Give each later run ranks of its own, and the reference more of them than the job has** | The machines need room for all of them. |
+
+A forward run holds no snapshots. So before a gradient gives up on one rank, it tries a forward run there beside the roomiest divisions, and compares that misfit too.
+
 ## Rounding and ties
 
 | Option | Against it |
@@ -91,14 +101,15 @@ so a recovery keeps it. Steps of four leave three divisions, whose ranks add up 
 | Keep one rank's halves at each stage, and have the ranks find the same | A rank cannot know which stages the others have won, without a collective for each, along an axis that the library does not know. |
 | Fail the job at such a tie | Models start from level water. |
 | Share by counts in every `maximum` | It changes limiters, and doubles the state of a field. |
-| **Share by counts in the stages that lead from a reduction to a collective** | The gradient of one rank changes at those ties. |
+| **Share by counts in the stages that lead from a reduction to a collective, and to nothing else** | The gradient of one rank changes at those ties. |
 
 ## What is open
 
-- **A mistake that all counts above one share** passes if one rank has no room or would take days. The result says that it was not compared with one rank.
-  No other count can show such a mistake. With no room, not even one step of one rank can run. With no time, its first steps could be compared, but
+- **A mistake that all counts above one share** passes if one rank has no room even for a forward run, or would take days, or if it leaves the misfit alone. The result says that it was not compared with one rank.
+  No other count can show such a mistake, and nor can the traces: a right model and a wrong one may differ only in what one rank computes from a whole field.
+  That takes a step of one rank, whose arrays the budget has no room for. Only kernels that page them from disk could do it, and those are not built. With no time, its first steps could be compared, but
   that misses a plume that has yet to reach a gauge, and fails a right model whose misfit is not finite so early. So the limit on time was raised 64 times instead.
-- **A budget that fits the job's own ranks and no other division** is refused. Both runs' snapshots are held at once, since they are one program.
+- **Machines that fit the job's own ranks and no other division** refuse it. Both runs' snapshots are held at once, since they are one program.
 - **A model that is right only on some counts** fails if the count that fits is not among them, and its plain arrays do not show that.
   Counts that divide the job's would suit it, but have no cut of their own, and miss a mistake that acts only at the cuts that they share.
 - **A mistake within 256 times a model's own rounding** is undecided. The job has three answers to go by, and a right chaotic model can give the same three,

@@ -98,6 +98,21 @@ def test_machines_with_no_room_to_compare_run_the_job(node):
         eb.gradient(model, {"k": 0.5}, **options)
 
 
+@pytest.mark.parametrize(
+    "compare",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=eb.Refused))],
+)
+def test_machines_that_fit_the_jobs_own_ranks_have_room_to_compare(node, compare):
+    def model(comm, inputs):
+        x = eb.ones((4 << 20) // comm.size)
+        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 2))
+
+    node("desk", "127.0.0.1:0", memory="480MiB", threads=1)
+    await_up("desk", 1)
+    program = eb.trace(model, {"k": 0.5}, ranks=2, compare=compare)
+    eb.gradient(program, {"k": 0.5}, wrt="k", cluster="desk", interpret=True, progress=False)
+
+
 def test_a_job_that_could_not_be_planned_once_is_refused_the_next_time(node):
     process = node("desk", "127.0.0.1:0", memory="1GiB")
     await_up("desk", 1)

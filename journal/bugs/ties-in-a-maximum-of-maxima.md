@@ -17,5 +17,11 @@ counts a number that all ranks hold once for each. Both were seen on paper, and 
 
 **Test.** `python/tests/decompositions/test_ties.py`.
 
-**Cost.** At such a tie, the gradient of one rank changes too. A running maximum carries a count beside each element. The time was not measured. These
+**Cost.** At such a tie, the gradient of one rank changes too. A running maximum carries a count beside each element. The time was not measured. Most of these
 models no longer run a third time.
+
+A tester broke the first fix. It weighed a stage whatever else read it, and each rank chose for itself. A check of the greatest speed under `if comm.size > 1` then
+changed a proved gradient by 20%, `maximum(a, b) + minimum(a, b)` lost its slope, and a slice that is whole on some ranks failed a right model.
+Now the trace of one rank chooses for all, and only stages whose derivative comes from the collective alone. A proved job weighs none, so every weighed job is compared.
+Of 471 of the tester's random extremes, none then failed, or was called compared with a gradient that was not one rank's. 92 were undecided.
+Testers also found that `iscan` and a maximum that is broadcast had no counts.

@@ -211,13 +211,29 @@ def test_the_greater_and_the_lesser_of_two_maxima_add_up_to_their_sum(gradient):
     assert gradient(model, LEVEL, wrt="k", interpret=True).gradient["k"] == pytest.approx(1)
 
 
-def test_a_tie_with_an_array_that_all_ranks_hold_fails_no_job(gradient):
+RIVALS = {
+    "an_array_that_all_ranks_hold": lambda comm, inputs: inputs["f"][0, -1].max(),
+    "a_floor_on_one_rank": lambda comm, inputs: inputs["k"] if comm.rank == 0 else 0.0,
+}
+
+
+@pytest.mark.parametrize("rival", RIVALS)
+def test_a_tie_that_no_counts_settle_fails_no_job(gradient, rival):
     def model(comm, inputs):
-        peak = np.maximum(rows_of(comm, inputs).max(), inputs["f"][0, -1].max())
+        peak = np.maximum(rows_of(comm, inputs).max(), RIVALS[rival](comm, inputs))
         eb.add_misfit(comm.allreduce(peak, eb.MAX))
 
     with pytest.warns(UserWarning, match="undecided.* ties"):
         gradient(model, LEVEL, wrt="f", ranks=4, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="only reductions have counts")
+def test_a_tie_in_a_maximum_that_is_found_cell_by_cell_fails_no_job(gradient):
+    def model(comm, inputs):
+        peak = functools.reduce(np.maximum, list(inputs["x"][share(comm, 6)]))
+        eb.add_misfit(comm.allreduce(peak, eb.MAX))
+
+    gradient(model, {"x": np.ones(6)}, wrt="x", ranks=2, interpret=True)
 
 
 BY_HAND = {

@@ -79,6 +79,9 @@ impl Weighing {
                 let is_stage = stages.is_stage(inst, tables);
                 has_stages |= is_stage;
                 is_in_doubt |= is_stage && !self.has(inst, tables);
+                // A floor or a cap may act on some ranks and not on others.
+                let is_choice = matches!(inst.op, Op::Binary(Binary::Min | Binary::Max));
+                is_in_doubt |= is_choice && !is_stage && stages.needed.contains(&inst.outs[0]);
                 if is_reduction(&inst.op) && tables[inst.outs[0]].dtype == DType::Float {
                     let is_counted = stages.needed.contains(&inst.outs[0]);
                     let is_shared = of_whole(inst, tables).is_some_and(|x| undivided.contains(&x));

@@ -1,0 +1,17 @@
+# A budget that fitted the job had no room for its comparison
+
+**How it showed.** A model that is not proved was refused at a budget in which it ran at 282d52d, and up to about twice that.
+
+**Found by** a tester who ported fresh models.
+
+**Cause.** Every division had fewer ranks than the job, and ran on the job's own, beside their snapshots. A solver's messages were also charged for all its
+turns in a division on some of the ranks, since only a sum over all ranks was known to bound them.
+
+**Fix.** The last choice is a division on more ranks than the job's, and each later run then has ranks of its own. See
+[the options](../proved-or-compared.md#when-one-rank-does-not-fit). A sum over all the ranks of a run bounds its messages.
+
+**Test.** `test_a_budget_that_fits_the_jobs_own_ranks_has_room_to_compare`, `test_the_least_budget_of_a_gradient_has_room_to_compare`, and
+`test_a_comparison_on_ranks_of_its_own_outlives_a_node_in_each_sweep`.
+
+**Cost.** The machines hold more ranks: a solver on 3 ranks that has a third run needed 306 MiB in all, where it needs 83 alone. A rod of a million cells took
+24 s of processor time to trace on 64 ranks, where it took 19, on a machine with a load of 300. Its program grew from 4.7 to 7.9 kB, and on 512 ranks from 24 to 43.
