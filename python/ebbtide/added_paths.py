@@ -7,14 +7,27 @@ If it finds the same file, it gets the same module, with all that the user has s
 import os
 import sys
 from collections import Counter, defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, field
+from importlib import import_module
 from importlib.abc import Loader
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from ebbtide.user_modules import Modules, file_of, homes, take, with_importers
+from ebbtide.edits import PATHS_ADDED
+from ebbtide.errors import InputError
+from ebbtide.user_modules import (
+    Modules,
+    file_of,
+    homes,
+    imported_by,
+    imports_of,
+    neighbours,
+    take,
+    with_importers,
+)
 
 
 @dataclass
@@ -25,38 +38,66 @@ class _Added:
 
 class AddedPaths:
     def __init__(self) -> None:
-        self._file = Path()
+        self._file, self._source = Path(), b""
+        #: By the id of an import, its spec and the modules that it holds though they have made way.
+        self._held: dict[int, tuple[Any, Modules]] = {}
         self._by_file: dict[Path, _Added] = defaultdict(_Added)
         #: By its file, each module that has made way, with the others from its folder.
         self._idle: dict[str, Modules] = {}
         #: While a model runs, the path and the modules that it began with.
         self._before: tuple[list[str], set[str]] | None = None
 
-    def turn_to(self, file: Path) -> None:
+    def turn_to(self, file: Path, source: bytes) -> None:
         last, is_other_folder = self._by_file[self._file], file.parent != self._file.parent
-        if file == self._file:
+        if (file, source) == (self._file, self._source):
             return
-        self._file = file
+        is_edit, last_folder = file == self._file, str(self._file.parent)
+        self._file, self._source = file, source
         for entry in last.entries:
             if entry in sys.path:
                 sys.path.remove(entry)
         known, usual = homes(), {*map(os.path.realpath, sys.path)}
         own = {k: known[k] for k, x in last.modules.items() if k in known and sys.modules[k] is x}
         own = {name: home for name, home in own.items() if home not in usual}
+        beside = neighbours(last_folder) if is_other_folder else set()
         for home in {*own.values()}:
             # One that holds what it took from another folder may not suit the next model.
             names = {name for name in own if own[name] == home}
-            names -= with_importers(own.keys() - names)
+            names -= set() if is_edit else with_importers((own.keys() - names) | beside)
             family = {name: sys.modules[name] for name in names}
             self._idle |= {os.path.realpath(file_of(x)): family for x in family.values()}
+        for importer in (sys.modules[name] for name in known if own):
+            held = self._held.setdefault(id(importer.__spec__), (importer.__spec__, {}))[1]
+            for name in imports_of(importer) & own.keys():
+                held.setdefault(name, sys.modules[name])
         gone = with_importers({*own}) if is_other_folder else {*own}
         last.modules = {k: x for k, x in last.modules.items() if k not in sys.modules} | take(gone)
+        if is_edit:
+            last.modules = {}
 
     def begin(self) -> None:
         self._before = [*sys.path], {*sys.modules}
         for name, module in self._by_file[self._file].modules.items():
             sys.modules.setdefault(name, module)
+        for name in sorted(imported_by(self._source)):  # These will not be run again.
+            front, back = PATHS_ADDED.get(sys.modules[name], ([], []))
+            sys.path[:0] = [entry for entry in front if entry not in sys.path]
+            sys.path += [entry for entry in back if entry not in sys.path]
         sys.meta_path.insert(0, self)
+
+    def check_held(self) -> None:
+        """A module that stays may hold what it took from a folder that another model added."""
+        for importer in sorted(imported_by(self._source)):
+            for name, held in self._held.get(id(sys.modules[importer].__spec__), (0, {}))[
+                1
+            ].items():
+                with suppress(ImportError):
+                    now, then = (os.path.realpath(file_of(x)) for x in (import_module(name), held))
+                    if now != then:
+                        raise InputError(
+                            f"`{importer}` has imported {then} for another model, but this one "
+                            f"would get {now}. Call `importlib.reload` on `{importer}`"
+                        )
 
     def end(self) -> None:
         if self._before:
@@ -84,15 +125,10 @@ class AddedPaths:
         }
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
-        """A neighbour that adds a folder runs only once, so what the models of this folder have
-        added is a last resort."""
-        others = [x for file, x in self._by_file.items() if file.parent == self._file.parent]
-        if target or not (self._idle or any(x.entries for x in others)):
+        if target or not self._idle:
             return None
         finders = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
         spec = next(filter(None, (finder.find_spec(name, path) for finder in finders)), None)
-        for entry in (entry for x in others for entry in x.entries) if path is None else ():
-            spec = spec or PathFinder.find_spec(name, [entry])
         family = self._idle.get(os.path.realpath(spec.origin or ""), {}) if spec else {}
         return ModuleSpec(name, _Again(family)) if name in family else spec
 

@@ -17,6 +17,7 @@ from importlib.util import MAGIC_NUMBER, spec_from_file_location
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from ebbtide.errors import InputError
 from ebbtide.tracing.contents import EBBTIDE, INSTALLED
@@ -24,6 +25,8 @@ from ebbtide.tracing.contents import EBBTIDE, INSTALLED
 LIBRARIES = (*INSTALLED, EBBTIDE, os.path.dirname(os.__file__) + os.sep)
 #: By the id of each import: its spec, which keeps that id, and its source.
 SOURCES: dict[int, tuple[ModuleSpec, bytes]] = {}
+#: What a module that a model imported has put at the front of `sys.path`, and at its end.
+PATHS_ADDED: WeakKeyDictionary[ModuleType, list[list[str]]] = WeakKeyDictionary()
 IS_FOR_A_MODEL = ContextVar("whether imports pass over cached bytecode", default=False)
 
 
@@ -86,6 +89,13 @@ def _compiled(file: str) -> CodeType:
 class _FromSource(SourceFileLoader):
     def get_code(self, fullname: str) -> CodeType:
         return _compiled(self.path)
+
+    def exec_module(self, module: ModuleType) -> None:
+        before = [*sys.path]
+        super().exec_module(module)
+        split = sys.path.index(before[-1]) if before and before[-1] in sys.path else len(sys.path)
+        parts = sys.path[:split], sys.path[split:]
+        PATHS_ADDED[module] = [[x for x in part if x not in before] for part in parts]
 
 
 class _Witness:

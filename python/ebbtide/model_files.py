@@ -45,7 +45,7 @@ class _Folders:
                 sys.path.remove(self.present)
                 self._put_aside(with_importers(neighbours(self.present)))
             self.present, self.is_added = folder, folder not in map(os.path.realpath, sys.path)
-        self._paths.turn_to(file)
+        self._paths.turn_to(file, source)
         own = self.aside.pop(folder, {})
         self.displaced |= take(with_importers(rivals(folder)) | (own.keys() & sys.modules.keys()))
         sys.modules.update(own)
@@ -54,13 +54,17 @@ class _Folders:
         importlib.invalidate_caches()
         note_imported()
         self._source = source
-        self.check_edits()
+        self._check_edits()
 
-    def check_edits(self) -> None:
+    def finish(self) -> None:
         if self._source:
-            own = {name for name, at in homes().items() if Path(at).is_relative_to(self.present)}
-            for name in sorted((own | self._paths.names()) & imported_by(self._source)):
-                require_unedited(sys.modules[name])
+            self._paths.check_held()
+            self._check_edits()
+
+    def _check_edits(self) -> None:
+        own = {name for name, at in homes().items() if Path(at).is_relative_to(self.present)}
+        for name in sorted((own | self._paths.names()) & imported_by(self._source)):
+            require_unedited(sys.modules[name])
 
     def leave(self) -> None:
         self._paths.end()
@@ -83,7 +87,7 @@ def one_file_at_a_time() -> Iterator[None]:
     with TURN, importing_from_source():
         try:
             yield
-            FOLDERS.check_edits()
+            FOLDERS.finish()
         finally:
             FOLDERS.leave()
 

@@ -64,9 +64,13 @@ def rivals(folder: str) -> set[str]:
     }
 
 
+def imports_of(module: types.ModuleType) -> frozenset[str]:
+    return _imports(_read(file_of(module)))
+
+
 def with_importers(names: set[str]) -> set[str]:
     """With the user's other modules that may hold what they took from these."""
-    imports = {name: _imports(_read(file_of(sys.modules[name]))) for name in homes() if names}
+    imports = {name: imports_of(sys.modules[name]) for name in homes() if names}
     while more := {name for name in imports if imports[name] & names} - names:
         names = names | more
     return names

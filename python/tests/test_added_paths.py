@@ -21,7 +21,7 @@ def cases(forward, tmp_path, monkeypatch):
         return lambda name: forward(f"{tmp_path / name}:f", {}, interpret=True).misfit
 
     yield write
-    for name in {"laws", "paths"} & sys.modules.keys():
+    for name in {"laws", "paths", "physics"} & sys.modules.keys():
         del sys.modules[name]
 
 
@@ -73,3 +73,42 @@ def test_an_edit_to_the_module_of_a_model_is_noticed(cases, forward, tmp_path):
     cases({"laws.py": "K = 30.0"})
     with pytest.raises(eb.InputError, match="has been edited"):
         eb.trace("laws:f", {})
+
+
+def adds(folder):
+    return f"sys.path.insert(0, str(here / {folder!r}))\n"
+
+
+def test_a_folder_that_a_neighbour_has_put_first_is_first_for_each_model(cases, tmp_path):
+    sys.path.append(str(tmp_path / "group"))
+    models = dict.fromkeys(["a/m.py", "a/n.py"], "import paths\nfrom laws import K")
+    laws = {"a/dev/laws.py": "K = 3.0", "group/laws.py": "K = 2.0"}
+    run = cases(models | laws | {"a/paths.py": adds("dev")})
+    assert [*map(run, [*models] * 2)] == [3] * 4
+
+
+def test_a_shared_module_gets_each_cases_neighbours(cases, tmp_path):
+    sys.path.insert(0, str(tmp_path / "a"))
+    models = dict.fromkeys(["a/m.py", "b/m.py"], adds("../shared") + "from physics import K")
+    laws = {"a/laws.py": "K = 2.0", "b/laws.py": "K = 3.0"}
+    run = cases(models | laws | {"shared/physics.py": "from laws import K"})
+    assert [*map(run, [*models] * 2)] == [2, 3, 2, 3]
+
+
+def test_a_neighbour_that_holds_another_models_version_is_refused(cases):
+    models = {f"m{k}.py": adds(f"v{k}") + "from physics import K" for k in "23"}
+    laws = {f"v{k}/laws.py": f"K = {k}.0" for k in "23"}
+    run = cases(models | laws | {"physics.py": "from laws import K", "n.py": models["m2.py"]})
+    assert [run("m2.py"), run("n.py")] == [2, 2]
+    with pytest.raises(eb.InputError, match="for another model"):
+        run("m3.py")
+    importlib.reload(sys.modules["physics"])
+    assert run("m3.py") == 3
+
+
+def test_an_edited_model_keeps_its_modules_unless_it_adds_another_folder(cases):
+    cases({f"v{k}/laws.py": f"K = {k}.0" for k in "23"})
+    assert cases({"m.py": adds("v2") + "from laws import K"})("m.py") == 2
+    sys.modules["laws"].K = 5.0
+    assert cases({"m.py": adds("v2") + "from laws import K  # Edited"})("m.py") == 5
+    assert cases({"m.py": adds("v3") + "from laws import K"})("m.py") == 3

@@ -310,6 +310,9 @@ DAYS = "date,time,level\n2024-01-01,{},0.1\n2024-01-02,{},0.2\n"
         (DAYS.format("06:00-07:00", "06:00-07:00"), "a span of time"),
         ("time,level,uncertainty %\n2024-01-01 01:00,0.5,4\n", "standard errors"),
         ("time (UTC),level\n2024-01-01 06:00-07:00,0.1\n", "a span of time"),
+        ("time (CET),level\n2024-01-01 06:00-07:00,0.1\n", "a span of time"),
+        ("# Pier\n" + PARTS.format("The Battery"), "between its rows"),
+        ("# Water level below casing (m)\n" + PARTS.format(""), "apply that"),
         ("time,salinity %\n2024-01-01 01:00,3.4\n", "psu"),
     ],
 )
@@ -329,6 +332,7 @@ def test_what_changes_the_meaning_of_some_cells_is_not_passed_over(read, text, c
         "# Water level below weir (m)\n" + PARTS.format(""),
         "# Water levels below are in m\n" + PARTS.format(""),
         f"time,level,Julian date,salinity\n{TWICE}",
+        "time (UTC-5),level\n2024-01-01 00:00-05:00,0.1\n2024-01-01 01:00-05:00,0.2\n",
         "# January\n" + PARTS.format("February"),
         DAYS.format("06:00-07:00", "08:00-07:00"),
         DAYS.format("06:00:00-07:00", "06:00:00-07:00"),
@@ -352,8 +356,10 @@ def test_frames_that_were_joined_keep_their_stations_apart():
         with pytest.raises(eb.InputError, match="several gauges"):
             eb.read_gauges(pd.concat(each))
     wide = pd.DataFrame({name: part.set_index("time")["eta"] for name, part in parts.items()})
-    with pytest.raises(eb.InputError, match="several gauges"):
-        eb.read_gauges(wide.stack().dropna().to_frame("eta"))
+    numbered = wide.set_axis([101, 102], axis=1).set_axis(wide.index - wide.index[0])
+    for each in wide, numbered:
+        with pytest.raises(eb.InputError, match="several gauges"):
+            eb.read_gauges(each.stack().dropna().to_frame("eta"))
     assert len(eb.read_gauges(pd.concat(parts.values()))) == 4
     assert len(eb.read_gauges(pd.concat(parts).assign(station="Pier"))) == 4
     assert len(eb.read_gauges(pier.set_axis(["first", "second"]))) == 2

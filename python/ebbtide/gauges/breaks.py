@@ -12,11 +12,11 @@ from ebbtide.gauges.statements import Statements
 from ebbtide.gauges.words import says
 
 APART = "keep the parts in files of their own, and give a list of them"
-#: A note between the rows with one of these tells what happened, and names no station.
+#: A note between the rows with only these tells what happened, and names no station.
 EVENTS = (
     r"maintenance|servic\w+|repair\w*|batter\w+|clean\w*|download\w*|visit\w*|gaps?|data|outage"
 )
-EVENTS += r"|restart\w*|inspect\w*|storm|power|continued"
+EVENTS += r"|restart\w*|inspect\w*|storm|power|continued|changed?|replaced|end|start"
 
 
 def check_breaks(sheet: Sheet, rows: pd.DataFrame) -> None:
@@ -47,7 +47,9 @@ def _check_notes(sheet: Sheet, rows: pd.DataFrame, data: "pd.Index") -> None:
     for line, text in notes:
         if data[0] < line < data[-1]:
             heads_a_part = ((repeated > line) & (repeated < data[data > line][0])).any()
-            is_a_name = heads_a_part or (is_titled and _is_a_title(text) and not says(EVENTS, text))
+            is_a_name = heads_a_part or (
+                is_titled and _is_a_title(text) and not says(f"^(({EVENTS}) ?)+$", text)
+            )
             _refuse_if_news(sheet, data, line, text, is_a_name=is_a_name)
 
 

@@ -74,7 +74,8 @@ def _with_its_index(table: pd.DataFrame) -> pd.DataFrame:
 def _may_name_things(index: "pd.Index") -> bool:
     """Whether its last level is more than a label for each row."""
     last = index.get_level_values(-1)
-    is_timed = any(index.get_level_values(at).dtype.kind == "M" for at in range(index.nlevels))
+    is_timed = any(index.get_level_values(at).dtype.kind in "mM" for at in range(index.nlevels))
+    is_timed |= any(Heading.of(name).role in TIME_ROLES for name in index.names if name)
     return not last.is_unique and (is_timed or last.dtype.kind not in "iuf")
 
 

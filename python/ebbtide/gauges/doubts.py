@@ -7,7 +7,6 @@ from typing import NamedTuple, NoReturn
 from ebbtide.errors import InputError
 from ebbtide.gauges.words import (
     ANY_LENGTH,
-    DATUMS,
     DOUBTFUL,
     FILLER,
     LENGTHS,
@@ -63,12 +62,14 @@ DOWN = (
 #: In a heading, these make its numbers fall as the water rises.
 FALLING = r"down|downwards?|below|distance|dist|air ?gap|ullage|freeboard|dtw|depth to|inverted"
 READINGS = r"((water|sea|tide) )?(levels?|heights?|values|readings|data|units?|stage|tides?)"
-ZEROS = rf"datum|zero|ground|surface|top|reference|bench ?mark|sensor|deck|level|{DATUMS.lower()}"
+#: After `below`, these tell where the gauge stands on a river, or point to the rows.
+NO_ZEROS = r"(the )?(\w+ )?(weir|dam|lock|sluice|barrage|falls|confluence)\b"
+NO_ZEROS += r"(?! (crest|top|deck))|are |is "
 #: A title such as `Water level (m below datum)`. With a number, it would be about the site.
 DOWN_FROM_A_DATUM = (
     rf"((\D*[,:-] |all )?{READINGS}( \w+ed| are| at \D+?)*\W*)?"
     rf"(in )?\W*{ANY_LENGTH}\W+below\b[^:=]*"
-    rf"|(\D*[,:-] )?{READINGS} below (\w+ ){{0,3}}({ZEROS})\b[^:=]*(\bin |[(\[]){ANY_LENGTH}\W*"
+    rf"|(\D*[,:-] )?{READINGS} below (?!{NO_ZEROS})[^:=]*(\bin |[(\[]){ANY_LENGTH}\W*"
 )
 SERIAL = r"(?i)\b((LGR|SEN) )?S/N:? *\d+|\bLBL: *[^,)]*"
 

@@ -1,6 +1,7 @@
 """Dates and times as tables spell them."""
 
 import re
+from datetime import datetime
 from typing import Any
 
 import numpy as np
@@ -114,7 +115,7 @@ def parse_times(
     for own, rows in parts.groupby(zones).groups.items():
         times[rows] = in_utc(column[rows], local[rows], own or stated, zone, stations)
     _check_zones(column, zones, stations, bool(stated or zone))
-    if not (stated or zone) or is_utc(stated or zone or ""):
+    if not any(map(_may_be_west, filter(None, [stated, zone]))):
         _check_spans(column)
     return times
 
@@ -133,6 +134,12 @@ def _check_zones(
         and (bare := (zones == "") & is_local.groupby(groups).transform("any")).any()
     ):
         refuse(column, bare, "has no zone, though other times of its station have: give `zone`")
+
+
+def _may_be_west(zone: str) -> bool:
+    place = clear_zone(zone)
+    offsets = [place.utcoffset(datetime(2024, 1, 1))] if place else abbreviations().get(zone, ())
+    return any(offset is not None and offset.days < 0 for offset in offsets)
 
 
 def _check_spans(column: "pd.Series") -> None:
