@@ -510,9 +510,11 @@ def test_a_plain_copy_of_a_flipped_input_is_refused(make):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a NumPy array names no axes")
-def test_a_plain_array_in_a_model_goes_with_its_file(forward):
+@pytest.mark.parametrize("squares", [SOUTHWARDS.h.values**2, SOUTHWARDS.h**2])
+def test_a_plain_array_in_a_model_goes_with_its_file(forward, squares):
     def model(comm, inputs):
-        eb.add_misfit(inputs["h"] * SOUTHWARDS.h.values**2)
+        for j in range(3):
+            eb.add_misfit(inputs["h"][j] * squares[j])
 
     assert forward(model, SOUTHWARDS, interpret=True).misfit == (MAP**3).sum()
 
@@ -563,3 +565,9 @@ def test_dims_must_reach_to_an_axis_that_may_be_flipped():
 @pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it runs with either order")
 def test_a_model_to_which_a_sections_order_is_no_matter_is_not_refused():
     eb.trace(lambda comm, inputs: eb.add_misfit(inputs["v"] ** 2), SECTION.transpose())
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="it is the stored mask by chance")
+def test_a_models_own_mask_may_mirror_an_inputs():
+    sponge = np.repeat([[1.0], [1], [0]], 4, axis=1)
+    eb.trace(lambda _, i: eb.add_misfit(i["h"] * sponge), SOUTHWARDS.assign(wet=SOUTHWARDS.h > 3))
