@@ -201,6 +201,7 @@ impl Machine {
                 Kind::Move => {
                     self.staged.extend(args.iter().map(|&arg| slots.fetch(arg)));
                     slots.put_all(outs, &mut self.staged);
+                    self.follow(kind, args, outs);
                     *next += 1;
                     continue;
                 }
@@ -267,6 +268,7 @@ impl Machine {
                         slots[args[0]].iter().filter(|&&x| x != 0.0).count() as u64;
                 }
             }
+            self.follow(kind, args, outs);
             self.slots.clear(args.iter().filter(|arg| arg.dies()).map(|arg| arg.slot()));
             *next += 1;
         }

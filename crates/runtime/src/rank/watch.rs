@@ -2,7 +2,8 @@
 
 use super::link::unmetered;
 use super::machine::Machine;
-use crate::code::{Operand, peak_bytes};
+use crate::Boundary;
+use crate::code::{Kind, Operand, peak_bytes};
 use crate::origin::{Origin, trace};
 use ebbtide_ir::{Array, Block, Inst, Op, ShapeText, Site};
 use rustc_hash::FxHashMap;
@@ -34,9 +35,21 @@ impl Cells {
     }
 }
 
+/// Where the values of one origin have got to, in a reverse step.
+enum Trail {
+    Born,
+    /// The slots that may hold them.
+    In(Vec<usize>),
+    /// They went into a message or a gradient, or have all been dropped.
+    Over,
+}
+
 #[derive(Default)]
 pub struct Watch {
     pub origins: Vec<Origin>,
+    /// Those of the last origins. An adjoint makes many infinities that a zero soon drops, and a
+    /// kernel shows only those that reach its outputs. So an origin whose trail ends is blamed last.
+    trails: Vec<Trail>,
     /// For each watched instruction that has run, the most such values that it has made.
     most: Vec<Option<usize>>,
     /// Where it made them, so that land and the cells beyond an edge are not blamed for new ones.
@@ -73,6 +86,7 @@ impl Watch {
     }
 
     pub fn end_step(&mut self, state: &[Array]) {
+        self.trails.clear();
         if let Some(first) = self.rose_at.take() {
             let before = std::mem::replace(&mut self.in_state, count(state));
             self.origins[first..]
@@ -108,6 +122,45 @@ impl Machine {
         }
     }
 
+    /// Comes after an instruction, once its outputs are in their slots.
+    #[inline]
+    pub fn follow(&mut self, kind: &Kind, args: &[Operand], outs: &[Operand]) {
+        if !self.watch.trails.is_empty() && self.step.pass != ebbtide_comm::Pass::Repeat {
+            self.follow_trails(matches!(kind, Kind::Message(_) | Kind::Write(_)), args, outs);
+        }
+    }
+
+    #[cold]
+    fn follow_trails(&mut self, sends: bool, args: &[Operand], outs: &[Operand]) {
+        let Watch { origins, trails, .. } = &mut self.watch;
+        let first = origins.len() - trails.len();
+        for (trail, origin) in trails.iter_mut().zip(&mut origins[first..]) {
+            let (mut slots, is_used) = match std::mem::replace(trail, Trail::Over) {
+                Trail::Born => (Vec::new(), true),
+                Trail::In(slots) => {
+                    let is_used = args.iter().any(|arg| slots.contains(&arg.slot()));
+                    (slots, is_used)
+                }
+                Trail::Over => continue,
+            };
+            if is_used && sends {
+                continue;
+            }
+            slots.retain(|&slot| !args.iter().any(|arg| arg.dies() && arg.slot() == slot));
+            let holds = |out: &&Operand| {
+                is_used && !out.dies() && count(std::slice::from_ref(&self.slots[**out])) > 0
+            };
+            slots.extend(outs.iter().filter(holds).map(|out| out.slot()));
+            if slots.is_empty() {
+                // It counts as land does, since a later step may yet let such values through.
+                (origin.moment, origin.is_new, origin.is_lasting) =
+                    (Boundary::forward(0), false, true);
+            } else {
+                *trail = Trail::In(slots);
+            }
+        }
+    }
+
     #[cold]
     fn investigate(&mut self, number: usize, args: &[Operand], is_new: bool) {
         self.watch.rose_at.get_or_insert(self.watch.origins.len());
@@ -127,6 +180,7 @@ impl Machine {
         if let Some((what, site)) = unmetered(|| self.describe(inst, &args, &old)) {
             let (birth, moment) = (self.place(what, site), self.moment());
             self.watch.origins.push(Origin { birth, moment, is_new, is_lasting: false });
+            self.watch.trails.extend(moment.is_reverse().then_some(Trail::Born));
         }
     }
 

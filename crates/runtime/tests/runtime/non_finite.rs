@@ -152,3 +152,46 @@ fn a_gap_in_an_input_is_named() {
         "{failure}"
     );
 }
+
+#[test]
+fn an_infinite_slope_that_a_mask_drops_is_not_blamed() {
+    let field = |zero: usize| Vec::from_iter((0..8 * 24).map(|cell| f64::from(cell != zero)));
+    for steps in [0, 4] {
+        let case = Case::new(1, &[("x", &SHAPE, &field(77)), ("wet", &SHAPE, &field(3))], |_| {
+            let wet = input("wet").read().stop_gradient();
+            let terms = |x: Traced| {
+                let root = x.sqrt();
+                root + select(wet.gt(0), 1.0 / (wet * x + wet), 0.0)
+            };
+            let x = input("x").read();
+            let step = |(x, total): (Traced, Traced), _| (0.9 * x, total + terms(x));
+            add_misfit(if steps == 0 { terms(x) } else { time_loop(steps, (x, x), step).1 });
+        });
+        let root = line!() - 7;
+        let (failure, line) = failure(case);
+        assert_eq!(line, Some(root));
+        assert!(failure.message.contains("gave inf in cell (3, 5)"), "{failure}");
+    }
+}
+
+#[test]
+fn an_infinite_slope_is_blamed_though_the_last_steps_drop_it() {
+    let x = Vec::from_iter((0..8 * 24).map(|cell| f64::from(cell != 77)));
+    let case = Case::new(1, &[("x", &SHAPE, &x)], |_| {
+        time_loop(4, input("x").read(), |x, n| {
+            add_misfit(select(n.lt(2), x.sqrt(), 0.0));
+            0.9 * x
+        });
+    });
+    let root = format!("{}:{}", file!(), line!() - 4);
+    for failure in [case.failure(&Local::default()), case.compiled().failure(&Local::default())] {
+        assert_eq!(failure.site.as_deref(), Some(&*root), "{failure}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn of_two_operations_on_one_line_both_ways_name_the_same() {
+    let x = Vec::from_iter((0..8 * 24).map(|cell| f64::from(cell != 77)));
+    failure(Case::new(1, &[("x", &SHAPE, &x)], |_| add_misfit(input("x").read().log().exp())));
+}
