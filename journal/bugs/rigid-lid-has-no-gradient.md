@@ -4,13 +4,17 @@
 
 **Cause.** The matrix is singular, so a right side must add up to zero. The adjoint's is the divergence of a flow that has just been projected. Its sum is rounding, but far above 1e-12 of it.
 
-**Fix.** If the matrix sends a level field to zero, the adjoint's right side loses its mean. With no guess and no preconditioner the solution has no mean, so that is exact. With either, the mean
-is taken out only if it is below 1e-9 of the terms.
+**Fix.** If the matrix sends a level field to zero, the adjoint's right side loses its mean, provided that is below 1e-9 of its terms.
 
-**What failed.** The first version did not ask whether the columns add up to zero too. A matrix that was not symmetric then got a gradient of 0 for a mean pressure, as the same tester saw.
+**What failed.** The first version took out any mean if the solver had no guess and no preconditioner, since its solutions then have none. Testers showed two wrong gradients from that: for a matrix that
+is not symmetric, and for one whose null space moves with an input. That case was deleted.
 
-**Limits.** With a guess or a preconditioner, a right side that is all rounding cannot be told from a tiny one that truly depends on the level: the solver sees only the cotangent, and is
+**Limits.** A right side that is all rounding cannot be told from a tiny one that truly depends on the level: the solver sees only the cotangent, and is
 linear in it. The job then fails, and says to take the mean out of the solution. So it does for several basins that are not joined, whose cells the solver does not know.
+
+**Left open.** An input that would make the matrix regular, as `leak` does in `L + leak * area` at 0, gets a wrong slope, as at 282d52d. **Found by** a tester of this fix. For any other leak the level is
+`-(1 . dA x) / (1 . dA 1)`, which is not linear in the change `dA`, so no gradient can hold it for all inputs at once. Failing the job needs `dA 1` to be known, and a rule cannot see that. A NaN as the cotangent of
+the level's image would also fail each right matrix whose diagonal is written as the sum of its neighbours.
 
 **Tests.** `python/tests/test_projection.py`.
 

@@ -6,6 +6,8 @@
 
 **Fix.** The weight has no derivative there, as in `np.interp`.
 
+**What failed.** The first fix treated each row of `bilinear` apart, so a gap in one left a part of the slope. A tester of the fix found that.
+
 **Test.** `python/tests/test_slopes_at_gaps.py`.
 
-**Cost.** Four more operations in each blend. No value changes.
+**Cost.** A few more operations in each blend. No value changes.

@@ -6,14 +6,16 @@ Shorter ones passed. **Found by** a tester of ordinary models.
 **Cause.** Ahead of a front, an explicit scheme's values fall by orders of magnitude in each cell. Below 1e-162 a square is 0 though its argument is not, so nothing
 dropped the root's infinite slope. The slope of `arctan2` divided by such squares too. Below 5.6e-309 the reciprocal of a divisor overflows, though the cotangent over it does not.
 
-**Fix.** A root of squares that is zero gives no cotangent, and counts a kink as before. So a speed that underflows is at rest. The first fix missed squares that come by a message or out of a branch, as the same tester showed. So at any kink a cotangent below 1e-140 counts as zero too. The rules of a quotient, a logarithm
-and an angle first lift a tiny argument by a power of two.
+**Fix.** A root of squares that is zero gives no cotangent, and counts a kink as before. So a speed that underflows is at rest. The first fix missed squares that come by a message or out of a branch, as the same tester showed. So at any kink a cotangent below 1e-140 counts as zero too.
 
-**What was not done.** Dividing the cotangent itself needs a test for zero, which would cost every such kernel its quick form. A divisor with no derivative is not lifted,
-since most are steady and would need a second array.
+**What failed.** For a quotient, a logarithm and an angle, we first lifted a tiny argument by a power of two. The limiter then ran, and its gradient for a constant was right. But its cotangent is
+a multiple of the subnormal difference, and has lost its digits before the rule sees it. A tester of the fix found the slopes for the tail's own cells off by 0.7%. A wrong slope is worse than a failure, so that was undone.
+
+**Left open.** Those three still fail the job. A cotangent may also underflow with no failure, as in `1 / (1 + K / x)` at 1e-200, where it is 1e-400 on its way to a slope of `1 / K`. No common factor on all
+cotangents would cover that and leave room above. It needs a wider exponent in every kernel. Both are known issues.
 
 **Limits.** A misfit of the speed itself still fails if its squares underflow out of sight.
 
 **Tests.** `python/tests/test_tails.py`.
 
-**Cost.** Six more operations for a quotient by a value with a derivative. The coastal model has one in each step, on a flat field. A kernel with a root that may have kinks now has no quick form in a job with a custom rule either. The last bits of an angle's slope change.
+**Cost.** A kernel with a root that may have kinks now has no quick form in a job with a custom rule either.

@@ -81,6 +81,10 @@ FLAT = {
         lambda x: np.exp(np.log(1 + x) - 1 / x),
         lambda x: (1 + x[X > 0]) * np.exp(-1 / x[X > 0]),
     ),
+    "a decay under a root": (
+        lambda x: 1 / np.sqrt(1 + 1 / np.exp(-1 / x)),
+        lambda x: 1 / np.sqrt(1 + np.exp(1 / x[X > 0])),
+    ),
     "before a loop": (
         before_a_loop,
         lambda x: plain_loop(lambda h, n: h + x**2 / (h * x**2 + 0.25), START, 3),
@@ -119,6 +123,9 @@ SLOPED = {
     "a pole next to a square": lambda x: 1 / (((1 / x) ** 2)[1:] + (1 / x)[:-1]),
     "a gentle step": lambda x: np.tanh(-0.5 * np.log(x)),
     "a squared logarithm": lambda x: 1 / (1 + np.log(x) ** 2),
+    "a pole beside a softplus": lambda x: 1 / (1 / x + np.log1p(np.exp(1 / x))),
+    "an exponential undone": lambda x: 1 / np.log(2 * np.exp(1 / x)),
+    "a decay undone": lambda x: 1 / np.log(0.9 * np.exp(-1 / x)),
     "a square in the state": squared_in_the_state,
 }
 

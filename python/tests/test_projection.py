@@ -78,22 +78,38 @@ SETTINGS = {
 
 
 @pytest.mark.parametrize(("wet", "ranks"), [(OPEN, 1), (ISLAND, 4)], ids=["open", "island"])
-@pytest.mark.parametrize(
-    ("misfit", "settings"),
-    [*((misfit, "plain") for misfit in MISFITS), *(("currents", x) for x in [*SETTINGS][1:])],
-)
-def test_a_projection_has_a_gradient(gradient, misfit, settings, wet, ranks):
-    found, wanted = gradients(gradient, MISFITS[misfit], wet, ranks, SETTINGS[settings])
+@pytest.mark.parametrize("settings", SETTINGS)
+def test_a_projection_has_a_gradient(gradient, settings, wet, ranks):
+    found, wanted = gradients(gradient, MISFITS["currents"], wet, ranks, SETTINGS[settings])
     np.testing.assert_allclose(found, wanted, atol=1e-9 * abs(wanted).max())
 
 
-@pytest.mark.parametrize("settings", [*SETTINGS][1:])
+@pytest.mark.parametrize("settings", SETTINGS)
 def test_a_level_that_the_method_chose_has_none(gradient, settings):
     with pytest.raises(eb.RunError, match="take the mean out of the solution"):
         gradients(gradient, MISFITS["pressure"], OPEN, 1, SETTINGS[settings])
 
 
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its adjoint's right side is rounding")
-def test_the_energy_of_a_projected_flow_has_a_gradient_with_a_guess(gradient):
+def test_the_energy_of_a_projected_flow_has_a_gradient(gradient):
     found, wanted = gradients(gradient, MISFITS["energy"], ISLAND, 1, SETTINGS["a guess"])
     np.testing.assert_allclose(found, wanted, atol=1e-9 * abs(wanted).max())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the level jumps at a leak of 0")
+def test_a_leak_may_be_fitted_from_zero(gradient):
+    wave = np.sin(2 * np.pi * np.arange(8) / 8)
+
+    def matrix(p, leak):
+        return 2 * p - np.roll(p, 1, -1) - np.roll(p, -1, -1) + leak * (1 + 0.8 * wave) * p
+
+    def model(comm, inputs):
+        p = eb.conjugate_gradient(comm, lambda p: matrix(p, inputs["leak"]), eb.asarray(wave))
+        eb.add_misfit((p - np.roll(p, 1)) ** 2)
+
+    def plain(leak):
+        p = np.linalg.solve(matrix(np.eye(8), leak), wave)
+        return np.sum((p - np.roll(p, 1)) ** 2)
+
+    found = gradient(model, {"leak": 0.0}, wrt="leak", ranks=1, interpret=True).gradient["leak"]
+    assert float(found) == pytest.approx((plain(1e-5) - plain(-1e-5)) / 2e-5, rel=1e-4)

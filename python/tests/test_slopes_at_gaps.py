@@ -24,3 +24,16 @@ def test_its_position_gets_no_slope_from_the_gap(gradient, reader, time, slope):
     result = gradient(model, {"series": SERIES, "t": time}, wrt=["series", "t"], interpret=True)
     assert result.misfit == SERIES[int(time)] and result.gradient["t"] == slope
     assert result.gradient["series"].values.tolist() == (time == HOURS).tolist()
+
+
+@pytest.mark.parametrize(
+    ("row", "y", "slope"), [(0, 0.25, 0), (1, 0.25, 0), (1, 0.0, 2), (0, 1.0, 2)]
+)
+def test_a_gap_in_one_row_leaves_no_part_of_a_slope(gradient, row, y, slope):
+    def model(comm, inputs):
+        eb.add_misfit(eb.bilinear(inputs["field"][...], y, inputs["x"][...]))
+
+    field = 10 + 2.0 * np.arange(4) * np.ones((2, 1))
+    field[row, 3] = np.nan
+    result = gradient(model, {"field": field, "x": 2.0}, wrt="x", interpret=True)
+    assert result.gradient["x"] == slope

@@ -8,7 +8,6 @@ use crate::trace::{self, Mark, keeping_site, mark};
 use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
 use rows::Attempt;
-use std::cell::Cell;
 use transpose::Transpose;
 
 /// Two solves to this tolerance differ by far less than two divisions of a job may.
@@ -124,12 +123,7 @@ impl ConjugateGradient {
             ensure!(fits, Shape, "the guess is {given}, but the right side is {wanted}");
         }
         let apply = |x| keeping_site(|| apply(x));
-        let is_plain = Cell::new(guess.is_none());
-        let precondition = |residual: Traced| {
-            let descent = keeping_site(|| precondition(residual));
-            is_plain.set(is_plain.get() && descent.value() == residual.value());
-            descent
-        };
+        let precondition = |residual| keeping_site(|| precondition(residual));
         let solve = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
         let kept = match guess {
             Some(_) => "keeps a part of the guess",
@@ -141,8 +135,7 @@ impl ConjugateGradient {
         );
         let solve_transposed = |cotangent, forward| {
             let solve = |b| solve(b, None, &hint);
-            let transpose =
-                Transpose { comm, apply: &apply, forward, tolerance, is_plain: is_plain.get() };
+            let transpose = Transpose { comm, apply: &apply, forward, tolerance };
             let solution = transpose.solve(cotangent, solve);
             mark(zeros(&[0]), Mark::ExactRule);
             solution

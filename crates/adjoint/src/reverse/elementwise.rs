@@ -9,24 +9,19 @@ const ACTIVE: &str = "only an operation with a derivative is active";
 impl Reverser<'_> {
     pub fn unary(&mut self, f: Unary, x: Value, y: Value, g: Scaled) -> Scaled {
         let values = [self.primal.of(x), self.output(y)];
-        f.definition().derivative.expect(ACTIVE)(
-            &mut Transposing { reverser: self, last: x, y },
-            values,
-            g,
-        )
+        f.definition().derivative.expect(ACTIVE)(&mut Transposing { reverser: self, y }, values, g)
     }
 
     pub fn binary(&mut self, f: Binary, args: [Value; 2], y: Value, g: Scaled) -> [Scaled; 2] {
         let (rule, values) =
             (f.definition().derivative.expect(ACTIVE), args.map(|x| self.primal.of(x)));
-        rule(&mut Transposing { reverser: self, last: args[1], y }, values, g)
+        rule(&mut Transposing { reverser: self, y }, values, g)
     }
 }
 
-/// The reverser, at the instruction whose last argument and output these are.
+/// The reverser, at the instruction whose output is `y`.
 struct Transposing<'r, 'a> {
     reverser: &'r mut Reverser<'a>,
-    last: Value,
     y: Value,
 }
 
@@ -43,10 +38,6 @@ impl Writer for Transposing<'_, '_> {
 impl ChainRule for Transposing<'_, '_> {
     fn literal(&self, value: Value) -> Option<f64> {
         self.reverser.e.literal(value)
-    }
-
-    fn last_is_active(&self) -> bool {
-        self.reverser.activity.value(self.last)
     }
 
     fn times(&mut self, term: Scaled, factor: Value) -> Scaled {

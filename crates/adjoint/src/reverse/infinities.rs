@@ -169,6 +169,7 @@ impl<'a> Reverser<'a> {
         let zeros = match op {
             Op::Binary(Mul) => &args[..],
             Op::Binary(Pow) | Op::Unary(Abs | Cos) => &args[..1],
+            Op::Unary(Exp) if self.activity.follows_pole(args[0]) => &outs[..],
             _ => return None,
         };
         // An inactive factor is a mask.
@@ -176,6 +177,10 @@ impl<'a> Reverser<'a> {
             return None;
         }
         let mut tests = Vec::from_iter(self.cells_with(&roots, outs[0]));
+        if *op == Op::Unary(Exp) {
+            // One that has only underflowed hides no slope.
+            tests.push(self.is_infinite(args[0]));
+        }
         tests.extend(zeros.iter().map(|&x| self.e.with_number(Equal, self.primal.of(x), 0.0)));
         tests.into_iter().reduce(|a, b| self.e.binary(And, a, b))
     }

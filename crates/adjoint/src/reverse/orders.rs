@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 
 /// An order this close to 1 counts as 1, since that of `cbrt(x)³` may be rounded.
 const MARGIN: f64 = 1e-9;
+/// The order of what moves faster than any power. Only a constant's is infinite.
+const FASTEST: f64 = 1e6;
 
 /// Both broadcast to the value.
 #[derive(Clone, Copy)]
@@ -168,6 +170,7 @@ impl Reverser<'_> {
     fn of_power(&mut self, inst: &Inst, of: &[Order], nil: f64) -> Order {
         let [base, exponent] = [inst.args[0], inst.args[1]];
         let size = self.size(exponent);
+        let size = self.e.with_number(Min, size, FASTEST);
         let mut power = self.raised(base, of[0], size, nil);
         if self.activity.value(exponent) {
             let (size, least) = (self.size(base), self.least_of(of));
@@ -195,6 +198,8 @@ impl Reverser<'_> {
         let of_pole = self.e.with_number(Scale, of.power, f64::INFINITY);
         let logs = self.plus(of_pole, of.logs);
         let (is_infinite, power) = (self.is_infinite(x), self.e.binary(Scale, logs, rate));
+        let most = self.e.with_number(Max, of.power, FASTEST);
+        let power = self.e.binary(Min, power, most);
         self.e.select(is_infinite, power, otherwise)
     }
 

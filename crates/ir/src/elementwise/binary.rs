@@ -151,14 +151,9 @@ fn quotient(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2]
         let twice = e.times(once, y);
         return [e.times_number(once, 1.0 / number), e.times_number(twice, -1.0 / number)];
     }
-    // A limiter divides by differences that fall through the subnormal numbers in a plume's tail.
-    let factors =
-        if e.last_is_active() { e.split_reciprocal(b).to_vec() } else { vec![e.reciprocal(b)] };
-    let over_b = factors.iter().fold(g, |g, &factor| e.times(g, factor));
-    let y = match e.output_is_free() {
-        true => e.output(),
-        false => factors.iter().fold(a, |y, &factor| e.binary(Mul, y, factor)),
-    };
+    let inverse = e.reciprocal(b);
+    let over_b = e.times(g, inverse);
+    let y = if e.output_is_free() { e.output() } else { e.binary(Mul, a, inverse) };
     [over_b, -e.times(over_b, y)]
 }
 
@@ -193,16 +188,11 @@ fn power(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
     [e.times(times_b, lower), e.times(times_y, log)]
 }
 
-/// Tiny sides are lifted, since their squares would underflow.
-fn angle(e: &mut dyn ChainRule, sides: [Value; 2], g: Scaled) -> [Scaled; 2] {
-    let [a, b] = sides.map(|x| e.unary(Unary::Abs, x));
-    let size = e.binary(Add, a, b);
-    let lift = e.lift(size, 1e-140);
-    let [a, b] = sides.map(|x| e.binary(Mul, x, lift));
+fn angle(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
     let [aa, bb] = [a, b].map(|x| e.binary(Mul, x, x));
     let norm = e.binary(Add, aa, bb);
     let inverse = e.reciprocal(norm);
-    let (g, [a, b]) = (e.times(g, lift), [a, b].map(|x| e.binary(Scale, x, inverse)));
+    let g = e.times(g, inverse);
     [e.times(g, b), -e.times(g, a)]
 }
 

@@ -73,9 +73,6 @@ pub trait ChainRule: Writer {
     /// The one number that fills a value, if that is known.
     fn literal(&self, value: Value) -> Option<f64>;
 
-    /// Whether a derivative flows through the instruction's last argument.
-    fn last_is_active(&self) -> bool;
-
     /// `term * factor`, where zero times anything is zero.
     fn times(&mut self, term: Scaled, factor: Value) -> Scaled;
 
@@ -89,19 +86,4 @@ pub trait ChainRule: Writer {
 
     /// The output, right in every cell.
     fn whole_output(&self) -> Value;
-
-    /// A power of two that lifts `size` clear of underflow if it is below `least`, and 1 elsewhere.
-    fn lift(&mut self, size: Value, least: f64) -> Value {
-        let is_tiny = self.with_number(Binary::Less, size, least);
-        let [lift, one] = [2f64.powi(600), 1.0].map(|x| self.float(x));
-        self.select(is_tiny, lift, one)
-    }
-
-    /// Two factors whose product is `1 / x`, and which are finite even if `x` is subnormal.
-    fn split_reciprocal(&mut self, x: Value) -> [Value; 2] {
-        let size = self.unary(Unary::Abs, x);
-        let lift = self.lift(size, f64::MIN_POSITIVE);
-        let lifted = self.binary(Binary::Mul, x, lift);
-        [lift, self.reciprocal(lifted)]
-    }
 }

@@ -100,9 +100,7 @@ impl Unary {
             Log => Definition {
                 gives: Gives::Float,
                 value: |out, x| map(out, x, math::log),
-                derivative: Some(|e, [x, _], g| {
-                    e.split_reciprocal(x).into_iter().fold(g, |g, factor| e.times(g, factor))
-                }),
+                derivative: Some(|e, [x, _], g| over(e, g, 1.0, x)),
                 traits: Traits::unbounded(FUNCTION, "op_log"),
             },
             Log1p => Definition {

@@ -146,8 +146,12 @@ impl Traced {
         let (layers, first) = (&shape[..shape.len() - 2], row * nx + column);
         let cells = self.reshape(&[layers, &[ny * nx]].concat());
         let at = |offset: usize| cells.gather(first + offset, layers.len());
-        let line = |offset: usize| blend(at(offset), at(offset + columns), along);
-        blend(line(0), line(rows * nx), up)
+        let [low, high] = [0, rows * nx].map(|offset| [at(offset), at(offset + columns)]);
+        // A gap in one row must not leave the position a part of its slope, from the other.
+        let has_gap = |[a, b]: [Traced; 2], unused: f64| (a.isnan() | b.isnan()) & !up.eq(unused);
+        let along = select(has_gap(low, 1.0) | has_gap(high, 0.0), along.stop_gradient(), along);
+        let [low, high] = [low, high].map(|[before, after]| blend(before, after, along));
+        blend(low, high, up)
     }
 
     /// The positions that sort an axis. Equal elements keep their order, and NaNs go last.

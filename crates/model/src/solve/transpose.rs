@@ -19,8 +19,6 @@ pub struct Transpose<'a> {
     /// The solution that is being differentiated.
     pub forward: Traced,
     pub tolerance: f64,
-    /// Whether the solver has no guess and no preconditioner.
-    pub is_plain: bool,
 }
 
 impl Transpose<'_> {
@@ -74,22 +72,18 @@ impl Transpose<'_> {
     }
 
     /// A matrix may send a level field to zero, as that of a pressure under a rigid lid does. A right
-    /// side must then add up to zero, and the adjoint's is often little more than rounding. Taking
-    /// its mean out is exact if the solver's solutions have none. Otherwise only rounding may go.
+    /// side must then add up to zero, and the adjoint's is often far smaller than what it was made
+    /// of. So a mean that is only rounding is taken out. A larger one has no derivative that we know.
     ///
     /// Gives that right side, and the forward solution without its mean over the `joined` rows.
     fn without_level(&self, b: Traced, joined: Traced, image: Traced) -> (Traced, Traced) {
         let level = select(joined, 1.0, 0.0);
         let own = |x| (level, select(joined, x, 0.0));
         let (x, of_level) = (self.forward, (self.apply)(level).abs());
-        let terms = [level, of_level, image, image.abs(), b, b.abs(), x, x.abs()];
-        let [rows, of_level, columns, usual, sum, size, held, length] =
-            dots(self.comm, terms.map(own));
-        let is_singular = of_level.lt(NIL * usual);
-        let has_no_mean =
-            columns.abs().le(100.0 * NIL * usual) & held.abs().le(NEGLIGIBLE * length);
-        let may_go = sum.abs().le(NEGLIGIBLE * size) | has_no_mean & self.is_plain;
-        let b = select(joined & is_singular & may_go, b - sum / rows, b);
+        let terms = [level, of_level, image.abs(), b, b.abs(), x];
+        let [rows, of_level, usual, sum, size, held] = dots(self.comm, terms.map(own));
+        let may_go = of_level.lt(NIL * usual) & sum.abs().le(NEGLIGIBLE * size);
+        let b = select(joined & may_go, b - sum / rows, b);
         (b, select(joined, x - held / rows, 0.0))
     }
 }
