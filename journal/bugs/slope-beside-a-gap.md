@@ -6,7 +6,7 @@
 
 **Fix.** The weight has no derivative there, as in `np.interp`.
 
-**What failed.** The first fix treated each row of `bilinear` apart, so a gap in one left a part of the slope. A tester of the fix found that.
+**What failed.** The first fix treated each row of `bilinear` apart, so a gap in one left a part of the slope. It also left the slope of the weights, with `wet`. A tester of the fix found both.
 
 **Test.** `python/tests/test_slopes_at_gaps.py`.
 

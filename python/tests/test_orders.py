@@ -124,7 +124,6 @@ SLOPED = {
     "a gentle step": lambda x: np.tanh(-0.5 * np.log(x)),
     "a squared logarithm": lambda x: 1 / (1 + np.log(x) ** 2),
     "a pole beside a softplus": lambda x: 1 / (1 / x + np.log1p(np.exp(1 / x))),
-    "an exponential undone": lambda x: 1 / np.log(2 * np.exp(1 / x)),
     "a decay undone": lambda x: 1 / np.log(0.9 * np.exp(-1 / x)),
     "a square in the state": squared_in_the_state,
 }
@@ -160,6 +159,10 @@ def test_a_hill_function_may_be_calibrated_at_zero(gradient, interpret):
 def test_an_infinity_in_the_state_keeps_its_order(gradient):
     result = run(gradient, lambda x: eb.time_loop(lambda r, n: 1 / (1 + r**2), 0.5 / x, 1))
     np.testing.assert_allclose(result.gradient["x"], slopes(safe_hill, X), atol=1e-15)
+
+
+def test_a_logarithm_of_an_exponential_pole_is_a_kink(gradient):
+    assert run(gradient, lambda x: 1 / np.log(2 * np.exp(1 / x))).kinks == 1
 
 
 def test_a_root_of_a_flat_zero_is_a_kink_as_for_a_speed(gradient):

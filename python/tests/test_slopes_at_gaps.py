@@ -37,3 +37,13 @@ def test_a_gap_in_one_row_leaves_no_part_of_a_slope(gradient, row, y, slope):
     field[row, 3] = np.nan
     result = gradient(model, {"field": field, "x": 2.0}, wrt="x", interpret=True)
     assert result.gradient["x"] == slope
+
+
+def test_a_level_field_has_no_slope_towards_land_and_a_gap(gradient):
+    def model(comm, inputs):
+        wet = np.array([[1, 1, 0], [1, 1, 1]])
+        eb.add_misfit(eb.bilinear(inputs["field"][...], 0.5, inputs["x"][...], wet=wet))
+
+    field = np.array([[288, 288, 0], [288, 288, np.nan]])
+    result = gradient(model, {"field": field, "x": 1.0}, wrt="x", interpret=True)
+    assert result.misfit == 288 and result.gradient["x"] == 0

@@ -127,9 +127,11 @@ impl Traced {
         let (given, wanted) = (wet.shape(), ShapeText(&shape));
         let fits = given.len() > 1 && shape.ends_with(&given);
         ensure!(fits, Shape, "`wet` has shape {}, but the field has {wanted}", ShapeText(&given));
-        let weight = wet.cast(DType::Float).between(y, x);
-        insist(weight.gt(0), "a position to interpolate at has only land around it");
-        select(wet, self, 0.0).between(y, x) / weight
+        // The weights have the field's gaps, so that both lose the same slopes beside them.
+        let water = select(wet, self, 0.0);
+        let weight = select(water.isnan(), f64::NAN, wet.cast(DType::Float)).between(y, x);
+        insist(!weight.le(0), "a position to interpolate at has only land around it");
+        water.between(y, x) / weight
     }
 
     #[track_caller]
