@@ -163,3 +163,6 @@ kernels, so most programs got only the comparison with the tape, at 0.1 s. That 
 
 A draft of the meeting for a speed at rest failed the usual seeds 1306, 1519, 2341 and 2446. It was held back until its fix, and `fb0936f` also cut the usual
 seeds from 1,500 to 900, which it should not have done. They are restored. All pass, and so do those four programs as the draft wrote them.
+
+After the [proofs of flat slopes](bugs/hill-function-fails.md), `dc60e92` passed new seeds on two cores of a machine with a load of 300 to 600: 60 with all checks and kernels (from 51000000), 400 with all
+but kernels (from 52000000), 3,000 against the tape (from 53000000), and 400 with each trap (from 54000000). None failed or timed out.

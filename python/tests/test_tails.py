@@ -61,3 +61,14 @@ def test_a_limiter_may_divide_by_a_subnormal_number(gradient):
 def test_a_slope_may_lie_behind_a_huge_number(gradient):
     found = run(gradient, lambda x: 1 / (1 + 0.5 / x), True, x=1e-200).gradient
     assert found["x"] == pytest.approx(2)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="nothing says that they were squares")
+def test_a_speed_may_underflow_on_another_rank(gradient):
+    def model(comm, inputs):
+        other = 1 - comm.rank
+        energy = comm.sendrecv(inputs["u"][comm.rank] ** 2, dest=other, source=other)
+        eb.add_misfit(np.sqrt(energy), own=True)
+
+    found = gradient(model, {"u": np.array([1.0, 1e-170])}, wrt="u", ranks=2, interpret=True)
+    assert found.gradient["u"][0] == 1
