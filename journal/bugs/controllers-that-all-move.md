@@ -14,7 +14,10 @@ originals were off. The copies passed for a move. In 4 of 5 runs the originals g
 copy deleted real results. That was worse than the bug, so it was undone. Its notes of the moves also misled a controller after others had
 moved back, so the addresses are now written into the log itself.
 
-**Test.** `test_all_controllers_can_move_at_once`, and the scenes `most moved`, `moved back`, `cold copies` and `moved retirees`.
+A tester of clusters found two cases with no leader in the second fix. A second swap among the same addresses gave the same id, so the id now counts
+such moves. A release's folder has no allegiance, by which a node told that it had moved, so that is now written first.
+
+**Test.** `test_all_controllers_can_move_at_once`, and the scenes `most moved`, `moved back`, `swapped`, `moved unsworn`, `cold copies` and `moved retirees`.
 
 **Cost.** Every node's file must be edited, and a node must answer at each of its addresses. A node that has followed a copy does not go back to
 the original. Whatever was about to be deleted at the time stays on the disks. A node with no leader calls each first controller once a second.

@@ -13,10 +13,13 @@ use ebbtide_store::Hash;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use tokio::time::{Instant, sleep};
 
 /// The bits of a ledger's id that a move keeps, so that a node may miss any number of moves.
 const LINEAGE: LedgerId = u64::MAX << 32;
+/// The bits that count moves among the same addresses. Those between are a hash of the addresses.
+const TURNS: LedgerId = 0xff;
 
 type Places = BTreeMap<NodeId, String>;
 
@@ -44,10 +47,12 @@ pub fn are_kin(one: LedgerId, other: LedgerId) -> bool {
     one & LINEAGE == other & LINEAGE
 }
 
-fn moved(ledger: LedgerId, founders: &[String]) -> LedgerId {
+/// The ids that a ledger can have after later moves to these addresses, in order.
+fn moved(ledger: LedgerId, founders: &[String]) -> RangeInclusive<LedgerId> {
     let names = Vec::from_iter(BTreeSet::from_iter(founders.iter().map(String::as_str))).join("\n");
-    let [a, b, c, d, ..] = Hash::of(names.as_bytes()).0;
-    ledger & LINEAGE | u64::from(u32::from_le_bytes([a, b, c, d]))
+    let [a, b, c, ..] = Hash::of(names.as_bytes()).0;
+    let first = ledger & LINEAGE | u64::from(u32::from_be_bytes([a, b, c, 0]));
+    (if ledger & !TURNS == first { ledger.saturating_add(1) } else { first })..=first | TURNS
 }
 
 impl Whereabouts {
@@ -128,13 +133,14 @@ impl Node {
 
     async fn look_for_a_move(&self) -> Option<Move> {
         let own = self.whereabouts();
-        let ledger =
-            Some(moved(own.ledger?, &self.founders)).filter(|&id| Some(id) != own.ledger)?;
+        let mut later = moved(own.ledger?, &self.founders);
         let founders = self.whereabouts_of(self.founders.iter().collect()).await;
+        let reached = founders.values().filter_map(|it| it.ledger).filter(|id| later.contains(id));
+        let Some(ledger) = reached.max() else {
+            let places = self.places_after_a_move(&own, &founders).await?;
+            return Some(Move::Along(later.next()?, places));
+        };
         let ahead = Vec::from_iter(founders.values().filter(|it| it.ledger == Some(ledger)));
-        if ahead.is_empty() {
-            return Some(Move::Along(ledger, self.places_after_a_move(&own, &founders).await?));
-        }
         let lists_me = |places: &Places| {
             own.log.is_some_and(|(id, _)| places.get(&id) == Some(&self.me.address))
         };
@@ -171,6 +177,10 @@ impl Node {
     pub(super) async fn make_move(&self, found: Move) -> Result<()> {
         if let Some(controller) = &self.controller {
             controller.stop().await;
+        }
+        // Only its difference from the log tells the next start of the move. A release wrote none.
+        if !self.write_allegiance() {
+            return Err(Error::unavailable("it cannot note its ledger's id"));
         }
         let log = self.any_log().expect("only a node with a log has one to move");
         let done = match found {

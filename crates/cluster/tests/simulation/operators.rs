@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 19] = [
+pub const SCENES: [(&str, fn()); 21] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("edited", a_file_that_names_one_node_founds_nothing),
@@ -23,6 +23,8 @@ pub const SCENES: [(&str, fn()); 19] = [
     ("copied", copies_of_all_controllers_leave_the_originals_alone),
     ("most moved", moves::most_controllers_move_at_once),
     ("moved back", moves::a_node_follows_controllers_that_have_moved_and_moved_back),
+    ("swapped", moves::controllers_swap_their_addresses_again_and_again),
+    ("moved unsworn", moves::folders_with_no_allegiance_move_too),
     ("cold copies", moves::copies_that_start_while_the_originals_are_off_stay_apart),
     ("moved retirees", moves::former_controllers_that_move_take_nobody_along),
     ("rotten allegiance", a_running_node_mends_its_allegiance),

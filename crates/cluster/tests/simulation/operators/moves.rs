@@ -79,6 +79,32 @@ pub fn a_node_follows_controllers_that_have_moved_and_moved_back() {
     [early, late].into_iter().for_each(|result| lab.fetch(result));
 }
 
+pub fn controllers_swap_their_addresses_again_and_again() {
+    let mut lab = Lab::without_the_last(1, 5, 3);
+    let result = lab.save();
+    for turn in 0..3 {
+        let (one, other) = (turn, (turn + 1) % 3);
+        [(one, 4), (other, one), (4, other)].into_iter().for_each(|(from, to)| lab.copy(from, to));
+        let machines = &[0, 1, 2, 3][..if turn == 1 { 3 } else { 4 }];
+        lab.restart(machines, &[0, 1, 2]);
+        lab.assert_are_up(machines);
+    }
+    lab.fetch(result);
+}
+
+/// As are those of both releases.
+pub fn folders_with_no_allegiance_move_too() {
+    let mut lab = Lab::without_the_last(3, 6, 3);
+    let result = lab.save();
+    for machine in 0..3 {
+        lab.copy(machine, 3 + machine);
+        lab.user.disks[3 + machine].state().contents.files.remove("allegiance").unwrap();
+    }
+    lab.restart(&[3, 4, 5], &[3, 4, 5]);
+    lab.assert_are_up(&[3, 4, 5]);
+    lab.fetch(result);
+}
+
 pub fn copies_that_start_while_the_originals_are_off_stay_apart() {
     let mut lab = Lab::without_the_last(3, 7, 3);
     let result = lab.save();
