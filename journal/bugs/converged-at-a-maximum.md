@@ -18,3 +18,4 @@ A cell at which the model fails on one side of zero keeps the others from being 
 
 **What failed.** A second tester showed three starts that the first fix missed: a flat field that acts through its differences, a product
 with a prior, and an input whose unit is far below its scale. The step is now uneven, and is shortened where the cost does not climb as a parabola.
+A third showed that a penalty on roughness resists the uneven step, so an even one follows it if the cost felt anything.

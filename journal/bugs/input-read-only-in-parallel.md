@@ -16,3 +16,4 @@
 
 **What failed.** At first any change in the first rank's arguments counted as giving work away, so an ensemble whose lone member is not
 perturbed failed against that member. A tester showed it. Both of two ranks must now do less at some line, and read all that the job does.
+The next showed two components on the same lines, with an input each. Both ranks must now read what one rank left unread.

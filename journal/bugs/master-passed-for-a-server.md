@@ -23,5 +23,5 @@ and reads no input of its own, now fails the comparison unless the model asserts
 labelled as not compared with one rank. A component whose arithmetic is only a part of the other's is, as a program, a rank that has left a
 line out: it fails the comparison.
 
-**The tester of this fix** found a master that broadcasts its partition. What one rank gives to a collective, and constants that all give, are
+**The tester of this fix** found a master that broadcasts its partition. What one rank gives to a collective, and a count of the ranks, are
 now followed through it (`terms/formulas.rs`). A partition that comes back in a worker's message is not, and the job then says that it was not compared with one rank.

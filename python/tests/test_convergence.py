@@ -213,6 +213,7 @@ LEVEL_STARTS = {
     "square": lambda x, y: (x[:2] ** 2 - 4) ** 2,
     "beside_a_slope": lambda x, y: (x[0] ** 2 - 4) ** 2 + (x[1] - 2) ** 2 + (y - 3) ** 2,
     "differences": lambda x, y: (np.diff(x[:2]) * abs(np.diff(x[:2])) - 4) ** 2,
+    "smooth": lambda x, y: (x[:2] * abs(x[:2]) - 4) ** 2 + 1e4 * (x[0] - x[1]) ** 2,
     "small_unit": lambda x, y: ((1e4 * x[0]) ** 2 - 4) ** 2,
     "product": lambda x, y: (x[0] * y + 4) ** 2,
 }

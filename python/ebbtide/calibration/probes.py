@@ -96,19 +96,19 @@ class Probes:
         is_level = point.gradient == 0
         sizes = [c.start.size for c in self._controls.each]
         inputs = np.repeat(np.arange(len(sizes)), sizes)
-        # A field that acts through its differences would not feel an even step.
+        # A field that acts through its differences does not feel an even step, and a penalty on
+        # its roughness resists an uneven one.
         uneven = np.random.default_rng(0).uniform(0.5, 1, is_level.size)
         for input, sign in product(np.unique(inputs[is_level]), (1.0, -1.0)):
-            step = sign * uneven * (is_level & (inputs == input))
-            length, beyond = self._within_a_parabola(point, step)
-            pull = -beyond.gradient * is_level
-            ways = [step * (pull * step > 0), pull] if (pull * step > 0).any() else []
-            # In a product, one factor's step shows which way the other should go.
-            if (others := pull * (step == 0)).any():
-                ways.append(step + others / abs(others).max())
-            for way in (way / abs(way).max() for way in ways):
-                if found := self._step_out(point, way, length):
-                    return self._visit(point, found * way)
+            even = sign * (is_level & (inputs == input))
+            for step in uneven * even, even:
+                length, beyond = self._within_a_parabola(point, step)
+                pull = -beyond.gradient * is_level
+                if not pull.any():
+                    break
+                for way in _ways_down(step, pull):
+                    if found := self._step_out(point, way, length):
+                        return self._visit(point, found * way)
         return None
 
     def _within_a_parabola(self, point: Point, way: Vector) -> tuple[float, Point]:
@@ -173,3 +173,12 @@ def _slope(at: Point, start: Point, end: Point) -> float:
 
 def _products(rows: Vector, others: Vector) -> Vector:
     return np.array([dots(others, row) for row in rows])
+
+
+def _ways_down(step: Vector, pull: Vector) -> list[Vector]:
+    """The ways that the `pull` at the end of a step suggests."""
+    ways = [step * (pull * step > 0), pull] if (pull * step > 0).any() else []
+    # In a product, one factor's step shows which way the other should go.
+    if (others := pull * (step == 0)).any():
+        ways.append(step + others / abs(others).max())
+    return [way / abs(way).max() for way in ways]

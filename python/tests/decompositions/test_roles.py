@@ -317,3 +317,37 @@ def test_a_term_at_each_end_of_a_channel_counts_twice_with_no_one_rank(forward):
 @pytest.mark.filterwarnings("ignore:.*not compared")
 def test_a_model_on_its_fewest_ranks_may_have_a_prior(forward):
     forward(needs_two(PRIORS["bare"]), INPUTS, ranks=2, interpret=True)
+
+
+def test_each_end_of_a_channel_may_add_half_of_a_total(forward):
+    def model(comm, inputs):
+        assert comm.size > 1
+        total = comm.sum(inputs["x"][share(comm)])
+        if comm.rank in (0, comm.size - 1):
+            eb.add_misfit(0.5 * total**2)
+
+    misfit = forward(model, INPUTS, ranks=4, interpret=True).misfit
+    assert misfit == pytest.approx(X.sum() ** 2, rel=1e-14)
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_components_on_the_same_lines_may_divide_a_term_between_them(forward):
+    def model(comm, inputs):
+        is_ocean = comm.rank >= comm.size // 2
+        team = comm.split(int(is_ocean), comm.rank)
+        eb.add_misfit(inputs["x" if is_ocean else "y"][share(team)] ** 2)
+        eb.add_misfit(inputs["z"][share(comm)] ** 2)
+
+    misfit = forward(model, {"x": X, "y": 2 * X, "z": 3 * X}, ranks=4, interpret=True).misfit
+    assert misfit == pytest.approx(14 * np.sum(X**2), rel=1e-14)
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_components_may_agree_on_a_time_step(forward):
+    def model(comm, inputs):
+        is_ocean = comm.rank >= comm.size // 2
+        x = inputs["x"][share(comm.split(int(is_ocean), comm.rank))] * comm.allreduce(0.5, eb.MIN)
+        eb.add_misfit(np.sin(x) if is_ocean else x**2)
+
+    misfit = forward(model, INPUTS, ranks=4, interpret=True).misfit
+    assert misfit == pytest.approx(np.sum(np.sin(X / 2) + X**2 / 4), rel=1e-14)

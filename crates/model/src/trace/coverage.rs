@@ -56,15 +56,18 @@ impl Coverage {
         self.is_met(trace, &FxHashSet::default())
     }
 
-    /// The same, but the trace may leave an input wholly unread if the `other` rank reads it.
-    pub fn is_met_but_for(&self, trace: &Trace, other: &RankProgram) -> bool {
-        let mut excused = FxHashSet::default();
-        other.main.visit(&mut |inst| {
-            if let Op::Read { input, .. } = &inst.op {
-                excused.insert(input);
-            }
+    /// The same, but the trace may leave an input wholly unread if each of the `others` reads it.
+    pub fn is_met_but_for(&self, trace: &Trace, others: &[RankProgram]) -> bool {
+        let read = others.iter().map(|rank| {
+            let mut read = FxHashSet::default();
+            rank.main.visit(&mut |inst| {
+                if let Op::Read { input, .. } = &inst.op {
+                    read.insert(input);
+                }
+            });
+            read
         });
-        self.is_met(trace, &excused)
+        self.is_met(trace, &read.reduce(|a, b| &a & &b).unwrap_or_default())
     }
 
     fn is_met(&self, trace: &Trace, excused: &FxHashSet<&Arc<str>>) -> bool {

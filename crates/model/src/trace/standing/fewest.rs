@@ -47,7 +47,7 @@ pub(super) fn search(job: &Trace, retrace: &mut Retrace) -> Result<Search, Error
 }
 
 /// Whether one rank leaves out only inputs that serve to divide the work, such as an ordering of
-/// the cells. Once it has a partner, it reads them itself, and the two share what it did alone.
+/// the cells. Once it has a partner, both read them, and share what it did alone.
 fn needs_less_alone(
     fewer: &Trace,
     job: &Trace,
@@ -60,7 +60,7 @@ fn needs_less_alone(
     let is_shared = |two: &Trace| {
         let [ours, theirs] = [fewer, job].map(|x| own::lines_of_terms(x).concat());
         theirs.iter().all(|line| ours.contains(line))
-            && coverage.is_met_but_for(fewer, &two.program.ranks[0])
+            && coverage.is_met_but_for(fewer, &two.program.ranks)
             && coverage.is_met_by(two)
             && roles::does_more(&fewer.program.ranks[0], &two.program.ranks)
     };

@@ -1,7 +1,8 @@
 //! Hashes of the values that no other rank has a hand in, which hold between traces.
 
+use super::counts::{View, views};
 use super::flow::{Facts, Rules, solve};
-use super::recipe::{Basis, Recipe, Recipes, hash};
+use super::recipe::{Recipe, Recipes};
 use super::{Mark, Marks, turns};
 use crate::trace::Trace;
 use ebbtide_ir::*;
@@ -19,16 +20,17 @@ impl Formulas {
 }
 
 /// For each rank of each trace.
-pub(in crate::trace) fn formulas(traces: [&Trace; 2]) -> [Vec<Formulas>; 2] {
-    let turns = turns(traces.iter().flat_map(|trace| &trace.program.ranks));
-    traces.map(|Trace { program, marks, .. }| {
+pub(in crate::trace) fn formulas([job, fewer]: [&Trace; 2]) -> [Vec<Formulas>; 2] {
+    let views = views(job, Some(fewer));
+    let turns = turns(views.iter().flat_map(|view| &*view.ranks));
+    [&views[0], &views[1]].map(|View { ranks, marks }| {
         let (calls, teamed) = (&FxHashMap::default(), &FxHashSet::default());
         let with = |gifts: &Gifts| {
             let of_rank = |(rank, marks): (&RankProgram, _)| {
                 let recipes = Recipes { tables: &rank.tables, calls, teamed };
                 Formulas(solve(&SeeingThrough { recipes, gifts }, rank, marks, turns))
             };
-            Vec::from_iter(program.ranks.iter().zip(marks).map(of_rank))
+            Vec::from_iter(ranks.iter().zip(&**marks).map(of_rank))
         };
         with(&gifts(marks, &with(&Gifts::default())))
     })
@@ -52,7 +54,7 @@ fn gifts(marks: &[Marks], formulas: &[Formulas]) -> Gifts {
     gifts
 }
 
-/// A collective's result has a formula if one rank gives it all, or all give constants.
+/// A collective's result has a formula if one rank gives it all.
 struct SeeingThrough<'a> {
     recipes: Recipes<'a>,
     gifts: &'a Gifts,
@@ -71,13 +73,7 @@ impl Rules for SeeingThrough<'_> {
 
     fn marked(&self, _: Value, mark: &Mark, fact: Self::Fact, _: &Facts<Self::Fact>) -> Self::Fact {
         let Mark::Result { call, team, .. } = *mark else { return fact };
-        match &self.gifts.get(&(call, team))?[..] {
-            [only] => *only,
-            gifts => {
-                let plain = |x: &Self::Fact| Some(x.filter(|x| x.basis == Basis::Constants)?.hash);
-                let hash = hash(gifts.iter().map(plain).collect::<Option<Vec<_>>>()?);
-                Some(Recipe { hash, elements: hash, basis: Basis::Constants })
-            }
-        }
+        let &[only] = &self.gifts.get(&(call, team))?[..] else { return None };
+        only
     }
 }

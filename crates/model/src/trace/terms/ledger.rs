@@ -360,7 +360,7 @@ fn count_once_in_serial(group: &mut Vec<Entry>) {
     let weight = |entries: &[Entry]| entries.iter().map(Entry::weight).sum::<f64>();
     let adders = group[..start].chunk_by(|a, b| a.rank == b.rank).count();
     if let [first, rest @ ..] = &ranks[..]
-        && (adders != ranks.len() || first[0].is_total())
+        && (adders != ranks.len() || group.iter().any(Entry::is_of_a_team))
         && first[0].kind() == Kind::Whole
         && rest.iter().all(|other| weight(other) == weight(first))
     {
