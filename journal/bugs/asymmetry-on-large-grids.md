@@ -7,8 +7,8 @@
 
 **Fix.** They are held against the terms' norm, for two noises. The forward solution without its mean is a further probe, and a smooth one.
 
-**Evidence.** 500 random systems on 96 x 96 cells were held against a direct solver. Off by more than 1e-5 were 32 before, and 4 with one noise, by 6e-5 at most. The same 172 of the 176
-symmetric ones passed both times. One of the 4 was symmetric, with a penalty and a misfit that cancels.
+**Evidence.** 500 random systems on 96 x 96 cells were held against a direct solver. Off by more than 1e-5 were 32 before, 4 with one noise, and 1 with two. That one is off by 6e-5, before
+and after. It is symmetric, with a penalty and a misfit that cancels, and we did not find out which solver is the nearer. Of the 176 symmetric ones, 3 failed the job each time.
 
 **Not done.** The engine could apply the true transpose, and so test the adjoint's residual itself. That needs the matrix traced twice, and a derivative of all that it calls.
 

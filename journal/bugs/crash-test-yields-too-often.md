@@ -7,6 +7,8 @@
 
 **Fix.** It yields only after 32 idle turns in a row. The seeds, the draws and the limit of 120 s are unchanged. Beside those three processes it then yielded 1,760 times in its first 18 s, and was 84% done.
 
+Later that seed took 7 to 8.5 s in each of ten runs on one core, at a load of 445.
+
 **Test.** None of its own, since it is a matter of timing.
 
 **Cost.** None to the product, since only the test changed. While all its workers wait for a delayed message, the test's thread spins for 32 turns before it yields. That was not timed.
