@@ -15,3 +15,7 @@ turns in a division on some of the ranks, since only a sum over all ranks was kn
 
 **Cost.** The machines hold more ranks: a solver on 3 ranks that has a third run needed 306 MiB in all, where it needs 83 alone. A rod of a million cells took
 24 s of processor time to trace on 64 ranks, where it took 19, on a machine with a load of 300. Its program grew from 4.7 to 7.9 kB, and on 512 ranks from 24 to 43.
+
+A tester found two faults of the new division. It may cut an axis that the job's leaves whole, so the third run now nudges what any stored division cuts
+(`test_a_sum_that_only_the_other_division_cuts_is_nudged`). And a model that needs equal shares failed against it, though one rank's forward run agreed with the job. That
+division is then the wrong one, and the result says that only the misfit was compared (`test_a_count_whose_misfit_is_not_one_ranks_fails_no_job`).

@@ -25,3 +25,7 @@ changed a proved gradient by 20%, `maximum(a, b) + minimum(a, b)` lost its slope
 Now the trace of one rank chooses for all, and only stages whose derivative comes from the collective alone. A proved job weighs none, so every weighed job is compared.
 Of 471 of the tester's random extremes, none then failed, or was called compared with a gradient that was not one rank's. 92 were undecided.
 Testers also found that `iscan` and a maximum that is broadcast had no counts.
+
+A second tester stacked the two maxima, and the greater plus the lesser lost its slope again. No stage is now weighed in a model that chooses among extremes in both
+directions, or among the same ones twice. A pair that is computed twice, once negated, still shares by counts, as the elements of one array do.
+That tester also found that the workers' own copy of a line was not weighed. A line that one rank never runs now follows the others.

@@ -104,6 +104,14 @@ impl Comparison {
             job.rank_check = Some(format!("not compared, since a check failed: {failure}"));
             return Ok(());
         }
+        if verdict.is_err() && self.is_reference_wrong(job.misfit) {
+            let (note, ranks) = (&self.plan.note, RankCount(self.plan.ranks as usize));
+            let note = note.split(", but with").next().unwrap_or_default();
+            job.rank_check = Some(format!(
+                "{note}. Only its misfit was, since the model has another on {ranks}, the count that fits"
+            ));
+            return Ok(());
+        }
         let mut note = self.plan.note.to_string();
         if !others.is_empty() {
             note += &format!(", which has other numbers for {}", outputs_text(&others));
@@ -114,6 +122,14 @@ impl Comparison {
         let undecided = verdict?.map(|why| format!("undecided: {why}"));
         job.rank_check = undecided.or((note != *self.plan.note).then_some(note));
         Ok(())
+    }
+
+    /// Whether one rank has the job's misfit and not the reference's, as with a model that needs
+    /// equal shares.
+    fn is_reference_wrong(&self, misfit: f64) -> bool {
+        let [reference, own, _, serial] = self.tally.misfits.each_ref().map(ExactSum::round);
+        let is_serial = |x: f64| (x - (serial + own)).abs() <= RANK_TOLERANCE * x.abs();
+        self.has_serial() && is_serial(misfit) && !is_serial(reference + own)
     }
 
     fn has(&self, run: Run) -> bool {

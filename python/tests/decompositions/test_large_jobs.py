@@ -158,6 +158,31 @@ def test_a_mistake_that_all_counts_share_is_found_with_room_for_a_forward_run(gr
         gradient(lambda *given: model(*given, False), inputs, ranks=8, interpret=True, **options)
 
 
+def test_a_count_whose_misfit_is_not_one_ranks_fails_no_job(gradient):
+    def model(comm, inputs):
+        rod(steps=200)(comm, inputs)
+        eb.add_misfit((comm.allreduce(inputs["x"][share(comm, 16)].mean()) / comm.size) ** 2)
+
+    inputs, options = {"x": LONG["x"][:50_000], "k": 0.1}, {"wrt": "k", "memory": "6MiB", "disk": 0}
+    with pytest.warns(UserWarning, match="too large. Only its misfit was, since"):
+        gradient(model, inputs, ranks=8, interpret=True, **options)
+
+
+def test_a_sum_that_only_the_other_division_cuts_is_nudged(forward):
+    def model(comm, inputs):
+        rod()(comm, inputs)
+        team = comm.split(comm.rank // 3 if comm.size > 2 else comm.rank)
+        start = team.allreduce(inputs["x"][share(team)].sum()) % 0.9
+        if comm.rank == 0:
+            eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), start, 200))
+        else:
+            eb.time_loop(lambda y, n: y, start, 200)
+
+    least = least_memory(forward, eb.trace(model, LONG, ranks=2, compare=False))
+    with pytest.warns(UserWarning, match="undecided.* on 9 ranks"):
+        forward(model, LONG, ranks=2, memory=least, interpret=True)
+
+
 def test_a_check_that_fails_only_on_one_rank_excuses_no_mistake(gradient):
     def model(comm, inputs, swaps_ends=True):
         eb.check(inputs["k"] * comm.size > 0.15, "there is no room")

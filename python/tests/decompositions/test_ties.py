@@ -202,13 +202,30 @@ def test_a_check_of_the_greatest_changes_no_other_derivative(gradient, is_checke
         assert found.gradient["k"] == pytest.approx(72)
 
 
-def test_the_greater_and_the_lesser_of_two_maxima_add_up_to_their_sum(gradient):
+PAIRS = {
+    "of_two": lambda two: (np.maximum(*two()), np.minimum(*two())),
+    "stacked": lambda two: (np.stack(two()).max(), np.stack(two()).min()),
+    "negated": lambda two: (lambda both: (both.max(), -(-both).max()))(np.stack(two())),
+}
+
+
+@pytest.mark.parametrize("pair", PAIRS)
+def test_the_greater_and_the_lesser_of_two_maxima_add_up_to_their_sum(gradient, pair):
     def model(comm, inputs):
-        a, b = inputs["f"][0].max(), (inputs["k"] * inputs["f"][1:]).max()
-        high, low = (comm.allreduce(pick(a, b), eb.MAX) for pick in (np.maximum, np.minimum))
-        eb.add_misfit(high + low)
+        both = PAIRS[pair](lambda: (inputs["f"][0].max(), (inputs["k"] * inputs["f"][1:]).max()))
+        eb.add_misfit(sum(comm.allreduce(x, eb.MAX) for x in both))
 
     assert gradient(model, LEVEL, wrt="k", interpret=True).gradient["k"] == pytest.approx(1)
+
+
+def test_workers_may_have_a_line_of_their_own_for_the_same_maximum(gradient):
+    def model(comm, inputs):
+        peak = rows_of(comm, inputs).max(axis=0).max()
+        if comm.rank:
+            peak = rows_of(comm, inputs).max(axis=0).max()
+        eb.add_misfit(comm.allreduce(peak, eb.MAX) * inputs["k"])
+
+    assert_as_on_one_rank(gradient, model, counts=[4])
 
 
 RIVALS = {

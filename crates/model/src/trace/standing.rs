@@ -10,6 +10,7 @@ use super::{Recorder, Trace, delicate, own, proof};
 use crate::Error;
 use ebbtide_ir::*;
 use fewest::Search;
+use std::collections::BTreeSet;
 use ties::Weighing;
 
 /// The most ranks that are tried for a model that cannot be traced whole on fewer. A job of no more
@@ -68,8 +69,13 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 let looks_wrong = objection.is_some();
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();
-                reference.delicate_lines = delicate::lines(job, &fewest, &weighing);
                 let others = fallbacks::other_cuts(job, &fewest, looks_wrong, retrace)?;
+                // Another division may cut an axis that the job's leaves whole.
+                let lines = others
+                    .iter()
+                    .chain([&*job])
+                    .flat_map(|x| delicate::lines(x, &fewest, &weighing));
+                reference.delicate_lines = Vec::from_iter(BTreeSet::from_iter(lines));
                 // Another count may share a mistake, so a job that looks wrong has all the time.
                 let has_deadline = ranks > FEW && !looks_wrong;
                 let divisions = [fewest].into_iter().chain(others).map(|mut trace| {

@@ -15,7 +15,11 @@ fn key(inst: &Inst, tables: &Tables) -> Key {
 }
 
 #[derive(Default)]
-pub(in crate::trace) struct Weighing(FxHashSet<Key>);
+pub(in crate::trace) struct Weighing {
+    keys: FxHashMap<Key, bool>,
+    /// For the lines that one rank never runs, such as its workers' copies of its own.
+    otherwise: bool,
+}
 
 impl Weighing {
     /// A stage is weighed only if that changes no derivative but the collective's.
@@ -24,37 +28,29 @@ impl Weighing {
             return Self::default();
         };
         let stages = Stages::of(trace, 0, None);
-        if stages.places.is_empty() {
+        if stages.places.is_empty() || may_cancel(&stages, program) {
             return Self::default();
         }
         let elsewhere = used_elsewhere(&stages, program, trace);
-        // The greater and the lesser of two add up to their sum only if both share by halves.
-        let pair = |inst: &Inst| {
-            let is_choice = matches!(inst.op, Op::Binary(Binary::Min | Binary::Max));
-            let [a, b] = [inst.args.first(), inst.args.last()].map(|x| stages.origin(*x?));
-            is_choice.then(|| (a.min(b), a.max(b)))
-        };
-        let mut pairs = FxHashMap::<_, usize>::default();
-        main.visit(&mut |inst| {
-            pair(inst).into_iter().for_each(|x| *pairs.entry(x).or_default() += 1)
-        });
-
         let mut keys = FxHashMap::default();
+        let mut others = Vec::new();
         main.visit(&mut |inst| {
             if stages.is_stage(inst, tables) {
-                let is_plain = match pair(inst) {
-                    Some(pair) => pairs[&pair] == 1,
-                    None => stages.counted[&inst.args[0]].level == Level::Whole,
-                };
+                let is_cut =
+                    is_reduction(&inst.op) && stages.counted[&inst.args[0]].level != Level::Whole;
                 *keys.entry(key(inst, tables)).or_insert(true) &=
-                    is_plain && !elsewhere.contains(&inst.outs[0]);
+                    !is_cut && !elsewhere.contains(&inst.outs[0]);
+            } else if is_greatest(&inst.op).is_some() {
+                others.push(key(inst, tables));
             }
         });
-        Self(keys.into_iter().filter(|(_, is_weighed)| *is_weighed).map(|(key, _)| key).collect())
+        let otherwise = !keys.is_empty() && keys.values().all(|&is_weighed| is_weighed);
+        others.into_iter().for_each(|key| _ = keys.entry(key).or_insert(false));
+        Self { keys, otherwise }
     }
 
     pub(super) fn has(&self, inst: &Inst, tables: &Tables) -> bool {
-        self.0.contains(&key(inst, tables))
+        self.keys.get(&key(inst, tables)).copied().unwrap_or(self.otherwise)
     }
 
     /// The lines at which the job's reductions are sure to share a tie as those of the `fewest` do.
@@ -65,8 +61,11 @@ impl Weighing {
             is_whole.then(|| (key(inst, tables), tables[inst.args[0]].elements()))
         };
         let mut undivided = FxHashSet::default();
-        for RankProgram { tables, main } in &fewest.program.ranks {
-            main.visit(&mut |inst| undivided.extend(of_whole(inst, tables)));
+        for (rank, RankProgram { tables, main }) in fewest.program.ranks.iter().enumerate() {
+            let stages = Stages::of(fewest, rank, Some(self));
+            main.visit(&mut |inst| {
+                undivided.extend(of_whole(inst, tables).filter(|_| !stages.is_stage(inst, tables)));
+            });
         }
         // Counts do not come out of a team's extreme, which may be a stage of the job's.
         let is_of_team =
@@ -97,6 +96,40 @@ impl Weighing {
             .map(|x| x.0)
             .collect()
     }
+}
+
+fn is_greatest(op: &Op) -> Option<bool> {
+    match op {
+        Op::Reduce { kind: Reduction::Max, .. } | Op::Binary(Binary::Max) => Some(true),
+        Op::Reduce { kind: Reduction::Min, .. } | Op::Binary(Binary::Min) => Some(false),
+        _ => None,
+    }
+}
+
+/// The greater and the lesser of two add up to their sum only if both share by halves. A model may
+/// have such a pair if it chooses among extremes in both directions, or among the same ones twice.
+fn may_cancel(stages: &Stages, program: &RankProgram) -> bool {
+    let (sources, mut last_choices) = (Sources::new(program), FxHashMap::default());
+    let (mut directions, mut is_forked) = (FxHashSet::default(), false);
+    program.main.visit(&mut |inst| {
+        let Some(direction) = is_greatest(&inst.op) else { return };
+        if inst.args.iter().all(|x| stages.counted.contains_key(x)) {
+            directions.insert(direction);
+            let mut before = FxHashSet::default();
+            sources.walk([inst.outs[0]], |value, source| {
+                before.insert(value);
+                source.inputs().iter().copied().filter(|x| stages.counted.contains_key(x)).collect()
+            });
+            // Through a loop's state, it may lead to a choice that stands before it.
+            let later = last_choices.get(&inst.outs[0]).copied();
+            for &value in &before {
+                let last = last_choices.insert(value, inst.outs[0]);
+                is_forked |=
+                    last.is_some_and(|last| !before.contains(&last) && Some(last) != later);
+            }
+        }
+    });
+    is_forked || directions.len() > 1
 }
 
 /// The values from extremes whose derivative comes from anything but an extreme over the ranks.
