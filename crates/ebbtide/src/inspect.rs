@@ -157,6 +157,7 @@ fn walk(schedule: Schedule) -> String {
             Action::Advance { from, to } | Action::Shelve { from, to } => {
                 format!("repeat {}, and store state {to}", span(from, to - 1))
             }
+            Action::Forget => "forget the state that was loaded".into(),
             Action::Reverse(step) => {
                 let reverses = |action: &Action| matches!(action, Action::Reverse(_));
                 let more = std::iter::from_fn(|| actions.next_if(reverses)).count() as u64;

@@ -11,6 +11,8 @@ pub enum Action {
     Advance { from: u64, to: u64 },
     /// Push this state, which is on durable storage.
     Load(u64),
+    /// Take out the state beneath the top, which was loaded only to shorten the way there.
+    Forget,
     /// The same as `Advance`, and write the states of the disk level that lie between.
     Shelve { from: u64, to: u64 },
     /// Push this state of the disk level.
@@ -31,13 +33,15 @@ pub struct Cursor {
     holding: Holding,
     /// The states of the disk level after this one have been written since the turn.
     rewritten: u64,
+    /// The actions that follow the last, the next of them at the end.
+    pending: Vec<Action>,
 }
 
 impl Cursor {
     pub fn new(schedule: Schedule) -> Self {
-        let (stack, durable, holding) = Default::default();
+        let (stack, durable, holding, pending) = Default::default();
         let mut cursor =
-            Self { schedule, stack, wanted: None, end: 0, durable, holding, rewritten: u64::MAX };
+            Self { schedule, stack, wanted: None, end: 0, durable, holding, rewritten: u64::MAX, pending };
         cursor.store(0);
         if schedule.disk.states > 0 {
             cursor.wanted = Some(schedule.disk.steps());
@@ -100,36 +104,46 @@ impl Cursor {
         });
     }
 
-    /// A way to a state after `from` that uses a disk, given room for so many snapshots.
-    fn shortcut(&mut self, from: u64, snapshots: u64) -> Option<(u64, Action)> {
+    /// A way to a state after `from` that uses the disk level, given room for so many snapshots.
+    fn shortcut(&self, from: u64, snapshots: u64) -> Option<(u64, Action)> {
         let disk = self.schedule.disk;
         let is_held = |&state: &u64| {
             let group = disk.position(state).map_or(0, |position| disk.group(position));
             state > self.rewritten || self.holding.groups & group != 0
         };
-        let shelved = disk.within(from + 1..self.end).rfind(is_held);
-        while self.durable.pop_if(|state| *state >= self.end).is_some() {}
-        if let Some(state) = self.durable.pop_if(|state| *state > shelved.unwrap_or(from)) {
-            return Some((state, Action::Load(state)));
-        } else if let Some(state) = shelved {
+        if let Some(state) = disk.within(from + 1..self.end).rfind(is_held) {
             return Some((state, Action::Unshelve(state)));
         }
         // States that an earlier epoch wrote are gone, and may be worth a sweep to write again.
         let to = disk.within(from + 1..self.end).next_back().filter(|_| self.holding.can_write)?;
         let each = Schedule::repeats_in_stretch(disk.period, snapshots - 1);
-        let with_disk = ((to - from).div_ceil(disk.period).saturating_mul(each + disk.period))
+        let later = (to - from - 1) / disk.period;
+        let with_disk = (to - from)
+            .saturating_add(Schedule::repeats_in_stretch(to - from - later * disk.period, snapshots))
+            .saturating_add(later.saturating_mul(each))
             .saturating_add(Schedule::repeats_in_stretch(self.end - to, snapshots - 1));
-        (with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots)).then(|| {
-            self.rewritten = from;
-            (to, Action::Shelve { from, to })
-        })
+        (with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots))
+            .then_some((to, Action::Shelve { from, to }))
     }
-}
 
-impl Iterator for Cursor {
-    type Item = Action;
+    /// Spares an action all of its steps, or those before the latest durable state. That state
+    /// stays on the stack only in the first case, since it would leave later steps a snapshot short.
+    fn with_durable(&mut self, from: u64, to: u64, action: Action) -> (u64, Action) {
+        while self.durable.pop_if(|state| *state >= self.end).is_some() {}
+        let after = if let Action::Unshelve(_) = action { to } else { from };
+        let Some(state) = self.durable.pop_if(|state| *state > after) else {
+            return (to, action);
+        };
+        let rest = match action {
+            _ if state >= to => return (state, Action::Load(state)),
+            Action::Shelve { .. } => Action::Shelve { from: state, to },
+            _ => Action::Advance { from: state, to },
+        };
+        self.pending = vec![Action::Forget, rest];
+        (to, Action::Load(state))
+    }
 
-    fn next(&mut self) -> Option<Action> {
+    fn choose(&mut self) -> Option<Action> {
         let (from, last) = (*self.stack.last()?, self.end.checked_sub(1)?);
         if from == last {
             self.stack.pop();
@@ -137,14 +151,25 @@ impl Iterator for Cursor {
             return Some(Action::Reverse(last));
         }
         let snapshots = self.schedule.snapshots + 1 - self.depth();
-        if snapshots > 1
-            && let Some((state, action)) = self.shortcut(from, snapshots)
-        {
-            self.stack.push(state);
-            return Some(action);
-        }
         let to = from + Schedule::alone(self.end - from, snapshots).stride();
-        self.stack.push(to);
-        Some(Action::Advance { from, to })
+        let mut way = (to, Action::Advance { from, to });
+        if snapshots > 1 {
+            let (to, action) = self.shortcut(from, snapshots).unwrap_or(way);
+            way = self.with_durable(from, to, action);
+        }
+        self.stack.push(way.0);
+        Some(way.1)
+    }
+}
+
+impl Iterator for Cursor {
+    type Item = Action;
+
+    fn next(&mut self) -> Option<Action> {
+        let action = self.pending.pop().or_else(|| self.choose())?;
+        if let Action::Shelve { from, .. } = action {
+            self.rewritten = from;
+        }
+        Some(action)
     }
 }

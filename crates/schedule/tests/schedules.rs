@@ -54,6 +54,9 @@ fn carry_out_holding(
                 counts.loads += 1;
                 stack.push(state);
             }
+            Action::Forget => {
+                assert!(durable.contains(&stack.remove(stack.len() - 2)));
+            }
             Action::Reverse(step) => {
                 end -= 1;
                 assert_eq!((stack.pop(), step), (Some(end), end));
@@ -286,4 +289,21 @@ fn a_thousand_loops_share_memory_as_well_as_one_long_loop_would() {
     let hasty = |bytes| plan(&phases, &ranks, Limits { max_recompute: 0.5, ..limits(bytes) });
     let least = hasty(1000).unwrap_err().least_bytes;
     assert!(hasty(least).is_ok() && hasty(least - 1).is_err());
+}
+
+#[test]
+fn no_durable_state_makes_a_reversal_repeat_more() {
+    for (steps, snapshots) in [30, 61, 100].into_iter().flat_map(|n| (1..=6).map(move |s| (n, s))) {
+        for (states, can_write) in [(0, false), (3, true), (100, true)] {
+            let schedule = Schedule::alone(steps, snapshots).with_disk(states, 4);
+            let holding = Holding { groups: 0, can_write };
+            for end in [steps / 3, steps - 9, steps] {
+                let repeats = |durable| carry_out_holding(schedule, end..end, durable, holding).repeats;
+                for (one, other) in (1..end).flat_map(|one| (one..end).step_by(5).map(move |it| (one, it))) {
+                    let (helped, bare) = (repeats(vec![one, other]), repeats(vec![]));
+                    assert!(helped <= bare, "{helped} > {bare} with {one} and {other} of {end} in {schedule:?}");
+                }
+            }
+        }
+    }
 }

@@ -122,10 +122,14 @@ impl Timeline {
         let trail = self.trail();
         loop {
             work.action = work.action.or_else(|| trail.cursor.next());
+            let top = trail.snapshots.len() - 1;
+            if work.action.take_if(|action| *action == Action::Forget).is_some() {
+                trail.snapshots.remove(top - 1);
+                continue;
+            }
             if work.action.take_if(|action| matches!(action, Action::Reverse(_))).is_none() {
                 return work.action;
             }
-            let top = trail.snapshots.len() - 1;
             work.ready.push_back(std::mem::take(&mut trail.snapshots[top].values));
             // A checkpoint needs what crossed the first state, until the phase is reversed.
             trail.snapshots.truncate(top.max(1));
@@ -151,7 +155,7 @@ impl Timeline {
                 return Ok(());
             }
             Action::Unshelve(n) => return self.unshelve(plan, n),
-            Action::Reverse(_) => unreachable!("it makes no state"),
+            Action::Reverse(_) | Action::Forget => unreachable!("it makes no state"),
         };
         let shelves = matches!(action, Action::Shelve { .. });
         self.machine.link.0.stay_online(shelves || work.online_steps > 0);
