@@ -22,7 +22,7 @@ pub mod testing;
 mod volume;
 
 pub use compression::packed;
-pub use endpoint::{
+pub use endpoint::{Crowding, 
     Endpoint, Expected, Found, Gather, Open, Outgoing, Overflow, Received, Reserve, Step,
 };
 pub use error::*;

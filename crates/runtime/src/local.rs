@@ -39,6 +39,8 @@ pub struct Local {
     pub payloads: Vec<Arc<dyn Volume>>,
     /// The same, for snapshots.
     pub snapshots: Vec<Arc<dyn Volume>>,
+    /// Where all the workers put records, outputs and late messages. With `None`, temporary files.
+    pub disk: Option<Arc<dyn comm::Disk>>,
     /// The job's kernels, if they are built already.
     pub library: Option<Arc<Library>>,
 }
@@ -106,7 +108,7 @@ impl Local {
                 worker,
                 transport: network.as_ref().map(|network| network.transport(worker)),
                 library: library.clone(),
-                disk: Arc::new(FileDisk::new(std::env::temp_dir())),
+                disk: self.disk.clone().unwrap_or_else(|| Arc::new(FileDisk::new(std::env::temp_dir()))),
                 payloads: self.payloads.get(worker.0 as usize).cloned().or_else(temporary),
                 snapshots: self.snapshots.get(worker.0 as usize).cloned().or_else(temporary),
                 parts_bytes: parts_bytes.clone(),

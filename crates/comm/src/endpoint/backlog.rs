@@ -28,6 +28,26 @@ pub struct Reserve {
     pub most_waiting: usize,
 }
 
+/// What the first pass has shown of a rank's messages.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Lateness {
+    /// The most that has crossed the end of a step.
+    peak_bytes: u64,
+    pub all_bytes: u64,
+}
+
+/// How a rank's snapshots bear on its worker's disk, through the late messages that they keep there.
+pub struct Crowding {
+    /// What one snapshot may keep there, and what all together may. Both are 0 if memory has room.
+    pub snapshot_bytes: u64,
+    pub all_bytes: u64,
+    /// What the worker has taken of the disk for such messages, and can use again.
+    pub taken_bytes: u64,
+    pub worker: usize,
+    /// For each worker, whether it shares the disk.
+    pub neighbours: Vec<bool>,
+}
+
 impl Reserve {
     /// What a message takes, with the receive that is posted for it.
     pub fn message_bytes(elements: usize) -> usize {
@@ -60,6 +80,23 @@ impl Reserve {
 }
 
 impl Endpoint {
+    pub fn crowding(&self) -> Crowding {
+        let Lateness { peak_bytes, all_bytes } = self.lateness;
+        let spills = u64::from(peak_bytes > self.reserve.forward as u64);
+        Crowding {
+            snapshot_bytes: spills * peak_bytes,
+            all_bytes: spills * all_bytes,
+            taken_bytes: self.exchange.annex.taken_bytes(),
+            worker: self.exchange.config.worker.0 as usize,
+            neighbours: self.exchange.neighbours().collect(),
+        }
+    }
+
+    /// Whether the worker's messages take more of its disk than they leave.
+    pub fn is_disk_crowded(&self) -> bool {
+        self.exchange.annex.is_crowded()
+    }
+
     /// For the end of a step.
     pub(super) fn tidy_backlog(&mut self) {
         let Self { matcher, repeated, cotangents, sums, reserve, exchange, .. } = self;
@@ -89,7 +126,12 @@ impl Endpoint {
     pub(super) fn mind_leaks(&mut self) -> Poll<()> {
         let Reserve { most_open, most_waiting, .. } = self.reserve;
         let old_turns = (self.turn + 1).saturating_sub(self.exchange.config.window.into());
+        let most_bytes = self.matcher.messages.most_bytes();
         if self.step.pass == Pass::First {
+            if most_bytes > 0 {
+                let crossing = most_bytes + open_bytes(&self.matcher.receives, &self.sums);
+                self.lateness.peak_bytes = self.lateness.peak_bytes.max(crossing as u64);
+            }
             let matched = self.matcher.matched().filter(|m| m.header.turn < old_turns);
             let matched: usize = matched.map(Message::bytes).sum();
             if request_bytes(&self.matcher.receives, &self.sums) + matched > most_open {
@@ -101,7 +143,7 @@ impl Endpoint {
         }
         let waiting = &self.matcher.messages;
         let old = || waiting.find(Sought::default()).filter(|seen| seen.header.turn < old_turns);
-        if waiting.most_bytes() > most_waiting
+        if most_bytes > most_waiting
             && old().map(|seen| Message::bytes_with(seen.len)).sum::<usize>() > most_waiting
             && let Some(oldest) = old().min_by_key(|seen| seen.header.stamp)
         {

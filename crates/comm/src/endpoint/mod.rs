@@ -10,7 +10,7 @@ mod open;
 mod stored;
 mod sums;
 
-pub use backlog::Reserve;
+pub use backlog::{Crowding, Reserve};
 pub use calls::{Expected, Found, Outgoing, Received};
 pub use gather::Gather;
 pub use open::Open;
@@ -85,6 +85,7 @@ pub struct Endpoint {
     /// An empty buffer, to swap with the mailbox's.
     spare: Queue,
     reserve: Reserve,
+    lateness: backlog::Lateness,
     bounds: bounds::Bounds,
     /// What the captures that are still in use hold.
     captured_bytes: Arc<AtomicUsize>,
@@ -147,6 +148,7 @@ impl Endpoint {
             adjoint_sums: Vec::new(),
             spare: Queue::default(),
             reserve,
+            lateness: Default::default(),
             bounds: Default::default(),
             captured_bytes: Arc::default(),
             peak_message_bytes: 0,
@@ -408,6 +410,9 @@ impl Endpoint {
                 self.early.push(message);
             } else {
                 self.note_message(&mut message);
+                if message.header.kind == Kind::Ordinary(Pass::First) {
+                    self.lateness.all_bytes += message.bytes() as u64;
+                }
                 let open = self.incomplete.iter().rev();
                 let open = open.take_while(|(_, tick, _)| message.header.tick < *tick);
                 let open = open.filter_map(|(.., open)| open.upgrade());

@@ -1,7 +1,7 @@
 //! The requests and messages that are open at a step boundary: a rank's share of a snapshot.
 
 use super::Endpoint;
-use super::backlog::open_bytes;
+use super::backlog::{Lateness, open_bytes};
 use super::calls::REVERSED;
 use super::matcher::{Matcher, Receive};
 use crate::exchange::Outcome;
@@ -38,6 +38,7 @@ pub(super) struct Requests {
     receives: Vec<Receive>,
     sums: Vec<OpenSum>,
     with_cotangents: bool,
+    lateness: Lateness,
 }
 
 /// Unmatched messages, those of repeated steps, and cotangents.
@@ -142,6 +143,7 @@ impl Endpoint {
             receives: self.matcher.receives.clone(),
             sums: self.sums.clone(),
             with_cotangents,
+            lateness: self.lateness,
         };
         let turn = self.turn + u64::from(self.shares_turn);
         let open = self.hold(turn, requests, queues);
@@ -191,11 +193,11 @@ impl Endpoint {
     /// may have been saved at any later time.
     pub fn resume(&mut self, open: &Open, record: &mut dyn io::Read) -> io::Result<()> {
         assert!(self.turn == 0 && !self.in_step);
-        let Requests { boundary, recorded, receives, sums, .. } = &open.0.requests;
+        let Requests { boundary, recorded, receives, sums, lateness, .. } = &open.0.requests;
         Record::load(self.record.as_mut(), record, *recorded)?;
         let mut receives = receives.clone();
         receives.iter_mut().flat_map(|r| &mut r.matched).for_each(|m| m.header.turn = 0);
-        (self.boundary, self.sums) = (*boundary, sums.clone());
+        (self.boundary, self.sums, self.lateness) = (*boundary, sums.clone(), *lateness);
         self.matcher = Matcher::with_receives(receives);
         for (index, queue) in lock(&open.0.queues).iter().enumerate() {
             for message in queue.messages() {

@@ -4,6 +4,7 @@ use crate::{Disk, Fault, lock};
 use ebbtide_persist::damaged;
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use twox_hash::XxHash3_64;
 
@@ -11,6 +12,9 @@ pub(crate) struct Annex {
     disk: Arc<dyn Disk>,
     /// The start and the end of each stretch that is needed no longer. No two touch.
     holes: Mutex<BTreeMap<u64, u64>>,
+    /// What it has taken of the disk, and how much of that is in use.
+    taken_bytes: AtomicU64,
+    used_bytes: AtomicU64,
     failure: OnceLock<Fault>,
 }
 
@@ -23,7 +27,18 @@ pub(super) struct Extent {
 
 impl Annex {
     pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
-        Arc::new(Self { disk, holes: Mutex::default(), failure: OnceLock::new() })
+        let (holes, taken_bytes, used_bytes, failure) = Default::default();
+        Arc::new(Self { disk, holes, taken_bytes, used_bytes, failure })
+    }
+
+    pub fn taken_bytes(&self) -> u64 {
+        self.taken_bytes.load(Relaxed)
+    }
+
+    /// Whether it uses more than it leaves.
+    pub fn is_crowded(&self) -> bool {
+        let used = self.used_bytes.load(Relaxed);
+        used > 0 && 2 * used > self.disk.free_bytes().saturating_add(self.taken_bytes())
     }
 
     /// Once there is one, a queue may have overlooked a message, so no rank may act on what it found.
@@ -40,8 +55,12 @@ impl Annex {
         let offset = match self.take_hole(len as u64) {
             _ if len == 0 => 0,
             Some(offset) => self.disk.replace(offset, bytes)?,
-            None => self.disk.append(bytes)?,
+            None => {
+                self.taken_bytes.fetch_add(len as u64, Relaxed);
+                self.disk.append(bytes)?
+            }
         };
+        self.used_bytes.fetch_add(len as u64, Relaxed);
         Ok(Extent { offset, len })
     }
 
@@ -55,6 +74,7 @@ impl Annex {
     }
 
     pub(super) fn free(&self, Extent { offset, len }: Extent) {
+        self.used_bytes.fetch_sub(len as u64, Relaxed);
         if len > 0 {
             let (mut holes, end) = (lock(&self.holes), offset + len as u64);
             let end = holes.remove(&end).unwrap_or(end);

@@ -16,6 +16,10 @@ pub trait Disk: Send + Sync {
         self.append(bytes)
     }
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+    /// How much more it could take.
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// One file without a name, so that no crash can leave it behind. It is made on first use.
@@ -54,5 +58,9 @@ impl Disk for FileDisk {
 
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         self.file()?.read_exact_at(bytes, offset)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.file().map_or(0, crate::Volume::free_bytes)
     }
 }

@@ -200,7 +200,8 @@ impl Account {
         self.phases.iter().map(need).collect()
     }
 
-    /// The planned backlog, and as much more as `spare` bytes allow under these schedules.
+    /// The planned backlog, and as much more as `spare` bytes allow under these schedules. The rank
+    /// may leave `most_waiting` bytes beyond what was planned.
     pub fn reserve(
         &self,
         plan: &Plan,
@@ -218,7 +219,7 @@ impl Account {
             reverse: (reverse + more) as usize,
             in_flight: (self.in_flight(plan.windows, plan.keeps_payloads)[0] + more) as usize,
             most_open: (forward + more) as usize,
-            most_waiting: most_waiting as usize,
+            most_waiting: (forward as u64).saturating_add(most_waiting) as usize,
         }
     }
 

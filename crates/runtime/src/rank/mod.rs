@@ -10,6 +10,7 @@ mod recompute;
 mod saved;
 mod shelf;
 mod table;
+mod thinning;
 mod timeline;
 mod watch;
 
@@ -162,6 +163,7 @@ pub async fn run(
         durable,
         shelf,
         first_pass_bytes: 0,
+        has_shed: false,
     };
     let ended = timeline.sweep(&phases, &around.plan.phases).await;
     let (mut machine, first_pass_bytes) = (timeline.machine, timeline.first_pass_bytes);

@@ -83,6 +83,12 @@ impl Shelf {
         (self.witness, self.waiting) = (None, None);
     }
 
+    /// Frees the late messages of the snapshots here, none of which may be used afterwards.
+    pub fn abandon(&mut self) {
+        self.pause();
+        self.overflows.clear();
+    }
+
     fn slot(&self, phase: usize, position: u64) -> Range<u64> {
         let (first, len) = self.slots[phase];
         first + position * len..first + (position + 1) * len

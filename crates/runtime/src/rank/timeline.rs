@@ -66,6 +66,8 @@ pub struct Timeline {
     pub shelf: Shelf,
     /// The most that the first pass held, whose messages may use memory that is later for adjoints.
     pub first_pass_bytes: usize,
+    /// Whether it has given up the first pass's snapshots, for the disk that their messages took.
+    pub has_shed: bool,
 }
 
 impl Timeline {
@@ -82,6 +84,7 @@ impl Timeline {
         }
         self.machine.until(Endpoint::compare_kept).await?;
         self.compare_shelves(plans).await?;
+        self.fit_snapshots_to_disks(plans).await?;
         for p in (0..self.trails.len()).rev() {
             if let Some(reverse) = &phases[p].reverse {
                 self.ebb(&phases[p], reverse, &plans[p], resumed.take()).await?;
@@ -103,12 +106,13 @@ impl Timeline {
         let mut values = resumed.unwrap_or_else(|| self.enter(phase, plan));
         for n in self.trail().steps..plan.steps {
             self.pass(Boundary::forward(plan.offset + n), phase, Some(&values), &[]).await?;
-            if plan.schedule.disk.states > 0 {
+            self.shed_if_crowded();
+            if plan.schedule.disk.states > 0 && !self.has_shed {
                 // A state that cannot be written is only lost, and the reverse pass repeats more.
                 self.shelf.has_failed |= self.shelve(plan, n, &values).is_err();
             }
             let is_stored = self.trail().cursor.stores(n);
-            if is_stored {
+            if is_stored && !self.has_shed {
                 self.push(values.clone(), n + 1 < plan.steps);
             }
             if is_stored || n > 0 && self.trail().cursor.wanted() == Some(n + 1) {
