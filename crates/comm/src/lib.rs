@@ -22,8 +22,8 @@ pub mod testing;
 mod volume;
 
 pub use compression::packed;
-pub use endpoint::{Crowding, 
-    Endpoint, Expected, Found, Gather, Open, Outgoing, Overflow, Received, Reserve, Step,
+pub use endpoint::{
+    Crowding, Endpoint, Expected, Found, Gather, Open, Outgoing, Overflow, Received, Reserve, Step,
 };
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Transport, Worker};

@@ -263,3 +263,41 @@ impl Volume for MemoryVolume {
         self.free_bytes.load(Relaxed)
     }
 }
+
+/// A disk that says it has `told_bytes` in all, and is full after `most_bytes`.
+#[derive(Debug)]
+pub struct SmallDisk {
+    file: crate::FileDisk,
+    told_bytes: u64,
+    most_bytes: u64,
+    taken_bytes: AtomicU64,
+}
+
+impl SmallDisk {
+    pub fn new(told_bytes: u64, most_bytes: u64) -> Arc<Self> {
+        let file = crate::FileDisk::new(std::env::temp_dir());
+        Arc::new(Self { file, told_bytes, most_bytes, taken_bytes: 0.into() })
+    }
+}
+
+impl crate::Disk for SmallDisk {
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        let len = bytes.len() as u64;
+        if self.taken_bytes.fetch_add(len, Relaxed) + len > self.most_bytes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.file.append(bytes)
+    }
+
+    fn replace(&self, offset: u64, bytes: &[u8]) -> io::Result<u64> {
+        self.file.replace(offset, bytes)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.file.read(offset, bytes)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.told_bytes.saturating_sub(self.taken_bytes.load(Relaxed))
+    }
+}

@@ -2,6 +2,7 @@
 
 use crate::reference::{self, Answer};
 use crate::{Case, Compiled, Trap, crashes, generate};
+use ebbtide_comm::testing::SmallDisk;
 use ebbtide_ir::{AsClasses, Block, Op};
 use ebbtide_runtime::{Error, Goal, Inputs, Local, Options, Outcome, PlannedJob, prepare};
 use fastrand::Rng;
@@ -186,7 +187,7 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
     let with_bundles = sends(phases.map(|phase| &phase.first)) < sends(traced);
 
     // With no memory for them, messages wait on disk: those that cross a step, or else all.
-    let cramped = [(&tight, true), (&keeping, false)].map(|(job, is_bare)| {
+    let cramped = [(&tight, true), (&keeping, false), (&roomy, false)].map(|(job, is_bare)| {
         let mut job = job.clone();
         for reserve in job.pieces.iter_mut().map(|piece| &mut piece.reserve) {
             (reserve.forward, reserve.reverse) = (0, 0);
@@ -194,8 +195,9 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         }
         job
     });
-    for job in &cramped {
-        same("with messages on disk", job, &stormy(&mut rng))?;
+    for (job, free_bytes) in cramped.iter().zip([u64::MAX, 2000, 2000 * (seed % 4)]) {
+        let disk = Some(SmallDisk::new(free_bytes, u64::MAX));
+        same("with messages on disk", job, &Local { disk, ..stormy(&mut rng) })?;
     }
     let (jobs, given) = ([cramped[0].clone(), roomy.clone()], inputs.clone());
     unless_hung(move || crashes::run(&jobs, &given, !seed))

@@ -1,7 +1,7 @@
 //! A whole job inside this process.
 
 use crate::{Error, Inputs, Options, Outcome, PlannedJob, Setup, Worker, merge, prepare};
-use ebbtide_comm::testing::{Disturbance, Loopback};
+use ebbtide_comm::testing::{Disturbance, Loopback, SmallDisk};
 use ebbtide_comm::{self as comm, FileDisk, Volume};
 use ebbtide_ir::{AsClasses, Rank};
 use ebbtide_kernels::{Isa, Library};
@@ -40,7 +40,7 @@ pub struct Local {
     /// The same, for snapshots.
     pub snapshots: Vec<Arc<dyn Volume>>,
     /// Where all the workers put records, outputs and late messages. With `None`, temporary files.
-    pub disk: Option<Arc<dyn comm::Disk>>,
+    pub disk: Option<Arc<SmallDisk>>,
     /// The job's kernels, if they are built already.
     pub library: Option<Arc<Library>>,
 }
@@ -108,7 +108,10 @@ impl Local {
                 worker,
                 transport: network.as_ref().map(|network| network.transport(worker)),
                 library: library.clone(),
-                disk: self.disk.clone().unwrap_or_else(|| Arc::new(FileDisk::new(std::env::temp_dir()))),
+                disk: match &self.disk {
+                    Some(disk) => disk.clone(),
+                    None => Arc::new(FileDisk::new(std::env::temp_dir())),
+                },
                 payloads: self.payloads.get(worker.0 as usize).cloned().or_else(temporary),
                 snapshots: self.snapshots.get(worker.0 as usize).cloned().or_else(temporary),
                 parts_bytes: parts_bytes.clone(),

@@ -47,6 +47,25 @@ impl Schedule {
         u64::try_from(u128::from(short) * u128::from(steps) - reached).unwrap_or(u64::MAX)
     }
 
+    /// The most steps that are repeated for each that has run, wherever the loop stops. No
+    /// stretch is repeated more than the longest that the first could be.
+    pub fn steepest(self) -> f64 {
+        let Self { steps, snapshots, stored, disk } = self.trimmed();
+        let of_stretch = |steps: u64, snapshots: u64| {
+            Self::repeats_in_stretch(steps, snapshots) as f64 / steps as f64
+        };
+        let whole = self.repeats() as f64 / steps.max(1) as f64;
+        whole.max(if disk.states > 0 {
+            let rest =
+                Self { stored: stored - 1, ..Self::alone(steps - disk.steps(), snapshots - 1) };
+            of_stretch(disk.period, snapshots - 1).max(rest.steepest())
+        } else if steps > 1 && stored > 0 {
+            of_stretch(reach(snapshots, snapshots, self.trimmed().runs() - 1).min(steps), snapshots)
+        } else {
+            0.0
+        })
+    }
+
     /// The length of a sweep's first stretch. `steps` is at least 2, and `stored` at least 1.
     ///
     /// Among the optimal lengths, this one leaves the fewest states to be stored. The others are

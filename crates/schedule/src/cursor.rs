@@ -40,8 +40,16 @@ pub struct Cursor {
 impl Cursor {
     pub fn new(schedule: Schedule) -> Self {
         let (stack, durable, holding, pending) = Default::default();
-        let mut cursor =
-            Self { schedule, stack, wanted: None, end: 0, durable, holding, rewritten: u64::MAX, pending };
+        let mut cursor = Self {
+            schedule,
+            stack,
+            wanted: None,
+            end: 0,
+            durable,
+            holding,
+            rewritten: u64::MAX,
+            pending,
+        };
         cursor.store(0);
         if schedule.disk.states > 0 {
             cursor.wanted = Some(schedule.disk.steps());
@@ -119,7 +127,10 @@ impl Cursor {
         let each = Schedule::repeats_in_stretch(disk.period, snapshots - 1);
         let later = (to - from - 1) / disk.period;
         let with_disk = (to - from)
-            .saturating_add(Schedule::repeats_in_stretch(to - from - later * disk.period, snapshots))
+            .saturating_add(Schedule::repeats_in_stretch(
+                to - from - later * disk.period,
+                snapshots,
+            ))
             .saturating_add(later.saturating_mul(each))
             .saturating_add(Schedule::repeats_in_stretch(self.end - to, snapshots - 1));
         (with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots))

@@ -17,6 +17,8 @@ pub struct Phase {
     /// How many of the model's steps each of them stands for.
     pub stride: u64,
     pub reversed: bool,
+    /// Whether `steps` is only the greatest count.
+    pub may_stop: bool,
     /// The cost of repeating one step, in any unit that all phases share.
     pub step_cost: f64,
 }
@@ -132,14 +134,7 @@ pub fn plan(
     };
     let within = |rank_bytes, machine_bytes| sharing(rank_bytes, machine_bytes).cheapest();
 
-    // What comes between loops is a phase of one step, but no step of the run.
-    let steps = phases.iter().map(|phase| phase.steps * phase.stride).filter(|&steps| steps > 1);
-    let steps = steps.sum::<u64>() as f64;
-    let recompute = |plan: &[Schedule]| {
-        let repeats =
-            plan.iter().zip(phases).map(|(s, phase)| s.repeats() as f64 * phase.stride as f64);
-        repeats.sum::<f64>() / steps.max(1.0)
-    };
+    let recompute = |plan: &[Schedule]| recompute(phases, plan);
     let quick = |plan: &Vec<Schedule>| recompute(plan) <= limits.max_recompute;
     let largest = |p: usize| distinct.iter().map(|needs| needs[p].snapshot).max().unwrap_or(0);
     let state_bytes = (0..phases.len()).map(|p| [largest(p), together[p].snapshot]).collect();
@@ -199,6 +194,31 @@ pub fn plan(
         is_grouped: phases.iter().any(|phase| phase.stride > 1),
         is_compared: false,
     })
+}
+
+/// The steps that are repeated for each that runs, if loops stop where that is most.
+fn recompute(phases: &[Phase], plan: &[Schedule]) -> f64 {
+    let (mut repeats, mut steps, mut stopping) = (0.0, 0.0, Vec::new());
+    // What comes between loops is a phase of one step, but no step of the run.
+    for (phase, schedule) in phases.iter().zip(plan).filter(|(it, _)| it.steps * it.stride > 1) {
+        let own = schedule.repeats() as f64 * phase.stride as f64;
+        match phase.may_stop {
+            true => stopping.push((schedule.steepest(), own)),
+            false => {
+                (repeats, steps) = (repeats + own, steps + (phase.steps * phase.stride) as f64)
+            }
+        }
+    }
+    stopping.sort_by(|a, b| b.0.total_cmp(&a.0));
+    if steps == 0.0 {
+        return stopping.first().map_or(0.0, |&(steepest, _)| steepest);
+    }
+    for (steepest, own) in stopping {
+        if steepest > repeats / steps {
+            (repeats, steps) = (repeats + own, steps + own / steepest);
+        }
+    }
+    repeats / steps
 }
 
 /// The most that a rank with these needs holds under these schedules.

@@ -161,7 +161,7 @@ fn limits(rank_bytes: u64) -> Limits {
 }
 
 fn looping(steps: u64) -> Phase {
-    Phase { steps, stride: 1, reversed: true, step_cost: 1.0 }
+    Phase { steps, stride: 1, reversed: true, may_stop: false, step_cost: 1.0 }
 }
 
 #[test]
@@ -182,6 +182,51 @@ fn a_refusal_names_the_least_budgets_that_work() {
     assert_eq!(plan(&phases, &ranks, patient(699)).unwrap_err().recompute, None);
     let unlimited = plan(&phases, &ranks, Limits { max_recompute: f64::MAX, ..limits(699) });
     assert!(unlimited.unwrap_err().to_string().contains("the job needs 700B, and no schedule"));
+}
+
+#[test]
+fn no_stop_repeats_more_than_the_steepest_stretch() {
+    for (steps, snapshots) in
+        [7, 20, 45, 100, 257].into_iter().flat_map(|n| (1..=14).map(move |s| (n, s)))
+    {
+        for (stored, states) in (0..=snapshots).flat_map(|s| [(s, 0), (s, 1), (s, 5)]) {
+            let schedule =
+                Schedule { stored, ..Schedule::alone(steps, snapshots) }.with_disk(states, 4);
+            for stop in 1..=steps {
+                let repeats = carry_out(schedule, 0..stop, vec![]).repeats;
+                let most =
+                    (schedule.steepest() * stop as f64 + 1e-9).min(schedule.repeats() as f64);
+                assert!(repeats as f64 <= most, "{repeats} after {stop} steps of {schedule:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_limit_on_repeats_holds_wherever_loops_stop() {
+    let stopping = |steps| Phase { may_stop: true, ..looping(steps) };
+    let (light, heavy) = (Need { snapshot: 10, ..NEED }, Need { snapshot: 1000, ..NEED });
+    for (phases, needs) in [
+        ([stopping(3000), looping(200)], [light, heavy]),
+        ([Phase { reversed: false, ..stopping(3000) }, looping(200)], [light, heavy]),
+        ([looping(200), stopping(300)], [light, heavy]),
+        ([stopping(300), stopping(200)], [heavy, light]),
+    ] {
+        for max_recompute in [0.5, 1.5, 2.0, 3.3] {
+            let within =
+                |bytes| plan(&phases, &[needs.into()], Limits { max_recompute, ..limits(bytes) });
+            let schedules = within(within(1).unwrap_err().least_bytes).unwrap();
+            let excess = phases.iter().zip(schedules).map(|(phase, schedule)| {
+                let repeats =
+                    |stop| carry_out(schedule, 0..stop * u64::from(phase.reversed), vec![]).repeats;
+                let stops = if phase.may_stop { 1 } else { phase.steps }..=phase.steps;
+                stops
+                    .map(|stop| repeats(stop) as f64 - max_recompute * stop as f64)
+                    .fold(f64::MIN, f64::max)
+            });
+            assert!(excess.sum::<f64>() <= 1e-9, "{phases:?} with {max_recompute}");
+        }
+    }
 }
 
 #[test]
@@ -298,10 +343,16 @@ fn no_durable_state_makes_a_reversal_repeat_more() {
             let schedule = Schedule::alone(steps, snapshots).with_disk(states, 4);
             let holding = Holding { groups: 0, can_write };
             for end in [steps / 3, steps - 9, steps] {
-                let repeats = |durable| carry_out_holding(schedule, end..end, durable, holding).repeats;
-                for (one, other) in (1..end).flat_map(|one| (one..end).step_by(5).map(move |it| (one, it))) {
+                let repeats =
+                    |durable| carry_out_holding(schedule, end..end, durable, holding).repeats;
+                for (one, other) in
+                    (1..end).flat_map(|one| (one..end).step_by(5).map(move |it| (one, it)))
+                {
                     let (helped, bare) = (repeats(vec![one, other]), repeats(vec![]));
-                    assert!(helped <= bare, "{helped} > {bare} with {one} and {other} of {end} in {schedule:?}");
+                    assert!(
+                        helped <= bare,
+                        "{helped} > {bare} with {one} and {other} of {end} in {schedule:?}"
+                    );
                 }
             }
         }

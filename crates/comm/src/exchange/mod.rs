@@ -164,7 +164,9 @@ impl Exchange {
     /// For each worker, whether it is on this one's machine.
     pub(crate) fn neighbours(&self) -> impl Iterator<Item = bool> {
         let is_near = |other| self.transport.as_ref().is_some_and(|network| network.is_near(other));
-        (0..self.unpackers.len() as u32).map(Worker).map(move |it| it == self.config.worker || is_near(it))
+        (0..self.unpackers.len() as u32)
+            .map(Worker)
+            .map(move |it| it == self.config.worker || is_near(it))
     }
 
     /// For tests only, before any rank has begun.

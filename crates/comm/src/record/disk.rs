@@ -23,6 +23,7 @@ pub trait Disk: Send + Sync {
 }
 
 /// One file without a name, so that no crash can leave it behind. It is made on first use.
+#[derive(Debug)]
 pub struct FileDisk {
     dir: PathBuf,
     file: OnceLock<File>,

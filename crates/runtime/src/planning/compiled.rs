@@ -7,7 +7,9 @@ use crate::code::Sizes;
 use crate::{Compared, Error};
 use ebbtide_comm::{Gather, MOST_STEPS};
 use ebbtide_compiler::{CompiledClasses, compile_classes};
-use ebbtide_ir::{Block, ClassedProgram, Group, Member, Op, Rank, Reference, Run, Sweeps, Type};
+use ebbtide_ir::{
+    Block, ClassedProgram, Group, Inst, Member, Op, Rank, Reference, Run, Sweeps, Type,
+};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -49,6 +51,7 @@ pub(super) struct PhaseSummary {
     pub stride: u64,
     pub is_loop: bool,
     pub is_reversed: bool,
+    pub may_stop: bool,
     pub repeats_sums: bool,
 }
 
@@ -153,17 +156,30 @@ fn as_if_alone<'a>(sweeps: &'a Sweeps, teams: &[(usize, Option<Group>)]) -> Cow<
     sweeps
 }
 
+/// All ranks agree on when a loop stops, so one's program tells.
+fn may_stop(main: &Block, body: &Block) -> bool {
+    let goes_on = |inst: &Inst| {
+        inst.outs[..] == body.results[..1] && matches!(&inst.op, Op::Const(test) if test[0] != 0.0)
+    };
+    !body.insts.iter().chain(&main.insts).any(goes_on)
+}
+
 fn phases(program: &ClassedProgram, classes: &[Sweeps]) -> Result<Vec<PhaseSummary>, Error> {
-    let mut strides = program.classes[0].main.insts.iter().filter_map(|inst| match inst.op {
-        Op::TimeLoop { stride, .. } => Some(u64::from(stride)),
+    let main = &program.classes[0].main;
+    let mut loops = main.insts.iter().filter_map(|inst| match &inst.op {
+        Op::TimeLoop { stride, body, .. } => Some((u64::from(*stride), may_stop(main, body))),
         _ => None,
     });
-    let summary = |(p, phase): (usize, &ebbtide_ir::Phase)| PhaseSummary {
-        steps: phase.steps.unwrap_or(1),
-        stride: phase.steps.and_then(|_| strides.next()).unwrap_or(1),
-        is_loop: phase.steps.is_some(),
-        is_reversed: phase.reverse.is_some(),
-        repeats_sums: classes.iter().any(|sweeps| repeats_sums(&sweeps.phases[p])),
+    let summary = |(p, phase): (usize, &ebbtide_ir::Phase)| {
+        let (stride, may_stop) = phase.steps.and_then(|_| loops.next()).unwrap_or((1, false));
+        PhaseSummary {
+            steps: phase.steps.unwrap_or(1),
+            stride,
+            may_stop,
+            is_loop: phase.steps.is_some(),
+            is_reversed: phase.reverse.is_some(),
+            repeats_sums: classes.iter().any(|sweeps| repeats_sums(&sweeps.phases[p])),
+        }
     };
     let phases = Vec::from_iter(classes[0].phases.iter().enumerate().map(summary));
     if phases.iter().map(|phase| phase.steps + 1).sum::<u64>() >= MOST_STEPS {

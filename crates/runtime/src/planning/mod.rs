@@ -186,6 +186,7 @@ impl Summary {
             steps: phase.steps,
             stride: phase.stride,
             reversed: phase.is_reversed,
+            may_stop: phase.may_stop,
             step_cost: cost(p).again,
         };
         let outlines: Vec<Phase> = self.phases.iter().enumerate().map(outline).collect();

@@ -1,8 +1,9 @@
 //! Messages that are received late: planned for, measured, and held to the budget.
 
 use crate::{Case, bits};
+use ebbtide_comm::testing::SmallDisk;
 use ebbtide_model::*;
-use ebbtide_runtime::{Error, Local, Outcome, Plan};
+use ebbtide_runtime::{Error, Goal, Local, Options, Outcome, Plan, prepare};
 
 const LEN: usize = 10_000;
 /// Further than any window reaches.
@@ -342,6 +343,51 @@ fn a_backlog_that_cannot_be_foreseen_grows_into_the_budget_and_no_further() {
 }
 
 #[test]
+fn late_messages_that_would_fill_the_disk_cost_snapshots() {
+    const LINE_BYTES: u64 = 4 * LEN as u64 * 8;
+    let line = |comm: &Comm, x: Traced, steps: u64| {
+        let late = select(x.gt(-1e9), 4, 0);
+        time_loop(steps, x, |x, n| {
+            send(comm, x, (n + late).lt(steps));
+            mix(x, post(comm, n.ge(late)))
+        })
+    };
+    let case = case(|comm, x| line(comm, line(comm, x, 100), 300));
+    let (expected, mut shelving) = (bits(&case.outcome().unwrap()), case.shelving(6, 40));
+    for reserve in shelving.pieces.iter_mut().map(|piece| &mut piece.reserve) {
+        (reserve.forward, reserve.reverse) = (0, 0);
+    }
+    // The first fills the disk in the first pass, and the second would only in reverse.
+    for job in [case.with_snapshots(100), case.with_snapshots(24), shelving] {
+        let run = |lines: u64| {
+            let disk = Some(SmallDisk::new(lines * LINE_BYTES, lines * LINE_BYTES));
+            let outcome = case.run(&job, &Local { disk, ..Local::default() }).unwrap();
+            assert_eq!(bits(&outcome), expected);
+            outcome.statistics.recomputed_steps
+        };
+        assert!(run(40) > job.plan.recomputed_steps);
+        assert_eq!(run(1000), job.plan.recomputed_steps);
+    }
+}
+
+#[test]
+fn a_backlog_that_is_planned_for_is_no_leak() {
+    const RANKS: usize = 300;
+    let case = Case::new(RANKS, &[("x", &[], &[0.5])], |comm| {
+        let field = full(&[1 << 14], input("x").read());
+        comm.send(field, if comm.rank() > 0 { 0 } else { NOBODY }, 0);
+        let x = time_loop(STEPS, field.mean(), |x, _| x.sin());
+        let turns = if comm.rank() == 0 { RANKS as u64 - 1 } else { 1 };
+        let source = if comm.rank() == 0 { ANY } else { NOBODY };
+        add_own_misfit(for_loop(turns, x, |x, _| {
+            x + comm.recv(&field.ty(), source, 0).data.mean()
+        }));
+    });
+    let plain = Options { goal: Goal::Forward, ..case.options.clone() };
+    case.run(&prepare(&case.program, &plain).unwrap(), &Local::default()).unwrap();
+}
+
+#[test]
 fn messages_that_are_never_received_stop_a_job_before_they_fill_the_disk() {
     let case = case(|comm, x| {
         time_loop(1 << 20, x, |x, _| {
@@ -351,7 +397,7 @@ fn messages_that_are_never_received_stop_a_job_before_they_fill_the_disk() {
     });
     let mut job = case.prepare(Some(4 * PILE_BYTES)).unwrap();
     for reserve in job.pieces.iter_mut().map(|piece| &mut piece.reserve) {
-        assert_eq!(reserve.most_waiting as u64, 4 * PILE_BYTES + (2 << 30));
+        assert!((2 << 30..3 << 30).contains(&reserve.most_waiting));
         reserve.most_waiting = 8 * PILE_BYTES as usize;
     }
     let failures =

@@ -93,3 +93,24 @@ fn a_short_run_keeps_to_its_limit_on_repeats() {
     case.options.max_recompute = 1.2;
     assert!(case.with_snapshots(1).plan.recomputed_steps <= 12);
 }
+
+#[test]
+fn steps_that_a_loop_does_not_take_pay_for_no_repeats() {
+    let least = |bound: u64, stop: Option<u64>| {
+        let mut case = Case::new(1, &[("u", &[], &[1.0])], |_| {
+            let step = |u: Traced, n: Traced| (u.sin(), stop.map_or(false.into(), |at| n.ge(at)));
+            let u = time_loop_until(bound, input("u").read(), step);
+            add_misfit(time_loop(400, full(&[4000], u), |u, _| u.sin()).mean());
+        });
+        case.options.max_recompute = 2.0;
+        let Err(ebbtide_runtime::Error::Refused(refusal)) = case.prepare(Some(1)) else {
+            panic!("it fits")
+        };
+        let job = case.prepare(Some(refusal.least_bytes)).unwrap();
+        let counts = case.run(&job, &Local::default()).unwrap().statistics;
+        assert!(counts.recomputed_steps <= 2 * counts.steps, "{counts:?}");
+        refusal.least_bytes
+    };
+    // Those that it is sure to take do.
+    assert!(least(5000, None) < least(5000, Some(20)));
+}
