@@ -39,7 +39,7 @@ the only way to keep an accepted job inside its budget is to make its memory ind
 
 Every place where messages wait is one type, `comm/src/queue`: the mailbox, the messages of later turns, the unmatched ones, those of repeated steps, cotangents, and the
 copies in a snapshot. A queue that passes its room writes what it has in memory as pages of up to 64 messages. It keeps a reference to each page and a mask of the messages that
-are still its own. A snapshot copies those, and a page's room on disk is used again when its last reference goes. Matching looks through pages and memory in one order, so no
+are still its own. Small pages are read back and written again with the next, until they are full. A snapshot shares the references in runs of 32, and a page's room on disk is used again when its last reference goes. Matching looks through pages and memory in one order, so no
 match can change. A durable checkpoint streams the messages one at a time.
 
 A search cannot return an error, since the matcher is called from everywhere. So a disk's failure is left with the worker's `Annex`, and every call that waits looks there before

@@ -13,5 +13,8 @@ cannot tell whose doing that was, and every such job would lose an epoch.
 
 **Tests.** `late_messages_that_would_fill_the_disk_cost_snapshots` and `a_backlog_that_is_planned_for_is_no_leak` in `runtime`. Random programs also run on disks that claim to be nearly full.
 
+**The index.** The same tester showed a worker with 16 MiB of budgets holding 787 MiB, for a delay of 100,000 steps. Pages had one or two messages, and every snapshot copied the list of them.
+Pages now fill up, and copies share the list. `messages_that_go_to_disk_one_at_a_time_fill_their_pages` has that. A small message is written up to seven times for it.
+
 **Cost.** Every gradient with over four snapshots has one more sum over all ranks, between its passes. A job that is thinned repeats one more sweep, and then as its fewer snapshots ask, whatever
 `--max-recompute` says. A disk that has no room for four snapshots' messages still holds the job up, as any full disk does.

@@ -15,7 +15,7 @@ A job for which no schedule had room still stopped after it had started. Waits f
 **Fix.** Messages that find no room [wait on disk](../late-messages.md#waiting-on-disk), and planning again is deleted.
 
 **Tests.** In `runtime/tests/runtime/backlog.rs`, `a_delay_that_data_decides_runs_in_any_budget_that_is_accepted` and its neighbours, which replace three that were expected to fail.
-Three in four of the simulated jobs in `comm` now have little or no memory for messages, and each random program also runs with none, through crashes too.
+The random scripts in `comm` also run with little or no memory for messages, and each random program with none, through crashes too.
 `a_late_message_that_its_disk_fails_is_the_machines_fault` spoils one read or write at a time. The simulation has the scene `late mail`.
 
 **Cost.** Such a job writes and reads its late messages, and needs a sound disk with room for them whatever `--disk` says. A durable checkpoint holds them all. A model that never
@@ -24,5 +24,6 @@ receives what it sends is stopped later than it was. The ledger's format changed
 **What failed.** A mailbox first had room only for the messages in flight, so delay lines that were planned for went to disk too. A trace of every spill showed that. With the room for the
 backlog added, none of 300 random programs and none of the planned lines wrote a message.
 
-**What is left.** A burst that is larger than a rank's room for messages can take that room twice for a moment, in the mailbox and in the rank. The index of the pages
+**What is left.** A job that passes the bound on waiting messages still stops after it has started, and has a test that is expected to fail. No refusal can foresee that,
+and with no bound a leak would fill the disks. A burst that is larger than a rank's room for messages can take that room twice for a moment, in the mailbox and in the rank. The index of the pages
 is outside the budget. Bursts make a worker give up that block of its kept payloads.

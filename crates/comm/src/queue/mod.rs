@@ -6,6 +6,7 @@
 
 mod annex;
 mod page;
+mod pages;
 
 pub(crate) use annex::Annex;
 
@@ -14,14 +15,14 @@ use crate::exchange::scramble;
 use crate::message::{Header, Kind, Message};
 use ebbtide_ir::{Context, Rank};
 use page::{Page, Seats};
+use pages::Pages;
 use std::io;
 use std::sync::Arc;
 
 /// A copy shares the payloads and the pages.
 #[derive(Clone, Default)]
 pub(crate) struct Queue {
-    /// Each with the seats that are still in this queue, of which there is at least one.
-    pages: Vec<(Arc<Page>, Seats)>,
+    pages: Pages,
     resident: Vec<Message>,
     resident_bytes: usize,
 }
@@ -37,7 +38,7 @@ pub(crate) struct Seen {
 /// It holds until the queue changes.
 #[derive(Clone, Copy)]
 pub(crate) enum Position {
-    OnDisk { page: usize, seat: u32 },
+    OnDisk { page: pages::Index, seat: u32 },
     Resident(usize),
 }
 
@@ -119,6 +120,7 @@ impl Queue {
 
     #[cold]
     fn spill(&mut self, annex: &Arc<Annex>) {
+        self.take_back_small_pages();
         let mut written = 0;
         while written < self.resident.len()
             && annex.failure().is_none()
@@ -132,10 +134,29 @@ impl Queue {
         self.resident.drain(..written);
     }
 
+    /// Reads back the last pages, if they are to be written again with what is in memory. Pages
+    /// double in this way until they are full, however few messages come at a time.
+    fn take_back_small_pages(&mut self) {
+        while let Some(last) = self.pages.last()
+            && let &(ref page, seats) = self.pages.get(last)
+            && page.bytes < 2 * self.resident_bytes
+            && Page::has_room(
+                seats.count_ones() as usize + self.resident.len(),
+                page.bytes + self.resident_bytes,
+            )
+            && let Some(older) =
+                page.noting_failure(page.messages(seats).collect::<io::Result<Vec<_>>>())
+        {
+            self.resident_bytes += older.iter().map(Message::bytes).sum::<usize>();
+            self.resident.splice(..0, older);
+            self.pages.vacate(last, seats);
+        }
+    }
+
     /// The messages that fit, oldest first.
     #[inline]
     pub fn find(&self, sought: Sought) -> impl Iterator<Item = Seen> {
-        let pages = self.pages.iter().enumerate();
+        let pages = self.pages.indexed();
         let pages = pages.filter(move |(_, (page, _))| page.marks.may_have(sought));
         let on_disk = pages.flat_map(move |(index, (page, seats))| {
             let envelopes = page.noting_failure(page.envelopes(*seats)).into_iter().flatten();
@@ -162,12 +183,9 @@ impl Queue {
                 Some(self.resident.remove(index))
             }
             Position::OnDisk { page: index, seat } => {
-                let (page, seats) = &mut self.pages[index];
+                let (page, _) = self.pages.get(index);
                 let message = page.noting_failure(page.messages(1 << seat).next()?)?;
-                *seats &= !(1 << seat);
-                if *seats == 0 {
-                    self.pages.remove(index);
-                }
+                self.pages.vacate(index, 1 << seat);
                 Some(message)
             }
         }
@@ -185,15 +203,15 @@ impl Queue {
     }
 
     pub fn clear(&mut self) {
-        self.pages.clear();
+        self.pages = Pages::default();
         self.resident.clear();
         self.resident_bytes = 0;
     }
 
     /// Empties it, oldest first.
     pub fn drain(&mut self, mut take: impl FnMut(Message)) {
-        for (page, seats) in self.pages.drain(..) {
-            page.messages(seats).filter_map(|read| page.noting_failure(read)).for_each(&mut take);
+        for (page, seats) in std::mem::take(&mut self.pages).iter() {
+            page.messages(*seats).filter_map(|read| page.noting_failure(read)).for_each(&mut take);
         }
         self.resident.drain(..).for_each(take);
         self.resident_bytes = 0;
@@ -211,9 +229,13 @@ impl Queue {
 
     /// Adds another queue's messages in no particular order, but for those of reversed steps.
     pub fn add_forward(&mut self, other: &Self) {
-        let pages =
-            other.pages.iter().map(|(page, seats)| (page.clone(), seats & !page.of_reverse));
-        self.pages.extend(pages.filter(|(_, seats)| *seats != 0));
+        if other.pages.iter().all(|(page, seats)| seats & page.of_reverse == 0) {
+            self.pages.append(&other.pages);
+        } else {
+            let pages =
+                other.pages.iter().map(|(page, seats)| (page.clone(), seats & !page.of_reverse));
+            pages.filter(|(_, seats)| *seats != 0).for_each(|entry| self.pages.push(entry));
+        }
         other.resident.iter().for_each(|message| self.push_if_forward(message));
     }
 
@@ -226,11 +248,78 @@ impl Queue {
     /// The part that is on disk, and the part that is in memory.
     pub fn split(&self) -> [Self; 2] {
         let (pages, resident) = (self.pages.clone(), self.resident.clone());
-        [Self { pages, ..Self::default() }, Self { pages: Vec::new(), resident, ..*self }]
+        [Self { pages, ..Self::default() }, Self { pages: Pages::default(), resident, ..*self }]
     }
 
     /// Undoes a [`split`](Self::split).
     pub fn put_behind(&mut self, on_disk: &Self) {
-        self.pages.splice(..0, on_disk.pages.iter().cloned());
+        let newer = std::mem::replace(&mut self.pages, on_disk.pages.clone());
+        self.pages.append(&newer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FileDisk;
+    use crate::message::Stamp;
+    use crate::testing::Dice;
+    use ebbtide_ir::{Array, DType, Site};
+
+    fn message(step: u64, len: usize) -> Message {
+        let stamp = Stamp { step, round: 0, source: Rank(0), sequence: 0 };
+        let (kind, context, dtype) = (Kind::Ordinary(Pass::First), Context(0), DType::Float);
+        let (tag, site) = (step as i64 % 3, Site::default());
+        let header =
+            Header { turn: 0, tick: 0, stamp, kind, context, tag, dtype, site, loop_step: None };
+        Message::new(header, Array::filled(len, step as f64))
+    }
+
+    fn annex() -> Arc<Annex> {
+        Annex::new(Arc::new(FileDisk::new(std::env::temp_dir())))
+    }
+
+    #[test]
+    fn messages_that_go_to_disk_one_at_a_time_fill_their_pages() {
+        for (len, most_pages) in [(1, 70), (256, 260)] {
+            let (mut queue, annex) = (Queue::default(), annex());
+            for step in 0..4000 {
+                queue.push(message(step, len));
+                queue.keep_within(0, &annex);
+            }
+            assert!(queue.pages.iter().count() <= most_pages, "{}", queue.pages.iter().count());
+        }
+    }
+
+    #[test]
+    fn a_queue_and_its_copies_keep_their_messages_in_order() {
+        for seed in 0..6 {
+            let (mut dice, annex) = (Dice::new(seed, 0), annex());
+            let (mut queue, mut steps, mut copies) = (Queue::default(), Vec::new(), Vec::new());
+            for step in 0..3000 {
+                queue.push(message(step, [0, 1, 300, 9000][dice.below(seed % 4 + 1) as usize]));
+                steps.push(step);
+                queue.keep_within(1000 * dice.below(3) as usize, &annex);
+                let tag = dice.below(6);
+                let found =
+                    queue.find(Sought { tag: Some(tag as i64), ..Sought::default() }).next();
+                let oldest =
+                    steps.iter().position(|step| step % 3 == tag).map(|at| steps.remove(at));
+                assert_eq!(
+                    found.map(|seen| queue.remove(seen.at).unwrap().header.stamp.step),
+                    oldest
+                );
+                copies.extend((step % 333 == 0).then(|| (queue.clone(), steps.clone())));
+            }
+            for (queue, steps) in copies {
+                let messages = Vec::from_iter(queue.messages().map(Result::unwrap));
+                assert!(messages.iter().map(|m| m.header.stamp.step).eq(steps), "seed {seed}");
+                assert!(
+                    messages
+                        .iter()
+                        .all(|m| m.payload.iter().all(|&x| x == m.header.stamp.step as f64))
+                );
+            }
+        }
     }
 }

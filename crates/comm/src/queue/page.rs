@@ -40,6 +40,10 @@ pub(super) struct Envelope {
 }
 
 impl Page {
+    pub fn has_room(messages: usize, bytes: usize) -> bool {
+        messages <= Seats::BITS as usize && bytes <= JOINED_BYTES
+    }
+
     /// Writes as many of the first messages as go together, and tells how many.
     pub fn write(annex: &Arc<Annex>, messages: &[Message]) -> io::Result<(Self, usize)> {
         let (mut envelopes, mut end) = (Vec::new(), 0);

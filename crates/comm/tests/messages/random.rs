@@ -21,13 +21,23 @@ fn run(script: &Script, mut simulation: Simulation, schedule: u64) -> Result<Vec
 
 #[test]
 fn every_run_matches_as_the_rules_say_and_reverses() {
+    check_against_the_rules(Simulation::new);
+}
+
+#[test]
+fn so_does_one_whose_messages_wait_on_disk() {
+    check_against_the_rules(Simulation::cramped);
+    check_new_epochs(Simulation::cramped);
+}
+
+fn check_against_the_rules(simulation: fn(usize, u64) -> Simulation) {
     let (mut finished, mut deadlocked) = (0, 0);
     for seed in seeds(400) {
         // Now and then there are enough workers for a tree of three levels.
         let ranks = if seed % 40 == 39 { 12 } else { 1 + seed as usize % 7 };
         let script = Script::random(ranks, seed);
         let runs = (4 * seed..4 * seed + 4).map(|run_seed| {
-            run(&script, Simulation::new(ranks, run_seed), run_seed).map(|all| digests(&all))
+            run(&script, simulation(ranks, run_seed), run_seed).map(|all| digests(&all))
         });
         let runs: Vec<_> = runs.collect();
         assert!(runs.iter().all(|run| *run == runs[0]), "seed {seed}: {runs:#?}");
@@ -63,13 +73,17 @@ fn the_least_is_the_same_on_any_placement() {
 
 #[test]
 fn a_new_epoch_goes_on_from_any_boundary_of_either_pass() {
+    check_new_epochs(Simulation::new);
+}
+
+fn check_new_epochs(simulation: fn(usize, u64) -> Simulation) {
     for seed in seeds(60) {
         let ranks = 2 + seed as usize % 5;
         let script = Script::random(ranks, seed);
-        let Ok(whole) = run(&script, Simulation::new(ranks, seed), seed) else { continue };
+        let Ok(whole) = run(&script, simulation(ranks, seed), seed) else { continue };
         for index in 0..whole[0].checkpoints.len() {
             let other = seed << 8 | index as u64;
-            let resumed = Simulation::new(ranks, other).run(async |rank| {
+            let resumed = simulation(ranks, other).run(async |rank| {
                 let checkpoint = &whole[rank.me as usize].checkpoints[index];
                 script.run(rank, other, Some(checkpoint)).await
             });

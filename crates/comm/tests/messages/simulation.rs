@@ -92,8 +92,7 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// The seed also picks the placement, the windows, whether sums are held, and the
-    /// memory for the record and for messages.
+    /// The seed also picks the placement, the windows, whether sums are held, and the record's memory.
     pub fn new(ranks: usize, seed: u64) -> Self {
         let mut dice = Dice::new(seed, 0);
         let workers = [1, ranks, 1 + dice.below(ranks as u64) as usize][dice.below(3) as usize];
@@ -114,7 +113,7 @@ impl Simulation {
         let is_impatient = dice.below(2) == 0;
         Self {
             config,
-            reserve: reserve([0, 600, 2000, 100_000][more.below(4) as usize]),
+            reserve: reserve(100_000),
             dice,
             arrival_order: false,
             is_impatient,
@@ -125,6 +124,11 @@ impl Simulation {
             stalls: 0,
             hops: None,
         }
+    }
+
+    /// The same, with so little memory for messages that most wait on disk.
+    pub fn cramped(ranks: usize, seed: u64) -> Self {
+        Self { reserve: reserve([0, 600, 2000][seed as usize % 3]), ..Self::new(ranks, seed) }
     }
 
     /// What each rank returned, or why all the workers halted. A hang is a panic.

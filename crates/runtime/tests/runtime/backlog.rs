@@ -410,6 +410,29 @@ fn messages_that_are_never_received_stop_a_job_before_they_fill_the_disk() {
     assert!(words.iter().all(|words| failures[0].contains(words)), "{}", failures[0]);
 }
 
+/// A known limit: only a run can tell how late its data makes it, and whether it will catch up.
+#[test]
+#[should_panic(expected = "it was accepted, and stopped")]
+fn a_delay_past_the_bound_on_waiting_messages_is_refused_first_or_runs() {
+    const RANKS: usize = 256;
+    let case = Case::new(RANKS, &[("x", &[], &[0.5])], |comm| {
+        let x = input("x").read();
+        let late = select(x.gt(0.0), 300, 0);
+        let peer = |is_due: Traced| select(is_due, 0, NOBODY);
+        add_own_misfit(time_loop(600, x, |x, n| {
+            if comm.rank() > 0 {
+                return x;
+            }
+            comm.send(full(&[LEN], x), peer((n + late).lt(600)), 0);
+            mix(x, comm.irecv(&zeros(&[LEN]).ty(), peer(n.ge(late)), 0))
+        }));
+    });
+    if let Ok(job) = case.prepare(Some(2 * PILE_BYTES)) {
+        let ending = case.run(&job, &Local::default());
+        assert!(ending.is_ok(), "it was accepted, and stopped: {ending:?}");
+    }
+}
+
 #[test]
 fn many_ranks_that_are_late_take_one_plan_whatever_the_budget() {
     const RANKS: usize = 12;
