@@ -12,6 +12,8 @@
 
 **Cost.** A job with such a loop may need more memory than it did, or a higher `--max-recompute`. Its refusal names both.
 
-**What failed.** The first stretch was taken for the steepest, which 7 steps with 2 snapshots disproved.
+**What failed.** The first stretch was taken for the steepest, which 7 steps with 2 snapshots disproved. A run that the job is compared with
+was taken to stop by itself, which left a job in its least budget no room to compare. So did adding the steepest stretches of such runs, which gave 2.19 for a job that repeats 1.89 at its end.
+They are now judged together, at their ends.
 
-**What is left.** From the code, a loop that stops within a window of a state that was due on disk does without that state, and repeats a little more. That was not measured.
+**What is left.** A job that is compared can therefore still pass the limit if it stops early. That has a test which is expected to fail. From the code, a loop that stops within a window of a state that was due on disk does without that state, and repeats a little more. That was not measured.

@@ -5,6 +5,7 @@ use crate::disk::Disks;
 use crate::sharing::{Holder, Sharing};
 use crate::{DiskLimits, Schedule, Size};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fmt;
 
 /// Snapshots that take no more than this, on all the ranks together, cost nothing.
@@ -17,8 +18,8 @@ pub struct Phase {
     /// How many of the model's steps each of them stands for.
     pub stride: u64,
     pub reversed: bool,
-    /// Whether `steps` is only the greatest count.
-    pub may_stop: bool,
+    /// The test that may stop it early, if any. Loops that have the same one stop at the same step.
+    pub test: Option<usize>,
     /// The cost of repeating one step, in any unit that all phases share.
     pub step_cost: f64,
 }
@@ -198,17 +199,26 @@ pub fn plan(
 
 /// The steps that are repeated for each that runs, if loops stop where that is most.
 fn recompute(phases: &[Phase], plan: &[Schedule]) -> f64 {
-    let (mut repeats, mut steps, mut stopping) = (0.0, 0.0, Vec::new());
+    let (mut repeats, mut steps, mut stopping) = (0.0, 0.0, BTreeMap::<_, Vec<_>>::new());
     // What comes between loops is a phase of one step, but no step of the run.
     for (phase, schedule) in phases.iter().zip(plan).filter(|(it, _)| it.steps * it.stride > 1) {
         let own = schedule.repeats() as f64 * phase.stride as f64;
-        match phase.may_stop {
-            true => stopping.push((schedule.steepest(), own)),
-            false => {
-                (repeats, steps) = (repeats + own, steps + (phase.steps * phase.stride) as f64)
-            }
+        let most = (phase.steps * phase.stride) as f64;
+        match phase.test {
+            Some(test) => stopping.entry(test).or_default().push((schedule, own, most)),
+            None => (repeats, steps) = (repeats + own, steps + most),
         }
     }
+    // Loops that stop together are judged at their ends. Their steepest stretches do not coincide,
+    // so adding those would refuse jobs that keep to the limit.
+    let together = |loops: &Vec<(&Schedule, f64, f64)>| match loops[..] {
+        [(alone, own, _)] => (alone.steepest(), own),
+        _ => {
+            let own: f64 = loops.iter().map(|it| it.1).sum();
+            (own / loops.iter().map(|it| it.2).sum::<f64>(), own)
+        }
+    };
+    let mut stopping = Vec::from_iter(stopping.values().map(together));
     stopping.sort_by(|a, b| b.0.total_cmp(&a.0));
     if steps == 0.0 {
         return stopping.first().map_or(0.0, |&(steepest, _)| steepest);

@@ -161,7 +161,7 @@ fn limits(rank_bytes: u64) -> Limits {
 }
 
 fn looping(steps: u64) -> Phase {
-    Phase { steps, stride: 1, reversed: true, may_stop: false, step_cost: 1.0 }
+    Phase { steps, stride: 1, reversed: true, test: None, step_cost: 1.0 }
 }
 
 #[test]
@@ -204,7 +204,7 @@ fn no_stop_repeats_more_than_the_steepest_stretch() {
 
 #[test]
 fn the_limit_on_repeats_holds_wherever_loops_stop() {
-    let stopping = |steps| Phase { may_stop: true, ..looping(steps) };
+    let stopping = |steps| Phase { test: Some(steps as usize), ..looping(steps) };
     let (light, heavy) = (Need { snapshot: 10, ..NEED }, Need { snapshot: 1000, ..NEED });
     for (phases, needs) in [
         ([stopping(3000), looping(200)], [light, heavy]),
@@ -219,13 +219,27 @@ fn the_limit_on_repeats_holds_wherever_loops_stop() {
             let excess = phases.iter().zip(schedules).map(|(phase, schedule)| {
                 let repeats =
                     |stop| carry_out(schedule, 0..stop * u64::from(phase.reversed), vec![]).repeats;
-                let stops = if phase.may_stop { 1 } else { phase.steps }..=phase.steps;
+                let stops = if phase.test.is_some() { 1 } else { phase.steps }..=phase.steps;
                 stops
                     .map(|stop| repeats(stop) as f64 - max_recompute * stop as f64)
                     .fold(f64::MIN, f64::max)
             });
             assert!(excess.sum::<f64>() <= 1e-9, "{phases:?} with {max_recompute}");
         }
+    }
+}
+
+/// A known limit, of a job that is compared with another run.
+#[test]
+#[should_panic(expected = "an early stop passes the limit")]
+fn the_limit_on_repeats_holds_for_loops_that_stop_together() {
+    let phases = [Phase { test: Some(0), ..looping(1000) }; 2];
+    let within =
+        |bytes| plan(&phases, &[vec![NEED; 2]], Limits { max_recompute: 1.5, ..limits(bytes) });
+    let schedules = within(within(1).unwrap_err().least_bytes).unwrap();
+    for stop in 1..=1000 {
+        let repeats: u64 = schedules.iter().map(|&it| carry_out(it, 0..stop, vec![]).repeats).sum();
+        assert!(repeats <= 3 * stop, "an early stop passes the limit");
     }
 }
 

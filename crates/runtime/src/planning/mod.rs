@@ -173,6 +173,14 @@ impl Piece {
 }
 
 impl Summary {
+    /// How many loops of its run before this phase may stop early. A run that the job is compared
+    /// with is the same model, and so stops its loops where the job does.
+    fn earlier_tests(&self, phase: usize) -> usize {
+        let starts = self.compared.iter().flat_map(|it| &it.runs).map(|&(_, start)| start);
+        let start = starts.filter(|&start| start <= phase).max().unwrap_or(0);
+        self.phases[start..phase].iter().filter(|earlier| earlier.may_stop).count()
+    }
+
     /// Chooses the schedules that suit these budgets. The job is given without its code: its
     /// source and its pieces' sweeps are left empty.
     pub fn plan(&self, options: &Options) -> Result<PlannedJob, Error> {
@@ -186,7 +194,7 @@ impl Summary {
             steps: phase.steps,
             stride: phase.stride,
             reversed: phase.is_reversed,
-            may_stop: phase.may_stop,
+            test: phase.may_stop.then(|| self.earlier_tests(p)),
             step_cost: cost(p).again,
         };
         let outlines: Vec<Phase> = self.phases.iter().enumerate().map(outline).collect();
