@@ -233,13 +233,20 @@ fn the_limit_on_repeats_holds_wherever_loops_stop() {
 #[test]
 #[should_panic(expected = "an early stop passes the limit")]
 fn the_limit_on_repeats_holds_for_loops_that_stop_together() {
-    let phases = [Phase { test: Some(0), ..looping(1000) }; 2];
-    let within =
-        |bytes| plan(&phases, &[vec![NEED; 2]], Limits { max_recompute: 1.5, ..limits(bytes) });
-    let schedules = within(within(1).unwrap_err().least_bytes).unwrap();
-    for stop in 1..=1000 {
-        let repeats: u64 = schedules.iter().map(|&it| carry_out(it, 0..stop, vec![]).repeats).sum();
-        assert!(repeats <= 3 * stop, "an early stop passes the limit");
+    let phases = [Phase { test: Some(0), ..looping(300) }; 2];
+    for max_recompute in [0.5, 0.8, 1.2, 1.5, 2.0, 2.5] {
+        let within =
+            |bytes| plan(&phases, &[vec![NEED; 2]], Limits { max_recompute, ..limits(bytes) });
+        let schedules = within(within(1).unwrap_err().least_bytes).unwrap();
+        for stop in 1..=300 {
+            let repeats: u64 =
+                schedules.iter().map(|&it| carry_out(it, 0..stop, vec![]).repeats).sum();
+            let each = repeats as f64 / (2 * stop) as f64;
+            assert!(
+                each <= max_recompute,
+                "an early stop passes the limit: {each} for {max_recompute}"
+            );
+        }
     }
 }
 
