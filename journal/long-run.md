@@ -20,4 +20,14 @@ It recovered 43 times, spent 73% of the time in reverse, and had the bits of the
 worker stayed at 21.7 MiB, and the disks did not grow.
 
 **It failed on the nodes' memory,** which [grew with each recovery](bugs/node-grows-with-each-epoch.md), to
-627 MiB. Open files also rose on two nodes, to the count that the other busy nodes had. The run has not been repeated since that fix.
+627 MiB. Open files also rose on two nodes, to the count that the other busy nodes had.
+
+## The same run at 1d44688
+
+The script was unchanged. The machine was loaded by other work, and the workers were paused in turns for 2,220 s. It took 104 minutes, 80% of them
+in reverse, with 37 faults and 58 recoveries, and had the bits of the unbroken run. The largest node held 94 MiB in the first third of the reverse pass
+and 132 MiB in the last, and passed the script's limits on memory, as did the workers and the disks.
+
+**Its verdict was still a failure,** on open files. In the life of one node they rose from 62 to 482, and in another's from 440 to 779. Both had been given
+more workers, and a node keeps about three files for each. Less those, the median of the busy nodes was 96, 110 and 114 in the three thirds. The rule does not allow for
+a change of placement, and was not changed.
