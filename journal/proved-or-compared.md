@@ -101,7 +101,8 @@ A forward run holds no snapshots. So before a gradient gives up on one rank, it 
 | Keep one rank's halves at each stage, and have the ranks find the same | A rank cannot know which stages the others have won, without a collective for each, along an axis that the library does not know. |
 | Fail the job at such a tie | Models start from level water. |
 | Share by counts in every `maximum` | It changes limiters, and doubles the state of a field. |
-| **Share by counts in the stages that lead from a reduction to a collective, and to nothing else** | The gradient of one rank changes at those ties. |
+| Share by counts in the stages that lead to a collective, on one rank too | It was built, and [undone](bugs/ties-in-a-maximum-of-maxima.md). The greater plus the lesser of two is smooth, and has its slope only if both share by halves. The lesser can be computed anywhere and in any form, so no guard can find it. |
+| **Let each stage share by itself, and call the job undecided** | The slope is a true one, but depends on the division. |
 
 ## What is open
 
@@ -116,6 +117,6 @@ A forward run holds no snapshots. So before a gradient gives up on one rank, it 
   so no rule on them passes every right model and no such mistake. A smaller margin fails more right models, whose nudged run lands close by chance.
   To give the answer of one rank would undo the mistake's harm, but a budget with no room for one rank would then give other bits, which P2 forbids.
 - **An ensemble** in which each rank reads its own row has no division on fewer ranks, and nor has a partition file for one count.
-- **A tie in an extreme over the ranks that is made by hand** gives a true one-sided slope, but not one rank's, and is undecided. The shares need each rank's
+- **A tie in a maximum of maxima** is as [above](#ties). **One in an extreme over the ranks that is made by hand** also gives a true one-sided slope, but not one rank's, and is undecided. The shares need each rank's
   count, and the model's messages do not hold it. A sum of the counts beside them would make ranks wait where the model does not.
 - **Roles** that cannot be told from mistakes are in [bugs/master-passed-for-a-server.md](bugs/master-passed-for-a-server.md).

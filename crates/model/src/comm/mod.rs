@@ -6,8 +6,6 @@ mod nonblocking;
 mod request;
 mod ties;
 
-pub(crate) use ties::LEAST_SHARE;
-
 pub use collective::Located;
 pub use request::{Received, Request, waitall, waitany, waitsome};
 

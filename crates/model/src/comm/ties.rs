@@ -10,18 +10,18 @@ use ebbtide_ir::DType::{self, Float};
 use ebbtide_ir::{Op, Reduction};
 
 /// Any less is the share of a number that stands for no element, beside one that does. It is dropped.
-pub(crate) const LEAST_SHARE: f64 = 1.0 / (1u128 << 80) as f64;
+const LEAST_SHARE: f64 = 1.0 / (1u128 << 80) as f64;
 
 impl Comm {
     /// For each element of `x`, how many of the rank's elements it stands for, if the reduction is
     /// an extreme with a derivative, which several ranks may have. They are filled in when the trace
-    /// is finished. A lone rank asks for them too, so that the stages before `x` share alike.
+    /// is finished.
     #[track_caller]
     pub(super) fn tie_counts(&self, x: Traced, kind: Reduction) -> Option<Traced> {
         let is_extreme = matches!(kind, Reduction::Min | Reduction::Max) && x.dtype() == Float;
-        let counts = is_extreme.then(|| emit(Op::StopGradient, &[x]))?;
+        let counts = (is_extreme && self.size > 1).then(|| emit(Op::StopGradient, &[x]))?;
         trace::with(|recorder| recorder.tie_counts.extend(counts.value()));
-        (self.size > 1).then_some(counts)
+        Some(counts)
     }
 
     /// Gives `find(x)`, which is the least or the greatest of the ranks' `x`.

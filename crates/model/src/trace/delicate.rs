@@ -3,15 +3,15 @@
 //! rounded. The comparison measures how much they matter, at the price of another run, so this
 //! leaves out those that plainly cannot.
 
-use super::standing::ties::Weighing;
+use super::standing::ties;
 use super::{Recorder, Trace};
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub(super) fn lines(job: &Trace, fewest: &Trace, weighing: &Weighing) -> Vec<Arc<str>> {
-    let (mut lines, settled) = (loose_rules(fewest), weighing.settled_lines(job, fewest));
+pub(super) fn lines(job: &Trace, fewest: &Trace) -> Vec<Arc<str>> {
+    let (mut lines, settled) = (loose_rules(fewest), ties::settled_lines(job));
     let [ours, theirs] = [job, fewest].map(|trace| {
         let mut extents = Extents::default();
         for (RankProgram { tables, main }, recorder) in

@@ -11,7 +11,6 @@ use crate::Error;
 use ebbtide_ir::*;
 use fewest::Search;
 use std::collections::BTreeSet;
-use ties::Weighing;
 
 /// The most ranks that are tried for a model that cannot be traced whole on fewer. A job of no more
 /// is compared with its fewest, however long that takes.
@@ -51,14 +50,11 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
     let of_fewest = reference.map(|fewest| settle(fewest, job)).transpose()?.flatten();
     edits.apply(&mut job.program);
-    let mut weighing = Weighing::of(fewest.as_ref().unwrap_or(job));
 
     let note = match (fewest, lines.first()) {
         (Some(fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
             if let Some(outputs) = proof::prove(job, &fewest) {
-                // The proof is of the program as it stands, whose misfit has no extreme over the ranks.
-                weighing = Weighing::default();
                 reference.qualified(&match outputs.is_empty() {
                     true => PROVED.into(),
                     false => format!("{PROVED}, but for {}", outputs_text(&outputs)),
@@ -71,15 +67,12 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();
                 let others = fallbacks::other_cuts(job, &fewest, looks_wrong, retrace)?;
                 // Another division may cut an axis that the job's leaves whole.
-                let lines = others
-                    .iter()
-                    .chain([&*job])
-                    .flat_map(|x| delicate::lines(x, &fewest, &weighing));
+                let lines = others.iter().chain([&*job]).flat_map(|x| delicate::lines(x, &fewest));
                 reference.delicate_lines = Vec::from_iter(BTreeSet::from_iter(lines));
                 // Another count may share a mistake, so a job that looks wrong has all the time.
                 let has_deadline = ranks > FEW && !looks_wrong;
                 let divisions = [fewest].into_iter().chain(others).map(|mut trace| {
-                    ties::count(&mut trace, &weighing);
+                    ties::count(&mut trace);
                     trace
                 });
                 let note = attach(&mut job.program, reference, divisions, has_deadline);
@@ -90,10 +83,7 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
         (None, Some(_)) if let Some(line) = rows_left_over => {
             return Err(refusal(format!("{line}: {ROWS_LEFT_OVER}")));
         }
-        _ if ranks == 1 => {
-            ties::count(job, &weighing);
-            return Ok(hashes);
-        }
+        _ if ranks == 1 => return Ok(hashes),
         (_, None) if own_lines.is_empty() => {
             "nothing to compare, since the model has no misfit".into()
         }
@@ -107,7 +97,7 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
             None => "not compared with fewer ranks, which do only a part of the model".into(),
         },
     };
-    ties::count(job, &weighing);
+    ties::count(job);
     job.program.notes.insert(RANK_CHECK.into(), String::into(note));
     Ok(hashes)
 }

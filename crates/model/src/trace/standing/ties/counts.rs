@@ -1,8 +1,7 @@
-//! Writes beside each stage of an extreme how many elements it stands for, and shares by that.
+//! Writes beside each value on the way to a collective how many tied elements it stands for.
 
-use super::{Stages, is_reduction};
-use crate::comm::LEAST_SHARE;
-use ebbtide_ir::Binary::{Add, Div, Equal, Less, Max, Min, Mul, Sub};
+use super::Stages;
+use ebbtide_ir::Binary::{Add, Equal, Max, Min};
 use ebbtide_ir::*;
 use rustc_hash::FxHashMap;
 
@@ -20,7 +19,7 @@ pub(super) fn write(RankProgram { tables, main }: &mut RankProgram, stages: &Sta
 }
 
 struct Writer<'a> {
-    stages: &'a Stages<'a>,
+    stages: &'a Stages,
     tables: &'a mut Tables,
     /// By origin.
     counts: FxHashMap<Value, Value>,
@@ -81,74 +80,37 @@ impl Writer<'_> {
         let (out, operands) = (inst.outs[0], self.stages.operands(&inst, self.tables));
         let of_args = inst.args.iter().zip(&operands);
         let mut of_args = Vec::from_iter(of_args.map(|(&x, &origin)| self.counts_of(x, origin)));
+        if self.stages.places.contains(&out) {
+            (inst.op, inst.args) = (Op::Binary(Max), vec![of_args[0], self.number(NO_COUNT)]);
+            return self.insts.push(inst);
+        }
+        self.insts.push(inst.clone());
         let counts = match inst.op {
-            _ if self.stages.places.contains(&out) => {
-                (inst.op, inst.args) = (Op::Binary(Max), vec![of_args[0], self.number(NO_COUNT)]);
-                return self.insts.push(inst);
+            Op::Reduce { axis, .. } => {
+                let ties = self.binary(Equal, inst.args[0], out);
+                let ties = self.emit_as(Op::Unary(Unary::Cast), &[ties], Some(self.floats(ties)));
+                self.emit(Op::Reduce { kind: Reduction::Sum, axis }, &[ties])
             }
-            Op::Reduce { .. } | Op::Binary(Min | Max) => {
-                if is_reduction(&inst.op) && operands[0].is_none() {
-                    of_args[0] = self.number(1.0);
-                }
-                self.extreme(inst, &of_args)
+            Op::Binary(Min | Max) => {
+                let [zero, most] = [0.0, MOST_COUNT].map(|x| self.number(x));
+                let [a, b] = [0, 1].map(|i| {
+                    let is_tied = self.binary(Equal, inst.args[i], out);
+                    self.emit(Op::Select, &[is_tied, of_args[i], zero])
+                });
+                let both = self.binary(Add, a, b);
+                self.binary(Min, both, most)
             }
-            Op::Binary(_) => {
-                self.insts.push(inst);
-                self.binary(Max, of_args[0], of_args[1])
-            }
+            Op::Binary(_) => self.binary(Max, of_args[0], of_args[1]),
             _ => {
                 match inst.op {
                     Op::Select => of_args[0] = inst.args[0],
                     Op::Gather { .. } | Op::Scatter { .. } => of_args[1] = inst.args[1],
                     _ => {}
                 }
-                let counts = self.emit_as(inst.op.clone(), &of_args, Some(self.floats(out)));
-                self.insts.push(inst);
-                counts
+                self.emit_as(inst.op.clone(), &of_args, Some(self.floats(out)))
             }
         };
         self.counts.insert(out, counts);
-    }
-
-    /// Writes an extreme whose arguments have these counts, and gives its own.
-    fn extreme(&mut self, inst: Inst, counts: &[Value]) -> Value {
-        let (out, is_weighed) = (inst.outs[0], self.stages.is_weighed(&inst, self.tables));
-        let Inst { op, args, .. } = inst.clone();
-        let found = if is_weighed { self.tables.new_value(self.floats(out)) } else { out };
-        self.insts.push(Inst { outs: vec![found], ..inst });
-        let [zero, none, least, most] =
-            [0.0, NO_COUNT, LEAST_SHARE, MOST_COUNT].map(|x| self.number(x));
-        let sum = |this: &mut Self, terms: &[Value]| match op {
-            Op::Reduce { axis, .. } => this.emit(Op::Reduce { kind: Reduction::Sum, axis }, terms),
-            _ => this.emit(Op::Binary(Add), terms),
-        };
-        let ties = Vec::from_iter(args.iter().map(|&x| self.binary(Equal, x, found)));
-        let weights = Vec::from_iter(ties.iter().zip(counts).map(|(&is_tied, &count)| {
-            let count = self.binary(Max, count, none);
-            self.emit(Op::Select, &[is_tied, count, zero])
-        }));
-        let total = sum(self, &weights);
-        if is_weighed {
-            let fixed = self.emit(Op::StopGradient, &[found]);
-            let (size, infinity) =
-                (self.emit(Op::Unary(Unary::Abs), &[fixed]), self.number(f64::INFINITY));
-            let (is_finite, total) =
-                (self.binary(Less, size, infinity), self.binary(Max, total, none));
-            // These are zeros, which carry each element's share. Taking them away keeps a zero's sign.
-            let slopes = Vec::from_iter((0..args.len()).map(|i| {
-                let share = self.binary(Div, weights[i], total);
-                let has_share = self.binary(Less, least, share);
-                let has_share = self.binary(Binary::And, has_share, is_finite);
-                let x = self.emit(Op::Select, &[has_share, args[i], zero]);
-                let still = self.emit(Op::StopGradient, &[x]);
-                let nothing = self.binary(Sub, still, x);
-                self.binary(Mul, share, nothing)
-            }));
-            let slopes = sum(self, &slopes);
-            let args = vec![is_finite, self.binary(Sub, fixed, slopes), found];
-            self.insts.push(Inst { op: Op::Select, args, outs: vec![out], site: self.site });
-        }
-        self.binary(Min, total, most)
     }
 
     /// In the shape of `x`. They are zeros if it has none.

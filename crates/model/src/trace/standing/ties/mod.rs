@@ -1,25 +1,44 @@
-//! Makes an extreme over the ranks share its derivative equally among all the elements that tie,
-//! however many stages lead to it, as in a maximum of maxima or a running maximum.
+//! Finds how many tied elements each operand of an extreme over the ranks stands for, by following
+//! it back to the rank's own reductions. `counts` writes that into the program.
 //!
-//! If each stage shared equally among its operands, the slope would depend on the division, which
-//! decides what a stage holds. So each counts the elements that it stands for, and shares by those
-//! counts. This module finds the stages, `weighing` chooses among them, and `counts` writes them.
+//! It changes no derivative within a rank, so each stage of a maximum of maxima shares by itself.
 
 mod counts;
-mod weighing;
 
 use crate::trace::{Mark, Source, Sources, Trace};
 use ebbtide_ir::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-pub(in crate::trace) use weighing::Weighing;
+use std::sync::Arc;
 
 /// Writes the counts into a trace whose terms have been examined.
-pub(super) fn count(trace: &mut Trace, weighing: &Weighing) {
-    let stages = |rank| Stages::of(trace, rank, Some(weighing));
-    let all = Vec::from_iter((0..trace.marks.len()).map(stages));
+pub(super) fn count(trace: &mut Trace) {
+    let all = Vec::from_iter((0..trace.marks.len()).map(|rank| Stages::of(trace, rank)));
     let ranks = trace.program.ranks.par_iter_mut().zip(all);
     ranks.for_each(|(rank, stages)| counts::write(rank, &stages));
+}
+
+/// The lines whose reductions lead to a collective with no further extreme on the way, so that the
+/// counts share a tie as one rank does.
+pub(in crate::trace) fn settled_lines(job: &Trace) -> FxHashSet<Arc<str>> {
+    // Counts do not come out of a team's extreme, which may be a stage of the job's.
+    let is_of_team =
+        |mark: &Mark| matches!(mark, Mark::Result { team: Some(_), is_sum: false, .. });
+    let mut has_stages = job.marks.iter().flat_map(|marks| marks.values()).any(is_of_team);
+    let mut lines = FxHashMap::default();
+    for (rank, RankProgram { tables, main }) in job.program.ranks.iter().enumerate() {
+        let stages = Stages::of(job, rank);
+        main.visit(&mut |inst| {
+            let is_counted = inst.outs.first().is_some_and(|out| stages.needed.contains(out));
+            has_stages |= is_counted && matches!(inst.op, Op::Binary(Binary::Min | Binary::Max));
+            if is_reduction(&inst.op) && tables[inst.outs[0]].dtype == DType::Float {
+                has_stages |= is_counted && stages.counted.contains_key(&inst.args[0]);
+                let line = tables.sites[inst.site.line as usize].clone();
+                *lines.entry(line).or_insert(true) &= is_counted;
+            }
+        });
+    }
+    lines.into_iter().filter(|(_, is_counted)| *is_counted && !has_stages).map(|x| x.0).collect()
 }
 
 fn is_reduction(op: &Op) -> bool {
@@ -30,9 +49,6 @@ fn is_reduction(op: &Op) -> bool {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Level {
     Whole,
-    /// It is a part or a shift, which may hold cells of a halo whose counts were not exchanged, or it
-    /// repeats an extreme. On one rank, no reduction of it is weighed.
-    Cut,
     /// It is a function of several extremes, and no extreme itself.
     Mixed,
 }
@@ -46,9 +62,7 @@ struct Counted {
 
 /// The values of one rank that come from its own extremes.
 #[derive(Default)]
-struct Stages<'a> {
-    /// With `None`, every stage is weighed.
-    weighing: Option<&'a Weighing>,
+struct Stages {
     counted: FxHashMap<Value, Counted>,
     /// Each stands for the counts of its argument, which goes into a collective.
     places: FxHashSet<Value>,
@@ -56,10 +70,10 @@ struct Stages<'a> {
     needed: FxHashSet<Value>,
 }
 
-impl<'a> Stages<'a> {
-    fn of(trace: &Trace, rank: usize, weighing: Option<&'a Weighing>) -> Self {
+impl Stages {
+    fn of(trace: &Trace, rank: usize) -> Self {
         let places = trace.recorders[rank].tie_counts.clone();
-        let mut stages = Self { weighing, places, ..Self::default() };
+        let mut stages = Self { places, ..Self::default() };
         if stages.places.is_empty() {
             return stages;
         }
@@ -100,13 +114,7 @@ impl<'a> Stages<'a> {
         let (args, out) = (&inst.args[..], &tables[value]);
         match &inst.op {
             op if is_reduction(op) => (out.dtype == DType::Float).then_some(new(Level::Whole)),
-            Op::Window { offset } => {
-                let mut axes = offset.iter().zip(&*tables[args[0]].shape).zip(&*out.shape);
-                let pads =
-                    axes.all(|((&by, &old), &new)| by <= 0 && old + by.unsigned_abs() <= new);
-                Some(new(highest(args)?.max(if pads { Level::Whole } else { Level::Cut })))
-            }
-            Op::Slice(_) | Op::Gather { .. } => Some(new(level_of(&args[0])?.max(Level::Cut))),
+            Op::Window { .. } | Op::Slice(_) | Op::Gather { .. } => level_of(&args[0]).map(new),
             Op::Transpose { .. } | Op::Update { add: false, .. } => highest(args).map(new),
             Op::Scatter { add: false, .. } => highest(&[args[0], args[2]]).map(new),
             Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Reshape | Op::Broadcast => {
@@ -119,7 +127,7 @@ impl<'a> Stages<'a> {
                 let is_one = alike.iter().all(|counted| counted.origin == origin);
                 let chooses = matches!(inst.op, Op::Select | Op::Binary(Binary::Min | Binary::Max));
                 Some(match () {
-                    _ if is_one && spreads => new(level.max(Level::Cut)),
+                    _ if is_one && spreads => new(level),
                     _ if is_one && (!chooses || alike.len() == 2) => Counted { level, origin },
                     // A test between two extremes gives a tie to one of them.
                     _ if chooses && (is_one || highest(test).is_none()) && !spreads => new(level),
@@ -146,31 +154,12 @@ impl<'a> Stages<'a> {
     fn operands(&self, inst @ Inst { op, args, .. }: &Inst, tables: &Tables) -> Vec<Option<Value>> {
         let gives = |position, x: Value| match op {
             _ if tables[x].dtype != DType::Float => false,
-            _ if is_reduction(op) => self.may_weigh(inst, tables),
+            _ if is_reduction(op) => false,
             Op::Select if position == 0 => false,
             Op::Select | Op::Binary(_) => tables[x].elements() == self.least_counted(inst, tables),
             _ => true,
         };
         let origin = |(position, &x)| self.origin(x).filter(|_| gives(position, x));
         args.iter().enumerate().map(origin).collect()
-    }
-
-    /// Whether it takes an extreme of extremes, on the way to a collective.
-    fn is_stage(&self, inst: &Inst, tables: &Tables) -> bool {
-        let is_needed = || self.needed.contains(&inst.outs[0]);
-        match inst.op {
-            Op::Binary(Binary::Min | Binary::Max) => {
-                is_needed() && self.operands(inst, tables).iter().all(Option::is_some)
-            }
-            ref op => is_reduction(op) && is_needed() && self.origin(inst.args[0]).is_some(),
-        }
-    }
-
-    fn may_weigh(&self, inst: &Inst, tables: &Tables) -> bool {
-        self.weighing.is_none_or(|weighing| weighing.has(inst, tables))
-    }
-
-    fn is_weighed(&self, inst: &Inst, tables: &Tables) -> bool {
-        self.is_stage(inst, tables) && self.may_weigh(inst, tables)
     }
 }
