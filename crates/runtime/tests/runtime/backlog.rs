@@ -370,6 +370,18 @@ fn late_messages_that_would_fill_the_disk_cost_snapshots() {
     }
 }
 
+/// A known limit. On a cluster this is a full disk, and the job is tried again.
+#[test]
+#[should_panic(expected = "it lacks the disk")]
+fn a_delay_that_fits_neither_memory_nor_disk_is_refused_first_or_runs() {
+    let case = late_by_its_data();
+    if let Ok(job) = case.prepare(Some(2 * PILE_BYTES)) {
+        let disk = Some(SmallDisk::new(2 * PILE_BYTES, 2 * PILE_BYTES));
+        let ending = case.run(&job, &Local { disk, ..Local::default() });
+        assert!(!matches!(ending, Err(Error::Full(_))), "it lacks the disk");
+    }
+}
+
 #[test]
 fn a_backlog_that_is_planned_for_is_no_leak() {
     const RANKS: usize = 300;
