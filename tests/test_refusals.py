@@ -113,6 +113,22 @@ def test_machines_that_fit_the_jobs_own_ranks_have_room_to_compare(node, compare
     eb.gradient(program, {"k": 0.5}, wrt="k", cluster="desk", interpret=True, progress=False)
 
 
+def test_a_budget_that_the_machines_cannot_give_every_run_is_not_all_taken(node):
+    def model(comm, inputs):
+        def step(t, n):
+            west = comm.sendrecv(t[-1:], (comm.rank + 1) % comm.size, (comm.rank - 1) % comm.size)
+            return t + inputs["k"] * (np.concatenate([west, t[:-1]]) - np.sin(t))
+
+        start, end = ((1 << 20) * (comm.rank + i) // comm.size for i in (0, 1))
+        eb.add_misfit(eb.time_loop(step, eb.ones(end - start), 30) ** 2)
+
+    node("desk", "127.0.0.1:0", memory="380MiB", threads=1)
+    await_up("desk", 1)
+    options = {"ranks": 4, "wrt": "k", "cluster": "desk", "interpret": True, "progress": False}
+    with pytest.warns(UserWarning, match="too large, but with a run on 9 ranks"):
+        eb.gradient(model, {"k": 0.1}, memory="60MiB", disk=0, **options)
+
+
 def test_a_job_that_could_not_be_planned_once_is_refused_the_next_time(node):
     process = node("desk", "127.0.0.1:0", memory="1GiB")
     await_up("desk", 1)

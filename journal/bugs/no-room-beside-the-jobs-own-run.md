@@ -19,3 +19,6 @@ turns in a division on some of the ranks, since only a sum over all ranks was kn
 A tester found two faults of the new division. It may cut an axis that the job's leaves whole, so the third run now nudges what any stored division cuts
 (`test_a_sum_that_only_the_other_division_cuts_is_nudged`). And a model that needs equal shares failed against it, though one rank's forward run agreed with the job. That
 division is then the wrong one, and the result says that only the misfit was compared (`test_a_count_whose_misfit_is_not_one_ranks_fails_no_job`).
+
+The tester also had a job refused at 60 MiB that ran at 40. Its schedules counted each phase's ranks together, and its placement each rank's fullest phase. Such a job
+is now planned for the largest smaller budget that the machines can give (`test_a_budget_that_the_machines_cannot_give_every_run_is_not_all_taken`).

@@ -53,7 +53,19 @@ fn planned(summary: &Summary, options: &Options, seats: &[Capacity]) -> Result<P
         job.plan.result.keep_within(seats[0].memory_bytes)?;
         Ok(job)
     };
-    let job = within(options)?;
+    let mut job = within(options)?;
+    // Schedules count each phase's ranks together, but a machine keeps room for each rank's fullest
+    // phase. Those differ in a job that is compared, which may then fit only in a smaller budget.
+    let all = seats.iter().fold(0, |all, seat| seat.memory_bytes.saturating_add(all));
+    let (mut low, mut high) = (0, if job.plan.total_bytes > all { job.plan.rank_bytes } else { 0 });
+    while high - low > high / 256 + 1 {
+        let budget = low.midpoint(high);
+        match within(&Options { rank_bytes: Some(budget), ..options.clone() }) {
+            Ok(leaner) if leaner.plan.total_bytes <= all => (job, low) = (leaner, budget),
+            Ok(_) => high = budget,
+            Err(_) => low = budget,
+        }
+    }
     if job.plan.rank_bytes <= largest {
         return Ok(job);
     }
