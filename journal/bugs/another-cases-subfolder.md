@@ -14,7 +14,8 @@ neighbour, so all are checked for edits.
 **What failed.** The first version put a model's subfolders first on the path, and ran its file again.
 A tester of the fix showed that an appended `vendor` then hid the right module, and that `../lib` was
 still mixed up. The second took a folder that a neighbour had added off the path for good, and missed an
-edit to the model's own `sys.path`. A neighbour that holds another model's version is now refused.
+edit to the model's own `sys.path`. The third added a neighbour's folder again too early, and not at its import.
+A neighbour that holds another model's version is now refused.
 
 **Test.** `test_added_paths.py`, and `test_a_model_gets_the_modules_of_its_own_subfolder`.
 

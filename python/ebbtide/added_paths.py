@@ -44,6 +44,8 @@ class AddedPaths:
         self._by_file: dict[Path, _Added] = defaultdict(_Added)
         #: By its file, each module that has made way, with the others from its folder.
         self._idle: dict[str, Modules] = {}
+        #: Those that must add their folders again, at the line that imports them.
+        self._waiting: Modules = {}
         #: While a model runs, the path and the modules that it began with.
         self._before: tuple[list[str], set[str]] | None = None
 
@@ -79,10 +81,10 @@ class AddedPaths:
         self._before = [*sys.path], {*sys.modules}
         for name, module in self._by_file[self._file].modules.items():
             sys.modules.setdefault(name, module)
-        for name in sorted(imported_by(self._source)):  # These will not be run again.
-            front, back = PATHS_ADDED.get(sys.modules[name], ([], []))
-            sys.path[:0] = [entry for entry in front if entry not in sys.path]
-            sys.path += [entry for entry in back if entry not in sys.path]
+        used = imported_by(self._source)
+        adders = {name for name in used if any(_lost_entries(sys.modules[name]))}
+        tops = {name.partition(".")[0] for name in with_importers(adders) & used}
+        self._waiting = take({name for name in used if name.partition(".")[0] in tops})
         sys.meta_path.insert(0, self)
 
     def check_held(self) -> None:
@@ -100,6 +102,9 @@ class AddedPaths:
                         )
 
     def end(self) -> None:
+        for name, module in self._waiting.items():
+            sys.modules.setdefault(name, module)
+        self._waiting = {}
         if self._before:
             added, new = self._by_file[self._file], Counter(sys.path) - Counter(self._before[0])
             added.entries = [*(x for x in added.entries if x in self._before[0]), *new.elements()]
@@ -125,12 +130,33 @@ class AddedPaths:
         }
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        if name in self._waiting and not target:
+            return ModuleSpec(name, _AddingAgain(self._waiting))
         if target or not self._idle:
             return None
         finders = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
         spec = next(filter(None, (finder.find_spec(name, path) for finder in finders)), None)
         family = self._idle.get(os.path.realpath(spec.origin or ""), {}) if spec else {}
         return ModuleSpec(name, _Again(family)) if name in family else spec
+
+
+def _lost_entries(module: ModuleType) -> list[list[str]]:
+    """Of what it has put at the front of the path and at its end, all that is no longer there."""
+    return [[x for x in part if x not in sys.path] for part in PATHS_ADDED.get(module, [[], []])]
+
+
+class _AddingAgain(Loader):
+    """Brings back a module that has been run before, and what its run did to the path."""
+
+    def __init__(self, waiting: Modules) -> None:
+        self._waiting = waiting
+
+    def exec_module(self, module: ModuleType) -> None:
+        module = sys.modules[module.__name__] = self._waiting[module.__name__]
+        front, back = _lost_entries(module)
+        sys.path[:] = [*front, *sys.path, *back]
+        for name in sorted(imports_of(module) & self._waiting.keys()):
+            import_module(name)
 
 
 class _Again(Loader):

@@ -112,3 +112,21 @@ def test_an_edited_model_keeps_its_modules_unless_it_adds_another_folder(cases):
     sys.modules["laws"].K = 5.0
     assert cases({"m.py": adds("v2") + "from laws import K  # Edited"})("m.py") == 5
     assert cases({"m.py": adds("v3") + "from laws import K"})("m.py") == 3
+
+
+@pytest.mark.parametrize(
+    ("model", "paths", "physics"),
+    [
+        (adds("v2") + "import paths", adds("v3"), ""),
+        ("import physics, paths", adds("v3"), adds("v2")),
+        (adds("v2") + "import paths, physics", adds("v3"), "import paths"),
+    ],
+)
+def test_a_neighbours_folder_is_added_again_where_it_is_imported(cases, model, paths, physics):
+    models = dict.fromkeys(["m.py", "n.py"], f"{model}\nfrom laws import K")
+    laws = {f"v{k}/laws.py": f"K = {k}.0" for k in "23"}
+    run = cases(models | laws | {"paths.py": paths, "physics.py": physics})
+    assert run("m.py") == 3
+    neighbour = sys.modules["paths"]
+    assert [run("n.py"), run("m.py")] == [3, 3]
+    assert sys.modules["paths"] is neighbour
