@@ -313,6 +313,7 @@ DAYS = "date,time,level\n2024-01-01,{},0.1\n2024-01-02,{},0.2\n"
         ("time (CET),level\n2024-01-01 06:00-07:00,0.1\n", "a span of time"),
         ("# Pier\n" + PARTS.format("The Battery"), "between its rows"),
         ("# Water level below casing (m)\n" + PARTS.format(""), "apply that"),
+        ("# Water level below lock datum (m)\n" + PARTS.format(""), "apply that"),
         ("time,salinity %\n2024-01-01 01:00,3.4\n", "psu"),
     ],
 )

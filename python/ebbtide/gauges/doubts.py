@@ -64,7 +64,7 @@ FALLING = r"down|downwards?|below|distance|dist|air ?gap|ullage|freeboard|dtw|de
 READINGS = r"((water|sea|tide) )?(levels?|heights?|values|readings|data|units?|stage|tides?)"
 #: After `below`, these tell where the gauge stands on a river, or point to the rows.
 NO_ZEROS = r"(the )?(\w+ )?(weir|dam|lock|sluice|barrage|falls|confluence)\b"
-NO_ZEROS += r"(?! (crest|top|deck))|are |is "
+NO_ZEROS += r"(?=,? ?([(\[]|in ))|are |is "
 #: A title such as `Water level (m below datum)`. With a number, it would be about the site.
 DOWN_FROM_A_DATUM = (
     rf"((\D*[,:-] |all )?{READINGS}( \w+ed| are| at \D+?)*\W*)?"
