@@ -16,4 +16,4 @@
 was taken to stop by itself, which left a job in its least budget no room to compare. So did adding the steepest stretches of such runs, which gave 2.19 for a job that repeats 1.89 at its end.
 They are now judged together, at their ends.
 
-**What is left.** A job that is compared can therefore still pass the limit if it stops early. That has a test which is expected to fail. From the code, a loop that stops within a window of a state that was due on disk does without that state, and repeats a little more. That was not measured.
+**What is left.** A job that is compared can therefore still pass the limit if it stops early. That has a test which is expected to fail. So has a loop that stops just after a state was due on disk. It does without that state's group, and a tester measured 2.81 repeats for a limit of 2.

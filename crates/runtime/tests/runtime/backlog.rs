@@ -3,7 +3,7 @@
 use crate::{Case, bits};
 use ebbtide_comm::testing::SmallDisk;
 use ebbtide_model::*;
-use ebbtide_runtime::{Error, Goal, Local, Options, Outcome, Plan, prepare};
+use ebbtide_runtime::{Error, Goal, Local, Options, Outcome, Plan, PlannedJob, prepare};
 
 const LEN: usize = 10_000;
 /// Further than any window reaches.
@@ -380,6 +380,44 @@ fn a_delay_that_fits_neither_memory_nor_disk_is_refused_first_or_runs() {
         let ending = case.run(&job, &Local { disk, ..Local::default() });
         assert!(!matches!(ending, Err(Error::Full(_))), "it lacks the disk");
     }
+}
+
+/// Its messages are four steps late until step `end`, and it trades a field on time in every step.
+fn late_until(end: u64) -> Case {
+    case(|comm, x| {
+        let (late, other) = (select(x.gt(-1e9), 4, 0), 1 - comm.rank());
+        time_loop(600, x, |x, n| {
+            comm.send(full(&[LEN], x), other, 1);
+            send(comm, x, (n + late).lt(end));
+            let x = mix(x, comm.irecv(&zeros(&[LEN]).ty(), other, 1));
+            mix(x, post(comm, n.ge(late) & n.lt(end)))
+        })
+    })
+}
+
+fn repeats_on_a_disk_of(messages: u64, case: &Case, job: &PlannedJob) -> u64 {
+    let bytes = messages * 8 * LEN as u64;
+    let local = Local { disk: Some(SmallDisk::new(bytes, bytes)), ..Local::default() };
+    case.run(job, &local).unwrap().statistics.recomputed_steps
+}
+
+#[test]
+#[should_panic(expected = "it was thinned")]
+fn a_short_spell_of_late_messages_costs_no_snapshots() {
+    let case = late_until(12);
+    let job = case.with_snapshots(100);
+    assert!(repeats_on_a_disk_of(200, &case, &job) == job.plan.recomputed_steps, "it was thinned");
+}
+
+#[test]
+#[should_panic(expected = "it lost its disk level")]
+fn a_job_that_is_thinned_keeps_the_disk_level_that_fits() {
+    let case = late_until(600);
+    let mut job = case.shelving(3, 40);
+    job.pieces.iter_mut().for_each(|piece| piece.reserve.forward = 0);
+    let repeats = repeats_on_a_disk_of(240, &case, &job);
+    let half_the_level = ebbtide_schedule::Schedule::alone(600, 3).with_disk(20, 4).repeats();
+    assert!(repeats <= 2 * half_the_level, "it lost its disk level");
 }
 
 #[test]

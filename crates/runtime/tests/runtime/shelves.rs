@@ -121,3 +121,21 @@ fn a_flipped_bit_is_a_fault_of_the_machine() {
         assert!(matches!(outcome, Err(Error::Machine(why)) if why.contains("a snapshot on disk")));
     }
 }
+
+#[test]
+#[should_panic(expected = "it lost a state on disk")]
+fn a_loop_that_stops_just_after_a_state_on_disk_repeats_no_more_than_planned() {
+    use ebbtide_model::{add_misfit, input, time_loop_until};
+    let case = Case::new(1, &[("u", &[], &[1.0])], |_| {
+        add_misfit(time_loop_until(400, input("u").read(), |u, n| (u.sin(), n.ge(36))));
+    });
+    let job = case.shelving(2, 20);
+    let schedule = job.plan.phases[1].schedule;
+    assert_eq!(schedule.disk.position(36), Some(1));
+    let local = Local { snapshots: on(&volumes()).snapshots, ..Local::default() };
+    let counts = case.run(&job, &local).unwrap().statistics;
+    let stretch = ebbtide_schedule::Schedule::alone(schedule.disk.period, 2);
+    let each = ebbtide_schedule::Schedule { stored: 0, snapshots: 1, ..stretch }.repeats();
+    let first = ebbtide_schedule::Schedule { stored: 0, ..stretch }.repeats();
+    assert!(counts.recomputed_steps <= first + each, "it lost a state on disk");
+}
