@@ -14,4 +14,5 @@
 
 **What failed.** At first the comparison could not check one guess: a term at each end of a channel has two ranks on any count, so it counted
 once in both runs, and they agreed. A tester showed it. A term is now a copy only if the two counts differ in how many ranks add it.
-The next tester did the same with half of a global total at each end, which that rule had spared. Only a team's total is spared now.
+The next tester did the same with half of a global total at each end, which that rule had spared. Sparing only a team's total was evaded too.
+Such a total may be a copy or a share, and no count tells which. So it is refused as it was before, and the message says how to write either.

@@ -319,15 +319,27 @@ def test_a_model_on_its_fewest_ranks_may_have_a_prior(forward):
     forward(needs_two(PRIORS["bare"]), INPUTS, ranks=2, interpret=True)
 
 
-def test_each_end_of_a_channel_may_add_half_of_a_total(forward):
+@pytest.mark.parametrize("first", [0, 1])
+def test_half_of_a_total_at_each_end_is_not_taken_for_a_copy_with_no_one_rank(forward, first):
+    def model(comm, inputs):
+        assert comm.size > first + 1
+        team = comm.split(int(comm.rank >= first), comm.rank)
+        if comm.rank >= first:
+            total = team.sum(inputs["x"][share(team)])
+            if team.rank in (0, team.size - 1):
+                eb.add_misfit(0.5 * total**2)
+
+    assert_refused(forward, model, ranks=5, saying="several ranks add it alike")
+
+
+def test_a_total_that_two_ranks_add_counts_once_with_no_one_rank(forward):
     def model(comm, inputs):
         assert comm.size > 1
         total = comm.sum(inputs["x"][share(comm)])
-        if comm.rank in (0, comm.size - 1):
-            eb.add_misfit(0.5 * total**2)
+        if comm.rank < 2:
+            eb.add_misfit(total)
 
-    misfit = forward(model, INPUTS, ranks=4, interpret=True).misfit
-    assert misfit == pytest.approx(X.sum() ** 2, rel=1e-14)
+    assert forward(model, INPUTS, ranks=4, interpret=True).misfit == pytest.approx(X.sum())
 
 
 @pytest.mark.filterwarnings("ignore:.*not compared")

@@ -107,7 +107,10 @@ fn settle(fewest: &mut Trace, job: &Trace) -> Result<Option<String>, Error> {
     let mut findings = terms::examine(fewest, None)?;
     if findings.objection.is_some() && fewest.program.ranks.len() > 1 {
         // Only another count shows what its ranks share. The comparison checks what comes of that.
-        findings = Findings { objection: None, ..terms::examine(fewest, Some(job))? };
+        let beside_the_job = terms::examine(fewest, Some(job))?;
+        if !beside_the_job.has_guess {
+            findings = Findings { objection: None, ..beside_the_job };
+        }
     }
     findings.edits.apply(&mut fewest.program);
     Ok(findings.objection)

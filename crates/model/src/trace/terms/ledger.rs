@@ -36,6 +36,8 @@ pub(super) struct Verdict<'a> {
     pub checks: Vec<(Entry<'a>, bool)>,
     /// The first part that could not be settled. It is left as it was written.
     pub objection: Option<Error>,
+    /// Whether a part was taken for a copy in both jobs, so that their agreement shows nothing.
+    pub has_guess: bool,
 }
 
 pub(in crate::trace) const OR_OWN: &str = "If every rank's should count as it is, write `add_misfit(x, own=True)`, or in Rust `add_own_misfit(x)`";
@@ -196,7 +198,7 @@ impl<'a> Verdict<'a> {
         let (alike, mut rest) = grouped(entries, |x| Some(hash((x.identity()?, is_own(x)))));
         let mut shared = FxHashSet::default();
         for mut group in alike {
-            count_once_in_serial(&mut group);
+            verdict.has_guess |= count_once_in_serial(&mut group);
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             let of_job = &group[..group.partition_point(|entry| entry.rank.is_some())];
             let is_copied = are_alike(of_job) && group[0].is_shared_total(comparison);
@@ -353,20 +355,23 @@ fn gathered_by_hand(entries: &[Entry], subtotals: &FxHashSet<Type>) -> impl Iter
 }
 
 /// If the job to compare with has several ranks, what they add alike is left to the first. As many
-/// ranks in both jobs show no copy, though: they may be the two ends of a channel.
-fn count_once_in_serial(group: &mut Vec<Entry>) {
+/// ranks in both jobs show no copy, though: they may be the two ends of a channel. A total
+/// counts once even so, and the result says whether that was such a guess.
+fn count_once_in_serial(group: &mut Vec<Entry>) -> bool {
     let start = group.partition_point(|entry| entry.rank.is_some());
     let ranks = Vec::from_iter(group[start..].chunk_by(|a, b| std::ptr::eq(a.survey, b.survey)));
     let weight = |entries: &[Entry]| entries.iter().map(Entry::weight).sum::<f64>();
     let adders = group[..start].chunk_by(|a, b| a.rank == b.rank).count();
     if let [first, rest @ ..] = &ranks[..]
-        && (adders != ranks.len() || group.iter().any(Entry::is_of_a_team))
+        && (adders != ranks.len() || first[0].is_total())
         && first[0].kind() == Kind::Whole
         && rest.iter().all(|other| weight(other) == weight(first))
     {
-        let end = start + first.len();
+        let (end, is_guess) = (start + first.len(), adders > 1 && adders == ranks.len());
         group.truncate(end);
+        return is_guess;
     }
+    false
 }
 
 const ALIKE: &str = "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. \

@@ -64,6 +64,8 @@ pub(super) struct Findings {
     pub hashes: Hashes,
     /// The first thing that looks like a mistake, with its line. A right model may have one.
     pub objection: Option<String>,
+    /// Whether a comparison with the job of fewer ranks would not check some edit.
+    pub has_guess: bool,
     /// Whether the ranks are members of an ensemble, of which the job of fewer ranks lacks some.
     pub has_members: bool,
     /// A line at which each rank takes the row with its number, and none takes the rest.
@@ -103,13 +105,13 @@ pub(super) fn examine(job: &Trace, fewer: Option<&Trace>) -> Result<Findings, Er
     };
     let kinds: Vec<_> = surveys.par_iter().zip(&traces).map(sort).collect();
     let mut objections = Vec::new();
-    let edits = JobEdits(decide(&surveys, &kinds, ranks.len(), &comparison, &mut objections));
+    let (edits, has_guess) = decide(&surveys, &kinds, ranks.len(), &comparison, &mut objections);
     let has_members = fewer.is_some() && comparison.is_ensemble();
     let rows_left_over = comparison.rows_left_over.clone();
     drop(comparison);
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
     let (hashes, objection) = (Hashes(recipes.collect()), objections.first().map(Error::to_string));
-    Ok(Findings { edits, hashes, objection, has_members, rows_left_over })
+    Ok(Findings { edits, hashes, objection, has_guess, has_members, rows_left_over })
 }
 
 /// The first `ranks` surveys are the job's, and any others are that of one rank.
@@ -119,7 +121,7 @@ fn decide(
     ranks: usize,
     comparison: &Comparison,
     objections: &mut Vec<Error>,
-) -> Vec<Edits> {
+) -> (JobEdits, bool) {
     let (terms, records): (Vec<_>, Vec<_>) = surveys.par_iter().map(Survey::terms).unzip();
     let (calls, needed) = what_counts(&surveys[..ranks], &terms);
     let subtotals = messages::check(&surveys[..ranks], kinds, &needed, comparison);
@@ -147,9 +149,12 @@ fn decide(
         }
     }
     let mut edits = Vec::from_iter((0..ranks).map(|_| Edits::default()));
+    let mut has_any_guess = false;
     for entries in totals.into_values() {
-        let Verdict { copies, checks, objection } = Verdict::reach(entries, comparison, &subtotals);
+        let Verdict { copies, checks, objection, has_guess } =
+            Verdict::reach(entries, comparison, &subtotals);
         objections.extend(objection);
+        has_any_guess |= has_guess;
         copies.into_iter().for_each(|entry| edits[entry.rank.unwrap_or(0)].leave_out(entry));
         checks
             .into_iter()
@@ -180,7 +185,7 @@ fn decide(
             }
         }
     }
-    edits
+    (JobEdits(edits), has_any_guess)
 }
 
 /// What the misfit depends on, through collectives too: their names, and each rank's values.

@@ -44,19 +44,6 @@ impl Entry<'_> {
         self.sums(self.making(self.part.value).1).iter().any(is_mean)
     }
 
-    /// Whether it is made from a collective of only some of the ranks.
-    pub fn is_of_a_team(&self) -> bool {
-        let mut found = false;
-        self.survey.sources.walk([self.part.value], |value, source| {
-            let Some(Mark::Result { team, .. }) = self.survey.marks.get(&value) else {
-                return source.inputs().to_vec();
-            };
-            found |= team.is_some();
-            Vec::new()
-        });
-        found
-    }
-
     /// Whether it may be made with a count of the ranks.
     pub fn counts_ranks(&self) -> bool {
         self.making(self.part.value)
