@@ -9,6 +9,9 @@ as long as that lasted.
 
 **Fix.** A node counts only if it can call the controller back too.
 
-**Test.** The scene `deaf leader`.
+**What failed.** The first fix asked only about nodes that were up. A tester of that fix showed that nodes which had restarted stayed down. Every 5 s,
+the leader now has all controllers call the nodes that are down. After three handovers that have failed, it still waits for up to a minute.
 
-**Cost.** A second round trip within the same 0.6 s, and only while a node is late.
+**Test.** The scenes `deaf leader` and `deaf to the absent`.
+
+**Cost.** A second round trip within the same 0.6 s, and only while a node is late or down.

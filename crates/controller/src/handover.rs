@@ -9,8 +9,8 @@ use super::ledger::{Member, NodeId};
 use super::raft::{Raft, Vote};
 use super::{Controller, Request};
 use ebbtide_protocol::timeouts::{
-    DOUBTFUL, ELECTION_MAX, OPINION_PATIENCE, REACH_PATIENCE, SLOW_WRITE, SLOWNESS_DOUBTED,
-    STEPPED_ASIDE, TICK,
+    DOUBTFUL, ELECTION_MAX, OPINION_PATIENCE, REACH_PATIENCE, SEARCH_INTERVAL, SLOW_WRITE,
+    SLOWNESS_DOUBTED, STEPPED_ASIDE, TICK,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,11 @@ pub struct Fitness {
 impl Fitness {
     fn reach(&self) -> usize {
         self.reaches.iter().filter(|&&reaches| reaches).count()
+    }
+
+    /// Whether another controller reaches that node, and this one does not.
+    fn misses(&self, node: usize, others: &[(NodeId, Self)]) -> bool {
+        !self.reaches[node] && others.iter().any(|(_, other)| other.reaches[node])
     }
 
     fn is_faster_than(&self, other: &Self) -> bool {
@@ -83,14 +88,13 @@ impl Controller {
                 continue;
             }
 
-            let (own, others) = self.canvass(raft, &suspects).await;
+            let (own, others) = self.canvass(raft, &suspects, false).await;
             let is_slow = others.iter().any(|(_, other)| other.is_faster_than(&own));
             slow_since = slow_since.or(Some(Instant::now())).filter(|_| is_slow);
             let mut cut_off = Vec::new();
             self.with_detector(term, |detector| {
                 for (i, member) in suspects.into_iter().enumerate() {
-                    let is_cut_off =
-                        !own.reaches[i] && others.iter().any(|(_, other)| other.reaches[i]);
+                    let is_cut_off = own.misses(i, &others);
                     detector.note_opinion(member.boot, is_cut_off);
                     cut_off.extend(
                         (is_cut_off && detector.of(member.boot) >= DOUBTFUL).then_some(member),
@@ -110,6 +114,29 @@ impl Controller {
         }
     }
 
+    /// A node that is down is no suspect, but may be back, and unable to call this leader alone.
+    pub(super) async fn step_aside_for_the_absent(&self, raft: &Raft) {
+        for round in (0..).take_while(|_| self.voters > 1) {
+            sleep(SEARCH_INTERVAL).await;
+            let down = {
+                let ledger = self.ledger.borrow();
+                let down =
+                    Vec::from_iter(ledger.members.values().filter(|m| m.down_since.is_some()));
+                let turns = down.len().div_ceil(SAMPLE).max(1);
+                Vec::from_iter(down.into_iter().skip(round % turns).step_by(turns).cloned())
+            };
+            if down.is_empty() || !raft.is_leader() {
+                continue;
+            }
+            let (own, others) = self.canvass(raft, &down, true).await;
+            let cut_off = down.into_iter().enumerate().filter(|&(i, _)| own.misses(i, &others));
+            let cut_off = Vec::from_iter(cut_off.map(|(_, member)| member));
+            if !cut_off.is_empty() && raft.is_leader() {
+                self.hand_over(raft, &cut_off).await;
+            }
+        }
+    }
+
     /// Tells whether any other controller was better placed.
     async fn hand_over(&self, raft: &Raft, cut_off: &[Member]) -> bool {
         let (sample, is_sample) = {
@@ -119,7 +146,8 @@ impl Controller {
             let sample = rest.into_iter().step_by(stride).chain(cut_off);
             (Vec::from_iter(sample.cloned()), stride > 1)
         };
-        let (own, others) = self.canvass(raft, &sample).await;
+        let asks_all = cut_off.iter().any(|member| member.down_since.is_some());
+        let (own, others) = self.canvass(raft, &sample, asks_all).await;
         let successor = successor(&own, &others, is_sample);
         let Some(successor) = successor.filter(|_| self.recent_handovers() < MOST_HANDOVERS) else {
             return false;
@@ -136,14 +164,21 @@ impl Controller {
         true
     }
 
-    /// This controller's fitness, and that of the others which answer.
-    async fn canvass(&self, raft: &Raft, nodes: &[Member]) -> (Fitness, Vec<(NodeId, Fitness)>) {
+    /// This controller's fitness, and that of the others which answer. Unless it `asks_all`, it
+    /// waits for none that is down.
+    async fn canvass(
+        &self,
+        raft: &Raft,
+        nodes: &[Member],
+        asks_all: bool,
+    ) -> (Fitness, Vec<(NodeId, Fitness)>) {
         let addresses = Vec::from_iter(nodes.iter().map(|node| node.address.clone()));
         let voters = {
             let ledger = self.ledger.borrow();
             let voters = raft.voter_ids().filter(|&id| id != self.log.id());
-            let up =
-                voters.filter_map(|id| ledger.members.get(&id).filter(|m| m.down_since.is_none()));
+            let up = voters.filter_map(|id| {
+                ledger.members.get(&id).filter(|m| asks_all || m.down_since.is_none())
+            });
             Vec::from_iter(up.cloned())
         };
         let patience = REACH_PATIENCE + OPINION_PATIENCE;

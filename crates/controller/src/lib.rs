@@ -147,6 +147,7 @@ impl Controller {
                 self.schedule(raft),
                 self.probe(raft),
                 self.step_aside_if_unfit(raft),
+                self.step_aside_for_the_absent(raft),
                 self.replace_voters(raft),
                 self.keep_archive(raft),
                 self.keep_transcripts(raft),

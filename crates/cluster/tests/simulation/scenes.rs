@@ -16,7 +16,7 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const CROWD: &str = "crowd";
 
-pub const SCENES: [(&str, fn()); 17] = [
+pub const SCENES: [(&str, fn()); 18] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
@@ -32,6 +32,7 @@ pub const SCENES: [(&str, fn()); 17] = [
     ("quitter", a_job_that_went_on_for_others_stays_cancelled),
     ("cut leader", a_leader_that_reaches_only_the_controllers_steps_aside),
     ("deaf leader", a_leader_that_nobody_can_call_steps_aside),
+    ("deaf to the absent", a_deaf_leader_steps_aside_for_nodes_that_were_down),
     ("cut node", a_node_that_no_controller_reaches_costs_no_election),
     (CROWD, a_large_cluster_outlives_a_pause_and_ten_losses),
 ];
@@ -318,6 +319,18 @@ fn a_leader_that_nobody_can_call_steps_aside() {
     let is_sound = |address: &str| machine_at(address) != deaf;
     assert!(scene.machines().iter().all(|machine| machine.up || !is_sound(&machine.address)));
     scene.until("the job", |status| status.stage == Stage::Running);
+}
+
+fn a_deaf_leader_steps_aside_for_nodes_that_were_down() {
+    let mut scene = Scene::new(5, 3);
+    let deaf = scene.leader();
+    scene.storm.hold(Fault::Crash((deaf + 1) % 3));
+    scene.storm.pass(Duration::from_secs(2));
+    scene.storm.world.network.shared().deaf = Some(deaf);
+    scene.storm.pass(Duration::from_secs(23));
+    scene.storm.relent();
+    scene.user.machines.retain(|&machine| machine != deaf);
+    assert_ne!(scene.leader(), deaf);
 }
 
 fn a_node_that_no_controller_reaches_costs_no_election() {
