@@ -56,7 +56,7 @@ Names in backticks with counts are rules that judge a record of requests, summed
 | D2 | `refused_up_front` 43; keeping `refusals` 32; tests/test_refusals.py 5 | **Broken**: a job that fits is refused, slurm_script_counts_ghosts |
 | D3 | `only_models_fail` 3,470; `clients_get_answers` 25,248; `bad_machines_are_left` 102 (2 broken) | Kept on full disks. The rule that it shares with R1 broke on a dead one. |
 | D4 | `only_models_fail` 3,470; `clients_get_answers` 25,248; `saved_stays_saved` 19,066; keeping `room` 3 | Kept |
-| D5 | bench/run.py case A, 5 rounds | **Not shown**: 7.7 forward runs, at a load average near 500, so no verdict. The README lists 5.4 as a known issue. |
+| D5 | bench/run.py case A, 5 rounds | **Not shown**: 7.7 forward runs, at a load average near 500, so no verdict. The README then listed 5.4 as a known issue. |
 | D6 | `within_budget` 1,343; storm `repeats_as_planned` 68 | Kept |
 | D7 | test_a_result_that_cannot_be_saved_is_refused_before_any_step 1 | Kept |
 | D8 | `nothing_given_twice` 8,386 | Kept |

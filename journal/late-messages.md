@@ -45,5 +45,5 @@ match can change. A durable checkpoint streams the messages one at a time.
 A search cannot return an error, since the matcher is called from everywhere. So a disk's failure is left with the worker's `Annex`, and every call that waits looks there before
 it gives its result. No checkpoint is complete after one.
 
-One bound is left, on what a rank leaves waiting: its budget and its share of 4 GiB. Without it, a model that sends a field in each step and never receives it would fill the disks
+One bound is left, on what a rank leaves waiting: what was planned, its budget and its share of 4 GiB together. Without it, a model that sends a field in each step and never receives it would fill the disks
 and be taken for a machine's fault. It is judged a window late, when all that it counts has surely arrived, so timing cannot change the verdict. The earlier designs could hold at most a third of a budget.

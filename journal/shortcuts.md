@@ -47,11 +47,11 @@ The named tests are in the two crates, or in `python/tests`. We did not weaken t
 | Constant factors are gathered | Their product stays between 1e-100 and 1e100. A cotangent beyond 1e200, or below 1e-200, may still overflow or underflow. | `constant_factors_may_cancel_but_not_underflow` |
 | A literal is folded into a rule | It gets its true cotangent too, since a custom rule may make it active. | Random |
 | `c / x` squares its quotient | `c` lies between 1e-50 and 1e50. | `a_constant_of_any_size_may_be_divided` |
-| A quotient multiplies by a reciprocal | The divisor is not subnormal. If it is, the slope is infinite and the job fails. | `a_limiter_may_divide_by_a_subnormal_number` |
+| A quotient multiplies by a reciprocal | The divisor is not subnormal. If it is, the slope is infinite and the job fails. | `test_a_limiter_may_divide_by_a_subnormal_number`, which is expected to fail |
 | A product is divided by each factor | The smallest is kept out, so that only slopes far below the greatest can underflow. | `a_product_may_underflow_though_a_slope_does_not` |
 | Zero times anything is zero | An infinity that nothing masks is marked, and a kink is counted. | Random |
 | A NaN at a square of zero is such a mark | No two kinks add up to a NaN. So a root of squares gives none, and other infinities are made positive, unless a custom rule could see that. | Random, and `a_speed_at_rest_may_lie_under_a_root_of_a_quotient` |
-| An infinity of an order above 1 is not marked | No root that is out of sight lies behind it. Such a root counts a kink. | `any_other_still_fails` |
+| An infinity of an order above 1 is not marked | No root that is out of sight lies behind it. Such a root counts a kink. | `test_any_other_still_fails` |
 | A plainly positive argument has no kinks | Its form proves that, but for underflow. A positive number over an infinity is zero. | Random, and `a_positive_argument_needs_no_count_of_kinks` |
 | Marks are steered only where a cotangent is NaN | The plain term is NaN there too, so a quick kernel may take it. `kernels` proves that for itself. | `a_quick_form_leaves_out_only_what_a_nan_would_show` in `kernels` |
 | Kernels choose the sign of a zero cotangent | No custom rule sees it. | Random |

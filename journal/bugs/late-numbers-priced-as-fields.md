@@ -20,4 +20,4 @@ its converse, and `a_line_of_fields_that_is_filled_with_short_messages_is_planne
 
 **Cost.** The planner holds 16 bytes for each change of length among the waiting messages. In a stream with no
 order, a wait with room for a field is taken to receive one, so late fields can be counted too low. They then use
-what the schedule leaves of the budget, or the job is [planned again](lateness-that-data-decides.md).
+what the schedule leaves of the budget, or [wait on disk](lateness-that-data-decides.md).

@@ -17,4 +17,4 @@ A tester then found that the first fix counted ties only behind a single extreme
 The tester also found that `iallreduce` gave all to the lowest rank. A wait may not start a sum, so each rank now sends its counts with its values, and every rank works out the shares.
 That doubles those messages, and forward runs count ties too; the time was not measured. The test is `test_tied_elements_share_equally_without_blocking`.
 
-Scans and [stages](ties-in-a-maximum-of-maxima.md) came later.
+Scans came later. The [stages of a maximum of maxima](ties-in-a-maximum-of-maxima.md) still share a tie each by itself.
