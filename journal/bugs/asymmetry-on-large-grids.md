@@ -10,6 +10,8 @@
 **Evidence.** 500 random systems on 96 x 96 cells were held against a direct solver. Off by more than 1e-5 were 32 before, 4 with one noise, and 1 with two. That one is off by 6e-5, before
 and after. It is symmetric, with a penalty and a misfit that cancels, and we did not find out which solver is the nearer. Of the 176 symmetric ones, 3 failed the job each time.
 
+**What failed.** At first every loose tolerance widened the test, for the sake of inner solvers. A tester of the fix got a wrong gradient at 1e-8 from that. Only a matrix that calls a solver has that allowance now.
+
 **Not done.** The engine could apply the true transpose, and so test the adjoint's residual itself. That needs the matrix traced twice, and a derivative of all that it calls.
 
 **Limits.** A faint lack of symmetry passes if both solutions are level. That is a known issue.

@@ -165,6 +165,13 @@ def test_a_logarithm_of_an_exponential_pole_is_a_kink(gradient):
     assert run(gradient, lambda x: 1 / np.log(2 * np.exp(1 / x))).kinks == 1
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the mark is dropped")
+@pytest.mark.parametrize("power", [lambda x: 2 * np.exp(1 / x), lambda x: 0.5 ** (1 / x)])
+def test_an_exponential_that_a_logarithm_undoes_fails(gradient, power):
+    with pytest.raises(eb.RunError, match="gradient for `x` is not finite"):
+        run(gradient, lambda x: 1 / np.log(power(x)))
+
+
 def test_a_root_of_a_flat_zero_is_a_kink_as_for_a_speed(gradient):
     assert run(gradient, lambda x: np.sqrt(hill(x))).kinks == 1
 

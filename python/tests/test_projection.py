@@ -90,9 +90,12 @@ def test_a_level_that_the_method_chose_has_none(gradient, settings):
         gradients(gradient, MISFITS["pressure"], OPEN, 1, SETTINGS[settings])
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its adjoint's right side is rounding")
-def test_the_energy_of_a_projected_flow_has_a_gradient(gradient):
-    found, wanted = gradients(gradient, MISFITS["energy"], ISLAND, 1, SETTINGS["a guess"])
+ROUNDING = pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its cotangent is rounding")
+
+
+@pytest.mark.parametrize("settings", ["plain", pytest.param("a guess", marks=ROUNDING)])
+def test_the_energy_of_a_projected_flow_has_a_gradient(gradient, settings):
+    found, wanted = gradients(gradient, MISFITS["energy"], ISLAND, 1, SETTINGS[settings])
     np.testing.assert_allclose(found, wanted, atol=1e-9 * abs(wanted).max())
 
 

@@ -8,7 +8,7 @@ import ebbtide as eb
 SIDES = {"x": 1}, {"x": -1}, {"y": 1}, {"y": -1}
 
 
-def diffusion(gradient, n, degrees, own, *, is_weighted=False, spot=1.0):
+def diffusion(gradient, n, degrees, own, *, is_weighted=False, spot=1.0, tolerance=1e-12):
     """The mean of a dye on a grid of latitudes, whose rows are symmetric only if weighted."""
 
     def model(comm, inputs):
@@ -23,7 +23,8 @@ def diffusion(gradient, n, degrees, own, *, is_weighted=False, spot=1.0):
 
         b = grid.read(inputs["dye"])
         b = b if own else b - grid.sum(area * b) / grid.sum(area)
-        eb.add_misfit(eb.conjugate_gradient(comm, apply, weight * b, most=5000) / n**2)
+        dye = eb.conjugate_gradient(comm, apply, weight * b, tolerance=tolerance, most=5000)
+        eb.add_misfit(dye / n**2)
 
     y, x = np.indices((n, n)) / (n - 1)
     area = np.cos(np.radians(50 + degrees * y))
@@ -41,6 +42,11 @@ def test_areas_that_vary_slowly_are_found_on_a_large_grid(gradient, degrees, spo
 def test_a_faint_lack_of_symmetry_is_found_though_both_solutions_are_level(gradient):
     with pytest.raises(eb.RunError, match="need a symmetric matrix"):
         diffusion(gradient, 128, 0.001, 1.0, spot=0.0)
+
+
+def test_a_loose_tolerance_excuses_no_lack_of_symmetry(gradient):
+    with pytest.raises(eb.RunError, match="need a symmetric matrix"):
+        diffusion(gradient, 128, 1, 1.0, spot=0.0, tolerance=1e-8)
 
 
 def test_weighted_rows_pass(gradient):
@@ -66,3 +72,19 @@ def test_several_ranks_may_have_no_rows(gradient):
 
     found = gradient(model, {"b": np.arange(2.0)}, wrt="b", ranks=4, interpret=True)
     np.testing.assert_allclose(found.gradient["b"], 0.25)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its error passes for asymmetry")
+def test_a_matrix_may_be_applied_by_a_loose_solver(gradient):
+    def model(comm, inputs):
+        def diffuse(x):
+            return 11 * x - 5 * (np.roll(x, 1) + np.roll(x, -1))
+
+        def apply(x):
+            return x + eb.conjugate_gradient(comm, diffuse, x, tolerance=1e-3)
+
+        eb.add_misfit(eb.conjugate_gradient(comm, apply, inputs["b"][...], tolerance=1e-2)[7])
+
+    b = np.linspace(0, 1, 64)
+    found = gradient(model, {"b": b}, wrt="b", ranks=1, interpret=True).gradient["b"]
+    assert found.sum() == pytest.approx(0.5, rel=0.05)

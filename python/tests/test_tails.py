@@ -72,3 +72,26 @@ def test_a_speed_may_underflow_on_another_rank(gradient):
 
     found = gradient(model, {"u": np.array([1.0, 1e-170])}, wrt="u", ranks=2, interpret=True)
     assert found.gradient["u"][0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the squares of its sides underflow")
+def test_an_angle_has_its_slope_at_any_size(gradient):
+    u = TAIL[:-2]
+    found = run(gradient, np.arctan2, True, v=4 * u, u=3 * u).gradient
+    np.testing.assert_allclose(found["v"], 0.12 / u, rtol=1e-12)
+    np.testing.assert_allclose(found["u"], -0.16 / u, rtol=1e-12)
+
+
+def test_a_drag_may_take_its_speed_by_an_angle(gradient):
+    def terms(u, v):
+        return u + u * (u * np.cos(angle := np.arctan2(v, u)) + v * np.sin(angle))
+
+    found = run(gradient, terms, True, u=3 * TAIL, v=4 * TAIL).gradient
+    np.testing.assert_allclose(found["u"], 1 + 6.8 * abs(TAIL), rtol=1e-12)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the reciprocal overflows")
+def test_an_entropy_has_its_slope_at_a_subnormal_number(gradient):
+    c = abs(TAIL[:-1])
+    found = run(gradient, lambda c: c * np.log(c), True, c=c).gradient
+    np.testing.assert_allclose(found["c"], 1 + np.log(c), rtol=1e-12)

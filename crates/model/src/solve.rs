@@ -12,6 +12,8 @@ use transpose::Transpose;
 
 /// Two solves to this tolerance differ by far less than two divisions of a job may.
 const TIGHT: f64 = 1e-10;
+/// What a model's own solver is taken to reach.
+const UNKNOWN_TOLERANCE: f64 = 1e-8;
 
 /// The `x` for which `apply(x)` equals `b`. `apply` is linear in `x`, and derivatives reach all
 /// else that it uses. `solve` and `solve_transposed` map a right-hand side to its solution for the
@@ -23,6 +25,7 @@ pub fn linear_solve(
     solve: impl FnOnce(Traced) -> Traced,
     solve_transposed: impl FnOnce(Traced) -> Traced,
 ) -> Traced {
+    transpose::note_solver(UNKNOWN_TOLERANCE);
     solve_beside(apply, b, zeros(&[0]), solve, |cotangent, _| solve_transposed(cotangent))
 }
 
@@ -122,6 +125,7 @@ impl ConjugateGradient {
             let fits = given.shape == wanted.shape;
             ensure!(fits, Shape, "the guess is {given}, but the right side is {wanted}");
         }
+        transpose::note_solver(tolerance);
         let apply = |x| keeping_site(|| apply(x));
         let precondition = |residual| keeping_site(|| precondition(residual));
         let solve = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);

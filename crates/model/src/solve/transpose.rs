@@ -5,6 +5,7 @@
 
 use super::{dots, noise, normalised};
 use crate::{Comm, Traced, insist, select, zeros};
+use std::cell::Cell;
 
 /// By how much the two products may differ, relative to their terms.
 const ASYMMETRY: f64 = 1e-7;
@@ -12,6 +13,16 @@ const ASYMMETRY: f64 = 1e-7;
 const NIL: f64 = 1e-14;
 /// A sum that is this small, relative to its terms, is taken for rounding.
 const NEGLIGIBLE: f64 = 1e-9;
+
+thread_local! {
+    /// The loosest tolerance among the solvers that have been traced since this was last cleared.
+    static LOOSEST: Cell<f64> = const { Cell::new(0.0) };
+}
+
+/// A matrix that is itself applied by a solver is only as symmetric as that is exact.
+pub fn note_solver(tolerance: f64) {
+    LOOSEST.set(LOOSEST.get().max(tolerance));
+}
 
 pub struct Transpose<'a> {
     pub comm: &'a Comm,
@@ -28,7 +39,11 @@ impl Transpose<'_> {
     pub fn solve(&self, b: Traced, solve: impl FnOnce(Traced) -> Traced) -> Traced {
         let Self { comm, apply, .. } = *self;
         let noise = noise(comm, &b.shape());
+        let earlier = LOOSEST.take();
         let (image, row_sums) = (apply(noise), apply(zeros(&b.shape()) + 1.0));
+        let inner = LOOSEST.get();
+        note_solver(earlier);
+        let error = if inner > 0.0 { 10.0 * inner.max(self.tolerance) } else { 0.0 };
         let is_lone = (image - row_sums * noise).abs().le(1e-13 * image.abs());
         let was_spoilt = is_lone & !b.eq(b);
         let (b, varying) = self.without_level(select(was_spoilt, 0.0, b), !is_lone, image);
@@ -43,8 +58,7 @@ impl Transpose<'_> {
             let (gap, size) = (terms[0] - terms[1], terms[0].abs() + terms[1].abs());
             let (one, (size, total)) = (zeros(&u.shape()) + 1.0, normalised(comm, size));
             let [gap, square] = dots(comm, [(one, gap), (size, size)]);
-            let inner = (10.0 * self.tolerance).clamp(1e-11, ASYMMETRY);
-            gap.abs().le(total * (ASYMMETRY * square.sqrt() + inner))
+            gap.abs().le(total * (ASYMMETRY * square.sqrt() + error.clamp(1e-11, ASYMMETRY)))
         };
         // Noise hardly shows a slight and smooth lack of symmetry. This does, unless `u` is level.
         let v = u * u.abs();
@@ -57,7 +71,7 @@ impl Transpose<'_> {
         let (av, [us, vs]) = (apply(v), [u, v].map(Traced::abs));
         let pairs = [(u, av), (v, au), (us, av.abs()), (vs, au.abs()), (us * vs, image.abs())];
         let [a, b, terms, others, rows] = dots(comm, pairs);
-        let fits_forward = (a - b).abs().le(ASYMMETRY * (terms + others) + NIL * rows);
+        let fits_forward = (a - b).abs().le(ASYMMETRY.max(error) * (terms + others) + NIL * rows);
 
         // One noise may miss a mistake by chance.
         let [first, second] =
