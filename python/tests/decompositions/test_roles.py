@@ -363,3 +363,26 @@ def test_components_may_agree_on_a_time_step(forward):
 
     misfit = forward(model, INPUTS, ranks=4, interpret=True).misfit
     assert misfit == pytest.approx(np.sum(np.sin(X / 2) + X**2 / 4), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="no count tells a share from a copy")
+def test_each_end_of_a_channel_may_add_half_of_a_total(forward):
+    def model(comm, inputs):
+        assert comm.size > 1
+        total = comm.sum(inputs["x"][share(comm)])
+        if comm.rank in (0, comm.size - 1):
+            eb.add_misfit(0.5 * total**2)
+
+    misfit = forward(model, INPUTS, ranks=4, interpret=True).misfit
+    assert misfit == pytest.approx(X.sum() ** 2, rel=1e-14)
+
+
+def test_workers_that_drop_the_last_of_their_items_are_found(forward):
+    def model(comm, inputs):
+        rows = list(inputs["x"][...].reshape(8, 3))
+        if comm.rank == 0:
+            eb.add_misfit(from_workers(comm, sum((x**2).sum() for x in rows[:: comm.size])))
+        else:
+            comm.send(sum((x**2).sum() for x in rows[comm.rank : 7 : comm.size]), 0)
+
+    assert_refused(forward, model)
