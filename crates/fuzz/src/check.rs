@@ -195,9 +195,9 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         }
         job
     });
-    for (job, free_bytes) in cramped.iter().zip([u64::MAX, 2000, 2000 * (seed % 4)]) {
+    for (job, free_bytes) in [(0, u64::MAX), (1, u64::MAX), (1, 2000), (2, 2000 * (seed % 4))] {
         let disk = Some(SmallDisk::new(free_bytes, u64::MAX));
-        same("with messages on disk", job, &Local { disk, ..stormy(&mut rng) })?;
+        same("with messages on disk", &cramped[job], &Local { disk, ..stormy(&mut rng) })?;
     }
     let (jobs, given) = ([cramped[0].clone(), roomy.clone()], inputs.clone());
     unless_hung(move || crashes::run(&jobs, &given, !seed))

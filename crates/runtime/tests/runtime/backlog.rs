@@ -447,7 +447,7 @@ fn messages_that_are_never_received_stop_a_job_before_they_fill_the_disk() {
     });
     let mut job = case.prepare(Some(4 * PILE_BYTES)).unwrap();
     for reserve in job.pieces.iter_mut().map(|piece| &mut piece.reserve) {
-        assert!((2 << 30..3 << 30).contains(&reserve.most_waiting));
+        assert_eq!(reserve.most_waiting as u64, 4 * PILE_BYTES + (2 << 30));
         reserve.most_waiting = 8 * PILE_BYTES as usize;
     }
     let failures =
