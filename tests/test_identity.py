@@ -116,6 +116,25 @@ def test_all_controllers_can_move_at_once(node):
     assert any(ebbtide("machines", **admin).returncode == 0 for _ in range(2))
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the count of moves begins again")
+def test_a_node_rejoins_after_missing_a_move_and_the_move_back(node):
+    (a, b, c), admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
+    other, away = free_address(), [free_address() for _ in range(3)]
+    assert ebbtide("init", "cluster.json", controllers=f"{a},{b},{c}").returncode == 0
+    nodes = []
+    for places in ([a, b, c, other], [b, a, c, other], [a, b, c, other], away, [a, b, c]):
+        kill(*nodes)
+        name_controllers(places[:3])
+        nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(places)]
+        await_up("cluster.json", len(places))
+        # A new leader lists nodes as up that have yet to hear it.
+        time.sleep(4)
+    node("node3", other, **admin)
+    time.sleep(15)
+    if not any(m["up"] and m["address"] == other for m in ask("machines", **admin)["machines"]):
+        raise TimeoutError("the node has not rejoined")
+
+
 def test_a_lone_controller_is_replaced_by_a_machine_at_another_address(node):
     (old, other, new), admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
     assert ebbtide("init", "cluster.json", controllers=old).returncode == 0

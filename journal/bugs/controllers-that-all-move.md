@@ -21,3 +21,9 @@ such moves. A release's folder has no allegiance, by which a node told that it h
 
 **Cost.** Every node's file must be edited, and a node must answer at each of its addresses. A node that has followed a copy does not go back to
 the original. Whatever was about to be deleted at the time stays on the disks. A node with no leader calls each first controller once a second.
+
+**Still open.** A tester found that the count begins again at other addresses. So a node that has seen two moves among the same ones, and misses a
+move away and back, takes the ledger for an older one. Counting all moves is left to try. The test is `test_a_node_rejoins_after_missing_a_move_and_the_move_back`.
+
+A first form of that test moved them again as soon as they had a leader, and none was elected. The likely cause, read from the code, is that a log
+which has moved ahead of its node's allegiance is left out of `whereabouts` once it is displaced. That has no test yet.
