@@ -72,7 +72,7 @@ def test_a_comparison_with_more_ranks_outlives_its_lead(cluster, desk):
 
 @pytest.mark.parametrize("leak", [0.0, 1e-4])
 def test_a_comparison_on_ranks_of_its_own_outlives_a_node_in_each_sweep(cluster, desk, leak):
-    # The forward sweep must outlast the second or two before the first checkpoint is stored.
+    # The forward sweep must outlast the two seconds before the first checkpoint is due.
     inputs = desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 6000, "leak": leak})
     job = cluster.submit(inputs, MODEL, wrt="x", memory="1.82MiB", max_recompute=6, disk=0)
     for sweep, seat in ("forward", 0), ("reverse", -1):

@@ -4,7 +4,7 @@
 
 **Found by** a run of the whole Python suite.
 
-**Cause.** The test waits for a checkpoint in the forward sweep. That sweep took 1.8 s, and the first checkpoint begins after 1 s and was
+**Cause.** The test waits for a checkpoint in the forward sweep. That sweep took 1.8 s, and the first checkpoint is due after 2 s and was
 stored after 2.3 s in one watched run. The test had only been run under load.
 
 **Fix.** The test was wrong. Its job has three times the steps, and the least budget that those need. Its faults and assertions are the same.
