@@ -16,8 +16,7 @@ cannot tell whose doing that was, and every such job would lose an epoch.
 **The index.** The same tester showed a worker with 16 MiB of budgets holding 787 MiB, for a delay of 100,000 steps. Pages had one or two messages, and every snapshot copied the list of them.
 Pages now fill up, and copies share the list. `messages_that_go_to_disk_one_at_a_time_fill_their_pages` has that. A small message is written up to seven times for it.
 
-**What is left.** A later tester showed that the estimate charges the peak to every snapshot, so one short spell of late messages thinned a job from 0.98 to 3.79 repeats. Thinning also drops the whole
-disk level, which took another from 2.81 to 27.9. Both have a test that is expected to fail.
+**What the fix broke.** It [thinned too soon and too far](thinned-too-soon-and-too-far.md).
 
 **Cost.** Every gradient with over four snapshots has one more sum over all ranks, between its passes. A job that is thinned repeats one more sweep, and then as its fewer snapshots ask, whatever
 `--max-recompute` says. A disk that has no room for four snapshots' messages still holds the job up, as any full disk does.

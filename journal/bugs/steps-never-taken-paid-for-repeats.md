@@ -14,6 +14,4 @@
 
 **What failed.** The first stretch was taken for the steepest, which 7 steps with 2 snapshots disproved. A run that the job is compared with
 was taken to stop by itself, which left a job in its least budget no room to compare. So did adding the steepest stretches of such runs, which gave 2.19 for a job that repeats 1.89 at its end.
-They are now judged together, at their ends.
-
-**What is left.** A job that is compared can therefore still pass the limit if it stops early. That has a test which is expected to fail. So has a loop that stops just after a state was due on disk. It does without that state's group, and a tester measured 2.81 repeats for a limit of 2.
+Judging them at their ends let [two kinds of early stop](early-stops-passed-the-limit.md) through.

@@ -1,7 +1,7 @@
 //! Walking a schedule. The only state is the stack of stored steps, so a loop that stops early,
 //! or resumes from a durable checkpoint, is simply planned afresh from what it holds.
 
-use crate::{Holding, Schedule};
+use crate::{DiskLevel, Holding, Schedule};
 use std::ops::Range;
 
 /// State `n` is the one before step `n`.
@@ -88,6 +88,21 @@ impl Cursor {
     /// Says what became of the disk level. Until then, none of it is used.
     pub fn hold(&mut self, holding: Holding) {
         self.holding = holding;
+    }
+
+    pub fn disk(&self) -> DiskLevel {
+        self.schedule.disk
+    }
+
+    /// Forgets all that the first pass has stored of its `steps`, and holds at most so many states
+    /// from now on. The disk level gets those that memory has no room for, at longer intervals.
+    pub fn thin(&mut self, most: u64, steps: u64) {
+        let Schedule { snapshots, disk, .. } = self.schedule;
+        let states = disk.states.min(most.saturating_sub(snapshots));
+        let disk = DiskLevel { states, period: disk.period.max(steps.div_ceil(states + 1)) };
+        self.schedule = Schedule { snapshots: snapshots.min(most), disk, ..self.schedule };
+        self.stack.truncate(1);
+        self.holding.groups = 0;
     }
 
     /// The stretches of steps that the rest of the reversal repeats, in its order.

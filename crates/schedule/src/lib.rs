@@ -10,6 +10,7 @@ mod disk;
 mod planner;
 mod sharing;
 mod size;
+mod stops;
 
 pub use binomial::{MOST_STEPS, Schedule};
 pub use cursor::{Action, Cursor};

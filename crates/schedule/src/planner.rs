@@ -3,6 +3,7 @@
 use crate::binomial::least;
 use crate::disk::Disks;
 use crate::sharing::{Holder, Sharing};
+use crate::stops::steepest_together;
 use crate::{DiskLimits, Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -205,18 +206,13 @@ fn recompute(phases: &[Phase], plan: &[Schedule]) -> f64 {
         let own = schedule.repeats() as f64 * phase.stride as f64;
         let most = (phase.steps * phase.stride) as f64;
         match phase.test {
-            Some(test) => stopping.entry(test).or_default().push((schedule, own, most)),
+            Some(test) => stopping.entry(test).or_default().push((phase, *schedule)),
             None => (repeats, steps) = (repeats + own, steps + most),
         }
     }
-    // Loops that stop together are judged at their ends. Their steepest stretches do not coincide,
-    // so adding those would refuse jobs that keep to the limit.
-    let together = |loops: &Vec<(&Schedule, f64, f64)>| match loops[..] {
-        [(alone, own, _)] => (alone.steepest(), own),
-        _ => {
-            let own: f64 = loops.iter().map(|it| it.1).sum();
-            (own / loops.iter().map(|it| it.2).sum::<f64>(), own)
-        }
+    let together = |loops: &Vec<(&Phase, Schedule)>| {
+        let own = loops.iter().map(|(phase, it)| it.repeats() as f64 * phase.stride as f64);
+        (steepest_together(loops), own.sum::<f64>())
     };
     let mut stopping = Vec::from_iter(stopping.values().map(together));
     stopping.sort_by(|a, b| b.0.total_cmp(&a.0));

@@ -229,9 +229,8 @@ fn the_limit_on_repeats_holds_wherever_loops_stop() {
     }
 }
 
-/// A known limit, of a job that is compared with another run.
+/// As those of a job and of the run that it is compared with do.
 #[test]
-#[should_panic(expected = "an early stop passes the limit")]
 fn the_limit_on_repeats_holds_for_loops_that_stop_together() {
     let phases = [Phase { test: Some(0), ..looping(300) }; 2];
     for max_recompute in [0.5, 0.8, 1.2, 1.5, 2.0, 2.5] {
@@ -246,6 +245,32 @@ fn the_limit_on_repeats_holds_for_loops_that_stop_together() {
                 each <= max_recompute,
                 "an early stop passes the limit: {each} for {max_recompute}"
             );
+        }
+    }
+}
+
+#[test]
+fn loops_that_stop_together_are_judged_by_their_worst_stop() {
+    for (steps, snapshot, disk_bytes) in
+        [(40, 100, 0), (150, 10, 0), (150, 100, 0), (150, 700, 0), (150, 100, 2000)]
+    {
+        let phases = [Phase { test: Some(0), ..looping(steps) }; 2];
+        let disk =
+            DiskLimits { rank_bytes: disk_bytes, machine_bytes: u64::MAX, ..Default::default() };
+        for bytes in (900..6000).step_by(130) {
+            let within = |max_recompute| {
+                let limits = Limits { max_recompute, disk, ..limits(bytes) };
+                plan(&phases, &[vec![NEED, Need { snapshot, ..NEED }]], limits)
+            };
+            let Some(named) = within(0.0).unwrap_err().recompute else { continue };
+            let schedules = within(named).unwrap();
+            let each = |stop| {
+                let repeats = schedules.iter().map(|&it| carry_out(it, 0..stop, vec![]).repeats);
+                repeats.sum::<u64>() as f64 / (2 * stop) as f64
+            };
+            let worst = (1..=steps).map(each).fold(0.0, f64::max);
+            assert!(worst <= named + 1e-9, "{worst} for {named}: {schedules:?}");
+            assert!(disk_bytes > 0 || named <= worst + 1e-9, "{named} for {worst}: {schedules:?}");
         }
     }
 }

@@ -33,7 +33,19 @@ pub struct Reserve {
 pub(super) struct Lateness {
     /// The most that has crossed the end of a step.
     peak_bytes: u64,
-    pub all_bytes: u64,
+    /// The messages that were waiting at the end of a step when memory had no room for all.
+    all_bytes: u64,
+    /// The step after the last that ended so.
+    crowded_before: u64,
+}
+
+impl Lateness {
+    /// For each message that the first pass receives.
+    pub fn note(&mut self, message: &Message) {
+        if message.header.stamp.step < self.crowded_before {
+            self.all_bytes += message.bytes() as u64;
+        }
+    }
 }
 
 /// How a rank's snapshots bear on its worker's disk, through the late messages that they keep there.
@@ -81,11 +93,11 @@ impl Reserve {
 
 impl Endpoint {
     pub fn crowding(&self) -> Crowding {
-        let Lateness { peak_bytes, all_bytes } = self.lateness;
+        let Lateness { peak_bytes, all_bytes, .. } = self.lateness;
         let spills = u64::from(peak_bytes > self.reserve.forward as u64);
         Crowding {
             snapshot_bytes: spills * peak_bytes,
-            all_bytes: spills * all_bytes,
+            all_bytes,
             taken_bytes: self.exchange.annex.taken_bytes(),
             worker: self.exchange.config.worker.0 as usize,
             neighbours: self.exchange.neighbours().collect(),
@@ -131,6 +143,9 @@ impl Endpoint {
             if most_bytes > 0 {
                 let crossing = most_bytes + open_bytes(&self.matcher.receives, &self.sums);
                 self.lateness.peak_bytes = self.lateness.peak_bytes.max(crossing as u64);
+                if crossing > self.reserve.forward {
+                    self.lateness.crowded_before = self.boundary;
+                }
             }
             let matched = self.matcher.matched().filter(|m| m.header.turn < old_turns);
             let matched: usize = matched.map(Message::bytes).sum();

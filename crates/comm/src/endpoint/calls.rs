@@ -139,6 +139,9 @@ impl Endpoint {
         let age = self.step.number.wrapping_sub(step) as u32;
         let event = Event::Received { from: source, age, sequence, tag, count: count as u32 };
         ready!(self.note_or_check(event, site));
+        if self.step.pass == Pass::First {
+            self.lateness.note(&message);
+        }
         let (peer, sequence) = (source.0.into(), sequence.into());
         let ticket = Ticket { peer, step: step as i64, sequence, count: count as i64 };
         Poll::Ready(Received { payload: resized(message.payload, room), tag, ticket })

@@ -410,9 +410,6 @@ impl Endpoint {
                 self.early.push(message);
             } else {
                 self.note_message(&mut message);
-                if message.header.kind == Kind::Ordinary(Pass::First) {
-                    self.lateness.all_bytes += message.bytes() as u64;
-                }
                 let open = self.incomplete.iter().rev();
                 let open = open.take_while(|(_, tick, _)| message.header.tick < *tick);
                 let open = open.filter_map(|(.., open)| open.upgrade());

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 
 /// A message that was sent before the boundary belongs here even if it is still on its way, so
 /// this fills in after it is made. Store it only once [`Endpoint::is_complete`] says so.
@@ -182,6 +183,12 @@ impl Endpoint {
             self.absorb(true);
         }
         is_settled && self.exchange.annex.failure().is_none()
+    }
+
+    /// Between two steps, waits until every rank is past the boundary.
+    pub fn await_complete(&mut self, open: &Open) -> Poll<()> {
+        self.exchange.hasten(open.0.turn);
+        self.await_settled(open.0.turn)
     }
 
     /// The record of the steps that have ended, for [`resume`](Self::resume).

@@ -154,7 +154,7 @@ impl Timeline {
                 self.trail().snapshots.push(snapshot);
                 return Ok(());
             }
-            Action::Unshelve(n) => return self.unshelve(plan, n),
+            Action::Unshelve(n) => return self.unshelve(n),
             Action::Reverse(_) | Action::Forget => unreachable!("it makes no state"),
         };
         let shelves = matches!(action, Action::Shelve { .. });
@@ -170,7 +170,7 @@ impl Timeline {
         self.machine.call(&work.code.again, &mut values).await?;
         self.end(plan, None).await?;
         if shelves {
-            self.shelve(plan, from + 1, &values).map_err(super::shelf::fault)?;
+            self.shelve(from + 1, &values).map_err(super::shelf::fault)?;
         }
         if work.is_new(from)
             && let Some(boundary) = after.map(|after| after.repeating(plan.offset + from + 1))

@@ -11,7 +11,7 @@ use super::timeline::{Snapshot, Timeline};
 use crate::{PhasePlan, Piece, Plan};
 use ebbtide_comm::{Allotment, Overflow, Volume};
 use ebbtide_ir::Array;
-use ebbtide_schedule::Holding;
+use ebbtide_schedule::{DiskLevel, Holding};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -62,8 +62,8 @@ pub struct Shelved {
 }
 
 impl Shelved {
-    fn lose_up_to(&mut self, end: u64, plan: &PhasePlan) {
-        self.lost |= (self.end..end).fold(0, |lost, at| lost | plan.schedule.disk.group(at));
+    fn lose_up_to(&mut self, end: u64, disk: DiskLevel) {
+        self.lost |= (self.end..end).fold(0, |lost, at| lost | disk.group(at));
     }
 }
 
@@ -97,8 +97,38 @@ impl Shelf {
 
 impl Timeline {
     /// Sees to the disk level when a sweep has come to state `n`.
-    pub fn shelve(&mut self, plan: &PhasePlan, n: u64, values: &[Array]) -> io::Result<()> {
-        let (Self { shelf, machine, trails, .. }, disk) = (self, plan.schedule.disk);
+    pub fn shelve(&mut self, n: u64, values: &[Array]) -> io::Result<()> {
+        if self.shelf.allotment.is_none() {
+            return Ok(());
+        }
+        self.write_if_complete()?;
+        let (disk, shelf) = (self.trail().cursor.disk(), &mut self.shelf);
+        if let Some(position) = disk.position(n) {
+            let snapshot =
+                Snapshot { values: values.into(), crossing: self.machine.link.snapshot(true) };
+            let witnesses = [shelf.witness.take(), Some(checksum(values))];
+            shelf.waiting = Some((position, snapshot, witnesses));
+        }
+        if disk.position(n + 1).is_some() {
+            shelf.witness = Some(checksum(values));
+        }
+        Ok(())
+    }
+
+    /// Ends the first pass's sweep. A loop that has stopped early may still owe the disk a state.
+    pub async fn finish_shelving(&mut self) -> Result<(), Stop> {
+        if let Some((_, snapshot, _)) = &self.shelf.waiting
+            && let Some(open) = &snapshot.crossing.0
+        {
+            self.machine.until(|endpoint| endpoint.await_complete(open)).await?;
+            self.shelf.has_failed |= self.write_if_complete().is_err();
+        }
+        self.shelf.pause();
+        Ok(())
+    }
+
+    fn write_if_complete(&mut self) -> io::Result<()> {
+        let (disk, Self { shelf, machine, trails, .. }) = (self.trail().cursor.disk(), self);
         let (Some(allotment), phase) = (&shelf.allotment, trails.len() - 1) else { return Ok(()) };
         let is_complete =
             |(_, snapshot, _): &mut (_, Snapshot, _)| machine.link.is_complete(&snapshot.crossing);
@@ -108,17 +138,8 @@ impl Timeline {
             let overflow = write(allotment, &slot, snapshot, witnesses)?;
             shelf.overflows.extend(overflow.map(|overflow| (slot.start, overflow)));
             let shelved = &mut trails[phase].shelved;
-            shelved.lose_up_to(position, plan);
+            shelved.lose_up_to(position, disk);
             shelved.end = position + 1;
-        }
-        if let Some(position) = disk.position(n) {
-            let snapshot =
-                Snapshot { values: values.into(), crossing: machine.link.snapshot(true) };
-            let witnesses = [shelf.witness.take(), Some(checksum(values))];
-            shelf.waiting = Some((position, snapshot, witnesses));
-        }
-        if disk.position(n + 1).is_some() {
-            shelf.witness = Some(checksum(values));
         }
         Ok(())
     }
@@ -131,7 +152,7 @@ impl Timeline {
             // A reversal that resumes has written none, and needs the state after its steps too.
             let passed = trail.steps.saturating_sub(1) / disk.period;
             let needed = if shelved.end == 0 { disk.states } else { disk.states.min(passed) };
-            shelved.lose_up_to(needed, plan);
+            shelved.lose_up_to(needed, disk);
             let allotment = self.shelf.allotment.as_ref().filter(|room| !room.has_given_way());
             let has_room = allotment.is_some_and(|room| self.shelf.end <= room.most_bytes());
             let lost = allotment.map_or(u64::MAX, |_| shelved.lost);
@@ -149,16 +170,17 @@ impl Timeline {
     }
 
     /// Pushes state `n` of the loop that is being reversed.
-    pub fn unshelve(&mut self, plan: &PhasePlan, n: u64) -> Result<(), Stop> {
-        let (phase, shelf) = (self.trails.len() - 1, &self.shelf);
-        let position = plan.schedule.disk.position(n).expect("the state is on disk");
+    pub fn unshelve(&mut self, n: u64) -> Result<(), Stop> {
+        let position = self.trail().cursor.disk().position(n).expect("the state is on disk");
+        let (phase, shelf) = (self.trails.len() - 1, &mut self.shelf);
         let volume = &*shelf.allotment.as_ref().expect("all ranks hold the state").volume;
         let slot = shelf.slot(phase, position);
         let (snapshot, witnesses) = read(volume, &slot, &self.machine.link).map_err(fault)?;
+        // No state is loaded twice, so its late messages can go when the snapshot does.
         if let Some((open, overflow)) =
-            snapshot.crossing.0.as_ref().zip(shelf.overflows.get(&slot.start))
+            snapshot.crossing.0.as_ref().zip(shelf.overflows.remove(&slot.start))
         {
-            open.rejoin(overflow);
+            open.rejoin(&overflow);
         }
         if let Some(next) = position.checked_sub(1).map(|next| shelf.slot(phase, next)) {
             volume.expect(next.start, next.end - next.start);

@@ -8,7 +8,6 @@ use super::timeline::Timeline;
 use crate::PhasePlan;
 use ebbtide_comm::Crowding;
 use ebbtide_ir::Array;
-use ebbtide_schedule::{Cursor, Schedule};
 
 /// With fewer, a long loop would never end, so the job waits for room.
 const FEWEST: u64 = 4;
@@ -70,10 +69,7 @@ impl Timeline {
         if has_any_shed || lacking[CHOICES] > 0.0 {
             let most = count(lacking[..CHOICES].iter().rposition(|&n| n == 0.0).unwrap_or(0));
             self.shed();
-            for (trail, PhasePlan { schedule, .. }) in self.trails.iter_mut().zip(plans) {
-                let fewer = Schedule::alone(schedule.steps, schedule.snapshots.min(most));
-                trail.cursor = Cursor::new(Schedule { stored: 0, ..fewer });
-            }
+            self.trails.iter_mut().for_each(|trail| trail.cursor.thin(most, trail.steps));
         }
         Ok(())
     }

@@ -109,7 +109,7 @@ impl Timeline {
             self.shed_if_crowded();
             if plan.schedule.disk.states > 0 && !self.has_shed {
                 // A state that cannot be written is only lost, and the reverse pass repeats more.
-                self.shelf.has_failed |= self.shelve(plan, n, &values).is_err();
+                self.shelf.has_failed |= self.shelve(n, &values).is_err();
             }
             let is_stored = self.trail().cursor.stores(n);
             if is_stored && !self.has_shed {
@@ -143,7 +143,7 @@ impl Timeline {
             }
         }
         self.catch_up(phase, 0).await?;
-        self.shelf.pause();
+        self.finish_shelving().await?;
         self.trail().kept = values.split_off(phase.pass.finals.len());
         self.conclude(&phase.pass, values);
         Ok(())

@@ -402,7 +402,6 @@ fn repeats_on_a_disk_of(messages: u64, case: &Case, job: &PlannedJob) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "it was thinned")]
 fn a_short_spell_of_late_messages_costs_no_snapshots() {
     let case = late_until(12);
     let job = case.with_snapshots(100);
@@ -410,7 +409,21 @@ fn a_short_spell_of_late_messages_costs_no_snapshots() {
 }
 
 #[test]
-#[should_panic(expected = "it lost its disk level")]
+fn nor_does_one_pile_that_waits_through_the_whole_loop() {
+    let case = case(|comm, x| {
+        let (late, other) = (select(x.gt(-1e9), 590, 0), 1 - comm.rank());
+        time_loop(600, x, |x, n| {
+            comm.send(full(&[LEN], x), other, 1);
+            send(comm, x, n.lt(8));
+            let x = mix(x, comm.irecv(&zeros(&[LEN]).ty(), other, 1));
+            mix(x, post(comm, n.ge(late) & n.lt(late + 8)))
+        })
+    });
+    let job = case.with_snapshots(100);
+    assert_eq!(repeats_on_a_disk_of(200, &case, &job), job.plan.recomputed_steps);
+}
+
+#[test]
 fn a_job_that_is_thinned_keeps_the_disk_level_that_fits() {
     let case = late_until(600);
     let mut job = case.shelving(3, 40);

@@ -123,7 +123,6 @@ fn a_flipped_bit_is_a_fault_of_the_machine() {
 }
 
 #[test]
-#[should_panic(expected = "it lost a state on disk")]
 fn a_loop_that_stops_just_after_a_state_on_disk_repeats_no_more_than_planned() {
     use ebbtide_model::{add_misfit, input, time_loop_until};
     let case = Case::new(1, &[("u", &[], &[1.0])], |_| {
@@ -138,4 +137,31 @@ fn a_loop_that_stops_just_after_a_state_on_disk_repeats_no_more_than_planned() {
     let each = ebbtide_schedule::Schedule { stored: 0, snapshots: 1, ..stretch }.repeats();
     let first = ebbtide_schedule::Schedule { stored: 0, ..stretch }.repeats();
     assert!(counts.recomputed_steps <= first + each, "it lost a state on disk");
+}
+
+#[test]
+fn ranks_that_stop_anywhere_keep_every_state_on_disk() {
+    use ebbtide_model::*;
+    for stop in 30..60 {
+        let case = Case::new(3, &[("u", &[], &[1.0])], |comm| {
+            let (next, last) = ((comm.rank() + 1) % 3, (comm.rank() + 2) % 3);
+            let u = input("u").read() + comm.rank();
+            comm.send(u, next, 0);
+            let u = time_loop_until(400, u, |u, n| {
+                comm.send(u, next, 0);
+                let u = (u + comm.recv(&u.ty(), last, 0).data).sin();
+                (u, comm.sum(u).lt(1e9) & n.ge(stop))
+            });
+            add_own_misfit(u * comm.recv(&u.ty(), last, 0).data);
+        });
+        let job = case.shelving(2, 20);
+        let local = Local { delays: Some(stop), ..on(&volumes()) };
+        let outcome = case.run(&job, &local).unwrap();
+        assert_eq!(bits(&outcome), bits(&case.outcome().unwrap()));
+        let mut cursor = ebbtide_schedule::Cursor::new(job.plan.phases[1].schedule);
+        cursor.hold(ebbtide_schedule::Holding { groups: u64::MAX, can_write: false });
+        cursor.turn(stop + 1, Vec::new());
+        let planned = cursor.repeats().flatten().count() as u64;
+        assert_eq!(outcome.statistics.recomputed_steps, planned, "at {stop}");
+    }
 }
