@@ -1,6 +1,8 @@
 """Owners keep their results on real nodes that have lost their ledger, or their leader."""
 
+import fcntl
 import json
+import os
 import shutil
 from pathlib import Path
 
@@ -10,6 +12,8 @@ from by_hand import await_up, free_address, kill
 from faults import Cluster
 from harness import MODELS, ask, ebbtide, eventually
 from relay import relay
+
+import ebbtide as eb
 
 
 @pytest.fixture(autouse=True)
@@ -38,6 +42,15 @@ def test_the_embedded_cluster_lists_its_results_after_its_log_is_damaged():
     assert [job["job"] for job in ask("status", dir="embedded")["jobs"]] == [kept["job"]]
     assert gradient(0, dir="embedded")["reused"]
     assert not is_served(removed, dir="embedded")
+
+
+def test_the_embedded_node_keeps_no_file_of_its_starter_open():
+    with open("case.nc", "w") as file:
+        os.set_inheritable(file.fileno(), True)  # As HDF5 opens and locks its files.
+        fcntl.flock(file, fcntl.LOCK_EX)
+        cluster = eb.Cluster(dir="embedded")
+    with cluster, open("case.nc") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_the_last_of_three_nodes_serves_owners_alone(tmp_path):

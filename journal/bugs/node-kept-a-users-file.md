@@ -1,0 +1,15 @@
+# The embedded node kept a user's file locked
+
+**Seen.** A NetCDF file was open in xarray when `eb.submit` started the node. Saving to that file later failed, after
+HDF5 had cut it to no bytes.
+
+**Found by.** A tester of the clients.
+
+**Cause.** HDF5 locks its files, and does not mark them to be closed on exec. The node inherited the lock.
+
+**Fix.** A node that Ebbtide starts gets its three standard streams and no other file. `close_range` would do that in
+one call, but needs Linux 5.11.
+
+**Test.** `test_the_embedded_node_keeps_no_file_of_its_starter_open`.
+
+**Cost.** One listing of a folder when a node starts.
