@@ -11,7 +11,8 @@ depended on the order.
 same work in another order counted as different.
 
 **Fix.** `gist` in the model's crate is a fingerprint of a trace. It ignores the order of independent
-work, of exchanges and sums over ranks, and of the terms of a sum, a product or an extreme, stacked or not. It keeps
+work, of exchanges and sums over ranks, and of the terms of a sum, a product or an extreme, stacked or not, and
+after any work that treats a stack's layers alike, as `std` does. It keeps
 the order of other messages, and of writes to one output. A model with an open order is traced again
 for each such place, and once for all together, and is refused unless the gists agree. A step that
 reorders its dict is compared by gists too.

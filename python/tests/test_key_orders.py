@@ -62,6 +62,10 @@ def drained(eb, x):
         lambda eb, x: first(either(eb, x < 0, x, "uvw", "uwv")),
         lambda eb, x: stacked(eb, x).sum(),
         lambda eb, x: stacked(eb, x).max(axis=0).sum(),
+        lambda eb, x: stacked(eb, x).std(),
+        lambda eb, x: stacked(eb, x).std(axis=0)[1],
+        lambda eb, x: np.sqrt(abs(stacked(eb, x)) * np.array([2.0, 3])).sum(axis=0)[1],
+        lambda eb, x: np.stack([*either(eb, x < 0, x).values()]).var(ddof=1),
         relaxed,
         drained,
     ],
@@ -108,6 +112,14 @@ def nested(x, *, is_first):
         lambda x: stacked(eb, x)[:2].sum(),
         lambda x: stacked(eb, x).at[1].set(0).sum(),
         lambda x: (stacked(eb, x).ravel() * np.arange(6)).sum(),
+        lambda x: stacked(eb, x).std(axis=1)[0],
+        lambda x: (stacked(eb, x) * np.arange(3)[:, None]).std(),
+        lambda x: (stacked(eb, x) - stacked(eb, x)[0]).sum(),
+        lambda x: (lambda s: (s * s[::-1]).sum())(
+            np.stack([*either(eb, x < 0, x, "uvw", "vuw").values()])
+        ),
+        lambda x: (np.stack([*either(eb, x < 0, x).values()]) * np.ones((3, 1))).sum(axis=0)[0],
+        lambda x: (stacked(eb, x) * stacked(eb, x - 5)).sum(),
         paired,
         in_a_step,
         after_no_turn,
@@ -157,3 +169,11 @@ def test_a_step_in_groups_may_go_through_a_dict_that_it_reorders(forward, ranks)
         return forward(model, {"x": np.eye(16)}, ranks=ranks, interpret=True).misfit
 
     assert misfit("vu") == misfit("uv")
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="a trace gives a dict one order")
+def test_a_dict_has_the_order_of_the_branch_that_ran(forward):
+    def model(comm, inputs):
+        eb.add_misfit(first(either(eb, inputs["x"] < 0, inputs["x"] * 1)))
+
+    assert forward(model, {"x": 2.0}, interpret=True).misfit == 16

@@ -100,12 +100,12 @@ impl<'a> Reader<'a> {
     }
 
     fn inst(&mut self, inst: &Inst, depth: usize, effects: &mut Effects) -> u128 {
+        if let Some(stack) = self.stack_of(inst) {
+            self.stacks.insert(inst.outs[0], stack);
+        }
         if let Some(terms) = self.terms_of(inst) {
             self.terms.insert(inst.outs[0], terms);
             return digest(terms);
-        }
-        if let Some(stack) = self.stack_of(inst) {
-            self.stacks.insert(inst.outs[0], stack);
         }
         if let Op::Reduce { axis, .. } = inst.op
             && let Some(stack) = self.stacks.get(&inst.args[0]).filter(|stack| stack.axis == axis)
@@ -174,8 +174,28 @@ impl<'a> Reader<'a> {
             Op::Reshape if whole.len() == 1 => {
                 Some(Stack { axis: 0, filled: whole[0], parts: self.stacks.get(&first)?.parts })
             }
+            Op::Unary(_) | Op::Binary(_) | Op::Reduce { .. } => self.layer_by_layer(inst),
             _ => None,
         }
+    }
+
+    /// Work on one stack that treats all its layers alike gives a stack too.
+    fn layer_by_layer(&self, inst: &Inst) -> Option<Stack> {
+        let shape = |value| &self.recorder.builder.type_of(value).shape;
+        let whole = shape(inst.outs[0]);
+        let (own, stack) = inst.args.iter().find_map(|x| Some((*x, self.stacks.get(x)?)))?;
+        let axis = stack.axis;
+        if shape(own).len() != whole.len() || shape(own)[axis] != whole[axis] {
+            return None;
+        }
+        let is_even = |x| shape(x).iter().rev().nth(whole.len() - 1 - axis).is_none_or(|&n| n == 1);
+        let part = |&x| match x == own {
+            true => Some((true, stack.parts)),
+            false => is_even(x).then(|| (false, self.of(x))),
+        };
+        let args: Vec<_> = inst.args.iter().map(part).collect::<Option<_>>()?;
+        let parts = digest((&inst.op, axis, shape(own), args));
+        Some(Stack { axis, filled: whole[axis], parts })
     }
 
     /// Unless the order of the instruction's terms matters to more than its rounding.
