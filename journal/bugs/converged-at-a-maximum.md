@@ -9,12 +9,16 @@
 **Fix.** Before a calibration ends by itself, each input's cells with no gradient take a short step each way. The gradient there shows which of
 them lead down, and the search goes on from the lowest point along that way. Cells that the cost does not feel keep their values, unless the way down is through a product.
 
-**Test.** `test_a_start_with_no_gradient_is_left_if_it_is_not_the_least`.
+A step of 1e-30 serves a function that saturates in a small unit. For a product that should be negative, one cell's step is turned, and then
+conjugate gradients seek a way in which the cost curves down. If the model fails on one side, the cells are halved until those that it fails at are known.
+If 48 probes do not find them, the end is not called converged.
 
-**Cost.** Two more gradients at the end for each input with such cells, as most fields that a few gauges see have.
+**Test.** Those from `test_a_start_with_no_gradient_is_left_if_it_is_not_the_least` on, in `test_convergence.py`.
 
-**What is left.** A product of two cells of one input, both at zero, is left only if they should have the same sign.
-A cell at which the model fails on one side of zero keeps the others from being tried on that side, unless it has a bound there.
+**Cost.** Four more gradients at the end for each input with such cells, as most fields that a few gauges see have, and more if the cost feels them.
+A large field that rests at zero, and fails below it, needs `bounds` to be called converged.
+
+**What is left.** No number of probes shows that a level point is a least. A way down is missed if six probes do not find it among stiffer terms.
 
 **What failed.** A second tester showed three starts that the first fix missed: a flat field that acts through its differences, a product
 with a prior, and an input whose unit is far below its scale. The step is now uneven, and is shortened where the cost does not climb as a parabola.

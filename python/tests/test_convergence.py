@@ -236,15 +236,41 @@ def test_a_product_with_a_prior_leaves_a_start_with_no_gradient(calibrate):
     assert calibrate(model, {"x": 0.0, "y": 0.0}, wrt=["x", "y"], prior_sigma=3).misfit < 0.01
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="all of an input's cells step at once"
-)
-def test_a_cell_that_fails_below_zero_keeps_no_other_from_going_there(calibrate):
-    def model(comm, inputs):
-        x = inputs["x"][:]
-        eb.add_misfit((x[0] * abs(x[0]) + 4) ** 2 + x[1] ** 2.5)
+def of_cells(cost):
+    return lambda comm, inputs: eb.add_misfit(cost(inputs["x"][:]))
 
-    assert calibrate(model, {"x": np.zeros(2)}).misfit < 1
+
+@pytest.mark.parametrize(
+    ("cost", "settings"),
+    [
+        (lambda x: (x[0] * x[1] + 4) ** 2, {}),
+        (lambda x: (x[0] * x[1] + 4) ** 2, {"prior_sigma": 10}),
+        (lambda x: (x[0] * x[1] + 4) ** 2, {"bounds": ([0, -9, 0, 0, 0], None)}),
+        (lambda x: (x[0] * x[1] + 4) ** 2 + 100 * np.sum(x[2:] ** 2), {}),
+        (lambda x: (x[0] * x[1] + 4) ** 2 + 1e3 * (x[0] + x[1]) ** 2, {}),
+        (lambda x: (x[0] * x[1] * x[2] * x[3] + 4) ** 2, {}),
+        (lambda x: 16 * (2 * np.tanh((1e6 * x[0]) ** 2) - 1) ** 2, {}),
+        (lambda x: (8 * np.tanh((1e12 * x[0]) ** 2) - 3) ** 2 + x[1] ** 2, {}),
+        (lambda x: (9 / (1 + (1e5 * x[0]) ** 2) - 5) ** 2, {"prior_sigma": 1}),
+    ],
+)
+def test_products_and_saturating_functions_leave_a_level_start(calibrate, cost, settings):
+    assert calibrate(of_cells(cost), {"x": np.zeros(5)}, **settings).misfit < 0.01
+
+
+@pytest.mark.parametrize("cells", [2, 500])
+def test_a_cell_that_fails_below_zero_keeps_no_other_from_going_there(calibrate, cells):
+    model = of_cells(lambda x: (x[0] * abs(x[0]) + 4) ** 2 + x[1] ** 2.5)
+    best = calibrate(model, {"x": np.zeros(cells)})
+    assert best.converged and best.misfit < 1e-8
+
+
+def test_cells_that_could_not_be_tried_are_not_called_converged(calibrate):
+    model, start = of_cells(lambda x: x**2.5), {"x": np.zeros(100)}
+    best = calibrate(model, start)
+    assert not best.converged and "`bounds`" in best.reason
+    assert calibrate(model, start, bounds=(0, None)).converged
+    assert calibrate(model, {"x": np.zeros(3)}).converged
 
 
 def test_a_start_with_no_gradient_is_kept_if_it_is_the_least(calibrate):

@@ -14,6 +14,7 @@ from typing import Unpack
 import numpy as np
 
 from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.levels import Level
 from ebbtide.calibration.logbook import Logbook, default_shelf
 from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.optimiser import Optimiser
@@ -29,6 +30,7 @@ from ebbtide.run import Cluster, Options, Place, Progress
 # Once the gradient has fallen to this part of what it was, the steps before tell nothing of it.
 STALE = 1e-12
 STUCK = "no lower cost was found"
+UNTRIED = f"{STUCK}, but the model fails on one side of cells with no gradient: give them `bounds`"
 
 
 def calibrate(
@@ -135,9 +137,9 @@ class Search:
                     self.end = False, "the gradient is too large to follow"
                 elif best.steepness <= enough:
                     # A small part of a very steep first gradient is steep too.
-                    is_least = self._probes.is_least(best)
-                    if is_least and not (way_off := self._probes.off_the_level(best)):
-                        self.end = True, "the gradient has fallen to the tolerance"
+                    level = Level(self._probes, self._terrain.controls, best)
+                    if self._probes.is_least(best) and not (way_off := level.way_off()):
+                        self.end = _verdict(level, "the gradient has fallen to the tolerance")
                     enough = best.steepness / 10
                 if not self.end and done == iterations:
                     self.end = False, "it has run all its iterations"
@@ -146,14 +148,15 @@ class Search:
                     return
                 if way_off:
                     break
-            if not (way_off := way_off or self._probes.off_the_level(best)):
-                self.end = self._why_it_stalled(best)
+            level = Level(self._probes, self._terrain.controls, best)
+            if not (way_off := way_off or level.way_off()):
+                self.end = self._why_it_stalled(best, level)
                 return
             best = way_off
 
-    def _why_it_stalled(self, best: Point) -> tuple[bool, str]:
+    def _why_it_stalled(self, best: Point, level: Level) -> tuple[bool, str]:
         if self._probes.is_least(best):
-            return True, "the cost has stopped falling"
+            return _verdict(level, "the cost has stopped falling")
         if self._failure:
             return False, f"{STUCK}, and the model fails nearby: {self._failure}"
         return False, f"{STUCK}: there may be a kink here, or the `scale` may be far out"
@@ -203,3 +206,7 @@ class Search:
                 f"the optimiser's process ended with status {optimiser.close()}. "
                 "Calibrating again goes on from here"
             ) from error
+
+
+def _verdict(level: Level, reason: str) -> tuple[bool, str]:
+    return (False, UNTRIED) if level.is_in_doubt else (True, reason)

@@ -1,0 +1,145 @@
+"""Trial steps for cells with no gradient at all. Those that act through a square or a product have
+none at zero, whether the cost is least there or greatest."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.objective import Vector
+from ebbtide.calibration.probes import FACTOR, UNEXPLAINED, Probes, is_lower, slope
+from ebbtide.calibration.terrain import Point
+
+Cells = NDArray[np.bool_]
+
+SHORTER_TRIES = 4
+# A step from zero that is short in any unit, so that no function saturates within it.
+TINY = 1e-30
+# At most so many probes seek the cells at which the model fails, and so many a saddle.
+SIFTING_PROBES, SADDLE_PROBES = 48, 6
+
+
+class Level:
+    """The cells of one point that have no gradient."""
+
+    def __init__(self, probes: Probes, controls: Controls, point: Point) -> None:
+        self._probes, self._point, self._is_level = probes, point, point.gradient == 0
+        sizes = [c.start.size for c in controls.each]
+        inputs = np.repeat(np.arange(len(sizes)), sizes)
+        self._inputs = [inputs == each for each in np.unique(inputs[self._is_level])]
+        #: By sign, the cells that no bound and no failure of the model keeps from that side.
+        self._may_go = {
+            1: self._is_level & (point.z < controls.upper),
+            -1: self._is_level & (point.z > controls.lower),
+        }
+        # A field that acts through its differences does not feel an even step, and a penalty on
+        # its roughness resists an uneven one.
+        self._uneven = np.random.default_rng(0).uniform(0.5, 1, inputs.size)
+        #: Whether failures of the model have kept cells from being tried that may not cause them.
+        self.is_in_doubt = False
+        self._last: tuple[Vector, Point | None] = np.zeros(inputs.size), None
+
+    def way_off(self) -> Point | None:
+        """A lower point, if these cells lead to one."""
+        for cells in self._inputs:
+            felt = []
+            for sign in 1, -1:
+                length = self._length_that_runs(cells, sign)
+                even = 1.0 * sign * (self._may_go[sign] & cells)
+                for step in self._uneven * even, even:
+                    short = self._within_a_parabola(step, length)
+                    pull = self._pull(step, short)
+                    if found := self._follow(step, short, pull):
+                        return found
+                    if not pull.any():
+                        break
+                    felt.append((step, short, pull))
+                step = self._uneven * even
+                if found := self._follow(step, TINY, self._pull(step, TINY)):
+                    return found
+            if felt and (found := self._with_mixed_signs(*felt[0])):
+                return found
+        return None
+
+    def _length_that_runs(self, cells: Cells, sign: int) -> float:
+        """If the model fails at any length, the cells that it fails at are kept from this side."""
+        step = sign * self._uneven * (self._may_go[sign] & cells)
+        if not step.any():
+            return self._probes.part
+        for tries in range(SHORTER_TRIES):
+            length = self._probes.part / FACTOR**tries
+            if self._runs(length * step):
+                return length
+        failing, places = [np.flatnonzero(step)], np.arange(step.size)
+        for _ in range(SIFTING_PROBES // 2):
+            if (at := next((i for i, x in enumerate(failing) if x.size > 1), None)) is None:
+                break
+            halves = np.array_split(failing.pop(at), 2)
+            failing += [x for x in halves if not self._runs(length * step * np.isin(places, x))]
+        for each in failing:
+            self._may_go[sign][each] = False
+        rest = length * step * self._may_go[sign]
+        self.is_in_doubt |= any(x.size > 1 for x in failing) or not self._runs(rest)
+        return length
+
+    def _visit(self, step: Vector) -> Point | None:
+        if not np.array_equal(step, self._last[0]):
+            self._last = step, self._probes.visit(self._point, step)
+        return self._last[1]
+
+    def _runs(self, step: Vector) -> bool:
+        is_lost = np.array_equal(self._point.z + step, self._point.z)
+        return is_lost or self._visit(step) is not None
+
+    def _within_a_parabola(self, way: Vector, longest: float) -> float:
+        """A short step's length. A cost that climbs otherwise may have dipped on the way."""
+        point = self._point
+        for tries in range(SHORTER_TRIES):
+            length = longest / FACTOR**tries
+            beyond = self._visit(length * way) or point
+            rise = beyond.cost - point.cost
+            if not is_lower(point, beyond) or slope(beyond, point, beyond) < 3 * rise:
+                break
+        return length
+
+    def _pull(self, step: Vector, length: float) -> Vector:
+        beyond = self._visit(length * step) or self._point
+        return -beyond.gradient * self._is_level
+
+    def _follow(self, step: Vector, length: float, pull: Vector) -> Point | None:
+        """Tries the ways that the `pull` at the end of a step suggests."""
+        pull = self._allowed(pull)
+        is_onward = np.sign(pull) * step > 0
+        ways = [step * is_onward, pull] if is_onward.any() else []
+        # In a product, one factor's step shows which way the other should go.
+        if (others := pull * (step == 0)).any():
+            ways.append(step + others / abs(others).max())
+        for way in (way / abs(way).max() for way in ways):
+            if found := self._probes.step_out(self._point, way, length):
+                return self._visit(found * way)
+        return None
+
+    def _allowed(self, way: Vector) -> Vector:
+        return way * np.where(way > 0, self._may_go[1], self._may_go[-1])
+
+    def _with_mixed_signs(self, step: Vector, length: float, pull: Vector) -> Point | None:
+        """For a product that should be negative. Turning one factor does that, however many it has.
+        Among stiffer terms, conjugate gradients come upon a way in which the cost curves down."""
+        if np.count_nonzero(pull) < 2:
+            return None
+        turned = step * (pull != 0)
+        turned[np.argmax(abs(pull))] *= -1
+        turned = self._allowed(turned)
+        if found := self._follow(turned, length, self._pull(turned, length)):
+            return found
+        is_free = self._may_go[1] & self._may_go[-1]
+        way = residual = is_free * pull / abs(pull).max()
+        for _ in range(SADDLE_PROBES):
+            if not abs(residual).max() > UNEXPLAINED:
+                break
+            step = way / abs(way).max()
+            pull = is_free * self._pull(step, length)
+            if not (curvature := -np.sum(pull * step)) > 0:
+                return self._follow(step, length, pull)
+            last, residual = residual, residual + np.sum(residual * step) * (pull / curvature)
+            way = residual + np.sum(residual * residual) / np.sum(last * last) * way
+        return None
