@@ -17,6 +17,9 @@ their cells and fall. `free` and the vectors follow the input as it is stored.
 
 **Limits.** A NumPy array that a model closes over is refused if it is a map as that is stored, or its
 mask. Any other carries nothing to go by, and is taken to be in the model's layout.
+No rule can do better. With latitudes of 52, 51 and 50, `ds.lat.values - 50` and a sponge that a model makes as `2.0 - np.arange(3)` are the same
+bytes, and only the first must be flipped. A row `ds.w[0]` is likewise `ds.w.sel(lat=52)`, which a model may rightly use as its northern boundary.
+For the same reason a mask that a model makes is refused if it equals a stored one: to take it would let `ds.mask.values` through upside down.
 
 **Test.** In `test_layouts.py`, those from `test_the_bounds_of_a_flipped_coordinate_rise_too` on.
 

@@ -57,18 +57,29 @@ def check_outputs(program: Any, dataset: Dataset) -> None:
         if label.flipped and f"axes of {name}" in notes:
             continue
         own = shape[:-1] if f"gauges in {name}" in notes else shape
-        for length, axis in zip(own, label.order[len(rows) :], strict=False):
+        maps = [x for x in labels if len(x.sides) == 2 and _is_coarser(own, x.model_shape)]
+        for at, (length, axis) in enumerate(zip(own, label.order[len(rows) :], strict=False)):
             if axis in label.flipped or not axis.startswith("dim_"):
                 continue
             for dim, size in flipped.items():
                 # Faces, an interior or a halo, unless it is just as long as some other axis.
                 slack = 0 if length in sizes.values() else min(size // 4, 2)
-                if abs(length - size) <= slack:
+                is_coarser = len(own) - at <= 2 and any(x.order[at - len(own)] == dim for x in maps)
+                if is_coarser or abs(length - size) <= slack:
                     raise InputError(
                         f"the output `{name}` has an axis of {length} that may run along `{dim}`, "
                         "which is stored from high to low, and would then come back upside down: "
                         f"name its axes with `eb.label_output({name!r}, dims=...)`"
                     )
+
+
+def _is_coarser(shape: tuple[int, ...], of_map: tuple[int, ...]) -> bool:
+    """Whether it has both sides of a map over one factor. A short list would fit some large one."""
+    sides = [*zip(shape[-2:], of_map[-2:], strict=True)] if len(shape) > 1 else []
+    return any(
+        all(abs(ours * factor - theirs) < factor for ours, theirs in sides)
+        for factor in range(2, min((ours for ours, _ in sides), default=0) + 1)
+    )
 
 
 def _read_by(program: Any, dataset: Dataset) -> list[str]:

@@ -484,7 +484,36 @@ def test_a_gauge_is_in_the_cell_whose_bounds_hold_it(way):
     assert (placed.rows.tolist(), placed.columns.tolist()) == ([1, 2, 2], [1, 1, 2])
 
 
+@pytest.mark.parametrize(
+    "make", [lambda h: h[::2, ::2], lambda h: h[:15, :12].reshape(5, 3, 4, 3).mean(axis=(1, 3))]
+)
+def test_a_map_that_is_coarser_both_ways_needs_dims(forward, make):
+    def run(stored, *dims):
+        def model(comm, inputs):
+            eb.record("out", make(inputs["h"][...]))
+            eb.record("table", eb.ones((8, 3)))
+            if dims:
+                eb.label_output("out", dims=dims)
+
+        return forward(model, stored, interpret=True).outputs["out"]
+
+    h = np.arange(16 * 13.0).reshape(16, 13)
+    sea = xr.Dataset({"h": (("lat", "lon"), h)}, {"lat": np.arange(16.0)})
+    assert_array_equal(run(sea), make(h))
+    assert_array_equal(run(sea.isel(lat=BACK), "y", "x"), make(h)[BACK])
+    with pytest.raises(eb.InputError, match="may run along `lat`"):
+        run(sea.isel(lat=BACK))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what its axes are")
+@pytest.mark.parametrize("make", [lambda h: h[2:-2], lambda h: h.reshape(4, 10).sum(axis=1)])
+def test_a_short_output_with_no_dims_runs_the_way_of_the_file(forward, make):
+    stored = TALL.isel(lat=BACK)
+    result = forward(lambda _, i: eb.record("out", make(i["h"][...])), stored, interpret=True)
+    assert_array_equal(result.outputs["out"], make(stored.h.values))
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may be a table of that shape")
 def test_a_coarser_map_with_no_dims_runs_the_way_of_the_file(forward):
     def model(comm, inputs):
         eb.record("out", inputs["h"][:, :2].reshape(4, 2, 2).sum(axis=1))
@@ -571,3 +600,17 @@ def test_a_model_to_which_a_sections_order_is_no_matter_is_not_refused():
 def test_a_models_own_mask_may_mirror_an_inputs():
     sponge = np.repeat([[1.0], [1], [0]], 4, axis=1)
     eb.trace(lambda _, i: eb.add_misfit(i["h"] * sponge), SOUTHWARDS.assign(wet=SOUTHWARDS.h > 3))
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may mean the first column")
+def test_the_surface_of_a_transposed_section_is_found(forward):
+    assert forward(surface, SECTION.transpose(), interpret=True).misfit == 6
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may be a list of as many")
+def test_a_zonal_mean_with_no_dims_runs_the_way_of_the_file(forward):
+    def model(comm, inputs):
+        eb.record("mean", inputs["h"][...].mean(axis=1))
+
+    stored = TALL.isel(lat=BACK)
+    assert_array_equal(forward(model, stored, interpret=True).outputs["mean"], stored.h.mean("lon"))
