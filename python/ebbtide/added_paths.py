@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from importlib import import_module
 from importlib.abc import Loader
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -39,15 +39,27 @@ class _Added:
 class AddedPaths:
     def __init__(self) -> None:
         self._file, self._source = Path(), b""
-        #: By the id of an import, its spec and the modules that it holds though they have made way.
+        #: By the id of an import, its spec and the modules that it got, which may have made way.
         self._held: dict[int, tuple[Any, Modules]] = {}
         self._by_file: dict[Path, _Added] = defaultdict(_Added)
         #: By its file, each module that has made way, with the others from its folder.
         self._idle: dict[str, Modules] = {}
         #: Those that must add their folders again, at the line that imports them.
         self._waiting: Modules = {}
+        #: For each model, the files that Python has looked for and found while it ran.
+        self._found: dict[tuple[Path, bytes], set[str]] = defaultdict(set)
+        #: The user's modules that were there when it last began, or that had made way.
+        self._earlier: list[ModuleType] = []
         #: While a model runs, the path and the modules that it began with.
         self._before: tuple[list[str], set[str]] | None = None
+
+    def note_held(self) -> None:
+        """Call it before any module makes way."""
+        known = homes()
+        for importer in (sys.modules[name] for name in known):
+            held = self._held.setdefault(id(importer.__spec__), (importer.__spec__, {}))[1]
+            for name in imports_of(importer) & known.keys():
+                held.setdefault(name, sys.modules[name])
 
     def turn_to(self, file: Path, source: bytes) -> None:
         last, is_other_folder = self._by_file[self._file], file.parent != self._file.parent
@@ -68,23 +80,26 @@ class AddedPaths:
             names -= set() if is_edit else with_importers((own.keys() - names) | beside)
             family = {name: sys.modules[name] for name in names}
             self._idle |= {os.path.realpath(file_of(x)): family for x in family.values()}
-        for importer in (sys.modules[name] for name in known if own):
-            held = self._held.setdefault(id(importer.__spec__), (importer.__spec__, {}))[1]
-            for name in imports_of(importer) & own.keys():
-                held.setdefault(name, sys.modules[name])
         gone = with_importers({*own}) if is_other_folder else {*own}
         last.modules = {k: x for k, x in last.modules.items() if k not in sys.modules} | take(gone)
         if is_edit:
             last.modules = {}
 
+    def kept(self) -> set[str]:
+        """The modules that are there from the last run of this very model."""
+        modules = self._by_file[self._file].modules
+        return {name for name in modules if sys.modules.get(name) is modules[name]}
+
     def begin(self) -> None:
         self._before = [*sys.path], {*sys.modules}
         for name, module in self._by_file[self._file].modules.items():
             sys.modules.setdefault(name, module)
-        used = imported_by(self._source)
-        adders = {name for name in used if any(_lost_entries(sys.modules[name]))}
-        tops = {name.partition(".")[0] for name in with_importers(adders) & used}
-        self._waiting = take({name for name in used if name.partition(".")[0] in tops})
+        known = homes()
+        self._earlier = [sys.modules[name] for name in known]
+        self._earlier += (x for family in self._idle.values() for x in family.values())
+        adders = {name for name in known if any(_lost_entries(sys.modules[name]))}
+        tops = {name.partition(".")[0] for name in with_importers(adders)}
+        self._waiting = take({name for name in known if name.partition(".")[0] in tops})
         sys.meta_path.insert(0, self)
 
     def check_held(self) -> None:
@@ -101,11 +116,26 @@ class AddedPaths:
                             f"would get {now}. Call `importlib.reload` on `{importer}`"
                         )
 
+    def check_found(self) -> None:
+        """Python does not look for a module that it has, though the path now leads to another."""
+        found = self._found[self._file, self._source]
+        for name in sorted(x for x in imported_by(self._source, set()) if "." not in x):
+            had = os.path.realpath(file_of(module := sys.modules[name]))
+            if module not in self._earlier or module.__name__ != name:
+                found.add(had)  # It may have been put there on purpose.
+            spec = None if had in found else PathFinder.find_spec(name)
+            if spec and spec.origin and (due := os.path.realpath(spec.origin)) != had:
+                raise InputError(
+                    f"this Python has imported {had} as `{name}`, but this model would get {due}. "
+                    f"Call `importlib.reload` on `{name}`, and on what imports from it"
+                )
+
     def end(self) -> None:
         for name, module in self._waiting.items():
             sys.modules.setdefault(name, module)
         self._waiting = {}
         if self._before:
+            self.note_held()
             added, new = self._by_file[self._file], Counter(sys.path) - Counter(self._before[0])
             added.entries = [*(x for x in added.entries if x in self._before[0]), *new.elements()]
             added.modules |= {name: sys.modules[name] for name in self.names()}
@@ -132,11 +162,13 @@ class AddedPaths:
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         if name in self._waiting and not target:
             return ModuleSpec(name, _AddingAgain(self._waiting))
-        if target or not self._idle:
+        if target:
             return None
         finders = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
         spec = next(filter(None, (finder.find_spec(name, path) for finder in finders)), None)
-        family = self._idle.get(os.path.realpath(spec.origin or ""), {}) if spec else {}
+        file = os.path.realpath(spec.origin) if spec and spec.origin else ""
+        self._found[self._file, self._source].add(file)
+        family = self._idle.get(file, {})
         return ModuleSpec(name, _Again(family)) if name in family else spec
 
 

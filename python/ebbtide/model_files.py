@@ -30,6 +30,13 @@ NAME = "__model__"
 TURN = threading.RLock()
 
 
+def check_edits(source: bytes, near: set[str]) -> None:
+    """Refuses code that imports an edited module, at any remove and from any folder."""
+    note_imported()
+    for name in sorted(imported_by(source, near)):
+        require_unedited(sys.modules[name])
+
+
 class _Folders:
     def __init__(self) -> None:
         #: That of the last model, and whether it is on `sys.path` only for that.
@@ -40,6 +47,7 @@ class _Folders:
         self._paths, self._source = AddedPaths(), b""
 
     def enter(self, file: Path, source: bytes) -> None:
+        self._paths.note_held()
         if (folder := str(file.parent)) != self.present:
             if self.is_added and self.present in sys.path:
                 sys.path.remove(self.present)
@@ -47,24 +55,24 @@ class _Folders:
             self.present, self.is_added = folder, folder not in map(os.path.realpath, sys.path)
         self._paths.turn_to(file, source)
         own = self.aside.pop(folder, {})
-        self.displaced |= take(with_importers(rivals(folder)) | (own.keys() & sys.modules.keys()))
+        others = rivals(folder) - self._paths.kept()
+        self.displaced |= take(with_importers(others) | (own.keys() & sys.modules.keys()))
         sys.modules.update(own)
         sys.path[:] = [folder, *(each for each in sys.path if each != folder)]
         self._paths.begin()
         importlib.invalidate_caches()
-        note_imported()
         self._source = source
         self._check_edits()
 
     def finish(self) -> None:
         if self._source:
             self._paths.check_held()
+            self._paths.check_found()
             self._check_edits()
 
     def _check_edits(self) -> None:
         own = {name for name, at in homes().items() if Path(at).is_relative_to(self.present)}
-        for name in sorted((own | self._paths.names()) & imported_by(self._source)):
-            require_unedited(sys.modules[name])
+        check_edits(self._source, own | self._paths.names())
 
     def leave(self) -> None:
         self._paths.end()

@@ -11,17 +11,17 @@ from typing import Any
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.edits import require_unedited
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import claim_threads
 from ebbtide.layouts import check_outputs, check_sections, check_traced_sections
-from ebbtide.model_files import one_file_at_a_time, run_file
+from ebbtide.model_files import check_edits, one_file_at_a_time, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import check_looks
 from ebbtide.tracing.passes import Passes
+from ebbtide.user_modules import homes, neighbours
 
 
 class TracedModel(Summarised):
@@ -164,7 +164,8 @@ def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:
 
 def _imported(name: str) -> Any:
     try:
-        require_unedited(module := importlib.import_module(name))
+        module = importlib.import_module(name)
+        check_edits(f"import {name}".encode(), neighbours(homes().get(name, "")))
         return module
     except ModuleNotFoundError as error:
         if not f"{name}.".startswith(f"{error.name}."):

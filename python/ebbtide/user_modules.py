@@ -76,13 +76,17 @@ def with_importers(names: set[str]) -> set[str]:
     return names
 
 
-def imported_by(source: bytes) -> set[str]:
-    """The user's modules that some code imports, at any remove, each with its whole package."""
+def imported_by(source: bytes, near: set[str] | None = None) -> set[str]:
+    """The user's modules that some code imports, at any remove, each with its whole package. Code
+    that imports by name may get any, or else those that are `near` and those that it mentions."""
     known, found, queue = homes(), set[str](), [source]
     for text in queue:
-        if re.search(rb"\b(import_module|__import__)\b", text):  # It may name any of them.
-            return {*known}
-        tops = {name.partition(".")[0] for name in _imports(text)}
+        names = {*_imports(text)}
+        if re.search(rb"\b(import_module|__import__)\b", text):
+            if near is None:
+                return {*known}
+            names |= near | {*re.findall(r"""["'](\w+)""", text.decode(errors="replace"))}
+        tops = {name.partition(".")[0] for name in names}
         more = {name for name in known if name.partition(".")[0] in tops} - found
         found |= more
         queue += (_read(file_of(sys.modules[name])) for name in more)

@@ -21,8 +21,9 @@ def cases(forward, tmp_path, monkeypatch):
         return lambda name: forward(f"{tmp_path / name}:f", {}, interpret=True).misfit
 
     yield write
-    for name in {"laws", "paths", "physics"} & sys.modules.keys():
-        del sys.modules[name]
+    for name in [*sys.modules]:
+        if name.partition(".")[0] in ("laws", "paths", "physics", "plots"):
+            del sys.modules[name]
 
 
 @pytest.mark.parametrize(
@@ -130,3 +131,101 @@ def test_a_neighbours_folder_is_added_again_where_it_is_imported(cases, model, p
     neighbour = sys.modules["paths"]
     assert [run("n.py"), run("m.py")] == [3, 3]
     assert sys.modules["paths"] is neighbour
+
+
+@pytest.mark.parametrize(
+    ("model", "line", "helper"),
+    [
+        ("physics.model", "from .laws import K", "physics/laws.py"),
+        ("physics.model", "from laws import K", "laws.py"),
+        ("physics.model", "from physics import K", "physics/__init__.py"),
+        ("physics.model", "from paths import K", "laws.py"),
+        ("elsewhere/model.py", "from laws import K", "laws.py"),
+    ],
+)
+def test_an_edit_to_a_helper_is_noticed_wherever_it_is(
+    cases, forward, tmp_path, monkeypatch, model, line, helper
+):
+    monkeypatch.chdir(tmp_path)
+    sys.path.append(str(tmp_path))
+    file = model if model.endswith(".py") else "physics/model.py"
+    cases({file: line, "paths.py": "from laws import K", helper: "K = 2.0", "plots.py": ""})
+    importlib.import_module("plots")
+    cases({"plots.py": "# Edited, but no part of the model"})
+    assert forward(f"{model}:f", {}, interpret=True).misfit == 2
+    cases({helper: "K = 3.0"})
+    with pytest.raises(eb.InputError, match=f"{helper} has been edited"):
+        eb.trace(f"{model}:f", {})
+
+
+def test_a_neighbour_holds_another_models_version_after_a_third_has_run(cases):
+    models = {f"a/m{k}.py": adds(f"v{k}") + "from physics import K" for k in "23"}
+    laws = {f"a/v{k}/laws.py": f"K = {k}.0" for k in "23"}
+    run = cases(models | laws | {"a/physics.py": "from laws import K", "b/m.py": "K = 7.0"})
+    assert [run("a/m2.py"), run("b/m.py")] == [2, 7]
+    with pytest.raises(eb.InputError, match="for another model"):
+        run("a/m3.py")
+
+
+def test_a_module_that_shadows_a_neighbour_stays_with_its_model(cases):
+    models = dict.fromkeys(["a/m.py", "a/n.py", "b/m.py"], "import paths\nfrom laws import K")
+    laws = {"a/laws.py": "K = 9.0", "a/v/laws.py": "K = 2.0", "b/v/laws.py": "K = 3.0"}
+    run = cases(models | laws | dict.fromkeys(["a/paths.py", "b/paths.py"], adds("v")))
+    assert [*map(run, ["a/m.py", *models])] == [2, 2, 2, 3]
+
+
+def test_a_neighbour_does_not_pass_for_the_module_that_a_model_puts_first(cases):
+    models = {"m.py": "from laws import K", "n.py": adds("v") + "from laws import K"}
+    run = cases(models | {"laws.py": "K = 2.0", "v/laws.py": "K = 3.0"})
+    assert run("m.py") == 2
+    with pytest.raises(eb.InputError, match="but this model would get"):
+        run("n.py")
+    importlib.reload(sys.modules["laws"])
+    assert run("n.py") == 3
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        adds("v") + "import laws\nsys.path.pop(0)",
+        "import physics\nsys.modules['laws'] = physics",
+        "import importlib.util as u\nspec = u.spec_from_file_location('laws', here / 'v/laws.py')\n"
+        "spec.loader.exec_module(sys.modules.setdefault('laws', u.module_from_spec(spec)))",
+    ],
+)
+def test_a_model_may_choose_a_module_that_its_path_does_not_lead_to(cases, lines):
+    laws = {"laws.py": "K = 2.0", "v/laws.py": "K = 3.0", "physics.py": "K = 3.0"}
+    run = cases(laws | {"m.py": f"{lines}\nfrom laws import K"})
+    assert [run("m.py"), run("m.py"), run("m.py")] == [3, 3, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the neighbour is not run again")
+def test_a_neighbour_puts_first_a_folder_that_is_on_the_path_already(cases):
+    plain = "import paths\nfrom laws import K"
+    models = {"m.py": plain, "n.py": adds("v3") + adds("v2") + plain, "paths.py": adds("v3")}
+    run = cases(models | {f"v{k}/laws.py": f"K = {k}.0" for k in "23"})
+    assert [run("m.py"), run("n.py")] == [3, 3]
+
+
+def calm_and_storm(cases):
+    models = dict.fromkeys(
+        ["calm/m.py", "storm/m.py"], "sys.path.append(str(here / '../src'))\nfrom physics import K"
+    )
+    laws = {"src/laws.py": "K = 2.0", "storm/laws.py": "K = 3.0"}
+    run = cases(models | laws | {"src/physics.py": "from laws import K"})
+    assert run("calm/m.py") == 2
+    return run
+
+
+def test_a_shared_default_does_not_pass_for_a_cases_own_module(cases):
+    run = calm_and_storm(cases)
+    with pytest.raises(eb.InputError, match="but this model would get"):
+        run("storm/m.py")
+    for name in "laws", "physics":
+        importlib.reload(sys.modules[name])
+    assert run("storm/m.py") == 3
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="the user may have set values in it")
+def test_a_case_may_replace_a_shared_default_that_another_has_used(cases):
+    assert calm_and_storm(cases)("storm/m.py") == 3

@@ -100,6 +100,8 @@ except eb.InputError as error:
 print(sys.modules["params"].DRAG)
 """
 NO_RECORD = pytest.mark.xfail(strict=True, reason="nothing has kept what the file held")
+COMPUTED = "pathlib.Path('params.py').write_text('DRAG = 1.0 + 2')"
+FORK = "import os\nif os.fork(): os._exit(os.wait()[1] > 0)"
 
 
 @pytest.mark.parametrize(
@@ -109,7 +111,9 @@ NO_RECORD = pytest.mark.xfail(strict=True, reason="nothing has kept what the fil
         ("import ebbtide as eb, params; edit()", True),
         ("import params, ebbtide as eb; edit()", True),
         ("import params; edit(); import ebbtide as eb", False),
-        pytest.param("import params; edit(); import ebbtide as eb", True, marks=NO_RECORD),
+        ("import params; edit(); import ebbtide as eb", True),
+        (f"import params, time; edit(); time.sleep(0.1); {FORK}\nimport ebbtide as eb", True),
+        ("edit(); import params, ebbtide as eb", True),
         ("import ebbtide as eb; edit(); import params", False),
         ("edit(); import params, ebbtide as eb; pathlib.Path('params.py').touch()", False),
     ],
@@ -124,6 +128,22 @@ def test_an_edit_before_the_first_run_is_noticed(tmp_path, steps, is_uncached):
         steps.find("edit") > steps.find("params")
     )
     assert said.stdout.endswith("3.0\n")
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_uncached"),
+    [
+        ("import params, ebbtide as eb", True),
+        (f"{COMPUTED}; import params, ebbtide as eb", False),
+        (f"import ebbtide as eb; {COMPUTED}; import params", True),
+        pytest.param(f"{COMPUTED}; import params, ebbtide as eb", True, marks=NO_RECORD),
+    ],
+)
+def test_a_file_that_is_written_before_its_import_is_not_refused(tmp_path, steps, is_uncached):
+    for name, text in {"model": MODEL, "params": "DRAG = 4.0 - 1", "late": "LIFT = 1.0"}.items():
+        (tmp_path / f"{name}.py").write_text(text)
+    command = sys.executable, "-c", EDITS.format(steps=steps, is_uncached=is_uncached)
+    assert subprocess.check_output(command, cwd=tmp_path, text=True) == "3.0\n"
 
 
 @pytest.mark.parametrize("imports", ["", "import params"])
