@@ -1,12 +1,13 @@
 //! Local disk that is used only to save time. Whoever reads from it checks what comes back.
 
+use crate::queue::Annex;
 use rustix::fs::{Advice, StatVfs};
 use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 /// With less than this free, the store may be refusing work, and a volume gives up all it holds.
 const SCARCE_BYTES: u64 = 256 << 20;
@@ -31,23 +32,37 @@ pub struct Allotment {
     pub volume: Arc<dyn Volume>,
     most_bytes: u64,
     spared_bytes: u64,
-    is_used: AtomicBool,
+    /// Where what it holds ends.
+    end: AtomicU64,
+    /// Late messages that share its cap, and come first.
+    annex: Option<Arc<Annex>>,
     has_given_way: AtomicBool,
 }
 
 impl Allotment {
     /// With no `most_bytes`, it stops growing once half of the space that was free is gone, whoever
     /// has taken it. What the volume holds already counts as free.
-    pub fn new(volume: Arc<dyn Volume>, most_bytes: Option<u64>, held_bytes: u64) -> Self {
+    fn new(volume: Arc<dyn Volume>, most_bytes: Option<u64>, held_bytes: u64) -> Self {
         let free = volume.free_bytes().saturating_add(held_bytes);
         let room = Self::room(free, most_bytes.is_some());
         Self {
             volume,
             most_bytes: room.min(most_bytes.unwrap_or(u64::MAX)),
             spared_bytes: free - room,
-            is_used: (held_bytes > 0).into(),
+            end: held_bytes.into(),
+            annex: None,
             has_given_way: false.into(),
         }
+    }
+
+    /// For payloads, which get what late messages leave of the user's cap.
+    pub(crate) fn for_payloads(
+        volume: Arc<dyn Volume>,
+        annex: Arc<Annex>,
+        held_bytes: u64,
+    ) -> Self {
+        let usual = Self::new(volume, annex.most_bytes, held_bytes);
+        Self { annex: Some(annex), ..usual }
     }
 
     /// For snapshots, without which a job repeats more steps than it may. They take no more than
@@ -71,18 +86,25 @@ impl Allotment {
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let len = bytes.len() as u64;
         let is_full = self.volume.free_bytes().saturating_sub(len) < self.spared_bytes;
-        if is_full || offset + len > self.most_bytes || self.has_given_way() {
+        let end = offset + len;
+        if is_full || end > self.most_bytes || self.passes_cap(end) || self.has_given_way() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.is_used.store(true, SeqCst);
+        self.end.fetch_max(end, SeqCst);
         self.volume.write(offset, bytes)
     }
 
-    /// Empties the volume for good if its disk is nearly full. To be called now and then.
+    fn passes_cap(&self, end: u64) -> bool {
+        self.annex.as_ref().is_some_and(|annex| annex.would_pass_cap(end))
+    }
+
+    /// Empties the volume for good if its disk is nearly full, or late messages need its room. To
+    /// be called now and then.
     pub fn give_way(&self) {
-        if self.is_used.load(SeqCst) && self.volume.free_bytes() < SCARCE_BYTES {
+        let end = self.end.load(SeqCst);
+        if end > 0 && (self.volume.free_bytes() < SCARCE_BYTES || self.passes_cap(end)) {
             self.has_given_way.store(true, SeqCst);
-            self.is_used.store(false, SeqCst);
+            self.end.store(0, SeqCst);
             self.volume.clear();
         }
     }

@@ -125,8 +125,8 @@ impl Worker {
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
         let shelves =
             snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes)));
-        let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
-            .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
+        let is_keeping = plan.keeps_payloads && placement.iter().any(|other| *other != worker);
+        let shelved = pieces.iter().map(|it| plan.shelf_bytes(it.snapshot_bytes.iter().copied()));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
         let stored_bytes = stored.sum::<u64>() as usize;
         let config = comm::Config {
@@ -136,10 +136,12 @@ impl Worker {
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
                 .then(|| RecordLimits { bytes: RECORD_BYTES, disk: disk.clone() }),
             disk: disk.clone(),
+            disk_bytes: disk_bytes.map(|all| all.saturating_sub(shelved.sum())),
             placement,
             worker,
         };
         let exchange = Exchange::new(config, scheduler.clone(), transport);
+        let keeper = is_keeping.then(|| Keeper::new(keeping(plan, &pieces, payloads), &exchange));
         let inputs = inputs.clone();
         let around = Arc::new(Surroundings {
             plan: plan.clone(),
@@ -348,13 +350,7 @@ impl Task {
     }
 }
 
-fn keeping(
-    plan: &Plan,
-    pieces: &[Piece],
-    volume: Option<Arc<dyn Volume>>,
-    disk_bytes: Option<u64>,
-) -> Keeping {
-    let shelved = pieces.iter().map(|piece| plan.shelf_bytes(piece.snapshot_bytes.iter().copied()));
+fn keeping(plan: &Plan, pieces: &[Piece], volume: Option<Arc<dyn Volume>>) -> Keeping {
     let fingerprints: Vec<_> = pieces.iter().map(|piece| piece.fingerprint).collect();
     Keeping {
         steps: plan.reversed_steps(),
@@ -362,7 +358,6 @@ fn keeping(
         ranks: pieces.iter().map(|piece| piece.rank).collect(),
         memory_bytes: pieces.iter().map(|piece| piece.keeping_bytes).sum(),
         volume,
-        disk_bytes: disk_bytes.map(|all| all.saturating_sub(shelved.sum())),
         identity: blake3::hash(fingerprints.as_flattened()).into(),
     }
 }

@@ -10,6 +10,8 @@ use twox_hash::XxHash3_64;
 
 pub(crate) struct Annex {
     disk: Arc<dyn Disk>,
+    /// The user's cap.
+    pub most_bytes: Option<u64>,
     /// The start and the end of each stretch that is needed no longer. No two touch.
     holes: Mutex<BTreeMap<u64, u64>>,
     /// What it has taken of the disk, and how much of that is in use.
@@ -26,19 +28,24 @@ pub(super) struct Extent {
 }
 
 impl Annex {
-    pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
+    pub fn new(disk: Arc<dyn Disk>, most_bytes: Option<u64>) -> Arc<Self> {
         let (holes, taken_bytes, used_bytes, failure) = Default::default();
-        Arc::new(Self { disk, holes, taken_bytes, used_bytes, failure })
+        Arc::new(Self { disk, most_bytes, holes, taken_bytes, used_bytes, failure })
     }
 
     pub fn taken_bytes(&self) -> u64 {
         self.taken_bytes.load(Relaxed)
     }
 
+    pub fn would_pass_cap(&self, other_bytes: u64) -> bool {
+        self.most_bytes.is_some_and(|most| self.taken_bytes() + other_bytes > most)
+    }
+
     /// Whether it uses more than it leaves.
     pub fn is_crowded(&self) -> bool {
         let used = self.used_bytes.load(Relaxed);
-        used > 0 && 2 * used > self.disk.free_bytes().saturating_add(self.taken_bytes())
+        let room = || self.disk.free_bytes().saturating_add(self.taken_bytes());
+        used > 0 && 2 * used > room().min(self.most_bytes.unwrap_or(u64::MAX))
     }
 
     /// Once there is one, a queue may have overlooked a message, so no rank may act on what it found.
@@ -55,13 +62,24 @@ impl Annex {
         let offset = match self.take_hole(len as u64) {
             _ if len == 0 => 0,
             Some(offset) => self.disk.replace(offset, bytes)?,
-            None => {
-                self.taken_bytes.fetch_add(len as u64, Relaxed);
-                self.disk.append(bytes)?
-            }
+            None => self.append(bytes)?,
         };
         self.used_bytes.fetch_add(len as u64, Relaxed);
         Ok(Extent { offset, len })
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        let len = bytes.len() as u64;
+        let taken_bytes = self.taken_bytes.fetch_add(len, Relaxed) + len;
+        if let Some(most_bytes) = self.most_bytes.filter(|&most| taken_bytes > most) {
+            _ = self.failure.set(Fault::Capped { most_bytes });
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        self.disk.append(bytes).inspect_err(|error| {
+            if ebbtide_persist::is_full(error) {
+                _ = self.failure.set(Fault::Crowded { taken_bytes });
+            }
+        })
     }
 
     pub(super) fn read(&self, offset: u64, bytes: &mut [u8], checksum: u64) -> io::Result<()> {

@@ -276,7 +276,7 @@ mod tests {
     }
 
     fn annex() -> Arc<Annex> {
-        Annex::new(Arc::new(FileDisk::new(std::env::temp_dir())))
+        Annex::new(Arc::new(FileDisk::new(std::env::temp_dir())), None)
     }
 
     #[test]
@@ -289,6 +289,19 @@ mod tests {
             }
             assert!(queue.pages.iter().count() <= most_pages, "{}", queue.pages.iter().count());
         }
+    }
+
+    /// A known limit: no budget is charged for the index.
+    #[test]
+    #[should_panic(expected = "its index outgrows its room")]
+    fn the_index_of_a_queue_on_disk_keeps_within_its_room() {
+        let (mut queue, annex, room) = (Queue::default(), annex(), 16 << 10);
+        for step in 0..20_000 {
+            queue.push(message(step, 1));
+            queue.keep_within(room, &annex);
+        }
+        let index = queue.pages.iter().count() * (size_of::<Page>() + size_of::<pages::Entry>());
+        assert!(index <= room, "its index outgrows its room");
     }
 
     #[test]

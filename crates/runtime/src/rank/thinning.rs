@@ -41,13 +41,14 @@ impl Timeline {
         self.trails.iter_mut().for_each(|trail| trail.snapshots.truncate(1));
     }
 
-    /// Leaves the schedules alone if their messages take at most half of what each disk has for them.
+    /// Leaves the schedules alone if their messages take at most half of what each disk has for them,
+    /// and of each worker's cap.
     pub async fn fit_snapshots_to_disks(&mut self, plans: &[PhasePlan]) -> Result<(), Stop> {
         let planned = most_snapshots(plans);
         if planned <= FEWEST {
             return Ok(());
         }
-        let Crowding { snapshot_bytes, all_bytes, taken_bytes, worker, neighbours } =
+        let Crowding { snapshot_bytes, all_bytes, taken_bytes, most_bytes, worker, neighbours } =
             self.machine.link.0.crowding();
         let totals = self.confer(&[snapshot_bytes as f64, self.has_shed.into()]).await?;
         let has_any_shed = totals[1] > 0.0;
@@ -62,7 +63,12 @@ impl Timeline {
         let here = || totals.chunks(3).zip(&neighbours).filter(|(_, is_near)| **is_near);
         let [each, all, taken] = [0, 1, 2].map(|i| here().map(|(it, _)| it[i]).sum::<f64>());
         let room = (self.machine.around.disk.free_bytes() as f64 + taken) / 2.0;
-        let lacks_room = |snapshots: u64| f64::from((snapshots as f64 * each).min(all) > room);
+        let own = &totals[3 * worker..];
+        let limits = [(each, all, room), (own[0], own[1], most_bytes as f64 / 2.0)];
+        let lacks_room = |snapshots: u64| {
+            let passes = |&(each, all, room): &_| f64::min(snapshots as f64 * each, all) > room;
+            f64::from(limits.iter().any(passes))
+        };
 
         let choices = (0..CHOICES).map(count).chain([planned]);
         let lacking = self.confer(&Vec::from_iter(choices.map(lacks_room))).await?;

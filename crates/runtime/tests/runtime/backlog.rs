@@ -1,6 +1,7 @@
 //! Messages that are received late: planned for, measured, and held to the budget.
 
 use crate::{Case, bits};
+use ebbtide_comm::Disk;
 use ebbtide_comm::testing::SmallDisk;
 use ebbtide_model::*;
 use ebbtide_runtime::{Error, Goal, Local, Options, Outcome, Plan, PlannedJob, prepare};
@@ -380,6 +381,58 @@ fn a_delay_that_fits_neither_memory_nor_disk_is_refused_first_or_runs() {
         let ending = case.run(&job, &Local { disk, ..Local::default() });
         assert!(!matches!(ending, Err(Error::Full(_))), "it lacks the disk");
     }
+}
+
+#[test]
+fn a_job_whose_late_messages_fill_the_disk_is_told_so() {
+    let case = late_by_its_data();
+    let (job, disk) = (case.prepare(Some(2 * PILE_BYTES)), SmallDisk::new(PILE_BYTES, PILE_BYTES));
+    let ending = case.run(&job.unwrap(), &Local { disk: Some(disk), ..Local::default() });
+    let Err(Error::Full(why)) = ending else { panic!("{ending:?}") };
+    assert!(why.contains("late messages need 1.") && why.contains("MiB or more"), "{why}");
+}
+
+#[test]
+fn late_messages_keep_to_the_cap_on_the_disk() {
+    let case = late_until(600);
+    let (expected, mut job) = (bits(&case.outcome().unwrap()), case.with_snapshots(100));
+    let mut run = |messages: u64, workers| {
+        let each = messages * 8 * LEN as u64;
+        job.plan.disk_bytes = Some(each);
+        // It claims to have room, and fails once it has more than the cap and a little record.
+        let disk = Some(SmallDisk::new(u64::MAX, 2 * each + LEN as u64));
+        let outcome = case.run(&job, &Local { disk, workers, ..Local::default() })?;
+        assert_eq!(bits(&outcome), expected);
+        Ok(outcome.statistics.recomputed_steps - job.plan.recomputed_steps)
+    };
+    assert_eq!(run(2000, 1), Ok(0));
+    assert!(run(100, 1).unwrap() > 0 && run(100, 2).unwrap() > 0);
+    assert!(matches!(run(0, 1), Err(Error::TooLarge(why)) if why.contains("Raise `--disk`")));
+}
+
+#[test]
+fn kept_payloads_leave_late_messages_their_part_of_the_cap() {
+    let case = case(|comm, x| {
+        let (late, other) = (select(x.gt(-1e9), 4, 0), 1 - comm.rank());
+        time_loop(STEPS, x, |x, n| {
+            comm.send((x * arange(LEN)).sin(), other, 1);
+            send(comm, x, n.ge(40) & (n + late).lt(STEPS));
+            let x = mix(x, comm.irecv(&zeros(&[LEN]).ty(), other, 1));
+            mix(x, post(comm, n.ge(late + 40)))
+        })
+    });
+    let (mut job, volumes) = (case.keeping(4), crate::payloads::volumes());
+    let cap = 2 * PILE_BYTES;
+    job.plan.disk_bytes = Some(cap);
+    job.pieces.iter_mut().for_each(|piece| piece.reserve.forward = 0);
+    let (disk, mut most_kept) = (SmallDisk::new(u64::MAX, u64::MAX), 0);
+    let payloads = volumes.iter().map(|volume| volume.clone() as _).collect();
+    let local = Local { workers: 2, payloads, disk: Some(disk.clone()), ..Local::default() };
+    let kept = || volumes.iter().map(|volume| volume.bytes().len() as u64).sum::<u64>();
+    let outcome = case.run_in_turns(&job, &local, None, |_| most_kept = kept().max(most_kept));
+    assert_eq!(bits(&outcome.unwrap()), bits(&case.outcome().unwrap()));
+    let late = u64::MAX - disk.free_bytes();
+    assert!(most_kept + late > 2 * cap && kept() + late <= 2 * cap, "{most_kept} and {late}");
 }
 
 /// Its messages are four steps late until step `end`, and it trades a field on time in every step.
