@@ -486,6 +486,16 @@ fn a_job_that_is_thinned_keeps_the_disk_level_that_fits() {
     assert!(repeats <= 2 * half_the_level, "it lost its disk level");
 }
 
+/// A known limit: the plan cannot tell this job from one whose data makes nothing late.
+#[test]
+#[should_panic(expected = "it passed its limit")]
+fn a_job_that_is_thinned_keeps_its_limit_on_repeats() {
+    let mut case = late_until(600);
+    case.options.max_recompute = 2.0;
+    let repeats = repeats_on_a_disk_of(200, &case, &case.with_snapshots(100));
+    assert!(repeats <= 2 * 600, "it passed its limit");
+}
+
 #[test]
 fn a_backlog_that_is_planned_for_is_no_leak() {
     const RANKS: usize = 300;

@@ -1,0 +1,16 @@
+# The index of late messages is outside the budget
+
+**How it shows.** A rank holds about 130 bytes for each page of late messages on disk. No budget is charged for that, so a rank that fills its budget passes it by about 4 MiB for each GiB on disk.
+
+**Found by** a tester of clusters, when it was [hundreds of times larger](late-messages-filled-the-disk.md). Filling the pages and sharing their lists was the attempt, and made it small but not bounded.
+
+**Why it is open.** The plan cannot charge for it, since data decides the delay. These were weighed on paper, and none was built.
+
+| Option | Outcome |
+|---|---|
+| Take it from the room that a queue has in memory | A model whose program shows no lateness has none, and that is the case in which messages go to disk. |
+| Give up snapshots to pay for it | It keeps the budget by passing `--max-recompute`, for a few kilobytes at first. |
+| Stop the job | It fails jobs that have the memory and the disk. |
+| Put the index on disk too | The only one that keeps every limit. Snapshots share pages by counted references, which would have to go to disk as well, under the code that matches messages. A mistake there is a wrong gradient. |
+
+**Test.** `the_index_of_a_queue_on_disk_keeps_within_its_room` in `comm` is expected to fail.
