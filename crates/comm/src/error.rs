@@ -32,11 +32,9 @@ pub enum Fault {
     Disk(String),
     #[error("the disk has no room for messages or their record: {0}")]
     Full(String),
-    #[error("the disk has no room for late messages")]
-    Crowded { taken_bytes: u64 },
-    /// No other machine would help.
-    #[error("late messages need more of the disk than they may take")]
-    Capped { most_bytes: u64 },
+    /// Late messages need more of the disk than the user allows, so no other machine would help.
+    #[error("{0}")]
+    Capped(String),
     #[error("kept payloads could not be used: {0}")]
     Kept(String),
 }

@@ -8,7 +8,6 @@
 use crate::{Error, ModelFailure};
 use ebbtide_comm::{Exchange, Halt, Host};
 use ebbtide_ir::Rank;
-use ebbtide_schedule::Size;
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -25,8 +24,6 @@ const SPIN: Duration = Duration::from_micros(200);
 const LOST_CORE: Duration = Duration::from_millis(2);
 /// For so many times that loss it then sleeps at once, since one that is woken goes first.
 const PENALTY: u32 = 20;
-
-const LATE_ADVICE: &str = "carry the requests in the state, so that memory is planned for them";
 
 /// A task is waiting when neither is set. It is in a queue when only `WOKEN` is.
 const WOKEN: u8 = 1;
@@ -323,16 +320,7 @@ impl Host for Scheduler {
                 Error::Link { peer: peer.0, cause }
             }
             Halt::Fault(fault @ ebbtide_comm::Fault::Full(_)) => Error::Full(fault.to_string()),
-            Halt::Fault(ebbtide_comm::Fault::Crowded { taken_bytes }) => Error::Full(format!(
-                "the job's late messages need {} or more of a disk that has less free, and the job \
-                 cannot go on until it has. Free the disk, or {LATE_ADVICE}",
-                Size(taken_bytes)
-            )),
-            Halt::Fault(ebbtide_comm::Fault::Capped { most_bytes }) => Error::TooLarge(format!(
-                "the job's late messages fit neither in memory nor in the {} that `--disk` leaves \
-                 a worker for them. Raise `--disk`, or {LATE_ADVICE}",
-                Size(most_bytes)
-            )),
+            Halt::Fault(ebbtide_comm::Fault::Capped(why)) => Error::TooLarge(why),
             Halt::Fault(fault) => Error::Machine(fault.to_string()),
         });
     }

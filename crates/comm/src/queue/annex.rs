@@ -69,15 +69,25 @@ impl Annex {
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        const ADVICE: &str = "carry the requests in the state, so that memory is planned for them";
+        let mebibytes = |bytes: u64| bytes as f64 / f64::from(1 << 20);
         let len = bytes.len() as u64;
-        let taken_bytes = self.taken_bytes.fetch_add(len, Relaxed) + len;
-        if let Some(most_bytes) = self.most_bytes.filter(|&most| taken_bytes > most) {
-            _ = self.failure.set(Fault::Capped { most_bytes });
+        let needed = self.taken_bytes.fetch_add(len, Relaxed) + len;
+        if let Some(most) = self.most_bytes.filter(|&most| needed > most) {
+            _ = self.failure.set(Fault::Capped(format!(
+                "the job's late messages fit neither in memory nor in the {:.2}MiB that `--disk` \
+                 leaves a worker for them. Raise `--disk`, or {ADVICE}",
+                mebibytes(most)
+            )));
             return Err(io::ErrorKind::QuotaExceeded.into());
         }
         self.disk.append(bytes).inspect_err(|error| {
             if ebbtide_persist::is_full(error) {
-                _ = self.failure.set(Fault::Crowded { taken_bytes });
+                _ = self.failure.set(Fault::Full(format!(
+                    "the job's late messages need {:.2}MiB or more of it, and the job cannot go \
+                     on there until that is free. Free the disk, or {ADVICE}",
+                    mebibytes(needed)
+                )));
             }
         })
     }
