@@ -134,3 +134,16 @@ def test_the_tutorial_recovers_the_drag(tmp_path, monkeypatch):
     assert (tmp_path / "out/maps.png").stat().st_size > 20_000
     saved = xr.load_dataset(tmp_path / "out/calibrated.nc")
     assert saved.log_drag.isnull().any() and "lat" in saved.log_drag.coords
+
+
+def test_a_model_that_changes_its_folder_does_not_move_the_output(desk, monkeypatch):
+    (case := desk.folder / "case").mkdir()
+    (case / "fit.py").write_text(
+        "import os\nimport ebbtide as eb\nos.chdir(os.path.dirname(os.path.abspath(__file__)))\n"
+        "def f(comm, inputs):\n    eb.add_misfit((inputs['a'] - 2) ** 2)\n"
+    )
+    np.savez(desk.folder / "in.npz", a=np.ones(3))
+    monkeypatch.chdir(desk.folder)
+    where = {"out": "best.npz", "logbook": "book", "dir": desk.store, "json": True}
+    parsed(finish(start("calibrate", "case/fit.py:f", "in.npz", ranks=1, wrt="a", **where)))
+    assert {"best.npz", "book"} <= set(os.listdir(desk.folder)) - set(os.listdir(case))

@@ -377,3 +377,18 @@ def test_no_flipped_bit_in_a_logbook_is_believed(tmp_path):
             path.write_bytes(whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :])
             found = book.find("a")
             assert found is None or np.array_equal(found.gradient, entry.gradient)
+
+
+def test_a_set_of_names_has_one_order_in_every_python(tmp_path):
+    def model(comm, inputs):
+        eb.add_misfit(sum(inputs[name] ** 2 for name in "abcdefgh"))
+
+    inputs = dict.fromkeys("abcdefgh", 1.0)
+    with eb.value_and_gradient(model, inputs, wrt=set(inputs), ranks=1, dir=tmp_path) as objective:
+        assert objective.wrt == list("abcdefgh")
+
+
+def test_a_variable_is_matched_with_its_input_by_the_names_of_its_axes():
+    field = xr.Variable(("y", "x"), np.arange(9.0).reshape(3, 3))
+    dataset = Dataset(xr.Dataset({"a": field}))
+    assert (dataset.arranged("a", field.T) == field.values).all()

@@ -364,3 +364,43 @@ def test_frames_that_were_joined_keep_their_stations_apart():
     assert len(eb.read_gauges(pd.concat(parts.values()))) == 4
     assert len(eb.read_gauges(pd.concat(parts).assign(station="Pier"))) == 4
     assert len(eb.read_gauges(pier.set_axis(["first", "second"]))) == 2
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        *("Water level below datum", "Water level below lock datum", "Level below dam crest (m)"),
+        *("Water level below top of casing, m", "Water level, below datum (m)"),
+        *("Well 7: water level below land surface", "Level below top of dam (m)"),
+        "Water level below NAP",
+        pytest.param("Water level below RH2000", marks=pytest.mark.xfail(strict=True)),
+    ],
+)
+def test_levels_that_count_downwards_need_no_unit_to_show_it(read, title):
+    with pytest.raises(eb.InputError, match="apply that to its values"):
+        read(f"# {title}\n{PARTS.format('')}")
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        *("Water level below Lock 7 (m)", "Stage below Lock and Dam 26 (m)"),
+        *("Water level below Bonneville Dam, Oregon (m)", "Water level below Teddington"),
+        *("The data below are relative to chart datum", "Levels below refer to the local datum"),
+    ],
+)
+def test_below_may_tell_where_a_gauge_or_its_rows_are(read, title):
+    assert read(f"# {title}\n{PARTS.format('')}")["eta"].tolist() == [0.1, 0.2]
+
+
+@pytest.mark.parametrize("form", ["dd.mm", "DD MM", "d.mmss", "dd°mm"])
+def test_degrees_and_minutes_are_not_read_as_decimal_degrees(read, form):
+    with pytest.raises(eb.InputError, match="decimal degrees"):
+        read(f"station,lat ({form}),lon ({form}),time,level\nA,50.30,3.15,2024-01-01 01:00,0.1\n")
+
+
+def test_a_datum_is_not_taken_in_the_unit_of_each_row(read):
+    table = "time,level,unit\n2024-07-01 01:00,510,cm\n2024-07-01 02:00,5.1,m\n"
+    assert read(table)["eta"].tolist() == pytest.approx([5.1, 5.1])
+    with pytest.raises(eb.InputError, match="which `datum` is in"):
+        read(table, datum=5)

@@ -445,3 +445,44 @@ def test_an_array_of_zarrs_own_is_refused_if_it_must_be_decoded(tmp_path):
     array.attrs["scale_factor"] = 0.5
     with pytest.raises(eb.InputError, match="`scale_factor`"):
         Dataset({"v": array})["v"]
+
+
+ICE = {"scale_factor": 0.01, "valid_range": np.uint8([0, 100])}
+UNPACKING = [lambda x: x.fillna(0), lambda x: x.where(x > 0), lambda x: x.astype("f4")]
+
+
+@pytest.mark.parametrize("change", UNPACKING)
+def test_flags_outside_a_packed_range_do_not_become_values(tmp_path, change):
+    dataset = xr.load_dataset(write(tmp_path / "v.nc", [5, 100, 251, 254], "u1", **ICE))
+    with pytest.raises(eb.InputError, match="that its file calls invalid"):
+        Dataset(dataset.assign(v=change(dataset.v)))["v"]
+    masked = dataset.assign(v=change(dataset.v.where(dataset.v <= 1)))
+    assert Dataset(masked)["v"][:2] == pytest.approx([0.05, 1])
+
+
+@pytest.mark.xfail(strict=True, reason="without its file, nothing shows what the packing was")
+def test_nor_do_they_in_an_array_that_has_lost_its_file(tmp_path):
+    dataset = xr.load_dataset(write(tmp_path / "v.nc", [5, 100, 251, 254], "u1", **ICE))
+    alone = xr.DataArray(dataset.v.values, dims="n", attrs=dataset.v.attrs)
+    assert np.isnan(Dataset({"v": alone})["v"][2:]).all()
+
+
+def test_a_packed_range_is_not_applied_to_unpacked_values(tmp_path):
+    path = write(tmp_path / "v.nc", [5, 50, 500], "i2", scale_factor=10.0, valid_range=[0, 1100])
+    dataset = xr.load_dataset(path)
+    with pytest.raises(eb.InputError, match="delete `valid_range`"):
+        Dataset(dataset.assign(v=dataset.v.fillna(0)))["v"]
+
+
+@pytest.mark.parametrize(
+    "change", [lambda x: x - 273.15, lambda x: x.where(x > 274, 0), *UNPACKING]
+)
+def test_a_packed_array_with_no_flags_may_be_changed(tmp_path, change):
+    packing = {"scale_factor": 0.01, "add_offset": 273.15, "valid_range": np.int16([-300, 4500])}
+    dataset = xr.load_dataset(write(tmp_path / "v.nc", [0, 1000, 2500], "i2", **packing))
+    assert_array_equal(Dataset(dataset.assign(v=change(dataset.v)))["v"], change(dataset.v))
+
+
+def test_a_list_of_variables_of_netcdf4_keeps_their_masks(tmp_path):
+    with netCDF4.Dataset(write(tmp_path / "v.nc", [1, 7], "f8", missing_value=7.0)) as file:
+        assert_array_equal(Dataset({"v": [file["v"], file["v"]]})["v"], 2 * [[1, NAN]])

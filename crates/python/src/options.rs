@@ -3,7 +3,7 @@
 use crate::errors::{InputError, from_job};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyDict, PyString};
+use pyo3::types::{PyBool, PyDict, PyFrozenSet, PySet, PyString};
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -81,10 +81,14 @@ impl<'py> Keywords<'py> {
 
 /// One text or several, each of which may list names with commas.
 fn names(value: &Bound<PyAny>) -> PyResult<Vec<String>> {
-    let texts: Vec<String> = match value.is_instance_of::<PyString>() {
+    let mut texts: Vec<String> = match value.is_instance_of::<PyString>() {
         true => vec![value.extract()?],
         false => value.try_iter()?.map(|name| name?.extract()).collect::<PyResult<_>>()?,
     };
+    // A set's order changes from one Python to the next.
+    if value.is_instance_of::<PySet>() || value.is_instance_of::<PyFrozenSet>() {
+        texts.sort();
+    }
     Ok(texts.iter().flat_map(|text| text.split(',')).map(String::from).collect())
 }
 

@@ -46,7 +46,8 @@ def _bounds(text: str) -> list[float | str | None]:
 READERS: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(("options", "plain"), lambda value: value),
     "floats": float,
-    "paths": lambda path: os.fsdecode(bytes(path)),
+    # A model may change the working directory.
+    "paths": lambda path: os.path.join(os.getcwd(), os.fsdecode(bytes(path))),
 }
 SETTINGS: dict[str, Callable[[str], Any]] = {
     **dict.fromkeys(("scale", "prior_mean", "prior_sigma", "mask"), _value),

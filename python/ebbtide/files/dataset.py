@@ -177,6 +177,10 @@ class Dataset:
     def arranged(self, name: str, given: Any) -> NDArray[Any]:
         """An array that goes with an input, such as its bounds, in the model's layout. Named axes
         are matched with the input's. A plain array is laid out as the input is stored."""
+        if hasattr(given, "dims") and not hasattr(given, "coords"):
+            import xarray
+
+            given = xarray.DataArray(given)
         if hasattr(given, "coords"):
             numbers = decoded(given.variable)
             check_range(given, numbers, _sources(given) or self._all_sources())

@@ -58,11 +58,8 @@ def decoded(variable: Any) -> Any:
     coding = variable.encoding | coding
     stored = np.dtype(coding.get("dtype", variable.dtype)).newbyteorder("=")
     is_raw = variable.dtype.newbyteorder("=") == stored and not variable.encoding.keys() & PACKING
-    limits = attrs.pop("valid_min", -np.inf), attrs.pop("valid_max", np.inf)
-    limits = attrs.pop("valid_range", limits)
-    missing = _outside(
-        values, _in_words(limits, coding) if isinstance(limits, str) else limits, stored, coding
-    )
+    limits = {key: attrs.pop(key) for key in LIMITS if key in attrs}
+    missing = _outside(values, limits, stored, coding)
     for mark in (_as_stored(mark, stored, coding) for mark in _marks(stored, coding)):
         # Unpacked in single precision, a mark's neighbours may be the same number.
         if is_raw:
@@ -201,8 +198,14 @@ def _in_words(text: str, coding: Mapping[str, Any]) -> list[float]:
     return [float(end) for end in found.groups()]
 
 
-def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: Any) -> Any:
-    """A valid range is in stored numbers. Only floats that limit integers are in unpacked ones."""
+def valid_ends(attrs: Any, stored: np.dtype[Any], coding: Any) -> tuple[Any, Any, bool]:
+    """The least and the greatest valid value, and whether the range has a type that is for packing.
+
+    A valid range is in stored numbers. Only floats that limit integers are in unpacked ones."""
+    limits: Any = attrs.get("valid_min", -np.inf), attrs.get("valid_max", np.inf)
+    limits = attrs.get("valid_range", limits)
+    if isinstance(limits, str):
+        limits = _in_words(limits, coding)
     packing = {key: coding[key] for key in PACKING if key in coding}
     step = np.asarray(packing.get("scale_factor", 0.0)).item()
     edges: dict[int, Any] = {-1: -np.inf, 1: np.inf}
@@ -221,8 +224,13 @@ def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: A
             edges[-side if step < 0 else side] = edge[()]
     if edges[-1] > edges[1]:
         raise ValueError("its valid range ends before it begins")
-    outside = (values < edges[-1]) | (values > edges[1])
-    is_computed = "dtype" not in coding and not packing and stored.kind == "f"
+    return edges[-1], edges[1], is_packed_type
+
+
+def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: Any) -> Any:
+    low, high, is_packed_type = valid_ends(limits, stored, coding)
+    outside = (values < low) | (values > high)
+    is_computed = not coding.keys() & {"dtype", *PACKING} and stored.kind == "f"
     is_stale = (
         is_computed and outside.any() and (is_packed_type or (outside | np.isnan(values)).all())
     )
@@ -349,7 +357,7 @@ def is_masked(values: Any) -> bool:
 def as_array(given: Any) -> NDArray[Any]:
     """NumPy would drop the masks of the arrays in a list."""
     if "numpy.ma" in sys.modules and isinstance(given, list | tuple):
-        parts = [as_array(x) if isinstance(x, list | tuple) else x for x in given]
+        parts = [as_array(x) if hasattr(x, "__len__") else x for x in given]
         if any(map(np.ma.is_masked, parts)):
             return np.ma.stack(parts)
     return np.asanyarray(given)

@@ -42,7 +42,7 @@ def degrees(heading: Heading, cells: "pd.Series", nulls: list[float]) -> "pd.Ser
 def _convention(heading: Heading) -> tuple[bool, bool]:
     """Whether it counts south or west, and whether it says what a sign means."""
     usual, opposite = SIDES[str(heading.role)]
-    if says(r"rad\w*|min|minutes|dms|dd+mm\w*", heading.text):
+    if says(r"rad\w*|min|minutes|dms|d+mm\w*|mm\w*", heading.text):
         raise InputError(f"`{heading.text}` must be in decimal degrees")
     text = re.sub(
         r"(?<![\w)])-(?= ?(ve\b|=|[A-Za-z]))|(?<=\b[NSEW])-(?!\w)", " negative ", heading.text

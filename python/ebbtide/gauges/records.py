@@ -92,8 +92,8 @@ def joined(tables: list[Tidied], stations: Stations | None, options: TableOption
                 "'mean' leaves only zeros. Is the right column the `station`?"
             )
         readings["eta"] -= readings["eta"].groupby(readings["station"]).transform("mean")
-    elif options.get("datum") and len({table.units for table in tables if table.units}) > 1:
-        raise InputError("the tables have different units, so it is unclear which `datum` is in")
+    elif options.get("datum") and len({unit for table in tables for unit in table.units}) > 1:
+        raise InputError("the levels have different units, so it is unclear which `datum` is in")
     readings = readings[[name for name in KEYS if name in readings] + quantities]
     if units := sorted({table.map_unit for table in [*tables, stations] if table} - {""}):
         readings.attrs["map_units"] = units

@@ -1,0 +1,18 @@
+# Four more tables that were misread or refused
+
+**Seen.** `Water level below datum`, with no unit in the title, kept its sign. `Water level below Lock 7 (m)` was refused.
+`lat (dd.mm)` was read as decimal degrees. One `datum` was taken from each row in that row's own unit.
+
+**Found by** a tester of the clients.
+
+**Cause.** The pattern for falling levels needed a unit, and that for sites allowed no number or state. `mm` was a known word in a
+position's heading. Units were compared between tables, and not within one.
+
+**Fix.** A title that ends in something that levels are measured from needs no unit. A lock may have a number, and a dam a state.
+The other two are refused.
+
+**Test.** The last four in `python/tests/test_gauge_sources.py`.
+
+**Cost.** None.
+
+**No fix for the rest.** With no unit, a zero whose name is unknown reads just as the town in `Water level below Teddington` does.
