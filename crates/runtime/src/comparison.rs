@@ -20,6 +20,8 @@ const CLOSE_FIT: f64 = 1e-4;
 /// Two divisions may be so many times as far apart as the nudged run is from the reference. That is
 /// one draw from the same errors, and may be a small one by chance.
 const MARGIN: f64 = 256.0;
+/// An element of a gradient that moves by less than this part of itself has no share in a tie.
+const UNMOVED: f64 = 1e-14;
 
 /// The part of a plan that is the reference's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +31,8 @@ pub struct Compared {
     pub job_ranks: u32,
     /// The runs that follow the job's own, each with its first phase.
     pub runs: Vec<(Run, usize)>,
+    /// Whether an element of a gradient that the nudged run leaves alone must agree.
+    pub(crate) marks_ties: bool,
     pub(crate) advice: Arc<str>,
     /// What a result says if the two agree.
     pub(crate) note: Arc<str>,
@@ -190,15 +194,26 @@ impl Comparison {
             let [reference, own, nudged] = [Run::Reference, Run::OwnTerms, Run::Nudged]
                 .map(|run| self.gradients.get(&run.alias(name)).map_or(&[][..], |x| &x.elements));
             let wanted = reference.iter().enumerate().map(|(i, x)| x + own.get(i).unwrap_or(&0.0));
-            let gap = norm(found.iter().zip(wanted.clone()).map(|(a, b)| a - b));
+            let gaps = found.iter().zip(wanted.clone()).map(|(a, b)| a - b);
             let size = norm(found.iter().copied()).max(norm(wanted));
             let nudge = norm(nudged.iter().zip(reference).map(|(a, b)| a - b));
             let [parts, most] = [&self.parts, &self.tally.input_sizes]
                 .map(|by_input| by_input.get(name).copied().unwrap_or(0.0));
             let rounding = ROUNDING * (parts + misfit / most.max(1.0)) + noise * size;
-            let how =
-                format!("it differs by {:.1e} of its norm between {ours} and {theirs}", gap / size);
-            weigh(&format!("the gradient for `{name}`"), how, [gap, size, rounding, nudge])?;
+            let mut weigh = |gap: f64, nudge: f64, place: &str| {
+                let how = format!(
+                    "it differs by {:.1e} of its norm between {ours} and {theirs}{place}",
+                    gap / size
+                );
+                weigh(&format!("the gradient for `{name}`"), how, [gap, size, rounding, nudge])
+            };
+            if self.plan.marks_ties && nudge > 0.0 {
+                let is_unmoved = |(a, b): (&f64, &f64)| (a - b).abs() <= UNMOVED * b.abs();
+                let unmoved = gaps.clone().zip(nudged.iter().zip(reference).map(is_unmoved));
+                let gap = norm(unmoved.filter_map(|(gap, is_unmoved)| is_unmoved.then_some(gap)));
+                weigh(gap, 0.0, ", in elements that no tie reaches")?;
+            }
+            weigh(norm(gaps), nudge, "")?;
         }
         Ok(undecided)
     }

@@ -1,5 +1,6 @@
 """An extreme over the ranks shares a tie alike on any of them, unless it has stages."""
 
+import contextlib
 import functools
 
 import numpy as np
@@ -44,6 +45,7 @@ PEAKS = {
     "picked": lambda f, k: f.max(axis=(1, 2))[1],
     "masked": lambda f, k: np.where(f[1] > 0, f[0], -np.inf).max(axis=1).max(),
     "running": running(-1.0, lambda peak, f, n: np.maximum(peak, f.max())),
+    "running_from_the_peak": running(1.0, lambda peak, f, n: np.maximum(peak, f.max())),
     "running_in_a_branch": running(-np.inf, in_a_branch),
     "running_at_times": running(
         -1.0, lambda peak, f, n: np.where(n != 1, np.maximum(peak, f.max()), peak)
@@ -71,6 +73,7 @@ SLOPES = {
     "spread_over_floors": 1.5,
     "spread_where": 2,
     "broadcast": 6,
+    "running_from_the_peak": 7 / 8,
 }
 
 
@@ -101,15 +104,20 @@ SINGLE += [
 ]
 
 
-@pytest.mark.parametrize("peak", SINGLE)
+# Those that one rank shares in the same way. The last has stages only within each cell.
+ALIKE = [*SINGLE, "in_each_cell"]
+
+
+@pytest.mark.parametrize("peak", ALIKE)
 def test_a_tie_is_shared_as_on_one_rank(gradient, peak):
     assert_as_on_one_rank(gradient, peaked(peak))
 
 
-@pytest.mark.filterwarnings("ignore:.*undecided.* ties")
 @pytest.mark.parametrize("peak", PEAKS)
 def test_a_tie_gives_one_of_its_slopes(gradient, peak):
-    slopes = gradient(peaked(peak), LEVEL, wrt="f", ranks=4, interpret=True).gradient["f"].values
+    options = {"wrt": "f", "interpret": True}
+    with contextlib.nullcontext() if peak in ALIKE else pytest.warns(match="undecided.* ties"):
+        slopes = gradient(peaked(peak), LEVEL, ranks=4, **options).gradient["f"].values
     assert slopes.min() == 0 and not slopes[LEVEL["f"] == 0].any()
     assert slopes.sum() == pytest.approx(SLOPES.get(peak, 1))
     assert_as_on_one_rank(gradient, peaked(peak), counts=[4], inputs=UNTIED)
@@ -135,7 +143,6 @@ def test_a_tie_is_shared_in_a_scan_that_does_not_block(gradient, scan):
     np.testing.assert_allclose(found, 1 / 8 if scan == "iscan" else (np.arange(8) < 6) / 6)
 
 
-@pytest.mark.filterwarnings("ignore:.*undecided")
 def test_a_count_that_doubles_in_every_step_stays_finite(gradient):
     def model(comm, inputs):
         def step(peak, n):
@@ -144,7 +151,8 @@ def test_a_count_that_doubles_in_every_step_stays_finite(gradient):
         f = inputs["f"][0, :, share(comm, 12)]
         eb.add_misfit(comm.allreduce(eb.time_loop(step, 0.0, 1100), eb.MAX))
 
-    slopes = gradient(model, LEVEL, wrt="f", ranks=2, interpret=True).gradient["f"].values
+    with pytest.warns(UserWarning, match="undecided.* ties"):
+        slopes = gradient(model, LEVEL, wrt="f", ranks=2, interpret=True).gradient["f"].values
     assert slopes.sum() == pytest.approx(1)
 
 
@@ -164,13 +172,48 @@ def test_a_running_maximum_may_be_reduced_in_every_step_of_a_grid(gradient):
     assert_as_on_one_rank(gradient, model, counts=[4], inputs=UNTIED)
 
 
-def test_a_tie_excuses_no_mistake(gradient):
+@pytest.mark.parametrize("peak", PEAKS)
+def test_a_tie_excuses_no_mistake(gradient, peak):
     def model(comm, inputs):
-        peaked("where")(comm, inputs)
+        peaked(peak)(comm, inputs)
         own = inputs["f"][0, :, share(comm, 12)]
         eb.add_misfit(1e-3 * np.concatenate([eb.stop_gradient(own[:, :1]), own[:, 1:]], axis=1))
 
     assert_refused(gradient, model, inputs=LEVEL, wrt="f")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the tie reaches every cell")
+@pytest.mark.filterwarnings("ignore:.*undecided")
+def test_a_tie_excuses_no_mistake_in_the_cells_that_share_it(gradient):
+    def model(comm, inputs):
+        peaked("of_rows")(comm, inputs)
+        own = rows_of(comm, inputs)[0]
+        eb.add_misfit(1e-3 * np.concatenate([eb.stop_gradient(own[:, :1]), own[:, 1:]], axis=1))
+
+    assert_refused(gradient, model, inputs=LEVEL | {"f": np.ones((3, 12, 12))}, wrt="f")
+
+
+def test_the_early_steps_of_a_running_maximum_have_a_part_in_its_tie(gradient):
+    def model(comm, inputs):
+        def step(peak, n):
+            return np.maximum(peak, np.where(n < lasts[share(comm, 6)], x, 0.0).max())
+
+        x, lasts = inputs["x"][share(comm, 6)], np.array([1, 1, 0, 300, 300, 300])
+        eb.add_misfit(comm.allreduce(eb.time_loop(step, 0.0, 300), eb.MAX))
+        eb.add_misfit(x**2)
+
+    with pytest.warns(UserWarning, match="undecided.* ties"):
+        gradient(model, {"x": np.ones(6)}, wrt="x", ranks=2, interpret=True)
+
+
+def test_a_tie_between_the_steps_alone_fails_no_job(gradient):
+    def model(comm, inputs):
+        f = inputs["f"][:, share(comm, 3)]
+        peak = eb.time_loop(lambda peak, n: np.maximum(peak, f[n].max()), 0.0, 3)
+        eb.add_misfit(comm.allreduce(peak, eb.MAX))
+
+    with pytest.warns(UserWarning, match="undecided.* ties"):
+        gradient(model, {"f": np.eye(3)}, wrt="f", ranks=3, interpret=True)
 
 
 def rows_of(comm, inputs):

@@ -6,10 +6,11 @@
 mod fallback;
 mod join;
 mod nudge;
+mod stages;
 mod team;
 
 pub use fallback::Fallbacks;
-pub use nudge::chain_at;
+pub use nudge::{chain_at, ties_at};
 
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -101,6 +102,13 @@ impl Reference {
         let nudged = (!self.delicate_lines.is_empty()).then_some(Run::Nudged);
         let serial = self.serial.is_some().then_some(Run::Serial);
         [serial, Some(Run::Reference), own, nudged].into_iter().flatten()
+    }
+
+    /// Whether the nudged run moves each element of a gradient that the division can, and rounds nothing
+    /// otherwise. On several ranks it would miss the ties between those.
+    pub fn marks_ties(&self) -> bool {
+        let is_of_ties = |line: &Arc<str>| line.starts_with(&*ties_at(""));
+        self.ranks.len() == 1 && self.delicate_lines.iter().all(is_of_ties)
     }
 
     /// What a result says of the terms that it has compared, given what is said of those alone.

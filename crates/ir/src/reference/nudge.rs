@@ -1,6 +1,7 @@
 //! Changes a rank's sums, ties and cotangents as another division of the job might. How far that moves the
 //! answer is how far two divisions of a right model may be apart.
 
+use super::stages::Stages;
 use crate::*;
 use std::sync::Arc;
 
@@ -10,11 +11,20 @@ pub fn chain_at(line: &str) -> Arc<str> {
     format!("the additions at {line}").into()
 }
 
-pub(super) fn nudge(RankProgram { tables, main }: &mut RankProgram, lines: &[Arc<str>]) {
+/// Among the delicate lines, it stands for a line's extremes.
+pub fn ties_at(line: &str) -> Arc<str> {
+    format!("the extremes at {line}").into()
+}
+
+pub(super) fn nudge(rank: &mut RankProgram, lines: &[Arc<str>]) {
+    let has_ties = Vec::from_iter(rank.tables.sites.iter().map(|x| lines.contains(&ties_at(x))));
+    let stages = Stages::of(rank, &has_ties);
+    let RankProgram { tables, main } = rank;
     let is_delicate = tables.sites.iter().map(|site| lines.contains(site)).collect();
     let has_chain = tables.sites.iter().map(|site| lines.contains(&chain_at(site))).collect();
     let site = Site::default();
-    Nudger { tables, is_delicate, has_chain, sums: 0, insts: Vec::new(), site }.block(main);
+    Nudger { tables, is_delicate, has_chain, has_ties, stages, sums: 0, insts: Vec::new(), site }
+        .block(main);
 }
 
 struct Nudger<'a> {
@@ -22,6 +32,8 @@ struct Nudger<'a> {
     /// By site.
     is_delicate: Vec<bool>,
     has_chain: Vec<bool>,
+    has_ties: Vec<bool>,
+    stages: Stages,
     /// How many have been nudged.
     sums: u32,
     /// Those of the block that is being written.
@@ -41,9 +53,16 @@ impl Nudger<'_> {
                 self.round_cotangents(reverse, inst.outs.len());
             }
             let is_float = |&x: &Value| self.tables[x].dtype == DType::Float;
-            let is_addition = inst.op == Op::Binary(Binary::Add);
-            let lines = if is_addition { &self.has_chain } else { &self.is_delicate };
-            if lines[inst.site.line as usize] && inst.outs.iter().all(is_float) {
+            let line = inst.site.line as usize;
+            let is_delicate = match inst.op {
+                Op::Binary(Binary::Add) => self.has_chain[line],
+                Op::Binary(Binary::Min | Binary::Max) => self.stages.feed(&inst),
+                Op::Reduce { kind: Reduction::Min | Reduction::Max, .. } => {
+                    self.has_ties[line] || self.is_delicate[line] || self.stages.feed(&inst)
+                }
+                _ => self.is_delicate[line],
+            };
+            if is_delicate && inst.outs.iter().all(is_float) {
                 let nudged = match inst.op {
                     Op::Reduce { kind: Reduction::Sum, axis } | Op::Cumsum { axis, .. } => {
                         Some(self.rounded_otherwise(&inst, self.tables[inst.args[0]].shape[axis]))
@@ -58,6 +77,9 @@ impl Nudger<'_> {
                     }
                     Op::Reduce { kind: Reduction::Min | Reduction::Max, axis } => {
                         Some(self.shared_otherwise(&inst, axis))
+                    }
+                    Op::Binary(Binary::Min | Binary::Max) if inst.args.iter().all(is_float) => {
+                        Some(self.split_otherwise(&inst))
                     }
                     _ => None,
                 };
@@ -113,19 +135,65 @@ impl Nudger<'_> {
         self.emit(Op::Binary(Binary::Add), &[sum, error], out)
     }
 
-    /// The same extreme, but of the elements that have it, only the first keeps its share of the
-    /// derivative.
+    /// The same extreme, but of the elements that have it, the first takes most of the derivative.
+    /// The rest is shared irregularly, so that no pattern in the model leaves a share as it was.
     fn shared_otherwise(&mut self, inst: &Inst, axis: usize) -> Value {
+        use Binary::{Add, Div, Equal, Mul, Sub};
         let (x, out) = (inst.args[0], inst.outs[0]);
+        let [zero, one, scatter, most, rest] =
+            [0.0, 1.0, 1234.567, 0.75, 0.25].map(|x| self.number(x));
+        let running = || Op::Cumsum { axis, reverse: false };
+        let sum = || Op::Reduce { kind: Reduction::Sum, axis };
         let fixed = self.emit(Op::StopGradient, &[x], x);
         let extreme = self.emit(inst.op.clone(), &[fixed], out);
-        let (is_tied, [zero, one]) =
-            (self.test(Binary::Equal, [fixed, extreme], x), [0.0, 1.0].map(|x| self.number(x)));
+        let is_tied = self.are_tied([fixed, extreme], x);
         let ties = self.emit(Op::Select, &[is_tied, one, zero], x);
-        let so_far = self.emit(Op::Cumsum { axis, reverse: false }, &[ties], x);
-        let is_later = self.test(Binary::Less, [one, so_far], x);
-        let only_first = self.emit(Op::Select, &[is_later, fixed, x], x);
-        self.emit(inst.op.clone(), &[only_first], out)
+        let so_far = self.emit(running(), &[ties], x);
+        let is_first = self.test(Equal, [so_far, one], x);
+        let first = self.emit(Op::Select, &[is_first, most, zero], x);
+
+        let ones = self.emit(Op::Const([1.0].into()), &[], x);
+        let place = self.emit(running(), &[ones], x);
+        let root = self.emit(Op::Unary(Unary::Sqrt), &[place], x);
+        let large = self.emit(Op::Binary(Mul), &[root, scatter], x);
+        let whole = self.emit(Op::Unary(Unary::Floor), &[large], x);
+        let lot = self.emit(Op::Binary(Sub), &[large, whole], x);
+        let lot = self.emit(Op::Binary(Add), &[lot, one], x);
+        let lot = self.emit(Op::Binary(Mul), &[lot, ties], x);
+        let [lots, count] = [lot, ties].map(|x| self.emit(sum(), &[x], out));
+
+        let steps = [(Div, lots), (Mul, rest), (Add, first), (Mul, count)];
+        let by = steps.into_iter().fold(lot, |y, (f, z)| self.emit(Op::Binary(f), &[y, z], x));
+        let weighed = self.weighed(x, by, is_tied, x);
+        self.emit(inst.op.clone(), &[weighed], out)
+    }
+
+    /// The same extreme of two, but a tie is shared about as the extremes are that each stands for.
+    /// By halves, the early steps of a running maximum would have shares too small to see.
+    fn split_otherwise(&mut self, inst: &Inst) -> Value {
+        let (args, out) = ([inst.args[0], inst.args[1]], inst.outs[0]);
+        let weights = [1.618 * self.stages.weight(args[0]), self.stages.weight(args[1])];
+        let is_tied = self.are_tied(args, out);
+        let weighed = [0, 1].map(|i| {
+            let by = self.number(2.0 * weights[i] / (weights[0] + weights[1]));
+            self.weighed(args[i], by, is_tied, out)
+        });
+        self.emit(inst.op.clone(), &weighed, out)
+    }
+
+    /// Whether two are equal and finite.
+    fn are_tied(&mut self, args: [Value; 2], like: Value) -> Value {
+        let (gap, zero) = (self.emit(Op::Binary(Binary::Sub), &args, like), self.number(0.0));
+        self.test(Binary::Equal, [gap, zero], like)
+    }
+
+    /// The same numbers, but where they are tied, their derivatives are multiplied `by` a factor.
+    fn weighed(&mut self, x: Value, by: Value, is_tied: Value, like: Value) -> Value {
+        let fixed = self.emit(Op::StopGradient, &[x], x);
+        let nothing = self.emit(Op::Binary(Binary::Sub), &[fixed, x], x);
+        let nothing = self.emit(Op::Binary(Binary::Mul), &[nothing, by], x);
+        let same = self.emit(Op::Binary(Binary::Sub), &[fixed, nothing], x);
+        self.emit(Op::Select, &[is_tied, same, x], like)
     }
 
     fn number(&mut self, x: f64) -> Value {

@@ -41,7 +41,8 @@ pub(super) fn lines(job: &Trace, fewest: &Trace) -> Vec<Arc<str>> {
         if !divided.is_empty() && trace.program.ranks.iter().any(matters) {
             lines.extend(divided.iter().map(|fold| match fold.kind {
                 Kind::Chain => chain_at(fold.line),
-                _ => fold.line.clone(),
+                Kind::Extreme => ties_at(fold.line),
+                Kind::Sum => fold.line.clone(),
             }));
         }
     }

@@ -107,13 +107,14 @@ pub(super) fn hash(value: &impl Serialize) -> [u8; 32] {
 }
 
 fn compared(program: &ClassedProgram) -> Option<Compared> {
-    let Reference { ranks, advice, .. } = program.reference.as_ref()?;
+    let reference @ Reference { ranks, advice, .. } = program.reference.as_ref()?;
     let note = ebbtide_ir::rank_check(&program.notes, program.ranks.len()).into();
     let (ranks, runs) = (ranks.len() as u32, program.later_runs());
     Some(Compared {
         ranks,
         job_ranks: program.ranks.len() as u32,
         runs,
+        marks_ties: reference.marks_ties(),
         advice: advice.clone(),
         note,
     })
