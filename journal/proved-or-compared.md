@@ -119,4 +119,6 @@ A forward run holds no snapshots. So before a gradient gives up on one rank, it 
 - **An ensemble** in which each rank reads its own row has no division on fewer ranks, and nor has a partition file for one count.
 - **A tie in a maximum of maxima** is as [above](#ties). **One in an extreme over the ranks that is made by hand** also gives a true one-sided slope, but not one rank's, and is undecided. The shares need each rank's
   count, and the model's messages do not hold it. A sum of the counts beside them would make ranks wait where the model does not.
+- **A recorded output** such as a rank's own mean is named in `rank_check`, and fails no job. A record of one rank's mean, or of its count of particles, is the same program when it is meant, so no rule can refuse only the mistake.
+- **What a tie excuses** is in [bugs/a-tie-excused-any-mistake.md](bugs/a-tie-excused-any-mistake.md).
 - **Roles** that cannot be told from mistakes are in [bugs/master-passed-for-a-server.md](bugs/master-passed-for-a-server.md).

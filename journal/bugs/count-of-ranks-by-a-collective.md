@@ -15,7 +15,7 @@ rank, the rules see the number in its place, and treat it as they do `comm.size`
 **Cost.** A model with such a count is copied once while it is traced. That was not timed.
 
 **What failed.** Of random terms with two such factors, some right ones still fail the comparison. None gave a wrong answer with it on.
-They divide by a sum of traced values that all ranks hold, as in `allreduce(k)`, or have two counts that cancel or that multiply a mean of means.
+They have two counts that cancel or that multiply a mean of means.
 A few of those had passed by luck. Working out every plain collective was rejected, since subtotals of areas round apart.
 
 **No fix is possible** for `total / inputs["parts"]` in a model that cannot be traced on fewer ranks. Its trace is that of `total / inputs["sigma"]`
@@ -23,3 +23,7 @@ but for the name, and there is no other count to try. The manual's rule decides:
 
 **The tester of this fix** showed that it took a tide's sum, which is only rounding, for a count, since two such sums differ by more than any part of
 their size. Only sums of whole numbers are now worked out.
+
+**Sums of what all ranks hold** were left: `total / allreduce(k)`, `total / allreduce(0.5)` and `total / allgather(1.0).sum()` failed the comparison, and were off by the rank count without it.
+If every rank gives what one rank gives, the rules now see `comm.size` times that (`terms/repeats.rs`), and they see the sum of a gathered count as a number.
+Two such sums that are multiplied or divided are left alone, since a weighted mean is that of one rank. The same test has thirteen more forms, of which seven failed before.

@@ -24,4 +24,10 @@ labelled as not compared with one rank. A component whose arithmetic is only a p
 line out: it fails the comparison.
 
 **The tester of this fix** found a master that broadcasts its partition. What one rank gives to a collective, and a count of the ranks, are
-now followed through it (`terms/formulas.rs`). A partition that comes back in a worker's message is not, and the job then says that it was not compared with one rank.
+now followed through it (`terms/formulas.rs`).
+
+**A partition in a worker's message** still hid a master, as the same tester noted. Messages and sums of plain arrays are now followed, and the masks and padded lists that
+come of them are worked out (`terms/mail.rs`). One that the lone rank does not use deals out work. The test is `test_a_master_may_have_its_partition_from_a_worker`, whose seven cases
+failed before. Following every plain message was rejected, since a coupler sends time steps and masks of land. The cost is that a component whose partner masks
+some of its cells, by a plain array, now fails the comparison unless it asserts its least count. It is the same program as such a master.
+For the same reason **no fix is possible** for a partition that a worker computes from the inputs: that is also how a model of ice masks an ocean, which must not fail.

@@ -46,6 +46,19 @@ TOTALS = {
     "over_one_weight": lambda comm, x, k: comm.sum(x) / comm.allreduce(1.0 * (comm.rank == 0)),
     "over_a_broadcast_size": lambda comm, x, k: comm.sum(x) / comm.bcast(comm.size, root=0),
     "over_rounded_areas": lambda comm, x, k: comm.sum(x) / comm.allreduce(0.1 * len(x)),
+    "over_traced_weights": lambda comm, x, k: comm.sum(x) / comm.allreduce(k),
+    "by_a_traced_share": lambda comm, x, k: comm.sum(x) * (k**2 / comm.allreduce(k**2)),
+    "twice_over_weights": lambda comm, x, k: sum(comm.sum(y) / comm.sum(k) for y in (x, x**2)),
+    "over_halves": lambda comm, x, k: comm.sum(x) / comm.allreduce(0.5),
+    "over_tenths": lambda comm, x, k: comm.sum(x) / comm.allreduce(0.1),
+    "over_gathered_ones": lambda comm, x, k: comm.sum(x) / comm.allgather(1.0).sum(),
+    "over_gathered_cells": lambda comm, x, k: comm.sum(x) / comm.allgather(len(x)).sum(),
+    "over_a_mean_of_ones": lambda comm, x, k: comm.sum(x) / comm.allgather(1.0).mean(),
+    "over_a_gathered_one": lambda comm, x, k: comm.sum(x) / comm.allgather(1.0)[0],
+    "over_shared_weights": lambda comm, x, k: comm.sum(x) / comm.allreduce(k / comm.size),
+    "over_a_greatest_weight": lambda comm, x, k: comm.sum(x) / comm.allreduce(k, eb.MAX),
+    "weighted_mean_of_means": lambda comm, x, k: comm.allreduce(k * x.mean()) / comm.allreduce(k),
+    "by_a_weighted_mean": lambda comm, x, k: comm.sum(x) * comm.sum(k**2) / comm.sum(k),
     "beside_a_tide": lambda comm, x, k: (comm.sum(x) - comm.sum(TIDE[share(comm)])) ** 2,
     "gathered": lambda comm, x, k: np.sqrt(comm.allgather((x**2).sum()).sum()),
     "whole_field": lambda comm, x, k: np.diff(comm.allgather(x).ravel()) ** 2,
@@ -69,14 +82,6 @@ def test_a_shared_total_counts_once_whether_or_not_it_is_compared(gradient, tota
         assert (many.rank_check == COMPARED) == compare
         assert many.misfit == pytest.approx(one.misfit, rel=1e-13)
         np.testing.assert_allclose(many.gradient["x"], one.gradient["x"], rtol=1e-12)
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it looks like any shared total")
-def test_a_total_may_be_shared_out_by_a_sum_of_traced_weights(forward):
-    def model(comm, inputs):
-        eb.add_misfit(comm.sum(inputs["x"][share(comm)]) / comm.allreduce(inputs["k"][()]))
-
-    forward(model, INPUTS, ranks=2, interpret=True)
 
 
 @pytest.mark.filterwarnings("ignore:.*not compared")

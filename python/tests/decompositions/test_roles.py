@@ -267,6 +267,135 @@ def test_a_master_may_deal_by_the_result_of_a_collective(forward, owners):
     assert result.rank_check == "compared with a run on 1 rank"
 
 
+def from_the_last(comm, table):
+    """It is sent only to the master."""
+    if comm.rank == comm.size - 1 > 0:
+        comm.send(table, 0)
+    if comm.rank == 0 < comm.size - 1:
+        return comm.recv(table.shape, comm.size - 1, dtype=table.dtype)
+    return table
+
+
+def passed_down(comm, table):
+    if comm.rank < comm.size - 1:
+        table = comm.recv(table.shape, comm.rank + 1)
+    if comm.rank > 0:
+        comm.send(table, comm.rank - 1)
+    return table
+
+
+def own(comm):
+    return owner(comm) == comm.rank
+
+
+def first_share(comm):
+    return 1.0 * (owner(comm) == 0)
+
+
+def by_a_fraction(comm, x):
+    length = from_the_last(comm, np.array(1 / comm.size))
+    return np.where(own(comm) if comm.rank else np.arange(24) / 24 < length, x, 0.0)
+
+
+def by_a_list(comm, x):
+    first = np.where(owner(comm) == 0, np.arange(24), 24)
+    cells = from_the_last(comm, first)
+    return np.pad(x, (0, 1))[padded(comm) if comm.rank else cells]
+
+
+def by_weights(comm, x):
+    weights = from_the_last(comm, first_share(comm))
+    return x * (own(comm) if comm.rank else weights)
+
+
+def by_owners(owners):
+    return lambda comm, x: np.where(owners(comm, 1.0 * owner(comm)) == comm.rank, x, 0.0)
+
+
+# Each leaves a rank's share of a whole array, and zeros.
+MAILED = {
+    "owners": by_owners(from_the_last),
+    "passed_down": by_owners(passed_down),
+    "summed": by_owners(lambda comm, owners: comm.allreduce(owners * own(comm))),
+    "gathered": by_owners(lambda comm, owners: comm.allgather(owners[own(comm)]).ravel()),
+    "weights": by_weights,
+    "fraction": by_a_fraction,
+    "list": by_a_list,
+}
+
+
+def master_with_mail(keep, is_mistaken):
+    def model(comm, inputs):
+        x = keep(comm, inputs["x"][:])
+        if comm.rank == 0:
+            eb.add_misfit(from_workers(comm, (x**2).sum()))
+        else:
+            comm.send((x ** (3 if is_mistaken else 2)).sum(), 0)
+
+    return model
+
+
+@pytest.mark.parametrize("way", MAILED)
+def test_a_master_may_have_its_partition_from_a_worker(gradient, way):
+    right, wrong = (master_with_mail(MAILED[way], x) for x in (False, True))
+    result = gradient(right, INPUTS, wrt="x", ranks=4, interpret=True)
+    assert result.rank_check == "compared with a run on 1 rank"
+    np.testing.assert_allclose(result.gradient["x"], 2 * X, rtol=1e-14)
+    assert_refused(gradient, wrong, wrt="x")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a mask of ice")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_a_master_may_have_a_partition_that_a_worker_computes_from_the_inputs(forward):
+    def keep(comm, x):
+        owners = np.floor(99 * x) % comm.size if comm.rank else np.zeros(24)
+        return np.where(from_the_last(comm, owners) == comm.rank, x, 0.0)
+
+    assert_refused(forward, master_with_mail(keep, True), ranks=2)
+
+
+WET = 1.0 * (np.arange(24) % 5 > 0)
+# What the first component uses alone, what it is sent once there is a second, and how it uses that.
+COUPLINGS = {
+    "land": (WET, lambda x: WET, lambda x, wet: np.where(wet > 0, x, 0.0)),
+    "land_as_weights": (WET, lambda x: WET, lambda x, wet: x * wet),
+    "time_step": (np.array(1.0), lambda x: np.array(60.0), lambda x, step: x * step),
+    "plain_wind": (np.ones(24), lambda x: np.arange(24.0), lambda x, wind: x * wind),
+    "ice": (np.ones(24), lambda x: 1.0 * (x > 0.5), lambda x, is_open: x * is_open),
+    "neighbours": (
+        np.arange(24.0) // 2,
+        lambda x: np.arange(24.0) // 2,
+        lambda x, cells: x[cells.astype(int)],
+    ),
+}
+
+
+def two_coupled(alone, sent, use):
+    def model(comm, inputs):
+        x = inputs["x"][:]
+        if comm.rank == 0:
+            eb.add_misfit(np.sin(use(x, comm.recv(alone.shape, 1) if comm.size > 1 else alone)))
+        else:
+            comm.send(sent(x), 0)
+            eb.add_misfit(x**2)
+
+    return model
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("coupling", COUPLINGS)
+def test_a_component_that_is_sent_no_partition_is_no_master(forward, coupling):
+    alone, sent, use = COUPLINGS[coupling]
+    misfit = forward(two_coupled(alone, sent, use), INPUTS, ranks=2, interpret=True).misfit
+    assert misfit == pytest.approx(np.sum(np.sin(use(X, sent(X))) + X**2), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it looks like a partition")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_a_component_may_be_sent_a_plain_mask(forward):
+    forward(two_coupled(np.ones(24), lambda x: WET, np.multiply), INPUTS, ranks=2, interpret=True)
+
+
 @pytest.mark.parametrize("ranks", [2, 4])
 def test_an_input_that_only_divides_the_work_leaves_one_rank_the_reference(forward, ranks):
     def model(comm, inputs, is_right=True):
@@ -332,6 +461,127 @@ def test_half_of_a_total_at_each_end_is_not_taken_for_a_copy_with_no_one_rank(fo
     assert_refused(forward, model, ranks=5, saying="several ranks add it alike")
 
 
+def in_a_fixed_team(count, terms):
+    def model(comm, inputs):
+        assert comm.size > count
+        team = comm.split(int(comm.rank < count), comm.rank)
+        x = inputs["x"][share(team)]
+        eb.add_misfit(terms(team, x, inputs["k"][()]) if comm.rank < count else np.sin(x))
+
+    return model
+
+
+def on_six_ranks(terms):
+    def model(comm, inputs):
+        assert comm.size == 6
+        eb.add_misfit(terms(comm, inputs["x"][share(comm)], inputs["k"][()]))
+
+    return model
+
+
+LAYOUTS = {
+    "two": partial(in_a_fixed_team, 2),
+    "three": partial(in_a_fixed_team, 3),
+    "six": on_six_ranks,
+}
+SHARED_OUT = {
+    "array": lambda comm, x, k: comm.allgather(x) ** 2 / comm.size,
+    "with_a_weight": lambda comm, x, k: comm.sum(x) / (comm.size * k**2),
+    "with_a_half": lambda comm, x, k: comm.sum(x) / (2 * comm.size * k**2),
+    "by_a_product": lambda comm, x, k: comm.sum(x) * (1 / comm.size * k),
+    "in_a_loop": lambda comm, x, k: eb.for_loop(lambda j, i: j + comm.sum(x) / comm.size, 0.0, 2),
+    "in_a_choice": lambda comm, x, k: np.where(k > 0, comm.sum(x) / comm.size, 0.0),
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("term", SHARED_OUT)
+def test_a_share_of_a_total_is_not_taken_for_a_copy_with_no_other_count(forward, layout, term):
+    model = LAYOUTS[layout](SHARED_OUT[term])
+    assert_refused(forward, model, ranks=6, saying="several ranks add it alike")
+
+
+WHOLE_TOTALS = {
+    "halved": lambda total, k: total / (2 * k**2),
+    "mean": lambda total, k: total / (24 * k),
+    "root": lambda total, k: np.sqrt(total / 6),
+    "square": lambda total, k: (total / 6 - k) ** 2,
+    "multiple": lambda total, k: total * (6 * k),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("term", WHOLE_TOTALS)
+def test_a_total_that_is_no_share_counts_once_with_no_other_count(forward, term):
+    model = on_six_ranks(lambda comm, x, k: WHOLE_TOTALS[term](comm.sum(x), k))
+    misfit = forward(model, INPUTS, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx(WHOLE_TOTALS[term](X.sum(), INPUTS["k"]), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other number")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_other_count_a_share_may_be_hidden_in_a_plain_number(forward):
+    model = on_six_ranks(lambda comm, x, k: comm.sum(x) / (0.1 * comm.size * k))
+    misfit = forward(model, INPUTS, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx(X.sum() / (0.1 * INPUTS["k"]))
+
+
+@pytest.mark.parametrize("count", [2, 3])
+def test_the_prior_of_a_team_of_one_size_does_not_count_for_each_rank(forward, count):
+    model = in_a_fixed_team(count, lambda team, x, k: (x**2).sum() + k**2)
+    assert_refused(forward, model, ranks=6, saying="several ranks add it alike")
+
+
+JOINS = {
+    "in_a_loop": lambda own, prior: eb.for_loop(lambda j, i: j + 0.5 * (own + prior), 0.0, 2),
+    "at_its_start": lambda own, prior: eb.for_loop(lambda j, i: j + own, prior, 1),
+    "stacked": lambda own, prior: np.stack([own, prior]),
+    "joined": lambda own, prior: np.concatenate([own[None], prior * np.array([0.3, 0.7])]).sum(),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("join", JOINS)
+def test_a_prior_that_is_joined_to_own_terms_is_found_with_no_other_count(forward, layout, join):
+    def with_prior(weight):
+        return LAYOUTS[layout](lambda comm, x, k: JOINS[join]((x**2).sum(), weight(comm, k**2)))
+
+    assert_refused(forward, with_prior(PRIORS["bare"]), ranks=6, saying="is summed here with")
+    wanted = (X**2).sum() + INPUTS["k"] ** 2 + (layout != "six") * np.sin(X).sum()
+    for weight in PRIORS["shared_out"], lambda comm, k: k * (comm.rank == 0):
+        misfit = forward(with_prior(weight), INPUTS, ranks=6, interpret=True).misfit
+        assert misfit == pytest.approx(wanted, rel=1e-14)
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_a_choice_hides_a_prior_only_if_all_ranks_make_it(forward):
+    alike = on_six_ranks(lambda comm, x, k: np.where(k > 0, x.sum() + k**2, 0.0))
+    assert_refused(forward, alike, ranks=6, saying="is summed here with")
+    rooted = on_six_ranks(lambda comm, x, k: comm.reduce(x.sum(), root=(k > 0).astype(int)))
+    assert forward(rooted, INPUTS, ranks=6, interpret=True).misfit == pytest.approx(X.sum())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both runs have the same team")
+def test_a_mistake_is_found_within_a_team_of_one_size(forward):
+    assert_refused(forward, in_a_fixed_team(2, lambda team, x, k: np.diff(x) ** 2), ranks=6)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="no count tells a share from a copy")
+def test_a_team_of_one_size_may_share_out_a_prior(forward):
+    model = in_a_fixed_team(2, lambda team, x, k: (x**2).sum() + k**2 / team.size)
+    forward(model, INPUTS, ranks=6, interpret=True)
+
+
+@pytest.mark.parametrize("count", [2, 3])
+def test_a_team_of_one_size_may_count_its_cells_and_add_a_prior_on_one_rank(forward, count):
+    def terms(team, x, k):
+        return (x**2).sum() / team.allreduce(len(x)) + (k**2 if team.rank == 0 else 0.0)
+
+    misfit = forward(in_a_fixed_team(count, terms), INPUTS, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx(np.mean(X**2) + np.sin(X).sum() + INPUTS["k"] ** 2, rel=1e-14)
+
+
 def test_a_total_that_two_ranks_add_counts_once_with_no_one_rank(forward):
     def model(comm, inputs):
         assert comm.size > 1
@@ -386,3 +636,16 @@ def test_workers_that_drop_the_last_of_their_items_are_found(forward):
             comm.send(sum((x**2).sum() for x in rows[comm.rank : 7 : comm.size]), 0)
 
     assert_refused(forward, model)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a message may bring anything")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_other_count_a_total_that_is_sent_round_by_hand_counts_once(forward):
+    def terms(comm, x, k):
+        total = comm.reduce(x.sum(), root=0)
+        for rank in range(1, comm.size * (comm.rank == 0)):
+            comm.send(total, rank)
+        return comm.recv((), 0) if comm.rank else total
+
+    misfit = forward(on_six_ranks(terms), INPUTS, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx(X.sum())

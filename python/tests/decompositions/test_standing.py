@@ -338,3 +338,13 @@ def test_huge_cells_excuse_no_mistake(gradient, huge):
     inputs = INPUTS | {"tau": np.r_[[1e20] * huge, np.linspace(5, 20, 24 - huge)]}
     with pytest.raises(eb.RunError, match="changes with the rank count"):
         gradient(model, inputs, wrt="tau", ranks=4, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be meant")
+def test_a_record_of_a_ranks_own_mean_is_refused(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        eb.add_misfit(x**2)
+        eb.record("mean", x.mean())
+
+    assert_refused(forward, model)

@@ -59,8 +59,8 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                     true => PROVED.into(),
                     false => format!("{PROVED}, but for {}", outputs_text(&outputs)),
                 })
-            } else if of_fewest.is_some() {
-                return Err(refusal(objection.or(of_fewest).unwrap_or_default()));
+            } else if let Some(objection) = of_fewest {
+                return Err(refusal(objection));
             } else {
                 let looks_wrong = objection.is_some();
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));

@@ -7,7 +7,7 @@ use super::cells::number;
 use super::recipe::name_calls;
 use super::{Mark, Marks};
 use crate::trace::Trace;
-use crate::trace::sources::Sources;
+use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
@@ -18,7 +18,7 @@ pub(super) struct View<'a> {
     pub marks: Cow<'a, [Marks]>,
 }
 
-/// By the name of its call, each result, with its number if that is known.
+/// By the name of its call, each result, with the sum of its elements if that is known.
 type Known = FxHashMap<u64, Option<f64>>;
 
 /// Other numbers may have been rounded, and would then differ where they are meant to be the same.
@@ -36,6 +36,7 @@ pub(super) fn views<'a>(job: &'a Trace, fewer: Option<&'a Trace>) -> Vec<View<'a
     theirs.retain(|name, _| ours.contains_key(name));
     job.put_in(&ours);
     fewer.put_in(&theirs);
+    super::repeats::put_in(job, fewer);
     views
 }
 
@@ -62,19 +63,27 @@ impl View<'_> {
             for (call, (gifts, outs)) in calls {
                 let &[(out, team)] = &outs[..] else { continue };
                 let plain = |&(given, combined): &(Value, Reduction)| {
-                    let (numbers, size) = (sources.numbers(given)?, rank.tables[given].elements());
+                    let unshaped = match sources[given] {
+                        Source::Inst(Inst { op: Op::Reshape, args, .. }) => args[0],
+                        _ => given,
+                    };
+                    let (numbers, size) =
+                        (sources.numbers(unshaped)?, rank.tables[given].elements());
                     let sum = numbers.iter().sum::<f64>() * (size / numbers.len().max(1)) as f64;
                     (numbers.iter().all(is_count) && (size == 1 || combined == Reduction::Sum))
                         .then_some((sum, combined))
                 };
-                let is_one_number = gifts.len() <= 1 && rank.tables[out].elements() == 1;
+                let size = rank.tables[out].elements();
+                let is_gathered = |x: &(Value, _)| rank.tables[x.0].elements() == 1;
+                let is_one_number =
+                    gifts.len() <= 1 && (size == 1 || gifts.iter().all(is_gathered));
                 let own = is_one_number.then(|| gifts.iter().map(plain).collect()).flatten();
                 let all = totals.entry((call, team)).or_insert(Some(Vec::new()));
                 *all = all.take().zip(own).map(|(mut all, own): (_, Vec<_>)| {
                     all.extend(own);
                     all
                 });
-                results.push((names[&out], (call, team), rank.tables[out].shape.is_empty()));
+                results.push((names[&out], (call, team), size));
             }
         }
         let total = |gifts: &Option<Vec<(f64, Reduction)>>| {
@@ -84,11 +93,13 @@ impl View<'_> {
                 Reduction::Min => (f64::min(a, b), combined),
                 Reduction::Max => (f64::max(a, b), combined),
             };
-            Some(gifts.as_ref()?.iter().copied().reduce(combine)?.0)
+            let gifts = gifts.as_ref()?;
+            Some((gifts.iter().copied().reduce(combine)?.0, gifts.len()))
         };
         let totals = FxHashMap::from_iter(totals.iter().map(|(key, gifts)| (key, total(gifts))));
-        let of_result =
-            |(name, key, is_scalar): &(u64, _, bool)| (*name, totals[key].filter(|_| *is_scalar));
+        let of_result = |&(name, key, size): &(u64, _, usize)| {
+            (name, totals[&key].filter(|&(_, gifts)| size == 1 || size == gifts).map(|x| x.0))
+        };
         results.iter().map(of_result).collect()
     }
 
@@ -104,8 +115,15 @@ impl View<'_> {
                 let result = names.get(out).filter(|_| matches!(mark, Mark::Result { .. }));
                 let result = result.and_then(|name| *known.get(name)?);
                 numbers.extend(result.map(|x| (*out, (x.to_bits(), true))));
-                result.is_none()
+                result.is_none() || !tables[*out].shape.is_empty()
             });
+            // Of an array only the sum is known.
+            main.visit(&mut |inst| {
+                if let Op::Reshape | Op::Reduce { kind: Reduction::Sum, .. } = inst.op {
+                    numbers.extend(numbers.get(&inst.args[0]).map(|&x| (inst.outs[0], x)));
+                }
+            });
+            numbers.retain(|&x, _| tables[x].shape.is_empty());
             fold(main, tables, &mut numbers);
         }
     }
@@ -113,7 +131,11 @@ impl View<'_> {
 
 /// Makes constants of the results, and of the arithmetic on them. `numbers` has the bits of each
 /// plain number, and whether it comes from a result.
-fn fold(block: &mut Block, tables: &Tables, numbers: &mut FxHashMap<Value, (u64, bool)>) {
+pub(super) fn fold(
+    block: &mut Block,
+    tables: &Tables,
+    numbers: &mut FxHashMap<Value, (u64, bool)>,
+) {
     for inst in &mut block.insts {
         inst.op.blocks_mut().for_each(|nested| fold(nested, tables, numbers));
         let &[out] = &inst.outs[..] else { continue };

@@ -2,7 +2,8 @@
 
 use super::counts::{View, views};
 use super::flow::{Facts, Rules, solve};
-use super::recipe::{Recipe, Recipes};
+use super::mail::{Place, partitions};
+use super::recipe::{Basis, Recipe, Recipes};
 use super::{Mark, Marks, turns};
 use crate::trace::Trace;
 use ebbtide_ir::*;
@@ -23,14 +24,21 @@ impl Formulas {
 pub(in crate::trace) fn formulas([job, fewer]: [&Trace; 2]) -> [Vec<Formulas>; 2] {
     let views = views(job, Some(fewer));
     let turns = turns(views.iter().flat_map(|view| &*view.ranks));
-    [&views[0], &views[1]].map(|View { ranks, marks }| {
+    let dealt = [partitions(&views[0].ranks, &views[1].ranks), FxHashMap::default()];
+    [0, 1].map(|trace| {
+        let (View { ranks, marks }, partitions) = (&views[trace], &dealt[trace]);
         let (calls, teamed) = (&FxHashMap::default(), &FxHashSet::default());
         let with = |gifts: &Gifts| {
-            let of_rank = |(rank, marks): (&RankProgram, _)| {
-                let recipes = Recipes { tables: &rank.tables, calls, teamed };
-                Formulas(solve(&SeeingThrough { recipes, gifts }, rank, marks, turns))
+            let of_rank = |(rank, (program, marks)): (usize, (&RankProgram, _))| {
+                let recipes = Recipes { tables: &program.tables, calls, teamed };
+                Formulas(solve(
+                    &SeeingThrough { recipes, gifts, partitions, rank },
+                    program,
+                    marks,
+                    turns,
+                ))
             };
-            Vec::from_iter(ranks.iter().zip(&**marks).map(of_rank))
+            Vec::from_iter(ranks.iter().zip(&**marks).enumerate().map(of_rank))
         };
         with(&gifts(marks, &with(&Gifts::default())))
     })
@@ -54,26 +62,44 @@ fn gifts(marks: &[Marks], formulas: &[Formulas]) -> Gifts {
     gifts
 }
 
-/// A collective's result has a formula if one rank gives it all.
+/// A collective's result has a formula if one rank gives it all, and so has a partition that
+/// comes in a message.
 struct SeeingThrough<'a> {
     recipes: Recipes<'a>,
     gifts: &'a Gifts,
+    partitions: &'a FxHashMap<Place, u64>,
+    rank: usize,
+}
+
+impl SeeingThrough<'_> {
+    fn partition(&self, value: Value) -> Option<Recipe> {
+        let &hash = self.partitions.get(&(self.rank, value))?;
+        Some(Recipe { hash, elements: hash, basis: Basis::Constants })
+    }
 }
 
 impl Rules for SeeingThrough<'_> {
     type Fact = Option<Recipe>;
 
     fn made(&self, inst: &Inst, out: Value, facts: &Facts<Self::Fact>) -> Self::Fact {
-        self.recipes.made(inst, out, facts)
+        self.recipes.made(inst, out, facts).or_else(|| self.partition(out))
     }
 
     fn either(&self, inst: &Inst, out: Value, facts: [&Self::Fact; 3]) -> Self::Fact {
         self.recipes.either(inst, out, facts)
     }
 
-    fn marked(&self, _: Value, mark: &Mark, fact: Self::Fact, _: &Facts<Self::Fact>) -> Self::Fact {
+    fn marked(
+        &self,
+        out: Value,
+        mark: &Mark,
+        fact: Self::Fact,
+        _: &Facts<Self::Fact>,
+    ) -> Self::Fact {
         let Mark::Result { call, team, .. } = *mark else { return fact };
-        let &[only] = &self.gifts.get(&(call, team))?[..] else { return None };
-        only
+        match self.gifts.get(&(call, team)).map(Vec::as_slice) {
+            Some(&[Some(only)]) => Some(only),
+            _ => self.partition(out),
+        }
     }
 }

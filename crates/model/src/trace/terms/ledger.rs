@@ -198,11 +198,14 @@ impl<'a> Verdict<'a> {
         let (alike, mut rest) = grouped(entries, |x| Some(hash((x.identity()?, is_own(x)))));
         let mut shared = FxHashSet::default();
         for mut group in alike {
-            verdict.has_guess |= count_once_in_serial(&mut group);
+            verdict.has_guess |= count_once_in_serial(&mut group, comparison.ranks);
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             let of_job = &group[..group.partition_point(|entry| entry.rank.is_some())];
             let is_copied = are_alike(of_job) && group[0].is_shared_total(comparison);
-            let may_be_a_share = |x: &Entry| x.is_total() && (x.is_spread() || x.counts_ranks());
+            let may_be_a_share = |x: &Entry| {
+                let is_divided = || x.term.call.is_none() && x.is_divided_by(weights(of_job).len());
+                x.is_total() && (x.is_spread() || x.counts_ranks() || is_divided())
+            };
             if !has_serial && are_alike(of_job) && may_be_a_share(&group[0]) {
                 // Nothing would check a guess at whether it counts once.
                 verdict.object(group[0].refusal(ALIKE));
@@ -355,21 +358,28 @@ fn gathered_by_hand(entries: &[Entry], subtotals: &FxHashSet<Type>) -> impl Iter
 }
 
 /// If the job to compare with has several ranks, what they add alike is left to the first. As many
-/// ranks in both jobs show no copy, though: they may be the two ends of a channel. A total
-/// counts once even so, and the result says whether that was such a guess.
-fn count_once_in_serial(group: &mut Vec<Entry>) -> bool {
+/// ranks in both jobs show no copy, though: they may be the two ends of a channel, or a team of one
+/// size. A total counts once even so, and any other term for each. The result says whether that was
+/// such a guess.
+fn count_once_in_serial(group: &mut Vec<Entry>, job_ranks: usize) -> bool {
     let start = group.partition_point(|entry| entry.rank.is_some());
     let ranks = Vec::from_iter(group[start..].chunk_by(|a, b| std::ptr::eq(a.survey, b.survey)));
     let weight = |entries: &[Entry]| entries.iter().map(Entry::weight).sum::<f64>();
     let adders = group[..start].chunk_by(|a, b| a.rank == b.rank).count();
     if let [first, rest @ ..] = &ranks[..]
-        && (adders != ranks.len() || first[0].is_total())
         && first[0].kind() == Kind::Whole
         && rest.iter().all(|other| weight(other) == weight(first))
     {
         let (end, is_guess) = (start + first.len(), adders > 1 && adders == ranks.len());
-        group.truncate(end);
-        return is_guess;
+        if adders != ranks.len() || first[0].is_total() {
+            group.truncate(end);
+            return is_guess;
+        }
+        let is_at_an_end =
+            |x: &Entry| x.rank == Some(0) || x.rank.map(|x| x + 1) == Some(job_ranks);
+        // A team may count its cells, or find the least of what all its ranks hold.
+        let is_term = first[0].term.call.is_none();
+        return is_guess && is_term && !group[..start].iter().all(is_at_an_end);
     }
     false
 }
@@ -377,7 +387,7 @@ fn count_once_in_serial(group: &mut Vec<Entry>) -> bool {
 const ALIKE: &str = "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. \
     If it should count once, add it on one rank only";
 
-const SHARED: &str = "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
+pub(super) const SHARED: &str = "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
     If it should count once, add it by itself, or on one rank only";
 
 const UNEVEN: &str = "between them, the ranks do not add the cells that one rank does, each once and with the same weight and neighbours. \

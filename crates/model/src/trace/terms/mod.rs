@@ -12,14 +12,17 @@ mod counts;
 mod edit;
 mod flow;
 mod formulas;
+mod joined;
 mod kind;
 mod ledger;
+mod mail;
 mod marks;
 mod messages;
 mod parts;
 mod plain;
 mod reach;
 mod recipe;
+mod repeats;
 mod survey;
 mod tally;
 mod totals;
@@ -150,6 +153,17 @@ fn decide(
     }
     let mut edits = Vec::from_iter((0..ranks).map(|_| Edits::default()));
     let mut has_any_guess = false;
+    if comparison.serial.len() != 1 && ranks > 1 {
+        let ours = joined::shared_summands(&surveys[..ranks], &terms[..ranks]);
+        let theirs = joined::shared_summands(&surveys[ranks..], &terms[ranks..]);
+        // A comparison finds it, unless as many ranks add it in both jobs.
+        has_any_guess =
+            ours.iter().any(|(x, adders)| theirs.get(x).is_some_and(|y| y.len() == adders.len()));
+        let first = ours.values().flatten().next().filter(|_| comparison.serial.is_empty());
+        objections.extend(
+            first.map(|(&rank, (term, _))| ledger::refusal(&surveys[rank], term, ledger::SHARED)),
+        );
+    }
     for entries in totals.into_values() {
         let Verdict { copies, checks, objection, has_guess } =
             Verdict::reach(entries, comparison, &subtotals);

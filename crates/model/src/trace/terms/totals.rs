@@ -6,7 +6,7 @@
 use super::Mark;
 use super::kind::Kind;
 use super::ledger::Entry;
-use super::survey::Comparison;
+use super::survey::{Comparison, Survey};
 use crate::trace::sources::Source;
 use ebbtide_ir::*;
 use rustc_hash::FxHashSet;
@@ -50,6 +50,20 @@ impl Entry<'_> {
             .1
             .into_iter()
             .any(|given| self.survey.number(given) == Some(1.0))
+    }
+
+    /// Whether some summand of it is divided by so many ranks, or by twice as many, as in
+    /// `total / (2 * comm.size * sigma**2)`.
+    pub fn is_divided_by(&self, ranks: usize) -> bool {
+        use Binary::{Div, Mul};
+        let mut open = vec![(self.part.value, false)];
+        let weighings = self.weighings();
+        for inst in weighings.iter().filter(|inst| matches!(inst.op, Op::Binary(Mul | Div))) {
+            let factors = inst.args.iter().zip([false, inst.op == Op::Binary(Div)]);
+            let is_factor = |x: Value| weighings.iter().all(|other| other.outs[0] != x);
+            open.extend(factors.map(|(&x, is_below)| (x, is_below)).filter(|x| is_factor(x.0)));
+        }
+        self.survey.is_divided_by(open, ranks)
     }
 
     /// How often a plain number that one rank lacks goes into it, or into its weight in its term.
@@ -97,5 +111,52 @@ impl Entry<'_> {
             _ => None,
         });
         (insts, given.collect())
+    }
+}
+
+impl Survey<'_> {
+    /// Whether any of some factors divides by so many ranks, or by twice as many. Each comes with
+    /// whether it is a divisor.
+    pub fn is_divided_by(&self, mut open: Vec<(Value, bool)>, ranks: usize) -> bool {
+        use Binary::{Add, Div, Mul, Sub};
+        let mut seen = FxHashSet::default();
+        while let Some(next @ (value, is_below)) = open.pop() {
+            if !seen.insert(next) || matches!(self.marks.get(&value), Some(Mark::Result { .. })) {
+                continue;
+            }
+            let source = &self.sources[value];
+            let (inputs, same) = (source.inputs(), |&x: &Value| (x, is_below));
+            // A plain number that is added, or that a loop starts from, scales nothing.
+            let is_traced = |x: &&Value| self.sources.numbers(**x).is_none();
+            let Source::Inst(Inst { op, .. }) = source else {
+                open.extend(inputs.iter().filter(is_traced).map(same));
+                continue;
+            };
+            match op {
+                Op::Const(numbers) if numbers.iter().all(|&x| x == numbers[0]) => {
+                    let Some(x) = numbers.first() else { continue };
+                    let times = if is_below { x.abs() } else { x.abs().recip() } / ranks as f64;
+                    if [1.0, 2.0].iter().any(|whole| (times - whole).abs() < 1e-12) {
+                        return true;
+                    }
+                }
+                Op::Binary(Div) => open.extend([same(&inputs[0]), (inputs[1], !is_below)]),
+                Op::Binary(Mul) if inputs[0] != inputs[1] => open.extend(inputs.iter().map(same)),
+                Op::Binary(Add | Sub) | Op::Select => {
+                    let summands = inputs.iter().skip(usize::from(*op == Op::Select));
+                    open.extend(summands.filter(is_traced).map(same));
+                }
+                Op::Unary(Unary::Neg | Unary::Cast)
+                | Op::Reduce { kind: Reduction::Sum, .. }
+                | Op::Reshape
+                | Op::Broadcast
+                | Op::Transpose { .. }
+                | Op::Slice(_)
+                | Op::Window { .. }
+                | Op::Update { .. } => open.extend(inputs.iter().map(same)),
+                _ => {}
+            }
+        }
+        false
     }
 }

@@ -1,0 +1,23 @@
+# Shared terms were miscounted where no other count showed it
+
+**Seen.** In a model that one rank cannot run, `total / (comm.size * sigma**2)` and `allgather(x)**2 / comm.size` counted once, and so were too small by the rank count.
+A prior counted for each rank if a loop's state, a choice or a stack joined it to own terms. In a team that has one size on any count, a plain prior did too, which 282d52d refused.
+With such a team the result said that it was compared.
+
+**Found by** a tester, who held 60 terms in 10 layouts against NumPy.
+
+**Cause.** Only a term's outermost plain factors were taken for a sign of a share. Sums were taken apart only where a run on one rank showed them to be subtotals.
+And if as many ranks added a term in both runs, it was taken to belong to each, though the comparison then checks nothing.
+
+**Fix.** All three are refused while tracing, with the line and a way to write either meaning. A total may be a share if any factor divides it by the number of its ranks, or by twice that (`terms/totals.rs`).
+`terms/joined.rs` finds the joined prior. A term that as many ranks add in both runs belongs to each only if those are the job's first and last.
+
+**Test.** Those of `test_roles.py` with "no other count" or "a team of one size" in their names.
+
+**Cost.** Some right models are refused, since they are the same programs: `prior / team.size` in a team of one size, and `total / (2 * sigma**2)` if no other count has more than its two ranks.
+
+**What failed.** The search for a joined prior first refused `prior * (comm.rank == 0)` and a `reduce` to a traced root. It now passes over weights that differ, and choices that a rank makes for itself.
+
+**No fix is possible** for a share that is hidden in another number, as in `total / (0.1 * comm.size * k)` on exactly six ranks. Its trace is that of `total / (0.6 * k)`, and to refuse every factor would refuse
+every weighted total. Nor can a comparison find a mistake within a team of one size, since the model has no other division of it.
+A total that the model sends round by hand counts on every rank that adds it. In general only a run shows that what messages bring is the same on all ranks, and equal values may also be each rank's own, as on level water. That was not built.
