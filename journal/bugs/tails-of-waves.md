@@ -11,8 +11,7 @@ dropped the root's infinite slope. The slope of `arctan2` divided by such square
 **What failed.** For a quotient, a logarithm and an angle, we first lifted a tiny argument by a power of two. The limiter then ran, and its gradient for a constant was right. But its cotangent is
 a multiple of the subnormal difference, and has lost its digits before the rule sees it. A tester of the fix found the slopes for the tail's own cells off by 0.7%. A wrong slope is worse than a failure, so that was undone.
 
-**Left open.** Those three still fail the job. A cotangent may also underflow with no failure, as in `1 / (1 + K / x)` at 1e-200, where it is 1e-400 on its way to a slope of `1 / K`. No common factor on all
-cotangents would cover that and leave room above. It needs a wider exponent in every kernel. Both are known issues.
+**Left open.** Those three still fail the job. They are known issues. A cotangent may also [underflow with no failure](faint-cotangents.md).
 
 **Limits.** A misfit of the speed itself still fails if its squares underflow out of sight.
 

@@ -85,6 +85,14 @@ FLAT = {
         lambda x: 1 / np.sqrt(1 + 1 / np.exp(-1 / x)),
         lambda x: 1 / np.sqrt(1 + np.exp(1 / x[X > 0])),
     ),
+    "a growth under a root": (
+        lambda x: 1 / np.sqrt(1 + 2 ** (1 / x)),
+        lambda x: 1 / np.sqrt(1 + 2 ** (1 / x[X > 0])),
+    ),
+    "a power that decays under a root": (
+        lambda x: 1 / np.sqrt(1 + 1 / 0.5 ** (1 / x)),
+        lambda x: 1 / np.sqrt(1 + 2 ** (1 / x[X > 0])),
+    ),
     "before a loop": (
         before_a_loop,
         lambda x: plain_loop(lambda h, n: h + x**2 / (h * x**2 + 0.25), START, 3),
@@ -161,15 +169,36 @@ def test_an_infinity_in_the_state_keeps_its_order(gradient):
     np.testing.assert_allclose(result.gradient["x"], slopes(safe_hill, X), atol=1e-15)
 
 
-def test_a_logarithm_of_an_exponential_pole_is_a_kink(gradient):
-    assert run(gradient, lambda x: 1 / np.log(2 * np.exp(1 / x))).kinks == 1
+POWERS = {
+    "a growth": lambda x: 2 * np.exp(1 / x),
+    "a softplus": lambda x: 1 + np.exp(1 / x),
+    "by expm1": lambda x: np.expm1(1 / x),
+    "a power of two": lambda x: 2 ** (1 / x),
+    "a power of a half": lambda x: 0.5 ** (1 / x),
+    "a negative power": lambda x: 0.9 * 10 ** (-1 / x),
+}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the mark is dropped")
-@pytest.mark.parametrize("power", [lambda x: 2 * np.exp(1 / x), lambda x: 0.5 ** (1 / x)])
-def test_an_exponential_that_a_logarithm_undoes_fails(gradient, power):
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("name", POWERS)
+def test_an_exponential_that_a_logarithm_undoes_fails(gradient, name, interpret):
     with pytest.raises(eb.RunError, match="gradient for `x` is not finite"):
-        run(gradient, lambda x: 1 / np.log(power(x)))
+        run(gradient, lambda x: 1 / np.log(POWERS[name](x)), interpret=interpret)
+
+
+@pytest.mark.parametrize("name", POWERS)
+def test_a_mask_still_hides_such_an_exponential(gradient, name):
+    def terms(x):
+        return 1 / np.log(POWERS[name](np.where(X > 0, x, 0.0)))
+
+    found = run(gradient, terms).gradient["x"].values
+    wanted = slopes(lambda x: 1 / np.log(POWERS[name](x)), X[X > 0])
+    np.testing.assert_allclose(found, np.insert(wanted, 2, 0.0), rtol=1e-12)
+
+
+def test_an_angle_between_two_infinities_is_a_kink(gradient):
+    assert run(gradient, lambda x: np.arctan2(1 / x**2, (1 + x) / x**2)).kinks == 1
+    assert run(gradient, lambda x: np.arctan2(1 / x**2, 1 / (1 + x))).kinks == 0
 
 
 def test_a_root_of_a_flat_zero_is_a_kink_as_for_a_speed(gradient):

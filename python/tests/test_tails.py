@@ -57,10 +57,69 @@ def test_a_limiter_may_divide_by_a_subnormal_number(gradient):
     np.testing.assert_allclose(found["upwind"], 0.125 * (TAIL != 0), rtol=1e-12)
 
 
+SIZES = 10.0 ** -np.array([0, 40, 79, 81, 100, 140, 155, 160, 200, 250, 300])
+
+# Each has the same slope at any small size of `x`.
+BEHIND_HUGE = {
+    "Monod": (lambda x: 1 / (1e-20 + 0.5 / x), 2),
+    "a harmonic mean": (lambda x: 2 / (1 / x + 1 / (3 * x)), 1.5),
+    "by powers": (lambda x: 2 * (x**-1.0 + (3 * x) ** -1.0) ** -1.0, 1.5),
+    "under a mask": (lambda x: np.where(x > 0, 2 / np.where(x > 0, 4 / x, 0.0), 0.0), 0.5),
+    "of a column": (lambda x: 2 / np.sum(1 / np.stack([x, 3 * x]), axis=0), 1.5),
+    "of neighbours": (lambda x: 1 / np.roll(1 / x, 1), 1),
+    "a continued fraction": (lambda x: 1 / (1 / x + 2 / (1 / (1 / x + 1 / x))), 0.2),
+    "an angle": (lambda x: np.arctan(1e20 / x), -1e-20),
+    "in a loop": (lambda x: eb.time_loop(lambda c, n: 1 / (0.5 / c), x, 2), 4),
+}
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("name", BEHIND_HUGE)
+def test_a_slope_may_lie_behind_a_huge_number(gradient, name, interpret):
+    terms, slope = BEHIND_HUGE[name]
+    found = run(gradient, terms, interpret, x=SIZES[:-1] if "angle" in name else SIZES).gradient
+    np.testing.assert_allclose(found["x"], slope, rtol=1e-13)
+
+
+def test_a_slope_may_lie_behind_the_root_of_a_huge_number(gradient):
+    x = SIZES[:6]
+    found = run(gradient, lambda a, b: 1 / np.sqrt(1 / a**2 + 1 / b**2), True, a=3 * x, b=4 * x)
+    np.testing.assert_allclose(found.gradient["a"], 0.8**3, rtol=1e-13)
+
+
+def test_the_constant_of_a_huge_quotient_has_its_slope(gradient):
+    found = run(gradient, lambda x, k: 1 / (1 + k / x), True, x=SIZES, k=0.5 + 0 * SIZES).gradient
+    np.testing.assert_allclose(found["k"], -SIZES / (SIZES + 0.5) ** 2, rtol=1e-13)
+
+
+def test_a_huge_cotangent_is_not_lifted(gradient):
+    found = run(gradient, lambda x: 1e200 / (1 + 0.5 / x), True, x=1e-200).gradient
+    assert found["x"] == pytest.approx(2e200)
+
+
+def test_faint_cotangents_that_cancel_are_lost_together(gradient):
+    found = run(gradient, limited, True, upwind=1.0, local=1e-200).gradient
+    assert found["local"] == pytest.approx(2)
+
+
+def test_an_angle_has_its_slope_at_huge_sides(gradient):
+    found = run(gradient, np.arctan2, True, v=4 / SIZES, u=3 / SIZES).gradient
+    np.testing.assert_allclose(found["v"], 0.12 * SIZES, rtol=1e-13)
+
+
+def used_twice(x):
+    ratio = 0.5 / x
+    return 1 / (1 + ratio) + np.exp(-ratio)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cotangent underflows on its way")
-def test_a_slope_may_lie_behind_a_huge_number(gradient):
-    found = run(gradient, lambda x: 1 / (1 + 0.5 / x), True, x=1e-200).gradient
-    assert found["x"] == pytest.approx(2)
+@pytest.mark.parametrize(
+    "terms",
+    [lambda x: eb.time_loop(lambda r, n: 1 / (1 + r), 0.5 / x, 1), used_twice],
+    ids=["in the state", "used twice"],
+)
+def test_a_slope_may_lie_behind_any_huge_number(gradient, terms):
+    assert run(gradient, terms, True, x=1e-200).gradient["x"] == pytest.approx(2)
 
 
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="nothing says that they were squares")

@@ -118,7 +118,7 @@ impl Reverser<'_> {
                 && is_local(target)
                 && self.e.tables[target].elements() <= self.e.tables[args[0]].elements()
             {
-                self.rule(inst, Default::default());
+                self.rule(inst, Default::default(), None);
             }
         }
         for target in std::mem::take(&mut self.cotangents.unsettled) {

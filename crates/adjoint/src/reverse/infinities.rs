@@ -72,13 +72,15 @@ impl Doubt {
 pub struct Steering {
     /// Where the result is infinite, it goes only to the arguments that made it so.
     routes: bool,
-    /// The cells in which it goes to the arguments, though the operation is flat.
-    flat: Option<Value>,
+    /// The cells in which it goes to an exponent too, since a logarithm may undo the exponential.
+    undone: Option<Value>,
+    /// For each argument, the cells in which it goes there though the operation is flat.
+    flat: [Option<Value>; 2],
 }
 
 impl Steering {
     pub fn is_needed(self) -> bool {
-        self.routes || self.flat.is_some()
+        self.routes || self.flat != [None; 2]
     }
 }
 
@@ -89,13 +91,22 @@ pub fn behind(op: &Op, depth: usize) -> usize {
     depth.saturating_sub(if moves { 1 } else { STEP })
 }
 
+/// The position of an exponential's exponent.
+fn exponent(op: &Op) -> Option<usize> {
+    match op {
+        Op::Unary(Exp | Expm1) => Some(0),
+        Op::Binary(Pow) => Some(1),
+        _ => None,
+    }
+}
+
 impl<'a> Reverser<'a> {
     /// Comes before the instruction's own rule, which has to [`steer`](Self::steer) its terms.
     pub fn heed_infinities(&mut self, inst: &Inst, kinks: &mut Kinks<'a>) -> Steering {
         let (Some(&y), true) = (inst.outs.first(), inst.op.is_pure()) else {
             return Steering::default();
         };
-        let flat = self.flat_zeros(inst);
+        let flat = self.flat_zeros(inst).unwrap_or_default();
         let absorbed = Vec::from_iter((0..inst.args.len()).filter(|&at| self.absorbs(inst, at)));
         let doubt = self.doubts.infinite.get(&y).cloned();
         let doubt = doubt.filter(|doubt| self.has_cause(y, doubt.depth));
@@ -117,12 +128,26 @@ impl<'a> Reverser<'a> {
         if !absorbed.is_empty()
             && let Some(g) = self.take(y)
         {
+            if inst.op == Op::Binary(Atan2) && absorbed.len() == 2 {
+                // As at the origin, the angle has no limit there, and squares would drop the marks.
+                let tests = Vec::from_iter(inst.args.iter().map(|&x| self.is_infinite(x)));
+                self.count_unless_masked(y, tests, kinks);
+            }
             absorbed.into_iter().for_each(|at| self.spoil(inst, at, g, kinks));
             self.add(y, g);
         }
         let mixes = matches!(inst.op, Op::Binary(Add | Sub | Mul | Div | Pow))
             || matches!(inst.op, Op::Unary(Exp | Expm1) | Op::Reduce { kind: Reduction::Sum, .. });
-        Steering { routes: mixes && doubt.is_some(), flat }
+        let undone = doubt.as_ref().and_then(|doubt| self.undone_cells(inst, &doubt.roots));
+        Steering { routes: mixes && doubt.is_some(), undone, flat }
+    }
+
+    fn undone_cells(&mut self, inst: &Inst, roots: &Roots) -> Option<Value> {
+        let x = inst.args[exponent(&inst.op)?];
+        (!roots.is_empty() && self.activity.follows_pole(x)).then(|| {
+            let (cells, has_root) = (self.is_infinite(x), self.cells_with(roots, inst.outs[0]));
+            has_root.map_or(cells, |has_root| self.e.binary(And, cells, has_root))
+        })
     }
 
     /// The term for one argument, given that of the plain rule and the result's cotangent.
@@ -139,8 +164,8 @@ impl<'a> Reverser<'a> {
             return term;
         }
         let is_marked = self.e.binary(NotEqual, g.value, g.value);
-        let flat = steering.flat.filter(|_| at == 0 || inst.op == Op::Binary(Mul));
-        let innocent = steering.routes.then(|| self.innocent_cells(inst, at));
+        let flat = steering.flat[at];
+        let innocent = steering.routes.then(|| self.innocent_cells(inst, at, steering.undone));
         let zero = self.e.float(0.0);
         let (mut cells, mut instead) = match (flat, innocent) {
             (Some(flat), _) => (flat, g.value),
@@ -157,7 +182,7 @@ impl<'a> Reverser<'a> {
     }
 
     /// Where an operation is flat since its arguments are zero, though a root undoes that.
-    fn flat_zeros(&mut self, inst: &Inst) -> Option<Value> {
+    fn flat_zeros(&mut self, inst: &Inst) -> Option<[Option<Value>; 2]> {
         let Inst { op, args, outs, .. } = inst;
         let Doubt { depth, roots } = self.doubts.zero.get(&outs[0])?.clone();
         for (at, &x) in args.iter().enumerate() {
@@ -166,23 +191,27 @@ impl<'a> Reverser<'a> {
                 self.doubt_zero(x, behind(op, depth), roots.behind(op));
             }
         }
-        let zeros = match op {
-            Op::Binary(Mul) => &args[..],
-            Op::Binary(Pow) | Op::Unary(Abs | Cos) => &args[..1],
-            Op::Unary(Exp) if self.activity.follows_pole(args[0]) => &outs[..],
+        let (y, zeros) = (outs[0], |count: usize| Vec::from_iter(&args[..count]));
+        let is_decay = |at: usize| self.activity.follows_pole(args[at]);
+        let cases = match op {
+            Op::Binary(Mul) => [Some(zeros(2)), Some(zeros(2))],
+            Op::Binary(Pow) => [Some(zeros(1)), is_decay(1).then(|| vec![&y])],
+            Op::Unary(Abs | Cos) => [Some(zeros(1)), None],
+            Op::Unary(Exp) if is_decay(0) => [Some(vec![&y]), None],
             _ => return None,
         };
-        // An inactive factor is a mask.
-        if !zeros.iter().all(|&x| self.activity.value(x)) {
-            return None;
-        }
-        let mut tests = Vec::from_iter(self.cells_with(&roots, outs[0]));
-        if *op == Op::Unary(Exp) {
-            // One that has only underflowed hides no slope.
-            tests.push(self.is_infinite(args[0]));
-        }
-        tests.extend(zeros.iter().map(|&x| self.e.with_number(Equal, self.primal.of(x), 0.0)));
-        tests.into_iter().reduce(|a, b| self.e.binary(And, a, b))
+        Some([0, 1].map(|at| {
+            // An inactive factor is a mask.
+            let zeros =
+                cases[at].as_ref().filter(|x| x.iter().all(|&&x| self.activity.value(x)))?;
+            let mut tests = Vec::from_iter(self.cells_with(&roots, y));
+            if exponent(op) == Some(at) {
+                // One that has only underflowed hides no slope.
+                tests.push(self.is_infinite(args[at]));
+            }
+            tests.extend(zeros.iter().map(|&&x| self.e.with_number(Equal, self.primal.of(x), 0.0)));
+            tests.into_iter().reduce(|a, b| self.e.binary(And, a, b))
+        }))
     }
 
     /// Whether the slope is zero at an infinite argument, though that of the whole may not be.
@@ -304,8 +333,9 @@ impl<'a> Reverser<'a> {
 
     /// Where the result is infinite, and not through this argument. An overflow has no argument to
     /// blame: the slope beyond it is truly zero.
-    fn innocent_cells(&mut self, inst: &Inst, at: usize) -> Value {
-        let (arg, mut causes) = (inst.args[at], Vec::new());
+    fn innocent_cells(&mut self, inst: &Inst, at: usize, undone: Option<Value>) -> Value {
+        let arg = inst.args[at];
+        let mut causes = Vec::from_iter(undone.filter(|_| exponent(&inst.op) == Some(at)));
         if self.feels_pole(inst, at) {
             causes.push(self.is_infinite(arg));
         }

@@ -8,6 +8,7 @@ mod control;
 mod cotangents;
 mod delay;
 mod elementwise;
+mod faint;
 mod infinities;
 mod keep;
 mod kinks;
@@ -235,6 +236,7 @@ impl<'a> Reverser<'a> {
         self.replay(block);
         let local: FxHashSet<_> = block.insts.iter().flat_map(|inst| &inst.outs).collect();
         let mut kinks = Kinks::new(block, self.phase, later);
+        let mut faint = self.faint(block, &mut kinks);
         for inst in block.insts.iter().rev() {
             if !self.activity.inst(inst, self.phase) {
                 continue;
@@ -251,12 +253,14 @@ impl<'a> Reverser<'a> {
                 message_ops!() => self.message(inst),
                 array_ops!() | Op::Step | Op::Read { .. } | result_ops!() => {
                     self.doubts.exponents.extend(roots::data_exponent(inst, self.e));
+                    self.pass_faint(inst, &mut faint);
                     self.count_kinks(inst, &mut kinks);
                     let steering = self.heed_infinities(inst, &mut kinks);
-                    self.rule(inst, steering);
+                    self.rule(inst, steering, Some(&mut faint));
                 }
             }
         }
+        faint.finish();
         self.doubts.leave(block, &[]);
     }
 

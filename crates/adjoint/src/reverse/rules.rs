@@ -2,6 +2,7 @@
 
 use super::Reverser;
 use super::cotangents::Patch;
+use super::faint::Faint;
 use super::infinities::Steering;
 use super::recover::{is_padding, opposite};
 use ebbtide_ir::elementwise::{Scaled, Writer};
@@ -11,7 +12,7 @@ use ebbtide_ir::{
 use {Binary::*, Unary::*};
 
 impl Reverser<'_> {
-    pub fn rule(&mut self, inst: &Inst, steering: Steering) {
+    pub fn rule(&mut self, inst: &Inst, steering: Steering, mut faint: Option<&mut Faint>) {
         let Inst { op, args, outs, .. } = inst;
         if *op == Op::AddMisfit {
             let ones = self.e.full(self.e.floats(args[0]), 1.0);
@@ -50,6 +51,7 @@ impl Reverser<'_> {
             Op::Unary(f) => self.unary(f, x, y, g),
             Op::Binary(f) => {
                 for (at, term) in self.binary(f, [x, args[1]], y, g).into_iter().enumerate() {
+                    let term = self.split_faint(inst, at, g, term, faint.as_deref_mut());
                     let term = self.steer(inst, steering, at, g, term);
                     self.add(args[at], term);
                 }
@@ -83,6 +85,7 @@ impl Reverser<'_> {
                 unreachable!("`{}` is never active", op.name())
             }
         };
+        let term = self.split_faint(inst, 0, g, term, faint);
         let term = self.steer(inst, steering, 0, g, term);
         self.add(x, term);
     }

@@ -189,11 +189,19 @@ fn power(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
 }
 
 fn angle(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
+    // Sides whose squares might overflow are first brought down, by a power of two.
+    let [size_a, size_b] = [a, b].map(|x| e.unary(Unary::Abs, x));
+    let size = e.binary(Add, size_a, size_b);
+    let is_usual = e.with_number(Less, size, 1e120);
+    let [one, small] = [1.0, f64::from_bits((1023 - 700) << 52)].map(|x| e.float(x));
+    let unit = e.select(is_usual, one, small);
+    let [a, b] = [a, b].map(|x| e.binary(Mul, x, unit));
     let [aa, bb] = [a, b].map(|x| e.binary(Mul, x, x));
     let norm = e.binary(Add, aa, bb);
     let inverse = e.reciprocal(norm);
     let g = e.times(g, inverse);
-    [e.times(g, b), -e.times(g, a)]
+    let [for_a, for_b] = [e.times(g, b), -e.times(g, a)];
+    [e.times(for_a, unit), e.times(for_b, unit)]
 }
 
 fn remainder(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {

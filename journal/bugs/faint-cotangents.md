@@ -1,0 +1,36 @@
+# A slope was lost behind a huge number
+
+**How it showed.** A harmonic limiter, `2 / (1 / a + 1 / b)`, gave slopes that were 100% off in a plume's tail, with no failure and no kink. `1 / (1 + K / x)` gave 0 for `1 / K`
+at 1e-200. So did 282d52d. **Found by** a tester of the fixes for [such tails](tails-of-waves.md).
+
+**Cause.** The sum's cotangent is 1e-400 there, before the inner quotient makes it ordinary again. No order of operations within one rule can help, since that number passes between two rules.
+
+| Option | Outcome |
+|---|---|
+| A wider exponent in every kernel | It would cover every form, but is another design. |
+| Mark a huge number as an infinity is marked | It would fail limiters whose gradients for constants are right. |
+| **Carry that cotangent apart, times 2^1130, in those cells only** | Chosen. |
+
+**Fix.** `faint.rs` does so where a divisor is above 1e80 and its quotient below 1e-80, and likewise for a negative power and `arctan`. The operations' own rules take it back to the quotients that made
+the divisor huge. It enters only values whose every use leads to such a divisor: in `r / (1 + r)` two faint terms cancel, and saving one alone would spoil a slope that is right.
+`arctan2` had lost its slopes above 1e154, and now scales its sides first. The developer of the adjoint found that by reading.
+
+**What failed.** At first the cotangent's own size was not tested. One that was huge, as in `(1 / (1 + 1 / x)) / x`, overflowed, and 9 of the formulas below failed that had not.
+
+**Evidence.** 1,213 random formulas of quotients, at 9,262 points from 1 to 1e-290, were held to 1e-9 against differences with 1,500 digits.
+
+| | Before | After |
+|---|---|---|
+| Right | 7,668 | 8,937 |
+| Wrong | 1,561 | 292 |
+| Failed | 33 | 33 |
+
+Five points went from right to wrong, all in one formula whose slope is 0 and is now 9e-16. Most of the wrong ones that we read cancel, as `x * (1 / x)` does, so they are rounding. The
+limiter's gradient is now within 7e-14 of an adjoint by hand.
+
+**Left open.** The slope is still lost if the huge number comes from the state, a message, a branch or before the loop, or if it has another use. That needs the wider exponent, and is a known issue.
+
+**Tests.** `python/tests/test_tails.py`.
+
+**Cost.** A model with a quotient in a divisor reverses the operations between them twice, and that kernel has no quick form. A gradient through that limiter, on 256 x 256 cells for 1,000 steps, took a median of 1.7 s for 1.2 s, on a machine with a load of 400.
+The last bits of its gradient may change. The coastal model has no such quotient.
