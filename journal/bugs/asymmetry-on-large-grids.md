@@ -8,14 +8,20 @@
 **Fix.** They are held against the terms' norm, for two noises. The forward solution without its mean is a further probe, and a smooth one.
 
 **Evidence.** 500 random systems on 96 x 96 cells were held against a direct solver. Off by more than 1e-5 were 32 before, 4 with one noise, and 1 with two. That one is off by 6e-5, before
-and after. It is symmetric, with a penalty and a misfit that cancels, and we did not find out which solver is the nearer. Of the 176 symmetric ones, 3 failed the job each time.
+and after. It is symmetric, and the direct solver is the one that is off: against a solution refined in extended precision, ours is within 6e-7. Of the 176 symmetric ones, 3 failed the job each time.
 
 **What failed.** At first every loose tolerance widened the test, for the sake of inner solvers. A tester of the fix got a wrong gradient at 1e-8 from that. Only a matrix that calls a solver has that allowance now.
 
 **Not done.** The engine could apply the true transpose, and so test the adjoint's residual itself. That needs the matrix traced twice, and a derivative of all that it calls.
 
-**Limits.** A faint lack of symmetry passes if both solutions are level. That is a known issue.
+**Level solutions.** Areas that vary by 2e-5 still passed if both solutions were level, and the gradient was off by about as much. So a reverse solution that is level to 1% is now
+tested on rough solutions for three noises. The gap is then the noise's product with the gradient's own mistake. One noise was not enough: on 128 x 128 cells it met the mistake at 0.003 of the usual size.
+
+**Misfits that cancel.** Four more symmetric systems with a penalty were off by 2e-5 to 2e-4 from the refined solution. Each has a stiffness of 1e5, and a misfit that takes 288 or 1e5 from a solution
+that is within 1 of it. That cancels the digits that the solver's stopping rule secures. Half a last bit in the diagonal moves three of them by 3e-5 to 8e-5, and the fourth by 2e-7. Solve for the anomaly instead.
+
+**Limits.** These tests are by chance, and prove nothing. A matrix that calls a solver gets no test on smoothed noise.
 
 **Tests.** `python/tests/test_symmetry.py`.
 
-**Cost.** A reverse solve applies the matrix nine times beside its iterations, where it did six times.
+**Cost.** A reverse solve applies the matrix nine times beside its iterations, where it did six times. One whose solution is level adds three rough solves.

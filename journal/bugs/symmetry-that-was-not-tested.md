@@ -11,7 +11,11 @@ only if the gradient needs them.
 **What failed.** The first version failed the job for those rows too. Another tester showed that this refused the usual implicit free surface, whose gradient had been right.
 The same tester passed the guard with a Laplacian in metres beside identity rows. The noise is now measured by the terms of its sums, and not by norms.
 
-**Not done.** One more step would give the true gradient in those rows, but a rule has no transpose of the matrix to take it with.
+**A second fault.** The job still failed if the misfit read such a row's cell, since the solver spread that cotangent into the other rows, as the transpose does not. A tester found that too. If those rows
+are read and read nothing themselves, which no symmetric matrix does, their cotangents are now left out of the solve. `test_a_misfit_may_read_the_cells_of_identity_rows` tests that.
+
+**Not done.** One more step would give the true gradient in those rows, but a rule has no transpose of the matrix to take it with. Nor is the forward solve helped, which may fail if those rows
+hold values other than zero: that would cost every solve three more products. Both are loud, and are a known issue.
 
 **Tests.** The three on symmetry in `python/tests/test_custom_rules.py`.
 

@@ -38,7 +38,6 @@ def test_areas_that_vary_slowly_are_found_on_a_large_grid(gradient, degrees, spo
         diffusion(gradient, 128, degrees, 1.0, spot=spot)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing smooth shows it")
 def test_a_faint_lack_of_symmetry_is_found_though_both_solutions_are_level(gradient):
     with pytest.raises(eb.RunError, match="need a symmetric matrix"):
         diffusion(gradient, 128, 0.001, 1.0, spot=0.0)
@@ -52,6 +51,49 @@ def test_a_loose_tolerance_excuses_no_lack_of_symmetry(gradient):
 def test_weighted_rows_pass(gradient):
     found = diffusion(gradient, 128, 1, 1.0, is_weighted=True).gradient["dye"]
     assert found.sum() == pytest.approx(1, rel=1e-9)
+
+
+@pytest.mark.parametrize("degrees", [0, 0.001])
+def test_weighted_rows_pass_though_both_solutions_are_level(gradient, degrees):
+    found = diffusion(gradient, 128, degrees, 1.0, is_weighted=True, spot=0.0).gradient["dye"]
+    assert found.sum() == pytest.approx(1, rel=1e-9)
+
+
+def walled(gradient, wall, wrt, ranks=1):
+    """Diffusion between walls whose rows are those of the identity, and whose cells count too."""
+    n = 12
+    edge = np.pad(np.zeros((n - 2, n - 2)), 1, constant_values=1.0)
+    source, weight = np.random.default_rng(0).uniform(1, 2, (2, n, n))
+    given = {"edge": edge, "wall": wall * edge, "source": source, "weight": weight}
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (n, n))
+        edge, wall, source, weight = (grid.read(inputs[name]) for name in given)
+
+        def apply(x):
+            padded = grid.exchange(x)
+            return np.where(edge > 0, x, sum(x - grid.at(padded, **side) for side in SIDES))
+
+        b = np.where(edge > 0, wall, source)
+        eb.add_misfit(weight * eb.conjugate_gradient(comm, apply, b, most=200))
+
+    line = 2 * np.eye(n) - np.eye(n, k=1) - np.eye(n, k=-1)
+    matrix = np.kron(line, np.eye(n)) + np.kron(np.eye(n), line)
+    matrix = np.where(edge.reshape(-1, 1), np.eye(n * n), matrix)
+    wanted = np.linalg.solve(matrix.T, weight.ravel()).reshape(n, n)
+    found = gradient(model, given, wrt=wrt, ranks=ranks, interpret=True).gradient[wrt]
+    return found, wanted * (edge if wrt == "wall" else 1 - edge)
+
+
+@pytest.mark.parametrize("ranks", [1, 4])
+def test_a_misfit_may_read_the_cells_of_identity_rows(gradient, ranks):
+    np.testing.assert_allclose(*walled(gradient, 0.0, "source", ranks), rtol=1e-10)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the matrix is not symmetric")
+@pytest.mark.parametrize(("wall", "wrt"), [(1.0, "source"), (0.0, "wall")])
+def test_identity_rows_may_hold_boundary_values(gradient, wall, wrt):
+    np.testing.assert_allclose(*walled(gradient, wall, wrt), rtol=1e-10)
 
 
 def test_a_singular_matrix_must_be_symmetric_too(gradient):

@@ -64,6 +64,9 @@ const ROUNDING: f64 = 4.0 * f64::EPSILON;
 const SLACK: f64 = 100.0;
 /// Neither excuses a relative residual above this, which is a sign of a singular matrix.
 const MOST_EXCUSED: f64 = 1e-3;
+/// The norm of what may be left of noise that is smoothed. Any one wave has about 0.3 of it at first.
+const SMOOTHED: f64 = 0.03;
+const FIXED: &str = " If a row only fixes a value, move that to the right side of the others";
 
 /// Conjugate gradients, for a symmetric positive definite matrix whose unknowns are spread over
 /// the ranks. Its sums are exact, so it takes the same iterations for every rank count.
@@ -140,12 +143,16 @@ impl ConjugateGradient {
         let solve_transposed = |cotangent, forward| {
             let solve = |b| solve(b, None, &hint);
             let transpose = Transpose { comm, apply: &apply, forward, tolerance };
-            let solution = transpose.solve(cotangent, solve);
+            let smooth = |noise: Traced| {
+                let start = [noise, zeros(&noise.shape()) + 1.0];
+                self.descend(comm, &apply, &precondition, start, SMOOTHED.into(), 0.into()).0
+            };
+            let solution = transpose.solve(cotangent, solve, smooth);
             mark(zeros(&[0]), Mark::ExactRule);
             solution
         };
         let start = guess.map_or_else(|| zeros(&[0]), |guess| guess.cast(DType::Float));
-        let solution = solve_beside(apply, b, start, |b| solve(b, guess, ""), solve_transposed);
+        let solution = solve_beside(apply, b, start, |b| solve(b, guess, FIXED), solve_transposed);
         if tolerance <= TIGHT {
             trace::with(|recorder| recorder.tight_solves.insert(recorder.site()));
         }
@@ -171,30 +178,6 @@ impl ConjugateGradient {
             None => (nothing, b, comm.sum(b * b)),
         };
         let (target, most_excused) = (self.tolerance * scale.sqrt(), MOST_EXCUSED * scale.sqrt());
-        // Gives the step that removes a residual, the norm of what is left, and the turns so far.
-        let descend = |residual: Traced, weights: Traced, done: Traced| {
-            let measure = |residual: Traced| {
-                let (descent, weighed) = (precondition(residual), weights * residual);
-                let [error, progress] = dots(comm, [(weighed, weighed), (residual, descent)]);
-                (descent, error.sqrt(), progress)
-            };
-            let (direction, error, progress) = measure(residual);
-            let (step, .., error, done) = while_loop(
-                self.most,
-                (nothing, residual, direction, progress, error, done),
-                |&(.., error, done), _| error.gt(target) & done.lt(self.most),
-                |(step, residual, direction, progress, _, done), _| {
-                    let image = apply(direction);
-                    let [curvature] = dots(comm, [(direction, image)]);
-                    let length = progress / curvature;
-                    let residual = residual - length * image;
-                    let (descent, error, next) = measure(residual);
-                    let turned = descent + next / progress * direction;
-                    (step + length * direction, residual, turned, next, error, done + 1)
-                },
-            );
-            (step, error, done)
-        };
         let attempt = |x, residual| Attempt { b, x, residual, tolerance: self.tolerance };
         let (no, unknown) = (Traced::from(false), Traced::from(f64::INFINITY));
         let ((x, residual, _), (has_ended, pass, are_all_seen), error, allowed, _) = while_loop(
@@ -206,7 +189,8 @@ impl ConjugateGradient {
             },
             |((x, residual, weights), _, error, allowed, done), _| {
                 let was_near = error.le(allowed);
-                let (step, left, done) = descend(residual, weights, done);
+                let (step, left, done) =
+                    self.descend(comm, apply, precondition, [residual, weights], target, done);
                 let (x, has_ended) = (x + step, left.le(target));
                 let residual = b - apply(x);
                 // Rounding errors lie in the largest rows, so they show the norm of the matrix.
@@ -236,6 +220,39 @@ impl ConjugateGradient {
              place of a penalty";
         insist(rows.pass(select(has_ended, SLACK, 1.0)), failure);
         x * size
+    }
+
+    /// Gives the step that removes a residual, the weighted norm of what is left, and the turns so far.
+    fn descend(
+        self,
+        comm: &Comm,
+        apply: &impl Fn(Traced) -> Traced,
+        precondition: &impl Fn(Traced) -> Traced,
+        [residual, weights]: [Traced; 2],
+        target: Traced,
+        done: Traced,
+    ) -> (Traced, Traced, Traced) {
+        let measure = |residual: Traced| {
+            let (descent, weighed) = (precondition(residual), weights * residual);
+            let [error, progress] = dots(comm, [(weighed, weighed), (residual, descent)]);
+            (descent, error.sqrt(), progress)
+        };
+        let (direction, error, progress) = measure(residual);
+        let (step, .., error, done) = while_loop(
+            self.most,
+            (zeros(&residual.shape()), residual, direction, progress, error, done),
+            |&(.., error, done), _| error.gt(target) & done.lt(self.most),
+            |(step, residual, direction, progress, _, done), _| {
+                let image = apply(direction);
+                let [curvature] = dots(comm, [(direction, image)]);
+                let length = progress / curvature;
+                let residual = residual - length * image;
+                let (descent, error, next) = measure(residual);
+                let turned = descent + next / progress * direction;
+                (step + length * direction, residual, turned, next, error, done + 1)
+            },
+        );
+        (step, error, done)
     }
 }
 

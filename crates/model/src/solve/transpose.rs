@@ -4,7 +4,7 @@
 //! equal `v . A u`, for the solution `u` and several `v`.
 
 use super::{dots, noise, normalised};
-use crate::{Comm, Traced, insist, select, zeros};
+use crate::{Comm, Traced, insist, select, while_loop, zeros};
 use std::cell::Cell;
 
 /// By how much the two products may differ, relative to their terms.
@@ -13,6 +13,10 @@ const ASYMMETRY: f64 = 1e-7;
 const NIL: f64 = 1e-14;
 /// A sum that is this small, relative to its terms, is taken for rounding.
 const NEGLIGIBLE: f64 = 1e-9;
+/// A solution counts as level if its mean makes up this much of its square.
+const LEVEL: f64 = 0.9999;
+/// How many noises are then smoothed. One may miss a mistake by chance.
+const PROBES: u64 = 3;
 
 thread_local! {
     /// The loosest tolerance among the solvers that have been traced since this was last cleared.
@@ -35,8 +39,13 @@ pub struct Transpose<'a> {
 impl Transpose<'_> {
     /// A *lone* row, as on land or a closed edge, reads no other unknown. Others may read its unknown
     /// all the same, which spoils the solution in that row alone. It is then NaN there, so that the
-    /// job fails only if the gradient needs it.
-    pub fn solve(&self, b: Traced, solve: impl FnOnce(Traced) -> Traced) -> Traced {
+    /// job fails only if the gradient needs it. `smooth` solves roughly, and never fails.
+    pub fn solve(
+        &self,
+        b: Traced,
+        solve: impl FnOnce(Traced) -> Traced,
+        smooth: impl Fn(Traced) -> Traced,
+    ) -> Traced {
         let Self { comm, apply, .. } = *self;
         let noise = noise(comm, &b.shape());
         let earlier = LOOSEST.take();
@@ -45,7 +54,18 @@ impl Transpose<'_> {
         note_solver(earlier);
         let error = if inner > 0.0 { 10.0 * inner.max(self.tolerance) } else { 0.0 };
         let is_lone = (image - row_sums * noise).abs().le(1e-13 * image.abs());
-        let was_spoilt = is_lone & !b.eq(b);
+        // A row of zeros has no equation, and so no derivative.
+        let is_fixed = is_lone & !image.eq(0);
+        let [of_joined, of_fixed] = [!is_lone, is_fixed].map(|rows| {
+            let v = select(rows, noise, 0.0);
+            (v, apply(v))
+        });
+        // If those rows are read but do not read, their right side is no part of the transpose's
+        // other rows. No symmetric matrix is like that.
+        let any = |rows: Traced, x: Traced| (select(rows, 1.0, 0.0), select(x.eq(0), 0.0, 1.0));
+        let [reads, is_read] = dots(comm, [any(is_fixed, of_joined.1), any(!is_lone, of_fixed.1)]);
+        let is_one_way = reads.eq(0) & is_read.gt(0);
+        let was_spoilt = is_lone & !b.eq(b) | is_fixed & is_one_way & !b.eq(0);
         let (b, varying) = self.without_level(select(was_spoilt, 0.0, b), !is_lone, image);
         let solution = solve(b);
 
@@ -53,8 +73,8 @@ impl Transpose<'_> {
         let au = apply(u);
         // Measured by the terms themselves, since rows may differ in size by their units. Against
         // noise, a mistake adds up only as their norm does. An inner solver's errors may do worse.
-        let agrees = |v: Traced| {
-            let terms = [u * apply(v), v * au];
+        let agrees = |(v, av): (Traced, Traced)| {
+            let terms = [u * av, v * au];
             let (gap, size) = (terms[0] - terms[1], terms[0].abs() + terms[1].abs());
             let (one, (size, total)) = (zeros(&u.shape()) + 1.0, normalised(comm, size));
             let [gap, square] = dots(comm, [(one, gap), (size, size)]);
@@ -74,15 +94,47 @@ impl Transpose<'_> {
         let fits_forward = (a - b).abs().le(ASYMMETRY.max(error) * (terms + others) + NIL * rows);
 
         // One noise may miss a mistake by chance.
-        let [first, second] =
-            [noise, 1.0 + (997.3 * noise) % 1.0].map(|v| agrees(select(is_lone, 0.0, v)));
-        let is_symmetric = is_near & fits_forward & first & second;
+        let other = select(is_lone, 0.0, another(noise));
+        let fits_noise = agrees(of_joined) & agrees((other, apply(other)));
+        // The last test is too fine for an inner solver's errors.
+        let fits_level =
+            (inner == 0.0).then(|| self.fits_level([u, au], !is_lone, [noise, image], smooth));
+        let is_symmetric = is_near & fits_forward & fits_noise & fits_level.unwrap_or(true.into());
         insist(is_symmetric, "conjugate gradients need a symmetric matrix");
-        // A row of zeros has no equation, and so no derivative.
-        let is_fixed = is_lone & !image.eq(0);
-        let is_spoilt = was_spoilt | is_fixed & !agrees(select(is_fixed, noise, 0.0));
+        let is_spoilt = was_spoilt | is_fixed & !agrees(of_fixed);
         // A division is what the error's message traces a NaN back to.
         select(is_spoilt, 0.0, solution) / select(is_spoilt, 0.0, 1.0)
+    }
+
+    /// Tests a solution `u` that is nearly level, as for a mean, on the solution `v` for some noise.
+    /// The gap is then the product of that noise with the mistake in `u` itself.
+    fn fits_level(
+        &self,
+        [u, au]: [Traced; 2],
+        joined: Traced,
+        [noise, image]: [Traced; 2],
+        smooth: impl Fn(Traced) -> Traced,
+    ) -> Traced {
+        let (level, own) = (select(joined, 1.0, 0.0), select(joined, u, 0.0));
+        let [rows, sum, square] = dots(self.comm, [(level, level), (level, own), (own, own)]);
+        let is_level = (sum * sum).gt(LEVEL * rows * square);
+        let (_, fits) = while_loop(
+            PROBES,
+            (noise, Traced::from(true)),
+            |_, probes| is_level & probes.lt(PROBES),
+            |(noise, fits), _| {
+                let v = smooth(select(joined, noise - 1.5, 0.0));
+                let v = select(joined & v.abs().lt(f64::INFINITY), v, 0.0);
+                let terms = [u * (self.apply)(v), v * au];
+                let (gap, size) = (terms[0] - terms[1], terms[0].abs() + terms[1].abs());
+                let pairs =
+                    [(zeros(&u.shape()) + 1.0, gap), (size, size), ((u * v).abs(), image.abs())];
+                let [gap, square, rounding] = dots(self.comm, pairs);
+                let is_small = gap.abs().le(ASYMMETRY * square.sqrt() + NIL * rounding);
+                (another(noise), fits & is_small)
+            },
+        );
+        fits
     }
 
     /// A matrix may send a level field to zero, as that of a pressure under a rigid lid does. A right
@@ -100,4 +152,8 @@ impl Transpose<'_> {
         let b = select(joined & may_go, b - sum / rows, b);
         (b, select(joined, x - held / rows, 0.0))
     }
+}
+
+fn another(noise: Traced) -> Traced {
+    1.0 + (997.3 * noise) % 1.0
 }
