@@ -48,6 +48,7 @@ The named tests are in the two crates, or in `python/tests`. We did not weaken t
 | A literal is folded into a rule | It gets its true cotangent too, since a custom rule may make it active. | Random |
 | `c / x` squares its quotient | `c` lies between 1e-50 and 1e50. | `a_constant_of_any_size_may_be_divided` |
 | A quotient multiplies by a reciprocal | The divisor is not subnormal. If it is, the slope is infinite and the job fails. | `test_a_limiter_may_divide_by_a_subnormal_number`, which is expected to fail |
+| A cotangent is one float | If a quotient makes a divisor huge, [its cotangent is lifted](bugs/faint-cotangents.md). Elsewhere it may underflow. | `test_a_slope_may_lie_behind_a_huge_number` |
 | A product is divided by each factor | The smallest is kept out, so that only slopes far below the greatest can underflow. | `a_product_may_underflow_though_a_slope_does_not` |
 | Zero times anything is zero | An infinity that nothing masks is marked, and a kink is counted. | Random |
 | A NaN at a square of zero is such a mark | No two kinks add up to a NaN. So a root of squares gives none, and other infinities are made positive, unless a custom rule could see that. | Random, and `a_speed_at_rest_may_lie_under_a_root_of_a_quotient` |
