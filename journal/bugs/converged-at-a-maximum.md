@@ -9,7 +9,8 @@
 **Fix.** Before a calibration ends by itself, each input's cells with no gradient take a short step each way. The gradient there shows which of
 them lead down, and the search goes on from the lowest point along that way. Cells that the cost does not feel keep their values, unless the way down is through a product.
 
-A step of 1e-30 serves a function that saturates in a small unit. For a product that should be negative, one cell's step is turned, and then
+A step of 1e-30, or of 1e-12 of the value, serves a function that saturates in a small unit. Cells that have moved onto its plateau are
+brought back to its edge by bisection. For a product that should be negative, one cell's step is turned, and then
 conjugate gradients seek a way in which the cost curves down. If the model fails on one side, the cells are halved until those that it fails at are known.
 If 48 probes do not find them, the end is not called converged.
 

@@ -251,11 +251,17 @@ def of_cells(cost):
         (lambda x: (x[0] * x[1] * x[2] * x[3] + 4) ** 2, {}),
         (lambda x: 16 * (2 * np.tanh((1e6 * x[0]) ** 2) - 1) ** 2, {}),
         (lambda x: (8 * np.tanh((1e12 * x[0]) ** 2) - 3) ** 2 + x[1] ** 2, {}),
+        (lambda x: 16 * (np.tanh((1e6 * x[0]) ** 2) - 0.9) ** 2, {}),
         (lambda x: (9 / (1 + (1e5 * x[0]) ** 2) - 5) ** 2, {"prior_sigma": 1}),
     ],
 )
 def test_products_and_saturating_functions_leave_a_level_start(calibrate, cost, settings):
     assert calibrate(of_cells(cost), {"x": np.zeros(5)}, **settings).misfit < 0.01
+
+
+def test_a_function_may_saturate_close_to_a_start_that_is_not_zero(calibrate):
+    model = of_cells(lambda x: (2 * np.tanh((1e6 * (x[0] - 1)) ** 2) - 1) ** 2)
+    assert calibrate(model, {"x": np.ones(2)}).misfit < 0.01
 
 
 @pytest.mark.parametrize("cells", [2, 500])

@@ -12,8 +12,10 @@ from ebbtide.calibration.terrain import Point
 Cells = NDArray[np.bool_]
 
 SHORTER_TRIES = 4
-# A step from zero that is short in any unit, so that no function saturates within it.
-TINY = 1e-30
+# Steps within which no function saturates: from zero in any unit, and as a part of another value.
+TINY, TINY_PART = 1e-30, 1e-12
+# The edge of a plateau is sought within so many halvings of the way from the start.
+HALVINGS = 48
 # At most so many probes seek the cells at which the model fails, and so many a saddle.
 SIFTING_PROBES, SADDLE_PROBES = 48, 6
 
@@ -26,6 +28,7 @@ class Level:
         sizes = [c.start.size for c in controls.each]
         inputs = np.repeat(np.arange(len(sizes)), sizes)
         self._inputs = [inputs == each for each in np.unique(inputs[self._is_level])]
+        self._sizes = abs(point.values) / np.concatenate([c.unit for c in controls.each])
         #: By sign, the cells that no bound and no failure of the model keeps from that side.
         self._may_go = {
             1: self._is_level & (point.z < controls.upper),
@@ -54,10 +57,24 @@ class Level:
                         break
                     felt.append((step, short, pull))
                 step = self._uneven * even
-                if found := self._follow(step, TINY, self._pull(step, TINY)):
-                    return found
+                for tiny in TINY, TINY_PART * self._sizes[self._is_level & cells].max():
+                    if found := self._follow(step, tiny, self._pull(step, tiny)):
+                        return found
             if felt and (found := self._with_mixed_signs(*felt[0])):
                 return found
+        return self._back_from_a_plateau()
+
+    def _back_from_a_plateau(self) -> Point | None:
+        """A long step may have crossed the least, and ended where a function has saturated."""
+        point, moved = self._point, self._point.z * self._is_level
+        flat, steep, halvings = 0, HALVINGS, 1
+        while flat < halvings < steep:
+            there = self._visit(np.ldexp(moved, -halvings) - moved)
+            if there is not None and is_lower(there, point):
+                return there
+            is_flat = there is not None and not is_lower(point, there)
+            flat, steep = (halvings, steep) if is_flat else (flat, halvings)
+            halvings = (flat + steep) // 2
         return None
 
     def _length_that_runs(self, cells: Cells, sign: int) -> float:
