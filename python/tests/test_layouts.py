@@ -614,3 +614,25 @@ def test_a_zonal_mean_with_no_dims_runs_the_way_of_the_file(forward):
 
     stored = TALL.isel(lat=BACK)
     assert_array_equal(forward(model, stored, interpret=True).outputs["mean"], stored.h.mean("lon"))
+
+
+def test_a_program_with_gauges_takes_its_inputs_from_a_netcdf_copy(forward, tmp_path):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (3, 4))
+        readings = eb.Readings(grid, inputs, dt=60, steps=1)
+        eb.add_misfit(readings.gauges.sample(grid.read(inputs["h"])))
+
+    table = pd.DataFrame({"lat": [51], "lon": 2, "time (s)": 60, "eta": 0.1})
+    inputs = eb.with_gauges(SEA.assign(mask=SEA.h + 1), table)
+    program = eb.trace(model, inputs)
+    inputs.to_netcdf(tmp_path / "copy.nc")
+    assert forward(program, tmp_path / "copy.nc", interpret=True).misfit == 5
+    with pytest.raises(eb.InputError, match="the inputs' names"):
+        eb.trace(program, inputs.assign(observed_salt=inputs.observed_eta))
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="a file counts its dates otherwise")
+def test_a_program_takes_its_dates_from_a_netcdf_copy(tmp_path):
+    inputs = coast(time=("obs", pd.date_range(START, periods=4, freq="20s")))
+    inputs.to_netcdf(tmp_path / "copy.nc")
+    eb.trace(eb.trace("coastal", inputs), tmp_path / "copy.nc")

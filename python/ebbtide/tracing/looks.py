@@ -21,6 +21,7 @@ PREFIX = "looked at "
 # By a short name, each question's wording, and how to answer it.
 QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "names": ("the inputs' names", lambda dataset: dataset.names),
+    "listing": ("the inputs' names, with coordinates last", lambda dataset: _listing(dataset)),
     "flipped_axis": ("the direction of the maps' axes", lambda dataset: dataset.flipped_axis()),
     "type": ("the type of", lambda dataset, name: dataset[name].dtype.name),
     "units": ("the units of", lambda dataset, name: getattr(dataset.label(name), "units", None)),
@@ -120,7 +121,7 @@ def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
         if wording not in askers:
             raise InputError("this program was saved by a later Ebbtide; trace the model again")
         name = name[0].split(AND) if name and name[0] not in dataset.names else name
-        if wording == PREFIX + QUESTIONS["names"][0] and _is_any_order(then, dataset):
+        if wording.startswith(PREFIX + QUESTIONS["names"][0]) and _is_any_order(then, dataset):
             continue
         is_there = {*name} <= {*dataset.names}
         if wording == PREFIX + QUESTIONS["label"][0] and (noted := json.loads(then)):
@@ -135,6 +136,12 @@ def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
 def _is_any_order(names: str, dataset: Dataset) -> bool:
     """One order of a Zarr store's arrays is as good as another."""
     return dataset.is_unordered and sorted(json.loads(names)) == sorted(dataset.names)
+
+
+def _listing(dataset: Dataset) -> list[str]:
+    """As `names`, but the same for a dataset and its NetCDF copy, which has its indexes last."""
+    indexes = {*getattr(dataset.source, "coords", ())} & {*getattr(dataset.source, "dims", ())}
+    return [*(x for x in dataset.names if x not in indexes), *sorted(indexes)]
 
 
 class _AnyGrid:

@@ -89,7 +89,7 @@ pub fn check_looks(path: &Path, notes: &Notes) -> Result<()> {
                     _ => "int64".into(),
                 },
             },
-            None if question == "the inputs' names" => names(path)?.into(),
+            None if question.starts_with("the inputs' names") => names(path)?.into(),
             None => Value::Null, // An archive has no units, axes or coordinates.
         })
     };
