@@ -1,7 +1,9 @@
 //! Loops, branches and custom derivatives. Each body is traced once.
 
 use crate::error::ensure;
-use crate::state::{buffers, conform, flatten, flatten_like, join_buffers, refill, with_buffers};
+use crate::state::{
+    buffers, conform, flatten, flatten_carried, flatten_like, join_buffers, refill, with_buffers,
+};
 use crate::trace::{self, block, continue_block, emit, emit_all, keeping_site};
 use crate::{Request, State, Traced};
 use ebbtide_ir::{Block, DType, Op, Type};
@@ -22,7 +24,7 @@ fn loop_body<S: State>(
         let (calls, mut wanted) = (trace::with(|recorder| recorder.count_calls()), buffers(&form));
         let traced = body(&form, &mut |next| {
             join_buffers(&mut wanted, next);
-            flatten_like(&form, next)
+            flatten_carried(&form, next)
         });
         if wanted == buffers(&form) {
             return (form, traced);
@@ -162,7 +164,7 @@ pub fn when_completing<S: State>(
         let second = (state, requests);
         wanted = buffers(&form);
         join_buffers(&mut wanted, &second);
-        last = flatten_like(&with_buffers(&form, &wanted), &second);
+        last = flatten_carried(&with_buffers(&form, &wanted), &second);
         last.clone()
     });
     // The first branch may have given a plain number where the second gives more.

@@ -2,9 +2,11 @@
 
 use crate::error::ensure;
 use crate::{Request, Traced};
+use std::fmt::Debug;
 
-/// Implement this for a struct of your own, to carry it.
-pub trait State: Clone {
+/// Implement this for a struct of your own, to carry it. All that `visit` leaves out must stay as it
+/// is, and `Debug` is how that is checked.
+pub trait State: Clone + Debug {
     /// Visits every array and request, always in the same order.
     fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried));
 }
@@ -136,6 +138,25 @@ pub(crate) fn flatten_like<S: State>(form: &S, state: &S) -> Vec<Traced> {
     }
     let state = with_buffers(state, &buffers(form));
     flatten(&state).into_iter().zip(flatten(form)).map(|(x, like)| conform(x, like)).collect()
+}
+
+/// As [`flatten_like`], for a state that a loop or a branch gives. Only its arrays reach the
+/// program, so a change to anything else would be lost.
+pub(crate) fn flatten_carried<S: State>(form: &S, state: &S) -> Vec<Traced> {
+    let arrays = flatten_like(form, state);
+    let rest = |state: &S| {
+        let mut state = state.clone();
+        let mut parts = parts(form).into_iter();
+        state.visit(&mut |part| *part = parts.next().expect("both have as many parts"));
+        format!("{state:?}")
+    };
+    ensure!(
+        rest(form) == rest(state),
+        Malformed,
+        "this loop or branch changes a part of its state that `visit` leaves out, but it is traced \
+         only once: make that part a `Traced`, and visit it"
+    );
+    arrays
 }
 
 /// Lets a number stand for an array, and an integer for a float.

@@ -115,3 +115,31 @@ fn a_binding_gets_errors_back_and_may_go_on() {
     });
     assert_eq!(outcome.misfit, 2.0);
 }
+
+#[derive(Clone, Debug)]
+struct Clocked {
+    field: Traced,
+    time: f64,
+}
+
+impl State for Clocked {
+    fn visit(&mut self, visitor: &mut dyn FnMut(&mut Carried)) {
+        self.field.visit(visitor);
+    }
+}
+
+#[test]
+fn a_plain_field_of_a_state_may_not_change() {
+    fn at(time: f64) -> Clocked {
+        Clocked { field: whole() + time, time }
+    }
+    let words = "that `visit` leaves out";
+    assert_rejects!(1, words, |_| _ = time_loop(2, at(0.0), |now, _| at(now.time + 0.5)));
+    assert_rejects!(1, words, |_| _ = for_loop(2, at(0.0), |now, _| at(now.time + 0.5)));
+    assert_rejects!(1, words, |_| _ = when(whole().sum().gt(0), || at(0.0), || at(1.0)));
+    let serial = |x: &[f64]| 9.0 * x.iter().map(|x| x + 3.0).sum::<f64>();
+    assert_like_serial(1, &x(&[2, 3], &numbers(6)), serial, |_| {
+        let step = |now: Clocked, _| Clocked { field: now.field * now.time, ..now };
+        add_misfit(time_loop(2, at(3.0), step).field.sum());
+    });
+}
