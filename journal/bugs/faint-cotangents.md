@@ -16,6 +16,7 @@ the divisor huge. It enters only values whose every use leads to such a divisor:
 `arctan2` had lost its slopes above 1e154, and now scales its sides first. The developer of the adjoint found that by reading.
 
 **What failed.** At first the cotangent's own size was not tested. One that was huge, as in `(1 / (1 + 1 / x)) / x`, overflowed, and 9 of the formulas below failed that had not.
+A lifted cotangent also became infinite at a root of zero, where a faint one counts as zero. It is now dropped there.
 
 **Evidence.** 1,213 random formulas of quotients, at 9,262 points from 1 to 1e-290, were held to 1e-9 against differences with 1,500 digits.
 

@@ -97,6 +97,14 @@ def test_a_huge_cotangent_is_not_lifted(gradient):
     assert found["x"] == pytest.approx(2e200)
 
 
+def test_a_faint_cotangent_counts_as_zero_at_a_kink(gradient):
+    def terms(x, u):
+        return 1 / (1 / x + np.sqrt(u * u / (1 + x)))
+
+    found = run(gradient, terms, True, x=1e-200, u=1e-200).gradient
+    assert found["x"] == pytest.approx(1) and found["u"] == 0
+
+
 def test_faint_cotangents_that_cancel_are_lost_together(gradient):
     found = run(gradient, limited, True, upwind=1.0, local=1e-200).gradient
     assert found["local"] == pytest.approx(2)

@@ -10,6 +10,7 @@
 use super::Reverser;
 use super::cotangents::Cotangents;
 use super::kinks::Kinks;
+use super::roots::may_be_root;
 use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary::*, Block, Inst, Op, Reduction, Unary::*, Value};
 use rustc_hash::FxHashSet;
@@ -86,6 +87,14 @@ impl<'a> Reverser<'a> {
                 }
             }
         } else {
+            if may_be_root(inst, self.e)
+                && let Some(g) = self.take(y)
+            {
+                // At a kink a faint cotangent counts as zero, as it does unlifted.
+                let is_smooth = self.e.with_number(NotEqual, self.primal.of(inst.args[0]), 0.0);
+                let value = self.e.only_where(is_smooth, g.value);
+                self.add(y, g.on(value));
+            }
             self.rule(inst, Default::default(), None);
             for &x in inst.args.iter().filter(|x| !faint.carriers.contains(x)) {
                 let term = self.take(x);
