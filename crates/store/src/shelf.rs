@@ -5,8 +5,9 @@ use ebbtide_persist::{Verdict, is_full};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -47,8 +48,8 @@ pub struct Shelf {
     damaged: Mutex<BTreeSet<ChunkId>>,
     /// Those whose last read went wrong. Others are not told that the shelf has these.
     flawed: Mutex<BTreeMap<ChunkId, Flaw>>,
-    /// Whether it refuses new chunks, as when it is drained. Writers hold the lock.
-    is_closed: RwLock<bool>,
+    /// Whether it refuses new chunks, as when it is drained.
+    is_closed: AtomicBool,
     pub tally: Tally,
 }
 
@@ -110,26 +111,24 @@ impl Shelf {
         self.with_disk(|disk| disk.free_bytes()).is_ok_and(|free| free < RESERVE_BYTES)
     }
 
-    /// Once it is closed, a listing shows all that it will ever have. Tells whether that changed.
+    /// Once it is closed, a listing shows all that a writer can count on. Tells whether that changed.
     pub(crate) fn set_closed(&self, is_closed: bool) -> bool {
-        let changes = self.is_closed() != is_closed;
-        if changes {
-            blocking(|| *self.is_closed.write().unwrap() = is_closed);
-        }
-        changes
+        self.is_closed.swap(is_closed, SeqCst) != is_closed
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        *self.is_closed.read().unwrap()
+        self.is_closed.load(SeqCst)
     }
 
     fn take(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
-        blocking(|| match &self.is_closed.read().unwrap() {
-            is_closed if **is_closed => {
-                Err(Error::Unavailable(format!("{} is drained", self.place)))
-            }
-            _ => self.put(id, sealed),
-        })
+        let check = || match self.is_closed() {
+            true => Err(Error::Unavailable(format!("{} is drained", self.place))),
+            false => Ok(()),
+        };
+        check()?;
+        self.put(id, sealed)?;
+        // A drain waits for no write, since one may hang. So a write that it has overtaken does not count.
+        check()
     }
 
     pub(crate) fn put(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use ebbtide_store::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Barrier, Mutex};
 use std::time::Duration;
 
 const GROUP: Group = Group { lease: 7, serial: 1 };
@@ -342,6 +342,51 @@ async fn a_draining_node_is_given_nothing_even_by_a_writer_that_has_not_heard() 
     nodes.draining.lock().unwrap().clear();
     assert!(nodes.store(0).put(GROUP, content(30), two).await.is_err());
     assert!(nodes.files(1).is_empty());
+}
+
+/// Each write tells that it has begun, and waits to be let go.
+struct Hanging(FileDisk, Barrier);
+
+impl Disk for Hanging {
+    fn write(&self, path: &str, parts: &[&[u8]]) -> std::io::Result<()> {
+        (0..2).for_each(|_| _ = self.1.wait());
+        self.0.write(path, parts)
+    }
+
+    fn read(&self, path: &str) -> std::io::Result<Option<Bytes>> {
+        self.0.read(path)
+    }
+
+    fn list(&self, folder: &str) -> std::io::Result<Vec<String>> {
+        self.0.list(folder)
+    }
+
+    fn remove(&self, path: &str) -> std::io::Result<()> {
+        self.0.remove(path)
+    }
+
+    fn free_bytes(&self) -> std::io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_waits_for_no_write_and_one_that_it_overtakes_does_not_count() {
+    let nodes = Nodes::new(2);
+    let blob =
+        nodes.store(1).put(GROUP, content(30), Copies { required: 2, wanted: 2 }).await.unwrap();
+    let get = Request::Get(blob.chunks().next().unwrap());
+    let Ok(Reply::Chunk(id, sealed)) = nodes.shelves[1].serve(get) else { panic!("it is missing") };
+    let folder = FileDisk::open(&nodes.root.path().join("hanging")).unwrap();
+    let disk = Arc::new(Hanging(folder, Barrier::new(2)));
+    let shelf = Arc::new(Shelf::new(disk.clone(), "0".into()));
+    let mut upkeep = Upkeep::new(shelf.clone(), nodes.store(0));
+    let writer = std::thread::spawn(move || shelf.serve(Request::Put(id, sealed)).is_ok());
+    disk.1.wait();
+    *nodes.draining.lock().unwrap() = [0].into();
+    upkeep.nodes_changed(10);
+    disk.1.wait();
+    assert!(!writer.join().unwrap());
 }
 
 #[tokio::test(start_paused = true)]
