@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from by_hand import await_up, free_address, kill
+from by_hand import await_event, await_up, free_address, kill
 from faults import Cluster
 from harness import MODELS, ask, ebbtide, eventually
 from relay import relay
@@ -70,6 +70,21 @@ def test_the_last_of_three_nodes_serves_owners_alone(tmp_path):
     assert again["checksum"] == kept["checksum"]
     assert not is_served(kept, cluster="bob.json")
     assert not is_served(removed, cluster="ada.json")
+
+
+def test_the_operator_gets_past_controllers_that_have_come_back_empty(node):
+    addresses, admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=",".join(addresses)).returncode == 0
+    nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
+    await_up("cluster.json", 3)
+    saved = gradient(0, **admin)
+    eventually(lambda: ask("verify", saved["job"], **admin)["copies"] == 3, "copies")
+    eventually(Path("cluster.json.keepsake").exists, "the keepsake")
+    kill(*nodes[:2])
+    for i in range(2):
+        node(f"empty{i}", addresses[i], **admin)
+        await_event(f"empty{i}", "node_listening")
+    assert is_served(saved, **admin)
 
 
 def test_owners_get_their_results_from_a_restarted_node_on_the_operators_word(node):

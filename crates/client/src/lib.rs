@@ -227,7 +227,7 @@ impl Client {
     fn fetch(&self, job: JobId, patience: Duration) -> Result<Saved> {
         let path = format!("/v1/jobs/{job}/result");
         let response = self.runtime.block_on(async {
-            let request = || self.link.request(Method::GET, &path, Bytes::new(), patience);
+            let request = || self.link.search(&path, patience);
             let response = request().await?;
             let is_doubtful = response.headers().contains_key(LEADERLESS_HEADER);
             if !is_doubtful || !self.link.turn_to_a_node_with_a_leader().await {

@@ -68,6 +68,23 @@ impl Link {
         body: Bytes,
         patience: Duration,
     ) -> Result<Response<Bytes>> {
+        self.persist(method, path, body, patience, 1).await
+    }
+
+    /// The same, but not before every node has had its turn, since just one may have the answer.
+    pub async fn search(&self, path: &str, patience: Duration) -> Result<Response<Bytes>> {
+        let nodes = Credentials::read(&self.file).map_or(1, |keys| keys.addresses.len());
+        self.persist(Method::GET, path, Bytes::new(), patience, nodes).await
+    }
+
+    async fn persist(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        patience: Duration,
+        least_attempts: usize,
+    ) -> Result<Response<Bytes>> {
         let (mut first_failure, start) = (None, Instant::now());
         let mut pace = Pace::default();
         for attempt in 0.. {
@@ -87,7 +104,8 @@ impl Link {
                         return answer;
                     }
                 };
-            if first_failure.get_or_insert_with(Instant::now).elapsed() > patience {
+            let is_late = first_failure.get_or_insert_with(Instant::now).elapsed() > patience;
+            if is_late && attempt + 1 >= least_attempts {
                 return Err(Error::Unavailable(format!("cannot use the cluster: {error}")));
             }
             *self.last_error.lock().unwrap() = Some(error.to_string());
