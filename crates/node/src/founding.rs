@@ -63,7 +63,8 @@ impl Node {
             let is_told = |founder: &&String| match is_leader {
                 // One that is up, and has a vote, has had its log all along.
                 true => !record.controllers.contains(founder) || !self.is_up(founder),
-                false => is_forsaken || (self.voters == 1 && self.leader.borrow().is_none()),
+                // At once, since a founder listens for less time than an election may take.
+                false => is_forsaken || self.leader.borrow().is_none(),
             };
             let founders = self.founders.iter().filter(|&founder| *founder != self.me.address);
             let founders = founders.filter(is_told).filter(|_| self.ledger().is_some());
