@@ -55,7 +55,7 @@ node runs without it until a leader has taken it in, so that renumbering every c
 If most controllers have moved, there can be no such leader. They may also be copies whose originals are off, and nothing in their folders or
 on the network tells the two apart. So they go on in a way that is right for both (`node/src/moving.rs`): they keep their logs, votes and ids,
 write the new addresses into the logs, and take a new id for the ledger. Its upper half is the old one's, and its lower half a hash of the
-addresses in the nodes' file, with a count of the moves among those. Any node works out that id from its own file, and follows only a ledger that has it.
+addresses in the nodes' file, with a count of all moves. Any node works out that hash from its own file, and follows only a ledger that has it.
 
 | Option | Why not |
 |---|---|

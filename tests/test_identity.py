@@ -116,7 +116,6 @@ def test_all_controllers_can_move_at_once(node):
     assert any(ebbtide("machines", **admin).returncode == 0 for _ in range(2))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the count of moves begins again")
 def test_a_node_rejoins_after_missing_a_move_and_the_move_back(node):
     (a, b, c), admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
     other, away = free_address(), [free_address() for _ in range(3)]

@@ -68,6 +68,22 @@ def test_a_duplicate_shares_the_run_until_both_have_cancelled(cluster, grant):
     assert ask("status", first.id, cluster=cluster)["stage"] == "cancelled"
 
 
+@pytest.mark.parametrize("is_filed", [False, True])
+def test_anothers_fresh_run_leaves_an_owner_her_own_result(cluster, grant, is_filed):
+    name, seed = f"ida{is_filed:d}", 26 + is_filed
+    ida, jo = grant(name), grant("jo")
+    job = saved(ida, seed)
+    ask("limit", name, storage=f"{usage(ida)['result_bytes']}B", cluster=cluster)
+    if is_filed:
+        ask("limit", listed=0, cluster=cluster)
+        eventually(lambda: not ask("status", cluster=ida)["jobs"], "the receipt to be filed")
+        ask("limit", listed=8192, cluster=cluster)
+    other = eb.submit("coastal", coastal(seed=seed), ranks=2, cluster=jo, fresh=True)
+    other.wait(progress=False)
+    assert other.id != job
+    assert [saved(user, seed) for user in (ida, jo, ida)] == [job, other.id, job]
+
+
 def test_only_the_operator_sets_limits_and_they_refuse_by_name(cluster, grant, desk):
     eve, inputs = grant("eve"), desk.save(coastal(seed=21))
     for command in (["limit", "eve", "--weight", 9], ["revoke", "ada"], ["drain", "a:1"]):

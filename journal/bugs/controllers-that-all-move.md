@@ -22,8 +22,22 @@ such moves. A release's folder has no allegiance, by which a node told that it h
 **Cost.** Every node's file must be edited, and a node must answer at each of its addresses. A node that has followed a copy does not go back to
 the original. Whatever was about to be deleted at the time stays on the disks. A node with no leader calls each first controller once a second.
 
-**Still open.** A tester found that the count begins again at other addresses. So a node that has seen two moves among the same ones, and misses a
-move away and back, takes the ledger for an older one. Counting all moves is left to try. The test is `test_a_node_rejoins_after_missing_a_move_and_the_move_back`.
+## Moves that are missed or broken off
 
-A first form of that test moved them again as soon as they had a leader, and none was elected. The likely cause, read from the code, is that a log
-which has moved ahead of its node's allegiance is left out of `whereabouts` once it is displaced. That has no test yet.
+A tester found that the count of moves began again at other addresses, so a node that missed a move and the move back took the ledger for an older one.
+The count now goes on through all moves, and wraps around, so a node may miss 127 of them if the controllers end at the addresses that it knew.
+
+A first form of that tester's case moved the controllers again at once, and none was elected. The scene `moved in haste` stops them at random moments of two to five
+moves, and failed on 18 of 24 seeds. It had these causes:
+
+- A log that had moved before its node heard the new leader was hidden once it was displaced again. A node now tells of its log's ledger.
+- A voter on the other side of a move, or one that had moved alone and given up its log, did not count as missing, so the rest waited for an election that could not come.
+- No ledger had most of the logs. Then, if every first controller answers and none has a leader, a log makes the move that it missed, and all move on from there.
+  That is safe because a move keeps a log's id, vote and entries, so the logs are still one Raft group's.
+
+**What failed.** The first form left the third node out on 2 of 60 seeds, since it did not follow the ledger that its own displaced log had reached. Making a node follow
+its log at once was rejected, since it could then not return if the move was taken back. The second form failed on 1 of 100 seeds, with the voter that had moved alone.
+
+**Test.** `test_a_node_rejoins_after_missing_a_move_and_the_move_back`, and the scenes `moves missed` and `moved in haste`.
+
+**Cost.** If one controller moves while another, which the nodes' file does not name, is off for over 6 s, that counts as a move of most, so every node's file must agree.

@@ -82,6 +82,8 @@ pub enum LeaderRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Beat {
     pub member: Member,
+    /// Until it has joined.
+    pub former: Former,
     /// Whether the node wants to stop, and so to be given no more work.
     pub leaving: bool,
     pub roster_stamp: Stamp,
@@ -96,6 +98,23 @@ pub struct Beat {
     pub speed: f64,
     pub hold: Duration,
     pub wall_clock: Duration,
+}
+
+/// What a node's folder was when it last joined, as far as that is known.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Former {
+    pub address: Option<String>,
+    /// A release has noted only this.
+    pub id: Option<NodeId>,
+}
+
+impl Former {
+    /// Whether it was drained at another address than this.
+    fn was_drained(&self, ledger: &Ledger, now_at: &String) -> bool {
+        let listed = self.id.and_then(|id| ledger.members.get(&id)).map(|member| &member.address);
+        let at = listed.or(self.address.as_ref());
+        at.is_some_and(|at| at != now_at && ledger.notices.drained.contains_key(at))
+    }
 }
 
 /// How a node's part of the store stands.
@@ -261,8 +280,10 @@ impl Controller {
             }
             LeaderRequest::Owns(user, mut spec) => {
                 self.search_for(&user, &mut spec).await?;
+                let owned = self.search_for_owned(&user, &spec).await;
                 let ledger = self.ledger.borrow();
-                let receipt = ledger.saved.get(&ledger.id_for(&user, &spec));
+                let receipt =
+                    ledger.saved.get(&owned.unwrap_or_else(|| ledger.id_for(&user, &spec)));
                 wire::encode(&receipt.is_some_and(|receipt| receipt.owners.contains_key(&user)))
             }
             LeaderRequest::AnyDetached => {
@@ -367,8 +388,9 @@ impl Controller {
     /// Commits a command, once the ledger has the receipt that it is about, or a blame is checked.
     async fn carry_out(&self, by: Option<Bearer>, mut command: Command) -> Result<Applied> {
         match &mut command {
-            Command::Submit { user, spec, searched, .. } => {
+            Command::Submit { user, spec, searched, owned, .. } => {
                 *searched = self.search_for(user, spec).await?;
+                *owned = self.search_for_owned(user, spec).await;
             }
             Command::Reserve(user, _) => {
                 let stranded = {
@@ -424,6 +446,10 @@ impl Controller {
             self.news.notify_one();
         }
         if self.ledger.borrow().members.get(&beat.member.id) != Some(&beat.member) {
+            // First, so that there is no moment at which it could be given a job or a result.
+            if beat.former.was_drained(&self.ledger.borrow(), &beat.member.address) {
+                self.commit(Command::CarryDrain(beat.member.address.clone())).await?;
+            }
             self.commit(Command::Join(beat.member.clone())).await?;
         }
         let seated = |epoch: &&Epoch| epoch.seats.iter().any(|seat| seat.boot == boot);

@@ -114,6 +114,17 @@ impl Controller {
         }
     }
 
+    /// After that search: the user's own result, if the submission would get another's in its place.
+    pub(super) async fn search_for_owned(&self, user: &str, spec: &Spec) -> Option<JobId> {
+        if !self.ledger.borrow().names_anothers(user, spec) {
+            return None;
+        }
+        // The first run's may have been filed. If its page cannot be read, the other's will do.
+        _ = self.with_job(spec.identity().into(), |_, _| ()).await;
+        let (id, result) = self.ledger.borrow().owned_result(user, spec)?;
+        self.look_for(id, result).await.is_none().then_some(id)
+    }
+
     /// Whether filed results that the latest rules have taken may still be counted.
     pub(super) fn is_removing(&self, ledger: &Ledger) -> bool {
         let (searches, results) = (&self.soft_state.lock().unwrap().searches, &ledger.results);

@@ -84,6 +84,8 @@ pub struct Ledger {
     pub history: history::History,
     #[serde(default)]
     leaps: leaps::Leaps,
+    #[serde(default)]
+    gaps: BTreeSet<leaps::Gap>,
 }
 
 impl Ledger {
@@ -92,6 +94,10 @@ impl Ledger {
         let now = self.stamp;
         match command {
             Command::Join(member) => self.join(member),
+            Command::CarryDrain(address) => {
+                self.notices.drained.entry(address).or_insert(now);
+                self.members_stamp = now;
+            }
             Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),
             Command::Reserve(user, uploads) => self.reserve(&user, &uploads)?,
             Command::Sent(user, blob) => self.note_sent(&user, blob)?,
@@ -99,7 +105,10 @@ impl Ledger {
             Command::Renew(user, hash) => self.renew(&user, hash),
             Command::Pin(user, uploads) => self.reserve_for_anyone(&user, &uploads)?,
             Command::PinPage(page) => self.pin(uploads::NOBODY, &[page]),
-            Command::Submit { user, spec, blobs, searched } => {
+            Command::Submit { user, spec, blobs, searched, owned } => {
+                if let Some((id, receipt)) = owned.and_then(|id| self.saved.get_key_value(&id)) {
+                    self.results.by_identity.insert(receipt.identity, *id);
+                }
                 return self.submit(user, *spec, &blobs, searched).map(Applied::Submitted);
             }
             Command::Cancel(user, job, request) => {
@@ -135,7 +144,8 @@ impl Ledger {
 
     fn expire(&mut self, lived: Duration) {
         self.age_results(lived);
-        let within = |since: Stamp, time: Duration| since > self.leaps.before(self.stamp, time);
+        let leaps = self.all_leaps();
+        let within = |since: Stamp, time: Duration| since > leaps.before(self.stamp, time);
         self.jobs.retain(|_, job| {
             let wanted = job.epoch().is_some() || (job.is_live() && job.spec.detached);
             wanted || within(job.changed, STOPPED_JOBS_KEPT)

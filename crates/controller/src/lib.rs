@@ -33,7 +33,9 @@ mod tests;
 mod transcript;
 mod voters;
 
-pub use answers::{Allocation, Beat, EpochStatus, LeaderRequest, Role, Scratch, StoreStatus, View};
+pub use answers::{
+    Allocation, Beat, EpochStatus, Former, LeaderRequest, Role, Scratch, StoreStatus, View,
+};
 pub use dashboard::{DashboardQuery, Filter};
 pub use environment::{Environment, Probe, Request};
 pub use leases::Bulletin;

@@ -35,6 +35,7 @@ pub fn note(command: &Command, applied: &Applied, ledger: &Ledger) {
         (Command::Join(member), _) => {
             info!(event = "machine_up", machine = member.address, cores = member.capacity.cores);
         }
+        (Command::CarryDrain(machine), _) => warn!(event = "drain_carried", machine),
         (Command::Down(boot), _) => {
             METRICS.machines_lost.inc();
             let member = ledger.members.values().find(|member| member.boot == *boot);

@@ -52,7 +52,13 @@ impl Ledger {
         let blobs = vec![self.pin_program(0)];
         match self.apply(
             0,
-            Command::Submit { user: "ada".into(), spec: spec.into(), blobs, searched: None },
+            Command::Submit {
+                user: "ada".into(),
+                spec: spec.into(),
+                blobs,
+                searched: None,
+                owned: None,
+            },
         ) {
             Ok(Applied::Submitted(job)) => job,
             other => panic!("{other:?}"),
@@ -108,6 +114,7 @@ fn an_upload_that_expires_and_comes_again_is_safe_from_a_late_clean_up() {
         spec: spec(1).into(),
         blobs: vec![old],
         searched: None,
+        owned: None,
     };
     assert!(ledger.apply(0, stale).is_err());
 }
@@ -137,7 +144,8 @@ fn the_next_job_of_a_series_frees_the_inputs_that_it_replaces_unless_another_awa
         let spec = Box::new(Spec { inputs, series: Some("tides".into()), ..spec(1) });
         ledger.apply(0, Command::Pin("ada".into(), spec.uploads().collect())).unwrap();
         let blobs = spec.uploads().filter_map(|upload| ledger.pinned(upload)).collect();
-        let submit = Command::Submit { user: "ada".into(), spec, blobs, searched: None };
+        let submit =
+            Command::Submit { user: "ada".into(), spec, blobs, searched: None, owned: None };
         let Ok(Applied::Submitted(job)) = ledger.apply(0, submit) else { panic!("refused") };
         let epoch = ledger.start(job);
         let result = ledger.pinned(fixed).unwrap();

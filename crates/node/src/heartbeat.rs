@@ -3,7 +3,9 @@
 use super::last_resort::Vigil;
 use super::worker_group::WorkerGroup;
 use super::{Node, Request};
-use ebbtide_controller::{Beat, Controller, LeaderRequest, Role, StoreStatus, Survey, View};
+use ebbtide_controller::{
+    Beat, Controller, Former, LeaderRequest, Role, StoreStatus, Survey, View,
+};
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, HANDOVER_LIMIT, IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD, LEAVING_LINGER,
     RETRY_PAUSES, RETRY_SPREAD,
@@ -38,6 +40,10 @@ impl Node {
                 let store_status = *self.store_status.lock().unwrap();
                 Beat {
                     member: self.me.clone(),
+                    former: match known.heard.is_none() && !self.shared_disk {
+                        true => self.identity.former.clone(),
+                        false => Former::default(),
+                    },
                     leaving: *self.leaving.borrow(),
                     roster_stamp: known.roster.stamp,
                     bulletin: known.view.bulletin,

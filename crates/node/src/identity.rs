@@ -9,7 +9,9 @@ use super::moving::are_kin;
 use super::{Node, Request};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{NodeId, RESULT_SERIAL};
-use ebbtide_controller::{ClusterRecord, Controller, LedgerId, Log, LogId, RELEASED_LEDGER};
+use ebbtide_controller::{
+    ClusterRecord, Controller, Former, LedgerId, Log, LogId, RELEASED_LEDGER,
+};
 use ebbtide_persist::Verdict;
 use ebbtide_protocol::{At, Error, Result, stored};
 use ebbtide_store::{Disk, Fate, Group, blocking};
@@ -26,9 +28,12 @@ pub struct Allegiance {
     /// The groups that the ledger may never have heard of, each with the one that has, if any. That
     /// it does not list them is no reason to delete them.
     inherited: BTreeMap<Group, Option<LedgerId>>,
+    /// Where the node has last joined, so that a drain goes with its folder.
+    address: Option<String>,
 }
 
 pub struct Identity {
+    pub former: Former,
     allegiance: Mutex<Allegiance>,
     /// Held while the file is written.
     written: Mutex<Allegiance>,
@@ -80,12 +85,23 @@ impl Identity {
             )));
         }
         let allegiance = Allegiance { ledger: ledger.or(logged), ..written.clone() };
-        Ok(Self { allegiance: allegiance.into(), written: written.into(), stranger: None.into() })
+        let former = Former { address: written.address.clone(), id: log.map(Log::id) };
+        Ok(Self {
+            former,
+            allegiance: allegiance.into(),
+            written: written.into(),
+            stranger: None.into(),
+        })
+    }
+
+    /// That of the last leader whom the node has heard.
+    pub fn followed(&self) -> Option<LedgerId> {
+        self.allegiance.lock().unwrap().ledger
     }
 
     /// Whether the log has gone to another ledger, whose leader the node has yet to hear.
     pub fn lags(&self, log: &Log) -> bool {
-        are_strangers(self.allegiance.lock().unwrap().ledger, log.ledger())
+        are_strangers(self.followed(), log.ledger())
     }
 }
 
@@ -117,7 +133,7 @@ pub fn are_strangers(one: Option<LedgerId>, other: Option<LedgerId>) -> bool {
 impl Node {
     /// `None` until the node has been part of a cluster.
     pub fn ledger(&self) -> Option<LedgerId> {
-        self.logged_ledger().or_else(|| self.identity.allegiance.lock().unwrap().ledger)
+        self.logged_ledger().or_else(|| self.identity.followed())
     }
 
     fn logged_ledger(&self) -> Option<LedgerId> {
@@ -217,7 +233,7 @@ impl Node {
     }
 
     pub(super) fn adopt(&self, ledger: LedgerId) -> Result<()> {
-        let former = self.identity.allegiance.lock().unwrap().ledger;
+        let former = self.identity.followed();
         if former == Some(ledger) {
             return Ok(());
         }
@@ -247,7 +263,7 @@ impl Node {
     /// Spares what the ledger calls dead only because it has never known it.
     pub(super) fn spare_inherited(&self, fates: &mut [(Group, Fate)]) {
         let mut allegiance = self.identity.allegiance.lock().unwrap();
-        let Allegiance { ledger, inherited } = &mut *allegiance;
+        let Allegiance { ledger, inherited, .. } = &mut *allegiance;
         for (group, fate) in fates {
             match (inherited.get(group), *fate) {
                 (None, _) | (_, Fate::Open) => {}
@@ -267,9 +283,13 @@ impl Node {
         }
         blocking(|| {
             let mut written = self.identity.written.lock().unwrap();
+            let has_joined = self.known.borrow().heard.is_some();
+            if has_joined && !self.shared_disk {
+                self.identity.allegiance.lock().unwrap().address = Some(self.me.address.clone());
+            }
             let now = self.identity.allegiance.lock().unwrap().clone();
             // The log's head is a second copy of the id, once no founding can be under way.
-            let ledger = now.ledger.filter(|_| self.known.borrow().heard.is_some());
+            let ledger = now.ledger.filter(|_| has_joined);
             if let Some((controller, ledger)) = self.controller.as_ref().zip(ledger) {
                 _ = controller.log.bind(ledger);
             }

@@ -13,12 +13,11 @@ use ebbtide_store::Hash;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use tokio::time::{Instant, sleep};
 
 /// The bits of a ledger's id that a move keeps, so that a node may miss any number of moves.
 const LINEAGE: LedgerId = u64::MAX << 32;
-/// The bits that count moves among the same addresses. Those between are a hash of the addresses.
+/// The bits that count moves, and wrap around. Those between are a hash of the addresses.
 const TURNS: LedgerId = 0xff;
 
 type Places = BTreeMap<NodeId, String>;
@@ -26,6 +25,7 @@ type Places = BTreeMap<NodeId, String>;
 /// What a node tells anyone with the key, whatever their ledger.
 #[derive(Serialize, Deserialize)]
 pub struct Whereabouts {
+    /// Its log's, if that has entries.
     ledger: Option<LedgerId>,
     /// Its log's id and last entry, unless that is empty.
     log: Option<(NodeId, LogId)>,
@@ -47,17 +47,29 @@ pub fn are_kin(one: LedgerId, other: LedgerId) -> bool {
     one & LINEAGE == other & LINEAGE
 }
 
-/// The ids that a ledger can have after later moves to these addresses, in order.
-fn moved(ledger: LedgerId, founders: &[String]) -> RangeInclusive<LedgerId> {
+/// The id that a ledger has after one move to these addresses.
+fn moved(ledger: LedgerId, founders: &[String]) -> LedgerId {
     let names = Vec::from_iter(BTreeSet::from_iter(founders.iter().map(String::as_str))).join("\n");
     let [a, b, c, ..] = Hash::of(names.as_bytes()).0;
-    let first = ledger & LINEAGE | u64::from(u32::from_be_bytes([a, b, c, 0]));
-    (if ledger & !TURNS == first { ledger.saturating_add(1) } else { first })..=first | TURNS
+    ledger & LINEAGE | u64::from(u32::from_be_bytes([a, b, c, (ledger as u8).wrapping_add(1)]))
+}
+
+fn share_addresses(one: LedgerId, other: LedgerId) -> bool {
+    one & !TURNS == other & !TURNS
+}
+
+/// How many more moves the second has made.
+fn moves_between(first: LedgerId, second: LedgerId) -> i8 {
+    second.wrapping_sub(first) as i8
 }
 
 impl Whereabouts {
     fn addresses(&self) -> BTreeSet<&String> {
         self.voters.iter().flat_map(Places::values).collect()
+    }
+
+    fn all_voters(&self) -> Places {
+        self.voters.iter().flat_map(Places::clone).collect()
     }
 
     /// Whether it shows that the voters of the other's log are no longer the controllers.
@@ -68,23 +80,28 @@ impl Whereabouts {
             || (self.record.committed > theirs && recorded != other.addresses())
     }
 
-    /// Where its voters are now, if most are among these nodes, and too few have stayed to elect.
+    /// Where its voters are now, if most are among these nodes.
     fn places(&self, nodes: &BTreeMap<String, Self>) -> Option<Places> {
-        let (mut places, mut displaced) = (Places::new(), BTreeSet::new());
+        let mut places = Places::new();
         for (address, node) in nodes.iter().filter(|(_, node)| node.ledger == self.ledger) {
             let Some((id, _)) = node.log else { continue };
             if places.insert(id, address.clone()).is_some() {
                 return None;
             }
-            displaced.extend(node.is_displaced.then_some(id));
         }
         let is_found = |group: &Places| {
             2 * group.keys().filter(|id| places.contains_key(id)).count() > group.len()
         };
-        let is_stuck = |group: &Places| {
-            2 * group.keys().filter(|id| displaced.contains(id)).count() >= group.len()
-        };
-        (self.voters.iter().all(is_found) && self.voters.iter().any(is_stuck)).then_some(places)
+        self.voters.iter().all(is_found).then_some(places)
+    }
+
+    /// Whether too few of its voters can elect. The rest are displaced, gone, or across a move.
+    fn is_stuck(&self, nodes: &BTreeMap<String, Self>) -> bool {
+        let stayed = nodes.values().filter(|it| it.ledger == self.ledger && !it.is_displaced);
+        let able = BTreeSet::from_iter(stayed.filter_map(|it| Some(it.log?.0)));
+        self.voters
+            .iter()
+            .any(|all| 2 * all.keys().filter(|id| able.contains(id)).count() <= all.len())
     }
 }
 
@@ -94,13 +111,15 @@ impl Node {
     }
 
     pub(super) fn whereabouts(&self) -> Whereabouts {
-        let log = self.any_log().filter(|log| log.ledger() == self.ledger());
+        let log = self.any_log();
+        // A log may have moved, and been displaced again, before its node has heard the new leader.
+        let ledger = log.and_then(Log::ledger).or(self.ledger());
         Whereabouts {
-            ledger: self.ledger(),
+            ledger,
             log: log.and_then(|log| Some((log.id(), log.last()?))),
             voters: log.map_or(Vec::new(), Log::voters),
             is_displaced: self.displaced_log.is_some(),
-            has_leader: self.is_answered(),
+            has_leader: self.is_answered() && ledger == self.ledger(),
             record: self.record(),
         }
     }
@@ -133,20 +152,34 @@ impl Node {
 
     async fn look_for_a_move(&self) -> Option<Move> {
         let own = self.whereabouts();
-        let mut later = moved(own.ledger?, &self.founders);
+        let (present, next) = own.ledger.map(|id| (id, moved(id, &self.founders)))?;
         let founders = self.whereabouts_of(self.founders.iter().collect()).await;
-        let reached = founders.values().filter_map(|it| it.ledger).filter(|id| later.contains(id));
-        let Some(ledger) = reached.max() else {
-            let places = self.places_after_a_move(&own, &founders).await?;
-            return Some(Move::Along(later.next()?, places));
+        let to_follow = |it: &Whereabouts| {
+            let id = it.ledger?;
+            if id == present {
+                // A displaced log may be of a ledger that its node has yet to follow.
+                return (it.has_leader && it.ledger != self.ledger()).then_some(id);
+            }
+            let is_later = moves_between(present, id) > 0;
+            let leads_elsewhere = it.has_leader && !share_addresses(id, present);
+            // Only this log has made the last move, which was then taken back.
+            let is_back = it.has_leader && it.ledger == self.identity.followed();
+            (is_back || (share_addresses(id, next) && (is_later || leads_elsewhere))).then_some(id)
+        };
+        let reached = founders.values().filter_map(to_follow);
+        let Some(ledger) = reached.max_by_key(|&id| moves_between(present, id)) else {
+            return match own.places(&founders) {
+                Some(_) => {
+                    Some(Move::Along(next, self.places_after_a_move(&own, &founders).await?))
+                }
+                None => self.broken_move(&own, &founders),
+            };
         };
         let ahead = Vec::from_iter(founders.values().filter(|it| it.ledger == Some(ledger)));
         let lists_me = |places: &Places| {
             own.log.is_some_and(|(id, _)| places.get(&id) == Some(&self.me.address))
         };
-        let all_voters =
-            |it: &&Whereabouts| Places::from_iter(it.voters.clone().into_iter().flatten());
-        if let Some(places) = ahead.iter().map(all_voters).find(lists_me) {
+        if let Some(places) = ahead.iter().map(|it| it.all_voters()).find(lists_me) {
             return Some(Move::Along(ledger, places));
         }
         if ahead.iter().any(|it| it.has_leader) {
@@ -155,7 +188,33 @@ impl Node {
                 false => _ = self.adopt(ledger),
             }
         }
-        None
+        self.broken_move(&own, &founders)
+    }
+
+    /// A move that too few logs had made when the controllers were stopped. This log makes it too,
+    /// to the address that it had then, so that most are of one ledger again and can move on.
+    fn broken_move(
+        &self,
+        own: &Whereabouts,
+        founders: &BTreeMap<String, Whereabouts>,
+    ) -> Option<Move> {
+        let (present, (id, _)) = own.ledger.zip(own.log)?;
+        if !founders.contains_key(&self.me.address)
+            || !self.have_all_answered(founders)
+            || founders.values().any(|it| it.has_leader)
+        {
+            return None;
+        }
+        founders.values().filter(|it| it.places(founders).is_none()).find_map(|it| {
+            let ledger =
+                it.ledger.filter(|&l| are_kin(present, l) && moves_between(present, l) > 0)?;
+            let places = it.all_voters();
+            places.contains_key(&id).then_some(Move::Along(ledger, places))
+        })
+    }
+
+    fn have_all_answered(&self, founders: &BTreeMap<String, Whereabouts>) -> bool {
+        self.founders.iter().all(|founder| founders.contains_key(founder))
     }
 
     /// Every first controller must answer, so that all come to the same places.
@@ -164,8 +223,8 @@ impl Node {
         own: &Whereabouts,
         founders: &BTreeMap<String, Whereabouts>,
     ) -> Option<Places> {
-        let have_all_answered = self.founders.iter().all(|founder| founders.contains_key(founder));
-        let places = own.places(founders).filter(|_| have_all_answered)?;
+        let is_due = self.have_all_answered(founders) && own.is_stuck(founders);
+        let places = own.places(founders).filter(|_| is_due)?;
         places.get(&own.log?.0).filter(|&address| *address == self.me.address)?;
         let former = own.record.controllers.iter().chain(&own.record.members);
         let former = self.whereabouts_of(former.collect()).await;
@@ -184,7 +243,7 @@ impl Node {
         }
         let log = self.any_log().expect("only a node with a log has one to move");
         let done = match found {
-            Move::Along(ledger, places) => log.fork(ledger, &self.me.address, &places),
+            Move::Along(ledger, places) => log.fork(ledger, &places[&log.id()], &places),
             Move::LeftBehind => log.renew(self.host.random(), &self.me.address),
         };
         done.map_err(Error::unavailable)

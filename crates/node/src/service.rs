@@ -62,8 +62,13 @@ impl Node {
         if let Some(&program) = blobs.last() {
             spec.planned_bytes = self.screen(user, &spec, program, is_followed).await?;
         }
-        let command =
-            Command::Submit { user: user.into(), spec: Box::new(spec), blobs, searched: None };
+        let command = Command::Submit {
+            user: user.into(),
+            spec: Box::new(spec),
+            blobs,
+            searched: None,
+            owned: None,
+        };
         let status = match self.ask_leader(LeaderRequest::Commit(command)).await? {
             Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await?,
             other => unreachable!("a submission gave {other:?}"),

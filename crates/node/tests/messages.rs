@@ -34,7 +34,13 @@ fn running() -> (Ledger, JobId) {
     let (mut ledger, spec) = (Ledger::default(), spec(3));
     ledger.apply(0, Command::Pin("ada".into(), vec![spec.program])).unwrap();
     let blobs = vec![ledger.pinned(spec.program).unwrap()];
-    let submit = Command::Submit { user: "ada".into(), spec: spec.into(), blobs, searched: None };
+    let submit = Command::Submit {
+        user: "ada".into(),
+        spec: spec.into(),
+        blobs,
+        searched: None,
+        owned: None,
+    };
     let Ok(Applied::Submitted(job)) = ledger.apply(0, submit) else { panic!("it was refused") };
     let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Avx2 };
     let member = Member { id: 1, boot: 1, address: "1".into(), capacity, down_since: None };
@@ -64,6 +70,7 @@ fn mutated_messages_are_refused_or_understood() {
             spec: spec(3).into(),
             blobs: Vec::new(),
             searched: None,
+            owned: None,
         }),
         wire::encode(&ledger).to_vec(),
         serde_json::to_vec(&spec(3)).unwrap(),

@@ -71,6 +71,7 @@ fn one_seed() {
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
+            .chain([operators::SCATTERED])
             .chain(outliving::SCENES)
             .chain(outliving::UNDECIDABLE)
             .chain([(RECKLESS, reckless::simulate as fn())])
@@ -198,6 +199,12 @@ fn assert_all_pass(scene: &str, seeds: Range<u64>) {
     };
     let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+#[should_panic = "a survivor's answer"]
+fn survivors_at_new_addresses_find_one_anothers_chunks() {
+    assert_all_pass(operators::SCATTERED.0, 0..2);
 }
 
 #[test]

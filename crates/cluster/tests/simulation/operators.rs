@@ -15,15 +15,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 21] = [
+pub const SCENES: [(&str, fn()); 25] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
+    ("reinstalled at once", founders_that_come_back_empty_at_once_found_nothing),
     ("edited", a_file_that_names_one_node_founds_nothing),
     ("moved", a_controller_at_a_new_address_is_replaced),
     ("copied", copies_of_all_controllers_leave_the_originals_alone),
     ("most moved", moves::most_controllers_move_at_once),
     ("moved back", moves::a_node_follows_controllers_that_have_moved_and_moved_back),
     ("swapped", moves::controllers_swap_their_addresses_again_and_again),
+    ("moved in haste", moves::controllers_move_again_before_a_move_is_complete),
+    ("moves missed", moves::a_node_may_miss_a_move_and_the_move_back),
+    ("moved drained", a_drain_goes_with_a_folder_to_a_new_address),
     ("moved unsworn", moves::folders_with_no_allegiance_move_too),
     ("cold copies", moves::copies_that_start_while_the_originals_are_off_stay_apart),
     ("moved retirees", moves::former_controllers_that_move_take_nobody_along),
@@ -38,6 +42,9 @@ pub const SCENES: [(&str, fn()); 21] = [
     ("no snapshots", a_lack_of_room_for_snapshots_stops_nothing_and_loses_nothing),
     ("failing leader", a_leader_whose_log_has_failed_lets_another_lead),
 ];
+
+/// A known issue.
+pub const SCATTERED: (&str, fn()) = ("scattered", moves::survivors_at_new_addresses_serve_results);
 
 const SETTLING: Duration = Duration::from_secs(30);
 
@@ -60,6 +67,16 @@ fn a_second_ledger_is_not_followed() {
     lab.storm.pass(SETTLING);
     lab.assert_resumes(job);
     lab.fetch(result);
+}
+
+fn founders_that_come_back_empty_at_once_found_nothing() {
+    let mut lab = Lab::new(5, 3);
+    (0..3).for_each(|machine| lab.wipe(machine));
+    let user = User { machines: vec![0], ..lab.user.clone() };
+    let ask = async move { user.ask(async |node: Arc<Node>| node.machines().await).await };
+    let answer = lab.storm.world.outside.spawn(ask);
+    lab.storm.pass(SETTLING);
+    assert!(!answer.is_finished(), "a second ledger was founded");
 }
 
 fn a_file_that_names_one_node_founds_nothing() {
@@ -88,6 +105,41 @@ fn a_controller_at_a_new_address_is_replaced() {
     lab.user.machines = vec![(moved + 2) % 3, 3];
     lab.save();
     lab.fetch(result);
+}
+
+fn a_drain_goes_with_a_folder_to_a_new_address() {
+    let mut lab = Lab::without_the_last(3, 7, [1, 3][chance::below(2)]);
+    let drain_at = |lab: &mut Lab, at| {
+        let is_it = |m: &Machine| m.up && m.address == address(at);
+        lab.machines().into_iter().find(is_it).expect("it has joined").drain
+    };
+    let shift = |lab: &mut Lab, from, to| {
+        lab.storm.relent();
+        (3..7).filter(|&m| m != to).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+        lab.copy(from, to);
+        lab.storm.pass(SETTLING);
+    };
+    lab.user.machines = vec![0, 1, 2];
+    if chance::one_in(2) {
+        // It never hears of the drain.
+        lab.storm.hold(Fault::Crash(3));
+    }
+    lab.change(Change::Drain { address: address(3), undo: false });
+    lab.storm.pass(SETTLING);
+    for (from, to) in [(3, 4), (4, 5)] {
+        shift(&mut lab, from, to);
+        assert_eq!(drain_at(&mut lab, to), Some(Drain::Drained));
+    }
+    lab.save();
+    let files = lab.user.disks[5].state().contents.files.clone();
+    assert!(!files.keys().any(|path| path.contains(RESULT_FOLDER_END)));
+
+    lab.change(Change::Drain { address: address(5), undo: true });
+    lab.storm.world.cut_power(5);
+    lab.storm.pass(SETTLING);
+    assert_eq!(drain_at(&mut lab, 5), None);
+    shift(&mut lab, 5, 6);
+    assert_eq!(drain_at(&mut lab, 6), None);
 }
 
 fn copies_of_all_controllers_leave_the_originals_alone() {

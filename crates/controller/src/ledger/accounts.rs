@@ -167,7 +167,7 @@ impl Ledger {
                 }
             }
             Change::RemoveOlder { user, age_s } => {
-                let before = self.leaps.before(now, Duration::from_secs(age_s));
+                let before = self.claimed_before(Duration::from_secs(age_s));
                 let cleared = &mut self.account(user.as_deref().unwrap_or(asker)).cleared;
                 *cleared = before.max(*cleared);
                 self.results.rules_stamp = now;

@@ -92,6 +92,20 @@ impl Ledger {
         saved.or(twin.map(|(id, _)| id)).copied().unwrap_or_else(own_id)
     }
 
+    /// Whether the submission names a saved result that is only other users'.
+    pub fn names_anothers(&self, user: &str, spec: &Spec) -> bool {
+        let named = self.saved.get(&self.id_for(user, spec));
+        spec.fresh.is_none() && named.is_some_and(|receipt| !receipt.owners.contains_key(user))
+    }
+
+    /// The user's latest result of this job, of those in the ledger.
+    pub fn owned_result(&self, user: &str, spec: &Spec) -> Option<(JobId, Blob)> {
+        let identity = spec.identity();
+        let alike = self.saved.iter().filter(|(_, receipt)| receipt.identity == identity);
+        let owned = alike.filter(|(_, receipt)| receipt.owners.contains_key(user));
+        owned.max_by_key(|(_, receipt)| receipt.ended).map(|(&id, receipt)| (id, receipt.result))
+    }
+
     /// A copy of a submission that comes late must undo neither a cancellation nor a removal.
     pub(super) fn submit(
         &mut self,

@@ -24,6 +24,14 @@ impl Calendar {
         std::time::Duration::from_micros(self.date(stamp)).as_secs_f64()
     }
 
+    /// The last stamp up to which it has had the same leaders as another. Each leader finds an offset
+    /// of its own, to the microsecond, so this does not rest on any clock being right.
+    pub(super) fn shared_with(&self, other: &Self) -> Stamp {
+        let last = self.0.iter().rfind(|entry| other.0.binary_search(entry).is_ok());
+        let next = self.0.iter().chain(&other.0).filter(|&entry| Some(entry) > last).min();
+        next.map_or(Stamp::MAX, |&(from, _)| from.saturating_sub(1))
+    }
+
     /// With the dates of another, as far as its `end`.
     pub(super) fn after(&self, earlier: &Self, end: Stamp) -> Self {
         let later = self.0.iter().filter(|&&(from, _)| from > end + 1).copied();

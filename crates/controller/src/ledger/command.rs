@@ -29,6 +29,8 @@ pub enum Command {
         blobs: Vec<Blob>,
         /// The page of the archive in which the leader did not find the job.
         searched: Option<(JobId, Blob)>,
+        /// The user's own result of this job, if another's fresh run has since taken its place.
+        owned: Option<JobId>,
     },
     /// These two are carried out once for each request number.
     Cancel(String, JobId, Option<u64>),
@@ -66,6 +68,8 @@ pub enum Command {
     TakeIn(Box<super::Merged>),
     /// The user is still sending this upload, so all that were reserved with it are still awaited.
     Renew(String, Hash),
+    /// Drains the address at which the folder of a drained machine is about to join.
+    CarryDrain(String),
 }
 
 impl Command {

@@ -47,6 +47,8 @@ pub struct History {
     pub withdrawn: Moment,
     /// The last stamp that was noted in each era.
     pub(super) eras: BTreeMap<Era, Stamp>,
+    /// After this stamp a release has had two lives, which both went into this ledger.
+    pub(super) fork: Option<Stamp>,
     pub(super) subjects: BTreeMap<Subject, Moment>,
     /// The epochs of unfinished jobs. Each may have stored a result, and died before it could tell.
     pub(super) epochs: BTreeMap<JobId, Vec<Stamp>>,
@@ -72,6 +74,7 @@ impl Bearing {
             &Command::Report(job, epoch, Report::Saved { .. }) => Self::Save(job, epoch),
             Command::Expire(_) => Self::Expiry,
             &Command::Cancel(_, job, _) => Self::Change(Some(Subject::Job(job))),
+            Command::CarryDrain(_) => Self::Change(Some(Subject::Drains)),
             &Command::File { page, .. } => Self::Change(Some(Subject::Page(page))),
             Command::Change(user, change, _) => Self::Change(match change {
                 Change::Allow { user, .. } => Some(Subject::Allowance(user.clone())),
@@ -106,6 +109,23 @@ impl Command {
 impl Ledger {
     pub fn knows(&self, Moment { era, stamp }: Moment) -> bool {
         stamp <= self.end_of(era)
+    }
+
+    /// A release draws no eras, so one that goes on from a copy uses its stamps again. Gives the last
+    /// that is sure to mean the same in both ledgers, if both have later ones.
+    pub(super) fn fork_with(&self, other: &Self) -> Option<Stamp> {
+        let ends = [self, other].map(|ledger| ledger.end_of(RELEASED));
+        let shared = self.calendar.shared_with(&other.calendar);
+        let new = Some(shared)
+            .filter(|&shared| ends[0] != ends[1] && ends.iter().all(|&end| end > shared));
+        let old = [self.history.fork, other.history.fork];
+        old.into_iter().filter(|_| old[0] != old[1]).chain([new]).flatten().min()
+    }
+
+    /// Whether it knows a moment of another ledger, from which it has this `fork`.
+    pub(super) fn knows_despite(&self, fork: Option<Stamp>, moment: Moment) -> bool {
+        self.knows(moment)
+            && (moment.era != RELEASED || fork.is_none_or(|fork| moment.stamp <= fork))
     }
 
     pub(super) fn end_of(&self, era: Era) -> Stamp {

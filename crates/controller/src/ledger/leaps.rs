@@ -3,13 +3,43 @@
 //! Two ledgers that are merged go on from the later of their stamps, though no time has passed. A new
 //! ledger's stamps start at the date, so the leap can be all the time for which the cluster was stopped.
 
-use super::Stamp;
+use super::{Ledger, Stamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The stamps that count towards no age: from where to where, in order and apart.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Leaps(Vec<(Stamp, Stamp)>);
+
+/// The stamps by which one of two merged ledgers was ahead. That time has passed for all that it knew,
+/// but not for the other's news.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gap {
+    /// No claim from before this was such news.
+    pub first: Stamp,
+    pub from: Stamp,
+    pub to: Stamp,
+}
+
+impl Ledger {
+    /// With all gaps, for ages that may as well seem too low.
+    pub(super) fn all_leaps(&self) -> Leaps {
+        let mut leaps = self.leaps.clone();
+        self.gaps.iter().for_each(|gap| leaps.add(gap.from, gap.to));
+        leaps
+    }
+
+    /// Every claim with a stamp below this is older than `age`.
+    pub(super) fn claimed_before(&self, age: Duration) -> Stamp {
+        let (mut leaps, mut before) = (self.leaps.clone(), 0);
+        // They are in order, so no gap that is yet to be added bears on a claim below `first`.
+        for gap in &self.gaps {
+            before = before.max(leaps.before(self.stamp, age).min(gap.first));
+            leaps.add(gap.from, gap.to);
+        }
+        before.max(leaps.before(self.stamp, age))
+    }
+}
 
 impl Leaps {
     pub fn add(&mut self, mut from: Stamp, mut to: Stamp) {

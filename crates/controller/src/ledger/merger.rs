@@ -4,7 +4,8 @@
 //! moment at which it was made, and is news if not. The leader works this out, and logs the outcome.
 
 use super::history::{Moment, Subject};
-use super::{Cause, Claim, Job, Ledger, Member, Owners, Page, Receipt, Setback};
+use super::leaps::Gap;
+use super::{Cause, Claim, Job, Ledger, Member, Owners, Page, Receipt, Setback, Stamp};
 use ebbtide_protocol::{Allowance, Error, JobId, Result};
 use ebbtide_store::Blob;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub struct Merger<'a> {
     theirs: &'a Ledger,
     /// Whether theirs knows all that ours does and has run as long, so that no page need be read.
     is_behind: bool,
+    fork: Option<Stamp>,
+    /// The first stamp of the ledger that is behind in stamps at which it may have news for the other.
+    first_news: Stamp,
     merged: Ledger,
     taken: BTreeSet<JobId>,
 }
@@ -48,16 +52,20 @@ enum Newer {
 
 impl<'a> Merger<'a> {
     pub fn new(ours: &'a Ledger, theirs: &'a Ledger) -> Self {
+        let fork = ours.fork_with(theirs);
         // One that has idled for longer would age all their results, so each claim must be looked at.
-        let is_behind =
-            theirs.knows(ours.last_change()) && ours.results.lived <= theirs.results.lived;
+        let is_behind = theirs.knows_despite(fork, ours.last_change())
+            && ours.results.lived <= theirs.results.lived;
         let (base, other) = if is_behind { (theirs, ours) } else { (ours, theirs) };
         let mut merged = base.clone();
         merged.stamp = ours.stamp.max(theirs.stamp);
         merged.leaps.join(&other.leaps);
-        // Ours has nothing to age if it is behind.
-        let earliest = if is_behind { theirs.stamp } else { ours.stamp.min(theirs.stamp) };
-        merged.leaps.add(earliest, merged.stamp);
+        merged.gaps.extend(&other.gaps);
+        if is_behind {
+            // Ours has nothing to age.
+            merged.leaps.add(theirs.stamp, merged.stamp);
+        }
+        merged.history.fork = [fork, ours.history.fork].into_iter().flatten().min();
         merged.results.lived = ours.results.lived.max(theirs.results.lived);
         merged.calendar = ours.calendar.after(&theirs.calendar, theirs.stamp);
         merged.members = theirs.members.clone();
@@ -68,7 +76,8 @@ impl<'a> Merger<'a> {
             let known = merged.notices.revoked.entry(user.clone()).or_default();
             *known = until.max(*known);
         }
-        let mut this = Self { ours, theirs, is_behind, merged, taken: BTreeSet::new() };
+        let (first_news, taken) = (Stamp::MAX, BTreeSet::new());
+        let mut this = Self { ours, theirs, is_behind, fork, first_news, merged, taken };
         if is_behind {
             this.taken.extend(theirs.jobs.keys());
         } else {
@@ -82,23 +91,30 @@ impl<'a> Merger<'a> {
     /// The numbers that [`merge_page`](Self::merge_page) must be given, with ours and theirs.
     pub fn pages(&self) -> Vec<(u8, [Shelved; 2])> {
         let numbers = (0..=u8::MAX).filter(|_| !self.is_behind);
-        Vec::from_iter(numbers.map(|number| {
-            let of = |ledger: &Ledger| {
-                ledger.results.pages.get(&number).copied().map_or(Shelved::Nothing, Shelved::Page)
-            };
-            match (self.newer(&Subject::Page(number)), [of(self.ours), of(self.theirs)]) {
-                (_, [ours, theirs]) if ours == theirs => (number, [ours, theirs]),
-                (Newer::Ours, [ours, _]) => (number, [ours, Shelved::Superseded]),
-                (Newer::Theirs, [_, theirs]) => (number, [Shelved::Superseded, theirs]),
-                (_, both) => (number, both),
-            }
-        }))
+        numbers.map(|number| (number, self.shelved(number))).collect()
+    }
+
+    fn shelved(&self, number: u8) -> [Shelved; 2] {
+        let of = |ledger: &Ledger| {
+            ledger.results.pages.get(&number).copied().map_or(Shelved::Nothing, Shelved::Page)
+        };
+        match (self.newer(&Subject::Page(number)), [of(self.ours), of(self.theirs)]) {
+            (_, [ours, theirs]) if ours == theirs => [ours, theirs],
+            (Newer::Ours, [ours, _]) => [ours, Shelved::Superseded],
+            (Newer::Theirs, [_, theirs]) => [Shelved::Superseded, theirs],
+            (_, both) => both,
+        }
     }
 
     /// Merges the results of one number, filed or not. A page is `None` if it is superseded or
     /// lost, and then says nothing of what it lacks.
     pub fn merge_page(&mut self, number: u8, pages: [Option<Page>; 2]) {
         self.merged.results.lacks_pages |= pages.iter().all(Option::is_none);
+        let is_lost =
+            |(page, shelved): (&Option<_>, _)| page.is_none() && shelved != Shelved::Superseded;
+        if pages.iter().zip(self.shelved(number)).any(is_lost) {
+            self.first_news = 0;
+        }
         let takes_theirs = self.settle(Subject::Page(number)) == Newer::Theirs;
         if let Some(&page) = self.theirs.results.pages.get(&number).filter(|_| takes_theirs) {
             self.merged.results.pages.insert(number, page);
@@ -112,6 +128,7 @@ impl<'a> Merger<'a> {
                 None => pages[side].as_ref().map(|page| page.get(&id)),
                 listed => Some(listed),
             });
+            words.into_iter().flatten().flatten().for_each(|old| self.note_news(&old.owners));
             let receipt = self.merge_receipts(id, words);
             for old in words.into_iter().flatten().flatten() {
                 if receipt.as_ref().is_none_or(|receipt| receipt.result != old.result) {
@@ -134,7 +151,20 @@ impl<'a> Merger<'a> {
         }
     }
 
+    fn note_news(&mut self, owners: &Owners) {
+        let ahead = std::cmp::max_by_key(self.ours, self.theirs, |ledger| ledger.stamp);
+        let news = owners.values().filter(|claim| !ahead.knows_despite(self.fork, claim.moment()));
+        self.first_news = news.map(Claim::asked).fold(self.first_news, Stamp::min);
+    }
+
     pub fn finish(mut self) -> Merged {
+        if !self.is_behind {
+            let jobs = self.ours.jobs.values().chain(self.theirs.jobs.values());
+            jobs.for_each(|job| self.note_news(&job.owners));
+            let from = self.ours.stamp.min(self.theirs.stamp);
+            let first = self.first_news.min(from);
+            self.merged.gaps.insert(Gap { first, from, to: self.merged.stamp });
+        }
         let Self { ours, theirs, merged, taken, .. } = &mut self;
         let inputs = |are_taken: bool| {
             let jobs = merged.jobs.iter().filter(|(id, _)| taken.contains(id) == are_taken);
@@ -158,7 +188,8 @@ impl<'a> Merger<'a> {
     }
 
     fn newer(&self, subject: &Subject) -> Newer {
-        let is_news = |of: &Ledger, to: &Ledger| !to.knows(of.moment_of(subject));
+        let is_news =
+            |of: &Ledger, to: &Ledger| !to.knows_despite(self.fork, of.moment_of(subject));
         match (is_news(self.ours, self.theirs), is_news(self.theirs, self.ours)) {
             (true, true) => Newer::Both,
             (true, false) => Newer::Ours,
@@ -235,7 +266,8 @@ impl<'a> Merger<'a> {
     fn merge_jobs(&mut self) {
         let (ours, theirs) = (self.ours, self.theirs);
         self.merged.jobs.retain(|&id, _| {
-            theirs.jobs.contains_key(&id) || !theirs.knows(ours.moment_of(&Subject::Job(id)))
+            theirs.jobs.contains_key(&id)
+                || !theirs.knows_despite(self.fork, ours.moment_of(&Subject::Job(id)))
         });
         for (&id, other) in &theirs.jobs {
             let newer = self.settle(Subject::Job(id));
@@ -243,8 +275,8 @@ impl<'a> Merger<'a> {
                 (None, Newer::Theirs | Newer::Both) | (Some(_), Newer::Theirs) => other.clone(),
                 (Some(own), Newer::Neither) if own.is_live() && !other.is_live() => other.clone(),
                 (Some(own), Newer::Both) => match own.is_live() || !other.is_live() {
-                    true => joined(own, other, ours),
-                    false => joined(other, own, theirs),
+                    true => joined(own, other, ours, self.fork),
+                    false => joined(other, own, theirs, self.fork),
                 },
                 _ => continue,
             };
@@ -276,13 +308,15 @@ impl<'a> Merger<'a> {
         words: [Option<Option<&Receipt>>; 2],
     ) -> Option<Receipt> {
         let sides = [(self.ours, words[0]), (self.theirs, words[1])];
+        let fork = self.fork;
         let stands = |user: &String, claim: &Claim| {
-            sides.iter().filter(|(ledger, _)| ledger.knows(claim.moment())).all(|(ledger, word)| {
+            sides.iter().all(|(ledger, word)| {
                 let held = word.map(|receipt| receipt.and_then(|r| r.owners.get(user)));
                 match held {
                     Some(Some(own)) if own.moment() == claim.moment() => {
                         !ledger.has_lapsed(user, own)
                     }
+                    _ if !ledger.knows_despite(fork, claim.moment()) => true,
                     Some(_) => false,
                     None => !ledger.has_lapsed(user, claim),
                 }
@@ -293,7 +327,8 @@ impl<'a> Merger<'a> {
             let Some(receipt) = word.flatten() else { continue };
             for (user, claim) in receipt.owners.iter().filter(|(user, claim)| stands(user, claim)) {
                 // The other ledger's longer life must not age a claim that it has not known.
-                let is_shared = sides.iter().all(|(side, _)| side.knows(claim.moment()));
+                let is_shared =
+                    sides.iter().all(|(side, _)| side.knows_despite(fork, claim.moment()));
                 let is_dated = is_shared || ledger.results.lived == self.merged.results.lived;
                 if claim.asked > receipt.ended {
                     asked_for_again.get_or_insert((ledger, receipt));
@@ -327,9 +362,11 @@ fn both(ours: Allowance, theirs: Allowance, default: Allowance) -> Allowance {
 }
 
 /// A job of `ledger`, with the claims of another that are news to it.
-fn joined(job: &Job, other: &Job, ledger: &Ledger) -> Job {
+fn joined(job: &Job, other: &Job, ledger: &Ledger, fork: Option<Stamp>) -> Job {
     let mut job = job.clone();
-    for (user, claim) in other.owners.iter().filter(|(_, claim)| !ledger.knows(claim.moment())) {
+    for (user, claim) in
+        other.owners.iter().filter(|(_, claim)| !ledger.knows_despite(fork, claim.moment()))
+    {
         job.owners.entry(user.clone()).or_insert(claim.clone());
     }
     job
@@ -363,7 +400,9 @@ impl Ledger {
         (self.saved, self.results, self.accounts) = (new.saved, new.results, new.accounts);
         (self.notices, self.allowance, self.calendar) = (new.notices, new.allowance, new.calendar);
         (self.requests, self.done, self.leaps) = (new.requests, new.done, new.leaps);
+        self.gaps = new.gaps;
         let (own, other) = (&mut self.history, new.history);
+        own.fork = other.fork;
         (own.eras, own.subjects, own.epochs) = (other.eras, other.subjects, other.epochs);
         Ok(())
     }

@@ -114,8 +114,10 @@ impl Ledger {
     /// The uploads of a user with a quota that have waited so long for their job that its submission
     /// may have been interrupted, which nobody reports.
     pub fn stranded(&self, user: &str, now: Stamp) -> Vec<Upload> {
-        let (has_quota, before) =
-            (self.terms(user).storage_bytes.is_some(), self.leaps.before(now, UPLOADS_AWAITED));
+        let (has_quota, before) = (
+            self.terms(user).storage_bytes.is_some(),
+            self.all_leaps().before(now, UPLOADS_AWAITED),
+        );
         let holds = self.pins.iter().filter_map(|(&hash, pin)| Some((hash, pin.holds.get(user)?)));
         let idle = holds.filter(|(_, hold)| !hold.is_used && !hold.is_abandoned);
         let stranded = idle.filter(|(_, hold)| has_quota && hold.asked < before);

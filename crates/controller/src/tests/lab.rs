@@ -85,7 +85,13 @@ impl Lab {
         self.apply(Command::Pin(user.into(), spec.uploads().collect()))?;
         let blobs = spec.uploads().map(|upload| self.ledger.pinned(upload).unwrap()).collect();
         let spec = spec.clone().into();
-        match self.apply(Command::Submit { user: user.into(), spec, blobs, searched })? {
+        match self.apply(Command::Submit {
+            user: user.into(),
+            spec,
+            blobs,
+            searched,
+            owned: None,
+        })? {
             Applied::Submitted(job) => Ok(job),
             other => panic!("{other:?}"),
         }
@@ -170,6 +176,7 @@ impl Lab {
                 bulletin: Default::default(),
                 transcripts: Vec::new(),
                 member: member.clone(),
+                former: Default::default(),
                 leaving: false,
                 roster_stamp: 0,
                 store_status: StoreStatus { is_full: self.are_disks_full, ..Default::default() },

@@ -1,9 +1,10 @@
-//! The ages of results, when one ledger takes in another that has run for a different time.
+//! What becomes of results, when one ledger takes in another that has run for a different time.
 
 use super::lab::{Lab, job};
 use crate::ledger::*;
 use ebbtide_protocol::timeouts::EXPIRY_INTERVAL;
 use ebbtide_protocol::*;
+use ebbtide_store::{Blob, Group, Hash};
 use std::time::Duration;
 
 const HOUR_S: u64 = 3600;
@@ -51,7 +52,6 @@ fn a_ledger_that_has_only_idled_ages_no_result_of_another() {
 }
 
 #[test]
-#[should_panic = "an old result is spared"]
 fn a_result_keeps_its_age_through_a_merger() {
     let (Lab { ledger: mut ours, .. }, id) = with_a_result();
     let mut theirs = ours.clone();
@@ -64,4 +64,134 @@ fn a_result_keeps_its_age_through_a_merger() {
     take_in(&mut ours, &theirs);
     commit(&mut ours, 1, 0, change(Change::RemoveOlder { user: None, age_s: HOUR_S }));
     assert!(!ours.saved.contains_key(&id), "an old result is spared");
+}
+
+/// Has a ledger save one more result, with all its commands in this era.
+fn save(ledger: &mut Ledger, era: Option<Era>, number: u64) -> JobId {
+    let mut spec = job(1, 1);
+    spec.fresh = Some(number);
+    let run = |ledger: &mut Ledger, command| {
+        let index = ledger.history.index + 1;
+        ledger.in_era((era, index), command, |ledger, command| ledger.apply(0, command)).unwrap()
+    };
+    run(ledger, Command::Pin("ada".into(), spec.uploads().collect()));
+    let blobs = spec.uploads().map(|upload| ledger.pinned(upload).unwrap()).collect();
+    let submit = Command::Submit {
+        user: "ada".into(),
+        spec: spec.into(),
+        blobs,
+        searched: None,
+        owned: None,
+    };
+    let Applied::Submitted(job) = run(ledger, submit) else { panic!("it was refused") };
+    let share = ledger.members[&1].capacity;
+    let seats = vec![Seat { borrowed_cores: 0, boot: 1, address: "1".into(), share }];
+    run(ledger, Command::Join(super::member(1, share.cores, share.memory_bytes)));
+    run(ledger, Command::Begin { job, seats, impatient: false, is_shrunk: false });
+    let group = Group { lease: ledger.stamp, serial: RESULT_SERIAL };
+    let result = Blob { group, hash: Hash([0; 32]), len: 8, home: None };
+    let saved = Report::Saved { result, steps: 1, misfit: 0.0, spent: Default::default() };
+    run(ledger, Command::Report(job, group.lease, saved));
+    job
+}
+
+fn remove_older_than_an_hour(ledger: &mut Ledger) {
+    let change = Change::RemoveOlder { user: None, age_s: HOUR_S };
+    commit(ledger, 1, 0, Command::Change("ada".into(), change, None));
+}
+
+/// Two lives of a ledger with one result, of which the first has gone on for two hours.
+fn two_lives() -> ([Ledger; 2], [JobId; 2]) {
+    let (Lab { ledger: mut long, .. }, shared) = with_a_result();
+    commit(&mut long, 1, 0, Command::Mark);
+    let mut short = long.clone();
+    commit(&mut short, 2, 1, Command::Mark);
+    commit(&mut long, 1, 60, Command::Mark);
+    let later = save(&mut long, Some(1), 1);
+    idle_for_two_hours(&mut long);
+    ([long, short], [shared, later])
+}
+
+#[test]
+fn a_merger_ages_no_result_of_the_shorter_life() {
+    for is_long_ours in [false, true] {
+        let ([long, mut short], [shared, _]) = two_lives();
+        let young = save(&mut short, Some(2), 2);
+        let (mut ours, theirs) = if is_long_ours { (long, short) } else { (short, long) };
+        take_in(&mut ours, &theirs);
+        remove_older_than_an_hour(&mut ours);
+        assert_eq!([shared, young].map(|id| ours.saved.contains_key(&id)), [false, true]);
+    }
+}
+
+#[test]
+fn a_page_that_is_lost_during_a_merger_may_hold_young_results() {
+    let ([mut ours, mut theirs], [shared, _]) = two_lives();
+    save(&mut theirs, Some(2), 2);
+    let mut merger = Merger::new(&ours, &theirs);
+    for (number, _) in merger.pages() {
+        merger.merge_page(number, [Some(Page::new()), (number > 0).then(Page::new)]);
+    }
+    let merged = merger.finish();
+    commit(&mut ours, 1, 0, Command::TakeIn(merged.into()));
+    remove_older_than_an_hour(&mut ours);
+    assert!(ours.saved.contains_key(&shared));
+}
+
+#[test]
+#[should_panic = "an old result is spared"]
+fn a_result_keeps_its_age_though_the_other_life_has_saved_one_before_it() {
+    let ([mut ours, mut theirs], [_, later]) = two_lives();
+    save(&mut theirs, Some(2), 2);
+    take_in(&mut ours, &theirs);
+    remove_older_than_an_hour(&mut ours);
+    assert!(!ours.saved.contains_key(&later), "an old result is spared");
+}
+
+/// As a release's leader does when it starts, and so many seconds later.
+fn start_a_release(ledger: &mut Ledger, offset: i64, runs_s: u64) {
+    ledger.apply(0, Command::Date(offset)).unwrap();
+    ledger.apply(ledger.stamp + 1_000_000 * runs_s, Command::Expire(Duration::ZERO)).unwrap();
+}
+
+#[test]
+fn a_release_that_has_gone_on_from_a_copy_loses_no_result_to_the_first_upgrade() {
+    for runs_s in [10, 1000] {
+        let (Lab { ledger: mut ours, .. }, shared) = with_a_result();
+        start_a_release(&mut ours, 1, 1);
+        let mut theirs = ours.clone();
+        start_a_release(&mut theirs, 2, 1);
+        let abandoned = save(&mut theirs, None, 1);
+        start_a_release(&mut theirs, 3, 100);
+        commit(&mut theirs, 2, 0, Command::Mark);
+        start_a_release(&mut ours, 4, 2);
+        let returned = save(&mut ours, None, 2);
+        start_a_release(&mut ours, 5, runs_s);
+        // A machine that comes later has more of the first upgrade's transcript.
+        for _ in 0..2 {
+            take_in(&mut ours, &theirs);
+            assert_eq!(
+                [shared, abandoned, returned].map(|id| ours.saved.contains_key(&id)),
+                [true; 3]
+            );
+            commit(&mut theirs, 2, 1, Command::Mark);
+        }
+    }
+}
+
+#[test]
+fn a_copy_from_before_an_upgrade_brings_back_nothing_that_was_removed() {
+    let (Lab { ledger: mut ours, .. }, _) = with_a_result();
+    start_a_release(&mut ours, 1, 1);
+    let removed = save(&mut ours, None, 1);
+    let mut theirs = ours.clone();
+    start_a_release(&mut theirs, 2, 100);
+    let removal = Change::Remove { job: removed, saved_by: None };
+    theirs.apply(0, Command::Change("ada".into(), removal, None)).unwrap();
+    theirs.results.buried.clear();
+    commit(&mut theirs, 2, 0, Command::Date(3));
+    commit(&mut ours, 1, 0, Command::Date(4));
+    save(&mut ours, Some(1), 2);
+    take_in(&mut ours, &theirs);
+    assert!(!ours.saved.contains_key(&removed));
 }

@@ -3,6 +3,7 @@
 use super::{Lab, SETTLING};
 use crate::chance;
 use crate::faults::Fault;
+use crate::users::User;
 use crate::world::{address, machine_at};
 use ebbtide_protocol::{Allowance, Change};
 use std::collections::BTreeSet;
@@ -92,6 +93,55 @@ pub fn controllers_swap_their_addresses_again_and_again() {
     lab.fetch(result);
 }
 
+impl Lab {
+    /// Carries the folders of these machines to those, which may be the same in another order.
+    fn carry(&mut self, from: [usize; 3], to: [usize; 3]) {
+        (0..self.user.disks.len()).for_each(|machine| self.storm.world.cut_power(machine));
+        let folders = from.map(|at| std::mem::take(&mut self.user.disks[at].state().contents));
+        for (at, folder) in to.into_iter().zip(folders) {
+            self.user.disks[at].state().contents = folder;
+        }
+    }
+}
+
+/// They are stopped when some have moved their logs, or have yet to hear the new leader.
+pub fn controllers_move_again_before_a_move_is_complete() {
+    let mut lab = Lab::without_the_last(4, 8, 3);
+    let (result, mut places) = (lab.save(), [0, 1, 2]);
+    for _ in 0..2 + chance::below(4) {
+        let before = places;
+        // Most of them move, to any addresses.
+        while (0..3).filter(|&i| places[i] != before[i]).count() < 2 {
+            let mut free = vec![0, 1, 2, 4, 5, 6];
+            places = places.map(|_| free.swap_remove(chance::below(free.len())));
+        }
+        lab.carry(before, places);
+        lab.restart(&places, &places);
+        // So that they do not all look for a move at one moment.
+        lab.storm.pass(chance::millis(0..1000));
+        lab.storm.world.cut_power(places[chance::below(3)]);
+        lab.storm.pass(chance::millis(5000..11_000));
+    }
+    lab.storm.pass(SETTLING + SETTLING);
+    lab.fetch(result);
+    let up = lab.machines().into_iter().filter(|m| m.up).map(|m| machine_at(&m.address));
+    assert_eq!(BTreeSet::from_iter(up), places.into());
+}
+
+pub fn a_node_may_miss_a_move_and_the_move_back() {
+    let mut lab = Lab::without_the_last(3, 7, 3);
+    let (result, mut before) = (lab.save(), [0, 1, 2]);
+    for (places, is_on) in
+        [([1, 0, 2], true), ([0, 1, 2], true), ([4, 5, 6], false), ([0, 1, 2], true)]
+    {
+        lab.carry(std::mem::replace(&mut before, places), places);
+        let machines = Vec::from_iter(places.into_iter().chain(is_on.then_some(3)));
+        lab.restart(&machines, &places);
+        lab.assert_are_up(&machines);
+    }
+    lab.fetch(result);
+}
+
 /// As are those of both releases.
 pub fn folders_with_no_allegiance_move_too() {
     let mut lab = Lab::without_the_last(3, 6, 3);
@@ -137,4 +187,18 @@ pub fn former_controllers_that_move_take_nobody_along() {
     lab.restart(&machines, &[5, 6, 2]);
     lab.assert_are_up(&machines);
     lab.fetch(result);
+}
+
+/// Most controllers are lost, and the other disks are started at addresses that no node knows.
+pub fn survivors_at_new_addresses_serve_results() {
+    let mut lab = Lab::without_the_last(3, 8, 3);
+    let (job, checksum) = lab.save();
+    lab.carry([2, 3, 4], [5, 6, 7]);
+    lab.restart(&[5, 6, 7], &[0, 1, 2]);
+    for machine in 5..8 {
+        let (user, checksum) =
+            (User { machines: vec![machine], ..lab.user.clone() }, checksum.clone());
+        let fetch = async move { user.result("admin", job, &checksum).await };
+        lab.storm.complete("a survivor's answer", fetch);
+    }
 }

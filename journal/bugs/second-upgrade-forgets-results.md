@@ -1,0 +1,22 @@
+# A second upgrade forgot the results that were saved since a return
+
+**Seen.** An operator copied the folders, worked on, upgraded, went back to the copy, worked on with 282d52d, and upgraded again. One transcript of the
+first upgrade was left. The merger took the results since the return from their owners, and deleted them if the release had run for long.
+
+**Who found it.** A tester of operators' acts.
+
+**Cause.** A release draws no eras, so its moments were judged by their stamps alone, and a copy uses those again.
+
+**Fix.** Every leader of 282d52d notes in the calendar how far the date is from the stamps, to the microsecond. Two ledgers have therefore parted by the first
+entry after the last that they share. If both have released stamps past it, neither knows the other's. The merged ledger remembers that stamp.
+
+| Option | Why not |
+|---|---|
+| Never taking in the first upgrade's transcript | A controller that is restored with its old command looks the same, and there the transcript has the real results. |
+| Distrusting all released stamps | A backup from before the upgrade would bring back what has been removed since. |
+
+**Test.** `a_release_that_has_gone_on_from_a_copy_loses_no_result_to_the_first_upgrade`, and on the other side
+`a_copy_from_before_an_upgrade_brings_back_nothing_that_was_removed`.
+
+**Cost.** The results of the life that was given up are listed again, as lost if their bytes are gone. All rules count as changed in both lives, so a share
+stays only if both have it. Version 0.1.0 has no calendar, but its stamps are dates, so it uses none twice.
