@@ -11,6 +11,9 @@ position's heading. Units were compared between tables, and not within one.
 **Fix.** A title that ends in something that levels are measured from needs no unit. A lock may have a number, and a dam a state.
 The other two are refused.
 
+**Wrong guess.** The first fix took any words after a dam's comma for a state, and a second tester showed that `below weir, from crest (m)`
+then kept its sign. It is one word now.
+
 **Test.** The last four in `python/tests/test_gauge_sources.py`.
 
 **Cost.** None.

@@ -11,10 +11,12 @@ range, and let them be missing if the file had them at all, valid or not.
 **Fix.** A value may become NaN only if the file calls it invalid. An unpacked array that has such a value of a packed variable
 with the same range is refused. Each part of a list is made an array before its mask is looked for.
 
-**No fix for the rest.** An array that has lost its file too has nothing that shows the packing. Refusing all floats with a range in
+**No fix for the rest.** An array whose coordinates do not name its file either has nothing that shows the packing, and
+flags that arithmetic has moved are no longer the file's. Refusing all floats with a range in
 integers would refuse `{"sst": ds.sst.fillna(0)}`, which is right.
 
-**Wrong guess.** The first fix still took one valid depth that was far from the others for a mark.
+**Wrong guess.** The first fix still took one valid depth that was far from the others for a mark. A second tester showed that it
+missed `ds.fillna(0)`, after which only the coordinates name the file, and a mean of flags, which is off by rounding.
 
 **Test.** `test_flags_outside_a_packed_range_do_not_become_values` and those after it, in `python/tests/test_stored_values.py`.
 

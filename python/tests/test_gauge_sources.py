@@ -372,7 +372,8 @@ def test_frames_that_were_joined_keep_their_stations_apart():
         *("Water level below datum", "Water level below lock datum", "Level below dam crest (m)"),
         *("Water level below top of casing, m", "Water level, below datum (m)"),
         *("Well 7: water level below land surface", "Level below top of dam (m)"),
-        "Water level below NAP",
+        *("Water level below NAP", "Water level below weir, from crest (m)"),
+        *("Water level below dam, top of wall (m)", "Water level below weir, crest (m)"),
         pytest.param("Water level below RH2000", marks=pytest.mark.xfail(strict=True)),
     ],
 )
@@ -387,6 +388,7 @@ def test_levels_that_count_downwards_need_no_unit_to_show_it(read, title):
         *("Water level below Lock 7 (m)", "Stage below Lock and Dam 26 (m)"),
         *("Water level below Bonneville Dam, Oregon (m)", "Water level below Teddington"),
         *("The data below are relative to chart datum", "Levels below refer to the local datum"),
+        *("Negative values: levels below chart datum", "Stage below Smith Creek, m"),
     ],
 )
 def test_below_may_tell_where_a_gauge_or_its_rows_are(read, title):

@@ -460,6 +460,17 @@ def test_flags_outside_a_packed_range_do_not_become_values(tmp_path, change):
     assert Dataset(masked)["v"][:2] == pytest.approx([0.05, 1])
 
 
+@pytest.mark.parametrize("change", [*UNPACKING, lambda x: x.mean("time", keep_attrs=True)])
+def test_nor_do_they_if_only_a_coordinate_names_the_file(tmp_path, change):
+    attrs = {"scale_factor": np.float32(0.004), "valid_range": np.uint8([0, 250])}
+    stored = ("time", "n"), np.uint8(31 * [[5, 100, 253]]), attrs
+    xr.Dataset({"v": stored}, {"n": [1.0, 2, 3]}).to_netcdf(tmp_path / "v.nc")
+    dataset = xr.load_dataset(tmp_path / "v.nc")
+    for inputs in change(dataset), {"v": change(dataset.v)}:
+        with pytest.raises(eb.InputError, match="that its file calls invalid"):
+            Dataset(inputs)["v"]
+
+
 @pytest.mark.xfail(strict=True, reason="without its file, nothing shows what the packing was")
 def test_nor_do_they_in_an_array_that_has_lost_its_file(tmp_path):
     dataset = xr.load_dataset(write(tmp_path / "v.nc", [5, 100, 251, 254], "u1", **ICE))

@@ -183,7 +183,7 @@ class Dataset:
             given = xarray.DataArray(given)
         if hasattr(given, "coords"):
             numbers = decoded(given.variable)
-            check_range(given, numbers, _sources(given) or self._all_sources())
+            check_range(given, numbers, self._origins(given))
             given = given.copy(data=numbers.values)
         elif is_masked(given):
             given = np.ma.filled(given.astype(float), np.nan)
@@ -273,7 +273,7 @@ class Dataset:
         if not holds_times(array) and hasattr(array, "dims"):
             numbers = decoded(array)
             if self.path is None:
-                check_range(array, numbers, _sources(array) or self._all_sources())
+                check_range(array, numbers, self._origins(array))
             return numbers
         if not holds_times(array):
             return array
@@ -282,6 +282,11 @@ class Dataset:
 
             array = xarray.Variable([f"dim_{i}" for i in range(array.ndim)], array)
         return counted(array, self._date_units)
+
+    def _origins(self, array: Any) -> set[str]:
+        """The files that an array may have come from. After arithmetic, only coordinates tell."""
+        coords = *getattr(array, "coords", {}).values(), *self._coords.values()
+        return _sources(array) or self._all_sources() | _sources(*coords)
 
     def _all_sources(self) -> set[str]:
         return _sources(self.source, *self._labelled.values())

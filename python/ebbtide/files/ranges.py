@@ -56,8 +56,13 @@ def _check_unpacked(values: Any, limits: dict[str, Any], stored: Any) -> None:
     # If none is inside, arithmetic has moved them, and the file need not be read.
     if not is_outside.any() or not ((values >= low) & (values <= high)).any():
         return
-    flags = np.intersect1d(values[is_outside], _invalid(stored).astype(values.dtype))
-    if flags.size:
+    outside, invalid = np.unique(values[is_outside]), _invalid(stored)
+    # The mean of a flag that is always there is off by its rounding.
+    margin = abs(np.asarray(stored.encoding.get("scale_factor", 1)).item()) / 100
+    is_flag = np.searchsorted(outside, invalid - margin) < np.searchsorted(
+        outside, invalid + margin, side="right"
+    )
+    if (flags := invalid[is_flag]).size:
         raise ValueError(
             f"it has values that its file calls invalid, such as {flags[0]}, and has lost the "
             "packing that its valid range needs. Make them NaN, or delete `valid_range`, "

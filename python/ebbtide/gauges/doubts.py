@@ -64,16 +64,18 @@ FALLING = r"down|downwards?|below|distance|dist|air ?gap|ullage|freeboard|dtw|de
 READINGS = r"((water|sea|tide) )?(levels?|heights?|values|readings|data|units?|stage|tides?)"
 #: After `below`, these tell where the gauge stands on a river, or point to the rows.
 NO_ZEROS = r"(the )?(\w+ )?(weir|dam|lock|sluice|barrage|falls|confluence)\b"
-NO_ZEROS += r"( and dam)?( (no\.? ?|#)?\d+\w?)?(, [\w ]+?)?(?=,? ?([(\[]|in |$))|are |is "
+NO_ZEROS += r"( and dam)?( (no\.? ?|#)?\d+\w?)?"
 #: What a level may be measured down from.
 ZEROS = r"datum|casing|surface|ground( level)?|benchmark|(measuring|reference) point|top of \w+"
 ZEROS += r"|crest|sill|deck|mean sea level|msl|mllw|nap|n[ag]vd ?\d*|odn?|cd|tgz|pnp|nhn"
+NO_ZEROS += rf"(, (?!{ZEROS}|top)\w+)?(?=,? ?([(\[]|in ))|are |is "
 #: A title such as `Water level (m below datum)`. With a number, it would be about the site.
 DOWN_FROM_A_DATUM = (
     rf"((\D*[,:-] |all )?{READINGS}( \w+ed| are| at \D+?)*\W*)?"
     rf"(in )?\W*{ANY_LENGTH}\W+below\b[^:=]*"
-    rf"|(\D*[,:-] )?{READINGS},? below (?!{NO_ZEROS})[^:=]*(\bin |[(\[]|, ){ANY_LENGTH}\W*"
-    rf"|(.*[,:-] )?{READINGS},? below (the )?(\w+ )?({ZEROS})\W*((in )?{ANY_LENGTH}\W*)?"
+    rf"|(\D*[,:-] )?{READINGS},? below (?!{NO_ZEROS})[^:=]*(\bin |[(\[]){ANY_LENGTH}\W*"
+    rf"|(?!.*(negative|minus))(.*[,:-] )?{READINGS},? below (the )?(\w+ )?({ZEROS})"
+    rf"\W*((in )?{ANY_LENGTH}\W*)?"
 )
 SERIAL = r"(?i)\b((LGR|SEN) )?S/N:? *\d+|\bLBL: *[^,)]*"
 
