@@ -4,6 +4,8 @@ import fcntl
 import json
 import os
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -51,6 +53,20 @@ def test_the_embedded_node_keeps_no_file_of_its_starter_open():
         cluster = eb.Cluster(dir="embedded")
     with cluster, open("case.nc") as file:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+NO_FORK = """
+import ctypes, ebbtide
+leave = ctypes.CFUNCTYPE(None)(lambda: print("forked"))
+ctypes.CDLL(None).__register_atfork(leave, None, None, None)
+with ebbtide.Cluster(dir="embedded"):
+    print("started")
+"""
+
+
+def test_starting_a_node_runs_no_librarys_handler_of_forks():
+    """OpenBLAS's waits for ever if another thread is in a product."""
+    assert subprocess.check_output([sys.executable, "-c", NO_FORK], text=True) == "started\n"
 
 
 def test_the_last_of_three_nodes_serves_owners_alone(tmp_path):

@@ -7,9 +7,11 @@ HDF5 had cut it to no bytes.
 
 **Cause.** HDF5 locks its files, and does not mark them to be closed on exec. The node inherited the lock.
 
-**Fix.** A node that Ebbtide starts gets its three standard streams and no other file. `close_range` would do that in
-one call, but needs Linux 5.11.
+**Fix.** A node that Ebbtide starts first closes all that it has inherited but its three standard streams.
 
-**Test.** `test_the_embedded_node_keeps_no_file_of_its_starter_open`.
+**What failed.** Doing that between fork and exec. A tester showed that the fork hangs in OpenBLAS's handler if another thread
+is in a matrix product.
+
+**Test.** `test_the_embedded_node_keeps_no_file_of_its_starter_open`, and the one after it.
 
 **Cost.** One listing of a folder when a node starts.

@@ -24,7 +24,7 @@ use ebbtide_controller::Log;
 use ebbtide_gateway::routes;
 use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME, RevocationNotes, port_of};
-use ebbtide_protocol::local::{Folder, announce};
+use ebbtide_protocol::local::{Folder, announce, close_inherited_files};
 use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE};
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
 use ebbtide_worker::Settings;
@@ -92,6 +92,9 @@ fn parse_ports(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
 
 /// Runs until it is told to stop, by SIGTERM or SIGINT, and has handed over its jobs.
 pub fn run_node(options: NodeOptions) -> Result<()> {
+    if options.managed {
+        close_inherited_files();
+    }
     let stopped = Process::new(&options).and_then(|process| {
         // The nodes of a shared folder would rotate one another's files.
         let file = (options.cluster.is_some() || options.managed).then(|| process.folder.events());

@@ -2,10 +2,8 @@
 
 use super::Folder;
 use crate::{At, Error, Result};
-use rustix::fs::{Mode, OFlags, RawDir};
-use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::io::{FdFlags, fcntl_getfd};
 use std::io::{BufRead, BufReader, Write};
-use std::mem::MaybeUninit;
 use std::net::TcpListener;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
@@ -24,30 +22,12 @@ pub fn start_node(mut command: Command, folder: &Folder, port: TcpListener) -> R
     let address = port.local_addr().at("cannot listen")?;
     command.arg("--managed").arg("--dir").arg(folder.path()).arg(format!("--address={address}"));
     command.stdin(OwnedFd::from(port)).stdout(Stdio::piped()).stderr(folder.messages()?);
-    // SAFETY: it allocates nothing and makes only system calls, as is allowed before exec.
-    unsafe { command.pre_exec(hand_on_no_files) };
     let name = command.get_program().display().to_string();
     let child = command.process_group(0).spawn();
     let child = child.map_err(|error| Error::Rejected(format!("cannot start {name}: {error}")))?;
     let (announce, announcement) = mpsc::channel();
     std::thread::spawn(move || attend(child, announce));
     Ok(Starting { announcement, folder: folder.to_string() })
-}
-
-/// A node outlives its starter, and would keep that one's files open and locked. HDF5, for one,
-/// does not mark its files to be closed on exec.
-fn hand_on_no_files() -> std::io::Result<()> {
-    let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let mut buffer = [MaybeUninit::uninit(); 1024];
-    let mut files =
-        RawDir::new(rustix::fs::open(c"/proc/self/fd", flags, Mode::empty())?, &mut buffer);
-    while let Some(file) = files.next() {
-        if let Ok(Ok(number @ 3..)) = file?.file_name().to_str().map(str::parse) {
-            // SAFETY: it was just listed, and a forked process has no other thread to close it.
-            fcntl_setfd(unsafe { BorrowedFd::borrow_raw(number) }, FdFlags::CLOEXEC)?;
-        }
-    }
-    Ok(())
 }
 
 fn attend(mut child: Child, announce: mpsc::Sender<Result<()>>) {
@@ -68,6 +48,22 @@ impl Starting {
                 self.folder
             )))
         })
+    }
+}
+
+/// A node outlives its starter, and would keep that one's files open and locked. HDF5, for one,
+/// does not mark its files to be closed on exec. Call it before any thread starts.
+pub fn close_inherited_files() {
+    for entry in std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten() {
+        if let Ok(number @ 3..) = entry.file_name().to_string_lossy().parse() {
+            // SAFETY: it is open, as it was just listed. Rust marks every file that it owns.
+            unsafe {
+                let flags = fcntl_getfd(BorrowedFd::borrow_raw(number));
+                if flags.is_ok_and(|flags| !flags.contains(FdFlags::CLOEXEC)) {
+                    rustix::io::close(number);
+                }
+            }
+        }
     }
 }
 

@@ -6,5 +6,5 @@ mod launch;
 mod presence;
 
 pub use folder::{BALLAST, ENROLMENT, Folder, has_open};
-pub use launch::{Starting, announce, start_node};
+pub use launch::{Starting, announce, close_inherited_files, start_node};
 pub use presence::Presence;
