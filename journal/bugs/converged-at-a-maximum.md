@@ -17,9 +17,11 @@ If 48 probes do not find them, the end is not called converged.
 **Test.** Those from `test_a_start_with_no_gradient_is_left_if_it_is_not_the_least` on, in `test_convergence.py`.
 
 **Cost.** Four more gradients at the end for each input with such cells, as most fields that a few gauges see have, and more if the cost feels them.
-A large field that rests at zero, and fails below it, needs `bounds` to be called converged.
+A large field that rests at zero, acts above it and fails below it, needs `bounds` to be called converged.
 
 **What is left.** No number of probes shows that a level point is a least. A way down is missed if six probes do not find it among stiffer terms.
+So is one through a cell that acts only on the side where another cell fails. On its other side it looks like land. Sifting land too
+took a tester's ordinary field from 11 gradients to 63, and left it not converged.
 
 **What failed.** A second tester showed three starts that the first fix missed: a flat field that acts through its differences, a product
 with a prior, and an input whose unit is far below its scale. The step is now uneven, and is shortened where the cost does not climb as a parabola.

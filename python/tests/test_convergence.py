@@ -271,6 +271,18 @@ def test_a_cell_that_fails_below_zero_keeps_no_other_from_going_there(calibrate,
     assert best.converged and best.misfit < 1e-8
 
 
+def test_land_that_fails_below_zero_needs_no_bounds(calibrate):
+    sea = np.arange(100) % 10 < 6
+    best = calibrate(of_cells(lambda x: sea * (x**1.5 - 2) ** 2), {"x": 1.0 * sea})
+    assert best.converged and best.stats.gradients < 25
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for land")
+def test_a_cell_may_act_only_on_the_side_where_another_fails(calibrate):
+    model = of_cells(lambda x: (np.minimum(x[0], 0) ** 2 - 4) ** 2 + x[1] ** 2.5)
+    assert calibrate(model, {"x": np.zeros(2)}).misfit < 1
+
+
 def test_cells_that_could_not_be_tried_are_not_called_converged(calibrate):
     model, start = of_cells(lambda x: x**2.5), {"x": np.zeros(100)}
     best = calibrate(model, start)

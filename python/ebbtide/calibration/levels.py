@@ -86,6 +86,12 @@ class Level:
             length = self._probes.part / FACTOR**tries
             if self._runs(length * step):
                 return length
+        # Cells that the cost does not feel on their other side, as on land, are not worth sifting.
+        others = self._may_go[-sign] & cells
+        if back := self._visit(-length * sign * self._uneven * others):
+            self._may_go[sign] &= ~(others & (back.gradient == 0))
+            if self._runs(length * (step := step * self._may_go[sign])):
+                return length
         failing, places = [np.flatnonzero(step)], np.arange(step.size)
         for _ in range(SIFTING_PROBES // 2):
             if (at := next((i for i, x in enumerate(failing) if x.size > 1), None)) is None:
