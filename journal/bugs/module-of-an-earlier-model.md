@@ -14,6 +14,8 @@ its behalf, must be the one that its path leads to. Otherwise the model is refus
 Of the fuzzer's first 150 layouts, 12 were silently wrong. Now none of its first 700 is, and 53 of those are refused.
 
 **What failed.** On paper: running such a module afresh, which drops values that the user has set in it.
+A tester showed that the first version refused a model that adds a folder after its imports, so a model's first lines go by the path that
+it began with. It also read every library on `PYTHONPATH` for each trace, so those that an installer has listed there are not the user's.
 
 **What is left.** A neighbour is not run again for a second model, so its additions to the path are replayed, unless they are there already.
 Some neighbours add a folder only if it is absent, and others put it first regardless. Their first runs are the same, so a replay is wrong for

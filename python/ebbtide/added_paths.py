@@ -4,6 +4,7 @@ They make way when another model's file is run, so that Python looks afresh for 
 If it finds the same file, it gets the same module, with all that the user has set in it.
 """
 
+import ast
 import os
 import sys
 from collections import Counter, defaultdict
@@ -118,16 +119,19 @@ class AddedPaths:
 
     def check_found(self) -> None:
         """Python does not look for a module that it has, though the path now leads to another."""
-        found = self._found[self._file, self._source]
+        assert self._before
+        found, first = self._found[self._file, self._source], _imported_first(self._source)
         for name in sorted(x for x in imported_by(self._source, set()) if "." not in x):
             had = os.path.realpath(file_of(module := sys.modules[name]))
             if module not in self._earlier or module.__name__ != name:
                 found.add(had)  # It may have been put there on purpose.
-            spec = None if had in found else PathFinder.find_spec(name)
+            path = self._before[0] if name in first else sys.path
+            spec = None if had in found else PathFinder.find_spec(name, path)
             if spec and spec.origin and (due := os.path.realpath(spec.origin)) != had:
                 raise InputError(
                     f"this Python has imported {had} as `{name}`, but this model would get {due}. "
-                    f"Call `importlib.reload` on `{name}`, and on what imports from it"
+                    f"If it means that one, call `importlib.reload` on `{name}`, and on what "
+                    "imports from it. If not, import it in the model's first lines"
                 )
 
     def end(self) -> None:
@@ -170,6 +174,26 @@ class AddedPaths:
         self._found[self._file, self._source].add(file)
         family = self._idle.get(file, {})
         return ModuleSpec(name, _Again(family)) if name in family else spec
+
+
+def _imported_first(source: bytes) -> set[str]:
+    """The modules that a model's first lines import, before anything can have changed the path."""
+    found: set[str] = set()
+    for statement in ast.parse(source).body:
+        match statement:
+            case ast.Import(aliases):
+                names = [alias.name for alias in aliases]
+            case ast.ImportFrom(str(name)):
+                names = [name]
+            case ast.Expr(ast.Constant()):
+                names = []
+            case _:
+                break
+        for more in (imported_by(f"import {name}".encode(), set()) for name in names):
+            if any(any(PATHS_ADDED.get(sys.modules[each], ())) for each in more):
+                return found
+            found |= more
+    return found
 
 
 def _lost_entries(module: ModuleType) -> list[list[str]]:

@@ -5,11 +5,14 @@ import os
 import re
 import sys
 import types
+from contextlib import suppress
 from pathlib import Path
 
 from ebbtide.tracing.contents import is_installed, usage_of
 
 Modules = dict[str, types.ModuleType]
+#: The folders that no model has added.
+USUAL = frozenset(map(os.path.realpath, sys.path))
 
 
 def file_of(module: types.ModuleType) -> str:
@@ -43,7 +46,17 @@ def homes() -> dict[str, str]:
         depth = name.count(".") + is_package
         if file.name and (file.suffix == ".py" or file.is_dir()) and depth < len(file.parents):
             found[name] = os.path.realpath(file.parents[depth])
-    return found
+    return {k: home for k, home in found.items() if k.partition(".")[0] not in _libraries(home)}
+
+
+@functools.cache
+def _libraries(folder: str) -> frozenset[str]:
+    """What an installer has put in a folder such as the user's own `site-packages`."""
+    records = Path(folder).glob("*.dist-info/RECORD") if folder in USUAL else ()
+    with suppress(OSError):
+        texts = (record.read_text(errors="replace") for record in records)
+        return frozenset(x for text in texts for x in re.findall(r"(?m)^(\w+)(?:/|\.py,)", text))
+    return frozenset()
 
 
 def neighbours(folder: str) -> set[str]:

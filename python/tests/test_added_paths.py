@@ -6,6 +6,7 @@ import sys
 import pytest
 
 import ebbtide as eb
+from ebbtide import user_modules
 
 
 @pytest.fixture
@@ -229,3 +230,25 @@ def test_a_shared_default_does_not_pass_for_a_cases_own_module(cases):
 @pytest.mark.xfail(strict=True, raises=eb.InputError, reason="the user may have set values in it")
 def test_a_case_may_replace_a_shared_default_that_another_has_used(cases):
     assert calm_and_storm(cases)("storm/m.py") == 3
+
+
+def test_a_namesake_in_a_folder_that_is_added_after_the_import_is_no_matter(
+    forward, cases, tmp_path
+):
+    cases({"laws.py": "K = 2.0", "v/laws.py": "K = 3.0"})
+    sys.path.insert(0, str(tmp_path))
+    importlib.import_module("laws")
+    (tmp_path / "m.py").write_text(
+        f"import sys, ebbtide, laws\nsys.path.insert(0, {str(tmp_path / 'v')!r})\n"
+        "def f(comm, inputs): ebbtide.add_misfit(laws.K)"
+    )
+    assert forward(f"{tmp_path}/m.py:f", {}, interpret=True).misfit == 2
+
+
+def test_a_library_outside_the_environment_is_not_the_users(cases, tmp_path, monkeypatch):
+    cases({"laws.py": "", "physics/__init__.py": "", "physics-1.dist-info/METADATA": ""})
+    (tmp_path / "physics-1.dist-info/RECORD").write_text("physics/__init__.py,,\n")
+    sys.path.append(str(tmp_path))
+    monkeypatch.setattr(user_modules, "USUAL", {str(tmp_path.resolve())})
+    names = {importlib.import_module(name).__name__ for name in ("laws", "physics")}
+    assert names & user_modules.homes().keys() == {"laws"}

@@ -625,6 +625,7 @@ def test_a_program_with_gauges_takes_its_inputs_from_a_netcdf_copy(forward, tmp_
     table = pd.DataFrame({"lat": [51], "lon": 2, "time (s)": 60, "eta": 0.1})
     inputs = eb.with_gauges(SEA.assign(mask=SEA.h + 1), table)
     program = eb.trace(model, inputs)
+    eb.trace(program, {name: inputs[name] for name in inputs.variables})
     inputs.to_netcdf(tmp_path / "copy.nc")
     assert forward(program, tmp_path / "copy.nc", interpret=True).misfit == 5
     with pytest.raises(eb.InputError, match="the inputs' names"):

@@ -140,7 +140,7 @@ def _is_any_order(names: str, dataset: Dataset) -> bool:
 
 def _listing(dataset: Dataset) -> list[str]:
     """As `names`, but the same for a dataset and its NetCDF copy, which has its indexes last."""
-    indexes = {*getattr(dataset.source, "coords", ())} & {*getattr(dataset.source, "dims", ())}
+    indexes = {name for name, label in dataset.labels().items() if label.dims == (name,)}
     return [*(x for x in dataset.names if x not in indexes), *sorted(indexes)]
 
 
