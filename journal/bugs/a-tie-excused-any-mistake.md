@@ -17,6 +17,8 @@ A tie between the steps of a running maximum alone, which failed a right model, 
 **What is left.** A mistake in the very elements that a tie reaches is still excused, and on level water those may be all. So is any mistake if the third run also rounds sums otherwise, or if the reference has
 several ranks. A rounding can tip a kink in the job that the third run leaves alone, and ties between a reference's ranks are not moved, so the test would fail right models there.
 
+A tester showed that a running peak which is kept by `where(now > peak, now, peak)` then failed, since the third run does not move such a choice. The test is now left out if the model compares a divided extreme with anything traced.
+
 | Option | Against it |
 |---|---|
 | Share the job's ties as one rank does | It was built and [undone](ties-in-a-maximum-of-maxima.md). |

@@ -10,7 +10,7 @@ With such a team the result said that it was compared.
 And if as many ranks added a term in both runs, it was taken to belong to each, though the comparison then checks nothing.
 
 **Fix.** All three are refused while tracing, with the line and a way to write either meaning. A total may be a share if any factor divides it by the number of its ranks, or by twice that (`terms/totals.rs`).
-`terms/joined.rs` finds the joined prior. A term that as many ranks add in both runs belongs to each only if those are the job's first and last.
+`terms/joined.rs` finds the joined prior. A term that as many ranks add in both runs belongs to each only if they are two, and no neighbours.
 
 **Test.** Those of `test_roles.py` with "no other count" or "a team of one size" in their names.
 
@@ -18,6 +18,10 @@ And if as many ranks added a term in both runs, it was taken to belong to each, 
 
 **What failed.** The search for a joined prior first refused `prior * (comm.rank == 0)` and a `reduce` to a traced root. It now passes over weights that differ, and choices that a rank makes for itself.
 
+Testers then showed that it refused half of a sum of squares on two ranks, and a channel's ends behind a server, and that it passed half of a prior and the first two ranks of a larger job. Those are fixed.
+A half is now taken for that of least squares, so `total * (1 / comm.size * k)` on exactly two ranks counts once again. A mean over twelve months on six ranks is still refused, and so is `len(own) * log(sigma)` in a loop's state.
+A prior in a stack that is then weighted, or in a state that is an array, is not found: a weight may be a rank's mask, and a field may start from shared values.
+
 **No fix is possible** for a share that is hidden in another number, as in `total / (0.1 * comm.size * k)` on exactly six ranks. Its trace is that of `total / (0.6 * k)`, and to refuse every factor would refuse
-every weighted total. Nor can a comparison find a mistake within a team of one size, since the model has no other division of it.
+every weighted total. Nor can a comparison find a mistake within a team of one size, since the model has no other division of it. Such a result now says that it was not compared with one rank, and warns.
 A total that the model sends round by hand counts on every rank that adds it. In general only a run shows that what messages bring is the same on all ranks, and equal values may also be each rank's own, as on level water. That was not built.

@@ -436,6 +436,20 @@ def test_a_lone_member_that_is_not_perturbed_is_no_reference(forward, ranks):
     assert result.misfit == pytest.approx(np.sum((X + noise) ** 2) / ranks, rel=1e-14)
 
 
+def test_a_prior_on_the_first_two_ranks_is_not_taken_for_a_term_at_each_end(forward):
+    assert_refused(forward, needs_two(lambda comm, k: k if comm.rank < 2 else 0.0))
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_half_of_the_squares_of_a_gathered_field_counts_once_on_two_ranks(forward):
+    def model(comm, inputs):
+        assert comm.size == 2
+        eb.add_misfit(0.5 * comm.allgather(inputs["x"][share(comm)]) ** 2)
+
+    misfit = forward(model, INPUTS, ranks=2, interpret=True).misfit
+    assert misfit == pytest.approx(np.sum(X**2) / 2, rel=1e-14)
+
+
 def test_a_term_at_each_end_of_a_channel_counts_twice_with_no_one_rank(forward):
     model = needs_two(lambda comm, k: k if comm.rank in (0, comm.size - 1) else 0.0)
     misfit = forward(model, INPUTS, ranks=4, interpret=True).misfit
@@ -488,7 +502,7 @@ SHARED_OUT = {
     "array": lambda comm, x, k: comm.allgather(x) ** 2 / comm.size,
     "with_a_weight": lambda comm, x, k: comm.sum(x) / (comm.size * k**2),
     "with_a_half": lambda comm, x, k: comm.sum(x) / (2 * comm.size * k**2),
-    "by_a_product": lambda comm, x, k: comm.sum(x) * (1 / comm.size * k),
+    "by_a_weight": lambda comm, x, k: comm.sum(x) * (k / comm.size),
     "in_a_loop": lambda comm, x, k: eb.for_loop(lambda j, i: j + comm.sum(x) / comm.size, 0.0, 2),
     "in_a_choice": lambda comm, x, k: np.where(k > 0, comm.sum(x) / comm.size, 0.0),
 }
@@ -534,6 +548,10 @@ def test_the_prior_of_a_team_of_one_size_does_not_count_for_each_rank(forward, c
 
 JOINS = {
     "in_a_loop": lambda own, prior: eb.for_loop(lambda j, i: j + 0.5 * (own + prior), 0.0, 2),
+    "halved": lambda own, prior: eb.for_loop(lambda j, i: j + own / 2 + 0.5 * prior, 0.0, 2),
+    "over_a_weight": lambda own, prior: (
+        np.stack([own, prior]).sum() / eb.for_loop(lambda j, i: j, 1.0, 1)
+    ),
     "at_its_start": lambda own, prior: eb.for_loop(lambda j, i: j + own, prior, 1),
     "stacked": lambda own, prior: np.stack([own, prior]),
     "joined": lambda own, prior: np.concatenate([own[None], prior * np.array([0.3, 0.7])]).sum(),
@@ -549,7 +567,8 @@ def test_a_prior_that_is_joined_to_own_terms_is_found_with_no_other_count(forwar
 
     assert_refused(forward, with_prior(PRIORS["bare"]), ranks=6, saying="is summed here with")
     wanted = (X**2).sum() + INPUTS["k"] ** 2 + (layout != "six") * np.sin(X).sum()
-    for weight in PRIORS["shared_out"], lambda comm, k: k * (comm.rank == 0):
+    shared_out = [] if layout == "two" else [PRIORS["shared_out"]]
+    for weight in [*shared_out, lambda comm, k: k * (comm.rank == 0)]:
         misfit = forward(with_prior(weight), INPUTS, ranks=6, interpret=True).misfit
         assert misfit == pytest.approx(wanted, rel=1e-14)
 
@@ -563,6 +582,7 @@ def test_a_choice_hides_a_prior_only_if_all_ranks_make_it(forward):
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both runs have the same team")
+@pytest.mark.filterwarnings("ignore:.*not compared")
 def test_a_mistake_is_found_within_a_team_of_one_size(forward):
     assert_refused(forward, in_a_fixed_team(2, lambda team, x, k: np.diff(x) ** 2), ranks=6)
 
@@ -578,7 +598,8 @@ def test_a_team_of_one_size_may_count_its_cells_and_add_a_prior_on_one_rank(forw
     def terms(team, x, k):
         return (x**2).sum() / team.allreduce(len(x)) + (k**2 if team.rank == 0 else 0.0)
 
-    misfit = forward(in_a_fixed_team(count, terms), INPUTS, ranks=6, interpret=True).misfit
+    with pytest.warns(UserWarning, match="not compared .* another size of one of its teams"):
+        misfit = forward(in_a_fixed_team(count, terms), INPUTS, ranks=6, interpret=True).misfit
     assert misfit == pytest.approx(np.mean(X**2) + np.sin(X).sum() + INPUTS["k"] ** 2, rel=1e-14)
 
 
@@ -649,3 +670,18 @@ def test_with_no_other_count_a_total_that_is_sent_round_by_hand_counts_once(forw
 
     misfit = forward(on_six_ranks(terms), INPUTS, ranks=6, interpret=True).misfit
     assert misfit == pytest.approx(X.sum())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a weight may be a mask")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_other_count_a_prior_is_found_in_a_weighted_stack(forward):
+    model = on_six_ranks(lambda comm, x, k: np.stack([x.sum(), k**2]) * np.array([3.0, 1.0]))
+    assert_refused(forward, model, ranks=6)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="twelve is twice the rank count")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_other_count_a_total_may_be_divided_by_any_number(forward):
+    forward(
+        on_six_ranks(lambda comm, x, k: comm.sum(x) / (12 * k)), INPUTS, ranks=6, interpret=True
+    )

@@ -216,6 +216,19 @@ def test_a_tie_between_the_steps_alone_fails_no_job(gradient):
         gradient(model, {"f": np.eye(3)}, wrt="f", ranks=3, interpret=True)
 
 
+def test_a_tie_in_a_running_maximum_that_is_kept_by_a_choice_fails_no_job(gradient):
+    def model(comm, inputs):
+        def step(peak, n):
+            now = inputs["level"][:, share(comm, 12)][n].max()
+            return np.where(now > peak, now, peak)
+
+        eb.add_misfit(comm.allreduce(eb.time_loop(step, 0.0, 4), eb.MAX))
+
+    crest = {"level": np.kron(np.eye(4), [1, 1, 0])}
+    with pytest.warns(UserWarning, match="undecided.* ties"):
+        gradient(model, crest, wrt="level", ranks=3, interpret=True)
+
+
 def rows_of(comm, inputs):
     return inputs["f"][:, share(comm, 12)]
 

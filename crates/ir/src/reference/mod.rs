@@ -108,7 +108,10 @@ impl Reference {
     /// otherwise. On several ranks it would miss the ties between those.
     pub fn marks_ties(&self) -> bool {
         let is_of_ties = |line: &Arc<str>| line.starts_with(&*ties_at(""));
-        self.ranks.len() == 1 && self.delicate_lines.iter().all(is_of_ties)
+        let [rank] = &self.ranks[..] else { return false };
+        !self.delicate_lines.is_empty()
+            && self.delicate_lines.iter().all(is_of_ties)
+            && !stages::Stages::of(rank, &self.delicate_lines).may_be_chosen_by_hand(rank)
     }
 
     /// What a result says of the terms that it has compared, given what is said of those alone.

@@ -18,7 +18,7 @@ pub fn ties_at(line: &str) -> Arc<str> {
 
 pub(super) fn nudge(rank: &mut RankProgram, lines: &[Arc<str>]) {
     let has_ties = Vec::from_iter(rank.tables.sites.iter().map(|x| lines.contains(&ties_at(x))));
-    let stages = Stages::of(rank, &has_ties);
+    let stages = Stages::of(rank, lines);
     let RankProgram { tables, main } = rank;
     let is_delicate = tables.sites.iter().map(|site| lines.contains(site)).collect();
     let has_chain = tables.sites.iter().map(|site| lines.contains(&chain_at(site))).collect();

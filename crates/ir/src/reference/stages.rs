@@ -2,15 +2,17 @@
 //! the division too.
 
 use crate::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// The values of one rank that come from its divided extremes, each with about how many of those
 /// it stands for.
 pub(super) struct Stages(BTreeMap<Value, f64>);
 
 impl Stages {
-    /// `is_divided` is by site.
-    pub fn of(RankProgram { tables, main }: &RankProgram, is_divided: &[bool]) -> Self {
+    /// `lines` are the delicate ones.
+    pub fn of(RankProgram { tables, main }: &RankProgram, lines: &[Arc<str>]) -> Self {
+        let is_divided = &Vec::from_iter(tables.sites.iter().map(|x| lines.contains(&ties_at(x))));
         let mut stages = Self(BTreeMap::new());
         loop {
             let found = stages.0.len();
@@ -23,6 +25,22 @@ impl Stages {
 
     pub fn feed(&self, inst: &Inst) -> bool {
         inst.args.iter().any(|x| self.0.contains_key(x))
+    }
+
+    /// Whether the rank may choose between two of them in some other way than by an extreme, as
+    /// `where(now > peak, now, peak)` does.
+    pub fn may_be_chosen_by_hand(&self, RankProgram { tables, main }: &RankProgram) -> bool {
+        let (mut plain, mut found) = (BTreeSet::<Value>::new(), false);
+        main.visit(&mut |inst| match inst.op {
+            Op::Const(_) => plain.extend(&inst.outs),
+            _ if !self.feed(inst) => {}
+            Op::Custom { .. } | Op::Send(_) | Op::StopGradient => found = true,
+            Op::Binary(_) if tables[inst.outs[0]].dtype == DType::Bool => {
+                found |= !inst.args.iter().any(|x| plain.contains(x))
+            }
+            _ => {}
+        });
+        found
     }
 
     pub fn weight(&self, x: Value) -> f64 {

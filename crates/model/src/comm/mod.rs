@@ -217,6 +217,7 @@ impl Comm {
         let mut ranks: Vec<_> = (0..self.size).filter(|&r| wishes[r].0 == Some(color)).collect();
         ranks.sort_by_key(|&rank| wishes[rank].1);
         let id = derive(call, color.to_le_bytes());
+        trace::with(|recorder| recorder.teams.push((id, ranks.len())));
         let comm = Comm {
             id,
             context: id,

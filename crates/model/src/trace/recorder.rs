@@ -29,6 +29,8 @@ pub(crate) struct Recorder {
     pub checks: rustc_hash::FxHashSet<Arc<str>>,
     /// The lines at which the library solves to a tolerance that no comparison can notice.
     pub tight_solves: rustc_hash::FxHashSet<Arc<str>>,
+    /// The communicators that `split` has given this rank, each with its size.
+    pub teams: Vec<(ebbtide_ir::Context, usize)>,
     /// The library's sums whose bits no division changes.
     pub ordered_sums: rustc_hash::FxHashSet<Value>,
     /// The values that stand for counts of ties, until the trace is finished.
@@ -64,6 +66,7 @@ impl Recorder {
             origins: Origins::default(),
             checks: Default::default(),
             tight_solves: Default::default(),
+            teams: Vec::new(),
             ordered_sums: Default::default(),
             tie_counts: Default::default(),
             coasts: Vec::new(),

@@ -71,12 +71,16 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 reference.delicate_lines = Vec::from_iter(BTreeSet::from_iter(lines));
                 // Another count may share a mistake, so a job that looks wrong has all the time.
                 let has_deadline = ranks > FEW && !looks_wrong;
+                let shortfall = match is_in_doubt {
+                    true => Some(ONE_COMPONENT),
+                    false => share_a_team(job, &fewest).then_some(SAME_TEAM),
+                };
                 let divisions = [fewest].into_iter().chain(others).map(|mut trace| {
                     ties::count(&mut trace);
                     trace
                 });
                 let note = attach(&mut job.program, reference, divisions, has_deadline);
-                if is_in_doubt { note.replace("compared with a run", ONE_COMPONENT) } else { note }
+                shortfall.map(|why| note.replace("compared with a run", why)).unwrap_or(note)
             }
         }
         _ if let Some(objection) = objection => return Err(refusal(objection)),
@@ -116,6 +120,14 @@ fn settle(fewest: &mut Trace, job: &Trace) -> Result<Option<String>, Error> {
     Ok(findings.objection)
 }
 
+/// Whether some team has several ranks, and as many in both, so that a comparison shows nothing of it.
+fn share_a_team(job: &Trace, fewest: &Trace) -> bool {
+    let has = |team| job.recorders.iter().any(|rank| rank.teams.contains(team));
+    fewest.recorders.iter().flat_map(|rank| &rank.teams).any(|team| team.1 > 1 && has(team))
+}
+
+const SAME_TEAM: &str =
+    "not compared with one rank, nor with another size of one of its teams, but with a run";
 const PROVED: &str = "proved to be that of one rank";
 const ONE_COMPONENT: &str =
     "not compared with one rank, which seems to do only one component, but with a run";

@@ -44,8 +44,7 @@ pub(super) fn shared_summands<'a>(
             if !seen.insert((value, is_hidden))
                 || matches!(survey.marks.get(&value), Some(Mark::Own))
                 || is_zero(survey.cells[value].uniform)
-                || shared
-                    .is_some_and(|(_, count)| survey.is_divided_by(vec![(value, false)], count))
+                || shared.is_some_and(|(_, count)| is_shared_out(survey, value, count))
             {
                 continue;
             }
@@ -70,10 +69,20 @@ pub(super) fn shared_summands<'a>(
     found
 }
 
-/// What decides which of two values this one is.
+/// Whether it is divided by the number of its holders. Half of a prior is more often that of least squares.
+fn is_shared_out(survey: &Survey, value: Value, holders: usize) -> bool {
+    let is_count = |x, is_below| is_below && x == holders as f64;
+    holders > 2 && survey.has_factor(vec![(value, false)], is_count)
+}
+
+/// What decides which of two values this one is, or what it is divided by.
 fn test(survey: &Survey, value: Value) -> Option<Value> {
     let (Source::Inst(inst) | Source::OneOf(inst, _)) = survey.sources[value] else { return None };
-    matches!(inst.op, Op::Select | Op::When { .. }).then(|| inst.args[0])
+    match inst.op {
+        Op::Select | Op::When { .. } => Some(inst.args[0]),
+        Op::Binary(Binary::Div) => Some(inst.args[1]),
+        _ => None,
+    }
 }
 
 /// The value of which this one is a plain multiple, and the factor.
@@ -103,6 +112,7 @@ fn summands(survey: &Survey, value: Value) -> (Vec<Value>, bool) {
     let args = &inst.args[..];
     match inst.op {
         Op::Binary(Binary::Add | Binary::Sub) if is_number => (args.to_vec(), false),
+        Op::Binary(Binary::Div) if is_number => (vec![args[0]], false),
         Op::Select if is_number => (args[1..].to_vec(), true),
         Op::Reshape | Op::Reduce { kind: Reduction::Sum, .. } => (args.to_vec(), false),
         Op::Window { .. } if survey.keeps_all(inst) => (args.to_vec(), true),

@@ -198,7 +198,7 @@ impl<'a> Verdict<'a> {
         let (alike, mut rest) = grouped(entries, |x| Some(hash((x.identity()?, is_own(x)))));
         let mut shared = FxHashSet::default();
         for mut group in alike {
-            verdict.has_guess |= count_once_in_serial(&mut group, comparison.ranks);
+            verdict.has_guess |= count_once_in_serial(&mut group, comparison.serial);
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             let of_job = &group[..group.partition_point(|entry| entry.rank.is_some())];
             let is_copied = are_alike(of_job) && group[0].is_shared_total(comparison);
@@ -361,7 +361,7 @@ fn gathered_by_hand(entries: &[Entry], subtotals: &FxHashSet<Type>) -> impl Iter
 /// ranks in both jobs show no copy, though: they may be the two ends of a channel, or a team of one
 /// size. A total counts once even so, and any other term for each. The result says whether that was
 /// such a guess.
-fn count_once_in_serial(group: &mut Vec<Entry>, job_ranks: usize) -> bool {
+fn count_once_in_serial(group: &mut Vec<Entry>, serial: &[Survey]) -> bool {
     let start = group.partition_point(|entry| entry.rank.is_some());
     let ranks = Vec::from_iter(group[start..].chunk_by(|a, b| std::ptr::eq(a.survey, b.survey)));
     let weight = |entries: &[Entry]| entries.iter().map(Entry::weight).sum::<f64>();
@@ -375,11 +375,12 @@ fn count_once_in_serial(group: &mut Vec<Entry>, job_ranks: usize) -> bool {
             group.truncate(end);
             return is_guess;
         }
-        let is_at_an_end =
-            |x: &Entry| x.rank == Some(0) || x.rank.map(|x| x + 1) == Some(job_ranks);
+        let place = |x: &Entry| x.rank.or(serial.iter().position(|y| std::ptr::eq(y, x.survey)));
+        let are_apart = |x: &[Entry]| place(&x[x.len() - 1]) > place(&x[0]).map(|first| first + 1);
+        let are_ends = adders == 2 && (are_apart(&group[..start]) || are_apart(&group[start..]));
         // A team may count its cells, or find the least of what all its ranks hold.
         let is_term = first[0].term.call.is_none();
-        return is_guess && is_term && !group[..start].iter().all(is_at_an_end);
+        return is_guess && is_term && !are_ends;
     }
     false
 }

@@ -38,11 +38,16 @@ pub(super) fn put_in<'a>(job: &mut View<'a>, fewer: &mut View<'a>) {
             found.push(sums);
         }
     }
-    let common = common.unwrap_or_default();
-    found.iter_mut().flatten().for_each(|sums| sums.retain(|name, _| common.contains_key(name)));
-    if job.ranks.iter().zip(&found[1]).any(|(rank, sums)| may_cancel(&rank.main, sums)) {
+    let mut common = common.unwrap_or_default();
+    if may_cancel(&fewer.ranks[0].main, &common) {
         return;
     }
+    // Any other is more likely a prior that was summed by mistake, whose line the rules name.
+    common.retain(|_, sum| is_divisor(&fewer.ranks[0].main, sum.result));
+    if common.is_empty() {
+        return;
+    }
+    found.iter_mut().flatten().for_each(|sums| sums.retain(|name, _| common.contains_key(name)));
     for (view, found) in [fewer, job].into_iter().zip(found) {
         let count = view.ranks.len() as f64;
         for ((rank, marks), sums) in
@@ -99,6 +104,17 @@ fn may_cancel(main: &Block, sums: &Sums) -> bool {
         let fed = inst.args.iter().filter(|x| reached.contains(x)).count();
         found |= fed == 2 && matches!(inst.op, Op::Binary(Binary::Mul | Binary::Div));
         reached.extend(inst.outs.iter().filter(|_| fed > 0));
+    });
+    found
+}
+
+fn is_divisor(main: &Block, result: Value) -> bool {
+    let (mut reached, mut found) = (FxHashSet::from_iter([result]), false);
+    main.visit(&mut |Inst { op, args, outs, .. }| {
+        found |= *op == Op::Binary(Binary::Div) && reached.contains(&args[1]);
+        if args.iter().any(|x| reached.contains(x)) {
+            reached.extend(outs);
+        }
     });
     found
 }

@@ -190,7 +190,7 @@ pub(super) struct Comparison<'a> {
     factors: FxHashSet<u64>,
     lines: FxHashSet<u64>,
     /// How many the job has.
-    pub ranks: usize,
+    ranks: usize,
 }
 
 impl<'a> Comparison<'a> {

@@ -63,7 +63,12 @@ impl Entry<'_> {
             let is_factor = |x: Value| weighings.iter().all(|other| other.outs[0] != x);
             open.extend(factors.map(|(&x, is_below)| (x, is_below)).filter(|x| is_factor(x.0)));
         }
-        self.survey.is_divided_by(open, ranks)
+        let ranks = ranks as f64;
+        self.survey.has_factor(open, |x, is_below| match is_below {
+            true => x == ranks || x == 2.0 * ranks,
+            // A half is that of least squares.
+            false => x == ranks.recip() && x != 0.5,
+        })
     }
 
     /// How often a plain number that one rank lacks goes into it, or into its weight in its term.
@@ -115,9 +120,13 @@ impl Entry<'_> {
 }
 
 impl Survey<'_> {
-    /// Whether any of some factors divides by so many ranks, or by twice as many. Each comes with
-    /// whether it is a divisor.
-    pub fn is_divided_by(&self, mut open: Vec<(Value, bool)>, ranks: usize) -> bool {
+    /// Whether any of some factors has a plain factor that `is_share`. Each comes with whether it is
+    /// a divisor.
+    pub fn has_factor(
+        &self,
+        mut open: Vec<(Value, bool)>,
+        is_share: impl Fn(f64, bool) -> bool,
+    ) -> bool {
         use Binary::{Add, Div, Mul, Sub};
         let mut seen = FxHashSet::default();
         while let Some(next @ (value, is_below)) = open.pop() {
@@ -135,8 +144,7 @@ impl Survey<'_> {
             match op {
                 Op::Const(numbers) if numbers.iter().all(|&x| x == numbers[0]) => {
                     let Some(x) = numbers.first() else { continue };
-                    let times = if is_below { x.abs() } else { x.abs().recip() } / ranks as f64;
-                    if [1.0, 2.0].iter().any(|whole| (times - whole).abs() < 1e-12) {
+                    if is_share(x.abs(), is_below) {
                         return true;
                     }
                 }
