@@ -232,14 +232,18 @@ def test_a_case_may_replace_a_shared_default_that_another_has_used(cases):
     assert calm_and_storm(cases)("storm/m.py") == 3
 
 
-def test_a_namesake_in_a_folder_that_is_added_after_the_import_is_no_matter(
-    forward, cases, tmp_path
-):
+ORDER_UNSEEN = pytest.mark.xfail(
+    strict=True, raises=eb.InputError, reason="the path may have changed"
+)
+
+
+@pytest.mark.parametrize("first", ["", pytest.param("STEPS = 1\n", marks=ORDER_UNSEEN)])
+def test_a_namesake_in_a_folder_that_is_added_later_is_no_matter(forward, cases, tmp_path, first):
     cases({"laws.py": "K = 2.0", "v/laws.py": "K = 3.0"})
     sys.path.insert(0, str(tmp_path))
     importlib.import_module("laws")
     (tmp_path / "m.py").write_text(
-        f"import sys, ebbtide, laws\nsys.path.insert(0, {str(tmp_path / 'v')!r})\n"
+        f"{first}import sys, ebbtide, laws\nsys.path.insert(0, {str(tmp_path / 'v')!r})\n"
         "def f(comm, inputs): ebbtide.add_misfit(laws.K)"
     )
     assert forward(f"{tmp_path}/m.py:f", {}, interpret=True).misfit == 2
