@@ -486,6 +486,26 @@ fn a_job_that_is_thinned_keeps_the_disk_level_that_fits() {
     assert!(repeats <= 2 * half_the_level, "it lost its disk level");
 }
 
+#[test]
+fn a_thinned_disk_level_gives_the_same_bits_wherever_a_loop_stops() {
+    for (seed, stop) in (0..).zip([95, 181, 199]) {
+        let case = case(|comm, x| {
+            let late = select(x.gt(-1e9), 4, 0);
+            time_loop_until(200, x, |x, n| {
+                send(comm, x, (n + late).le(stop));
+                (mix(x, post(comm, n.ge(late))), n.ge(stop))
+            })
+        });
+        let (expected, mut job) = (bits(&case.outcome().unwrap()), case.shelving(3, 40));
+        job.pieces.iter_mut().for_each(|piece| piece.reserve.forward = 0);
+        for messages in [20, 50, 80, 130] {
+            let disk = Some(SmallDisk::new(messages * 8 * LEN as u64, u64::MAX));
+            let outcome = case.run(&job, &Local { disk, ..apart(seed + messages) }).unwrap();
+            assert_eq!(bits(&outcome), expected);
+        }
+    }
+}
+
 /// A known limit: the plan cannot tell this job from one whose data makes nothing late.
 #[test]
 #[should_panic(expected = "it passed its limit")]
