@@ -123,8 +123,6 @@ impl Worker {
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
         let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
-        let shelves =
-            snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes)));
         let is_keeping = plan.keeps_payloads && placement.iter().any(|other| *other != worker);
         let shelved = pieces.iter().map(|it| plan.shelf_bytes(it.snapshot_bytes.iter().copied()));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
@@ -136,11 +134,13 @@ impl Worker {
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
                 .then(|| RecordLimits { bytes: RECORD_BYTES, disk: disk.clone() }),
             disk: disk.clone(),
-            disk_bytes: disk_bytes.map(|all| all.saturating_sub(shelved.sum())),
+            disk_bytes,
             placement,
             worker,
         };
         let exchange = Exchange::new(config, scheduler.clone(), transport);
+        let shelves = snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, &exchange)));
+        shelves.iter().for_each(|shelves| shelves.start_afresh(shelved.clone().sum()));
         let keeper = is_keeping.then(|| Keeper::new(keeping(plan, &pieces, payloads), &exchange));
         let inputs = inputs.clone();
         let around = Arc::new(Surroundings {

@@ -83,7 +83,7 @@ pub struct Config {
     pub record: Option<RecordLimits>,
     /// Where messages wait that find no room in memory.
     pub disk: Arc<dyn Disk>,
-    /// The most that those and kept payloads may take together, if the user has set a cap.
+    /// The most that those, snapshots and kept payloads may take together, if the user has set a cap.
     pub disk_bytes: Option<u64>,
 }
 

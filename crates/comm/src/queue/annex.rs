@@ -12,6 +12,8 @@ pub(crate) struct Annex {
     disk: Arc<dyn Disk>,
     /// The user's cap.
     pub most_bytes: Option<u64>,
+    /// What snapshots on disk are to take of that.
+    pub shelved_bytes: AtomicU64,
     /// The start and the end of each stretch that is needed no longer. No two touch.
     holes: Mutex<BTreeMap<u64, u64>>,
     /// What it has taken of the disk, and how much of that is in use.
@@ -29,23 +31,24 @@ pub(super) struct Extent {
 
 impl Annex {
     pub fn new(disk: Arc<dyn Disk>, most_bytes: Option<u64>) -> Arc<Self> {
-        let (holes, taken_bytes, used_bytes, failure) = Default::default();
-        Arc::new(Self { disk, most_bytes, holes, taken_bytes, used_bytes, failure })
+        let (shelved_bytes, holes, taken_bytes, used_bytes, failure) = Default::default();
+        Arc::new(Self { disk, most_bytes, shelved_bytes, holes, taken_bytes, used_bytes, failure })
     }
 
     pub fn taken_bytes(&self) -> u64 {
         self.taken_bytes.load(Relaxed)
     }
 
-    pub fn would_pass_cap(&self, other_bytes: u64) -> bool {
-        self.most_bytes.is_some_and(|most| self.taken_bytes() + other_bytes > most)
+    /// What the cap leaves beside snapshots.
+    pub fn left_bytes(&self) -> Option<u64> {
+        self.most_bytes.map(|most| most.saturating_sub(self.shelved_bytes.load(Relaxed)))
     }
 
     /// Whether it uses more than it leaves.
     pub fn is_crowded(&self) -> bool {
         let used = self.used_bytes.load(Relaxed);
         let room = || self.disk.free_bytes().saturating_add(self.taken_bytes());
-        used > 0 && 2 * used > room().min(self.most_bytes.unwrap_or(u64::MAX))
+        used > 0 && 2 * used > room().min(self.left_bytes().unwrap_or(u64::MAX))
     }
 
     /// Once there is one, a queue may have overlooked a message, so no rank may act on what it found.
@@ -76,7 +79,7 @@ impl Annex {
         if let Some(most) = self.most_bytes.filter(|&most| needed > most) {
             _ = self.failure.set(Fault::Capped(format!(
                 "the job's late messages fit neither in memory nor in the {:.2}MiB that `--disk` \
-                 leaves a worker for them. Raise `--disk`, or {ADVICE}",
+                 gives a worker. Raise `--disk`, or {ADVICE}",
                 mebibytes(most)
             )));
             return Err(io::ErrorKind::QuotaExceeded.into());

@@ -411,6 +411,30 @@ fn late_messages_keep_to_the_cap_on_the_disk() {
 }
 
 #[test]
+fn a_disk_level_that_fills_the_cap_makes_room_for_late_messages() {
+    let mut case = case(|comm, x| {
+        let late = select(x.gt(0.0), 4, 0);
+        let step = |u: Traced, n: Traced| {
+            send(comm, u.mean(), (n + late).lt(400));
+            (u + post(comm, n.ge(late)).wait().data.mean()).sin()
+        };
+        time_loop(400, full(&[4 * LEN], x), step).mean()
+    });
+    let expected = bits(&case.outcome().unwrap());
+    (case.options.free_disk_bytes, case.options.max_recompute) = (Some(1 << 40), 2.0);
+    let mut job = case.with_snapshots(1);
+    let cap = job.plan.disk_snapshot_bytes;
+    assert!(cap > 10 * PILE_BYTES, "{}", job.plan);
+    job.plan.disk_bytes = Some(cap / 2);
+    let (disk, volumes) = (SmallDisk::new(u64::MAX, u64::MAX), crate::payloads::volumes());
+    let snapshots = vec![volumes[0].clone() as _];
+    let local = Local { snapshots, disk: Some(disk.clone()), ..Local::default() };
+    assert_eq!(bits(&case.run_in_turns(&job, &local, None, |_| ()).unwrap()), expected);
+    let written = volumes[0].bytes().chunks(512).filter(|part| part.iter().any(|&b| b > 0)).count();
+    assert!(written > 0 && 512 * written as u64 + (u64::MAX - disk.free_bytes()) <= cap);
+}
+
+#[test]
 fn kept_payloads_leave_late_messages_their_part_of_the_cap() {
     let case = case(|comm, x| {
         let (late, other) = (select(x.gt(-1e9), 4, 0), 1 - comm.rank());
