@@ -6,13 +6,16 @@
 
 **Cause.** The room for late messages knew only the disk's free space.
 
-**Fix.** A worker's late messages get what its disk level leaves of the cap. The job is thinned against that as it is against the free space, and stops with a refusal's status if even that is not enough.
+**Fix.** A worker's late messages may take all of its cap. The job is thinned against what its disk level leaves of that as it is against the free space, and stops with a refusal's status if even that is not enough.
 Kept payloads get what the late messages leave, and are given up if those need more. A disk that they fill is reported with their size, and with what to do.
 
 **Tests.** `late_messages_keep_to_the_cap_on_the_disk`, `kept_payloads_leave_late_messages_their_part_of_the_cap` and `a_job_whose_late_messages_fill_the_disk_is_told_so` in `runtime`.
 A hard cap must not stop a model whose messages were planned for. So the runtime's tests and 620 random programs were run once with every write of a late message made to fail. Only the tests of lateness that data decides did.
 
-**Cost.** A job with a small `--disk` and such lateness now repeats more, or stops. Payloads that are given up after the first pass cost a return to the last checkpoint.
+**What failed.** At first late messages could have only what the disk level left. The planner fills a cap, so a tester had 100 KiB of them stop a job with 64 MiB. Thinning now empties the disk level and shares the cap
+out afresh, and a disk level gives way as payloads do. That job repeats 3.7 times a step, for a limit of 2. `a_disk_level_that_fills_the_cap_makes_room_for_late_messages` has the case.
+
+**Cost.** A job with a small `--disk` and such lateness now repeats more, or stops. Snapshots or payloads that are given up after the first pass cost a return to the last checkpoint.
 A worker looks at that now and then, so the two can pass the cap together for a moment.
 
 ## What is left
