@@ -113,6 +113,30 @@ def test_machines_that_fit_the_jobs_own_ranks_have_room_to_compare(node, compare
     eb.gradient(program, {"k": 0.5}, wrt="k", cluster="desk", interpret=True, progress=False)
 
 
+@pytest.mark.xfail(strict=True, raises=eb.Refused)
+def test_what_plan_accepts_for_several_machines_is_not_refused(node):
+    def model(comm, inputs):
+        def step(t, n):
+            west = comm.sendrecv(t[-1:], (comm.rank + 1) % comm.size, (comm.rank - 1) % comm.size)
+            mean = comm.allreduce(t.sum()) / 2**17
+            return t + k * (np.concatenate([west, t[:-1]]) - t) + np.sin(t - mean) / 100
+
+        own = slice(*(2**17 * (comm.rank + i) // comm.size for i in (0, 1)))
+        k = inputs["k"][own]
+        eb.add_misfit(eb.time_loop(step, inputs["x"][own], 30) ** 2)
+
+    for count, size in enumerate([24, 16, 12], 1):
+        node(f"n{count}", "127.0.0.1:0", memory=f"{size}MiB", threads=1, dir="desks")
+        await_up("desks", count)
+    inputs = {"k": np.full(2**17, 0.2), "x": np.linspace(0, 1, 2**17)}
+    options = {"ranks": 8, "wrt": "k", "cluster": "desks", "interpret": True, "disk": 0}
+    try:
+        eb.plan(model, inputs, **options)
+    except eb.Refused:
+        return
+    eb.gradient(model, inputs, progress=False, **options)
+
+
 def test_a_budget_that_the_machines_cannot_give_every_run_is_not_all_taken(node):
     def model(comm, inputs):
         def step(t, n):

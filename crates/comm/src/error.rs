@@ -32,9 +32,6 @@ pub enum Fault {
     Disk(String),
     #[error("the disk has no room for messages or their record: {0}")]
     Full(String),
-    /// Late messages need more of the disk than the user allows, so no other machine would help.
-    #[error("{0}")]
-    Capped(String),
     #[error("kept payloads could not be used: {0}")]
     Kept(String),
 }

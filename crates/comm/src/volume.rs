@@ -1,14 +1,12 @@
 //! Local disk that is used only to save time. Whoever reads from it checks what comes back.
 
-use crate::Exchange;
-use crate::queue::Annex;
 use rustix::fs::{Advice, StatVfs};
 use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// With less than this free, the store may be refusing work, and a volume gives up all it holds.
 const SCARCE_BYTES: u64 = 256 << 20;
@@ -33,54 +31,32 @@ pub struct Allotment {
     pub volume: Arc<dyn Volume>,
     most_bytes: u64,
     spared_bytes: u64,
-    held_bytes: AtomicU64,
-    /// Late messages, which share the user's cap and come first.
-    annex: Arc<Annex>,
-    /// Snapshots leave gaps in their volume, and come before payloads.
-    is_for_snapshots: bool,
+    is_used: AtomicBool,
     has_given_way: AtomicBool,
 }
 
 impl Allotment {
-    /// With no cap, it stops growing once half of the space that was free is gone, whoever has
-    /// taken it. What the volume holds already counts as free.
-    pub(crate) fn for_payloads(
-        volume: Arc<dyn Volume>,
-        annex: Arc<Annex>,
-        held_bytes: u64,
-    ) -> Self {
-        let (free, cap) = (volume.free_bytes().saturating_add(held_bytes), annex.left_bytes());
-        let room = Self::room(free, cap.is_some());
+    /// With no `most_bytes`, it stops growing once half of the space that was free is gone, whoever
+    /// has taken it. What the volume holds already counts as free.
+    pub fn new(volume: Arc<dyn Volume>, most_bytes: Option<u64>, held_bytes: u64) -> Self {
+        let free = volume.free_bytes().saturating_add(held_bytes);
+        let room = Self::room(free, most_bytes.is_some());
         Self {
             volume,
-            most_bytes: room.min(cap.unwrap_or(u64::MAX)),
+            most_bytes: room.min(most_bytes.unwrap_or(u64::MAX)),
             spared_bytes: free - room,
-            held_bytes: held_bytes.into(),
-            annex,
-            is_for_snapshots: false,
+            is_used: (held_bytes > 0).into(),
             has_given_way: false.into(),
         }
     }
 
     /// For snapshots, without which a job repeats more steps than it may. They take no more than
     /// payloads would, or than those leave, but do not stop because others have taken space.
-    pub fn for_snapshots(volume: Arc<dyn Volume>, exchange: &Exchange) -> Self {
-        let (free, cap) = (volume.free_bytes(), exchange.annex.most_bytes);
-        let left = free.min(SPARED_BYTES).saturating_sub(LAST_BYTES);
-        Self {
-            most_bytes: Self::room(free, cap.is_some()).max(left).min(cap.unwrap_or(u64::MAX)),
-            spared_bytes: LAST_BYTES,
-            is_for_snapshots: true,
-            ..Self::for_payloads(volume, exchange.annex.clone(), 0)
-        }
-    }
-
-    /// Empties a volume of snapshots that nobody is using, and sets aside so much of the cap for
-    /// those to come.
-    pub fn start_afresh(&self, planned_bytes: u64) {
-        self.held_bytes.store(0, SeqCst);
-        self.volume.clear();
-        self.annex.shelved_bytes.store(planned_bytes, SeqCst);
+    pub fn for_snapshots(volume: Arc<dyn Volume>, most_bytes: Option<u64>) -> Self {
+        let usual = Self::new(volume, most_bytes, 0);
+        let left = usual.volume.free_bytes().min(SPARED_BYTES).saturating_sub(LAST_BYTES);
+        let most_bytes = usual.most_bytes.max(left.min(most_bytes.unwrap_or(u64::MAX)));
+        Self { most_bytes, spared_bytes: LAST_BYTES, ..usual }
     }
 
     /// How much of a disk's free space may be taken, with or without a limit from the user.
@@ -95,29 +71,18 @@ impl Allotment {
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let len = bytes.len() as u64;
         let is_full = self.volume.free_bytes().saturating_sub(len) < self.spared_bytes;
-        let (end, before) = (offset + len, self.held_bytes.load(SeqCst));
-        let held = if self.is_for_snapshots { before + len } else { before.max(end) };
-        if is_full || end > self.most_bytes || self.passes_cap(held) || self.has_given_way() {
+        if is_full || offset + len > self.most_bytes || self.has_given_way() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.held_bytes.fetch_add(held - before, SeqCst);
+        self.is_used.store(true, SeqCst);
         self.volume.write(offset, bytes)
     }
 
-    /// Whether it would take room that late messages have.
-    fn passes_cap(&self, held_bytes: u64) -> bool {
-        let (annex, late) = (&self.annex, self.annex.taken_bytes());
-        let cap = if self.is_for_snapshots { annex.most_bytes } else { annex.left_bytes() };
-        late > 0 && cap.is_some_and(|cap| late + held_bytes > cap)
-    }
-
-    /// Empties the volume for good if its disk is nearly full, or late messages need its room. To
-    /// be called now and then.
+    /// Empties the volume for good if its disk is nearly full. To be called now and then.
     pub fn give_way(&self) {
-        let held = self.held_bytes.load(SeqCst);
-        if held > 0 && (self.volume.free_bytes() < SCARCE_BYTES || self.passes_cap(held)) {
+        if self.is_used.load(SeqCst) && self.volume.free_bytes() < SCARCE_BYTES {
             self.has_given_way.store(true, SeqCst);
-            self.held_bytes.store(0, SeqCst);
+            self.is_used.store(false, SeqCst);
             self.volume.clear();
         }
     }

@@ -28,8 +28,8 @@ pub enum Error {
     Checkpoint { boundary: Boundary, cause: String },
     #[error("the job was cancelled")]
     Cancelled,
-    /// The result cannot be saved, or late messages pass the cap on the disk. Nothing ran, unless
-    /// data decided how much there is. A cluster sends and stores it as a refusal of its own.
+    /// The result cannot be saved. Nothing ran, unless data decided how much is recorded. A
+    /// cluster sends and stores it as a refusal of its own.
     #[error("{0}")]
     #[serde(skip)]
     TooLarge(String),

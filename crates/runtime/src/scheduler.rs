@@ -320,7 +320,6 @@ impl Host for Scheduler {
                 Error::Link { peer: peer.0, cause }
             }
             Halt::Fault(fault @ ebbtide_comm::Fault::Full(_)) => Error::Full(fault.to_string()),
-            Halt::Fault(ebbtide_comm::Fault::Capped(why)) => Error::TooLarge(why),
             Halt::Fault(fault) => Error::Machine(fault.to_string()),
         });
     }

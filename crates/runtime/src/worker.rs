@@ -123,8 +123,10 @@ impl Worker {
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
         let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
-        let is_keeping = plan.keeps_payloads && placement.iter().any(|other| *other != worker);
-        let shelved = pieces.iter().map(|it| plan.shelf_bytes(it.snapshot_bytes.iter().copied()));
+        let shelves =
+            snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes)));
+        let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
+            .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
         let stored_bytes = stored.sum::<u64>() as usize;
         let config = comm::Config {
@@ -134,14 +136,10 @@ impl Worker {
             record: (plan.phases.iter().any(|phase| phase.schedule.steps > 0))
                 .then(|| RecordLimits { bytes: RECORD_BYTES, disk: disk.clone() }),
             disk: disk.clone(),
-            disk_bytes,
             placement,
             worker,
         };
         let exchange = Exchange::new(config, scheduler.clone(), transport);
-        let shelves = snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, &exchange)));
-        shelves.iter().for_each(|shelves| shelves.start_afresh(shelved.clone().sum()));
-        let keeper = is_keeping.then(|| Keeper::new(keeping(plan, &pieces, payloads), &exchange));
         let inputs = inputs.clone();
         let around = Arc::new(Surroundings {
             plan: plan.clone(),
@@ -350,7 +348,13 @@ impl Task {
     }
 }
 
-fn keeping(plan: &Plan, pieces: &[Piece], volume: Option<Arc<dyn Volume>>) -> Keeping {
+fn keeping(
+    plan: &Plan,
+    pieces: &[Piece],
+    volume: Option<Arc<dyn Volume>>,
+    disk_bytes: Option<u64>,
+) -> Keeping {
+    let shelved = pieces.iter().map(|piece| plan.shelf_bytes(piece.snapshot_bytes.iter().copied()));
     let fingerprints: Vec<_> = pieces.iter().map(|piece| piece.fingerprint).collect();
     Keeping {
         steps: plan.reversed_steps(),
@@ -358,6 +362,7 @@ fn keeping(plan: &Plan, pieces: &[Piece], volume: Option<Arc<dyn Volume>>) -> Ke
         ranks: pieces.iter().map(|piece| piece.rank).collect(),
         memory_bytes: pieces.iter().map(|piece| piece.keeping_bytes).sum(),
         volume,
+        disk_bytes: disk_bytes.map(|all| all.saturating_sub(shelved.sum())),
         identity: blake3::hash(fingerprints.as_flattened()).into(),
     }
 }

@@ -55,8 +55,6 @@ pub struct Crowding {
     pub all_bytes: u64,
     /// What the worker has taken of the disk for such messages, and can use again.
     pub taken_bytes: u64,
-    /// The user's cap on that.
-    pub most_bytes: u64,
     pub worker: usize,
     /// For each worker, whether it shares the disk.
     pub neighbours: Vec<bool>,
@@ -101,7 +99,6 @@ impl Endpoint {
             snapshot_bytes: spills * peak_bytes,
             all_bytes,
             taken_bytes: self.exchange.annex.taken_bytes(),
-            most_bytes: self.exchange.annex.most_bytes.unwrap_or(u64::MAX),
             worker: self.exchange.config.worker.0 as usize,
             neighbours: self.exchange.neighbours().collect(),
         }

@@ -66,7 +66,7 @@ pub trait Transport: Send + Sync {
     }
 }
 
-/// Apart from `worker`, the disk and its cap, all the workers of a job must have the same configuration.
+/// Apart from `worker` and the disk, all the workers of a job must have the same configuration.
 #[derive(Clone)]
 pub struct Config {
     /// The worker of each rank. Every worker holds at least one.
@@ -83,8 +83,6 @@ pub struct Config {
     pub record: Option<RecordLimits>,
     /// Where messages wait that find no room in memory.
     pub disk: Arc<dyn Disk>,
-    /// The most that those, snapshots and kept payloads may take together, if the user has set a cap.
-    pub disk_bytes: Option<u64>,
 }
 
 pub struct Exchange {
@@ -130,7 +128,7 @@ impl Exchange {
         let last_worker = config.placement.iter().max().map_or(0, |worker| worker.0);
         Arc::new(Self {
             host,
-            annex: Annex::new(config.disk.clone(), config.disk_bytes),
+            annex: Annex::new(config.disk.clone()),
             transport,
             unpackers: (0..=last_worker).map(|_| Default::default()).collect(),
             local: ranks.filter(|(_, worker)| is_here(worker)).map(|(rank, _)| rank).collect(),

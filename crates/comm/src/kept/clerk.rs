@@ -2,7 +2,7 @@
 
 use super::log::Log;
 use super::{Blocks, Desk, Keeper, Keeping, Ready, Repeats};
-use crate::{Exchange, Fault, Halt, lock};
+use crate::{Fault, Halt, lock};
 use std::collections::VecDeque;
 use std::iter::Flatten;
 use std::sync::MutexGuard;
@@ -23,10 +23,10 @@ pub(super) struct Clerk {
 }
 
 impl Clerk {
-    pub fn new(keeping: &Keeping, exchange: &Exchange) -> Self {
+    pub fn new(keeping: &Keeping) -> Self {
         let identity = postcard::to_stdvec(&(keeping.identity, &keeping.steps, &keeping.ranks));
         let identity = blake3::hash(&identity.expect("memory can be written")).into();
-        let log = keeping.volume.clone().map(|on| Log::open(on, identity, exchange.annex.clone()));
+        let log = keeping.volume.clone().map(|on| Log::open(on, identity, keeping.disk_bytes));
         Self { log, block: None, repeats: None, expected: VecDeque::new(), next: 0 }
     }
 

@@ -5,7 +5,6 @@
 //! volume then points to that. A later epoch's worker with the same ranks starts from that index.
 
 use super::Blocks;
-use crate::queue::Annex;
 use crate::{Allotment, Volume};
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
@@ -51,13 +50,13 @@ pub(super) struct Log {
 
 impl Log {
     /// Whatever the volume holds under another identity or version is dropped.
-    pub fn open(volume: Arc<dyn Volume>, identity: [u8; 32], annex: Arc<Annex>) -> Self {
+    pub fn open(volume: Arc<dyn Volume>, identity: [u8; 32], most_bytes: Option<u64>) -> Self {
         let (index, end) = read_index(&*volume, identity).unwrap_or_else(|| {
             volume.clear();
             (Index::default(), HEAD_BYTES as u64)
         });
         Self {
-            allotment: Allotment::for_payloads(volume, annex, end - HEAD_BYTES as u64),
+            allotment: Allotment::new(volume, most_bytes, end - HEAD_BYTES as u64),
             identity,
             index,
             sealed_end: end,

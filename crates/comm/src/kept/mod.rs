@@ -12,7 +12,7 @@ mod clerk;
 mod log;
 
 use crate::compression::DEPTH;
-use crate::{Exchange, Host, Volume, lock};
+use crate::{Host, Volume, lock};
 use bytes::Bytes;
 use clerk::Clerk;
 use ebbtide_ir::Rank;
@@ -47,6 +47,8 @@ pub struct Keeping {
     pub memory_bytes: usize,
     /// With `None` this worker keeps nothing, and the others send to it.
     pub volume: Option<Arc<dyn Volume>>,
+    /// With `None`, half of what the disk has free.
+    pub disk_bytes: Option<u64>,
     /// Of the ranks' programs. What the volume holds under the same is used again.
     pub identity: [u8; 32],
 }
@@ -154,12 +156,12 @@ impl Desk {
 }
 
 impl Keeper {
-    pub fn new(keeping: Keeping, exchange: &Exchange) -> Arc<Self> {
-        let clerk = Clerk::new(&keeping, exchange);
+    pub fn new(keeping: Keeping, host: Arc<dyn Host>) -> Arc<Self> {
+        let clerk = Clerk::new(&keeping);
         Arc::new(Self {
             wanted: std::array::from_fn(|block| clerk.lacks(block).into()),
             keeping,
-            host: exchange.host.clone(),
+            host,
             desk: Mutex::default(),
             has_work: Condvar::new(),
             clerk: clerk.into(),

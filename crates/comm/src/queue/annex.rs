@@ -10,10 +10,6 @@ use twox_hash::XxHash3_64;
 
 pub(crate) struct Annex {
     disk: Arc<dyn Disk>,
-    /// The user's cap.
-    pub most_bytes: Option<u64>,
-    /// What snapshots on disk are to take of that.
-    pub shelved_bytes: AtomicU64,
     /// The start and the end of each stretch that is needed no longer. No two touch.
     holes: Mutex<BTreeMap<u64, u64>>,
     /// What it has taken of the disk, and how much of that is in use.
@@ -30,25 +26,19 @@ pub(super) struct Extent {
 }
 
 impl Annex {
-    pub fn new(disk: Arc<dyn Disk>, most_bytes: Option<u64>) -> Arc<Self> {
-        let (shelved_bytes, holes, taken_bytes, used_bytes, failure) = Default::default();
-        Arc::new(Self { disk, most_bytes, shelved_bytes, holes, taken_bytes, used_bytes, failure })
+    pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
+        let (holes, taken_bytes, used_bytes, failure) = Default::default();
+        Arc::new(Self { disk, holes, taken_bytes, used_bytes, failure })
     }
 
     pub fn taken_bytes(&self) -> u64 {
         self.taken_bytes.load(Relaxed)
     }
 
-    /// What the cap leaves beside snapshots.
-    pub fn left_bytes(&self) -> Option<u64> {
-        self.most_bytes.map(|most| most.saturating_sub(self.shelved_bytes.load(Relaxed)))
-    }
-
     /// Whether it uses more than it leaves.
     pub fn is_crowded(&self) -> bool {
         let used = self.used_bytes.load(Relaxed);
-        let room = || self.disk.free_bytes().saturating_add(self.taken_bytes());
-        used > 0 && 2 * used > room().min(self.left_bytes().unwrap_or(u64::MAX))
+        used > 0 && 2 * used > self.disk.free_bytes().saturating_add(self.taken_bytes())
     }
 
     /// Once there is one, a queue may have overlooked a message, so no rank may act on what it found.
@@ -72,24 +62,15 @@ impl Annex {
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<u64> {
-        const ADVICE: &str = "carry the requests in the state, so that memory is planned for them";
-        let mebibytes = |bytes: u64| bytes as f64 / f64::from(1 << 20);
         let len = bytes.len() as u64;
         let needed = self.taken_bytes.fetch_add(len, Relaxed) + len;
-        if let Some(most) = self.most_bytes.filter(|&most| needed > most) {
-            _ = self.failure.set(Fault::Capped(format!(
-                "the job's late messages fit neither in memory nor in the {:.2}MiB that `--disk` \
-                 gives a worker. Raise `--disk`, or {ADVICE}",
-                mebibytes(most)
-            )));
-            return Err(io::ErrorKind::QuotaExceeded.into());
-        }
         self.disk.append(bytes).inspect_err(|error| {
             if ebbtide_persist::is_full(error) {
                 _ = self.failure.set(Fault::Full(format!(
                     "the job's late messages need {:.2}MiB or more of it, and the job cannot go \
-                     on there until that is free. Free the disk, or {ADVICE}",
-                    mebibytes(needed)
+                     on there until that is free. Free the disk, or carry the requests in the \
+                     state, so that memory is planned for them",
+                    needed as f64 / f64::from(1 << 20)
                 )));
             }
         })

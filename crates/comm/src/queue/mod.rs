@@ -276,7 +276,7 @@ mod tests {
     }
 
     fn annex() -> Arc<Annex> {
-        Annex::new(Arc::new(FileDisk::new(std::env::temp_dir())), None)
+        Annex::new(Arc::new(FileDisk::new(std::env::temp_dir())))
     }
 
     #[test]

@@ -94,7 +94,6 @@ fn apart(ranks: u32) -> Config {
         reverse_window: 8,
         sums_lag: false,
         record: None,
-        disk_bytes: None,
         disk: Arc::new(FileDisk::new(std::env::temp_dir())),
     }
 }

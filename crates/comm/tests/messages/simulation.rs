@@ -108,7 +108,6 @@ impl Simulation {
             sums_lag: more.below(2) == 0,
             record: Some(RecordLimits { bytes, disk: Arc::new(MemoryDisk::default()) }),
             disk: Arc::new(MemoryDisk::default()),
-            disk_bytes: None,
             worker: Worker(0),
         };
         let is_impatient = dice.below(2) == 0;

@@ -89,20 +89,6 @@ impl Shelf {
         self.overflows.clear();
     }
 
-    /// What one state of each loop takes here, and what all that are planned do.
-    pub fn bytes(&self, plans: &[PhasePlan]) -> [u64; 2] {
-        let each = self.slots.iter().zip(plans).filter(|_| self.allotment.is_some());
-        let each = each.map(|(&(_, len), plan)| (len, plan.schedule.disk.states));
-        each.fold([0, 0], |[one, all], (len, states)| {
-            [one + len * states.min(1), all + len * states]
-        })
-    }
-
-    /// Empties the slots of all the worker's ranks, which will now take so much together.
-    pub fn start_afresh(&self, planned_bytes: u64) {
-        self.allotment.iter().for_each(|allotment| allotment.start_afresh(planned_bytes));
-    }
-
     fn slot(&self, phase: usize, position: u64) -> Range<u64> {
         let (first, len) = self.slots[phase];
         first + position * len..first + (position + 1) * len

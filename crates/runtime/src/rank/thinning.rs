@@ -18,11 +18,6 @@ fn count(choice: usize) -> u64 {
     (FEWEST as f64 * 1.25f64.powi(choice as i32)) as u64
 }
 
-/// The most that so many snapshots take, given what each and what all together may.
-fn held(snapshots: u64, each: f64, all: f64) -> f64 {
-    (snapshots as f64 * each).min(all)
-}
-
 /// No fewer than a rank holds at once, in memory and on disk.
 fn most_snapshots(plans: &[PhasePlan]) -> u64 {
     let reversed = plans.iter().filter(|plan| plan.is_loop && plan.schedule.steps > 0);
@@ -46,14 +41,13 @@ impl Timeline {
         self.trails.iter_mut().for_each(|trail| trail.snapshots.truncate(1));
     }
 
-    /// Leaves the schedules alone if their messages take at most half of what each disk has for them,
-    /// and of what each worker's cap leaves beside the disk level.
+    /// Leaves the schedules alone if their messages take at most half of what each disk has for them.
     pub async fn fit_snapshots_to_disks(&mut self, plans: &[PhasePlan]) -> Result<(), Stop> {
         let planned = most_snapshots(plans);
         if planned <= FEWEST {
             return Ok(());
         }
-        let Crowding { snapshot_bytes, all_bytes, taken_bytes, most_bytes, worker, neighbours } =
+        let Crowding { snapshot_bytes, all_bytes, taken_bytes, worker, neighbours } =
             self.machine.link.0.crowding();
         let totals = self.confer(&[snapshot_bytes as f64, self.has_shed.into()]).await?;
         let has_any_shed = totals[1] > 0.0;
@@ -61,20 +55,14 @@ impl Timeline {
             return Ok(());
         }
 
-        let mut share = vec![[0.0; 5]; neighbours.len()];
+        let mut share = vec![[0.0; 3]; neighbours.len()];
         let taken_bytes = if self.task == 0 { taken_bytes } else { 0 };
-        let [slot, slots] = self.shelf.bytes(plans);
-        share[worker] = [snapshot_bytes, all_bytes, taken_bytes, slot, slots].map(|it| it as f64);
+        share[worker] = [snapshot_bytes, all_bytes, taken_bytes].map(|bytes| bytes as f64);
         let totals = self.confer(share.as_flattened()).await?;
-        let totals = totals.as_chunks::<5>().0;
-        let here = || totals.iter().zip(&neighbours).filter(|(_, is_near)| **is_near);
+        let here = || totals.chunks(3).zip(&neighbours).filter(|(_, is_near)| **is_near);
         let [each, all, taken] = [0, 1, 2].map(|i| here().map(|(it, _)| it[i]).sum::<f64>());
-        let room = self.machine.around.disk.free_bytes() as f64 + taken;
-        let [own_each, own_all, _, slot, slots] = totals[worker];
-        let lacks_room = |snapshots: u64| {
-            let capped = 2.0 * held(snapshots, own_each, own_all) + held(snapshots, slot, slots);
-            f64::from(2.0 * held(snapshots, each, all) > room || capped > most_bytes as f64)
-        };
+        let room = (self.machine.around.disk.free_bytes() as f64 + taken) / 2.0;
+        let lacks_room = |snapshots: u64| f64::from((snapshots as f64 * each).min(all) > room);
 
         let choices = (0..CHOICES).map(count).chain([planned]);
         let lacking = self.confer(&Vec::from_iter(choices.map(lacks_room))).await?;
@@ -82,11 +70,6 @@ impl Timeline {
             let most = count(lacking[..CHOICES].iter().rposition(|&n| n == 0.0).unwrap_or(0));
             self.shed();
             self.trails.iter_mut().for_each(|trail| trail.cursor.thin(most, trail.steps));
-            if self.task == 0 {
-                self.shelf.start_afresh(held(most, slot, slots) as u64);
-            }
-            // No rank may write a state before that is done.
-            self.confer(&[0.0]).await?;
         }
         Ok(())
     }
