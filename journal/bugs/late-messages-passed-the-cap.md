@@ -1,22 +1,24 @@
-# Late messages passed `--disk`, and a job that they stalled was not told why
+# Late messages pass `--disk`, and a job that they stalled was not told why
 
-**How it showed.** A job with `--disk 0` put 309 MiB of late messages on disk. If those filled the disk, its status said only that the disk had no room, though it was empty again between attempts.
+**How it shows.** A job with `--disk 0` put 309 MiB of late messages on disk. If those filled the disk, its status said only that the disk had no room, though it was empty again between attempts.
 
-**Found by** a tester of clusters. The manual had been made to excuse the first part.
+**Found by** a tester of clusters.
 
-**Cause.** The room for late messages knew only the disk's free space.
+**What is fixed.** A disk that late messages fill is reported with their size, and with what to do. `a_job_whose_late_messages_fill_the_disk_is_told_so` in `runtime` has that.
 
-**Fix.** A worker's late messages may take all of its cap. The job is thinned against what its disk level leaves of that as it is against the free space, and stops with a refusal's status if even that is not enough.
-Kept payloads get what the late messages leave, and are given up if those need more. A disk that they fill is reported with their size, and with what to do.
+## The cap, which was undone
 
-**Tests.** `late_messages_keep_to_the_cap_on_the_disk`, `kept_payloads_leave_late_messages_their_part_of_the_cap` and `a_job_whose_late_messages_fill_the_disk_is_told_so` in `runtime`.
-A hard cap must not stop a model whose messages were planned for. So the runtime's tests and 620 random programs were run once with every write of a late message made to fail. Only the tests of lateness that data decides did.
+Late messages were held to the cap. A job was thinned against it as against the free space, payloads made way, and a job that still had no room stopped with a refusal's status.
+The runtime's tests and 620 random programs were run with every write of a late message made to fail, and only the tests of lateness that data decides did. A tester still broke it three ways within half an hour.
 
-**What failed.** At first late messages could have only what the disk level left. The planner fills a cap, so a tester had 100 KiB of them stop a job with 64 MiB. Thinning now empties the disk level and shares the cap
-out afresh, and a disk level gives way as payloads do. That job repeats 3.7 times a step, for a limit of 2. `a_disk_level_that_fills_the_cap_makes_room_for_late_messages` has the case.
+| Case | Cause |
+|---|---|
+| 100 KiB of late messages stopped a job with `--disk 64MiB`. | The planner fills a cap with the disk level. Emptying that level when the job is thinned mended this one. |
+| A job that passed its cap started again for ever while any node was down. | A refusal during a run is taken for a lack of memory, which other machines may mend. |
+| A constant delay line, in the budget that its refusal named and with `--disk 0`, stopped in some runs and not in others. | The room that is planned for messages is an estimate, and timing can pass it for a moment. The disk takes that up. |
 
-**Cost.** A job with a small `--disk` and such lateness now repeats more, or stops. Snapshots or payloads that are given up after the first pass cost a return to the last checkpoint.
-A worker looks at that now and then, so the two can pass the cap together for a moment.
+The last made timing decide whether a planned job ends, which is worse than the disk that it takes. Thinning alone would have let timing decide its repeats in the same way.
+A cap needs a planned room that is a true bound. `late_messages_keep_to_the_cap_on_the_disk` in `runtime` is expected to fail.
 
 ## What is left
 

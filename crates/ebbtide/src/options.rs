@@ -17,8 +17,8 @@ pub struct Options {
     /// The most steps to repeat for each step of the run [default: 2]
     #[arg(long, value_name = "X")]
     pub max_recompute: Option<f64>,
-    /// A cap on each rank's snapshots, late messages and kept payloads on local disk; 0 keeps none
-    /// [default: half of what is free, for all the ranks of a machine]
+    /// A cap on each rank's snapshots and kept payloads on local disk; 0 keeps none [default:
+    /// half of what is free, for all the ranks of a machine]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub disk: Option<u64>,
     /// The machines to spread the ranks over [default: the planner's choice]

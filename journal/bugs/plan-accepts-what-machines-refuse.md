@@ -1,0 +1,12 @@
+# `plan` accepts what several small machines refuse
+
+**How it shows.** On machines of 24, 16 and 12 MiB, `plan` accepted a job of 8 ranks that needs 48 MiB. `gradient` refused it before any step, as having 41.6 MiB.
+
+**Found by** a tester of the core.
+
+**Cause.** `plan` adds up the machines' memory in the client. A job's lead holds back almost one rank's room on each machine but one, since a machine takes whole ranks.
+
+**Why it is open.** No fix was tried. The lead also chooses the machines, searches for a leaner budget and falls back on other comparisons, so copying only the allowance could make `plan` refuse jobs that run.
+The fix is for `plan` to ask the cluster, which needs a new request.
+
+**Test.** `test_what_plan_accepts_for_several_machines_is_not_refused` is expected to fail.
