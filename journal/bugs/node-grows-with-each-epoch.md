@@ -18,3 +18,16 @@ large messages passed through other threads.
 **Test.** `test_a_node_has_no_heap_for_each_thread_to_grow_with_each_epoch`. A test of resident memory over ten quick recoveries passed without the fix, and was dropped.
 
 **Cost.** A node's threads may wait for each other to allocate. That was not measured.
+
+## Whether it still grows
+
+In a long run with 512 workers, nodes rose from about 60 to as much as 131 MiB over 58 recoveries, which could have been a leak. So the coastal model of 64 by 64 cells ran
+on three nodes of 3106f26, and a worker was killed after each checkpoint of its forward sweep. The figures are each node's anonymous resident MiB.
+
+| Workers | Recoveries | At the start | At the end | The most in any sample |
+|---|---|---|---|---|
+| 12 | 390 | 20, 18, 30 | 24, 21, 29 | 25, 22, 31 |
+| 96 | 115 | 74, 51, 26 | 74, 51, 28 | 79, 54, 30 |
+
+So a recovery leaks no more than about 0.01 MiB, and nothing that goes with the number of workers. Open files did not rise. Neither run lost a node or resumed a
+reverse sweep, so the long run's rise is not explained.

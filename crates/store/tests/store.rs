@@ -344,7 +344,7 @@ async fn a_draining_node_is_given_nothing_even_by_a_writer_that_has_not_heard() 
     assert!(nodes.files(1).is_empty());
 }
 
-/// Each write tells that it has begun, and waits to be let go.
+/// Each write and removal tells that it has begun, and waits to be let go.
 struct Hanging(FileDisk, Barrier);
 
 impl Disk for Hanging {
@@ -362,6 +362,7 @@ impl Disk for Hanging {
     }
 
     fn remove(&self, path: &str) -> std::io::Result<()> {
+        (0..2).for_each(|_| _ = self.1.wait());
         self.0.remove(path)
     }
 
@@ -387,6 +388,24 @@ async fn a_drain_waits_for_no_write_and_one_that_it_overtakes_does_not_count() {
     upkeep.nodes_changed(10);
     disk.1.wait();
     assert!(!writer.join().unwrap());
+}
+
+#[test]
+#[should_panic = "the drain waits"]
+fn a_drain_waits_for_no_removal() {
+    let nodes = Nodes::new(3);
+    *nodes.draining.lock().unwrap() = [0].into();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(nodes.store(1).put(GROUP, content(30), ONE)).unwrap();
+    let holder = (1..3).find(|&node| !nodes.files(node).is_empty()).unwrap();
+    let folder = FileDisk::open(&nodes.root.path().join(holder.to_string())).unwrap();
+    let disk = Arc::new(Hanging(folder, Barrier::new(2)));
+    let mut upkeep = Upkeep::new(Shelf::new(disk.clone(), "0".into()).into(), nodes.store(0));
+    upkeep.nodes_changed(10);
+    let (tell, told) = std::sync::mpsc::channel();
+    std::thread::spawn(move || tell.send(runtime.block_on(upkeep.tend(&[(GROUP, Fate::Dead)]))));
+    disk.1.wait();
+    assert!(told.recv_timeout(Duration::from_secs(1)).is_ok(), "the drain waits");
 }
 
 #[tokio::test(start_paused = true)]
