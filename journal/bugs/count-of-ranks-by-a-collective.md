@@ -27,3 +27,6 @@ their size. Only sums of whole numbers are now worked out.
 **Sums of what all ranks hold** were left: `total / allreduce(k)`, `total / allreduce(0.5)` and `total / allgather(1.0).sum()` failed the comparison, and were off by the rank count without it.
 If every rank gives what one rank gives, the rules now see `comm.size` times that (`terms/repeats.rs`), and they see the sum of a gathered count as a number.
 Two such sums that are multiplied or divided are left alone, since a weighted mean is that of one rank. The same test has thirteen more forms, of which seven failed before.
+
+**Its tester** showed that in an ensemble of teams, every member but the first took `team.allgather(len(x)).sum()` for a count of ranks, since one rank lacks their calls. `team.allreduce(len(x))` had had that fault before.
+Such a call now goes by the first member's at its line. The test is `test_each_member_of_an_ensemble_may_count_its_cells`.

@@ -9,18 +9,19 @@ With such a team the result said that it was compared.
 **Cause.** Only a term's outermost plain factors were taken for a sign of a share. Sums were taken apart only where a run on one rank showed them to be subtotals.
 And if as many ranks added a term in both runs, it was taken to belong to each, though the comparison then checks nothing.
 
-**Fix.** All three are refused while tracing, with the line and a way to write either meaning. A total may be a share if any factor divides it by the number of its ranks, or by twice that (`terms/totals.rs`).
+**Fix.** All three are refused while tracing, with the line and a way to write either meaning. A total may be a share if any factor divides it by the number of its ranks, and those are more than two (`terms/totals.rs`).
 `terms/joined.rs` finds the joined prior. A term that as many ranks add in both runs belongs to each only if they are two, and no neighbours.
 
 **Test.** Those of `test_roles.py` with "no other count" or "a team of one size" in their names.
 
-**Cost.** Some right models are refused, since they are the same programs: `prior / team.size` in a team of one size, and `total / (2 * sigma**2)` if no other count has more than its two ranks.
+**Cost.** Some right models are refused, since they are the same programs: `prior / team.size` in a team of one size, and a total that is divided by 12 on just twelve ranks.
 
 **What failed.** The search for a joined prior first refused `prior * (comm.rank == 0)` and a `reduce` to a traced root. It now passes over weights that differ, and choices that a rank makes for itself.
 
-Testers then showed that it refused half of a sum of squares on two ranks, and a channel's ends behind a server, and that it passed half of a prior and the first two ranks of a larger job. Those are fixed.
-A half is now taken for that of least squares, so `total * (1 / comm.size * k)` on exactly two ranks counts once again. A mean over twelve months on six ranks is still refused, and so is `len(own) * log(sigma)` in a loop's state.
-A prior in a stack that is then weighted, or in a state that is an array, is not found: a weight may be a rank's mask, and a field may start from shared values.
+At first a half on two ranks, and twice the rank count, were taken for shares of a total too, and only a division by the count for a share of a prior. Testers showed that this refused least squares on two ranks,
+a mean of twelve months on six, and `prior * (1 / comm.size)` in a loop, all of which the releases ran rightly. So it was undone, and those factors are taken for what they more often are. A result that rests on that says that it was not compared.
+They also showed that a channel's ends behind a server were refused, and that the first two ranks of a larger job passed for ends. Both are fixed.
+A prior in a stack that is then weighted, or in a state that is an array, is not found: a weight may be a rank's mask, and a field may start from shared values. Nor is one in a loop's sum that then goes into a collective, for which there was no time.
 
 **No fix is possible** for a share that is hidden in another number, as in `total / (0.1 * comm.size * k)` on exactly six ranks. Its trace is that of `total / (0.6 * k)`, and to refuse every factor would refuse
 every weighted total. Nor can a comparison find a mistake within a team of one size, since the model has no other division of it. Such a result now says that it was not compared with one rank, and warns.

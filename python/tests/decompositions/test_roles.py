@@ -392,8 +392,25 @@ def test_a_component_that_is_sent_no_partition_is_no_master(forward, coupling):
 
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it looks like a partition")
 @pytest.mark.filterwarnings("ignore:.*not compared")
-def test_a_component_may_be_sent_a_plain_mask(forward):
-    forward(two_coupled(np.ones(24), lambda x: WET, np.multiply), INPUTS, ranks=2, interpret=True)
+@pytest.mark.parametrize(
+    ("sent", "use"),
+    [
+        (WET, np.multiply),
+        (50.0 * (np.arange(24) == 3), np.multiply),
+        (np.sin(np.arange(24)), lambda x, current: np.where(current > 0, x, np.roll(x, 1))),
+        (np.arange(24.0) // 2, lambda x, cells: x[cells.astype(int)]),
+    ],
+    ids=["mask", "river", "upwind", "regrid"],
+)
+def test_a_component_may_be_sent_a_plain_mask(forward, sent, use):
+    forward(two_coupled(np.ones(24), lambda x: sent, use), INPUTS, ranks=2, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only sums are worked out")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_a_master_may_have_its_partition_from_a_maximum(forward):
+    keep = by_owners(lambda comm, owners: comm.allreduce(owners * own(comm), eb.MAX))
+    assert_refused(forward, master_with_mail(keep, True), ranks=2)
 
 
 @pytest.mark.parametrize("ranks", [2, 4])
@@ -502,14 +519,30 @@ SHARED_OUT = {
     "array": lambda comm, x, k: comm.allgather(x) ** 2 / comm.size,
     "with_a_weight": lambda comm, x, k: comm.sum(x) / (comm.size * k**2),
     "with_a_half": lambda comm, x, k: comm.sum(x) / (2 * comm.size * k**2),
+    "by_a_product": lambda comm, x, k: comm.sum(x) * (1 / comm.size * k),
     "by_a_weight": lambda comm, x, k: comm.sum(x) * (k / comm.size),
     "in_a_loop": lambda comm, x, k: eb.for_loop(lambda j, i: j + comm.sum(x) / comm.size, 0.0, 2),
     "in_a_choice": lambda comm, x, k: np.where(k > 0, comm.sum(x) / comm.size, 0.0),
 }
 
 
-@pytest.mark.parametrize("layout", LAYOUTS)
-@pytest.mark.parametrize("term", SHARED_OUT)
+def cases(forms, is_open):
+    """Each form in each layout. Those that are open have a factor that may be any other weight."""
+    xfail = pytest.mark.xfail(
+        strict=True, raises=pytest.fail.Exception, reason="it may be a weight"
+    )
+    return [
+        pytest.param(form, layout, marks=[xfail] * is_open(form, layout))
+        for form in forms
+        for layout in LAYOUTS
+    ]
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize(
+    ("term", "layout"),
+    cases(SHARED_OUT, lambda term, layout: layout == "two" or term == "with_a_half"),
+)
 def test_a_share_of_a_total_is_not_taken_for_a_copy_with_no_other_count(forward, layout, term):
     model = LAYOUTS[layout](SHARED_OUT[term])
     assert_refused(forward, model, ranks=6, saying="several ranks add it alike")
@@ -520,6 +553,7 @@ WHOLE_TOTALS = {
     "mean": lambda total, k: total / (24 * k),
     "root": lambda total, k: np.sqrt(total / 6),
     "square": lambda total, k: (total / 6 - k) ** 2,
+    "monthly": lambda total, k: total / (12 * k),
     "multiple": lambda total, k: total * (6 * k),
 }
 
@@ -559,16 +593,14 @@ JOINS = {
 
 
 @pytest.mark.filterwarnings("ignore:.*not compared")
-@pytest.mark.parametrize("layout", LAYOUTS)
-@pytest.mark.parametrize("join", JOINS)
+@pytest.mark.parametrize(("join", "layout"), cases(JOINS, lambda *case: case == ("halved", "two")))
 def test_a_prior_that_is_joined_to_own_terms_is_found_with_no_other_count(forward, layout, join):
     def with_prior(weight):
         return LAYOUTS[layout](lambda comm, x, k: JOINS[join]((x**2).sum(), weight(comm, k**2)))
 
     assert_refused(forward, with_prior(PRIORS["bare"]), ranks=6, saying="is summed here with")
     wanted = (X**2).sum() + INPUTS["k"] ** 2 + (layout != "six") * np.sin(X).sum()
-    shared_out = [] if layout == "two" else [PRIORS["shared_out"]]
-    for weight in [*shared_out, lambda comm, k: k * (comm.rank == 0)]:
+    for weight in PRIORS["shared_out"], lambda comm, k: k * (comm.rank == 0):
         misfit = forward(with_prior(weight), INPUTS, ranks=6, interpret=True).misfit
         assert misfit == pytest.approx(wanted, rel=1e-14)
 
@@ -672,16 +704,63 @@ def test_with_no_other_count_a_total_that_is_sent_round_by_hand_counts_once(forw
     assert misfit == pytest.approx(X.sum())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a weight may be a mask")
+def looped(term, start=0.0):
+    return eb.for_loop(lambda total, i: total + term, start, 1)
+
+
+SHARES_OF_PRIORS = {
+    "by_a_product": lambda comm, x, prior: prior * (1 / comm.size),
+    "with_a_half": lambda comm, x, prior: 2 * (prior / (2 * comm.size)),
+    "for_each_cell": lambda comm, x, prior: len(x) * (prior / 24),
+}
+
+
 @pytest.mark.filterwarnings("ignore:.*not compared")
-def test_with_no_other_count_a_prior_is_found_in_a_weighted_stack(forward):
-    model = on_six_ranks(lambda comm, x, k: np.stack([x.sum(), k**2]) * np.array([3.0, 1.0]))
-    assert_refused(forward, model, ranks=6)
+@pytest.mark.parametrize("way", SHARES_OF_PRIORS)
+def test_with_no_other_count_a_loop_may_sum_shares_of_a_prior(forward, way):
+    model = on_six_ranks(lambda comm, x, k: looped(x.sum() + SHARES_OF_PRIORS[way](comm, x, k**2)))
+    misfit = forward(model, INPUTS, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx(X.sum() + INPUTS["k"] ** 2, rel=1e-14)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="twelve is twice the rank count")
+HIDDEN_PRIORS = {
+    "weighted_stack": lambda comm, x, k: np.stack([x.sum(), k**2]) * np.array([3.0, 1.0]),
+    "array_in_a_loop": lambda comm, x, k: looped(np.stack([x.sum(), k**2]), eb.zeros(2)),
+    "summed_after_a_loop": lambda comm, x, k: comm.sum(looped(x.sum() + k**2)),
+    "whole_weight": lambda comm, x, k: looped(x.sum() + 10 * k**2),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a rank's share")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("way", HIDDEN_PRIORS)
+def test_with_no_other_count_any_joined_prior_is_found(forward, way):
+    assert_refused(forward, on_six_ranks(HIDDEN_PRIORS[way]), ranks=6)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="six is the rank count")
 @pytest.mark.filterwarnings("ignore:.*not compared")
 def test_with_no_other_count_a_total_may_be_divided_by_any_number(forward):
-    forward(
-        on_six_ranks(lambda comm, x, k: comm.sum(x) / (12 * k)), INPUTS, ranks=6, interpret=True
-    )
+    forward(on_six_ranks(lambda comm, x, k: comm.sum(x) / (6 * k)), INPUTS, ranks=6, interpret=True)
+
+
+CELLS = {
+    "gathered": lambda team, x: team.allgather(len(x)).sum(),
+    "in_an_array": lambda team, x: team.allreduce(np.array([len(x)]))[0],
+    "summed": lambda team, x: team.allreduce(len(x)),
+    "shared_out": lambda team, x: 24 * team.allreduce(1.0),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("cells", CELLS)
+def test_each_member_of_an_ensemble_may_count_its_cells(forward, cells):
+    def model(comm, inputs):
+        team = comm.split(comm.rank % 2)
+        x = inputs["e"][comm.rank % 2, share(team)]
+        eb.add_misfit(team.sum(x**2) / CELLS[cells](team, x))
+
+    inputs = {"e": np.stack([X, 2 * X])}
+    for compare in True, False:
+        result = forward(eb.trace(model, inputs, ranks=4, compare=compare), inputs, interpret=True)
+        assert result.misfit == pytest.approx(5 * np.mean(X**2), rel=1e-14)

@@ -193,6 +193,21 @@ def test_a_tie_excuses_no_mistake_in_the_cells_that_share_it(gradient):
     assert_refused(gradient, model, inputs=LEVEL | {"f": np.ones((3, 12, 12))}, wrt="f")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a choice is not nudged")
+@pytest.mark.filterwarnings("ignore:.*undecided")
+@pytest.mark.parametrize(
+    "keep", [np.fmax, lambda a, b: np.where(b > a, b, a)], ids=["fmax", "where"]
+)
+def test_a_tie_in_a_peak_that_is_kept_by_a_choice_excuses_no_mistake(gradient, keep):
+    def model(comm, inputs):
+        f = rows_of(comm, inputs)
+        peak = eb.time_loop(lambda peak, n: keep(peak, f[n].max()), -1.0, 3)
+        eb.add_misfit(comm.allreduce(peak, eb.MAX))
+        eb.add_misfit(1e-3 * np.concatenate([eb.stop_gradient(f[:, :1]), f[:, 1:]], axis=1))
+
+    assert_refused(gradient, model, inputs=LEVEL, wrt="f")
+
+
 def test_the_early_steps_of_a_running_maximum_have_a_part_in_its_tie(gradient):
     def model(comm, inputs):
         def step(peak, n):

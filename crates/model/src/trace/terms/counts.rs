@@ -4,7 +4,7 @@
 //! has the number in its place. It then counts as `comm.size` does. The job's own program is kept.
 
 use super::cells::number;
-use super::recipe::name_calls;
+use super::recipe::{hash, name_calls};
 use super::{Mark, Marks};
 use crate::trace::Trace;
 use crate::trace::sources::{Source, Sources};
@@ -18,8 +18,16 @@ pub(super) struct View<'a> {
     pub marks: Cow<'a, [Marks]>,
 }
 
-/// By the name of its call, each result, with the sum of its elements if that is known.
-type Known = FxHashMap<u64, Option<f64>>;
+/// By the name of its call, each result whose elements have a known sum.
+type Known = FxHashMap<u64, Option<Count>>;
+
+#[derive(Clone, Copy)]
+struct Count {
+    sum: f64,
+    givers: usize,
+    line: u64,
+    is_scalar: bool,
+}
 
 /// Other numbers may have been rounded, and would then differ where they are meant to be the same.
 fn is_count(x: &f64) -> bool {
@@ -32,7 +40,19 @@ pub(super) fn views<'a>(job: &'a Trace, fewer: Option<&'a Trace>) -> Vec<View<'a
     let mut views = Vec::from_iter([job].into_iter().chain(fewer).map(view));
     let [job, fewer] = &mut views[..] else { return views };
     let (mut ours, mut theirs) = (job.known(), fewer.known());
-    ours.retain(|name, x| x.is_some() && theirs.get(name).is_none_or(|y| y.is_some() && y != x));
+    // A team that the fewer ranks lack goes by one that they have at that line, if its size differs.
+    let mut changes = FxHashMap::<_, bool>::default();
+    for (x, y) in ours.iter().filter_map(|(name, x)| x.zip(*theirs.get(name)?)) {
+        if x.givers != y.givers {
+            *changes.entry(x.line).or_default() |= x.sum != y.sum;
+        }
+    }
+    ours.retain(|name, x| {
+        x.is_some_and(|x| match theirs.get(name) {
+            Some(y) => y.is_some_and(|y| y.sum != x.sum),
+            None => changes.get(&x.line).copied().unwrap_or(x.is_scalar),
+        })
+    });
     theirs.retain(|name, _| ours.contains_key(name));
     job.put_in(&ours);
     fewer.put_in(&theirs);
@@ -54,14 +74,14 @@ impl View<'_> {
                     Mark::Gives { call, given, combined } => {
                         calls.entry(call).or_default().0.push((given, combined))
                     }
-                    Mark::Result { call, team, .. } => {
-                        calls.entry(call).or_default().1.push((value, team))
+                    Mark::Result { call, team, site, .. } => {
+                        calls.entry(call).or_default().1.push((value, team, site))
                     }
                     _ => {}
                 }
             }
             for (call, (gifts, outs)) in calls {
-                let &[(out, team)] = &outs[..] else { continue };
+                let &[(out, team, site)] = &outs[..] else { continue };
                 let plain = |&(given, combined): &(Value, Reduction)| {
                     let unshaped = match sources[given] {
                         Source::Inst(Inst { op: Op::Reshape, args, .. }) => args[0],
@@ -83,7 +103,8 @@ impl View<'_> {
                     all.extend(own);
                     all
                 });
-                results.push((names[&out], (call, team), size));
+                let line = hash(&rank.tables.sites[site.line as usize]);
+                results.push((names[&out], (call, team), line, &rank.tables[out]));
             }
         }
         let total = |gifts: &Option<Vec<(f64, Reduction)>>| {
@@ -97,8 +118,17 @@ impl View<'_> {
             Some((gifts.iter().copied().reduce(combine)?.0, gifts.len()))
         };
         let totals = FxHashMap::from_iter(totals.iter().map(|(key, gifts)| (key, total(gifts))));
-        let of_result = |&(name, key, size): &(u64, _, usize)| {
-            (name, totals[&key].filter(|&(_, gifts)| size == 1 || size == gifts).map(|x| x.0))
+        let of_result = |&(name, key, line, ty): &(u64, _, u64, &Type)| {
+            let total = totals[&key].filter(|&(_, givers)| [1, givers].contains(&ty.elements()));
+            (
+                name,
+                total.map(|(sum, givers)| Count {
+                    sum,
+                    givers,
+                    line,
+                    is_scalar: ty.shape.is_empty(),
+                }),
+            )
         };
         results.iter().map(of_result).collect()
     }
@@ -114,7 +144,7 @@ impl View<'_> {
             marks.retain(|out, mark| {
                 let result = names.get(out).filter(|_| matches!(mark, Mark::Result { .. }));
                 let result = result.and_then(|name| *known.get(name)?);
-                numbers.extend(result.map(|x| (*out, (x.to_bits(), true))));
+                numbers.extend(result.map(|x| (*out, (x.sum.to_bits(), true))));
                 result.is_none() || !tables[*out].shape.is_empty()
             });
             // Of an array only the sum is known.

@@ -69,10 +69,14 @@ pub(super) fn shared_summands<'a>(
     found
 }
 
-/// Whether it is divided by the number of its holders. Half of a prior is more often that of least squares.
+/// Whether it may be a rank's share, as `prior / comm.size` and `len(own) * log(sigma)` are.
 fn is_shared_out(survey: &Survey, value: Value, holders: usize) -> bool {
-    let is_count = |x, is_below| is_below && x == holders as f64;
-    holders > 2 && survey.has_factor(vec![(value, false)], is_count)
+    let is_share = |x: f64, is_below: bool| {
+        let times = if is_below { x } else { x.recip() } / holders as f64;
+        let is_count_of_cells = !is_below && x > 1.0 && x.fract() == 0.0;
+        is_count_of_cells || [1.0, 2.0].iter().any(|whole| (times - whole).abs() < 1e-12)
+    };
+    survey.has_factor(vec![(value, false)], is_share)
 }
 
 /// What decides which of two values this one is, or what it is divided by.

@@ -52,8 +52,8 @@ impl Entry<'_> {
             .any(|given| self.survey.number(given) == Some(1.0))
     }
 
-    /// Whether some summand of it is divided by so many ranks, or by twice as many, as in
-    /// `total / (2 * comm.size * sigma**2)`.
+    /// Whether some summand of it is divided by so many ranks, as in
+    /// `total / (comm.size * sigma**2)`. A half is more often that of least squares.
     pub fn is_divided_by(&self, ranks: usize) -> bool {
         use Binary::{Div, Mul};
         let mut open = vec![(self.part.value, false)];
@@ -63,12 +63,8 @@ impl Entry<'_> {
             let is_factor = |x: Value| weighings.iter().all(|other| other.outs[0] != x);
             open.extend(factors.map(|(&x, is_below)| (x, is_below)).filter(|x| is_factor(x.0)));
         }
-        let ranks = ranks as f64;
-        self.survey.has_factor(open, |x, is_below| match is_below {
-            true => x == ranks || x == 2.0 * ranks,
-            // A half is that of least squares.
-            false => x == ranks.recip() && x != 0.5,
-        })
+        let is_count = |x, is_below| x == if is_below { ranks as f64 } else { 1.0 / ranks as f64 };
+        ranks > 2 && self.survey.has_factor(open, is_count)
     }
 
     /// How often a plain number that one rank lacks goes into it, or into its weight in its term.
