@@ -82,6 +82,8 @@ def test_anothers_fresh_run_leaves_an_owner_her_own_result(cluster, grant, is_fi
     other.wait(progress=False)
     assert other.id != job
     assert [saved(user, seed) for user in (ida, jo, ida)] == [job, other.id, job]
+    ask("remove", job, cluster=ida)
+    assert saved(jo, seed) == other.id
 
 
 def test_only_the_operator_sets_limits_and_they_refuse_by_name(cluster, grant, desk):

@@ -15,8 +15,12 @@ entry after the last that they share. If both have released stamps past it, neit
 | Never taking in the first upgrade's transcript | A controller that is restored with its old command looks the same, and there the transcript has the real results. |
 | Distrusting all released stamps | A backup from before the upgrade would bring back what has been removed since. |
 
+**What failed.** At first the rules and jobs of both lives always counted as changed, since a release does not date them. The tester of that fix started a restored controller once
+with its old command, which undid later limits and shares. They now count so only if the shorter life has taken a job. If it has not, the longer life's hold, since a
+life that has only changed a rule has the same stamps as one that has idled.
+
 **Test.** `a_release_that_has_gone_on_from_a_copy_loses_no_result_to_the_first_upgrade`, and on the other side
 `a_copy_from_before_an_upgrade_brings_back_nothing_that_was_removed`.
 
-**Cost.** The results of the life that was given up are listed again, as lost if their bytes are gone. All rules count as changed in both lives, so a share
-stays only if both have it. Version 0.1.0 has no calendar, but its stamps are dates, so it uses none twice.
+**Cost.** The results of the life that was given up are listed again, as lost if their bytes are gone. If both lives took jobs, a share stays only if both have it,
+the present ledger's limits hold, and a job that only one has cancelled runs again. Version 0.1.0 has no calendar, but its stamps are dates, so it uses none twice.

@@ -106,10 +106,7 @@ impl Ledger {
             Command::Pin(user, uploads) => self.reserve_for_anyone(&user, &uploads)?,
             Command::PinPage(page) => self.pin(uploads::NOBODY, &[page]),
             Command::Submit { user, spec, blobs, searched, owned } => {
-                if let Some((id, receipt)) = owned.and_then(|id| self.saved.get_key_value(&id)) {
-                    self.results.by_identity.insert(receipt.identity, *id);
-                }
-                return self.submit(user, *spec, &blobs, searched).map(Applied::Submitted);
+                return self.submit(user, *spec, &blobs, searched, owned).map(Applied::Submitted);
             }
             Command::Cancel(user, job, request) => {
                 self.once((&user, job), request, |ledger| ledger.cancel(&user, job))?

@@ -113,6 +113,7 @@ impl Ledger {
         spec: Spec,
         blobs: &[Blob],
         searched: Option<(JobId, Blob)>,
+        owned: Option<JobId>,
     ) -> Result<JobId> {
         let key = spec.request.map(|number| key_of(&(&user, number, spec.identity(), spec.fresh)));
         if let Some(&(_, id, when)) = self.requests.iter().rfind(|&&(old, ..)| Some(old) == key) {
@@ -122,7 +123,7 @@ impl Ledger {
                 return Ok(id);
             }
         }
-        let id = self.admit(user, spec, blobs, searched)?;
+        let id = self.admit(user, spec, blobs, searched, owned)?;
         self.requests.extend(key.map(|key| (key, id, self.results.lived)));
         self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
         Ok(id)
@@ -150,8 +151,10 @@ impl Ledger {
         spec: Spec,
         blobs: &[Blob],
         searched: Option<(JobId, Blob)>,
+        owned: Option<JobId>,
     ) -> Result<JobId> {
-        let (id, now) = (self.id_for(&user, &spec), self.stamp);
+        let owned = owned.filter(|id| self.saved.contains_key(id));
+        let (id, now) = (owned.unwrap_or_else(|| self.id_for(&user, &spec)), self.stamp);
         if self.page_for(id).is_some_and(|page| searched != Some((id, page))) {
             return Err(Error::unavailable("the archive changed while the job was submitted"));
         }

@@ -122,6 +122,16 @@ impl Ledger {
         old.into_iter().filter(|_| old[0] != old[1]).chain([new]).flatten().min()
     }
 
+    /// Whether the shorter life of the release has taken a job since the `fork`. One that has not
+    /// is a backup that was merely started, whose rules and jobs are all the older.
+    pub(super) fn were_both_used(&self, other: &Self, fork: Stamp) -> bool {
+        let shorter = std::cmp::min_by_key(self, other, |ledger| ledger.end_of(RELEASED));
+        let end = shorter.end_of(RELEASED);
+        let jobs = shorter.jobs.values().map(|job| job.submitted);
+        let mut all = jobs.chain(shorter.saved.values().map(|receipt| receipt.submitted));
+        self.end_of(RELEASED) != other.end_of(RELEASED) && all.any(|at| fork < at && at <= end)
+    }
+
     /// Whether it knows a moment of another ledger, from which it has this `fork`.
     pub(super) fn knows_despite(&self, fork: Option<Stamp>, moment: Moment) -> bool {
         self.knows(moment)

@@ -26,6 +26,8 @@ pub struct Merger<'a> {
     /// Whether theirs knows all that ours does and has run as long, so that no page need be read.
     is_behind: bool,
     fork: Option<Stamp>,
+    /// The same for rules and jobs, which a release does not date.
+    fork_of_rules: Option<Stamp>,
     /// The first stamp of the ledger that is behind in stamps at which it may have news for the other.
     first_news: Stamp,
     merged: Ledger,
@@ -77,7 +79,9 @@ impl<'a> Merger<'a> {
             *known = until.max(*known);
         }
         let (first_news, taken) = (Stamp::MAX, BTreeSet::new());
-        let mut this = Self { ours, theirs, is_behind, fork, first_news, merged, taken };
+        let fork_of_rules = fork.filter(|&fork| ours.were_both_used(theirs, fork));
+        let mut this =
+            Self { ours, theirs, is_behind, fork, fork_of_rules, first_news, merged, taken };
         if is_behind {
             this.taken.extend(theirs.jobs.keys());
         } else {
@@ -188,8 +192,8 @@ impl<'a> Merger<'a> {
     }
 
     fn newer(&self, subject: &Subject) -> Newer {
-        let is_news =
-            |of: &Ledger, to: &Ledger| !to.knows_despite(self.fork, of.moment_of(subject));
+        let fork = if matches!(subject, Subject::Page(_)) { self.fork } else { self.fork_of_rules };
+        let is_news = |of: &Ledger, to: &Ledger| !to.knows_despite(fork, of.moment_of(subject));
         match (is_news(self.ours, self.theirs), is_news(self.theirs, self.ours)) {
             (true, true) => Newer::Both,
             (true, false) => Newer::Ours,
@@ -267,7 +271,7 @@ impl<'a> Merger<'a> {
         let (ours, theirs) = (self.ours, self.theirs);
         self.merged.jobs.retain(|&id, _| {
             theirs.jobs.contains_key(&id)
-                || !theirs.knows_despite(self.fork, ours.moment_of(&Subject::Job(id)))
+                || !theirs.knows_despite(self.fork_of_rules, ours.moment_of(&Subject::Job(id)))
         });
         for (&id, other) in &theirs.jobs {
             let newer = self.settle(Subject::Job(id));

@@ -195,3 +195,17 @@ fn a_copy_from_before_an_upgrade_brings_back_nothing_that_was_removed() {
     take_in(&mut ours, &theirs);
     assert!(!ours.saved.contains_key(&removed));
 }
+
+#[test]
+fn a_backup_that_a_release_has_merely_started_undoes_no_later_limit() {
+    let (mut lab, _) = with_a_result();
+    lab.allow("ada", Allowance { jobs: Some(1), ..Allowance::default() });
+    start_a_release(&mut lab.ledger, 1, 1);
+    let mut ours = lab.ledger.clone();
+    start_a_release(&mut lab.ledger, 2, 100);
+    lab.allow("ada", Allowance { jobs: Some(2), ..Allowance::default() });
+    commit(&mut lab.ledger, 2, 0, Command::Mark);
+    start_a_release(&mut ours, 3, 1);
+    take_in(&mut ours, &lab.ledger);
+    assert_eq!(ours.terms("ada").jobs, 2);
+}
