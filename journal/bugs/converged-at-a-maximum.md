@@ -26,3 +26,6 @@ took a tester's ordinary field from 11 gradients to 63, and left it not converge
 **What failed.** A second tester showed three starts that the first fix missed: a flat field that acts through its differences, a product
 with a prior, and an input whose unit is far below its scale. The step is now uneven, and is shortened where the cost does not climb as a parabola.
 A third showed that a penalty on roughness resists the uneven step, so an even one follows it if the cost felt anything.
+
+**With a prior,** a second tester showed, land was sifted after all, and a calibration at its least took 67 gradients and did not converge. The prior's
+own slope is now left out of that test. `test_land_that_fails_below_zero_needs_no_bounds` has both cases.

@@ -24,3 +24,17 @@ one kind if the second model has put that folder on the path, behind another tha
 **Test.** Those from `test_a_neighbour_holds_another_models_version_after_a_third_has_run` on, in `test_added_paths.py`.
 
 **Cost.** The user's modules are read twice more for each trace of a model's file.
+
+## What a second tester found
+
+**Seen.** An edit to a user's `wave.py` ran the old code, and two cases with one each shared it. A library on `PYTHONPATH` passed for a model's own
+neighbour. A model got an earlier one's module through an import in a function. A model was refused on its second run, and for an edit to
+what it imports only as a script. The first two were in part made by the fixes above, as were the refusals.
+
+**Fix.** Python's own modules are told by their place, and not by their name. Libraries make way for namesakes. An import in a function is not one of a
+model's first, and one under `__main__` does not count. A model's own folders are left out of the path that it began with.
+
+**Test.** `test_a_module_may_have_the_name_of_one_of_pythons` and those after it, in `python/tests/test_added_paths.py`. The fixes' cost was not timed.
+
+**Left.** Three refusals, for which no fix was tried, since each fix risks running old code. Any module of a package may be reached as an attribute. A
+function that is patched in place says nothing of the rest of its file. Two files with the same text may read different data beside them.

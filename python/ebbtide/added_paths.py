@@ -121,11 +121,15 @@ class AddedPaths:
         """Python does not look for a module that it has, though the path now leads to another."""
         assert self._before
         found, first = self._found[self._file, self._source], _imported_first(self._source)
+        usual = [*self._before[0]]
+        for entry in self._by_file[self._file].entries:  # They stay from this model's last run.
+            with suppress(ValueError):
+                usual.remove(entry)
         for name in sorted(x for x in imported_by(self._source, set()) if "." not in x):
             had = os.path.realpath(file_of(module := sys.modules[name]))
             if module not in self._earlier or module.__name__ != name:
                 found.add(had)  # It may have been put there on purpose.
-            path = self._before[0] if name in first else sys.path
+            path = usual if name in first else sys.path
             spec = None if had in found else PathFinder.find_spec(name, path)
             if spec and spec.origin and (due := os.path.realpath(spec.origin)) != had:
                 raise InputError(
@@ -189,7 +193,7 @@ def _imported_first(source: bytes) -> set[str]:
                 names = []
             case _:
                 break
-        for more in (imported_by(f"import {name}".encode(), set()) for name in names):
+        for more in (imported_by(f"import {name}".encode(), set(), at_once=True) for name in names):
             if any(any(PATHS_ADDED.get(sys.modules[each], ())) for each in more):
                 return found
             found |= more

@@ -23,8 +23,9 @@ from weakref import WeakKeyDictionary
 
 from ebbtide.errors import InputError
 from ebbtide.tracing.contents import EBBTIDE, INSTALLED
+from ebbtide.user_modules import STANDARD
 
-LIBRARIES = (*INSTALLED, EBBTIDE, os.path.dirname(os.__file__) + os.sep)
+LIBRARIES = (*INSTALLED, EBBTIDE, STANDARD)
 #: Linux's flag for a process that still runs the program that it was forked from.
 FORKED = 0x40
 #: By the id of each import: its spec, which keeps that id, and its source.

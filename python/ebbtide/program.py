@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide import _native
+from ebbtide.edits import require_unedited
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import claim_threads
@@ -165,6 +166,7 @@ def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:
 def _imported(name: str) -> Any:
     try:
         module = importlib.import_module(name)
+        require_unedited(module)
         check_edits(f"import {name}".encode(), neighbours(homes().get(name, "")))
         return module
     except ModuleNotFoundError as error:

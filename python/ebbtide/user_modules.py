@@ -1,5 +1,6 @@
 """The modules that the user has written: where each is from, and what it imports."""
 
+import ast
 import functools
 import os
 import re
@@ -13,6 +14,8 @@ from ebbtide.tracing.contents import is_installed, usage_of
 Modules = dict[str, types.ModuleType]
 #: The folders that no model has added.
 USUAL = frozenset(map(os.path.realpath, sys.path))
+AS_A_SCRIPT = "__name__ == '__main__'"
+STANDARD = os.path.dirname(os.__file__) + os.sep
 
 
 def file_of(module: types.ModuleType) -> str:
@@ -34,19 +37,29 @@ def take(names: set[str]) -> Modules:
 
 def homes() -> dict[str, str]:
     """For each module that the user has written, the folder that it was imported from."""
+    found = _outside_the_environment()
+    return {k: home for k, home in found.items() if k.partition(".")[0] not in _libraries(home)}
+
+
+def _outside_the_environment() -> dict[str, str]:
     found = {}
     for name, module in [*sys.modules.items()]:
         top = name.partition(".")[0]
         if type(module) is not types.ModuleType or top.startswith("__"):
             continue
-        if top in sys.stdlib_module_names or is_installed(module):
+        if is_installed(module) or (top in sys.stdlib_module_names and _is_pythons(module)):
             continue
         file = Path(file_of(module))
         is_package = file.name == "__init__.py"
         depth = name.count(".") + is_package
         if file.name and (file.suffix == ".py" or file.is_dir()) and depth < len(file.parents):
             found[name] = os.path.realpath(file.parents[depth])
-    return {k: home for k, home in found.items() if k.partition(".")[0] not in _libraries(home)}
+    return found
+
+
+def _is_pythons(module: types.ModuleType) -> bool:
+    """A user's `wave.py` has the name of one of Python's modules too."""
+    return str(vars(module).get("__file__") or STANDARD).startswith(STANDARD)
 
 
 @functools.cache
@@ -67,7 +80,7 @@ def rivals(folder: str) -> set[str]:
     """The modules from elsewhere that have namesakes in this folder."""
     places = {
         name: Path(folder, name.partition(".")[0])
-        for name, home in homes().items()
+        for name, home in _outside_the_environment().items()
         if home != folder
     }
     return {
@@ -89,12 +102,13 @@ def with_importers(names: set[str]) -> set[str]:
     return names
 
 
-def imported_by(source: bytes, near: set[str] | None = None) -> set[str]:
+def imported_by(source: bytes, near: set[str] | None = None, *, at_once: bool = False) -> set[str]:
     """The user's modules that some code imports, at any remove, each with its whole package. Code
-    that imports by name may get any, or else those that are `near` and those that it mentions."""
+    that imports by name may get any, or else those that are `near` and those that it mentions.
+    With `at_once`, an import in a function does not count."""
     known, found, queue = homes(), set[str](), [source]
     for text in queue:
-        names = {*_imports(text)}
+        names = {*_imports(text, at_once)}
         if re.search(rb"\b(import_module|__import__)\b", text):
             if near is None:
                 return {*known}
@@ -107,8 +121,13 @@ def imported_by(source: bytes, near: set[str] | None = None) -> set[str]:
 
 
 @functools.lru_cache(1024)
-def _imports(source: bytes) -> frozenset[str]:
+def _imports(source: bytes, at_once: bool = False) -> frozenset[str]:
     try:
-        return frozenset(usage_of(compile(source, "", "exec", dont_inherit=True)).imports)
+        tree = ast.parse(source)
+        for node in ast.walk(tree):
+            is_script = isinstance(node, ast.If) and ast.unparse(node.test) == AS_A_SCRIPT
+            if is_script or (at_once and isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)):
+                vars(node)["body"] = [ast.copy_location(ast.Pass(), node)]
+        return frozenset(usage_of(compile(tree, "", "exec", dont_inherit=True)).imports)
     except (SyntaxError, ValueError):
         return frozenset()

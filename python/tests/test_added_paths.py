@@ -256,3 +256,85 @@ def test_a_library_outside_the_environment_is_not_the_users(cases, tmp_path, mon
     monkeypatch.setattr(user_modules, "USUAL", {str(tmp_path.resolve())})
     names = {importlib.import_module(name).__name__ for name in ("laws", "physics")}
     assert names & user_modules.homes().keys() == {"laws"}
+
+
+def test_a_module_may_have_the_name_of_one_of_pythons(cases, tmp_path, monkeypatch):
+    monkeypatch.setitem(sys.modules, "wave", None)  # So that it is put back.
+    del sys.modules["wave"]
+    models = dict.fromkeys(["a/m.py", "b/m.py"], "from wave import K")
+    run = cases(models | {"a/wave.py": "K = 2.0", "b/wave.py": "K = 3.0"})
+    assert [run("a/m.py"), run("b/m.py")] == [2, 3]
+    (tmp_path / "b/wave.py").write_text("K = 40.0")
+    with pytest.raises(eb.InputError, match="has been edited"):
+        run("b/m.py")
+
+
+def test_a_library_does_not_pass_for_a_neighbour_nor_hide_an_edit(cases, tmp_path, monkeypatch):
+    files = {"lib/laws.py": "K = 2.0", "lib/laws-1.dist-info/RECORD": "laws.py,,\n"}
+    run = cases(files | {"case/m.py": "from laws import K", "case/laws.py": "K = 3.0"})
+    sys.path.append(str(tmp_path / "lib"))
+    monkeypatch.setattr(user_modules, "USUAL", {str(tmp_path.resolve() / "lib")})
+    importlib.import_module("laws")
+    assert run("case/m.py") == 3
+    (tmp_path / "lib/laws.py").write_text("K = 40.0")
+    with pytest.raises(eb.InputError, match="has been edited"):
+        eb.trace("laws:f", {})
+
+
+def test_an_import_in_a_function_is_not_one_of_the_first(forward, cases, tmp_path):
+    laws = {"laws.py": "K = 2.0", "v/laws.py": "K = 3.0"}
+    cases(laws | {"physics.py": "def k():\n    from laws import K\n    return K"})
+    model = "import sys, ebbtide, physics\n{}\ndef f(comm, inputs): ebbtide.add_misfit(physics.k())"
+    (tmp_path / "m.py").write_text(model.format(""))
+    (tmp_path / "n.py").write_text(model.format(f"sys.path.insert(0, {str(tmp_path / 'v')!r})"))
+    assert forward(f"{tmp_path}/m.py:f", {}, interpret=True).misfit == 2
+    with pytest.raises(eb.InputError, match="but this model would get"):
+        forward(f"{tmp_path}/n.py:f", {}, interpret=True)
+
+
+def test_a_model_that_adds_a_namesake_may_run_twice(forward, cases, tmp_path):
+    cases({"laws.py": "K = 2.0", "v/laws.py": "K = 3.0", "case/physics.py": ""})
+    sys.path.append(str(tmp_path))
+    importlib.import_module("laws")
+    (tmp_path / "case/m.py").write_text(
+        f"import sys, ebbtide, laws\nsys.path.insert(0, {str(tmp_path / 'v')!r})\n"
+        "def f(comm, inputs): ebbtide.add_misfit(laws.K)"
+    )
+    assert [forward(f"{tmp_path}/case/m.py:f", {}, interpret=True).misfit for _ in "12"] == [2, 2]
+
+
+UNUSED = pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may be an attribute")
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "K = 2.0\nif __name__ == '__main__':\n    import physics.plots",
+        pytest.param("from physics import K", marks=UNUSED),
+    ],
+)
+def test_an_edit_to_a_module_that_the_model_does_not_use_is_no_matter(cases, tmp_path, lines):
+    run = cases({"m.py": lines, "physics/__init__.py": "K = 2.0", "physics/plots.py": ""})
+    sys.path.append(str(tmp_path))
+    importlib.import_module("physics.plots")
+    (tmp_path / "physics/plots.py").write_text("WIDTH = 8")
+    assert run("m.py") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="Python has not run the file again")
+def test_a_function_may_be_brought_up_to_date_in_place(cases, tmp_path):
+    """As IPython's `autoreload` does."""
+    run = cases({"m.py": "import laws\nK = laws.k()", "laws.py": "def k(): return 2.0"})
+    assert run("m.py") == 2
+    cases({"laws.py": "def k(): return 30.0"})
+    sys.modules["laws"].k.__code__ = (lambda: 30.0).__code__
+    assert run("m.py") == 30
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="a new Python would get the other")
+def test_the_caller_may_put_a_namesake_first_between_two_runs(cases, tmp_path):
+    run = cases({"case/m.py": "from laws import K", "laws.py": "K = 2.0", "v/laws.py": "K = 2.0"})
+    sys.path.append(str(tmp_path))
+    importlib.import_module("laws")
+    sys.path.insert(0, str(tmp_path / "v"))
+    assert run("case/m.py") == 2

@@ -271,9 +271,10 @@ def test_a_cell_that_fails_below_zero_keeps_no_other_from_going_there(calibrate,
     assert best.converged and best.misfit < 1e-8
 
 
-def test_land_that_fails_below_zero_needs_no_bounds(calibrate):
+@pytest.mark.parametrize("prior", [{}, {"prior_sigma": 3.0}])
+def test_land_that_fails_below_zero_needs_no_bounds(calibrate, prior):
     sea = np.arange(100) % 10 < 6
-    best = calibrate(of_cells(lambda x: sea * (x**1.5 - 2) ** 2), {"x": 1.0 * sea})
+    best = calibrate(of_cells(lambda x: sea * (x**1.5 - 2) ** 2), {"x": 1.0 * sea}, **prior)
     assert best.converged and best.stats.gradients < 25
 
 

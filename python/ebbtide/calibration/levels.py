@@ -25,6 +25,7 @@ class Level:
 
     def __init__(self, probes: Probes, controls: Controls, point: Point) -> None:
         self._probes, self._point, self._is_level = probes, point, point.gradient == 0
+        self._controls = controls
         sizes = [c.start.size for c in controls.each]
         inputs = np.repeat(np.arange(len(sizes)), sizes)
         self._inputs = [inputs == each for each in np.unique(inputs[self._is_level])]
@@ -86,10 +87,11 @@ class Level:
             length = self._probes.part / FACTOR**tries
             if self._runs(length * step):
                 return length
-        # Cells that the cost does not feel on their other side, as on land, are not worth sifting.
+        # Cells that the misfit does not feel on their other side, as on land, need no sifting.
         others = self._may_go[-sign] & cells
         if back := self._visit(-length * sign * self._uneven * others):
-            self._may_go[sign] &= ~(others & (back.gradient == 0))
+            _, of_the_prior = self._controls.cost(back.z, np.zeros(back.z.size))
+            self._may_go[sign] &= ~(others & (back.gradient == of_the_prior))
             if self._runs(length * (step := step * self._may_go[sign])):
                 return length
         failing, places = [np.flatnonzero(step)], np.arange(step.size)
