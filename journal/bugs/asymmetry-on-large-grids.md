@@ -24,4 +24,15 @@ that is within 1 of it. That cancels the digits that the solver's stopping rule 
 
 **Tests.** `python/tests/test_symmetry.py`.
 
-**Cost.** A reverse solve applies the matrix nine times beside its iterations, where it did six times. One whose solution is level adds three rough solves.
+**Cost.** A reverse solve applies the matrix ten times beside its iterations, where it did six times. One whose solution is level adds a rough solve, and up to three if in doubt.
+
+At first it always took three. A tester of the fix found that a mean's gradient then took 8 forward runs, where it had taken 2 and 5 are promised. The probes now end at a gap that is below 1e-4 of what is allowed.
+A mistake that should be refused gives so small a gap about once in 10,000 times, or less. That model now took 2.0, 2.1 and 2.2 s, beside forward runs of 1.1, 0.56 and 0.54 s, on a loaded machine.
+
+| Products with the matrix, on 32 x 32 cells | Forward | Gradient with three probes | Gradient now |
+|---|---|---|---|
+| A stiffness of 1 | 7 | 52 | 33 |
+| A stiffness of 100 | 7 | 172 | 73 |
+
+**Left open.** Noise takes more iterations than a smooth field does, so a stiff matrix can still take over five forward runs. That is a known issue. A cap on those iterations would leave the long waves
+untested, and they are what shows the mistake.

@@ -31,7 +31,11 @@ limiter's gradient is now within 7e-14 of an adjoint by hand.
 
 **Left open.** The slope is still lost if the huge number comes from the state, a message, a branch or before the loop, or if it has another use. That needs the wider exponent, and is a known issue.
 
+So a gradient can now depend on the rank count, though `rank_check` says that it is proved. On one rank an exchange is only windows and updates, which carry a faint cotangent. On more it has messages, which do not.
+**Found by** a tester of this fix, with `exchange(1 / c)` in a harmonic mean: four ranks were 27% off in norm. Before, every count lost that slope. We kept one rank right, and added this to the known issue.
+
 **Tests.** `python/tests/test_tails.py`.
 
 **Cost.** A model with a quotient in a divisor reverses the operations between them twice, and that kernel has no quick form. A gradient through that limiter, on 256 x 256 cells for 1,000 steps, took a median of 1.7 s for 1.2 s, on a machine with a load of 400.
+The gradient of a mixing by the Richardson number took 1.9 times as long. That is one figure, by a tester, on a loaded machine.
 The last bits of its gradient may change. The coastal model has no such quotient.

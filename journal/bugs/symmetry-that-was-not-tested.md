@@ -14,9 +14,15 @@ The same tester passed the guard with a Laplacian in metres beside identity rows
 **A second fault.** The job still failed if the misfit read such a row's cell, since the solver spread that cotangent into the other rows, as the transpose does not. A tester found that too. If those rows
 are read and read nothing themselves, which no symmetric matrix does, their cotangents are now left out of the solve. `test_a_misfit_may_read_the_cells_of_identity_rows` tests that.
 
+**A third fault.** That fix made NaN of an island's rows too, if a wall was read anywhere, and so failed a gradient that had been right. A tester of the fix found it. Only rows that have a cotangent
+now count in that decision, which takes one more product. `test_a_far_wall_does_not_spoil_an_island` tests that.
+
+**Left open.** The rows that fail are still not told apart, since only the transpose says which are read. A gradient that needs an island's rows may fail if a wall is read too, unless the misfit
+reads the island and lies far from the wall. That is loud, and a known issue.
+
 **Not done.** One more step would give the true gradient in those rows, but a rule has no transpose of the matrix to take it with. Nor is the forward solve helped, which may fail if those rows
 hold values other than zero: that would cost every solve three more products. Both are loud, and are a known issue.
 
 **Tests.** The three on symmetry in `python/tests/test_custom_rules.py`.
 
-**Cost.** A reverse solve applies the matrix six times beside its iterations, where it did twice.
+**Cost.** The first fix applied the matrix six times beside a reverse solve's iterations, where it had been twice. The [later tests](asymmetry-on-large-grids.md) add to that.

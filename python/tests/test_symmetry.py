@@ -130,3 +130,80 @@ def test_a_matrix_may_be_applied_by_a_loose_solver(gradient):
     b = np.linspace(0, 1, 64)
     found = gradient(model, {"b": b}, wrt="b", ranks=1, interpret=True).gradient["b"]
     assert found.sum() == pytest.approx(0.5, rel=0.05)
+
+
+def decay_around_an_island(gradient, ranks, first):
+    """No row reads the island, but some read a wall in row 0. The misfit begins in row `first`."""
+    n = 32
+    place = np.arange(n)
+    wet, wall = 1.0 * (abs(place - 28) > 1), 1.0 * (place == 0)
+    weight = 1.0 * (place >= first)
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (n, 4))
+        wet, wall, weight = (grid.read(inputs[name]) for name in ("wet", "wall", "weight"))
+        is_open = grid.exchange(wet)
+
+        def apply(x):
+            padded = grid.exchange(x)
+            loss = sum(grid.at(is_open, **side) * (x - grid.at(padded, **side)) for side in SIDES)
+            return np.where(wall > 0, x, x + 0.2 * wet * loss)
+
+        b = np.where(wall > 0, 0.0, 1 - inputs["decay"][...])
+        eb.add_misfit(weight * eb.conjugate_gradient(comm, apply, b))
+
+    rows = {"wet": wet, "wall": wall, "weight": weight}
+    given = {name: np.outer(row, np.ones(4)) for name, row in rows.items()} | {"decay": 0.01}
+    found = gradient(model, given, wrt="decay", ranks=ranks, interpret=True)
+    assert found.gradient["decay"] == pytest.approx(-found.misfit / 0.99, rel=1e-10)
+
+
+@pytest.mark.parametrize("ranks", [1, 4])
+def test_a_far_wall_does_not_spoil_an_island(gradient, ranks):
+    decay_around_an_island(gradient, ranks, 20)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="nothing says which rows are read")
+def test_no_wall_spoils_an_island(gradient):
+    decay_around_an_island(gradient, 1, 1)
+
+
+def cost_of_a_mean(cluster, stiffness):
+    """A gradient's products with the matrix, as a multiple of those of a forward run."""
+    n = 32
+
+    def loss(x, neighbours):
+        return sum([x - neighbour for neighbour in neighbours])
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (n, n), periodic=True)
+
+        def apply(x):
+            padded = grid.exchange(x)
+            return x + stiffness * loss(x, [grid.at(padded, **side) for side in SIDES])
+
+        dye = eb.conjugate_gradient(comm, apply, grid.read(inputs["dye"]), tolerance=1e-6)
+        eb.add_misfit(dye / n**2)
+
+    y, x = 2 * np.pi * np.indices((n, n)) / n
+    given, stencil = {"dye": 2 + np.sin(x) * np.cos(y)}, f".py:{loss.__code__.co_firstlineno + 1}"
+
+    def work(**options):
+        run = eb.profile(model, given, ranks=1, cluster=cluster, progress=False, **options)
+        return sum(
+            kernel["calls"] * operations
+            for kernel in run.kernels
+            for line, operations in kernel["lines"]
+            if line.endswith(stencil)
+        )
+
+    return work(wrt="dye") / work(forward=True)
+
+
+def test_a_mean_of_mild_diffusion_has_a_gradient_within_five_forward_runs(cluster):
+    assert 2 < cost_of_a_mean(cluster, 1.0) <= 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise takes more iterations")
+def test_any_mean_has_a_gradient_within_five_forward_runs(cluster):
+    assert cost_of_a_mean(cluster, 100.0) <= 5

@@ -130,6 +130,29 @@ def test_a_slope_may_lie_behind_any_huge_number(gradient, terms):
     assert run(gradient, terms, True, x=1e-200).gradient["x"] == pytest.approx(2)
 
 
+def harmonic_means(gradient, ranks):
+    """The slopes of means at faces, whose reciprocals are exchanged. Each should be 1."""
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (8, 8), periodic=True)
+        padded = grid.exchange(1 / grid.read(inputs["c"]))
+        eb.add_misfit(2 / (grid.at(padded) + grid.at(padded, x=1)))
+
+    given = {"c": np.full((8, 8), 1e-200)}
+    return gradient(model, given, wrt="c", ranks=ranks, interpret=True).gradient["c"]
+
+
+def test_one_rank_keeps_a_faint_slope_behind_an_exchange(gradient):
+    np.testing.assert_allclose(harmonic_means(gradient, 1), 1, rtol=1e-13)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no message carries a faint cotangent"
+)
+def test_a_faint_slope_does_not_depend_on_the_ranks(gradient):
+    np.testing.assert_allclose(harmonic_means(gradient, 4), 1, rtol=1e-13)
+
+
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="nothing says that they were squares")
 def test_a_speed_may_underflow_on_another_rank(gradient):
     def model(comm, inputs):

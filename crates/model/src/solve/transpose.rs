@@ -17,6 +17,8 @@ const NEGLIGIBLE: f64 = 1e-9;
 const LEVEL: f64 = 0.9999;
 /// How many noises are then smoothed. One may miss a mistake by chance.
 const PROBES: u64 = 3;
+/// A gap this small, relative to its terms, is hardly chance, so no further noise is smoothed.
+const CLEAR: f64 = 1e-4 * ASYMMETRY;
 
 thread_local! {
     /// The loosest tolerance among the solvers that have been traced since this was last cleared.
@@ -56,16 +58,17 @@ impl Transpose<'_> {
         let is_lone = (image - row_sums * noise).abs().le(1e-13 * image.abs());
         // A row of zeros has no equation, and so no derivative.
         let is_fixed = is_lone & !image.eq(0);
-        let [of_joined, of_fixed] = [!is_lone, is_fixed].map(|rows| {
+        let is_driven = is_fixed & b.abs().gt(0);
+        let [of_joined, of_fixed, of_driven] = [!is_lone, is_fixed, is_driven].map(|rows| {
             let v = select(rows, noise, 0.0);
             (v, apply(v))
         });
-        // If those rows are read but do not read, their right side is no part of the transpose's
-        // other rows. No symmetric matrix is like that.
+        // If fixed rows are read but do not read, their right side is no part of the transpose's
+        // other rows. No symmetric matrix is like that. Only those that have a right side matter.
         let any = |rows: Traced, x: Traced| (select(rows, 1.0, 0.0), select(x.eq(0), 0.0, 1.0));
-        let [reads, is_read] = dots(comm, [any(is_fixed, of_joined.1), any(!is_lone, of_fixed.1)]);
+        let [reads, is_read] = dots(comm, [any(is_fixed, of_joined.1), any(!is_lone, of_driven.1)]);
         let is_one_way = reads.eq(0) & is_read.gt(0);
-        let was_spoilt = is_lone & !b.eq(b) | is_fixed & is_one_way & !b.eq(0);
+        let was_spoilt = is_lone & !b.eq(b) | is_driven & is_one_way;
         let (b, varying) = self.without_level(select(was_spoilt, 0.0, b), !is_lone, image);
         let solution = solve(b);
 
@@ -118,11 +121,11 @@ impl Transpose<'_> {
         let (level, own) = (select(joined, 1.0, 0.0), select(joined, u, 0.0));
         let [rows, sum, square] = dots(self.comm, [(level, level), (level, own), (own, own)]);
         let is_level = (sum * sum).gt(LEVEL * rows * square);
-        let (_, fits) = while_loop(
+        let (_, fits, _) = while_loop(
             PROBES,
-            (noise, Traced::from(true)),
-            |_, probes| is_level & probes.lt(PROBES),
-            |(noise, fits), _| {
+            (noise, Traced::from(true), is_level),
+            |&(.., is_in_doubt), probes| is_in_doubt & probes.lt(PROBES),
+            |(noise, fits, _), _| {
                 let v = smooth(select(joined, noise - 1.5, 0.0));
                 let v = select(joined & v.abs().lt(f64::INFINITY), v, 0.0);
                 let terms = [u * (self.apply)(v), v * au];
@@ -131,7 +134,7 @@ impl Transpose<'_> {
                     [(zeros(&u.shape()) + 1.0, gap), (size, size), ((u * v).abs(), image.abs())];
                 let [gap, square, rounding] = dots(self.comm, pairs);
                 let is_small = gap.abs().le(ASYMMETRY * square.sqrt() + NIL * rounding);
-                (another(noise), fits & is_small)
+                (another(noise), fits & is_small, gap.abs().gt(CLEAR * square.sqrt()))
             },
         );
         fits
