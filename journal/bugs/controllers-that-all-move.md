@@ -35,6 +35,9 @@ moves, and failed on 18 of 24 seeds. It had these causes:
 - No ledger had most of the logs. Then, if every first controller answers and none has a leader, a log makes the move that it missed, and all move on from there.
   That is safe because a move keeps a log's id, vote and entries, so the logs are still one Raft group's.
 
+A tester then found that a node which missed a move never joined if one controller had moved since, which makes no new id. It now also follows a later ledger whose
+voters are at just the addresses in its file. The scene is `one more move`.
+
 **What failed.** The first form left the third node out on 2 of 60 seeds, since it did not follow the ledger that its own displaced log had reached. Making a node follow
 its log at once was rejected, since it could then not return if the move was taken back. The second form failed on 1 of 100 seeds, with the voter that had moved alone.
 

@@ -24,3 +24,7 @@ life that has only changed a rule has the same stamps as one that has idled.
 
 **Cost.** The results of the life that was given up are listed again, as lost if their bytes are gone. If both lives took jobs, a share stays only if both have it,
 the present ledger's limits hold, and a job that only one has cancelled runs again. Version 0.1.0 has no calendar, but its stamps are dates, so it uses none twice.
+
+**Still open.** The tester of the fix found that both lives count, where the operator meant to give one up. A job that was saved in both and removed since the return comes back,
+and an older result that the first life removed goes. The ledgers do not say which life was meant, as the first option shows, and mergers let a claim in one life outlast a removal in the
+other so that nothing is deleted on a doubt. The test is `a_removal_since_a_return_holds_against_the_first_upgrade`.

@@ -164,7 +164,14 @@ impl Node {
             let leads_elsewhere = it.has_leader && !share_addresses(id, present);
             // Only this log has made the last move, which was then taken back.
             let is_back = it.has_leader && it.ledger == self.identity.followed();
-            (is_back || (share_addresses(id, next) && (is_later || leads_elsewhere))).then_some(id)
+            // One controller's move makes no new id, so the hash may be of earlier addresses.
+            let is_named = it.has_leader
+                && are_kin(id, present)
+                && it.addresses() == BTreeSet::from_iter(&self.founders);
+            (is_back
+                || (is_named && is_later)
+                || (share_addresses(id, next) && (is_later || leads_elsewhere)))
+                .then_some(id)
         };
         let reached = founders.values().filter_map(to_follow);
         let Some(ledger) = reached.max_by_key(|&id| moves_between(present, id)) else {

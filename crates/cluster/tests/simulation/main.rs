@@ -71,7 +71,7 @@ fn one_seed() {
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
-            .chain([operators::SCATTERED])
+            .chain([operators::SCATTERED, operators::UNNOTED])
             .chain(outliving::SCENES)
             .chain(outliving::UNDECIDABLE)
             .chain([(RECKLESS, reckless::simulate as fn())])
@@ -205,6 +205,12 @@ fn assert_all_pass(scene: &str, seeds: Range<u64>) {
 #[should_panic = "a survivor's answer"]
 fn survivors_at_new_addresses_find_one_anothers_chunks() {
     assert_all_pass(operators::SCATTERED.0, 0..2);
+}
+
+#[test]
+#[should_panic = "the drain is lost"]
+fn a_releases_drain_outlasts_two_starts_at_a_new_address() {
+    assert_all_pass(operators::UNNOTED.0, 0..1);
 }
 
 #[test]

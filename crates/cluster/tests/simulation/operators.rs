@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 25] = [
+pub const SCENES: [(&str, fn()); 26] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("reinstalled at once", founders_that_come_back_empty_at_once_found_nothing),
@@ -27,6 +27,7 @@ pub const SCENES: [(&str, fn()); 25] = [
     ("swapped", moves::controllers_swap_their_addresses_again_and_again),
     ("moved in haste", moves::controllers_move_again_before_a_move_is_complete),
     ("moves missed", moves::a_node_may_miss_a_move_and_the_move_back),
+    ("one more move", moves::a_node_may_miss_a_move_of_most_and_then_of_one),
     ("moved drained", a_drain_goes_with_a_folder_to_a_new_address),
     ("moved unsworn", moves::folders_with_no_allegiance_move_too),
     ("cold copies", moves::copies_that_start_while_the_originals_are_off_stay_apart),
@@ -43,6 +44,8 @@ pub const SCENES: [(&str, fn()); 25] = [
     ("failing leader", a_leader_whose_log_has_failed_lets_another_lead),
 ];
 
+/// A known issue.
+pub const UNNOTED: (&str, fn()) = ("unnoted", a_drain_outlasts_two_starts_with_no_allegiance);
 /// A known issue.
 pub const SCATTERED: (&str, fn()) = ("scattered", moves::survivors_at_new_addresses_serve_results);
 
@@ -140,6 +143,22 @@ fn a_drain_goes_with_a_folder_to_a_new_address() {
     assert_eq!(drain_at(&mut lab, 5), None);
     shift(&mut lab, 5, 6);
     assert_eq!(drain_at(&mut lab, 6), None);
+}
+
+/// As is a release's folder.
+fn a_drain_outlasts_two_starts_with_no_allegiance() {
+    let mut lab = Lab::without_the_last(1, 5, 3);
+    lab.change(Change::Drain { address: address(3), undo: false });
+    lab.storm.relent();
+    [Fault::Crash(3), Fault::Isolate(4)].into_iter().for_each(|fault| lab.storm.hold(fault));
+    lab.copy(3, 4);
+    lab.user.disks[4].state().contents.files.remove("allegiance").unwrap();
+    lab.storm.pass(SETTLING);
+    lab.storm.world.cut_power(4);
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    let moved = lab.machines().into_iter().find(|m| m.address == address(4)).unwrap();
+    assert!(moved.drain.is_some(), "the drain is lost");
 }
 
 fn copies_of_all_controllers_leave_the_originals_alone() {

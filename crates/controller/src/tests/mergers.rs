@@ -209,3 +209,20 @@ fn a_backup_that_a_release_has_merely_started_undoes_no_later_limit() {
     take_in(&mut ours, &lab.ledger);
     assert_eq!(ours.terms("ada").jobs, 2);
 }
+
+#[test]
+#[should_panic = "a removed result is back"]
+fn a_removal_since_a_return_holds_against_the_first_upgrade() {
+    let (Lab { ledger: mut ours, .. }, _) = with_a_result();
+    start_a_release(&mut ours, 1, 1);
+    let mut theirs = ours.clone();
+    start_a_release(&mut theirs, 2, 1);
+    save(&mut theirs, None, 1);
+    commit(&mut theirs, 2, 0, Command::Mark);
+    start_a_release(&mut ours, 3, 2);
+    let job = save(&mut ours, None, 1);
+    let removal = Change::Remove { job, saved_by: None };
+    ours.apply(0, Command::Change("ada".into(), removal, None)).unwrap();
+    take_in(&mut ours, &theirs);
+    assert!(!ours.saved.contains_key(&job), "a removed result is back");
+}

@@ -202,3 +202,15 @@ pub fn survivors_at_new_addresses_serve_results() {
         lab.storm.complete("a survivor's answer", fetch);
     }
 }
+
+pub fn a_node_may_miss_a_move_of_most_and_then_of_one() {
+    let mut lab = Lab::without_the_last(4, 8, 3);
+    let mut before = [0, 1, 2];
+    for places in [[4, 5, 6], [4, 5, 7]] {
+        lab.carry(std::mem::replace(&mut before, places), places);
+        lab.restart(&places, &places);
+        lab.assert_are_up(&places);
+    }
+    lab.restart(&[3, 4, 5, 7], &before);
+    lab.assert_are_up(&[3, 4, 5, 7]);
+}
