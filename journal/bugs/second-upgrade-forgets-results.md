@@ -28,3 +28,7 @@ the present ledger's limits hold, and a job that only one has cancelled runs aga
 **Still open.** The tester of the fix found that both lives count, where the operator meant to give one up. A job that was saved in both and removed since the return comes back,
 and an older result that the first life removed goes. The ledgers do not say which life was meant, as the first option shows, and mergers let a claim in one life outlast a removal in the
 other so that nothing is deleted on a doubt. The test is `a_removal_since_a_return_holds_against_the_first_upgrade`.
+
+Rules can go back too, since a release does not date them. If the shorter life has no job left, its rules give way, so a share or a retention that it had lifted
+returns. And a backup from just before the upgrade, once started with the old command, is the longer life, so its rules can undo later ones. A second tester found both, and they were
+there before the fix. Holding each rule against its value at the copy would settle them, but neither ledger has that. The test is `a_limit_since_a_return_holds_against_the_first_upgrade`.

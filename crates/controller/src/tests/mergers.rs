@@ -226,3 +226,18 @@ fn a_removal_since_a_return_holds_against_the_first_upgrade() {
     take_in(&mut ours, &theirs);
     assert!(!ours.saved.contains_key(&job), "a removed result is back");
 }
+
+#[test]
+#[should_panic = "an older limit is back"]
+fn a_limit_since_a_return_holds_against_the_first_upgrade() {
+    let (mut lab, _) = with_a_result();
+    lab.allow("ada", Allowance { jobs: Some(1), ..Allowance::default() });
+    start_a_release(&mut lab.ledger, 1, 1);
+    let mut theirs = lab.ledger.clone();
+    start_a_release(&mut theirs, 2, 100);
+    commit(&mut theirs, 2, 0, Command::Mark);
+    start_a_release(&mut lab.ledger, 3, 1);
+    lab.allow("ada", Allowance { jobs: Some(2), ..Allowance::default() });
+    take_in(&mut lab.ledger, &theirs);
+    assert_eq!(lab.ledger.terms("ada").jobs, 2, "an older limit is back");
+}
