@@ -30,5 +30,13 @@ and an older result that the first life removed goes. The ledgers do not say whi
 other so that nothing is deleted on a doubt. The test is `a_removal_since_a_return_holds_against_the_first_upgrade`.
 
 Rules can go back too, since a release does not date them. If the shorter life has no job left, its rules give way, so a share or a retention that it had lifted
-returns. And a backup from just before the upgrade, once started with the old command, is the longer life, so its rules can undo later ones. A second tester found both, and they were
-there before the fix. Holding each rule against its value at the copy would settle them, but neither ledger has that. The test is `a_limit_since_a_return_holds_against_the_first_upgrade`.
+returns. And a backup from just before the upgrade, once started with the old command, is the longer life, so its rules can undo later ones. A tester of the ledger found these, and they were
+there before the fix. Holding each rule against its value at the copy would settle them, but neither ledger has that. **No fix was tried**, since there was no time to change the merger safely.
+
+| What that tester did | What followed | Test |
+|---|---|---|
+| Returned to a backup but for one node's folder, ended a share, lifted a retention, kept no new job, and upgraded again | The guest read the result again, and the old retention deleted it. | `an_ended_share_and_retention_stay_so_through_a_second_upgrade`, `a_limit_since_a_return_holds_against_the_first_upgrade` |
+| Let a restored lone controller idle on the old command for longer than the release had gone on, in which it had taken no job | The same, and results that were saved since the upgrade were deleted too. | `a_backup_that_idles_on_a_release_deletes_no_later_result` |
+| Restored a lone controller from just before the upgrade, and started it once with the old command | A later limit, share and `drain --undo` were undone. | `a_backup_from_just_before_an_upgrade_undoes_no_rule_if_a_release_starts_it` |
+
+With several controllers, [the logs themselves can be mixed](controllers-from-two-lives.md).

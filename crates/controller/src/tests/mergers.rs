@@ -241,3 +241,77 @@ fn a_limit_since_a_return_holds_against_the_first_upgrade() {
     take_in(&mut lab.ledger, &theirs);
     assert_eq!(lab.ledger.terms("ada").jobs, 2, "an older limit is back");
 }
+
+/// The ledger of a release, with a result that is shared with bob and kept for an hour.
+fn with_a_share_and_a_retention() -> (Ledger, JobId) {
+    let (mut lab, id) = with_a_result();
+    lab.change("ada", Change::Share { with: "bob".into(), access: Some(Access::Read) }).unwrap();
+    lab.allow("ada", Allowance { keep_s: Some(HOUR_S), ..Allowance::default() });
+    start_a_release(&mut lab.ledger, 1, 1);
+    (lab.ledger, id)
+}
+
+/// The commands that end both.
+fn liftings() -> [Command; 2] {
+    let unshare = Change::Share { with: "bob".into(), access: None };
+    let lift =
+        Change::Allow { user: Some("ada".into()), allowance: Allowance::default(), reset: true };
+    [Command::Change("ada".into(), unshare, None), Command::Change("admin".into(), lift, None)]
+}
+
+/// Whether bob may read, and whether the result is deleted within two hours.
+fn is_shared_and_deleted(mut ledger: Ledger, id: JobId) -> [bool; 2] {
+    assert!(ledger.saved.contains_key(&id));
+    idle_for_two_hours(&mut ledger);
+    [ledger.allows("ada", "bob", Access::Read), !ledger.saved.contains_key(&id)]
+}
+
+#[test]
+#[should_panic = "the old rules are back"]
+fn an_ended_share_and_retention_stay_so_through_a_second_upgrade() {
+    let (mut ours, id) = with_a_share_and_a_retention();
+    let mut abandoned = ours.clone();
+    start_a_release(&mut abandoned, 2, 100);
+    commit(&mut abandoned, 2, 0, Command::Mark);
+    start_a_release(&mut ours, 3, 1);
+    liftings().into_iter().for_each(|command| _ = ours.apply(0, command).unwrap());
+    assert_eq!(is_shared_and_deleted(ours.clone(), id), [false; 2]);
+    take_in(&mut ours, &abandoned);
+    assert_eq!(is_shared_and_deleted(ours, id), [false; 2], "the old rules are back");
+}
+
+#[test]
+#[should_panic = "the old rules are back"]
+fn a_backup_that_idles_on_a_release_deletes_no_later_result() {
+    let (mut backup, _) = with_a_share_and_a_retention();
+    let mut live = backup.clone();
+    start_a_release(&mut live, 2, 1);
+    liftings().into_iter().for_each(|command| _ = live.apply(0, command).unwrap());
+    commit(&mut live, 2, 0, Command::Mark);
+    let id = save(&mut live, Some(2), 1);
+    assert_eq!(is_shared_and_deleted(live.clone(), id), [false; 2]);
+    start_a_release(&mut backup, 3, 100);
+    take_in(&mut backup, &live);
+    assert_eq!(is_shared_and_deleted(backup, id), [false; 2], "the old rules are back");
+}
+
+#[test]
+#[should_panic = "the old rules are back"]
+fn a_backup_from_just_before_an_upgrade_undoes_no_rule_if_a_release_starts_it() {
+    let (mut lab, _) = with_a_result();
+    let jobs = |jobs| Allowance { jobs: Some(jobs), ..Allowance::default() };
+    lab.allow("ada", jobs(1));
+    start_a_release(&mut lab.ledger, 1, 1);
+    let (mut backup, mut live) = (lab.ledger.clone(), lab.ledger);
+    let share = Change::Share { with: "bob".into(), access: Some(Access::Read) };
+    let raise = Change::Allow { user: Some("ada".into()), allowance: jobs(2), reset: false };
+    commit(&mut live, 2, 0, Command::Change("ada".into(), share, None));
+    commit(&mut live, 2, 0, Command::Change("admin".into(), raise, None));
+    let merged = |mut ledger: Ledger| {
+        take_in(&mut ledger, &live);
+        (ledger.allows("ada", "bob", Access::Read), ledger.terms("ada").jobs)
+    };
+    assert_eq!(merged(backup.clone()), (true, 2));
+    start_a_release(&mut backup, 2, 1);
+    assert_eq!(merged(backup), (true, 2), "the old rules are back");
+}
