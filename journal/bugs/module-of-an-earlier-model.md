@@ -38,3 +38,6 @@ model's first, and one under `__main__` does not count. A model's own folders ar
 
 **Left.** Three refusals, for which no fix was tried, since each fix risks running old code. Any module of a package may be reached as an attribute. A
 function that is patched in place says nothing of the rest of its file. Two files with the same text may read different data beside them.
+
+**A slip in that fix.** Compiling a helper's tree failed on a formula of a thousand terms, as a third tester showed. Its text is compiled then.
+`test_a_helper_may_have_a_very_long_formula` shows it.

@@ -21,3 +21,6 @@ missed `ds.fillna(0)`, after which only the coordinates name the file, and a mea
 **Test.** `test_flags_outside_a_packed_range_do_not_become_values` and those after it, in `python/tests/test_stored_values.py`.
 
 **Cost.** The file is opened again, and the variable is read in parts if the array has values on both sides of the unpacked range. That was not timed.
+
+**Left by the fix.** A third tester showed that joined files keep only the first one's name, so a later file's flags pass. A sum of valid values that
+equals a flag is refused, where it was read before the fix. That is loud, and the bug was silent, so the fix stays.

@@ -128,6 +128,10 @@ def _imports(source: bytes, at_once: bool = False) -> frozenset[str]:
             is_script = isinstance(node, ast.If) and ast.unparse(node.test) == AS_A_SCRIPT
             if is_script or (at_once and isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)):
                 vars(node)["body"] = [ast.copy_location(ast.Pass(), node)]
-        return frozenset(usage_of(compile(tree, "", "exec", dont_inherit=True)).imports)
-    except (SyntaxError, ValueError):
+        try:
+            code = compile(tree, "", "exec", dont_inherit=True)
+        except RecursionError:  # Python compiles longer formulas from text than from a tree.
+            code = compile(source, "", "exec", dont_inherit=True)
+        return frozenset(usage_of(code).imports)
+    except (SyntaxError, ValueError, RecursionError):
         return frozenset()

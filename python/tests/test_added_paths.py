@@ -303,6 +303,11 @@ def test_a_model_that_adds_a_namesake_may_run_twice(forward, cases, tmp_path):
     assert [forward(f"{tmp_path}/case/m.py:f", {}, interpret=True).misfit for _ in "12"] == [2, 2]
 
 
+def test_a_helper_may_have_a_very_long_formula(cases):
+    laws = f"def k(x): return {' + '.join(1200 * 'x')}\nK = k(1.0)"
+    assert cases({"m.py": "from laws import K", "laws.py": laws})("m.py") == 1200
+
+
 UNUSED = pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may be an attribute")
 
 

@@ -497,3 +497,17 @@ def test_a_packed_array_with_no_flags_may_be_changed(tmp_path, change):
 def test_a_list_of_variables_of_netcdf4_keeps_their_masks(tmp_path):
     with netCDF4.Dataset(write(tmp_path / "v.nc", [1, 7], "f8", missing_value=7.0)) as file:
         assert_array_equal(Dataset({"v": [file["v"], file["v"]]})["v"], 2 * [[1, NAN]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray names only the first file")
+def test_a_flag_of_a_later_file_does_not_become_a_value(tmp_path):
+    files = [write(tmp_path / f"{x}.nc", [5, x], "u1", **ICE) for x in (50, 254)]
+    joined = xr.concat([*map(xr.load_dataset, files)], "n")
+    assert np.isnan(Dataset(joined.assign(v=joined.v.fillna(0)))["v"][-1])
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it has the very number of a flag")
+def test_a_sum_of_valid_values_is_no_flag(tmp_path):
+    dataset = xr.load_dataset(write(tmp_path / "v.nc", [0, 100, 100, 54, 254], "u1", **ICE))
+    sums = dataset.v.where(dataset.v <= 1).cumsum(keep_attrs=True)
+    assert Dataset(dataset.assign(v=sums))["v"][-1] == pytest.approx(2.54)

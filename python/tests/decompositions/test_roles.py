@@ -712,11 +712,15 @@ SHARES_OF_PRIORS = {
     "by_a_product": lambda comm, x, prior: prior * (1 / comm.size),
     "with_a_half": lambda comm, x, prior: 2 * (prior / (2 * comm.size)),
     "for_each_cell": lambda comm, x, prior: len(x) * (prior / 24),
+    "with_a_weight": lambda comm, x, prior: 0.1 / comm.size * prior / 0.1,
 }
+FOLDED = pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="Python folds the two numbers")
 
 
 @pytest.mark.filterwarnings("ignore:.*not compared")
-@pytest.mark.parametrize("way", SHARES_OF_PRIORS)
+@pytest.mark.parametrize(
+    "way", [pytest.param(x, marks=[FOLDED] * (x == "with_a_weight")) for x in SHARES_OF_PRIORS]
+)
 def test_with_no_other_count_a_loop_may_sum_shares_of_a_prior(forward, way):
     model = on_six_ranks(lambda comm, x, k: looped(x.sum() + SHARES_OF_PRIORS[way](comm, x, k**2)))
     misfit = forward(model, INPUTS, ranks=6, interpret=True).misfit
@@ -744,7 +748,12 @@ def test_with_no_other_count_a_total_may_be_divided_by_any_number(forward):
     forward(on_six_ranks(lambda comm, x, k: comm.sum(x) / (6 * k)), INPUTS, ranks=6, interpret=True)
 
 
+def counted(team, number):
+    return team.allgather(number).sum()
+
+
 CELLS = {
+    "by_a_helper": lambda team, x: (counted(team, len(x)), counted(team, 1.0))[0],
     "gathered": lambda team, x: team.allgather(len(x)).sum(),
     "in_an_array": lambda team, x: team.allreduce(np.array([len(x)]))[0],
     "summed": lambda team, x: team.allreduce(len(x)),
@@ -764,3 +773,19 @@ def test_each_member_of_an_ensemble_may_count_its_cells(forward, cells):
     for compare in True, False:
         result = forward(eb.trace(model, inputs, ranks=4, compare=compare), inputs, interpret=True)
         assert result.misfit == pytest.approx(5 * np.mean(X**2), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fewer ranks have no such team")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize(
+    ("member", "compare"), [(lambda r: r // 2, True), (lambda r: r % 2, False)]
+)
+def test_each_member_of_an_ensemble_may_share_out_a_total(forward, member, compare):
+    def model(comm, inputs):
+        team = comm.split(member(comm.rank))
+        x = inputs["e"][member(comm.rank), share(team)]
+        eb.add_misfit(team.sum(x**2) / 24 * len(x) / team.allreduce(len(x)))
+
+    inputs = {"e": np.stack([X, 2 * X, X][: 3 if compare else 2])}
+    result = forward(eb.trace(model, inputs, ranks=4, compare=compare), inputs, interpret=True)
+    assert result.misfit == pytest.approx(5 * np.mean(X**2), rel=1e-14)

@@ -29,6 +29,13 @@ struct Count {
     is_scalar: bool,
 }
 
+impl Count {
+    /// One helper's line may count both ranks and cells.
+    fn kind(&self) -> (u64, bool) {
+        (self.line, self.sum == self.givers as f64)
+    }
+}
+
 /// Other numbers may have been rounded, and would then differ where they are meant to be the same.
 fn is_count(x: &f64) -> bool {
     *x == f64::from(*x as u32)
@@ -44,13 +51,13 @@ pub(super) fn views<'a>(job: &'a Trace, fewer: Option<&'a Trace>) -> Vec<View<'a
     let mut changes = FxHashMap::<_, bool>::default();
     for (x, y) in ours.iter().filter_map(|(name, x)| x.zip(*theirs.get(name)?)) {
         if x.givers != y.givers {
-            *changes.entry(x.line).or_default() |= x.sum != y.sum;
+            *changes.entry(x.kind()).or_default() |= x.sum != y.sum;
         }
     }
     ours.retain(|name, x| {
         x.is_some_and(|x| match theirs.get(name) {
             Some(y) => y.is_some_and(|y| y.sum != x.sum),
-            None => changes.get(&x.line).copied().unwrap_or(x.is_scalar),
+            None => changes.get(&x.kind()).copied().unwrap_or(x.is_scalar),
         })
     });
     theirs.retain(|name, _| ours.contains_key(name));
