@@ -1,79 +1,93 @@
-# Evidence for each promise, at 12df1ba
+# Evidence for each promise, at 3106f26
 
-A tester who did not write the code made this check, with scripts that are kept outside the repository. What it marks as broken has an entry in `bugs/`.
-Names in backticks with counts are rules that judge a record of requests, summed over six runs: seed 9101 `--one-at-a-time`, 9102 `--operators`, 9103 `--crowded`, 9104 `--nodes 40`, 9106 plain, and 9109 `--nodes 40 --one-at-a-time`. They had 154 faults in all.
-"storm" is tests/history/storm.py, seed 9105, with 13 faults. "keeping" is every scene of tests/history/keeping.py but `churn`. The load average was 100 to 680.
-"Kept" means only that these occasions showed no violation. It does not clear the README's known issues.
+A tester who wrote none of the code made this check, at a load average of 200 to 560. "Own" marks that tester's scripts, which are kept outside the repository,
+and "keeping" is `tests/history/keeping.py`. Names in backticks with counts are rules that judge a record of requests, summed over the eight runs.
+"Kept" means only that these occasions showed no violation. It does not clear the README's known issues. What is marked as broken has an entry in `bugs/`, which
+tells what has been fixed since. Upgrades were from 282d52d, and from 0.1.0 only by the fixtures.
 
-| Id | Judged by, and on how many occasions | Verdict |
+| Seed | Options | Faults | Requests | Answers checked | Violations | Promises that no rule judged |
+|---|---|---|---|---|---|---|
+| 41001 | `--one-at-a-time --seconds 480` | 24 | 21068 | 2177 | none | A3 A4 A10 A11 S9 R4 R6 R7 R8 R12 R18 R22 D5 D7 Q3 Q6 X3 X4 X5 U1 U2 U3 U4 |
+| 41002 | `--operators --seconds 480` | 49 | 15361 | 1459 | none | A4 A10 A11 S9 R3 R4 R5 R6 R7 R8 R9 R10 R11 R12 R18 R20 R22 D5 D7 Q3 X3 X4 X5 U1 U2 U3 U4 |
+| 41003 | `--crowded --seconds 360` | 37 | 12552 | 1160 | none | A3 A4 A10 A11 S9 R4 R6 R7 R8 R9 R10 R11 R12 R18 R21 R22 D2 D5 D7 Q3 Q6 Q7 X3 X4 X5 U1 U2 U3 U4 |
+| 41004 | `--nodes 40 --seconds 360` | 38 | 15566 | 1618 | none | A3 A4 A10 A11 S9 R3 R4 R5 R6 R7 R8 R9 R10 R11 R12 R18 R20 R21 R22 D2 D5 D7 Q3 Q6 X3 X4 X5 U1 U2 U3 U4 |
+| 41005 | `--seconds 480` | 50 | 17945 | 1839 | none | A3 A4 A10 A11 S9 R3 R4 R5 R6 R7 R8 R9 R10 R11 R12 R18 R20 R22 D5 D7 Q3 Q6 X3 X4 X5 U1 U2 U3 U4 |
+| 41006 | `--one-at-a-time --seconds 480` | 25 | 20899 | 2166 | none | A3 A4 A10 A11 S9 R4 R6 R8 R12 R18 R22 D5 D7 Q3 Q6 X3 X4 X5 U1 U2 U3 U4 |
+| 41007 | `--nodes 40 --one-at-a-time --seconds 420 --faults kill,kill_several,power_cut,pause,cut_pair,isolate,kill_workers` | 18 | 17511 | 1785 | none | A3 A4 A10 A11 S9 R4 R6 R8 R10 R11 R12 R18 R19 R21 R22 D2 D5 D7 Q2 Q3 Q6 Q7 X3 X4 X5 U1 U2 U3 U4 |
+| 41008 | `--operators --controllers 5 --seconds 420` | 32 | 12325 | 1213 | none | A4 A10 A11 S9 R3 R4 R5 R6 R7 R8 R9 R10 R11 R12 R18 R20 R22 D5 D7 Q3 X3 X4 X5 U1 U2 U3 U4 |
+
+Of the known bugs' scripts in `saved`, `access` and `jobs`, 60 of 62 pass (once each). small_files_that_cost_without_bound raises on the newer program format, and
+long_step_never_makes_way stands; the earlier replacements of both pass. Those of `gradients`, `ranks` and `files` were not run.
+
+| Id | Evidence | Verdict |
 |---|---|---|
-| A1 | `right_answers` 9,890; bench/run.py case A against the serial JAX answer, 10 runs | Kept |
-| A2 | `right_answers` 9,890; `probes_of_A2` 31; storm `same_bits` 1,181 | Kept |
-| A3 | `probes_of_A3` 31 | Kept |
-| A4 | python/tests/test_mistakes.py (part of 332 passed, 1 xfailed in five files) | Kept in the tests. The known issues stand. |
-| A5 | `right_answers` 9,890 | Kept |
-| A6 | `jobs_end` 3,653 | Kept |
-| A7 | `right_answers` 9,890; `probes_of_A7` 711 | Kept |
-| A8 | `right_answers` 9,890 | Kept |
-| A9 | `right_answers` 9,890; `one_id_for_one_job` 10,724; `probes_of_A9` 76; storm `nothing_stale` 335 | Kept |
-| A10 | python/tests test_stored_values, test_gauge_statements, test_grids_of_files, test_dates (the same 332) | Kept in the tests. The known issues stand. |
-| A11 | crates/kernels/tests/same_bits, 10 tests | Kept |
-| A12 | `only_models_fail` 3,470; `clients_get_answers` 25,248; storm `only_models_fail` 746 | **Broken**: restore_cancels_a_revoked_users_jobs |
-| S1 | `saved_stays_saved` 19,066 | Kept |
-| S2 | `saved_stays_saved` 19,066; `copies_are_restored` 2,933; `probes_of_S2` 58; the script `retiring`, 5 turns, 15 results; the script `sickdrain` 5 | Kept |
-| S3 | `jobs_stay_known` 12,269; `removed_for_good` 2,952; `privacy` 8,412; `revoking` 8,663; the script `merging`, 6 mergers | Kept |
-| S4 | `right_answers` 9,890; `copies_are_restored` 2,933; keeping `damage`, `disks` 2 | Kept |
-| S5 | `saved_stays_saved` 19,066; `probes_of_S5` 507; storm `retention` 8, `kept_until_removed` 370; the script `merging` 6 | **Broken**: recovered_ledger_ages_results, merger_ages_and_redates_new_results |
-| S6 | `removed_for_good` 2,952; `probes_of_S6` 478; storm 234; the script `merging` 6 | Kept |
-| S7 | `saved_stays_saved` 19,066; keeping `loss`, `absence`: 293 checks of 410 and 503; 9,819 never called lost | Kept |
-| S8 | `copies_are_restored` 2,933; `draining` 38; `maintenance_ends` 5; the script `sickdrain` 5 (dead, rotten, full and hung disks) | Kept |
-| S9 | test_a_result_outlives_two_of_three_machines 1 | Kept |
-| S10 | `saved_stays_saved` 19,066; `probes_of_S10` 460; keeping 4,795 dates | **Broken**: the same two as S5 |
-| R1 | `jobs_end` 3,653; `bad_machines_are_left` 102 (2 broken) | **Rule broken twice** (seed 9101): own_disk_error_blames_the_holders. Every job ended. |
-| R2 | `resumes_from_last_checkpoint` 161; keeping 8; storm 11 | **Broken**: recovered_ledger_forgets_checkpoints |
-| R3 | `losses_are_noticed` 10; keeping `workers` 2 | Kept |
-| R4 | keeping `workers`: the third kill fails the job, 1 (the count of moves before it is shared with R3) | Kept |
-| R5 | `losses_are_noticed` 10; keeping `silences` 4, `memory`; storm 5 | Kept |
-| R6 | keeping `silences` 3; storm `no_recovery_without_a_fault` 643 | Kept |
-| R7 | `cuts_are_left` 4 | Kept |
-| R8 | test_a_straggler_is_shunned... 1; 9 moves by speed in the check, whose answers `right_answers` judged | Kept |
-| R9 | `available` 13; storm `available` 4,571 | Kept |
-| R10 | `leader_steps_aside` 4 | Kept |
-| R11 | `leader_steps_aside` 4 | Kept |
-| R12 | keeping `quorum` 2 | Kept |
-| R13 | `clients_get_answers` 25,248; `jobs_end` 3,653; `nodes_stay_up` 108 | Kept |
-| R14 | `jobs_stay_known` 12,269; `controllers_are_whole` 8,392 | **Broken**: restored_controllers_never_elect. Lead: two leaders for some seconds (the script `two_groups`). |
-| R15 | `nodes_stay_up` 108; tests/test_storage_errors.py 5 | Kept |
-| R16 | `right_answers` 9,890; `only_models_fail` 3,470 | Kept |
-| R17 | `resumes_from_last_checkpoint` 161; keeping `damage` 3 | Kept |
-| R18 | keeping `sleeper`, `pauses`, `clocks`, `lone_clock`: 398 results under pauses and wrong clocks | Kept |
-| R19 | `stopping_loses_no_work` 6; `draining` 38; `maintenance_ends` 5; the script `slurm` 6 allocations; the script `slurm2` 9 overlapping ones | Checkpoints kept. The script is **broken** after a killed allocation: slurm_script_counts_ghosts |
-| R20 | `losses_are_noticed` 3 at 40 nodes; every other rule in the two runs of 40 | Kept at 40 nodes. The loss of several machines together was not judged. |
-| R21 | `calibrations` 24 | Kept |
-| R22 | test_losing_the_client 2; test_the_embedded_cluster_resumes_only_the_same_job 1 | **Broken** after a lost log: recovered_ledger_forgets_checkpoints |
-| R23 | `nodes_stay_up` 108 | Kept |
-| D1 | `within_budget` 1,343 | Kept |
-| D2 | `refused_up_front` 43; keeping `refusals` 32; tests/test_refusals.py 5 | **Broken**: a job that fits is refused, slurm_script_counts_ghosts |
-| D3 | `only_models_fail` 3,470; `clients_get_answers` 25,248; `bad_machines_are_left` 102 (2 broken) | Kept on full disks. The rule that it shares with R1 broke on a dead one. |
-| D4 | `only_models_fail` 3,470; `clients_get_answers` 25,248; `saved_stays_saved` 19,066; keeping `room` 3 | Kept |
-| D5 | bench/run.py case A, 5 rounds | **Not shown**: 7.7 forward runs, at a load average near 500, so no verdict. The README then listed 5.4 as a known issue. |
-| D6 | `within_budget` 1,343; storm `repeats_as_planned` 68 | Kept |
-| D7 | test_a_result_that_cannot_be_saved_is_refused_before_any_step 1 | Kept |
-| D8 | `nothing_given_twice` 8,386 | Kept |
-| Q1 | `small_jobs_start` 31 | Kept |
-| Q2 | `stopping_loses_no_work` 6; crates/controller fairness, 21 tests (no real job made way in my runs) | Kept |
-| Q3 | crates/controller fairness: no_fault_costs_a_job_its_turn, a_chain_keeps_its_turn_and_its_machine, 2 (no real processes) | Kept |
-| Q4 | `one_id_for_one_job` 10,724; `cancelling` 241 | Kept |
-| Q5 | `removed_for_good` 2,952; `cancelling` 241 | Kept |
-| Q6 | `probes_of_Q6` 102; storm `quotas` 185 | Kept |
-| Q7 | `draining` 38; `maintenance_ends` 5; storm `draining` 4 | Kept |
-| Q8 | `clients_get_answers` 25,248; `jobs_stay_known` 12,269; `probes_of_Q8` 457 | Kept |
-| X1 | `privacy` 8,412; `probes_of_X1` 49; tests/test_security.py; storm 831 | Kept |
-| X2 | `revoking` 8,663; `probes_of_X2` 295; keeping 3,360 | Kept |
-| X3 | tests/test_security.py, 10 tests in all | Kept |
-| X4 | test_a_submission_that_is_no_program_fails_once, test_what_is_past_a_limit_is_refused_unread | Kept in part: nothing judged "never decoded in a node" or the compiler's text. |
-| X5 | a search of 30,084 log lines for 484 tokens and keys, 0 found; test_monitoring 3; test_only_the_link_gets_in_and_it_only_looks 1 | Kept. Inputs' values were not searched for. |
-| U1 | the script `upgrade` from 282d52d, 2 seeds, 351 answers; the script `versions` 3 kinds of folder; keeping `upgrade` 581 results; tests/test_upgrade.py 7 | Kept |
-| U2 | the script `upgrade` 4 jobs; the script `versions` 3; keeping `upgrade` 1 | Kept |
-| U3 | the script `versions` 3 (282d52d on a new folder); test_a_node_refuses_the_folder... 1; keeping `upgrade` 2 | Kept. keeping.py reports one violation, which is its own: it expects the words of 0.1.0 from 282d52d. |
-| U4 | the script `upgrade` 2 (a node left on 282d52d does not join) | Kept |
+| A1 | `right_answers` 21,528; own closed form on 1, 2, 3, 5 and 7 ranks | Kept on these models. The known issues stand. |
+| A2 | `right_answers` 21,528; `probes_of_A2` 71 | Kept |
+| A3 | `probes_of_A3` 71 | Kept on one model. The known issues stand. |
+| A4 | own model with a prior and a total that every rank adds, 5 rank counts, within 1e-14; test_mistakes.py (five Python files: 355 passed, 4 xfailed) | Kept on these. The known issues stand. |
+| A5 | `right_answers` 21,528 (job `gossip` among them) | Kept |
+| A6 | `jobs_end` 7,912 | Kept. The report of a forward deadlock was not checked. |
+| A7 | `right_answers` 21,528; `probes_of_A7` 1,545 | Kept |
+| A8 | `right_answers` 21,528; bugs/saved/save_loses_a_file | Kept |
+| A9 | `one_id_for_one_job` 22,775; `probes_of_A9` 162 | **Broken** (mild): anothers_fresh_run_takes_the_id. No stale result. |
+| A10 | test_stored_values, test_gauge_statements, test_grids_of_files, test_dates (the same 355) | Kept in the tests. The known issues stand. |
+| A11 | own model: one checksum for the interpreter, SSE2, AVX2 and AVX-512; crates/kernels same_bits, 12 tests | Kept |
+| A12 | `only_models_fail` 7,546; `clients_get_answers` 45,399 | Kept |
+| S1 | `saved_stays_saved` 41,726 | Kept |
+| S2 | `saved_stays_saved` 41,726; `copies_are_restored` 6,484; `probes_of_S2` 131; `retiring` 12 results | Kept. With two of three nodes drained, though up, new results have one copy (own `shrink`). |
+| S3 | `jobs_stay_known` 25,738; `removed_for_good` 5,850; `privacy` 17,138; `revoking` 16,603; `merging`, 6 mergers | Kept under faults. After a return to the release, see U1. |
+| S4 | `right_answers` 21,528; `copies_are_restored` 6,484; keeping `damage` | Kept. The hourly scrub was not checked. |
+| S5 | `saved_stays_saved` 41,726; `probes_of_S5` 1,067; `merging` | **Broken**: second_upgrade_forgets_results (bytes deleted); anothers_fresh_run_takes_the_id (retention takes the old id) |
+| S6 | `removed_for_good` 5,850; `probes_of_S6` 984; own `salv`: no removed result served | Kept |
+| S7 | `saved_stays_saved` 41,726; keeping `loss`, `absence`: 283 checks of 503, 7 of a loss | Kept. Owners get a final 400 in quick_reinstall_founds_a_second_cluster. |
+| S8 | `copies_are_restored` 6,484; `draining` 174; `maintenance_ends` 11; own `shrink`, 8 drains; `sickdrain`, 5 of 7 drains ended | **Broken** while the fault lasts: drain_of_a_hung_leader |
+| S9 | own `salv`, 5 scenes; test_a_result_outlives_two_of_three_machines; bugs/saved/last_resort_in_a_large_cluster | **Broken** (loud): last_resort_misses_the_survivors; quick_reinstall_founds_a_second_cluster |
+| S10 | `saved_stays_saved` 41,726; `probes_of_S10` 936; keeping `clocks` | Kept. The known issue on ages after a merger stands. |
+| R1 | `jobs_end` 7,912; `bad_machines_are_left` 147; bugs/jobs | Kept |
+| R2 | `resumes_from_last_checkpoint` 239; keeping `workers`, `damage`, `clocks` | Kept |
+| R3 | `losses_are_noticed` 31; keeping `workers`: a silent worker, the 20th crash | Kept |
+| R4 | keeping `workers`: the third kill fails the job, 1 | Kept |
+| R5 | `losses_are_noticed` 31; keeping `silences` 5, `memory` 1 | Kept |
+| R6 | own: 8 pauses of 1.1 s, no recovery. keeping `silences` exited 1 with "the pauses were too long to tell" (load near 490), and was not run again | Kept in the tester's pauses |
+| R7 | `cuts_are_left` 6; own: 3 kinds of cut, each left after 6.3 s | Kept |
+| R8 | test_a_straggler_is_shunned..., 1; 10 moves by speed in the runs, with right answers | Kept |
+| R9 | `available` 25 | Kept |
+| R10 | `leader_steps_aside` 6 (shared with R11) | Kept |
+| R11 | `leader_steps_aside` 6 (shared with R10) | Kept |
+| R12 | keeping `quorum`, 1 | Kept |
+| R13 | `clients_get_answers` 45,399; `jobs_end` 7,912; `nodes_stay_up` 122 | Kept |
+| R14 | `controllers_are_whole` 14,025; `jobs_stay_known` 25,738; own `lone`, 5 wipes | **Broken**: quick_reinstall_founds_a_second_cluster. The known issue of two groups stands. |
+| R15 | `nodes_stay_up` 122; test_storage_errors.py, 6 | Kept |
+| R16 | `right_answers` 21,528; `only_models_fail` 7,546 | Kept |
+| R17 | `resumes_from_last_checkpoint` 239; keeping `damage`; bugs/jobs/second_absence_is_not_awaited | Kept |
+| R18 | own: a sleeper wakes with a wrong clock, 1; keeping `sleeper`, `clocks`, 241 results | Kept |
+| R19 | `stopping_loses_no_work` 12; `draining` 174; `slurm` 7 allocations; `slurm2` 9 checks; test_slurm.py, 4 | Kept, on a mock of Slurm |
+| R20 | `losses_are_noticed` 14 at 40 nodes (41007); own: two of 8 nodes lost together, 8 times | Times kept at 40 nodes. **Not one recovery** on 8 nodes: two in 7 of 8 cases (the extra attempt lasted 0.3 to 0.7 s where that was seen), and 7 when both held the checkpoint. scale.md states it for over 250 nodes, which was not checked. |
+| R21 | `calibrations` 62 | Kept |
+| R22 | own: SIGINT, then SIGKILL, then the same command; 3 tests of test_faults.py | Kept |
+| R23 | `nodes_stay_up` 122 | Kept |
+| D1 | `within_budget` 3,076 (the product's own count); bugs/jobs on budgets | Kept |
+| D2 | `refused_up_front` 76; test_refusals.py, 7 passed, 1 xfailed | Kept. The known issues stand. |
+| D3 | `only_models_fail` 7,546; `bad_machines_are_left` 147; keeping `room` | Kept |
+| D4 | `only_models_fail` 7,546; `saved_stays_saved` 41,726; keeping `room`; bugs/jobs on full disks | Kept |
+| D5 | none: timing means nothing at this load | not checked |
+| D6 | `within_budget` 3,076 | Kept on these jobs. The known issues stand at this commit. |
+| D7 | test_a_result_that_cannot_be_saved_is_refused_before_any_step, 1 | Kept |
+| D8 | `nothing_given_twice` 14,017 | Kept |
+| Q1 | `small_jobs_start` 69 | Kept |
+| Q2 | `stopping_loses_no_work` 12; own: a real job made way after 13 s, through a checkpoint; 21 fairness tests; long_step_on_two_cores | Kept, within "never just swaps": where both jobs ask for all machines, the second still waited after 200 s. bugs/jobs/long_step_never_makes_way (one core) stands for that reason. |
+| Q3 | own: a job whose worker is killed runs again ahead of the next, 2 (in one it got 2 of its 3 cores, which a first check wrongly called a fault); the fairness tests | Kept. A calibration's turn only in those tests. |
+| Q4 | `one_id_for_one_job` 22,775; `cancelling` 582 | Kept |
+| Q5 | `cancelling` 582; `removed_for_good` 5,850 | Kept |
+| Q6 | `probes_of_Q6` 261; bugs/access/quota_ignores_records | Limits hold. **Broken** (mild): an owner is refused her own result, anothers_fresh_run_takes_the_id |
+| Q7 | `draining` 174; `maintenance_ends` 11; own `shrink`: through restarts, 2 | Kept |
+| Q8 | `clients_get_answers` 45,399; `probes_of_Q8` 979 | Kept |
+| X1 | `privacy` 17,138; `probes_of_X1` 90; test_security.py; bugs/access | Kept |
+| X2 | `revoking` 16,603; `probes_of_X2` 515; own: 19 paths on 3 nodes, all 401 | **Broken**: quick_reinstall_founds_a_second_cluster |
+| X3 | own: TLS 1.2 is refused; test_security.py, 10 | Kept |
+| X4 | own: no marked name or text in a kernel's source, rustc's command lines or 4 kernel files; test_security.py; small_files_format_13 | Kept in part: "never decoded in a node" was not checked. |
+| X5 | own: 739 lines of logs and metrics hold no token, key or input value; test_monitoring.py, 3; the link's test | Kept |
+| U1 | `upgrade` 2 seeds, 372 answers; `versions` 18 checks; own `upstorm` 413: 8 rough upgrades and returns, 5,235 answers; test_upgrade.py, 7 | **Broken**: second_upgrade_forgets_results. Also, `upstorm` 411 and 412 stopped where a revocation from before a return voided a working file at the next upgrade (it errs to the safe side); 413 deletes the notes. |
+| U2 | `upgrade` 4 jobs; `upstorm` 413, 8 jobs | Kept |
+| U3 | `versions` 3; test_storage_errors.py | Kept |
+| U4 | `upgrade` 2: a node left on 282d52d does not join | Kept |

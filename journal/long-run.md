@@ -31,3 +31,11 @@ and 132 MiB in the last, and passed the script's limits on memory, as did the wo
 **Its verdict was still a failure,** on open files. In the life of one node they rose from 62 to 482, and in another's from 440 to 779. Both had been given
 more workers, and a node keeps about three files for each. Less those, the median of the busy nodes was 96, 110 and 114 in the three thirds. The rule does not allow for
 a change of placement, and was not changed.
+
+## The same run at 3106f26
+
+A node's files were counted less three for each of its workers, and nothing else was changed. A reviewer who did not make that change found the old rule wrong, and the new
+one at least as quick to catch a leak that was added to the samples. **It passed:** 104 minutes, 85% of them in reverse, 37 faults, 52 recoveries, and the bits of the unbroken run.
+
+The nodes' memory was within the limits, but not flat. The largest held 103 MiB in the first third of the reverse pass and 153 in the last, and the medians of the two
+that lived for 49 minutes rose by 43 and 41 MiB. The cause is unknown: 390 recoveries of a small job added at most 4 MiB.

@@ -18,6 +18,7 @@ This bug is open, and **no fix was tried**: it was found too late to change the 
 A release writes no transcript from which the other could come back. [The fix for shared terms](two-lives-share-a-term.md) cannot tell apart entries that a release has already written.
 That does not explain the third row.
 
-**Test.** It has none. It was shown only with real nodes, in runs that take minutes and depend on elections.
+**Test.** It has none. It was shown only with real nodes, in runs that take minutes and depend on elections. The first two rows need the release's own command.
+Two tests of the third were written and dropped, since neither showed it: a scene of the simulation passed on 200 seeds, and a test on four real nodes passed three times.
 
 **What to do.** [Replace every folder](../../docs/cluster.md#returning-to-a-backup) in a return. No repair is known for ledgers that have been mixed.
