@@ -79,6 +79,11 @@ def test_controllers_go_on_serving_results_and_revoking(node):
 def test_a_node_whose_log_has_no_room_stays_up_and_takes_it_back_later(node):
     disk, admin = on_small_disks(node, 3)[2], {"cluster": "cluster.json"}
     job, numbers = save(0, "cluster.json"), iter(range(10_000))
+
+    def has_all_copies():
+        return ask("verify", job, **admin)["copies"] == 3
+
+    eventually(has_all_copies, "the third copy, which may follow the answer")
     # The node cannot open a folder as its ballast, so it has none.
     (disk / "node.ballast").unlink()
     (disk / "node.ballast").mkdir()
@@ -90,7 +95,8 @@ def test_a_node_whose_log_has_no_room_stays_up_and_takes_it_back_later(node):
 
     eventually(has_no_room, "the log to fill")
     await_up("cluster.json", 3)
-    assert ask("verify", job, **admin)["copies"] == 3
+    # It is still listed as up from before its restart. Its disk has no room for a new copy.
+    eventually(has_all_copies, "the node to serve its copy")
     (disk / "filler").unlink()
     (disk / "node.ballast").rmdir()
 

@@ -73,8 +73,8 @@ def test_an_impossible_job_does_not_queue(busy, desk):
 
 
 def test_a_possible_job_queues_and_a_saved_one_needs_no_budget(busy):
-    # A small job would not queue.
-    large, options = endless(), FRUGAL | {"ranks": 2, "cluster": busy}
+    # A small job would not queue. Compiling kernels could outlast the time for screening a job.
+    large, options = endless(), FRUGAL | {"ranks": 2, "cluster": busy, "interpret": True}
     waiting = eb.submit("coastal", large, **options)
     # A mistaken budget does not harm the job that waits with a right one.
     with pytest.raises(eb.Refused):

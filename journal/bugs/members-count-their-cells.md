@@ -15,6 +15,6 @@ that right model, and with `compare=False` it was wrong.
 in a member that no smaller run changes, and that a prior's share in a loop is refused if Python has folded a weight into the rank count.
 `test_each_member_of_an_ensemble_may_share_out_a_total` and `with_a_weight` show these. Only more patterns would tell them, and each pattern here has broken another case.
 
-A later checker showed more of this kind, with no test of their own. A plain `team.sum(x**2) / team.allreduce(len(x))` is miscounted if a member has one cell a
+A later checker showed more of this kind, some in `test_a_member_may_have_one_cell_on_each_rank`. A plain `team.sum(x**2) / team.allreduce(len(x))` is miscounted if a member has one cell a
 rank, and is refused with three or more teams of a fixed size. With the shared helper, the first of those was right at 3106f26. In every layout that was tried, a
 total that is added on a team's first rank and divided by a plain number was right.

@@ -789,3 +789,15 @@ def test_each_member_of_an_ensemble_may_share_out_a_total(forward, member, compa
     inputs = {"e": np.stack([X, 2 * X, X][: 3 if compare else 2])}
     result = forward(eb.trace(model, inputs, ranks=4, compare=compare), inputs, interpret=True)
     assert result.misfit == pytest.approx(5 * np.mean(X**2), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cells pass for a count of ranks")
+@pytest.mark.parametrize("cells", ["summed", "by_a_helper"])
+def test_a_member_may_have_one_cell_on_each_rank(forward, cells):
+    def model(comm, inputs):
+        team, length = comm.split(comm.rank % 2), [12, 2][comm.rank % 2]
+        x = inputs["x"][length * team.rank // team.size : length * (team.rank + 1) // team.size]
+        eb.add_misfit(team.sum(x**2) / CELLS[cells](team, x))
+
+    result = forward(eb.trace(model, INPUTS, ranks=4, compare=False), INPUTS, interpret=True)
+    assert result.misfit == pytest.approx(np.mean(X[:12] ** 2) + np.mean(X[:2] ** 2), rel=1e-14)
