@@ -18,4 +18,7 @@ then kept its sign. It is one word now.
 
 **Cost.** None.
 
-**No fix for the rest.** With no unit, a zero whose name is unknown reads just as the town in `Water level below Teddington` does.
+**Later.** `Water level below RH2000` kept its sign, since titles had a list of datums of their own. They now use the common one too. Any other abbreviation
+in that place is refused, with a message that allows for both meanings. So `Water level below WWTP` needs another title, though it names a place.
+
+**No fix for the rest.** With no unit, an unknown zero whose name is spelt out reads just as the town in `Water level below Teddington` does.

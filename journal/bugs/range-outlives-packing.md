@@ -11,8 +11,7 @@ range, and let them be missing if the file had them at all, valid or not.
 **Fix.** A value may become NaN only if the file calls it invalid. An unpacked array that has such a value of a packed variable
 with the same range is refused. Each part of a list is made an array before its mask is looked for.
 
-**No fix for the rest.** An array whose coordinates do not name its file either has nothing that shows the packing, and
-flags that arithmetic has moved are no longer the file's. Refusing all floats with a range in
+**No fix for the rest.** An array whose coordinates do not name its file either has nothing that shows the packing. Refusing all floats with a range in
 integers would refuse `{"sst": ds.sst.fillna(0)}`, which is right.
 
 **Wrong guess.** The first fix still took one valid depth that was far from the others for a mark. A second tester showed that it
@@ -22,5 +21,22 @@ missed `ds.fillna(0)`, after which only the coordinates name the file, and a mea
 
 **Cost.** The file is opened again, and the variable is read in parts if the array has values on both sides of the unpacked range. That was not timed.
 
-**Left by the fix.** A third tester showed that joined files keep only the first one's name, so a later file's flags pass. A sum of valid values that
-equals a flag is refused, where it was read before the fix. That is loud, and the bug was silent, so the fix stays.
+**Left by the fix.** A sum of valid values that equals a flag is refused, where it was read before the fix. That is loud, and the bug was silent, so the fix stays.
+
+## After joining or arithmetic
+
+**Seen.** A third tester showed that joined files keep only the first one's name, so a later file's flags passed. So did the flags in
+`ds.sst - 273.15`, and in `ds.ice / 100`, which need not be packed.
+
+**Fix.** `files/flags.py` pairs the array's cells with its file's, by their coordinates. If three or more numbers show that it is the file's values scaled and shifted, apart from one number
+that was put in, that is undone in all its cells. It is refused if one then lies outside the range, and all are numbers that the file could store. Zero and the numbers that were seen to be put in do not count.
+An array that shares no cells with its file is taken as unchanged, if few of its numbers are outside.
+
+**Test.** Those from `test_a_flag_of_a_later_file_does_not_become_a_value` on. That one asked for NaN. It now asks for a refusal, as the others do, since the number may be the user's.
+Seven kinds of file with no flags, in two calendars and after 33 kinds of change, had no new refusal.
+
+**Cost.** Up to a million cells are read again for each array in memory that has a range. For 31 million cells that took no time that could be measured, and 0.8 s more for an anomaly.
+Sixteen million took up to 13 s. A sum or a filled number that passes the range is refused if the shared cells do not show the change.
+
+**No fix for the rest.** A flag that has gone into a mean, or through a curve such as `sqrt`, gives a number that valid values or `where` could have given too.
+With no shared cells, nothing shows what the factor was. A later file's flag of 0 is what `fillna(0)` gives.

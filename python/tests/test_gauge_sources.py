@@ -374,7 +374,10 @@ def test_frames_that_were_joined_keep_their_stations_apart():
         *("Well 7: water level below land surface", "Level below top of dam (m)"),
         *("Water level below NAP", "Water level below weir, from crest (m)"),
         *("Water level below dam, top of wall (m)", "Water level below weir, crest (m)"),
-        pytest.param("Water level below RH2000", marks=pytest.mark.xfail(strict=True)),
+        *("Water level below RH2000", "water level below dvr90", "Level below Belgian TAW"),
+        *("Water level below N2000", "WATER LEVEL BELOW DHHN92", "Water level below LN 1902"),
+        *("Water level below SKN", "Water level below gauge zero", "Level below Normalnull"),
+        pytest.param("Water level below Amsterdams Peil", marks=pytest.mark.xfail(strict=True)),
     ],
 )
 def test_levels_that_count_downwards_need_no_unit_to_show_it(read, title):
@@ -389,6 +392,8 @@ def test_levels_that_count_downwards_need_no_unit_to_show_it(read, title):
         *("Water level below Bonneville Dam, Oregon (m)", "Water level below Teddington"),
         *("The data below are relative to chart datum", "Levels below refer to the local datum"),
         *("Negative values: levels below chart datum", "Stage below Smith Creek, m"),
+        *("Water level below Austin, TX", "Stage below Austin TX", "WATER LEVEL BELOW YORK"),
+        *("Water level below A38 bridge", "Stage below RM 45", "Stage below Ogre Dam, Latvia (m)"),
     ],
 )
 def test_below_may_tell_where_a_gauge_or_its_rows_are(read, title):

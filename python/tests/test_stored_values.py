@@ -499,11 +499,99 @@ def test_a_list_of_variables_of_netcdf4_keeps_their_masks(tmp_path):
         assert_array_equal(Dataset({"v": [file["v"], file["v"]]})["v"], 2 * [[1, NAN]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray names only the first file")
 def test_a_flag_of_a_later_file_does_not_become_a_value(tmp_path):
     files = [write(tmp_path / f"{x}.nc", [5, x], "u1", **ICE) for x in (50, 254)]
     joined = xr.concat([*map(xr.load_dataset, files)], "n")
-    assert np.isnan(Dataset(joined.assign(v=joined.v.fillna(0)))["v"][-1])
+    with pytest.raises(eb.InputError, match=r"such as 2\.54 that may come from flags"):
+        Dataset(joined.assign(v=joined.v.fillna(0)))["v"]
+
+
+KELVIN = {"scale_factor": np.float32(0.01), "add_offset": np.float32(273.15)}
+PRODUCTS = {
+    "ice": ("u1", 254, ICE | {"_FillValue": 255}),
+    "percent": ("u1", 254, {"valid_range": np.uint8([0, 100]), "_FillValue": 255}),
+    "sst": ("i2", 4000, KELVIN | {"valid_range": np.int16([-300, 3500]), "_FillValue": -32768}),
+}
+CHANGES = [
+    ("ice", lambda x: x.fillna(0)),
+    ("ice", lambda x: x.where(x > 0.15, 0)),
+    ("ice", lambda x: x.fillna(0) * 20 + 1),
+    ("ice", lambda x: x.fillna(x.mean())),
+    ("percent", lambda x: x / 100),
+    ("sst", lambda x: x.fillna(0)),
+    ("sst", lambda x: x - 273.15),
+    ("sst", lambda x: (x - 273.15).fillna(0) * 1.8 + 32),
+]
+CUTS = [
+    lambda x: x,
+    lambda x: x.isel(lat=slice(None, 0, -1)).transpose("lon", "time", "lat"),
+    lambda x: x.isel(time=slice(1, None)),
+]
+
+
+def two_files(folder, product, flagged):
+    """Two days in each, joined. The files that are `flagged` have one flag."""
+    dtype, flag, attrs = PRODUCTS[product]
+    parts = []
+    for k in range(2):
+        stored = np.random.default_rng(k).integers(0, 101, (2, 5, 6)).astype(dtype)
+        stored[:, 2, 2] = attrs["_FillValue"]
+        stored[1, 3, 4] = flag if k in flagged else 7
+        time = "time", [0, 1], {"units": f"days since 2024-01-0{1 + 2 * k}"}
+        coords = {"time": time, "lat": np.arange(5.0), "lon": np.arange(6.0)}
+        xr.Dataset({"v": ([*coords], stored, attrs)}, coords).to_netcdf(folder / f"{k}.nc")
+        parts.append(xr.load_dataset(folder / f"{k}.nc"))
+    return xr.concat(parts, "time")
+
+
+@pytest.mark.parametrize(("product", "change"), CHANGES)
+@pytest.mark.parametrize("flagged", [[0], [1]])
+def test_a_flag_is_found_after_joining_and_arithmetic(tmp_path, product, change, flagged):
+    joined = two_files(tmp_path, product, flagged)
+    for part in (cut(joined) for cut in CUTS):
+        for inputs in part.assign(v=change(part.v)), {"v": change(part.v)}:
+            with pytest.raises(eb.InputError, match="valid range"):
+                Dataset(inputs)["v"]
+
+
+def test_a_flag_is_found_in_a_part_that_is_all_from_a_later_file(tmp_path):
+    day = two_files(tmp_path, "ice", [1]).isel(time=3).fillna(0)
+    with pytest.raises(eb.InputError, match="valid range"):
+        Dataset(day)["v"]
+
+
+@pytest.mark.parametrize(
+    ("product", "change"),
+    [*CHANGES, ("ice", lambda x: x * 2), ("ice", lambda x: x.sum("time"))],
+)
+def test_joined_files_with_no_flags_may_be_changed(tmp_path, product, change):
+    joined = two_files(tmp_path, product, [])
+    for part in joined, joined.isel(time=slice(2, None)):
+        changed = change(part.v)
+        assert_array_equal(Dataset({"v": changed})["v"], changed)
+
+
+@pytest.mark.parametrize("change", [lambda x: x.fillna(2), lambda x: x.cumsum("time")])
+@pytest.mark.parametrize(
+    "first", [0, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=eb.InputError))]
+)
+def test_a_value_past_the_range_of_joined_files_need_be_no_flag(tmp_path, change, first):
+    changed = change(two_files(tmp_path, "ice", []).v[first:])
+    assert_array_equal(Dataset({"v": changed})["v"], changed)
+
+
+@pytest.mark.parametrize(("product", "change"), CHANGES)
+def test_flags_that_were_made_nan_first_are_no_matter(tmp_path, product, change):
+    joined = two_files(tmp_path, product, [0, 1])
+    changed = change(joined.v.where(joined.v < joined.v.max()))
+    assert_array_equal(Dataset({"v": changed})["v"], changed)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot be traced back")
+@pytest.mark.parametrize("change", [np.sqrt, lambda x: x.mean("time"), lambda x: x[3] * 20])
+def test_a_flag_is_found_after_any_arithmetic(tmp_path, change):
+    with pytest.raises(eb.InputError):
+        Dataset({"v": change(two_files(tmp_path, "ice", [1]).v)})["v"]
 
 
 @pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it has the very number of a flag")

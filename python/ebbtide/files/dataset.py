@@ -183,7 +183,7 @@ class Dataset:
             given = xarray.DataArray(given)
         if hasattr(given, "coords"):
             numbers = decoded(given.variable)
-            check_range(given, numbers, self._origins(given))
+            check_range(given, numbers, given.coords, self._origins(given))
             given = given.copy(data=numbers.values)
         elif is_masked(given):
             given = np.ma.filled(given.astype(float), np.nan)
@@ -273,7 +273,7 @@ class Dataset:
         if not holds_times(array) and hasattr(array, "dims"):
             numbers = decoded(array)
             if self.path is None:
-                check_range(array, numbers, self._origins(array))
+                check_range(array, numbers, self._coords, self._origins(array))
             return numbers
         if not holds_times(array):
             return array

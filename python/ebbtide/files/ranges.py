@@ -1,28 +1,30 @@
 """A valid range belongs to the numbers of a file, and xarray keeps it when they are changed."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Mapping
 from contextlib import closing, suppress
 from typing import Any
 
 import numpy as np
 
+from ebbtide.files.flags import find_flag
 from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, decoded, is_a_mark, valid_ends
 
 CELLS_AT_ONCE = 2**24
 
 
-def check_range(given: Any, numbers: Any, sources: set[str]) -> None:
+def check_range(given: Any, numbers: Any, coords: Mapping[Any, Any], sources: set[str]) -> None:
     """For a variable in memory: the values that its range has made NaN must be marks, or those that
-    a file calls invalid."""
+    a file calls invalid, and none of those may be left."""
     limits = {key: given.attrs[key] for key in LIMITS if key in given.attrs}
     if not limits or numbers.dtype.kind != "f":
         return
-    was_packed = False
-    if not (given.attrs.keys() | given.encoding.keys()) & {*PACKING}:
-        with closing(_with_limits(sources, limits, is_raw=False)) as stored:
-            for x in (x for x in stored if x.encoding.keys() & {"scale_factor", "add_offset"}):
-                _check_unpacked(numbers.values, limits, x)
+    was_packed, is_packed = False, (given.attrs.keys() | given.encoding.keys()) & {*PACKING}
+    with closing(_with_limits(sources, limits, is_raw=False)) as stored:
+        for x in stored:
+            if not is_packed and x.encoding.keys() & {"scale_factor", "add_offset"}:
+                _check_unpacked(numbers.values, limits, x.variable)
                 was_packed = True
+            _check_changed(numbers, coords, x)
     values = given.values
     dropped = np.unique(values[np.isnan(numbers.values) & (values == values)])
     dropped = dropped[[not is_a_mark(x, dropped.dtype) for x in dropped]]
@@ -30,7 +32,8 @@ def check_range(given: Any, numbers: Any, sources: set[str]) -> None:
         return
     is_raw = any(key in given.attrs for key in (*PACKING, *FILLS))
     with closing(_with_limits(sources, limits, is_raw)) as stored:
-        is_changed = dropped.size and not any(np.isin(dropped, _invalid(x)).all() for x in stored)
+        invalid = (_invalid(x.variable) for x in stored)
+        is_changed = dropped.size and not any(np.isin(dropped, x).all() for x in invalid)
     if is_changed:
         raise ValueError(
             f"it has values outside its valid range, such as {dropped[0]}, that its file does not "
@@ -70,10 +73,23 @@ def _check_unpacked(values: Any, limits: dict[str, Any], stored: Any) -> None:
         )
 
 
+def _check_changed(numbers: Any, coords: Mapping[Any, Any], stored: Any) -> None:
+    flag = None
+    with suppress(OSError, ValueError), np.errstate(all="ignore"):
+        flag = find_flag(numbers, coords, stored)
+    if flag is not None:
+        raise ValueError(
+            f"it has values such as {flag:g} that may come from flags outside its file's valid "
+            "range, and it has been changed so that the range no longer removes them. Make them "
+            "NaN before you change it. If they are values, delete `valid_range`, `valid_min` and "
+            "`valid_max` from its attributes"
+        )
+
+
 def _with_limits(
     sources: set[str], limits: dict[str, Any], is_raw: bool
 ) -> Generator[Any, None, None]:
-    """The variables of some files that have this range."""
+    """The arrays of some files that have this range."""
     import xarray
 
     for source in sources:
@@ -81,9 +97,9 @@ def _with_limits(
             suppress(OSError, ValueError),
             xarray.open_dataset(source, mask_and_scale=not is_raw, **AS_NUMBERS) as file,
         ):
-            for x in file.variables.values():
+            for name, x in file.variables.items():
                 if all(np.array_equal(x.attrs.get(key, ()), end) for key, end in limits.items()):
-                    yield x
+                    yield file[name]
 
 
 def _invalid(stored: Any) -> Any:

@@ -155,9 +155,14 @@ def _as_stored(number: Any, stored: np.dtype[Any], coding: Mapping[str, Any]) ->
     if stored.kind == "f":
         with np.errstate(over="ignore"):
             return np.asarray(number).astype(stored)
+    least, most = storable_ends(stored, coding)
+    return np.asarray(min(max(int(number), least), most)).astype(stored)
+
+
+def storable_ends(stored: np.dtype[Any], coding: Mapping[str, Any]) -> tuple[int, int]:
     kinds = "iu" if "_Unsigned" in coding else stored.kind
     least, most = (np.iinfo(f"{kind}{stored.itemsize}") for kind in (kinds[0], kinds[-1]))
-    return np.asarray(min(max(int(number), least.min), most.max)).astype(stored)
+    return least.min, most.max
 
 
 def _marks(stored: np.dtype[Any], coding: Mapping[str, Any]) -> list[Any]:

@@ -7,6 +7,7 @@ from typing import NamedTuple, NoReturn
 from ebbtide.errors import InputError
 from ebbtide.gauges.words import (
     ANY_LENGTH,
+    DATUM,
     DOUBTFUL,
     FILLER,
     LENGTHS,
@@ -68,14 +69,21 @@ NO_ZEROS += r"( and dam)?( (no\.? ?|#)?\d+\w?)?"
 #: What a level may be measured down from.
 ZEROS = r"datum|casing|surface|ground( level)?|benchmark|(measuring|reference) point|top of \w+"
 ZEROS += r"|crest|sill|deck|mean sea level|msl|mllw|nap|n[ag]vd ?\d*|odn?|cd|tgz|pnp|nhn"
+ZEROS += rf"|(?i:{DATUM})|(zero|reference( level| plane)?|bench mark|(low|high) water|\w+null)\b"
 NO_ZEROS += rf"(, (?!{ZEROS}|top)\w+)?(?=,? ?([(\[]|in ))|are |is "
+LEVEL_BELOW = rf"(?!.*(negative|minus))(.*[,:-] )?{READINGS},? below (the )?"
+UNIT_AT_THE_END = rf"\W*((in )?{ANY_LENGTH}\W*)?"
+#: Unlike a town's name, that of a datum is mostly an abbreviation, and often has a year.
+DOWN_FROM_AN_ABBREVIATION = (
+    rf"(?i:{LEVEL_BELOW})([A-Z]+\d\d+|[A-Z]+[ -](19|20)\d\d|(?<=[a-z] )[A-Z]{{2,5}})"
+    rf"(?i:{UNIT_AT_THE_END})"
+)
 #: A title such as `Water level (m below datum)`. With a number, it would be about the site.
 DOWN_FROM_A_DATUM = (
     rf"((\D*[,:-] |all )?{READINGS}( \w+ed| are| at \D+?)*\W*)?"
     rf"(in )?\W*{ANY_LENGTH}\W+below\b[^:=]*"
     rf"|(\D*[,:-] )?{READINGS},? below (?!{NO_ZEROS})[^:=]*(\bin |[(\[]){ANY_LENGTH}\W*"
-    rf"|(?!.*(negative|minus))(.*[,:-] )?{READINGS},? below (the )?(\w+ )?({ZEROS})"
-    rf"\W*((in )?{ANY_LENGTH}\W*)?"
+    rf"|{LEVEL_BELOW}(\w+ )?({ZEROS}){UNIT_AT_THE_END}"
 )
 SERIAL = r"(?i)\b((LGR|SEN) )?S/N:? *\d+|\bLBL: *[^,)]*"
 
@@ -193,6 +201,11 @@ def doubts_of_note(line: str) -> list[Doubt]:
         cannot_obey(line)
     if re.fullmatch(DOWN_FROM_A_DATUM, spaced(line)):
         cannot_obey(line)
+    if re.fullmatch(DOWN_FROM_AN_ABBREVIATION, line):
+        raise InputError(
+            f"it says `{line}`. If its levels count downwards from that, apply that to its values. "
+            "In any case, take the words out"
+        )
     if says(r"lon|longitudes?", line) and says(
         r"positive (to the |is )?west\w*|west\w* (is |are )?positive|(is|are|in) degrees west"
         r"|east\w* (is |are )?negative",
