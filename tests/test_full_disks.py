@@ -1,6 +1,7 @@
 """Disks that another program has filled to the last byte."""
 
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -97,6 +98,11 @@ def test_a_node_whose_log_has_no_room_stays_up_and_takes_it_back_later(node):
     await_up("cluster.json", 3)
     # It is still listed as up from before its restart. Its disk has no room for a new copy.
     eventually(has_all_copies, "the node to serve its copy")
+    # A node that fails starts again after 2 s.
+    restarts, until = Path("node2.log").read_text().count("node_restarting"), time.monotonic() + 7
+    while time.monotonic() < until:
+        assert has_all_copies()
+    assert Path("node2.log").read_text().count("node_restarting") == restarts
     (disk / "filler").unlink()
     (disk / "node.ballast").rmdir()
 

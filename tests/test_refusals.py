@@ -27,6 +27,12 @@ def busy(tmp_path_factory):
         eventually(lambda: ebbtide("machines", cluster=folder).returncode == 0, "the node")
         done = eb.submit("coastal", coastal(seed=40), ranks=2, cluster=folder)
         done.wait(progress=False)
+        # Compiling the large program could outlast the time for screening a job, so it is kept now.
+        other = endless()
+        other["log_drag"] += 0.1
+        first = eb.submit("coastal", other, ranks=2, cluster=folder, **FRUGAL)
+        eventually(lambda: first.status().forward_steps, "the program to be compiled")
+        first.cancel()
         hog = eb.submit("coastal", endless(), ranks=1, cluster=folder, **FRUGAL)
         eventually(lambda: hog.status().forward_steps, "the job to run")
         yield folder
@@ -73,8 +79,8 @@ def test_an_impossible_job_does_not_queue(busy, desk):
 
 
 def test_a_possible_job_queues_and_a_saved_one_needs_no_budget(busy):
-    # A small job would not queue. Compiling kernels could outlast the time for screening a job.
-    large, options = endless(), FRUGAL | {"ranks": 2, "cluster": busy, "interpret": True}
+    # A small job would not queue.
+    large, options = endless(), FRUGAL | {"ranks": 2, "cluster": busy}
     waiting = eb.submit("coastal", large, **options)
     # A mistaken budget does not harm the job that waits with a right one.
     with pytest.raises(eb.Refused):
