@@ -7,9 +7,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 from browser import link
+from by_hand import await_up, free_address
 from cases import FRUGAL, coastal, endless
 from faults import Cluster
-from harness import MODELS, ask, eventually, finish, parsed, start
+from harness import MODELS, ask, ebbtide, eventually, finish, parsed, start
 from test_page import get
 
 RING = {"ranks": 2, "wrt": "x", "interpret": True}
@@ -101,3 +102,32 @@ def test_a_leader_with_a_slow_disk_steps_aside(frail, desk):
     eventually(lambda: cluster.leader() is not slow, "another leader")
     logs = "".join((node.dir / "node.log").read_text() for node in cluster.nodes.values())
     assert (logs.count("stepping_aside"), logs.count("machine_down")) == (1, 0)
+
+
+@pytest.mark.parametrize("how", ["killed", "stopped", "drained"])
+def test_a_job_waits_for_the_only_machine_that_has_its_memory(node, desk, how):
+    small, large, admin = free_address(), free_address(), {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=small).returncode == 0
+    node("small", small, memory="64KiB", **admin)
+    process = node("large", large, memory="1GiB", **admin)
+    await_up("cluster.json", 2)
+    options = FRUGAL | admin | {"ranks": 1, "interpret": True}
+    job = ask("submit", "coastal", desk.save(endless()), **options)["job"]
+
+    def status():
+        status = ask("status", job, **admin)
+        assert status["stage"] != "failed", status
+        return status
+
+    eventually(lambda: status()["forward_steps"], "the job to run")
+    if how == "drained":
+        ask("drain", large, **admin)
+    else:
+        process.kill() if how == "killed" else process.terminate()
+        process.wait()
+    eventually(lambda: status()["recoveries"] > 3, "the small machine to be tried")
+    if how == "drained":
+        ask("drain", large, undo=True, **admin)
+    else:
+        node("large", large, memory="1GiB", **admin)
+    eventually(lambda: status()["stage"] == "forward", "the job to go on")

@@ -213,7 +213,7 @@ pub struct Allocation {
     /// The sweeps' times in earlier epochs, as far as their last checkpoints.
     pub earlier: Spent,
     pub impatient: bool,
-    /// Whether an idle cluster would give it more.
+    /// Whether an idle cluster, with all its machines, would give it more.
     pub is_shrunk: bool,
     /// How often the job has shunned a machine or a link.
     pub blames: usize,

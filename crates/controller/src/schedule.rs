@@ -5,7 +5,7 @@ use super::experience::{Conditions, Experience};
 use super::failure_detector::FailureDetector;
 use super::ledger::{Boot, Cause, Command, Job, Ledger, Member, Report, Setback, Stamp, State};
 use super::losses::is_timing_an_absence;
-use super::placement::{Offer, Placing, take, usual_round_trip};
+use super::placement::{Offer, Placing, take, total, usual_round_trip};
 use super::queue::{Queue, is_small};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus};
@@ -27,6 +27,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 #[derive(Default)]
 pub struct SoftState {
     pub term: Option<Vote>,
+    pub has_shared_disk: bool,
     pub detector: FailureDetector,
     pub clock: super::clock::Clock,
     leaving: BTreeSet<Boot>,
@@ -297,13 +298,34 @@ impl SoftState {
                 return Vec::new();
             }
         }
+        let chosen = self.queue.choose(self.detector.now, ledger, ready, offers);
         let begin = |(job, Placing { seats, is_shrunk })| Command::Begin {
             job,
             seats,
             impatient: impatient.contains(&job),
-            is_shrunk: is_shrunk || has_sick,
+            is_shrunk: is_shrunk || has_sick || self.misses_a_machine(ledger, &ledger.jobs[&job]),
         };
-        self.queue.choose(self.detector.now, ledger, ready, offers).into_iter().map(begin).collect()
+        chosen.into_iter().map(begin).collect()
+    }
+
+    /// Whether a job that starts again does so without a machine that it may have later. Its lead
+    /// could not tell, since the machine may be back by the time that the job is planned.
+    fn misses_a_machine(&self, ledger: &Ledger, job: &Job) -> bool {
+        let is_displaced = job.shortages().count() < job.setbacks.len();
+        let has_run = is_displaced || !job.checkpoints.is_empty();
+        let is_missed = |member: &Member| match member.down_since {
+            // A shared folder's nodes never come back, so only a job that has had them hopes for their like.
+            Some(_) => has_run || !self.has_shared_disk,
+            // A drain may be for good, so it holds up only a job that the others are too small for.
+            None if ledger.is_drained(member) => {
+                let others = ledger.up().filter(|member| !ledger.is_drained(member));
+                let bytes = total(others.map(|member| &member.capacity)).1;
+                let may_suffice = |least| (1..=bytes).contains(&least);
+                is_displaced || (has_run && !job.shortages().all(may_suffice))
+            }
+            None => !self.is_fit(member.boot),
+        };
+        job.epochs > 0 && ledger.members.values().any(is_missed)
     }
 
     /// What is free, in the order of the machines' boots.
@@ -368,6 +390,7 @@ impl Controller {
                 soft_state.detector.now += Ticks::from(ticked);
                 soft_state.detector.predecessor = predecessor;
                 soft_state.detector.needs_opinions = self.voters > 1;
+                soft_state.has_shared_disk = self.node.has_shared_disk();
                 METRICS.deciding.observe_closure_duration(|| soft_state.decide(&ledger))
             };
             // What was refused, or lost with the lead, is decided again.

@@ -263,12 +263,7 @@ impl Lead {
             let member = known.roster.members.iter().find(|member| member.boot == seat.boot);
             member.is_some_and(|member| seat.share.memory_bytes < member.capacity.memory_bytes)
         };
-        let some_are_down = known.roster.members.iter().any(|member| member.down_since.is_some());
-        let Allocation { is_shrunk, seats, recoveries, resume, causes, .. } = &self.allocation;
-        // A shared folder's nodes never come back, so only a job that has had them hopes for their like.
-        let is_displaced = causes.iter().any(|cause| !matches!(cause, Cause::Shortage { .. }));
-        let hopes = !self.node.shared_disk || !resume.is_empty() || is_displaced;
-        *is_shrunk || seats.iter().any(is_shared) || (*recoveries > 0 && some_are_down && hopes)
+        self.allocation.is_shrunk || self.allocation.seats.iter().any(is_shared)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What `docs/queue.md` promises of turns, sizes and refusals.
 
-use super::lab::{Lab, job};
+use super::lab::{GIB, Lab, job};
 use crate::ledger::*;
 use ebbtide_comm::testing::Dice;
 use ebbtide_protocol::*;
@@ -342,4 +342,34 @@ fn a_job_that_no_disk_has_room_for_fails_after_half_an_hour() {
     }
     assert!(matches!(lab.ledger.jobs[&id].state, State::Failed(Error::Full(_))));
     assert!((1800..1810).contains(&lab.now));
+}
+
+#[test]
+fn a_lack_of_memory_is_not_final_for_a_job_that_was_placed_without_a_machine() {
+    let drain = |undo| Change::Drain { address: "2".into(), undo };
+    for is_drained in [false, true] {
+        let mut lab = Lab::new(1, 1);
+        lab.add_machine(2, 8);
+        let id = lab.submit("ada", job(1, 16), 1e9);
+        let may_wait = |lab: &mut Lab| {
+            while lab.ledger.jobs[&id].epoch().is_none() {
+                lab.tick();
+            }
+            lab.ledger.jobs[&id].epoch().unwrap().is_shrunk
+        };
+        assert!(!may_wait(&mut lab));
+        match is_drained {
+            true => lab.change("admin", drain(false)).unwrap(),
+            false => _ = lab.apply(Command::Down(2)).unwrap(),
+        }
+        lab.tick();
+        assert!(may_wait(&mut lab));
+
+        match is_drained {
+            true => lab.change("admin", drain(true)).unwrap(),
+            false => lab.add_machine(2, 8),
+        }
+        lab.interrupt(id, Cause::Shortage { least_bytes: 16 * GIB });
+        assert!(!may_wait(&mut lab));
+    }
 }
