@@ -175,6 +175,18 @@ def test_a_copy_of_a_lone_controller_leaves_the_real_cluster_alone(node):
     save(1, "cluster.json")
 
 
+def test_a_copy_of_a_shared_folder_leaves_the_real_cluster_alone(node):
+    real = node("real", address := free_address())
+    await_up("real", 1)
+    job = save(0, "real")
+    kill(real)
+    shutil.copytree("real", "copy")
+    node("real", address)
+    await_up("real", 1)
+    ask("remove", job, dir="copy")
+    ask("result", job, out="again.npz", cluster="real")
+
+
 def test_a_cluster_that_is_wiped_whole_is_founded_again(node):
     addresses = [free_address() for _ in range(4)]
     assert ebbtide("init", "cluster.json", controllers=",".join(addresses[:3])).returncode == 0

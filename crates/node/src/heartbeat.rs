@@ -208,6 +208,10 @@ impl Node {
     }
 
     async fn find_leader(&self, slack: u32) -> Result<String> {
+        if self.shared_disk {
+            // The folder names its controller. An earlier one's address may lead a copy's original.
+            return self.first_to_lead(self.founders.iter().cloned().collect(), slack).await;
+        }
         let record = self.acquainted_record();
         let mut usual: BTreeSet<_> =
             record.controllers.iter().chain(&self.founders).cloned().collect();
@@ -223,7 +227,7 @@ impl Node {
         let heard = self.known.borrow().heard;
         let is_recent =
             heard.is_some_and(|heard| heard.elapsed() < ELECTION_PATIENCE * (slack - 1));
-        if (self.voters == 1 && record.committed.is_some()) || self.shared_disk || is_recent {
+        if (self.voters == 1 && record.committed.is_some()) || is_recent {
             return self.first_to_lead(usual, slack).await;
         }
         let searches: [futures::future::BoxFuture<_>; 2] =
