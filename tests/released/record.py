@@ -93,6 +93,15 @@ def cluster():
     return {"addresses": ADDRESSES, "saved": saved, **ended, **unfinished}
 
 
+def pack(file):
+    def kept(entry):
+        entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+        return None if Path(entry.name).name in UNKEPT else entry
+
+    with tarfile.open(file, "w:gz") as archive:
+        archive.add(".", filter=kept)
+
+
 def main(folder):
     with tempfile.TemporaryDirectory() as work, chdir(work):
         shutil.copy(Path(__file__).with_name("models.py"), ".")
@@ -104,13 +113,7 @@ def main(folder):
         shutil.rmtree("apart")
         for name in ("out.npz", "other.npz", "models.py"):
             Path(name).unlink()
-
-        def kept(entry):
-            entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
-            return None if Path(entry.name).name in UNKEPT else entry
-
-        with tarfile.open(folder / "stored.tar.gz", "w:gz") as archive:
-            archive.add(".", filter=kept)
+        pack(folder / "stored.tar.gz")
     (folder / "facts.json").write_text(json.dumps(facts, indent=1) + "\n")
 
 

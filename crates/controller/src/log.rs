@@ -322,13 +322,29 @@ impl Log {
 
     /// The ledger with all these entries, though the last may be yet to be committed.
     pub fn replay(&self) -> ebbtide_protocol::Result<Ledger> {
+        self.replay_before(u64::MAX)
+    }
+
+    /// The ledger with only its snapshot, and the entries that must have come before `committed`.
+    pub(super) fn replay_committed(
+        &self,
+        committed: Option<LogId>,
+    ) -> ebbtide_protocol::Result<Ledger> {
+        let is_sure =
+            |id: &LogId| committed.is_some_and(|c| c.leader_id == id.leader_id && c >= *id);
+        let last = self.memory().entries.values().map(|entry| entry.log_id).rfind(is_sure);
+        self.replay_before(last.map_or(0, |last| last.index + 1))
+    }
+
+    fn replay_before(&self, end: u64) -> ebbtide_protocol::Result<Ledger> {
         let (image, entries) = {
             let memory = self.memory();
             (memory.image.clone(), memory.entries.clone())
         };
         let mut ledger = image.as_ref().map_or(Ok(Ledger::default()), Image::ledger)?;
         let first = image.and_then(|image| image.applied()).map_or(0, |last| last.index + 1);
-        for (index, entry) in entries.into_iter().filter(|&(index, _)| index >= first) {
+        for (index, entry) in entries.into_iter().filter(|(index, _)| (first..end).contains(index))
+        {
             if let EntryPayload::Normal(proposal) = entry.payload {
                 _ = proposal.apply(index, &mut ledger);
             }

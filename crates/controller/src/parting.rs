@@ -4,12 +4,20 @@
 //! then has two entries for one index, and cannot take back one that has been applied. So a
 //! controller that has applied what its leader lacks takes that leader's whole log, and starts
 //! again. Either life may win the election. What the other knew comes back from the transcript.
+//!
+//! A release has written no transcript, and its lives share their terms. So those are told apart by
+//! their [`Descent`] before Raft starts, and the one that makes way first writes a transcript itself.
 
+use super::ledger::{Command, DURABLE_COPIES, Descent};
 use super::log::Whole;
-use super::raft::{LogId, Vote};
-use super::{Controller, Message, Raft};
-use ebbtide_protocol::{Error, Result};
+use super::raft::{LogId, Proposal, Vote};
+use super::transcript::Piece;
+use super::{ClusterRecord, Controller, Message, Raft, Survey, survey};
+use ebbtide_protocol::timeouts::SURVEY_INTERVAL;
+use ebbtide_protocol::{Error, Result, stored};
+use ebbtide_store::{Copies, Group, blocking};
 use openraft::async_runtime::WatchReceiver;
+use tokio::time::sleep;
 
 /// Two lives of a log take the same term about once in so many times.
 const TERMS_A_SECOND: u64 = 1 << 24;
@@ -28,6 +36,51 @@ pub fn parted() -> Error {
 }
 
 impl Controller {
+    /// That of its committed entries.
+    pub fn descent(&self) -> Option<Descent> {
+        let ledger = self.ledger.borrow();
+        if ledger.is_upgraded() { ledger.descent() } else { self.first_descent.clone() }
+    }
+
+    /// Waits until no controller that answers has a log of another life. Fails once it has given up
+    /// its own for that of a majority.
+    pub(super) async fn survey_of_one_life(
+        &self,
+        record: impl Fn() -> ClusterRecord,
+    ) -> Result<Survey> {
+        let mut told = String::new();
+        loop {
+            let survey = survey(&*self.node, &record).await;
+            let Some(own) = &self.first_descent else { return Ok(survey) };
+            if survey.can_do_without(own) {
+                self.transcribe_log().await?;
+                return Err(self.apply_remedy(Remedy::Renew));
+            }
+            let others = Vec::from_iter(survey.parted_from(own).into_keys()).join(", ");
+            if others.is_empty() {
+                return Ok(survey);
+            }
+            if others != told {
+                let reason = "their logs and this one have gone on apart from one backup, so it \
+                              waits until most controllers are found to have the same life";
+                tracing::warn!(event = "controllers_of_another_life", controllers = others, reason);
+                told = others;
+            }
+            sleep(10 * SURVEY_INTERVAL).await;
+        }
+    }
+
+    /// In an era of its own, which no leader knows until it has taken the transcript in.
+    async fn transcribe_log(&self) -> Result<()> {
+        let (mut ledger, era) = (blocking(|| self.log.replay())?, self.node.random().max(1));
+        let mark = Proposal { stamp: 0, command: Command::Mark, by: None, era: Some(era) };
+        mark.apply(0, &mut ledger)?;
+        let (group, stamp) = (Group::log(era, ledger.stamp), ledger.stamp);
+        let piece = blocking(|| stored::encode(&Piece::Ledger(ledger.into())));
+        let copies = Copies { required: 1, wanted: DURABLE_COPIES };
+        Ok(self.node.store().append(group, stamp, piece, copies).await?)
+    }
+
     /// One that no forgotten life of this log has used, so that the two lives' entries can be told
     /// apart. The date only favours the later life, whose jobs then need not be interrupted.
     pub(super) fn unused_term(&self, known: Option<Vote>) -> Vote {
@@ -94,8 +147,12 @@ impl Controller {
     }
 
     pub(super) async fn give_up_log(&self, raft: &Raft, remedy: Remedy) -> Error {
-        tracing::error!(event = "raft_log_put_aside", reason = "it has parted from the leader's");
         _ = raft.shutdown().await;
+        self.apply_remedy(remedy)
+    }
+
+    fn apply_remedy(&self, remedy: Remedy) -> Error {
+        tracing::error!(event = "raft_log_put_aside", reason = "it has parted from the leader's");
         let done = match remedy {
             Remedy::Replace(whole) if self.has_outvoted(whole.vote) => Ok(()),
             Remedy::Replace(whole) => self.log.replace(*whole),

@@ -171,7 +171,9 @@ impl Node {
                 shared_disk,
             };
             Self {
-                controller: log.map(|log| Controller::new(log, Arc::new(calls.clone()), voters)),
+                controller: log.map(|log| {
+                    Controller::new(log, Arc::new(calls.clone()), voters, record.committed)
+                }),
                 store: Store::new(Arc::new(calls.clone()), address.clone()),
                 shelf,
                 transcripts,
@@ -274,6 +276,7 @@ impl Node {
                     vote: log.and_then(Log::vote),
                     last_entry: log.and_then(Log::last),
                     record: self.record(),
+                    descent: self.controller.as_ref().and_then(Controller::descent),
                 }))
             }
             Request::Greet(greeting) => Ok(wire::encode(&self.hear_greeting(greeting))),

@@ -1,5 +1,7 @@
 //! The disks that the first release left, in `tests/released`, under this build.
 
+mod lives;
+
 use crate::chance;
 use crate::disk::Disk;
 use crate::faults::Storm;
@@ -17,12 +19,17 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
+use tempfile::TempDir;
 
-const RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/0.1.0");
+const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
 
-pub const SCENES: [(&str, fn()); 2] = [
+pub const SCENES: [(&str, fn()); 6] = [
     ("upgrade", an_upgrade_amid_faults_loses_nothing),
     ("downgrade", a_newer_releases_disk_is_left_alone),
+    ("missed return", lives::a_controller_that_missed_a_return_undoes_nothing),
+    ("late life", lives::a_disk_of_the_life_that_was_given_up_comes_back_later),
+    ("tied lives", lives::one_controller_of_each_life_waits_for_the_third),
+    ("one life", lives::one_that_is_only_behind_still_makes_a_majority),
 ];
 
 fn an_upgrade_amid_faults_loses_nothing() {
@@ -80,22 +87,35 @@ fn a_newer_releases_disk_is_left_alone() {
 }
 
 fn released() -> (Storm, User, Value) {
-    let mut facts: Value =
-        serde_json::from_slice(&fs::read(format!("{RELEASE}/facts.json")).unwrap()).unwrap();
+    let (folder, mut facts) = unpack("0.1.0/stored.tar.gz", "0.1.0/facts.json");
     let facts = facts["cluster"].take();
-    ADDRESSES.set(serde_json::from_value(facts["addresses"].clone()).unwrap());
+    let (storm, user) = at_the_addresses_of(&facts);
+    for (index, disk) in user.disks.iter().enumerate() {
+        load(&folder.path().join(format!("node{index}")), disk);
+    }
+    (storm, user, facts)
+}
+
+fn unpack(archive: &str, facts: &str) -> (TempDir, Value) {
+    let facts = serde_json::from_slice(&fs::read(format!("{RELEASES}/{facts}")).unwrap()).unwrap();
     let folder =
         tempfile::Builder::new().prefix(&std::process::id().to_string()).tempdir().unwrap();
     let mut tar = Command::new("tar");
-    tar.args(["-xzf", &format!("{RELEASE}/stored.tar.gz"), "-C"]).arg(folder.path());
+    tar.args(["-xzf", &format!("{RELEASES}/{archive}"), "-C"]).arg(folder.path());
     assert!(tar.status().unwrap().success());
+    (folder, facts)
+}
+
+fn at_the_addresses_of(facts: &Value) -> (Storm, User) {
+    ADDRESSES.set(serde_json::from_value(facts["addresses"].clone()).unwrap());
     let (storm, user) = Storm::new(3, 3, None);
-    for (index, disk) in user.disks.iter().enumerate() {
-        let node = folder.path().join(format!("node{index}"));
-        disk.state().contents.set_log(fs::read(node.join("raft.redb")).unwrap());
-        copy(&node.join("store"), "", disk);
-    }
-    (storm, User { name: "ada", ..user }, facts)
+    (storm, User { name: "ada", ..user })
+}
+
+fn load(node: &Path, disk: &Disk) {
+    disk.state().contents = Default::default();
+    disk.state().contents.set_log(fs::read(node.join("raft.redb")).unwrap());
+    copy(&node.join("store"), "", disk);
 }
 
 fn copy(folder: &Path, prefix: &str, disk: &Disk) {

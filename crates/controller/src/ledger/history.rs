@@ -3,14 +3,14 @@
 //! A ledger that is lost, or goes back with an old disk, uses stamps a second time. So each leader
 //! draws an *era*, and a change is named by its era and its stamp.
 
-use super::{Applied, Command, Ledger, Report, Stamp};
+use super::{Applied, Command, Descent, Ledger, Report, Stamp};
 use ebbtide_protocol::{Change, JobId, Result, limits};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 pub type Era = u64;
 /// That of all which the first two releases did.
-const RELEASED: Era = 0;
+pub(super) const RELEASED: Era = 0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Moment {
@@ -49,6 +49,7 @@ pub struct History {
     pub(super) eras: BTreeMap<Era, Stamp>,
     /// After this stamp a release has had two lives, which both went into this ledger.
     pub(super) fork: Option<Stamp>,
+    pub(super) descent: Option<Descent>,
     pub(super) subjects: BTreeMap<Subject, Moment>,
     /// The epochs of unfinished jobs. Each may have stored a result, and died before it could tell.
     pub(super) epochs: BTreeMap<JobId, Vec<Stamp>>,
@@ -122,14 +123,23 @@ impl Ledger {
         old.into_iter().filter(|_| old[0] != old[1]).chain([new]).flatten().min()
     }
 
-    /// Whether the shorter life of the release has taken a job since the `fork`. One that has not
-    /// is a backup that was merely started, whose rules and jobs are all the older.
-    pub(super) fn were_both_used(&self, other: &Self, fork: Stamp) -> bool {
-        let shorter = std::cmp::min_by_key(self, other, |ledger| ledger.end_of(RELEASED));
-        let end = shorter.end_of(RELEASED);
-        let jobs = shorter.jobs.values().map(|job| job.submitted);
-        let mut all = jobs.chain(shorter.saved.values().map(|receipt| receipt.submitted));
-        self.end_of(RELEASED) != other.end_of(RELEASED) && all.any(|at| fork < at && at <= end)
+    /// Whether a release has taken a job in it since that stamp.
+    pub(super) fn has_released_job(&self, since: Stamp) -> bool {
+        let jobs = self.jobs.values().map(|job| job.submitted);
+        let mut all = jobs.chain(self.saved.values().map(|receipt| receipt.submitted));
+        all.any(|at| since < at && at <= self.end_of(RELEASED))
+    }
+
+    /// Whether a release has run it past the last stamp that it shares with another ledger, and it
+    /// cannot be shown to have only idled since.
+    ///
+    /// A release dates no rule, but it notes the number of every user's change. A merger mixes those
+    /// numbers up, and sets the stamp of the rules.
+    pub(super) fn has_own_life(&self, other: &Self, fork: Option<Stamp>) -> bool {
+        let shared = fork.unwrap_or(other.end_of(RELEASED));
+        let has_changed = self.results.rules_stamp > shared
+            || self.done.back().is_some_and(|last| !other.done.contains(last));
+        self.end_of(RELEASED) > shared && (has_changed || self.has_released_job(shared))
     }
 
     /// Whether it knows a moment of another ledger, from which it has this `fork`.
@@ -183,6 +193,7 @@ impl Ledger {
         apply: impl FnOnce(&mut Self, Command) -> Result<Applied>,
     ) -> Result<Applied> {
         let Some(era) = era else { return apply(self, command) };
+        self.settle_descent();
         self.history.changed = self.last_change();
         self.history.eras.entry(RELEASED).or_insert(self.stamp);
         (self.history.era, self.history.index) = (era, index);

@@ -3,7 +3,7 @@
 //! One rule holds throughout. What one has and the other lacks was dropped if the other knows the
 //! moment at which it was made, and is news if not. The leader works this out, and logs the outcome.
 
-use super::history::{Moment, Subject};
+use super::history::{Moment, RELEASED, Subject};
 use super::leaps::Gap;
 use super::{Cause, Claim, Job, Ledger, Member, Owners, Page, Receipt, Setback, Stamp};
 use ebbtide_protocol::{Allowance, Error, JobId, Result};
@@ -26,8 +26,11 @@ pub struct Merger<'a> {
     /// Whether theirs knows all that ours does and has run as long, so that no page need be read.
     is_behind: bool,
     fork: Option<Stamp>,
-    /// The same for rules and jobs, which a release does not date.
-    fork_of_rules: Option<Stamp>,
+    /// The same for jobs, which a release does not date. The longer life's hold, unless the shorter
+    /// has taken one.
+    fork_of_jobs: Option<Stamp>,
+    /// Whether a release may have done in ours what theirs does not know, and the reverse.
+    has_own_life: [bool; 2],
     /// The first stamp of the ledger that is behind in stamps at which it may have news for the other.
     first_news: Stamp,
     merged: Ledger,
@@ -79,9 +82,22 @@ impl<'a> Merger<'a> {
             *known = until.max(*known);
         }
         let (first_news, taken) = (Stamp::MAX, BTreeSet::new());
-        let fork_of_rules = fork.filter(|&fork| ours.were_both_used(theirs, fork));
-        let mut this =
-            Self { ours, theirs, is_behind, fork, fork_of_rules, first_news, merged, taken };
+        // With the same end, one has taken in the other's life already.
+        let new_fork = fork.filter(|_| ours.end_of(RELEASED) != theirs.end_of(RELEASED));
+        let shorter = std::cmp::min_by_key(ours, theirs, |ledger| ledger.end_of(RELEASED));
+        let fork_of_jobs = new_fork.filter(|&fork| shorter.has_released_job(fork));
+        let has_own_life = [ours.has_own_life(theirs, fork), theirs.has_own_life(ours, new_fork)];
+        let mut this = Self {
+            ours,
+            theirs,
+            is_behind,
+            fork,
+            fork_of_jobs,
+            has_own_life,
+            first_news,
+            merged,
+            taken,
+        };
         if is_behind {
             this.taken.extend(theirs.jobs.keys());
         } else {
@@ -192,9 +208,17 @@ impl<'a> Merger<'a> {
     }
 
     fn newer(&self, subject: &Subject) -> Newer {
-        let fork = if matches!(subject, Subject::Page(_)) { self.fork } else { self.fork_of_rules };
-        let is_news = |of: &Ledger, to: &Ledger| !to.knows_despite(fork, of.moment_of(subject));
-        match (is_news(self.ours, self.theirs), is_news(self.theirs, self.ours)) {
+        let sides = [self.ours, self.theirs];
+        let is_news = |side: usize| {
+            let (moment, other) = (sides[side].moment_of(subject), sides[1 - side]);
+            match subject {
+                Subject::Page(_) => !other.knows_despite(self.fork, moment),
+                Subject::Job(_) => !other.knows_despite(self.fork_of_jobs, moment),
+                _ if moment.era == RELEASED => self.has_own_life[side],
+                _ => !other.knows(moment),
+            }
+        };
+        match (is_news(0), is_news(1)) {
             (true, true) => Newer::Both,
             (true, false) => Newer::Ours,
             (false, true) => Newer::Theirs,
@@ -271,7 +295,7 @@ impl<'a> Merger<'a> {
         let (ours, theirs) = (self.ours, self.theirs);
         self.merged.jobs.retain(|&id, _| {
             theirs.jobs.contains_key(&id)
-                || !theirs.knows_despite(self.fork_of_rules, ours.moment_of(&Subject::Job(id)))
+                || !theirs.knows_despite(self.fork_of_jobs, ours.moment_of(&Subject::Job(id)))
         });
         for (&id, other) in &theirs.jobs {
             let newer = self.settle(Subject::Job(id));
@@ -313,8 +337,12 @@ impl<'a> Merger<'a> {
     ) -> Option<Receipt> {
         let sides = [(self.ours, words[0]), (self.theirs, words[1])];
         let fork = self.fork;
+        // Theirs may be a life that a return to a backup has given up, with all that it removed.
+        let is_regained = self.has_own_life[0] && words[0].flatten().is_some();
         let stands = |user: &String, claim: &Claim| {
-            sides.iter().all(|(ledger, word)| {
+            let is_ours = words[0].flatten().is_some_and(|r| r.owners.get(user) == Some(claim));
+            let judges = if is_regained && is_ours { &sides[..1] } else { &sides[..] };
+            judges.iter().all(|(ledger, word)| {
                 let held = word.map(|receipt| receipt.and_then(|r| r.owners.get(user)));
                 match held {
                     Some(Some(own)) if own.moment() == claim.moment() => {
@@ -340,7 +368,12 @@ impl<'a> Merger<'a> {
                 let mut claim = claim.clone();
                 claim.kept_from = claim.kept_from.filter(|_| is_dated);
                 owners.entry(user.clone()).or_insert(claim);
-                if !self.merged.results.buried.contains_key(&receipt.result.group.lease) {
+                let burier = if is_regained && std::ptr::eq(ledger, self.ours) {
+                    ledger
+                } else {
+                    &self.merged
+                };
+                if !burier.results.buried.contains_key(&receipt.result.group.lease) {
                     first.get_or_insert((ledger, receipt));
                 }
             }

@@ -228,7 +228,6 @@ fn a_removal_since_a_return_holds_against_the_first_upgrade() {
 }
 
 #[test]
-#[should_panic = "an older limit is back"]
 fn a_limit_since_a_return_holds_against_the_first_upgrade() {
     let (mut lab, _) = with_a_result();
     lab.allow("ada", Allowance { jobs: Some(1), ..Allowance::default() });
@@ -267,7 +266,6 @@ fn is_shared_and_deleted(mut ledger: Ledger, id: JobId) -> [bool; 2] {
 }
 
 #[test]
-#[should_panic = "the old rules are back"]
 fn an_ended_share_and_retention_stay_so_through_a_second_upgrade() {
     let (mut ours, id) = with_a_share_and_a_retention();
     let mut abandoned = ours.clone();
@@ -281,7 +279,6 @@ fn an_ended_share_and_retention_stay_so_through_a_second_upgrade() {
 }
 
 #[test]
-#[should_panic = "the old rules are back"]
 fn a_backup_that_idles_on_a_release_deletes_no_later_result() {
     let (mut backup, _) = with_a_share_and_a_retention();
     let mut live = backup.clone();
@@ -296,7 +293,6 @@ fn a_backup_that_idles_on_a_release_deletes_no_later_result() {
 }
 
 #[test]
-#[should_panic = "the old rules are back"]
 fn a_backup_from_just_before_an_upgrade_undoes_no_rule_if_a_release_starts_it() {
     let (mut lab, _) = with_a_result();
     let jobs = |jobs| Allowance { jobs: Some(jobs), ..Allowance::default() };
@@ -314,4 +310,50 @@ fn a_backup_from_just_before_an_upgrade_undoes_no_rule_if_a_release_starts_it() 
     assert_eq!(merged(backup.clone()), (true, 2));
     start_a_release(&mut backup, 2, 1);
     assert_eq!(merged(backup), (true, 2), "the old rules are back");
+}
+
+/// As a release carries out a user's request, which always has a number.
+fn request(ledger: &mut Ledger, user: &str, change: Change) {
+    ledger.apply(0, Command::Change(user.into(), change, Some(ledger.stamp))).unwrap();
+}
+
+#[test]
+fn a_share_that_one_life_has_ended_stays_so_whichever_has_run_for_longer() {
+    for (is_ended_in_ours, runs_s) in [(true, 1), (true, 100), (false, 1), (false, 100)] {
+        let (mut ended, _) = with_a_share_and_a_retention();
+        let mut other = ended.clone();
+        start_a_release(&mut ended, 2, runs_s);
+        request(&mut ended, "ada", Change::Share { with: "bob".into(), access: None });
+        start_a_release(&mut other, 3, 10);
+        request(&mut other, "ada", Change::Share { with: "cy".into(), access: None });
+        let (mut ours, mut theirs) = if is_ended_in_ours { (ended, other) } else { (other, ended) };
+        commit(&mut theirs, 2, 0, Command::Mark);
+        take_in(&mut ours, &theirs);
+        assert!(!ours.allows("ada", "bob", Access::Read));
+    }
+}
+
+#[test]
+fn a_result_that_a_return_has_regained_outlasts_the_second_upgrade() {
+    for has_gone_on in [false, true] {
+        let (Lab { ledger: mut ours, .. }, job) = with_a_result();
+        start_a_release(&mut ours, 1, 1);
+        let mut theirs = ours.clone();
+        has_gone_on.then(|| start_a_release(&mut theirs, 2, 100));
+        let removal = Change::Remove { job, saved_by: None };
+        commit(&mut theirs, 2, 0, Command::Change("ada".into(), removal, Some(1)));
+        start_a_release(&mut ours, 3, 1);
+
+        let mut merely_started = ours.clone();
+        take_in(&mut merely_started, &theirs);
+        assert!(!merely_started.saved.contains_key(&job), "a removed result is back");
+
+        save(&mut ours, None, 1);
+        // A machine that comes later has more of the first upgrade's transcript.
+        for _ in 0..2 {
+            take_in(&mut ours, &theirs);
+            assert!(!ours.has_removed(job, ours.result_of(job).expect("it is deleted again")));
+            commit(&mut theirs, 2, 1, Command::Mark);
+        }
+    }
 }
