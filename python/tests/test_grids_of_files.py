@@ -176,3 +176,13 @@ def test_an_array_with_no_coordinates_between_two_directions_is_refused():
     bare = xr.DataArray(PLACES.values, dims=PLACES.dims)
     with pytest.raises(eb.InputError, match="`bare` has no coordinates"):
         Dataset({"a": PLACES, "b": PLACES.isel(lat=BACK), "bare": bare})
+
+
+def test_slices_in_a_dict_keep_their_own_dates(forward):
+    eta = xr.DataArray(np.ones((2, 3, 4)), {"time": [5, 6]}, ("time", "y", "x"))
+    inputs = {"end": eta[1], "start": eta[0], "plain": eta[0].drop_vars("time")}
+    dataset = Dataset(inputs)
+    for name, given in inputs.items():
+        assert dataset.labelled(name, dataset[name]).coords.identical(given.coords)
+    result = forward(lambda _, i: eb.record("out", i["start"][...]), inputs, interpret=True)
+    assert "time" not in result.outputs["out"].coords

@@ -44,6 +44,7 @@ from ebbtide.files.values import (
     is_masked,
     unclear_zone,
 )
+from ebbtide.files.versions import Version
 
 if TYPE_CHECKING:
     import xarray
@@ -73,6 +74,7 @@ class Dataset:
     def __init__(self, source: Source) -> None:
         #: The arrays' file. A dataset in memory names none: it may have changed since it was read.
         self.path = None if isinstance(source, Mapping) else str(Path(source).absolute())
+        self._version = Version(Path(self.path)) if self.path else None
         self.let_go: Callable[[], None]
         self.source, self.let_go = (
             (steadied(source), lambda: None)
@@ -136,6 +138,7 @@ class Dataset:
             coords = {
                 key: c for key, c in self._coords.items() if c.sizes.items() <= x.sizes.items()
             }
+            coords = self._with_own_lone_values(name, coords)
             layout = self.axes.order(x.dims), self.axes.flipped(x.dims)
             units = x.attrs.get("units")
             if x.dtype.kind in "mMO" and self._read(name, holds_times):
@@ -149,6 +152,14 @@ class Dataset:
                 dims, x.shape, coords, units, order, flipped, turned, sides, edges, is_timed
             )
         return self._labels.get(name)
+
+    def _with_own_lone_values(self, name: str, coords: dict[str, Any]) -> dict[str, Any]:
+        """The slices in a dict each have a date or a depth of their own."""
+        if hasattr(self.source, "coords") or name not in self.source:
+            return coords
+        own = getattr(self.source[name], "coords", {})
+        lone = {k: _coordinate(own[k].variable) for k in coords if k in own and not own[k].ndim}
+        return {k: lone.get(k, c) for k, c in coords.items() if c.ndim or k in lone}
 
     def _falling_edges(self, variable: Any) -> tuple[str, ...]:
         return self.axes.falling_edges(_coordinate(variable))
@@ -390,6 +401,8 @@ class Dataset:
             raise InputError(f"there is no input named `{name}`, only {', '.join(self.names)}")
         label = self.label(name)
         given = self._read(name, lambda x: np.asanyarray(self._numbers(x)))
+        if self._version:
+            self._version.require_unchanged()
         array = np.asarray(given)
         kind = {"f": np.float64, "i": np.int64, "u": np.int64, "b": np.bool_}.get(array.dtype.kind)
         if kind is None:

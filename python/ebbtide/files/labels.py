@@ -133,7 +133,10 @@ def label_among(
     ]
     last = max((x.dims for x in fitting if x.dims[1:]), key=len, default=())
     dims = (*(dim for dim in order if dim not in last), *last)
-    coords = {key: c for x in fitting if x.dims for key, c in x.coords.items()}
+    every = [each for x in fitting if x.dims for each in x.coords.items()]
+    coords = dict(every)
+    unsure = {key for key, c in every if not c.ndim and not c.equals(coords[key])}
+    coords = {key: c for key, c in coords.items() if key not in unsure}
     flipped = {dim for x in fitting for dim in x.flipped}
     flipped |= {dim for dim in names if _goes_with_flipped(labels, read, dim, sizes[dim])}
     return Label(dims, tuple(map(sizes.__getitem__, dims)), coords, None, order, tuple(flipped))

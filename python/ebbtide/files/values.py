@@ -63,7 +63,7 @@ def decoded(variable: Any) -> Any:
     for mark in (_as_stored(mark, stored, coding) for mark in _marks(stored, coding)):
         # Unpacked in single precision, a mark's neighbours may be the same number.
         if is_raw:
-            missing |= variable.values == mark
+            missing |= (variable.values == mark) & (not _is_applied(mark, variable))
         elif not np.isnan(unpacked := _unpacked(mark, coding)):
             missing |= values == unpacked
     fill = attrs.pop(UNCLEAR_FILL, None)
@@ -80,6 +80,12 @@ def decoded(variable: Any) -> Any:
             raise ValueError("it holds integers beyond 2**53")
     values = np.where(missing, np.nan, values) if missing.any() else values
     return xarray.Variable(variable.dims, values, attrs)
+
+
+def _is_applied(mark: NDArray[Any], variable: Any) -> bool:
+    """Whether xarray has made it NaN already, so that any cell with it has been set since."""
+    fills = [np.ravel(variable.encoding.get(key, [])) for key in FILLS if key not in variable.attrs]
+    return mark.dtype.kind == "f" and any(x.dtype.kind in "fiu" and mark in x for x in fills)
 
 
 def check_needs_no_decoding(array: Any) -> None:

@@ -1,0 +1,53 @@
+"""Inputs that are changed after they were opened, on disk or in memory."""
+
+import shutil
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import ebbtide as eb
+from ebbtide.files import Dataset
+
+DEPTH = xr.Dataset({"v": (("y", "x"), np.arange(1.0, 13).reshape(3, 4))})
+
+
+def packed(path, step, data=DEPTH):
+    save = data.to_zarr if path.suffix == ".zarr" else data.to_netcdf
+    save(path, mode="w", encoding={"v": {"dtype": "i2", "scale_factor": step, "_FillValue": -1}})
+    return path
+
+
+@pytest.mark.parametrize("mark", [{"_FillValue": 0.0}, {"missing_value": -1, "_FillValue": None}])
+def test_a_cell_may_be_set_to_the_fill_value_of_its_file(tmp_path, mark):
+    DEPTH.where(DEPTH.v > 1).to_netcdf(tmp_path / "a.nc", encoding={"v": mark})
+    dataset = xr.load_dataset(tmp_path / "a.nc")
+    dataset.v[2] = [0, -1, 0, -1]
+    assert_array_equal(Dataset(dataset)["v"], dataset.v)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_a_file_that_is_replaced_after_its_header_was_read_is_refused(tmp_path, name):
+    dataset = Dataset(path := packed(tmp_path / name, 0.125))
+    path.rename(tmp_path / "old")
+    packed(path, 0.5)
+    with pytest.raises(eb.InputError, match="has changed while it was being read"):
+        dataset["v"]
+    assert_array_equal(Dataset(path)["v"], DEPTH.v)
+
+
+def test_a_file_is_read_afresh_though_the_user_has_its_old_contents_open(tmp_path):
+    with xr.open_dataset(path := packed(tmp_path / "a.nc", 0.125)) as old:
+        assert_array_equal(Dataset(path)["v"], old.v)
+        shutil.copy(packed(tmp_path / "b.nc", 0.5, DEPTH * 3), path)
+        assert_array_equal(Dataset(path)["v"], DEPTH.v * 3)
+
+
+def test_a_file_that_the_user_is_writing_is_read_as_it_now_is(tmp_path):
+    with netCDF4.Dataset(packed(tmp_path / "a.nc", 0.5), "a") as file:
+        file["v"][:] = 7
+        file.sync()
+        assert (Dataset(tmp_path / "a.nc")["v"] == 7).all()
