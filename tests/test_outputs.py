@@ -134,3 +134,33 @@ def test_a_fetched_result_spares_its_inputs_and_names_no_others(folder, store):
     done = ebbtide("result", job.id, inputs="other.npz", out="r.npz", dir=store)
     assert "`h` differs" in done.stderr
     assert ebbtide("result", job.id, inputs="in.npz", out="r.npz", dir=store).returncode == 0
+
+
+def test_a_file_that_a_model_reads_with_netcdf4_is_not_replaced(folder):
+    xr.Dataset({"w": ("n", np.ones(2))}).to_netcdf("weights.nc")
+    before = (folder / "weights.nc").read_bytes()
+    reading = '__import__("netCDF4").Dataset("weights.nc")["w"][:].filled()'
+    (folder / "model.py").write_text(MODEL.replace('np.load("weights.npz")["w"]', reading))
+    job = ["gradient", *JOB.split(), "--interpret", "--dir", "store", "--out"]
+    assert "would overwrite" in ebbtide(*job, "weights.nc").stderr
+    assert (folder / "weights.nc").read_bytes() == before
+    assert [ebbtide(*job, "g.nc").returncode for _ in range(2)] == [0, 0]
+
+
+def test_the_demo_replaces_no_inputs_but_its_own(folder):
+    from ebbtide._command import demo_inputs
+
+    np.savez("inputs.npz", h=np.ones(2))
+    assert "would overwrite" in ebbtide("demo", "--out", ".", "--dir", "store").stderr
+    assert [*np.load("inputs.npz")] == ["h"]
+    demo_inputs("own.npz")
+    demo_inputs("own.npz")
+
+
+def test_a_saved_program_replaces_only_a_program(folder):
+    traced = eb.trace(lambda comm, inputs: eb.add_misfit(inputs["h"]), "in.npz")
+    traced.save("program")
+    traced.save("program")
+    with pytest.raises(eb.InputError, match="is not a program"):
+        traced.save("in.npz")
+    assert [*np.load("in.npz")] == ["h"]

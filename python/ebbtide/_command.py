@@ -5,6 +5,7 @@ import os
 import sys
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -12,8 +13,9 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.calibration.command import calibrate
-from ebbtide.errors import Error, Refused
+from ebbtide.errors import Error, InputError, Refused
 from ebbtide.files import Dataset, spare, write_whole
+from ebbtide.files.reading import FORMATS
 from ebbtide.files.sparing import LOOKING
 from ebbtide.results import fetched
 from ebbtide.run import problem
@@ -36,8 +38,20 @@ def gauges(arguments: str) -> bytes:
 def demo_inputs(out: str, size: str = "") -> None:
     from ebbtide.models.coastal_inputs import Case, make_inputs
 
-    case = Case() if size == "--full" else Case(nx=128, ny=96, nz=8, steps=2000, gauges=40)
+    small = Case(nx=128, ny=96, nz=8, steps=2000, gauges=40)
+    if os.path.exists(out) and not any(_holds(out, make_inputs(x)) for x in (small, Case())):
+        raise InputError(f"the demo would overwrite {out}: give `--out` another folder")
+    case = Case() if size == "--full" else small
     write_whole(Path(out), lambda to: np.savez(to, **make_inputs(case)))
+
+
+def _holds(path: str, arrays: dict[str, Any]) -> bool:
+    """Another processor may have rounded them differently."""
+    with suppress(Exception), np.load(path) as file:
+        return {*file} == {*arrays} and all(
+            np.allclose(file[name], x, rtol=1e-9, atol=1e-12) for name, x in arrays.items()
+        )
+    return False
 
 
 def demo_maps(inputs: str, result: str, picture: str) -> None:
@@ -70,6 +84,20 @@ def guard_outputs(outputs: list[str]) -> None:
 
     if existing := [os.path.abspath(out) for out in outputs if os.path.exists(out)]:
         sys.addaudithook(watch)
+    if any(FORMATS.get(Path(out).suffix.lower()) == "netcdf4" for out in existing):
+        _audit_netcdf(watch)
+
+
+def _audit_netcdf(watch: Callable[[str, tuple[Any, ...]], None]) -> None:
+    """Its library opens files where Python does not see it."""
+    import netCDF4
+
+    class Watched(netCDF4.Dataset):
+        def __init__(self, filename: Any, *arguments: Any, **options: Any) -> None:
+            watch("open", (filename,))
+            super().__init__(filename, *arguments, **options)
+
+    vars(netCDF4)["Dataset"] = Watched
 
 
 def main() -> int:

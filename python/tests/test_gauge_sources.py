@@ -411,3 +411,33 @@ def test_a_datum_is_not_taken_in_the_unit_of_each_row(read):
     assert read(table)["eta"].tolist() == pytest.approx([5.1, 5.1])
     with pytest.raises(eb.InputError, match="which `datum` is in"):
         read(table, datum=5)
+
+
+HOURS = pd.Index(pd.date_range("2024-03-13 12:00", periods=2, freq="h"), name="time")
+
+
+def test_gauges_may_differ_only_in_a_sign():
+    places = pd.DataFrame({"station": ["km -2", "km 2"], "lat": [50, 51], "lon": 3})
+    wide = pd.DataFrame({"km -2": [0.1, 0.2], "km 2": [1.1, 1.2]}, HOURS)
+    read = eb.read_gauges(wide, stations=places)
+    assert read.groupby("lat")["eta"].agg(list).to_dict() == {50: [0.1, 0.2], 51: [1.1, 1.2]}
+    with pytest.raises(eb.InputError, match="unclear which gauge"):
+        eb.read_gauges(wide, stations=places[1:])
+
+
+@pytest.mark.parametrize(
+    "name", ["level_uncertainty_percent", "level_relative_uncertainty", "level_sigma2", "lon (O)"]
+)
+def test_a_heading_is_not_half_read(name):
+    rows = pd.DataFrame({"level": [0.1, 0.2], name: 2.0}, HOURS)
+    with pytest.raises(eb.InputError, match=name[:3]):
+        eb.read_gauges(rows.assign(lat=50) if "lon" in name else rows)
+
+
+@pytest.mark.parametrize("name", ["salinity", "level (cm)"])
+def test_the_name_of_a_frames_columns_is_not_passed_over(name):
+    places = pd.DataFrame({"station": ["Pier"], "lat": 50, "lon": 3})
+    wide = pd.DataFrame({"Pier": [0.1, 0.2]}, HOURS)
+    assert len(eb.read_gauges(wide.rename_axis(columns="station"), stations=places)) == 2
+    with pytest.raises(eb.InputError, match=name[:5]):
+        eb.read_gauges(wide.rename_axis(columns=name), stations=places)

@@ -186,3 +186,10 @@ def test_slices_in_a_dict_keep_their_own_dates(forward):
         assert dataset.labelled(name, dataset[name]).coords.identical(given.coords)
     result = forward(lambda _, i: eb.record("out", i["start"][...]), inputs, interpret=True)
     assert "time" not in result.outputs["out"].coords
+
+
+def test_two_axes_of_time_are_lined_up():
+    coords = {"time": [0.0, 1, 2], "step": [0.0, 6], "lat": [50, 51.0], "lon": [1, 2.0]}
+    wind = xr.DataArray(np.arange(24.0).reshape(3, 2, 2, 2), coords)
+    dataset = Dataset(xr.Dataset({"wind": wind, "observed": xr.ones_like(wind.step) * wind}))
+    assert dataset["wind"].tolist() == dataset["observed"].tolist() == wind.values.tolist()

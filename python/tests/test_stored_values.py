@@ -599,3 +599,26 @@ def test_a_sum_of_valid_values_is_no_flag(tmp_path):
     dataset = xr.load_dataset(write(tmp_path / "v.nc", [0, 100, 100, 54, 254], "u1", **ICE))
     sums = dataset.v.where(dataset.v <= 1).cumsum(keep_attrs=True)
     assert Dataset(dataset.assign(v=sums))["v"][-1] == pytest.approx(2.54)
+
+
+@pytest.mark.parametrize("form", [2, 3])
+def test_an_array_of_zarrs_own_is_refused_if_it_holds_its_mark(tmp_path, form):
+    how = {"data": np.array([1.0, 2]), "fill_value": -9999.0, "zarr_format": form}
+    array = zarr.create_array(tmp_path / "a.zarr", **how)
+    assert_array_equal(Dataset({"v": array})["v"], [1, 2])
+    array[0] = -9999
+    with pytest.raises(eb.InputError, match="`fill_value`"):
+        Dataset({"v": array})["v"]
+
+
+@pytest.mark.parametrize(
+    ("setting", "attributes"), [("set_auto_mask", {"fill": 7}), ("set_auto_scale", PACKED)]
+)
+def test_a_variable_of_netcdf4_is_refused_if_its_decoding_is_off(tmp_path, setting, attributes):
+    with netCDF4.Dataset(write(tmp_path / "v.nc", [1, 7], "i2", **attributes)) as file:
+        getattr(file, setting)(False)
+        with pytest.raises(eb.InputError, match="does not apply"):
+            Dataset(file.variables)["v"]
+    with netCDF4.Dataset(write(tmp_path / "w.nc", [1, NAN], "f8", fill=NAN)) as file:
+        getattr(file, setting)(False)
+        assert_array_equal(Dataset(file.variables)["v"], [1, NAN])

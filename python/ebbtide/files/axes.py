@@ -220,8 +220,9 @@ class Axes:
             dim for dim in dims if self._roles[dim] == "time" and (last or not self._is_lone(dim))
         ]
         others = [dim for dim in dims if dim not in (*first, *last)]
-        example = next((given for given in self._largest_first if {*others} <= {*given}), dims)
-        others.sort(key=example.index)
+        for part in first, others:
+            example = next((given for given in self._largest_first if {*part} <= {*given}), dims)
+            part.sort(key=example.index)
         if self._has_layers_first and not last and any(map(self._follows_a_side, others)):
             others.sort(key=self._follows_a_side)
         return (*first, *others, *last)

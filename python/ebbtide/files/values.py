@@ -91,12 +91,33 @@ def _is_applied(mark: NDArray[Any], variable: Any) -> bool:
 def check_needs_no_decoding(array: Any) -> None:
     """One of Zarr's or HDF5's own gives the numbers that it stores."""
     attrs = {} if hasattr(array, "iloc") else getattr(array, "attrs", {})
-    for key in (*PACKING, *FILLS, *LIMITS):
-        if key in attrs:
-            raise ValueError(
-                f"it has a `{key}`, which a `{type(array).__name__}` does not apply: give its "
-                "file's path, or open that with xarray"
-            )
+    keys = [key for key in (*PACKING, *FILLS, *LIMITS) if key in attrs]
+    for key in keys or _left_unapplied(array):
+        raise ValueError(
+            f"it has a `{key}`, which this `{type(array).__name__}` does not apply: give its "
+            "file's path, or open that with xarray"
+        )
+
+
+def _left_unapplied(array: Any) -> list[str]:
+    """Zarr keeps a fill value outside the attributes, and netCDF4's decoding can be turned off."""
+    if hasattr(array, "set_auto_mask"):
+        if not array.scale and (keys := [key for key in PACKING if key in array.ncattrs()]):
+            return keys
+        if array.mask:
+            return []
+        plain = array[...]
+        array.set_auto_mask(True)
+        try:
+            is_gap = np.ma.getmaskarray(array[...]) & (plain == plain)
+        finally:
+            array.set_auto_mask(False)
+        return ["_FillValue"] if is_gap.any() else []
+    form = getattr(getattr(array, "metadata", None), "zarr_format", None)
+    if form and array.dtype.kind in "fiu" and (fill := array.fill_value):
+        is_mark = form == 2 or is_a_mark(fill, array.dtype)
+        return ["fill_value"] if is_mark and (np.asarray(array) == fill).any() else []
+    return []
 
 
 def is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:

@@ -34,7 +34,7 @@ def _stamp(file: Path) -> tuple[int, ...]:
     return ()
 
 
-def open_netcdf(path: str, mode: str) -> Any:
+def open_netcdf(path: str, mode: Any) -> Any:
     """HDF5 has one cache for all handles of a file, and a user's may be older than its contents. An
     image in memory shares nothing."""
     import netCDF4

@@ -13,6 +13,7 @@ from ebbtide.gauges.formats import by_headings, named_format
 from ebbtide.gauges.headings import COMPANIONS, TIME_ROLES, Heading, listed, renamed, slug
 from ebbtide.gauges.layout import Block, any_layout, block
 from ebbtide.gauges.positions import degrees
+from ebbtide.gauges.quantities import check_are_levels
 from ebbtide.gauges.sheet import NUMBER, Sheet, from_text, refuse
 from ebbtide.gauges.statements import Statements
 from ebbtide.gauges.table import PLACES, Table, TableOptions
@@ -23,7 +24,7 @@ from ebbtide.gauges.unread import (
     distinct,
     lengths_stated,
 )
-from ebbtide.gauges.words import LENGTHS, says, words
+from ebbtide.gauges.words import LENGTHS, lengths_in, says, words
 from ebbtide.gauges.workbook import read_workbook
 
 Column: TypeAlias = "tuple[Heading, pd.Series]"
@@ -39,6 +40,7 @@ def columns_of(
     `stations` is no flag, though it be `Good Hope`."""
     names, separator = options.get("columns") or {}, None
     if isinstance(table, pd.DataFrame):
+        _check_title(table, options)
         blocks = [block(_with_its_index(table).rename_axis("row"), Statements())]
     else:
         sheet = _read_sheet(Path(table))
@@ -50,6 +52,14 @@ def columns_of(
             for h in _by_company(each, slugs)
         ]
     return [Columns(by_headings(each, bool(names)), separator, options) for each in blocks]
+
+
+def _check_title(table: pd.DataFrame, options: TableOptions) -> None:
+    """The name of a frame's columns speaks of them all."""
+    title = str(table.columns.name or "")
+    check_are_levels([title], "", "make them a column with that name")
+    if not options.get("units") and any(LENGTHS[unit] != 1 for unit in lengths_in(title)):
+        raise InputError(f"its columns are named `{title}`: give their unit with `units`")
 
 
 def _with_its_index(table: pd.DataFrame) -> pd.DataFrame:

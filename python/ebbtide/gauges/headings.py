@@ -40,6 +40,8 @@ COMPANIONS = {
     r"|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
     "remark": r"remarks?|comments?|notes?",
 }
+#: In the heading of a standard error, these show that it may not be in the readings' unit.
+NO_PLAIN_ERROR = r"(^|_)(per_?cent\w*|pct|rel|relative|fractional|variance|squared?|sigma_?2)(_|$)"
 AFTER_NAME = r"[(\[]|, | in (?=\w)"
 SUFFIXES = {*LENGTHS, "s", "seconds", "hours", "days", "utc", "gmt", "local", "psu", "deg"}
 
@@ -78,6 +80,8 @@ class Heading(NamedTuple):
             if match := re.search(rf"(^|_)({pattern})(\d|code|level)?(_|$)", spelling):
                 subject = spelling[: match.start()] or spelling[match.end() :]
                 subject = re.sub(r"^(obs\w*|measurement|reading|value|data)$", "", subject)
+                if role == "sigma" and (other := re.search(NO_PLAIN_ERROR, name)):
+                    its_unit = other[0].strip("_")
                 return Heading(text, name, its_unit, role, subject=subject)
         return Heading(text, name, unit, None)
 

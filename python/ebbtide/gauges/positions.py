@@ -58,7 +58,9 @@ def _convention(heading: Heading) -> tuple[bool, bool]:
     is_whole = all(
         word in FILLER or re.fullmatch(known, word) for word in words(without_names(heading.unit))
     )
-    if len(senses) > 1 or not is_whole:
+    # It is east in German and Dutch, and west in French and Spanish.
+    is_either = heading.role == "lon" and re.search(r"\bO\b", heading.unit)
+    if len(senses) > 1 or not is_whole or is_either:
         raise InputError(
             f"it is unclear how `{heading.text}` counts: name it `{heading.role} (degrees)` with "
             "`columns` if that is north or east"

@@ -19,7 +19,7 @@ from ebbtide.gauges.gaps import (
     without_marks,
     without_stated,
 )
-from ebbtide.gauges.headings import TIME_ROLES, Heading, listed, slug
+from ebbtide.gauges.headings import TIME_ROLES, Heading, in_brackets, listed, slug
 from ebbtide.gauges.quantities import check_are_levels
 from ebbtide.gauges.records import Stations, Tidied, distinct_positions, one_each
 from ebbtide.gauges.sheet import NUMBER, refuse
@@ -279,10 +279,10 @@ def _series(columns: Columns, stations: Stations | None) -> list[Series]:
     ]
     if known:
         return known
-    by_slug = {slug(name): name for name in ([] if stations is None else stations.rows.index)}
+    names = [] if stations is None else [*stations.rows.index]
     named = [(h, x) for h, x in columns.unknown if h.name and not h.name.startswith("unnamed_")]
-    if "station" not in columns and by_slug.keys() & {h.name for h, _ in columns.unknown}:
-        return [Series(by_slug.get(h.name, h.name), "eta", h, x) for h, x in named]
+    if "station" not in columns and {*map(slug, names)} & {h.name for h, _ in columns.unknown}:
+        return [Series(_station_of(h, named, names), "eta", h, x) for h, x in named]
     others = [
         Series(None, heading.name, heading, column)
         for heading, column in named
@@ -291,6 +291,21 @@ def _series(columns: Columns, stations: Stations | None) -> list[Series]:
     if not others:
         raise InputError(f"none of {listed(columns.texts)} holds readings")
     return others
+
+
+def _station_of(heading: Heading, columns: list[Any], names: list[Any]) -> Any:
+    """Names such as `km -2` and `km 2` are told apart only as they are written."""
+    alike = [name for name in names if slug(name) == heading.name]
+    written = [in_brackets(h)[0].strip() for h, _ in columns if h.name == heading.name]
+    if len(alike) < 2 and len(written) < 2:
+        return alike[0] if alike else heading.name
+    own = in_brackets(heading)[0].strip()
+    if own not in alike or written.count(own) > 1:
+        raise InputError(
+            f"it is unclear which gauge `{heading.text}` is: give each gauge one column, with its "
+            "name just as `stations` has it"
+        )
+    return own
 
 
 def _names(columns: Columns, positions: pd.DataFrame, own_name: str) -> Any:
