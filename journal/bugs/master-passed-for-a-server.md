@@ -31,4 +31,6 @@ come of them are worked out (`terms/mail.rs`). One that the lone rank does not u
 failed before. Following every plain message was rejected, since a coupler sends time steps and masks of land. The cost is that a component whose partner masks
 some of its cells, by a plain array, now fails the comparison unless it asserts its least count. It is the same program as such a master.
 For the same reason **no fix is possible** for a partition that a worker computes from the inputs: that is also how a model of ice masks an ocean, which must not fail.
-A plain partition that comes by `allreduce(MAX)` is not worked out, since its custom rule hides it. That could be done, and was not.
+
+**A partition that came by `allreduce(MAX)`** was hidden by that call's custom rule. Extremes and products are now worked out from what the ranks give to the call, as sums are, and at the same cost.
+The test is `test_a_master_may_have_its_partition_from_a_maximum`.

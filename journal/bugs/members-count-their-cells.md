@@ -1,20 +1,28 @@
 # Members of an ensemble counted their totals differently
 
-**Seen.** With one helper that counted both a team's cells and its ranks, a later member's mean counted once for each of its ranks. The comparison failed
-that right model, and with `compare=False` it was wrong.
+**Seen.** A member's total, such as `team.sum(x**2) / team.allreduce(len(x))`, counted once for each of its ranks, and a share of one, such as
+`total / (team.size * k)`, counted only once. The comparison failed such a right model. With `compare=False`, or with too many members for a reference, it was wrong.
 
-**Found by** a tester of the fix for sums that come in messages, which had caused it.
+**Found by** testers of the fix for sums that come in messages, and a checker of the first fix here.
 
-**Cause.** A team that the fewer ranks lack goes by another team's call on the same line, and both counts were on one line.
+**Cause.** Fewer ranks lack the later members, or give them the same teams. Their terms were then judged by their look: a bare total was a copy, and one with a new weight was not.
 
-**Fix.** A count of ranks and any other count are told apart.
+**What failed.** A count first went by the first member's on the same line, which took cells for ranks in a helper that counts both. Telling them apart by their sums then
+failed a member with one cell on each rank.
 
-**Test.** `test_each_member_of_an_ensemble_may_count_its_cells`, with `by_a_helper`. The cost was not timed.
+**Fix.** The members run the same lines, so any team that has two sizes shows what those lines do. For each use of a plain number and each collective, `terms/members.rs` notes
+the factor by which it changes between the sizes, and follows that to the term. A term that does not change counts once in each team, and one that does is left as it was written.
+If no comparison would check the latter, the model is refused. The job, its reference and the fallbacks all go by the same teams. A count goes by its place among the calls on its line.
+If no team has two sizes, a total is judged as with no other count.
 
-**Left, with no fix tried.** The same tester showed that `total * len(x) / team.allreduce(len(x))` and `team.allreduce(x.mean()) / team.size` are miscounted
-in a member that no smaller run changes, and that a prior's share in a loop is refused if Python has folded a weight into the rank count.
-`test_each_member_of_an_ensemble_may_share_out_a_total` and `with_a_weight` show these. Only more patterns would tell them, and each pattern here has broken another case.
+**Wrong guesses.** At first every team with two sizes could show a share. A team across the members grows by gaining members, and so their mean passed for one. So did a mean of
+`np.average`s, in which no plain number changes. A share is now shown only by the team that makes the call, if it reads the same cells in both sizes, and its ranks divide by no sum of their own.
 
-A later checker showed more of this kind, some in `test_a_member_may_have_one_cell_on_each_rank`. A plain `team.sum(x**2) / team.allreduce(len(x))` is miscounted if a member has one cell a
-rank, and is refused with three or more teams of a fixed size. With the shared helper, the first of those was right at 3106f26. In every layout that was tried, a
-total that is added on a team's first rank and divided by a plain number was right.
+**Test.** `test_teams.py`, and the last two tests of `test_roles.py`.
+
+**Cost.** Each rank of an ensemble is gone through three more times for each team that has two sizes, which was not timed. A share in an ensemble that has no reference is refused, where
+it was wrong before. So is a mean of means in teams that always have three or more ranks, which was right.
+
+**Left.** A line that differs on one rank, as with `if team.size > 1`, has no like to be set against, so its total is judged by its look as before. So is a share of a team that reads other cells on fewer ranks, as a row of tiles does.
+To take a missing call for a plain sum would be the old guess again. In teams that always have two ranks, `total / team.size` is the same program as the half of least squares,
+and to refuse that [was tried and undone](shared-terms-with-no-other-count.md).

@@ -21,8 +21,18 @@ And if as many ranks added a term in both runs, it was taken to belong to each, 
 At first a half on two ranks, and twice the rank count, were taken for shares of a total too, and only a division by the count for a share of a prior. Testers showed that this refused least squares on two ranks,
 a mean of twelve months on six, and `prior * (1 / comm.size)` in a loop, all of which the releases ran rightly. So it was undone, and those factors are taken for what they more often are. A result that rests on that says that it was not compared.
 They also showed that a channel's ends behind a server were refused, and that the first two ranks of a larger job passed for ends. Both are fixed.
-A prior in a stack that is then weighted, or in a state that is an array, is not found: a weight may be a rank's mask, and a field may start from shared values. Nor is one in a loop's sum that then goes into a collective, for which there was no time.
+
+**A prior behind plain weights, or in a loop's sum that goes into a collective,** was left at first. The search now follows each element's weight through a stack, so that a mask or a share
+is seen for what it is, and it starts from what is given to a sum too. The test is `test_with_no_other_count_a_prior_is_found_behind_weights_or_a_sum`.
+A stack that is squared, or is in a loop's state, is not followed: it is the same program as a rod whose two ends hold one boundary value, or a field that starts from shared values. Weights from an input may be a rank's mask.
+
+**A total that is handed round** by `send`, `scatter` or `alltoall` counted on every rank. `terms/copies.rs` now gives a value one name on all ranks that it is sent to, and so it does the result of a call to which
+each rank gives like rows. If all ranks, or all but a server, add it alike, the model is refused. It is not edited, since messages are paired only by their order in the program.
+The test is `test_with_no_other_count_a_total_that_is_sent_round_does_not_count_for_each_rank`. It costs one more pass over each rank of such a model, which was not timed.
+At first any two ranks were enough, which refused a flux between neighbours, a mean of two neighbours and a prefix sum. So a total that goes to only some ranks is not found.
+Following every message also refused two ranks that swap their values, so a line that brings those of several ranks is passed over.
 
 **No fix is possible** for a share that is hidden in another number, as in `total / (0.1 * comm.size * k)` on exactly six ranks. Its trace is that of `total / (0.6 * k)`, and to refuse every factor would refuse
 every weighted total. Nor can a comparison find a mistake within a team of one size, since the model has no other division of it. Such a result now says that it was not compared with one rank, and warns.
-A total that the model sends round by hand counts on every rank that adds it. In general only a run shows that what messages bring is the same on all ranks, and equal values may also be each rank's own, as on level water. That was not built.
+The same holds for `comm.sum(x / comm.size)`, which is also how a mean over the ranks is written, and must then count once.
+A total that each rank sums from messages for itself counts on every rank, and so does one whose peers are traced. Only a run shows that such values are the same, and equal values may also be each rank's own, as on level water.

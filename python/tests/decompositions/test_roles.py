@@ -406,11 +406,23 @@ def test_a_component_may_be_sent_a_plain_mask(forward, sent, use):
     forward(two_coupled(np.ones(24), lambda x: sent, use), INPUTS, ranks=2, interpret=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only sums are worked out")
+@pytest.mark.parametrize("ranks", [2, 4])
+@pytest.mark.parametrize(("kind", "blank"), [(eb.MAX, 0.0), (eb.MIN, 99.0), (eb.PROD, 1.0)])
+def test_a_master_may_have_its_partition_from_a_maximum(forward, kind, blank, ranks):
+    keep = by_owners(lambda comm, owners: comm.allreduce(np.where(own(comm), owners, blank), kind))
+    right = forward(master_with_mail(keep, False), INPUTS, ranks=ranks, interpret=True)
+    assert right.rank_check == "compared with a run on 1 rank"
+    assert_refused(forward, master_with_mail(keep, True), ranks=ranks)
+
+
 @pytest.mark.filterwarnings("ignore:.*not compared")
-def test_a_master_may_have_its_partition_from_a_maximum(forward):
-    keep = by_owners(lambda comm, owners: comm.allreduce(owners * own(comm), eb.MAX))
-    assert_refused(forward, master_with_mail(keep, True), ranks=2)
+def test_components_may_agree_on_their_land_by_a_maximum(forward):
+    def model(comm, inputs):
+        x = inputs["x"][:] * comm.allreduce(WET, eb.MAX)
+        eb.add_misfit(x**2 if comm.rank else np.sin(x))
+
+    misfit = forward(model, INPUTS, ranks=2, interpret=True).misfit
+    assert misfit == pytest.approx(np.sum(WET * (np.sin(X) + X**2)), rel=1e-14)
 
 
 @pytest.mark.parametrize("ranks", [2, 4])
@@ -691,17 +703,115 @@ def test_workers_that_drop_the_last_of_their_items_are_found(forward):
     assert_refused(forward, model)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a message may bring anything")
-@pytest.mark.filterwarnings("ignore:.*not compared")
-def test_with_no_other_count_a_total_that_is_sent_round_by_hand_counts_once(forward):
-    def terms(comm, x, k):
-        total = comm.reduce(x.sum(), root=0)
-        for rank in range(1, comm.size * (comm.rank == 0)):
-            comm.send(total, rank)
-        return comm.recv((), 0) if comm.rank else total
+def sent_to_all(comm, total):
+    for rank in range(1, comm.size * (comm.rank == 0)):
+        comm.send(total, rank)
+    return comm.recv((), 0) if comm.rank else total
 
-    misfit = forward(on_six_ranks(terms), INPUTS, ranks=6, interpret=True).misfit
-    assert misfit == pytest.approx(X.sum())
+
+def passed_up(comm, total):
+    total = comm.recv((), comm.rank - 1) if comm.rank else total
+    if comm.rank < comm.size - 1:
+        comm.send(total, comm.rank + 1)
+    return total
+
+
+def by_hand(comm, own):
+    if comm.rank:
+        comm.send(own, 0)
+    return own if comm.rank else from_workers(comm, own)
+
+
+def from_all(comm, own):
+    pairs = [((comm.rank + i) % 6, (comm.rank - i) % 6) for i in range(1, 6)]
+    return sum((comm.sendrecv(own, *pair) for pair in pairs), own)
+
+
+def scattered(spread):
+    return lambda comm, own, n: comm.scatter(spread(comm.allreduce(own) / n, comm.size), root=0)
+
+
+# Each gives every rank the sum of all ranks' `own`, over `n`.
+HANDED_ROUND = {
+    "sent": lambda comm, own, n: sent_to_all(comm, comm.allreduce(own) / n),
+    "summed_by_hand": lambda comm, own, n: sent_to_all(comm, by_hand(comm, own) / n),
+    "passed_up": lambda comm, own, n: passed_up(comm, by_hand(comm, own) / n),
+    "scattered": scattered(lambda total, size: eb.full(size, total)),
+    "times_ones": scattered(lambda total, size: total * np.ones(size)),
+    "stacked": scattered(lambda total, size: np.stack([total] * size)),
+    "alltoall": lambda comm, own, n: comm.alltoall(eb.full(comm.size, own / n)).sum(),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("is_in_a_loop", [False, True])
+@pytest.mark.parametrize("way", HANDED_ROUND)
+def test_with_no_other_count_a_total_that_is_sent_round_does_not_count_for_each_rank(
+    forward, way, is_in_a_loop
+):
+    def model(parts, weight):
+        def terms(comm, x, k):
+            def term():
+                return weight(comm) * HANDED_ROUND[way](comm, x.sum(), parts)
+
+            return eb.for_loop(lambda j, i: j + term(), 0.0, 1) if is_in_a_loop else term()
+
+        return on_six_ranks(terms)
+
+    assert_refused(forward, model(1, lambda comm: 1), ranks=6, saying="several ranks add it alike")
+    for right in model(6, lambda comm: 1), model(1, lambda comm: comm.rank == 2):
+        assert forward(right, INPUTS, ranks=6, interpret=True).misfit == pytest.approx(X.sum())
+
+
+def test_a_total_that_is_sent_round_an_ensemble_does_not_count_for_each_member(forward):
+    def model(comm, inputs):
+        eb.add_misfit(sent_to_all(comm, by_hand(comm, inputs["e8"][comm.rank].sum())) ** 2)
+
+    assert_refused(forward, model, ranks=8, saying="several ranks add it alike")
+
+
+def from_a_neighbour(comm, own):
+    return comm.sendrecv(own, (comm.rank + 1) % 6, (comm.rank - 1) % 6)
+
+
+def with_a_flux(comm, x):
+    flux = x[0]
+    return x.sum() + flux - from_a_neighbour(comm, flux)
+
+
+def with_a_neighbour(comm, x):
+    own = x.sum()
+    return 0.5 * (own + from_a_neighbour(comm, own))
+
+
+OWN_MAIL = {
+    "scattered": lambda comm, x: comm.scatter(comm.allgather(x.sum()), root=0),
+    "transposed": lambda comm, x: comm.alltoall(np.pad(x, (0, 2))).sum(),
+    "from_a_neighbour": lambda comm, x: from_a_neighbour(comm, x.sum()),
+    "flux": with_a_flux,
+    "mean_of_two": with_a_neighbour,
+    "prefixes": lambda comm, x: comm.scan(x.sum()) - comm.exscan(x.sum()),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("way", OWN_MAIL)
+def test_with_no_other_count_ranks_may_add_what_is_sent_to_only_some(forward, way):
+    model = on_six_ranks(lambda comm, x, k: OWN_MAIL[way](comm, x))
+    assert forward(model, INPUTS, ranks=6, interpret=True).misfit == pytest.approx(X.sum())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each rank has its own sum")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_other_count_a_total_that_each_rank_sums_from_messages_is_found(forward):
+    assert_refused(forward, on_six_ranks(lambda comm, x, k: from_all(comm, x.sum())), ranks=6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a mean over the ranks")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_other_count_a_share_may_divide_what_is_summed(forward):
+    model = on_six_ranks(lambda comm, x, k: comm.sum(x / comm.size))
+    assert forward(model, INPUTS, ranks=6, interpret=True).misfit == pytest.approx(X.sum())
 
 
 def looped(term, start=0.0):
@@ -727,10 +837,39 @@ def test_with_no_other_count_a_loop_may_sum_shares_of_a_prior(forward, way):
     assert misfit == pytest.approx(X.sum() + INPUTS["k"] ** 2, rel=1e-14)
 
 
+# Each weighs a rank's own sum by three, and a prior by one.
+WEIGHED = {
+    "stack": lambda comm, own, prior: np.stack([own, prior]) * np.array([3.0, 1.0]),
+    "prior_first": lambda comm, own, prior: (np.stack([prior, own]) / np.array([1, 1 / 3])).sum(),
+    "product": lambda comm, own, prior: np.array([3.0, 1.0]) @ np.stack([own, prior]),
+    "summed_after_a_loop": lambda comm, own, prior: comm.sum(looped(3 * own + prior)),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("way", WEIGHED)
+def test_with_no_other_count_a_prior_is_found_behind_weights_or_a_sum(forward, way):
+    def with_prior(weight):
+        return on_six_ranks(lambda comm, x, k: WEIGHED[way](comm, x.sum(), weight(comm, k**2)))
+
+    assert_refused(forward, with_prior(PRIORS["bare"]), ranks=6, saying="is summed here with")
+    for weight in PRIORS["shared_out"], PRIORS["on_the_last"]:
+        misfit = forward(with_prior(weight), INPUTS, ranks=6, interpret=True).misfit
+        assert misfit == pytest.approx(3 * X.sum() + INPUTS["k"] ** 2, rel=1e-14)
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("weight", [lambda comm: 1 / comm.size, lambda comm: comm.rank == 0])
+def test_with_no_other_count_the_weights_of_a_stack_may_share_out_its_prior(forward, weight):
+    model = on_six_ranks(lambda comm, x, k: np.stack([x.sum(), k]) * np.array([3.0, weight(comm)]))
+    misfit = forward(model, INPUTS, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx(3 * X.sum() + INPUTS["k"], rel=1e-14)
+
+
 HIDDEN_PRIORS = {
-    "weighted_stack": lambda comm, x, k: np.stack([x.sum(), k**2]) * np.array([3.0, 1.0]),
+    "squared_stack": lambda comm, x, k: np.stack([x.sum(), k]) ** 2,
+    "weights_of_an_input": lambda comm, x, k: np.stack([x.sum(), k**2]) * np.stack([k, 2 * k]),
     "array_in_a_loop": lambda comm, x, k: looped(np.stack([x.sum(), k**2]), eb.zeros(2)),
-    "summed_after_a_loop": lambda comm, x, k: comm.sum(looped(x.sum() + k**2)),
     "whole_weight": lambda comm, x, k: looped(x.sum() + 10 * k**2),
 }
 
@@ -775,7 +914,6 @@ def test_each_member_of_an_ensemble_may_count_its_cells(forward, cells):
         assert result.misfit == pytest.approx(5 * np.mean(X**2), rel=1e-14)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fewer ranks have no such team")
 @pytest.mark.filterwarnings("ignore:.*not compared")
 @pytest.mark.parametrize(
     ("member", "compare"), [(lambda r: r // 2, True), (lambda r: r % 2, False)]
@@ -791,7 +929,6 @@ def test_each_member_of_an_ensemble_may_share_out_a_total(forward, member, compa
     assert result.misfit == pytest.approx(5 * np.mean(X**2), rel=1e-14)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cells pass for a count of ranks")
 @pytest.mark.parametrize("cells", ["summed", "by_a_helper"])
 def test_a_member_may_have_one_cell_on_each_rank(forward, cells):
     def model(comm, inputs):

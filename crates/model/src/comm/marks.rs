@@ -4,7 +4,7 @@
 use super::Comm;
 use crate::trace::{self, Mark, emit_as};
 use crate::{Traced, constant};
-use ebbtide_ir::{DType, Group, Op, Reduction};
+use ebbtide_ir::{Context, DType, Group, Op, Reduction};
 
 impl Comm {
     /// Whether both are one communicator, on whichever of its ranks.
@@ -26,6 +26,14 @@ impl Comm {
     pub(crate) fn find(&self, given: Traced, found: Traced) {
         let [given, found] = trace::with(|recorder| [given, found].map(|x| recorder.value(x)));
         trace::mark(constant(DType::Bool, &[0], &[0.0]), Mark::Finds { given, found });
+    }
+
+    /// Notes what this rank has `got` from a `call` that deals out rows, and any that it has `given`.
+    #[track_caller]
+    pub(super) fn dealt(call: Context, given: Option<Traced>, got: Traced) -> Traced {
+        let deal = got.value().map(|got| (call, given.and_then(Traced::value), got));
+        trace::with(|recorder| recorder.deals.extend(deal));
+        got
     }
 
     /// Marks the result of this collective call as the same on all the ranks that get it.

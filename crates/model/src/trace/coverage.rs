@@ -7,12 +7,19 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
 /// By input and axis, the indices that some rank may read, unless only for a term of its own.
+#[derive(PartialEq)]
 pub(super) struct Coverage(FxHashMap<(Arc<str>, usize), Vec<bool>>);
 
 impl Coverage {
-    pub fn of(Trace { program, recorders, marks }: &Trace) -> Self {
-        let mut picks = FxHashSet::default();
-        for ((rank, recorder), marks) in program.ranks.iter().zip(recorders).zip(marks) {
+    pub fn of(trace: &Trace) -> Self {
+        Self::of_ranks(trace, 0..trace.program.ranks.len())
+    }
+
+    pub fn of_ranks(trace: &Trace, ranks: impl IntoIterator<Item = usize>) -> Self {
+        let (Trace { program, recorders, marks }, mut picks) = (trace, FxHashSet::default());
+        for number in ranks {
+            let (rank, recorder, marks) =
+                (&program.ranks[number], &recorders[number], &marks[number]);
             let private = own::private_values(rank, marks);
             let sources = std::cell::LazyCell::new(|| Sources::new(rank));
             rank.main.visit(&mut |inst| {

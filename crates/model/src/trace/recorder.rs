@@ -31,6 +31,8 @@ pub(crate) struct Recorder {
     pub tight_solves: rustc_hash::FxHashSet<Arc<str>>,
     /// The communicators that `split` has given this rank, each with its size.
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
+    /// Each `scatter` and `alltoall`, with any rows that this rank gives to it, and what it gets.
+    pub deals: Vec<(ebbtide_ir::Context, Option<Value>, Value)>,
     /// The library's sums whose bits no division changes.
     pub ordered_sums: rustc_hash::FxHashSet<Value>,
     /// The values that stand for counts of ties, until the trace is finished.
@@ -67,6 +69,7 @@ impl Recorder {
             checks: Default::default(),
             tight_solves: Default::default(),
             teams: Vec::new(),
+            deals: Vec::new(),
             ordered_sums: Default::default(),
             tie_counts: Default::default(),
             coasts: Vec::new(),

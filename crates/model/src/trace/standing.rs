@@ -5,7 +5,7 @@ mod fallbacks;
 mod fewest;
 pub(super) mod ties;
 
-use super::terms::{self, Findings, Hashes, OR_OWN};
+use super::terms::{self, Findings, Hashes, Lessons, OR_OWN};
 use super::{Recorder, Trace, delicate, own, proof};
 use crate::Error;
 use ebbtide_ir::*;
@@ -34,21 +34,22 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
     };
     // A mistake could make one rank seem a part.
     let is_in_doubt = part.is_some();
+    let lessons = Lessons::new(job, fewest.iter().chain(&part));
 
     // The first member of an ensemble is no reference, but shows which terms all members share.
-    let of_members = part.map(|part| terms::examine(job, Some(&part))).transpose()?;
+    let of_members = part.map(|part| terms::examine(job, Some(&part), &lessons)).transpose()?;
     let rows_left_over = of_members.as_ref().and_then(|x| x.rows_left_over.clone());
     let findings = match of_members.filter(|findings| findings.has_members) {
         Some(findings) => findings,
         None => {
-            let findings = terms::examine(job, fewest.as_ref())?;
+            let findings = terms::examine(job, fewest.as_ref(), &lessons)?;
             fewest = fewest.filter(|_| !findings.has_members);
             findings
         }
     };
     let Findings { edits, hashes, objection, .. } = findings;
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
-    let of_fewest = reference.map(|fewest| settle(fewest, job)).transpose()?.flatten();
+    let of_fewest = reference.map(|fewest| settle(fewest, job, &lessons)).transpose()?.flatten();
     edits.apply(&mut job.program);
 
     let note = match (fewest, lines.first()) {
@@ -65,7 +66,7 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 let looks_wrong = objection.is_some();
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();
-                let others = fallbacks::other_cuts(job, &fewest, looks_wrong, retrace)?;
+                let others = fallbacks::other_cuts(job, &fewest, &lessons, looks_wrong, retrace)?;
                 // Another division may cut an axis that the job's leaves whole.
                 let lines = others.iter().chain([&*job]).flat_map(|x| delicate::lines(x, &fewest));
                 reference.delicate_lines = Vec::from_iter(BTreeSet::from_iter(lines));
@@ -107,11 +108,11 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
 }
 
 /// Makes the reference's shared terms count once, and gives any objection to one rank's.
-fn settle(fewest: &mut Trace, job: &Trace) -> Result<Option<String>, Error> {
-    let mut findings = terms::examine(fewest, None)?;
+fn settle(fewest: &mut Trace, job: &Trace, lessons: &Lessons) -> Result<Option<String>, Error> {
+    let mut findings = terms::examine(fewest, None, lessons)?;
     if findings.objection.is_some() && fewest.program.ranks.len() > 1 {
         // Only another count shows what its ranks share. The comparison checks what comes of that.
-        let beside_the_job = terms::examine(fewest, Some(job))?;
+        let beside_the_job = terms::examine(fewest, Some(job), lessons)?;
         if !beside_the_job.has_guess {
             findings = Findings { objection: None, ..beside_the_job };
         }

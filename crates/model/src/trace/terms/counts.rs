@@ -4,6 +4,8 @@
 //! has the number in its place. It then counts as `comm.size` does. The job's own program is kept.
 
 use super::cells::number;
+use super::mail::combine;
+use super::members::places;
 use super::recipe::{hash, name_calls};
 use super::{Mark, Marks};
 use crate::trace::Trace;
@@ -26,18 +28,20 @@ struct Count {
     sum: f64,
     givers: usize,
     line: u64,
+    place: u64,
     is_scalar: bool,
 }
 
 impl Count {
-    /// One helper's line may count both ranks and cells.
-    fn kind(&self) -> (u64, bool) {
-        (self.line, self.sum == self.givers as f64)
+    /// What it has in common with its like in another team: its place among the calls on its line,
+    /// or failing that, its line and whether it may count ranks.
+    fn likenesses(&self) -> [u64; 2] {
+        [self.place, hash((self.line, self.sum == self.givers as f64))]
     }
 }
 
 /// Other numbers may have been rounded, and would then differ where they are meant to be the same.
-fn is_count(x: &f64) -> bool {
+pub(super) fn is_count(x: &f64) -> bool {
     *x == f64::from(*x as u32)
 }
 
@@ -47,17 +51,19 @@ pub(super) fn views<'a>(job: &'a Trace, fewer: Option<&'a Trace>) -> Vec<View<'a
     let mut views = Vec::from_iter([job].into_iter().chain(fewer).map(view));
     let [job, fewer] = &mut views[..] else { return views };
     let (mut ours, mut theirs) = (job.known(), fewer.known());
-    // A team that the fewer ranks lack goes by one that they have at that line, if its size differs.
+    // A team that the fewer ranks lack goes by one that they have at that place, if its size differs.
     let mut changes = FxHashMap::<_, bool>::default();
     for (x, y) in ours.iter().filter_map(|(name, x)| x.zip(*theirs.get(name)?)) {
         if x.givers != y.givers {
-            *changes.entry(x.kind()).or_default() |= x.sum != y.sum;
+            for likeness in x.likenesses() {
+                *changes.entry(likeness).or_default() |= x.sum != y.sum;
+            }
         }
     }
     ours.retain(|name, x| {
         x.is_some_and(|x| match theirs.get(name) {
             Some(y) => y.is_some_and(|y| y.sum != x.sum),
-            None => changes.get(&x.kind()).copied().unwrap_or(x.is_scalar),
+            None => *x.likenesses().iter().find_map(|x| changes.get(x)).unwrap_or(&x.is_scalar),
         })
     });
     theirs.retain(|name, _| ours.contains_key(name));
@@ -75,6 +81,7 @@ impl View<'_> {
         let names = name_calls(&self.ranks, &self.marks);
         for ((rank, marks), names) in self.ranks.iter().zip(&*self.marks).zip(&names) {
             let sources = std::cell::LazyCell::new(|| Sources::new(rank));
+            let places = std::cell::LazyCell::new(|| places(rank, marks, &sources));
             let mut calls = FxHashMap::<_, (Vec<_>, Vec<_>)>::default();
             for (&value, mark) in marks {
                 match *mark {
@@ -111,21 +118,17 @@ impl View<'_> {
                     all
                 });
                 let line = hash(&rank.tables.sites[site.line as usize]);
-                results.push((names[&out], (call, team), line, &rank.tables[out]));
+                let place = all.as_ref().map_or(0, |_| places[&out]);
+                results.push((names[&out], (call, team), [line, place], &rank.tables[out]));
             }
         }
         let total = |gifts: &Option<Vec<(f64, Reduction)>>| {
-            let combine = |(a, _), (b, combined)| match combined {
-                Reduction::Sum => (a + b, combined),
-                Reduction::Product => (a * b, combined),
-                Reduction::Min => (f64::min(a, b), combined),
-                Reduction::Max => (f64::max(a, b), combined),
-            };
+            let combine = |(a, _), (b, kind)| (combine(kind, a, b), kind);
             let gifts = gifts.as_ref()?;
             Some((gifts.iter().copied().reduce(combine)?.0, gifts.len()))
         };
         let totals = FxHashMap::from_iter(totals.iter().map(|(key, gifts)| (key, total(gifts))));
-        let of_result = |&(name, key, line, ty): &(u64, _, u64, &Type)| {
+        let of_result = |&(name, key, [line, place], ty): &(u64, _, [u64; 2], &Type)| {
             let total = totals[&key].filter(|&(_, givers)| [1, givers].contains(&ty.elements()));
             (
                 name,
@@ -133,6 +136,7 @@ impl View<'_> {
                     sum,
                     givers,
                     line,
+                    place,
                     is_scalar: ty.shape.is_empty(),
                 }),
             )

@@ -24,7 +24,7 @@ impl Formulas {
 pub(in crate::trace) fn formulas([job, fewer]: [&Trace; 2]) -> [Vec<Formulas>; 2] {
     let views = views(job, Some(fewer));
     let turns = turns(views.iter().flat_map(|view| &*view.ranks));
-    let dealt = [partitions(&views[0].ranks, &views[1].ranks), FxHashMap::default()];
+    let dealt = [partitions(&views[0], &views[1]), FxHashMap::default()];
     [0, 1].map(|trace| {
         let (View { ranks, marks }, partitions) = (&views[trace], &dealt[trace]);
         let (calls, teamed) = (&FxHashMap::default(), &FxHashSet::default());

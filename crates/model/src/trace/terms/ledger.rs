@@ -3,6 +3,7 @@
 use super::cells::{Cells, is_zero};
 use super::flow::Facts;
 use super::kind::Kind;
+use super::members::Adding;
 use super::parts::{Part, Term};
 use super::recipe::{Basis, Recipe, hash};
 use super::survey::{Comparison, Survey};
@@ -198,7 +199,7 @@ impl<'a> Verdict<'a> {
         let (alike, mut rest) = grouped(entries, |x| Some(hash((x.identity()?, is_own(x)))));
         let mut shared = FxHashSet::default();
         for mut group in alike {
-            verdict.has_guess |= count_once_in_serial(&mut group, comparison.serial);
+            let is_guess = count_once_in_serial(&mut group, comparison.serial);
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             let of_job = &group[..group.partition_point(|entry| entry.rank.is_some())];
             let is_copied = are_alike(of_job) && group[0].is_shared_total(comparison);
@@ -206,7 +207,18 @@ impl<'a> Verdict<'a> {
                 let is_divided = || x.term.call.is_none() && x.is_divided_by(weights(of_job).len());
                 x.is_total() && (x.is_spread() || x.counts_ranks() || is_divided())
             };
-            if !has_serial && are_alike(of_job) && may_be_a_share(&group[0]) {
+            let in_team = are_alike(of_job).then(|| group[0].in_its_team()).flatten();
+            verdict.has_guess |= is_guess
+                && !matches!(in_team, Some(Adding::Copies | Adding::Shares { is_by_first: true }));
+            let is_unseen = !has_serial || in_team == Some(Adding::Unseen);
+            if let Some(adding @ (Adding::Copies | Adding::Shares { .. })) = in_team {
+                match adding {
+                    Adding::Copies => verdict.leave_to_first(of_job),
+                    _ => verdict.object(group[0].refusal(ALIKE)),
+                }
+                shared.insert(group[0].line());
+                continue;
+            } else if is_unseen && are_alike(of_job) && may_be_a_share(&group[0]) {
                 // Nothing would check a guess at whether it counts once.
                 verdict.object(group[0].refusal(ALIKE));
             } else if is_own(&group[0]) {
@@ -385,7 +397,7 @@ fn count_once_in_serial(group: &mut Vec<Entry>, serial: &[Survey]) -> bool {
     false
 }
 
-const ALIKE: &str = "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. \
+pub(super) const ALIKE: &str = "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. \
     If it should count once, add it on one rank only";
 
 pub(super) const SHARED: &str = "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \

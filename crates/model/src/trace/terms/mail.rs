@@ -1,7 +1,8 @@
 //! Masks and lists of cells that come in messages, but are known while tracing, as a partition is
 //! that one rank works out for the others.
 
-use super::hash;
+use super::counts::View;
+use super::{Mark, Marks, hash};
 use crate::trace::sources::Sources;
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -11,7 +12,7 @@ pub(super) type Place = (usize, Value);
 
 /// Those by which the `job`'s ranks leave cells out, each with a hash of its numbers. One that the
 /// `fewer` ranks use too, such as a mask of land, deals out no work.
-pub(super) fn partitions(job: &[RankProgram], fewer: &[RankProgram]) -> FxHashMap<Place, u64> {
+pub(super) fn partitions(job: &View, fewer: &View) -> FxHashMap<Place, u64> {
     let mut found = Plain::of(job).choices(true);
     if !found.is_empty() {
         let known = FxHashSet::from_iter(Plain::of(fewer).choices(false).into_values());
@@ -25,13 +26,15 @@ struct Plain<'a> {
     ranks: &'a [RankProgram],
     /// Each comes after its operands.
     steps: Vec<(Place, &'a Inst, Vec<Place>)>,
+    senders: Senders,
     /// Whether a message leads to it.
     is_mailed: FxHashMap<Place, bool>,
 }
 
 impl<'a> Plain<'a> {
-    fn of(ranks: &'a [RankProgram]) -> Self {
-        let (senders, mut steps, mut is_mailed) = (senders(ranks), vec![], FxHashMap::default());
+    fn of(View { ranks, marks }: &'a View) -> Self {
+        let (senders, mut steps, mut is_mailed) =
+            (senders(ranks, marks), vec![], FxHashMap::default());
         loop {
             let found = steps.len();
             for (rank, program) in ranks.iter().enumerate() {
@@ -39,19 +42,20 @@ impl<'a> Plain<'a> {
                     let Some(place) = inst.outs.first().map(|&out| (rank, out)) else { return };
                     let operands = match senders.get(&place) {
                         _ if is_mailed.contains_key(&place) => return,
-                        Some(sent) => sent.clone(),
+                        Some((sent, _)) => sent.clone(),
                         None if inst.op.is_pure() => inst.args.iter().map(|&x| (rank, x)).collect(),
                         None => return,
                     };
                     if operands.iter().all(|x| is_mailed.contains_key(x)) {
-                        let is_mail = !inst.op.is_pure() || operands.iter().any(|x| is_mailed[x]);
+                        let is_mail =
+                            senders.contains_key(&place) || operands.iter().any(|x| is_mailed[x]);
                         is_mailed.insert(place, is_mail);
                         steps.push((place, inst, operands));
                     }
                 });
             }
             if steps.len() == found {
-                return Self { ranks, steps, is_mailed };
+                return Self { ranks, steps, senders, is_mailed };
             }
         }
     }
@@ -99,13 +103,14 @@ impl<'a> Plain<'a> {
             let args = operands.iter().map(|x| arrays.get(x)).collect::<Option<Vec<_>>>();
             let array = args.and_then(|args| {
                 let first = args.first().map_or_else(Array::default, |&x| x.clone());
-                if inst.op.is_pure() {
+                let Some(&(_, combined)) = self.senders.get(place) else {
                     return Prepared::new(inst, &self.ranks[place.0].tables)
                         .eval(first, &args)
                         .ok();
-                }
-                let sums = (0..first.len()).map(|i| args.iter().map(|x| x[i]).sum::<f64>());
-                Some(Array::from(&Vec::from_iter(sums)[..]))
+                };
+                let Some(kind) = combined else { return Some(first) };
+                let element = |i| args[1..].iter().fold(first[i], |a, x| combine(kind, a, x[i]));
+                Some(Array::from(&Vec::from_iter((0..first.len()).map(element))[..]))
             });
             arrays.extend(array.map(|array| (*place, array)));
         }
@@ -113,8 +118,19 @@ impl<'a> Plain<'a> {
     }
 }
 
-/// For each array that a rank receives, the one that was sent, or those of which it is the sum.
-fn senders(ranks: &[RankProgram]) -> FxHashMap<Place, Vec<Place>> {
+pub(super) fn combine(kind: Reduction, a: f64, b: f64) -> f64 {
+    match kind {
+        Reduction::Sum => a + b,
+        Reduction::Product => a * b,
+        Reduction::Min => a.min(b),
+        Reduction::Max => a.max(b),
+    }
+}
+
+/// For each array that a rank receives, the one that was sent, or those that a reduction combines.
+type Senders = FxHashMap<Place, (Vec<Place>, Option<Reduction>)>;
+
+pub(super) fn senders(ranks: &[RankProgram], marks: &[Marks]) -> Senders {
     let size = |(rank, x): Place| ranks[rank].tables[x].elements();
     let (mut sent, mut posts) = (FxHashMap::<_, Vec<_>>::default(), Vec::new());
     let (mut addends, mut sums) = (FxHashMap::<_, Vec<_>>::default(), Vec::new());
@@ -147,12 +163,41 @@ fn senders(ranks: &[RankProgram]) -> FxHashMap<Place, Vec<Place>> {
             [Some(ANY), Some(sender)].contains(&source)
                 && channel.tag.is_none_or(|x| Some(x) == tag)
         })?;
-        Some((request, vec![waiting.remove(first).2?]))
+        Some((request, (vec![waiting.remove(first).2?], None)))
     });
-    let sums = sums.into_iter().map(|(request, call)| (request, addends[&call].clone()));
-    let received = messages.chain(sums).filter_map(|(request, from)| {
-        let result = *results.get(&request)?;
-        from.iter().all(|&x| size(x) == size(result)).then_some((result, from))
+    let sums = sums
+        .into_iter()
+        .map(|(request, call)| (request, (addends[&call].clone(), Some(Reduction::Sum))));
+    let received = messages.chain(sums).filter_map(|(x, from)| Some((*results.get(&x)?, from)));
+    let received = received.chain(other_reductions(marks));
+    received.filter(|(result, (from, _))| from.iter().all(|&x| size(x) == size(*result))).collect()
+}
+
+/// Those that are no sums, whose messages a custom rule may hide.
+fn other_reductions(marks: &[Marks]) -> Senders {
+    let mut calls = FxHashMap::<_, (Vec<_>, Vec<_>, _)>::default();
+    for (rank, marks) in marks.iter().enumerate() {
+        for (&out, mark) in marks {
+            match *mark {
+                Mark::Gives { call, given, combined } if combined != Reduction::Sum => {
+                    let (gifts, _, kind) = calls.entry(call).or_default();
+                    gifts.push((rank, given));
+                    *kind = Some(combined);
+                }
+                Mark::Result { call, is_sum: false, .. } => {
+                    calls.entry(call).or_default().1.push((rank, out))
+                }
+                _ => {}
+            }
+        }
+    }
+    // With more than one of each for a rank, it is `minloc`, or calls that share a context.
+    let is_single = |places: &[Place]| places.windows(2).all(|pair| pair[0].0 != pair[1].0);
+    calls.retain(|_, (gifts, results, _)| {
+        gifts.len() == results.len() && is_single(gifts) && is_single(results)
     });
-    received.collect()
+    let of_call = |(gifts, results, kind): (Vec<_>, Vec<_>, _)| {
+        results.into_iter().map(move |result| (result, (gifts.clone(), kind)))
+    };
+    calls.into_values().flat_map(of_call).collect()
 }

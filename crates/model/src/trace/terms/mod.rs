@@ -8,6 +8,7 @@
 
 mod axis;
 mod cells;
+mod copies;
 mod counts;
 mod edit;
 mod flow;
@@ -17,6 +18,7 @@ mod kind;
 mod ledger;
 mod mail;
 mod marks;
+mod members;
 mod messages;
 mod parts;
 mod plain;
@@ -32,6 +34,7 @@ pub(crate) use axis::{Axis, Label, Role};
 pub(super) use formulas::{Formulas, formulas};
 pub(super) use ledger::OR_OWN;
 pub(crate) use marks::{Field, Made, Mark, Marks};
+pub(super) use members::Lessons;
 pub(crate) use recipe::hash;
 
 use super::Trace;
@@ -43,6 +46,7 @@ use edit::Edits;
 use flow::Facts;
 use kind::{Kind, Sorting};
 use ledger::{Entry, Verdict};
+use members::Growths;
 use parts::Term;
 use rayon::prelude::*;
 use recipe::{Recipe, name_calls};
@@ -85,7 +89,11 @@ impl JobEdits {
 }
 
 /// `fewer` is the same model on fewer ranks.
-pub(super) fn examine(job: &Trace, fewer: Option<&Trace>) -> Result<Findings, Error> {
+pub(super) fn examine(
+    job: &Trace,
+    fewer: Option<&Trace>,
+    lessons: &Lessons,
+) -> Result<Findings, Error> {
     let Trace { program, marks, .. } = job;
     let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
     if program.ranks.len() == 1 && !marks[0].values().any(has_land) {
@@ -95,8 +103,12 @@ pub(super) fn examine(job: &Trace, fewer: Option<&Trace>) -> Result<Findings, Er
     let traces = Vec::from_iter(views.iter().flat_map(|x| x.ranks.iter().zip(&*x.marks)));
     let (teamed, turns) = (teamed(&traces), turns(traces.iter().map(|x| x.0)));
     let calls = Vec::from_iter(views.iter().flat_map(|x| name_calls(&x.ranks, &x.marks)));
-    let surveys: Vec<_> = (traces.par_iter().zip(calls))
-        .map(|((rank, marks), calls)| Survey::new(rank, marks, calls, &teamed, turns))
+    let surveys: Vec<_> = (traces.par_iter().zip(calls).enumerate())
+        .map(|(number, ((rank, marks), calls))| {
+            let is_ours = number < program.ranks.len();
+            let growths = is_ours.then(|| Growths::new(job, number, &teamed, lessons)).flatten();
+            Survey::new(rank, marks, calls, &teamed, turns, growths)
+        })
         .collect();
     let (ranks, serial) = surveys.split_at(program.ranks.len());
     check_linear(program, marks, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;
@@ -108,7 +120,10 @@ pub(super) fn examine(job: &Trace, fewer: Option<&Trace>) -> Result<Findings, Er
     };
     let kinds: Vec<_> = surveys.par_iter().zip(&traces).map(sort).collect();
     let mut objections = Vec::new();
-    let (edits, has_guess) = decide(&surveys, &kinds, ranks.len(), &comparison, &mut objections);
+    let is_alone = comparison.is_ensemble() && ranks.len() > 1;
+    let mailed = is_alone.then(|| copies::recipes(job, ranks, &teamed)).flatten();
+    let (edits, has_guess) =
+        decide(&surveys, &kinds, ranks.len(), &comparison, mailed, &mut objections);
     let has_members = fewer.is_some() && comparison.is_ensemble();
     let rows_left_over = comparison.rows_left_over.clone();
     drop(comparison);
@@ -117,16 +132,27 @@ pub(super) fn examine(job: &Trace, fewer: Option<&Trace>) -> Result<Findings, Er
     Ok(Findings { edits, hashes, objection, has_guess, has_members, rows_left_over })
 }
 
-/// The first `ranks` surveys are the job's, and any others are that of one rank.
+/// The first `ranks` surveys are the job's, and any others are that of one rank. If those are
+/// no reference, `mailed` has recipes that see through the model's messages.
 fn decide(
     surveys: &[Survey],
     kinds: &[Facts<Kind>],
     ranks: usize,
     comparison: &Comparison,
+    mailed: Option<Vec<Facts<Option<Recipe>>>>,
     objections: &mut Vec<Error>,
 ) -> (JobEdits, bool) {
     let (terms, records): (Vec<_>, Vec<_>) = surveys.par_iter().map(Survey::terms).unzip();
-    let (calls, needed) = what_counts(&surveys[..ranks], &terms);
+    let (mut calls, needed) = what_counts(&surveys[..ranks], &terms);
+    // The counts of several teams do not add up to that of one.
+    let mut is_counted = FxHashMap::default();
+    for (survey, terms) in surveys[..ranks].iter().zip(&terms) {
+        for (term, (_, name)) in terms.iter().filter_map(|term| Some((term, term.call?))) {
+            *is_counted.entry(name).or_insert(true) &=
+                survey.growths.as_ref().is_some_and(|x| x.is_counted_whole(term.value));
+        }
+    }
+    calls.retain(|name| !is_counted[name]);
     let subtotals = messages::check(&surveys[..ranks], kinds, &needed, comparison);
     let subtotals = subtotals.map_err(|objection| objections.push(objection)).unwrap_or_default();
     let mut totals = BTreeMap::<_, Vec<_>>::new();
@@ -154,8 +180,8 @@ fn decide(
     let mut edits = Vec::from_iter((0..ranks).map(|_| Edits::default()));
     let mut has_any_guess = false;
     if comparison.serial.len() != 1 && ranks > 1 {
-        let ours = joined::shared_summands(&surveys[..ranks], &terms[..ranks]);
-        let theirs = joined::shared_summands(&surveys[ranks..], &terms[ranks..]);
+        let ours = joined::shared_summands(&surveys[..ranks], &terms[..ranks], &calls, None);
+        let theirs = joined::shared_summands(&surveys[ranks..], &terms[ranks..], &calls, None);
         // A comparison finds it, unless as many ranks add it in both jobs.
         has_any_guess =
             ours.iter().any(|(x, adders)| theirs.get(x).is_some_and(|y| y.len() == adders.len()));
@@ -164,6 +190,12 @@ fn decide(
             first.map(|(&rank, (term, _))| ledger::refusal(&surveys[rank], term, ledger::SHARED)),
         );
     }
+    let sent = mailed
+        .map(|x| joined::shared_summands(&surveys[..ranks], &terms[..ranks], &calls, Some(&x)));
+    let first = sent.iter().flat_map(BTreeMap::values).flatten().next();
+    objections.extend(
+        first.map(|(&rank, (term, _))| ledger::refusal(&surveys[rank], term, ledger::ALIKE)),
+    );
     for entries in totals.into_values() {
         let Verdict { copies, checks, objection, has_guess } =
             Verdict::reach(entries, comparison, &subtotals);

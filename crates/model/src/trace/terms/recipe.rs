@@ -100,7 +100,7 @@ pub(super) struct Recipes<'a> {
 }
 
 impl Recipes<'_> {
-    fn recipe(&self, out: Value, elements: u64, basis: Basis) -> Option<Recipe> {
+    pub fn recipe(&self, out: Value, elements: u64, basis: Basis) -> Option<Recipe> {
         Some(Recipe { hash: hash((elements, &self.tables[out])), elements, basis })
     }
 

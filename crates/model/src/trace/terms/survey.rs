@@ -2,6 +2,7 @@
 
 use super::cells::{Cells, Placing};
 use super::flow::{Facts, solve};
+use super::members::Growths;
 use super::plain::Originals;
 use super::recipe::{Recipe, Recipes, hash};
 use super::{Mark, Marks};
@@ -22,6 +23,7 @@ pub(super) struct Survey<'a> {
     pub calls: FxHashMap<Value, u64>,
     pub recipes: Facts<Option<Recipe>>,
     pub cells: Facts<Cells>,
+    pub growths: Option<Growths<'a>>,
     /// By site, a hash of the line that holds between ranks.
     lines: Vec<u64>,
     /// What leads only to terms that are said to be the rank's own.
@@ -35,13 +37,14 @@ impl<'a> Survey<'a> {
         calls: FxHashMap<Value, u64>,
         teamed: &FxHashSet<&str>,
         turns: usize,
+        growths: Option<Growths<'a>>,
     ) -> Self {
         let (RankProgram { tables, main }, sources) = (rank, Sources::new(rank));
         let recipes = solve(&Recipes { tables, calls: &calls, teamed }, rank, marks, turns);
         let cells = solve(&Placing { tables, sources: &sources }, rank, marks, turns);
         let lines = tables.sites.iter().map(hash).collect();
         let private = crate::trace::own::private_values(rank, marks);
-        Self { main, tables, marks, sources, calls, recipes, cells, lines, private }
+        Self { main, tables, marks, sources, calls, recipes, cells, growths, lines, private }
     }
 
     pub fn line(&self, site: Site) -> u64 {

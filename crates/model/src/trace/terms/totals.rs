@@ -6,6 +6,7 @@
 use super::Mark;
 use super::kind::Kind;
 use super::ledger::Entry;
+use super::members::Adding;
 use super::survey::{Comparison, Survey};
 use crate::trace::sources::Source;
 use ebbtide_ir::*;
@@ -20,6 +21,14 @@ impl Entry<'_> {
             && self.is_total()
             && !self.is_spread()
             && (self.scalings(comparison) == 0 || self.is_mean_over_ranks(comparison))
+    }
+
+    /// What it is to the ranks of a member's team, if it is made from a total of theirs.
+    pub fn in_its_team(&self) -> Option<Adding> {
+        let growths =
+            self.survey.growths.as_ref().filter(|_| self.term.call.is_none() && self.is_total())?;
+        let weighings = Vec::from_iter(self.weighings().iter().map(|inst| inst.outs[0]));
+        growths.adding(self.part.value, &weighings)
     }
 
     /// Whether it is spread over an array, which may have the size of the rank's share.
