@@ -17,10 +17,6 @@ Of the fuzzer's first 150 layouts, 12 were silently wrong. Now none of its first
 A tester showed that the first version refused a model that adds a folder after its imports, so a model's first lines go by the path that
 it began with. It also read every library on `PYTHONPATH` for each trace, so those that an installer has listed there are not the user's.
 
-**What is left.** A neighbour is not run again for a second model, so its additions to the path are replayed, unless they are there already.
-Some neighbours add a folder only if it is absent, and others put it first regardless. Their first runs are the same, so a replay is wrong for
-one kind if the second model has put that folder on the path, behind another that has a module of the same name.
-
 **Test.** Those from `test_a_neighbour_holds_another_models_version_after_a_third_has_run` on, in `test_added_paths.py`.
 
 **Cost.** The user's modules are read twice more for each trace of a model's file.
@@ -41,3 +37,19 @@ function that is patched in place says nothing of the rest of its file. Two file
 
 **A slip in that fix.** Compiling a helper's tree failed on a formula of a thousand terms, as a third tester showed. Its text is compiled then.
 `test_a_helper_may_have_a_very_long_formula` shows it.
+
+## Helpers that add to the path
+
+**Seen.** A helper is not run again for a second model, so what it had added was replayed, unless it was there already. That was wrong for a helper that puts a folder first
+regardless, and for one that had found its folder there the first time. A helper that lay in an added folder had nothing replayed at all, as a new fuzzer showed.
+
+**Fix.** The helper's top-level lines that change `sys.path` are run again by themselves, in order with its imports, on a copy of its names. That needs them to change nothing else, and to account for all that it
+has added. Otherwise the old replay is used. Of 300 layouts with the helper beside the models, 43 were silently wrong, and now none is. Of 130 with shared helpers too, 46 were, and now one is.
+
+**What failed.** Telling from a helper's text whether it looks at the path, and then forcing its recorded folders, left 14 of the 43 wrong and broke another.
+
+**Test.** `test_a_neighbour_puts_first_a_folder_that_is_on_the_path_already`, and the two after it.
+
+**Cost.** The expressions in those lines are evaluated a few more times for each model. That was not timed.
+
+**What is left.** A helper that changes the path through a function or another name gets the old replay, since running more of it could undo what the user has set.

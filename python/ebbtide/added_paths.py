@@ -13,12 +13,14 @@ from dataclasses import dataclass, field
 from importlib import import_module
 from importlib.abc import Loader
 from importlib.machinery import ModuleSpec, PathFinder
+from itertools import chain
 from pathlib import Path
 from types import ModuleType
 from typing import Any
 
 from ebbtide.edits import PATHS_ADDED
 from ebbtide.errors import InputError
+from ebbtide.path_lines import folders_of, run_lines
 from ebbtide.user_modules import (
     Modules,
     file_of,
@@ -47,6 +49,8 @@ class AddedPaths:
         self._idle: dict[str, Modules] = {}
         #: Those that must add their folders again, at the line that imports them.
         self._waiting: Modules = {}
+        #: Whether the path is still as this very model has left it.
+        self._is_repeat = False
         #: For each model, the files that Python has looked for and found while it ran.
         self._found: dict[tuple[Path, bytes], set[str]] = defaultdict(set)
         #: The user's modules that were there when it last began, or that had made way.
@@ -64,7 +68,8 @@ class AddedPaths:
 
     def turn_to(self, file: Path, source: bytes) -> None:
         last, is_other_folder = self._by_file[self._file], file.parent != self._file.parent
-        if (file, source) == (self._file, self._source):
+        self._is_repeat = (file, source) == (self._file, self._source)
+        if self._is_repeat:
             return
         is_edit, last_folder = file == self._file, str(self._file.parent)
         self._file, self._source = file, source
@@ -98,7 +103,7 @@ class AddedPaths:
         known = homes()
         self._earlier = [sys.modules[name] for name in known]
         self._earlier += (x for family in self._idle.values() for x in family.values())
-        adders = {name for name in known if any(_lost_entries(sys.modules[name]))}
+        adders = {name for name in known if _must_add(sys.modules[name], self._is_repeat)}
         tops = {name.partition(".")[0] for name in with_importers(adders)}
         self._waiting = take({name for name in known if name.partition(".")[0] in tops})
         sys.meta_path.insert(0, self)
@@ -177,7 +182,18 @@ class AddedPaths:
         file = os.path.realpath(spec.origin) if spec and spec.origin else ""
         self._found[self._file, self._source].add(file)
         family = self._idle.get(file, {})
-        return ModuleSpec(name, _Again(family)) if name in family else spec
+        if name not in family:
+            return spec
+        adders = {k for k, x in family.items() if k not in sys.modules and _must_add(x, False)}
+        imports = {k: imports_of(x) for k, x in family.items() if adders and k not in sys.modules}
+        while more := {k for k in imports if imports[k] & adders} - adders:
+            adders |= more
+        tops = {k.partition(".")[0] for k in adders}
+        self._waiting |= {k: family[k] for k in imports if k.partition(".")[0] in tops}
+        for k in family.keys() - self._waiting.keys() - {name}:
+            sys.modules.setdefault(k, family[k])
+        is_waiting = name in self._waiting
+        return ModuleSpec(name, _AddingAgain(self._waiting) if is_waiting else _Again(family[name]))
 
 
 def _imported_first(source: bytes) -> set[str]:
@@ -205,6 +221,13 @@ def _lost_entries(module: ModuleType) -> list[list[str]]:
     return [[x for x in part if x not in sys.path] for part in PATHS_ADDED.get(module, [[], []])]
 
 
+def _must_add(module: ModuleType, is_repeat: bool) -> bool:
+    """Whether its import may change the path as that now is."""
+    if any(_lost_entries(module)):
+        return True
+    return not is_repeat and module in PATHS_ADDED and bool(folders_of(module))
+
+
 class _AddingAgain(Loader):
     """Brings back a module that has been run before, and what its run did to the path."""
 
@@ -214,18 +237,32 @@ class _AddingAgain(Loader):
     def exec_module(self, module: ModuleType) -> None:
         module = sys.modules[module.__name__] = self._waiting[module.__name__]
         front, back = _lost_entries(module)
-        sys.path[:] = [*front, *sys.path, *back]
-        for name in sorted(imports_of(module) & self._waiting.keys()):
+        if is_exact := self._shows_its_additions(module):
+            run_lines(module, self._import)
+        for name in sorted(imports_of(module)):
+            self._import(name)
+        if not is_exact:
+            sys.path[:] = [*front, *(x for x in sys.path if x not in front + back), *back]
+
+    def _import(self, name: str) -> None:
+        if name in self._waiting:
             import_module(name)
+
+    def _shows_its_additions(self, module: ModuleType) -> bool:
+        """Whether its lines and its imports account for all that it has added."""
+        if module not in PATHS_ADDED or (folders := folders_of(module)) is None:
+            return False
+        for name in imports_of(module) & self._waiting.keys():
+            other = self._waiting[name]
+            folders += chain(*PATHS_ADDED.get(other, ()), folders_of(other) or ())
+        return {*chain(*PATHS_ADDED[module])} <= {*folders}
 
 
 class _Again(Loader):
-    """Brings back a module that has been run before, and those that it may have imported."""
+    """Brings back a module that has been run before."""
 
-    def __init__(self, family: Modules) -> None:
-        self._family = family
+    def __init__(self, module: ModuleType) -> None:
+        self._module = module
 
     def exec_module(self, module: ModuleType) -> None:
-        sys.modules[module.__name__] = self._family[module.__name__]
-        for name, each in self._family.items():
-            sys.modules.setdefault(name, each)
+        sys.modules[module.__name__] = self._module

@@ -27,8 +27,8 @@ def file_of(module: types.ModuleType) -> str:
     )
 
 
-def _read(file: str) -> bytes:
-    return Path(file).read_bytes() if os.path.isfile(file) else b""
+def source_of(module: types.ModuleType) -> bytes:
+    return Path(file).read_bytes() if os.path.isfile(file := file_of(module)) else b""
 
 
 def take(names: set[str]) -> Modules:
@@ -91,7 +91,7 @@ def rivals(folder: str) -> set[str]:
 
 
 def imports_of(module: types.ModuleType) -> frozenset[str]:
-    return _imports(_read(file_of(module)))
+    return _imports(source_of(module))
 
 
 def with_importers(names: set[str]) -> set[str]:
@@ -116,7 +116,7 @@ def imported_by(source: bytes, near: set[str] | None = None, *, at_once: bool = 
         tops = {name.partition(".")[0] for name in names}
         more = {name for name in known if name.partition(".")[0] in tops} - found
         found |= more
-        queue += (_read(file_of(sys.modules[name])) for name in more)
+        queue += (source_of(sys.modules[name]) for name in more)
     return found
 
 

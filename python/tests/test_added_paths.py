@@ -200,12 +200,53 @@ def test_a_model_may_choose_a_module_that_its_path_does_not_lead_to(cases, lines
     assert [run("m.py"), run("m.py"), run("m.py")] == [3, 3, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the neighbour is not run again")
 def test_a_neighbour_puts_first_a_folder_that_is_on_the_path_already(cases):
     plain = "import paths\nfrom laws import K"
     models = {"m.py": plain, "n.py": adds("v3") + adds("v2") + plain, "paths.py": adds("v3")}
     run = cases(models | {f"v{k}/laws.py": f"K = {k}.0" for k in "23"})
     assert [run("m.py"), run("n.py")] == [3, 3]
+
+
+PUT = "sys.path.insert(0, v)"
+
+
+@pytest.mark.parametrize(
+    ("lines", "due"),
+    [
+        (PUT, 3),
+        ("sys.path[:0] = [v]", 3),
+        (f"if v in sys.path: sys.path.remove(v)\n{PUT}", 3),
+        ("sys.path = [v] + [x for x in sys.path if x != v]", 3),
+        (f"if v not in sys.path: {PUT}", 2),
+        (f"if sys.path.count(v) == 0: {PUT}", 2),
+        pytest.param(
+            f"from sys import path\n{PUT[4:]}",
+            3,
+            marks=pytest.mark.xfail(strict=True, reason="alias"),
+        ),
+    ],
+)
+@pytest.mark.parametrize("first", ["paths", "physics"])
+def test_a_neighbour_does_to_the_path_what_it_would_do_alone(cases, lines, due, first):
+    plain = f"import {first}\nfrom laws import K"
+    files = {"m.py": plain, "n.py": adds("v3") + adds("v2") + plain}
+    files |= {"paths.py": f"v = str(here / 'v3')\n{lines}", "physics.py": "import paths"}
+    run = cases(files | {f"v{k}/laws.py": f"K = {k}.0" for k in "23"})
+    assert [*map(run, ["m.py", "n.py", "n.py", "m.py", "n.py"])] == [3, due, due, 3, due]
+
+
+@pytest.mark.parametrize("folder", [".", "../shared"])
+@pytest.mark.parametrize("lines", [PUT, f"if v not in sys.path: {PUT}"])
+def test_a_helper_adds_its_folder_for_every_model(cases, folder, lines):
+    plain = f"sys.path.append(str(here / {folder!r}))\nimport paths\nfrom laws import K"
+    other = f"a/{folder}/paths.py".replace("a/../", "")
+    files = {"a/m.py": adds("../v3") + plain, "a/n.py": adds("../v2") + plain}
+    files |= {other: f"v = str(here / '../v3')\n{lines}"}
+    run = cases(files | {f"v{k}/laws.py": f"K = {k}.0" for k in "23"})
+    assert run("a/m.py") == 3
+    sys.modules["paths"].note = "set by the user"
+    assert [run("a/n.py"), run("a/m.py")] == [3, 3]
+    assert sys.modules["paths"].note
 
 
 def calm_and_storm(cases):
