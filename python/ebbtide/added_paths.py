@@ -49,7 +49,7 @@ class AddedPaths:
         self._idle: dict[str, Modules] = {}
         #: Those that must add their folders again, at the line that imports them.
         self._waiting: Modules = {}
-        #: Whether the path is still as this very model has left it.
+        #: Whether the last run was of this very model, and had the right modules.
         self._is_repeat = False
         #: For each model, the files that Python has looked for and found while it ran.
         self._found: dict[tuple[Path, bytes], set[str]] = defaultdict(set)
@@ -68,9 +68,9 @@ class AddedPaths:
 
     def turn_to(self, file: Path, source: bytes) -> None:
         last, is_other_folder = self._by_file[self._file], file.parent != self._file.parent
-        self._is_repeat = (file, source) == (self._file, self._source)
-        if self._is_repeat:
+        if (file, source) == (self._file, self._source):
             return
+        self._is_repeat = False
         is_edit, last_folder = file == self._file, str(self._file.parent)
         self._file, self._source = file, source
         for entry in last.entries:
@@ -106,6 +106,7 @@ class AddedPaths:
         adders = {name for name in known if _must_add(sys.modules[name], self._is_repeat)}
         tops = {name.partition(".")[0] for name in with_importers(adders)}
         self._waiting = take({name for name in known if name.partition(".")[0] in tops})
+        self._is_repeat = False
         sys.meta_path.insert(0, self)
 
     def check_held(self) -> None:
@@ -142,6 +143,7 @@ class AddedPaths:
                     f"If it means that one, call `importlib.reload` on `{name}`, and on what "
                     "imports from it. If not, import it in the model's first lines"
                 )
+        self._is_repeat = True
 
     def end(self) -> None:
         for name, module in self._waiting.items():

@@ -249,6 +249,17 @@ def test_a_helper_adds_its_folder_for_every_model(cases, folder, lines):
     assert sys.modules["paths"].note
 
 
+def test_a_refusal_for_a_namesake_holds_when_the_model_is_run_again(cases, tmp_path):
+    sys.path += [str(tmp_path / "v2"), str(tmp_path / "v3")]
+    files = {"m.py": "import paths\n" + adds("v2"), "n.py": adds("v2") + "import paths\n"}
+    files = {name: f"{text}from laws import K" for name, text in files.items()}
+    run = cases(files | {"paths.py": adds("v3")} | {f"v{k}/laws.py": f"K = {k}.0" for k in "23"})
+    assert run("m.py") == 2
+    for _ in range(2):
+        with pytest.raises(eb.InputError, match="but this model would get"):
+            run("n.py")
+
+
 def calm_and_storm(cases):
     models = dict.fromkeys(
         ["calm/m.py", "storm/m.py"], "sys.path.append(str(here / '../src'))\nfrom physics import K"
