@@ -45,6 +45,9 @@ class AddedPaths:
         #: By the id of an import, its spec and the modules that it got, which may have made way.
         self._held: dict[int, tuple[Any, Modules]] = {}
         self._by_file: dict[Path, _Added] = defaultdict(_Added)
+        #: The path before the present model's first run, and after its last.
+        self._first_path: list[str] = []
+        self._last_path: list[str] = []
         #: By its file, each module that has made way, with the others from its folder.
         self._idle: dict[str, Modules] = {}
         #: Those that must add their folders again, at the line that imports them.
@@ -69,13 +72,13 @@ class AddedPaths:
     def turn_to(self, file: Path, source: bytes) -> None:
         last, is_other_folder = self._by_file[self._file], file.parent != self._file.parent
         if (file, source) == (self._file, self._source):
+            if not self._is_untouched():
+                self._first_path = []
             return
         self._is_repeat = False
         is_edit, last_folder = file == self._file, str(self._file.parent)
         self._file, self._source = file, source
-        for entry in last.entries:
-            if entry in sys.path:
-                sys.path.remove(entry)
+        self._restore_path(last.entries)
         known, usual = homes(), {*map(os.path.realpath, sys.path)}
         own = {k: known[k] for k, x in last.modules.items() if k in known and sys.modules[k] is x}
         own = {name: home for name, home in own.items() if home not in usual}
@@ -91,6 +94,20 @@ class AddedPaths:
         if is_edit:
             last.modules = {}
 
+    def _is_untouched(self) -> bool:
+        return [x for x in self._last_path if x in sys.path] == sys.path
+
+    def _restore_path(self, added: list[str]) -> None:
+        """A model may have moved the caller's folders too. They go back unless the caller has
+        changed the path since."""
+        is_untouched = self._is_untouched()
+        for entry in added:
+            if entry in sys.path:
+                sys.path.remove(entry)
+        if is_untouched and all(x in self._first_path for x in sys.path):
+            sys.path.sort(key=self._first_path.index)
+        self._first_path = []
+
     def kept(self) -> set[str]:
         """The modules that are there from the last run of this very model."""
         modules = self._by_file[self._file].modules
@@ -98,6 +115,7 @@ class AddedPaths:
 
     def begin(self) -> None:
         self._before = [*sys.path], {*sys.modules}
+        self._first_path = self._first_path or [*sys.path]
         for name, module in self._by_file[self._file].modules.items():
             sys.modules.setdefault(name, module)
         known = homes()
@@ -159,7 +177,7 @@ class AddedPaths:
                 for file, family in self._idle.items()
                 if not any(sys.modules.get(name) is x for name, x in family.items())
             }
-            self._before = None
+            self._before, self._last_path = None, [*sys.path]
             sys.meta_path.remove(self)
 
     def names(self) -> set[str]:
