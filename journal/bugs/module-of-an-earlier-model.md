@@ -46,6 +46,7 @@ regardless, and for one that had found its folder there the first time. A helper
 **Fix.** The helper's top-level lines that change `sys.path` are run again by themselves, in order with its imports, on a copy of its names. That needs them to change nothing else, and to account for all that it
 has added. Otherwise the old replay is used. Of 300 layouts with the helper beside the models, 43 were silently wrong, and now none is. Of 130 with shared helpers too, 46 were, and then one was: a refused model passed on its second try, which did not run those lines. It does now.
 Longer runs showed that a model could leave the caller's own folders in another order, by moving one or by adding it again. That order is now restored.
+A folder that it had added again was also taken out twice after its second turn. Of 400 layouts, 124 were wrong before these fixes, and none is now. 90 were refused, and 31 are.
 
 **What failed.** Telling from a helper's text whether it looks at the path, and then forcing its recorded folders, left 14 of the 43 wrong and broke another.
 

@@ -79,6 +79,7 @@ class AddedPaths:
         is_edit, last_folder = file == self._file, str(self._file.parent)
         self._file, self._source = file, source
         self._restore_path(last.entries)
+        last.entries = []
         known, usual = homes(), {*map(os.path.realpath, sys.path)}
         own = {k: known[k] for k, x in last.modules.items() if k in known and sys.modules[k] is x}
         own = {name: home for name, home in own.items() if home not in usual}

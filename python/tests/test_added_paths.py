@@ -266,9 +266,9 @@ def test_a_refusal_for_a_namesake_holds_when_the_model_is_run_again(cases, tmp_p
 )
 def test_a_model_leaves_the_callers_path_in_its_order(cases, tmp_path, lines):
     sys.path += [str(tmp_path / "v2"), str(tmp_path / "v3")]
-    models = {"m.py": f"{lines}\nK = 1.0", "n.py": "from laws import K"}
+    models = {"m.py": f"{lines}\nK = 1.0", "n.py": "from laws import K", "o.py": "K = 1.0"}
     run = cases(models | {f"v{k}/laws.py": f"K = {k}.0" for k in "23"})
-    assert [run("m.py"), run("n.py")] == [1, 2]
+    assert [*map(run, ["m.py", "o.py", "m.py", "n.py"])] == [1, 1, 1, 2]
 
 
 def calm_and_storm(cases):
