@@ -42,6 +42,19 @@ class Pond:
         fields["deep"][0] = 1.1 * self.fields["deep"][0]
         return {"algae": self.fields["deep"][0] + fields["algae"], "deep": fields["deep"]}
 
+    def replaces_a_part_through_self(self, fields, n):
+        self.fields["deep"] = [1.1 * self.fields["deep"][0]]
+        return fields
+
+    def replaces_a_part_and_returns_self(self, fields, n):
+        fields["deep"] = [1.1 * fields["deep"][0]]
+        return self.fields
+
+    def changes_a_new_part_through_self(self, fields, n):
+        fields["deep"] = [1.1 * fields["deep"][0]]
+        self.fields["deep"][0] = self.fields["deep"][0] + fields["algae"]
+        return fields
+
     def relaxes_to_the_start(self, fields, n):
         return fields | {"algae": 0.5 * fields["algae"] + 0.7 * self.fields["algae"]}
 

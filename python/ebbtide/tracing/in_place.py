@@ -4,15 +4,18 @@ A body is first handed a copy of the state's lists, dicts and dataclasses. If it
 original must follow, since the model may know it by another name, such as `self`. So the original
 gets the loop's results, and a body that can reach it is traced again and handed the original. One
 that the body hands on unchanged stays the original too.
+
+A copy and its original lead to the same parts only until one of those is replaced. A body that
+does so is handed that original before anything is concluded, and the last trace checks it all.
 """
 
 import operator
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
 from enum import Enum
-from typing import Any
+from typing import Any, NoReturn
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
@@ -86,6 +89,14 @@ def _stays(path: Any, returned: Any, *givens: Any) -> bool:
     return any(returned.get(path) is given[path] for given in givens)
 
 
+def _refuse_other_name() -> NoReturn:
+    refuse(
+        "this loop's body changes a part of its state in place, by "
+        "another name, and returns something else in its stead. Return the very "
+        "list, dict or dataclass that it changed, or leave it unchanged"
+    )
+
+
 class LoopState:
     """The state that a loop starts from, and what its body does to it."""
 
@@ -120,13 +131,17 @@ class LoopState:
         self._is_passed: list[bool] = []
         #: The places of the enums that it hands on. Code tests them with `is`, so they stay plain.
         self._enums: list[int] = []
+        #: The originals within the body's reach in which it replaces a part, and any that the
+        #: last call has added to them.
+        self._rearranged: list[Any] = []
+        self._newly_rearranged: list[Any] = []
         self._hands_originals = False
 
     @contextmanager
     def handed(self, flat: Sequence[Any]) -> Iterator[Any]:
         """The state around these leaves, for one call."""
         flat = self._with_enums(flat)
-        originals = self._followed if self._hands_originals else []
+        originals = self._followed if self._hands_originals else self._rearranged
         kept = self._kept if self._hands_originals else []
         stale = [*self._stale.values()] if self._hands_originals else []
         earlier = [(x, entries(x)) for x in [*originals, *(original for original, _ in stale)]]
@@ -167,30 +182,58 @@ class LoopState:
             }
             return returned, result
 
-        with self.handed(flat) as state:
-            if self._hands_originals or not self._originals:
-                _, result = call(state)
-                self._check_stand_ins(older)
-                return result
+        is_trial = self._rearranged and not self._hands_originals
+        with self.handed(flat) as state, undoing_writes() if is_trial else nullcontext():
             copies = containers(state)
             given = {path: entries(copy) for path, copy in copies.items()}
-            held = {path: entries(original) for path, original in self._originals.items()}
+            held = {
+                path: entries(x) for path, x in self._originals.items() if x is not copies[path]
+            }
             returned, result = call(state)
-            by_name = {path: changed_keys(held[path], x) for path, x in self._originals.items()}
+            by_name = {path: changed_keys(held[path], self._originals[path]) for path in held}
             self._reached = {id(self._originals[path]) for path in by_name if by_name[path]}
             changes = {
                 path: changed_keys(given[path], copy)
-                | by_name[path]
+                | by_name.get(path, set())
                 | {key for container, key, _ in self._hidden if container is copy}
                 for path, copy in copies.items()
             }
-            self._sort(changes, copies, given, returned)
-            staying = [path for path in copies if _stays(path, returned, copies, self._originals)]
-            self._caches.note(copies, staying, changes, lambda: rebuild(self.start, flat))
-            for path in filter(changes.get, changes):
+            for path in filter(by_name.get, by_name):
                 fill(self._originals[path], held[path])
+            if self._hands_originals:
+                self._confirm(changes, copies, returned)
+            elif self._find_rearranged(changes, held):
+                return result
+            else:
+                self._sort(changes, copies, returned, lambda: rebuild(self.start, flat))
             self._check_stand_ins(older)
             return result
+
+    def _find_rearranged(self, changes: Any, held: Any) -> bool:
+        """Looks among the originals that the body was not handed, which `held` these."""
+        found = [
+            self._originals[path]
+            for path, parts in held.items()
+            if any(containers(parts.get(key)) for key in changes[path])
+        ]
+        reach = self._reach() if found else ()
+        self._newly_rearranged = [x for x in found if x in reach]
+        return bool(self._newly_rearranged)
+
+    def _confirm(self, changes: Any, copies: Any, returned: Any) -> None:
+        """Refuses a body that treats the originals otherwise than it treated their copies."""
+        if self._reached:
+            _refuse_other_name()
+        followed = {*map(id, self._followed)}
+        for path, original in self._originals.items():
+            must_stay = path in self._same or id(original) in followed
+            if (changes[path] and id(original) not in self._changed) or (
+                must_stay and not _stays(path, returned, copies, self._originals)
+            ):
+                refuse(
+                    "this loop's body moves the parts of its state by two names, and Ebbtide "
+                    "cannot follow that. Use only the state that the body is handed"
+                )
 
     def _reach(self) -> Reach:
         return Reach({f"<{i}>": function for i, function in enumerate(self._functions)})
@@ -213,10 +256,13 @@ class LoopState:
             if is_older and id(original) not in own and original in reach:
                 self._stale[id(original)] = original, dict.fromkeys(keys, stale)
 
-    def _sort(self, changes: Any, copies: Any, given: Any, returned: Any) -> None:
+    def _sort(self, changes: Any, copies: Any, returned: Any, spare: Callable[[], Any]) -> None:
+        """`spare` makes another copy of the state that the body was handed."""
+
         def stays(path: Any) -> bool:
             return _stays(path, returned, copies, self._originals)
 
+        self._caches.note(copies, [*filter(stays, copies)], changes, spare)
         changed = [path for path in changes if changes[path]]
         starts = {id(copy): id(self._originals[path]) for path, copy in copies.items()}
         for nest in self._originals, returned:
@@ -243,6 +289,7 @@ class LoopState:
         }
         self._kept = [x for x in self._originals.values() if id(x) not in others]
         lost = {path: changes[path] for path in changed if not stays(path)}
+        given = {path: entries(x) for path, x in containers(spare()).items()} if lost else {}
         if lost:  # What moves to another place in the state may be changed in a later turn.
             handed_on = {*map(id, returned.values())}
             moved = (path for path in copies if id(copies[path]) in handed_on and not stays(path))
@@ -272,9 +319,12 @@ class LoopState:
         result: list[Any] = []
 
         def with_copies() -> bool:
-            result.extend(body())
+            result[:] = body()
+            if self._newly_rearranged:
+                return False
             has_caches = self._caches.learn()
-            if not (self._followed or self._spoiled or self._kept or self._stale or has_caches):
+            must_repeat = has_caches or bool(self._rearranged)
+            if not (self._followed or self._spoiled or self._kept or self._stale or must_repeat):
                 return True
             reach = self._reach()
             for original, spoiled in self._spoiled:
@@ -282,11 +332,7 @@ class LoopState:
                     stale = Stale.of_copy("this loop", original)
                     self._stale[id(original)] = original, dict.fromkeys(spoiled, stale)
             if any(id(original) in self._reached for original, _ in self._spoiled):
-                refuse(
-                    "this loop's body changes a part of its state in place, by "
-                    "another name, and returns something else in its stead. Return the very "
-                    "list, dict or dataclass that it changed, or leave it unchanged"
-                )
+                _refuse_other_name()
             own = {*map(id, self._originals.values())}
             for path, original in self._originals.items():
                 outsiders = (x for x in self._sources.get(path, ()) if id(x) not in own)
@@ -296,10 +342,15 @@ class LoopState:
                         "the next turn would change in place. Return a copy of it"
                     )
             self._hands_originals = any(x in reach for x in [*self._followed, *self._kept])
-            self._hands_originals |= bool(self._stale) or has_caches
+            self._hands_originals |= bool(self._stale) or must_repeat
             return not self._hands_originals
 
-        return result if _native.tentatively(with_copies) else body()
+        while not _native.tentatively(with_copies):
+            if self._hands_originals:
+                self._find_enums(body)  # One may be changed by another name.
+                return body()
+            self._rearranged += self._newly_rearranged
+        return result
 
     def _older_sources(self) -> dict[Any, list[Any]]:
         """For the last state's places, the containers from before the loop that they may be."""
