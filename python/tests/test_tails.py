@@ -115,42 +115,98 @@ def test_an_angle_has_its_slope_at_huge_sides(gradient):
     np.testing.assert_allclose(found["v"], 0.12 * SIZES, rtol=1e-13)
 
 
-def used_twice(x):
+def monod(ratio):
+    return 1 / (1 + ratio)
+
+
+def from_before_the_loop(x):
     ratio = 0.5 / x
-    return 1 / (1 + ratio) + np.exp(-ratio)
+    return eb.time_loop(lambda total, n: total + monod(ratio) / 3, 0 * x, 3)
+
+
+def from_the_last_step(x):
+    def step(state, n):
+        return 0.5 / x, state[1] + monod(state[0]) / 3
+
+    return eb.time_loop(step, (0.5 / x, 0 * x), 3)[1]
+
+
+def in_an_inner_loop(x):
+    ratio = eb.for_loop(lambda r, n: 2 * r, 0.125 / x, 2)
+    return eb.for_loop(lambda total, n: total + monod(ratio) / 3, 0 * x, 3)
+
+
+# Each is `monod(0.5 / x)`, and takes the quotient to it by another way.
+WAYS = {
+    "in the state": lambda x: eb.time_loop(lambda r, n: monod(r), 0.5 / x, 1),
+    "from the last step": from_the_last_step,
+    "from before the loop": from_before_the_loop,
+    "out of a loop": lambda x: monod(eb.time_loop(lambda r, n: 2 * r, 0.125 / x, 2)),
+    "in an inner loop": in_an_inner_loop,
+    "out of a branch": lambda x: monod(eb.when(x[0] > 0, lambda: 0.5 / x, lambda: x)),
+    "into a branch": lambda x: (r := 0.5 / x, eb.when(x[0] > 0, lambda: monod(r), lambda: x))[1],
+}
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_slope_may_lie_behind_a_huge_number_from_elsewhere(gradient, way, interpret):
+    found = run(gradient, WAYS[way], interpret, x=SIZES).gradient["x"]
+    np.testing.assert_allclose(found, 0.5 / (SIZES + 0.5) ** 2, rtol=1e-13)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cotangent underflows on its way")
-@pytest.mark.parametrize(
-    "terms",
-    [lambda x: eb.time_loop(lambda r, n: 1 / (1 + r), 0.5 / x, 1), used_twice],
-    ids=["in the state", "used twice"],
-)
-def test_a_slope_may_lie_behind_any_huge_number(gradient, terms):
-    assert run(gradient, terms, True, x=1e-200).gradient["x"] == pytest.approx(2)
+def test_a_slope_may_lie_behind_any_huge_number(gradient):
+    def used_twice(x):
+        ratio = 0.5 / x
+        return monod(ratio) + np.exp(-ratio)
+
+    assert run(gradient, used_twice, True, x=1e-200).gradient["x"] == pytest.approx(2)
 
 
-def harmonic_means(gradient, ranks):
-    """The slopes of means at faces, whose reciprocals are exchanged. Each should be 1."""
-
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("ranks", [1, 4])
+def test_a_faint_slope_does_not_depend_on_the_ranks(gradient, ranks, interpret):
     def model(comm, inputs):
-        grid = eb.Grid(comm, (8, 8), periodic=True)
+        grid = eb.Grid(comm, c.shape, periodic=True)
         padded = grid.exchange(1 / grid.read(inputs["c"]))
         eb.add_misfit(2 / (grid.at(padded) + grid.at(padded, x=1)))
 
-    given = {"c": np.full((8, 8), 1e-200)}
-    return gradient(model, given, wrt="c", ranks=ranks, interpret=True).gradient["c"]
+    c = SIZES[:, None] * np.linspace(1, 2, 12)
+    found = gradient(model, {"c": c}, wrt="c", ranks=ranks, interpret=interpret).gradient["c"]
+    wanted = sum(2 / (1 + c / np.roll(c, by, 1)) ** 2 for by in (-1, 1))
+    np.testing.assert_allclose(found, wanted, rtol=1e-13)
 
 
-def test_one_rank_keeps_a_faint_slope_behind_an_exchange(gradient):
-    np.testing.assert_allclose(harmonic_means(gradient, 1), 1, rtol=1e-13)
+def over_all_ranks(gradient, total, size):
+    def model(comm, inputs):
+        own = slice(2 * comm.rank // comm.size, 2 * (comm.rank + 1) // comm.size)
+        mean = 1 / total(comm, 1 / inputs["c"][own])
+        if comm.rank == 0:
+            eb.add_misfit(mean)
+
+    given = {"c": size * np.array([1, 4])}
+    return gradient(model, given, wrt="c", ranks=2, interpret=True).gradient["c"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no message carries a faint cotangent"
-)
-def test_a_faint_slope_does_not_depend_on_the_ranks(gradient):
-    np.testing.assert_allclose(harmonic_means(gradient, 4), 1, rtol=1e-13)
+TOTALS = {
+    "a sum": lambda comm, r: comm.sum(r),
+    "sums of ranks": lambda comm, r: comm.allreduce(r.sum()),
+    "a gathering": lambda comm, r: comm.allgather(r).sum(),
+}
+
+
+@pytest.mark.parametrize("size", [1.0, 1e-100, 1e-200, 1e-300])
+@pytest.mark.parametrize("name", TOTALS)
+def test_a_huge_number_may_come_from_all_ranks(gradient, name, size):
+    found = over_all_ranks(gradient, TOTALS[name], size)
+    np.testing.assert_allclose(found, [0.64, 0.04], rtol=1e-13)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its rule has one cotangent")
+def test_a_huge_number_may_be_the_greatest_of_all_ranks(gradient):
+    found = over_all_ranks(gradient, lambda comm, r: comm.allreduce(r.max(), eb.MAX), 1e-200)
+    np.testing.assert_allclose(found, [1, 0], rtol=1e-13)
 
 
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="nothing says that they were squares")

@@ -100,7 +100,7 @@ pub fn differentiate(
         return Err(Error::LooseLeast { site });
     }
     let channels = Channels::new(&ranks, counts);
-    let activities = Activity::of_ranks(&ranks, &channels, wrt);
+    let activities = Activity::of_ranks(&ranks, &channels, wrt, &sums.loose);
     let each = || ranks.par_iter().zip(&activities);
     if let Some(error) = each().find_map_first(|(r, a)| reverse::check_limits(r, a).err()) {
         return Err(error);

@@ -5,6 +5,7 @@
 //! members of a sum, agree on whether it has an adjoint.
 
 mod calls;
+mod carriers;
 mod channels;
 mod closures;
 mod poles;
@@ -23,19 +24,26 @@ use ebbtide_ir::{
 };
 use poles::Pole;
 use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// One rank's share of the answer.
 pub struct Activity<'a> {
     active: Graph,
     after_poles: Graph,
     after_logarithms: Graph,
+    carriers: Graph,
     channels: &'a Channels,
     /// Whether any rank has a custom rule, which may do anything with a cotangent.
     pub has_rules: bool,
 }
 
 impl<'a> Activity<'a> {
-    pub fn of_ranks(ranks: &[Hoisted], channels: &'a Channels, wrt: &[&str]) -> Vec<Self> {
+    pub fn of_ranks(
+        ranks: &[Hoisted],
+        channels: &'a Channels,
+        wrt: &[&str],
+        loose: &FxHashSet<Context>,
+    ) -> Vec<Self> {
         let flow = |rank| Flow::new(rank, channels, wrt, None);
         let flows: Vec<_> = ranks.par_iter().map(flow).collect();
         let active = active(&flows);
@@ -46,14 +54,14 @@ impl<'a> Activity<'a> {
         let after_poles = poles::after(&flows, &active, |_| true);
         let after_logarithms = poles::after(&flows, &active, |pole| pole.is_logarithm);
         let each = active.into_iter().zip(after_poles).zip(after_logarithms);
-        each.map(|((active, after_poles), after_logarithms)| Self {
-            active,
-            after_poles,
-            after_logarithms,
-            channels,
-            has_rules,
-        })
-        .collect()
+        let mut activities =
+            Vec::from_iter(each.map(|((active, after_poles), after_logarithms)| {
+                let carriers = Graph::default();
+                Self { active, after_poles, after_logarithms, carriers, channels, has_rules }
+            }));
+        let carriers = carriers::find(ranks, &flows, &activities, loose);
+        activities.iter_mut().zip(carriers).for_each(|(own, carriers)| own.carriers = carriers);
+        activities
     }
 
     pub fn value(&self, value: Value) -> bool {
@@ -70,16 +78,32 @@ impl<'a> Activity<'a> {
         self.after_logarithms.reached(value)
     }
 
+    /// Whether a value may have a faint cotangent.
+    pub fn is_carrier(&self, value: Value) -> bool {
+        self.carriers.reached(value)
+    }
+
+    /// The same, for what an instruction of the given phase sends or receives. All ranks agree on it.
+    pub fn carries(&self, op: &Op, phase: usize) -> bool {
+        self.shared(op, phase).is_some_and(|node| self.carriers.reached(node))
+    }
+
+    /// Where one end of a message or a sum meets the others.
+    fn shared(&self, op: &Op, phase: usize) -> Option<Shared> {
+        match *op {
+            Op::Send(channel) | Op::Wait(channel) => Some(self.channels.messages(channel, phase)),
+            Op::StartSum { context, .. } | Op::FinishSum { context } => Some(Shared::Sum(context)),
+            _ => None,
+        }
+    }
+
     /// Whether an instruction of the given phase has a transpose.
     pub fn inst(&self, inst: &Inst, phase: usize) -> bool {
         let shared = |node: Shared| self.active.reached(node);
         inst.outs.iter().any(|&out| self.value(out))
             || match &inst.op {
                 Op::AddMisfit => self.value(inst.args[0]),
-                Op::Send(c) | Op::Wait(c) => shared(self.channels.messages(*c, phase)),
-                Op::StartSum { context, .. } | Op::FinishSum { context } => {
-                    shared(Shared::Sum(*context))
-                }
+                op if let Some(node) = self.shared(op, phase) => shared(node),
                 Op::Custom { .. } => contexts(inst).into_iter().any(|c| shared(Shared::Rule(c))),
                 Op::Repeat { body, .. } | Op::TimeLoop { body, .. } => self.block(body, phase),
                 op => op.blocks().any(|block| self.block(block, phase)),
@@ -119,6 +143,8 @@ struct Flow<'a> {
     edges: Vec<(Node, Node)>,
     misfits: Vec<Value>,
     poles: Vec<Pole>,
+    /// For each output of a time loop that takes a step, the result of the body that it is.
+    last_results: FxHashMap<Node, Value>,
     /// `None` takes custom rules at their word.
     closures: Option<Closures<'a>>,
     e: &'a Emitter,
@@ -135,8 +161,10 @@ impl<'a> Flow<'a> {
         wrt: &'a [&'a str],
         closures: Option<Closures<'a>>,
     ) -> Self {
-        let (e, (edges, misfits, poles, phase, nodes)) = (&rank.emitter, Default::default());
-        let mut flow = Self { edges, misfits, poles, closures, e, channels, wrt, phase, nodes };
+        let (edges, misfits, poles, last_results, phase, nodes) = Default::default();
+        let e = &rank.emitter;
+        let mut flow =
+            Self { edges, misfits, poles, last_results, closures, e, channels, wrt, phase, nodes };
         flow.block(&rank.main);
         flow
     }
@@ -179,7 +207,9 @@ impl<'a> Flow<'a> {
                 self.pairs(&branch.results, outs);
             }),
             Op::Repeat { body, .. } => self.looped(body, &args[1..], &body.params[1..], outs),
-            Op::TimeLoop { body, .. } => {
+            Op::TimeLoop { body, steps, .. } => {
+                let lasts = outs.iter().zip(&body.results[1..]).filter(|_| *steps > 0);
+                self.last_results.extend(lasts.map(|(&out, &result)| (out.into(), result)));
                 self.phase += 1;
                 self.looped(body, args, &body.params, outs);
                 self.phase += 1;

@@ -1,6 +1,7 @@
 //! The transposes of branches, loops and custom functions.
 
 use super::Reverser;
+use super::faint::Lane;
 use crate::emit::Runs;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary, Block, DType, Inst, Op, Type, Value};
@@ -14,25 +15,28 @@ pub struct Carried {
     pub result: Value,
     /// After the last turn.
     pub last: Value,
+    pub lane: Lane,
 }
 
 impl<'a> Reverser<'a> {
     /// Running cotangents pass through the reversed branches, so that one that has nothing to add
     /// hands them on untouched, and the other can add in place.
     pub fn when(&mut self, inst: &Inst, branches: [&'a Block; 2]) {
-        let targets = self.active_captures(branches);
-        let seeds: Vec<_> = inst.outs.iter().map(|&out| self.take(out)).collect();
-        let running: Vec<_> = targets.iter().map(|&target| self.take_plain(target)).collect();
+        let targets = self.slots(&self.active_captures(branches));
+        let positions = 0..inst.outs.len();
+        let outs = [Lane::Plain, Lane::Faint].map(|lane| positions.clone().map(move |i| (i, lane)));
+        let seed = |(i, lane)| Some((i, lane, self.take_from((inst.outs[i], lane))?));
+        let seeds = Vec::from_iter(outs.into_iter().flatten().filter_map(seed));
+        let running: Vec<_> = targets.iter().map(|&target| self.take_plain_from(target)).collect();
         let outer = std::mem::take(&mut self.cotangents);
         let [(mut then, if_so), (mut otherwise, if_not)] = branches.map(|branch| {
             self.e.open(Runs::AtMostOnce);
-            let running = running.iter().map(|running| running.map(Into::into));
-            let results = branch.results.iter().zip(seeds.iter().copied());
-            for (&target, term) in targets.iter().zip(running).chain(results) {
-                term.into_iter().for_each(|term| self.add(target, term));
+            for (&target, term) in targets.iter().zip(&running) {
+                term.iter().for_each(|&term| self.add_to(target, term.into()));
             }
+            seeds.iter().for_each(|&(i, lane, term)| self.add_to((branch.results[i], lane), term));
             self.block(branch, &[]);
-            let after: Vec<_> = targets.iter().map(|&target| self.take_plain(target)).collect();
+            let after = Vec::from_iter(targets.iter().map(|&target| self.take_plain_from(target)));
             std::mem::take(&mut self.cotangents).finish();
             (self.e.close(Vec::new()), after)
         });
@@ -42,16 +46,16 @@ impl<'a> Reverser<'a> {
         let mut changed = Vec::new();
         for ((target, if_so), if_not) in targets.into_iter().zip(if_so).zip(if_not) {
             if if_so == if_not {
-                if_so.into_iter().for_each(|same| self.add(target, same.into()));
+                if_so.into_iter().for_each(|same| self.add_to(target, same.into()));
             } else {
-                then.results.push(self.or_zeros(if_so.map(Into::into), target));
-                otherwise.results.push(self.or_zeros(if_not.map(Into::into), target));
+                then.results.push(self.or_zeros(if_so.map(Into::into), target.0));
+                otherwise.results.push(self.or_zeros(if_not.map(Into::into), target.0));
                 changed.push(target);
             }
         }
         let op = Op::When { then: then.into(), otherwise: otherwise.into() };
         let outs = self.e.push(op, self.primal.all(&inst.args), None);
-        changed.into_iter().zip(outs).for_each(|(target, out)| self.add(target, out.into()));
+        changed.into_iter().zip(outs).for_each(|(target, out)| self.add_to(target, out.into()));
     }
 
     /// Runs the turns backwards, each from the state that replay saved for it.
@@ -77,7 +81,10 @@ impl<'a> Reverser<'a> {
 
         self.e.site = inst.site;
         let outs = self.e.push(Op::Repeat { most, body }, args, None);
-        carried.iter().zip(outs).for_each(|(item, out)| self.add(item.first, out.into()));
+        carried
+            .iter()
+            .zip(outs)
+            .for_each(|(item, out)| self.add_to((item.first, item.lane), out.into()));
     }
 
     pub fn custom(&mut self, inst: &Inst, reverse: &Block) {
@@ -107,14 +114,16 @@ impl<'a> Reverser<'a> {
         let active = (0..state.len()).filter(|&i| self.activity.value(state[i]));
         let state = active.map(|i| [initial[i], state[i], body.results[i + 1], outs[i]]);
         let outer = self.active_captures([body]).into_iter().map(|value| [value; 4]);
-        let name =
-            |[first, param, result, last]: [Value; 4]| Carried { first, param, result, last };
-        state.chain(outer).map(name).collect()
+        let name = |[first, param, result, last]: [Value; 4]| {
+            let slots = self.slots(&[param]).into_iter();
+            slots.map(move |(_, lane)| Carried { first, param, result, last, lane })
+        };
+        state.chain(outer).flat_map(name).collect()
     }
 
     /// The cotangent that a reversed loop starts from.
     pub fn after_loop(&mut self, item: &Carried) -> Value {
-        let cotangent = self.take(item.last);
+        let cotangent = self.take_from((item.last, item.lane));
         self.or_zeros(cotangent, item.param)
     }
 
@@ -124,10 +133,14 @@ impl<'a> Reverser<'a> {
         let outer = std::mem::take(&mut self.cotangents);
         for item in carried {
             let after = self.e.param(self.e.floats(item.param));
-            self.add(item.result, after.into());
+            self.add_to((item.result, item.lane), after.into());
         }
         self.block(body, &[]);
-        let before = carried.iter().map(|item| self.take_or_zeros(item.param)).collect();
+        let take = |item: &Carried| {
+            let cotangent = self.take_from((item.param, item.lane));
+            self.or_zeros(cotangent, item.param)
+        };
+        let before = carried.iter().map(take).collect();
         std::mem::replace(&mut self.cotangents, outer).finish();
         before
     }

@@ -27,12 +27,19 @@ pub struct Cotangents {
     terms: FxHashMap<Value, Terms>,
     /// The targets that have gained dense terms since the last `settle`.
     unsettled: Vec<Value>,
+    /// The terms of the other [lane](super::faint::Lane).
+    aside: FxHashMap<Value, Terms>,
 }
 
 impl Cotangents {
     /// Ends a block. A cotangent that nothing has taken would be missing from the gradient.
     pub fn finish(self) {
-        assert!(self.terms.is_empty(), "the cotangents of {:?} were lost", self.terms.keys());
+        let lost = Vec::from_iter(self.terms.keys().chain(self.aside.keys()));
+        assert!(lost.is_empty(), "the cotangents of {lost:?} were lost");
+    }
+
+    pub fn swap_lanes(&mut self) {
+        std::mem::swap(&mut self.terms, &mut self.aside);
     }
 }
 
@@ -118,7 +125,7 @@ impl Reverser<'_> {
                 && is_local(target)
                 && self.e.tables[target].elements() <= self.e.tables[args[0]].elements()
             {
-                self.rule(inst, Default::default(), None);
+                self.rule(inst, Default::default());
             }
         }
         for target in std::mem::take(&mut self.cotangents.unsettled) {

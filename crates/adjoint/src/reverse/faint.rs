@@ -4,16 +4,13 @@
 //! `1 / K`. Where a divisor is that huge, its cotangent travels apart from the others and multiplied
 //! by a power of two, as far as the quotients that made it huge. Other cells are not touched.
 //!
-//! It enters only values whose every use leads to such a divisor. In `r / (1 + r)` two faint terms
-//! cancel, and to save one of them alone would be worse than to lose both.
+//! Branches and loops carry it as a second cotangent. A message has room for only one number for
+//! each cell, so the two are packed into that.
 
 use super::Reverser;
-use super::cotangents::Cotangents;
-use super::kinks::Kinks;
 use super::roots::may_be_root;
 use ebbtide_ir::elementwise::{Scaled, Writer};
-use ebbtide_ir::{Binary::*, Block, Inst, Op, Reduction, Unary::*, Value};
-use rustc_hash::FxHashSet;
+use ebbtide_ir::{Binary::*, Inst, Unary::*, Value};
 
 /// A divisor is huge above this, if its quotient is below the reciprocal.
 const HUGE: f64 = 1e80;
@@ -21,59 +18,106 @@ const HUGE: f64 = 1e80;
 const LIFT: f64 = f64::from_bits((1023 + 565) << 52);
 /// A number below this is still far from overflow after that.
 const ROOM: f64 = 1e-60;
+/// The packed cotangent of a huge number is multiplied by that number and by this, about 1e150.
+const PACKED: f64 = f64::from_bits((1023 + 500) << 52);
+/// What that lacks of a faint cotangent's factor.
+const REST: f64 = LIFT / PACKED * LIFT;
 
-/// The faint cotangents of one block.
-#[derive(Default)]
-pub struct Faint {
-    /// The values that may have one.
-    carriers: FxHashSet<Value>,
-    cotangents: Cotangents,
+/// Which of a value's two cotangents is meant. The true one is their sum, without the lift.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Plain,
+    Faint,
 }
 
-impl Faint {
-    pub fn finish(self) {
-        self.cotangents.finish();
+pub type Slot = (Value, Lane);
+
+impl Reverser<'_> {
+    /// The cotangents that these values may have.
+    pub fn slots(&self, values: &[Value]) -> Vec<Slot> {
+        let faint = values.iter().filter(|&&value| self.activity.is_carrier(value));
+        values.iter().map(|&x| (x, Lane::Plain)).chain(faint.map(|&x| (x, Lane::Faint))).collect()
     }
-}
 
-impl<'a> Reverser<'a> {
-    pub fn faint(&self, block: &'a Block, kinks: &mut Kinks<'a>) -> Faint {
-        let active = || block.insts.iter().filter(|inst| self.activity.inst(inst, self.phase));
-        let mut carriers = FxHashSet::default();
-        for inst in active() {
-            let is_source = self.divisor(inst).is_some();
-            if is_source || self.passes(inst) && inst.args.iter().any(|x| carriers.contains(x)) {
-                carriers.insert(inst.outs[0]);
-            }
+    /// A value that has no faint cotangent gets such a term in its plain one.
+    pub fn add_to(&mut self, (value, lane): Slot, term: Scaled) {
+        if lane == Lane::Faint && !self.activity.is_carrier(value) {
+            let term = self.lowered(term);
+            return self.add(value, term);
         }
-        for &value in active().rev().flat_map(|inst| &inst.outs) {
-            let is_closed = |user: Option<(&Inst, usize)>| match user {
-                Some((user, phase)) if !self.activity.inst(user, phase) => true,
-                Some((user, phase)) if phase == self.phase => match self.flattened(user) {
-                    Some(at) => user.args.iter().enumerate().all(|(i, &x)| i == at || x != value),
-                    None => self.passes(user) && carriers.contains(&user.outs[0]),
-                },
-                _ => false,
-            };
-            if carriers.contains(&value) && !kinks.users(value).into_iter().all(is_closed) {
-                carriers.remove(&value);
-            }
+        self.in_lane(lane, |this| this.add(value, term));
+    }
+
+    pub fn take_from(&mut self, (value, lane): Slot) -> Option<Scaled> {
+        self.in_lane(lane, |this| this.take(value))
+    }
+
+    pub fn take_plain_from(&mut self, (value, lane): Slot) -> Option<Value> {
+        self.in_lane(lane, |this| this.take_plain(value))
+    }
+
+    /// Does some work with one lane's cotangents in the place of the plain ones.
+    fn in_lane<T>(&mut self, lane: Lane, work: impl FnOnce(&mut Self) -> T) -> T {
+        if lane == Lane::Plain {
+            return work(self);
         }
-        // Some have just lost the only quotient behind them.
-        for inst in active().filter(|inst| self.passes(inst)) {
-            if !inst.args.iter().any(|x| carriers.contains(x)) {
-                carriers.remove(&inst.outs[0]);
-            }
+        self.cotangents.swap_lanes();
+        let result = work(self);
+        self.cotangents.swap_lanes();
+        result
+    }
+
+    fn lowered(&mut self, faint: Scaled) -> Scaled {
+        (0..2).fold(faint, |g, _| self.times_number(g, 1.0 / LIFT))
+    }
+
+    /// Removes both cotangents of a value that came from other ranks, and makes one array of them.
+    /// Both ends know the value, so that can set the unit of each cell.
+    pub fn take_packed(&mut self, value: Value) -> Value {
+        let plain = self.take_or_zeros(value);
+        if !self.activity.is_carrier(value) {
+            return plain;
         }
-        Faint { carriers, cotangents: Cotangents::default() }
+        let faint = self.take_from((value, Lane::Faint));
+        let (faint, x) = (self.or_zeros(faint, value), self.primal.of(value));
+        let (share, unit) =
+            (self.e.binary(Scale, plain, x), self.e.with_number(Mul, x, 1.0 / REST));
+        let parts = [self.e.with_number(Mul, share, PACKED), self.e.binary(Scale, faint, unit)];
+        let packed = self.e.binary(Add, parts[0], parts[1]);
+        let lowered = self.lowered(faint.into());
+        let lowered = self.plain(lowered);
+        let (is_packed, usual) = (self.is_packed(x), self.e.binary(Add, plain, lowered));
+        self.e.select(is_packed, packed, usual)
+    }
+
+    /// The two cotangents that were packed for the numbers `x`.
+    pub fn unpack(&mut self, packed: Value, x: Value) -> [(Lane, Value); 2] {
+        let (is_packed, size) = (self.is_packed(x), self.e.unary(Abs, packed));
+        let has_room = self.e.with_number(Less, size, ROOM * PACKED);
+        let is_faint = self.e.binary(And, is_packed, has_room);
+        let (rest, zero) = (self.e.float(REST), self.e.float(0.0));
+        let unit = self.e.binary(Div, rest, x);
+        let faint = self.e.binary(Scale, packed, unit);
+        let share = self.e.with_number(Mul, packed, 1.0 / PACKED);
+        let plain = self.e.binary(Div, share, x);
+        let plain = self.e.select(is_packed, plain, packed);
+        let plain = self.e.select(is_faint, zero, plain);
+        [(Lane::Plain, plain), (Lane::Faint, self.e.only_where(is_faint, faint))]
+    }
+
+    fn is_packed(&mut self, x: Value) -> Value {
+        let (size, huge) = (self.e.unary(Abs, x), self.e.float(HUGE));
+        let (is_huge, is_finite) = (self.e.binary(Less, huge, size), self.is_finite(x));
+        self.e.binary(And, is_huge, is_finite)
     }
 
     /// Comes before the instruction's own rule, and takes its faint cotangent to the arguments.
-    pub fn pass_faint(&mut self, inst: &Inst, faint: &mut Faint) {
-        let Some(&y) = inst.outs.first().filter(|y| faint.carriers.contains(y)) else { return };
-        std::mem::swap(&mut self.cotangents, &mut faint.cotangents);
+    pub fn pass_faint(&mut self, inst: &Inst) {
+        let activity = self.activity;
+        let Some(&y) = inst.outs.first().filter(|&&y| activity.is_carrier(y)) else { return };
+        self.cotangents.swap_lanes();
         let mut plain = Vec::new();
-        if let Some((at, power)) = self.divisor(inst) {
+        if let Some((at, power)) = activity.divisor(inst, self.e) {
             if let Some(g) = self.take(y) {
                 let (drop, y) = (self.e.float(1.0 / LIFT), self.output(y));
                 let inverse = self.e.binary(Div, drop, self.primal.of(inst.args[at]));
@@ -95,32 +139,26 @@ impl<'a> Reverser<'a> {
                 let value = self.e.only_where(is_smooth, g.value);
                 self.add(y, g.on(value));
             }
-            self.rule(inst, Default::default(), None);
-            for &x in inst.args.iter().filter(|x| !faint.carriers.contains(x)) {
+            self.rule(inst, Default::default());
+            for &x in inst.args.iter().filter(|&&x| !activity.is_carrier(x)) {
                 let term = self.take(x);
-                let lower = |g| (0..2).fold(g, |g, _| self.times_number(g, 1.0 / LIFT));
-                plain.extend(term.map(lower).map(|term| (x, term)));
+                plain.extend(term.map(|term| (x, self.lowered(term))));
             }
         }
-        std::mem::swap(&mut self.cotangents, &mut faint.cotangents);
+        self.cotangents.swap_lanes();
         plain.into_iter().for_each(|(x, term)| self.add(x, term));
     }
 
     /// Takes the cells in which an argument is huge out of its term, and gives them a faint one.
-    pub fn split_faint(
-        &mut self,
-        inst: &Inst,
-        at: usize,
-        g: Scaled,
-        term: Scaled,
-        faint: Option<&mut Faint>,
-    ) -> Scaled {
-        let faint = faint.filter(|faint| faint.carriers.contains(&inst.args[at]));
-        let Some(faint) = faint.filter(|_| self.flattened(inst) == Some(at)) else { return term };
+    pub fn split_faint(&mut self, inst: &Inst, at: usize, g: Scaled, term: Scaled) -> Scaled {
+        let is_divisor = self.activity.flattened(inst, self.e) == Some(at);
+        if !is_divisor || !self.activity.is_carrier(inst.args[at]) {
+            return term;
+        }
         let (x, lift, zero) =
             (self.primal.of(inst.args[at]), self.e.float(LIFT), self.e.float(0.0));
         // The slope is `power * y / x`. For a huge `x`, that of `arctan` is `1 / x / x`.
-        let (power, y) = match self.divisor(inst) {
+        let (power, y) = match self.activity.divisor(inst, self.e) {
             Some((_, power)) => (power, self.output(inst.outs[0])),
             None => (1.0, self.e.reciprocal(x)),
         };
@@ -139,38 +177,7 @@ impl<'a> Reverser<'a> {
         let slope = self.e.only_where(cells, slope);
         let own = self.times(g, slope);
         let own = self.times_number(own, power);
-        std::mem::swap(&mut self.cotangents, &mut faint.cotangents);
-        self.add(inst.args[at], own);
-        std::mem::swap(&mut self.cotangents, &mut faint.cotangents);
+        self.add_to((inst.args[at], Lane::Faint), own);
         term.on(self.e.select(cells, zero, term.value))
-    }
-
-    /// The position of an active argument that is raised to a negative power, and that power.
-    fn divisor(&self, inst: &Inst) -> Option<(usize, f64)> {
-        let (at, power) = match inst.op {
-            Op::Binary(Div) => (1, -1.0),
-            Op::Binary(Pow) => (0, self.e.literal(inst.args[1]).filter(|&power| power < 0.0)?),
-            _ => return None,
-        };
-        let is_plain = at == 1 || !self.activity.value(inst.args[1]);
-        (is_plain && self.activity.value(inst.args[at])).then_some((at, power))
-    }
-
-    /// The position of an argument for which the slope is faint if that argument is huge.
-    fn flattened(&self, inst: &Inst) -> Option<usize> {
-        self.divisor(inst).map(|(at, _)| at).or((inst.op == Op::Unary(Atan)).then_some(0))
-    }
-
-    /// Whether the operation's own rule serves for a faint cotangent.
-    fn passes(&self, inst: &Inst) -> bool {
-        match inst.op {
-            Op::Unary(Cast | Neg | Abs | Sqrt | Cbrt) => true,
-            Op::Binary(Add | Sub | Mul | Min | Max) | Op::Select => true,
-            Op::Binary(Div | Pow) => self.divisor(inst).is_none(),
-            Op::Broadcast | Op::Reshape | Op::Transpose { .. } | Op::Window { .. } => true,
-            Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } => true,
-            Op::Reduce { kind, .. } => kind != Reduction::Product,
-            _ => matches!(inst.op, Op::Cumsum { .. }),
-        }
     }
 }

@@ -314,7 +314,7 @@ impl<'a> Reverser<'a> {
         self.e.select(cells, zero, marks)
     }
 
-    fn is_finite(&mut self, value: Value) -> Value {
+    pub fn is_finite(&mut self, value: Value) -> Value {
         let size = self.e.unary(Abs, value);
         self.e.with_number(Less, size, f64::INFINITY)
     }

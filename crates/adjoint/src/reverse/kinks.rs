@@ -64,7 +64,7 @@ impl<'a> Kinks<'a> {
         Self { block, phase, later, users, makers, masks }
     }
 
-    pub fn users(&mut self, value: Value) -> Vec<User<'a>> {
+    fn users(&mut self, value: Value) -> Vec<User<'a>> {
         if self.users.is_empty() {
             let results = if self.later.is_empty() { &self.block.results[..] } else { &[] };
             self.add_users(self.block, self.phase, results);

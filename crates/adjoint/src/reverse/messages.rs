@@ -3,6 +3,7 @@
 //! Each is written even where the cotangent is zero or unwanted, since another rank expects it.
 
 use super::Reverser;
+use super::faint::Lane;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary, Block, Context, DType, Inst, Op, Span, Type, Value};
 
@@ -13,21 +14,28 @@ impl Reverser<'_> {
             Op::Send(_) => {
                 let (ticket, ty) = (self.primal.of(outs[0]), self.e.floats(args[0]));
                 let cotangent = self.e.push(Op::ReceiveAdjoint, vec![ticket], Some(&ty))[0];
-                self.add(args[0], cotangent.into());
+                for (lane, cotangent) in self.lanes(inst, cotangent, args[0]) {
+                    self.add_to((args[0], lane), cotangent.into());
+                }
             }
             Op::Wait(_) => {
-                let args = vec![self.take_or_zeros(outs[0]), self.primal.of(outs[4])];
+                let args = vec![self.take_packed(outs[0]), self.primal.of(outs[4])];
                 self.e.push(Op::SendAdjoint, args, None);
             }
             Op::FinishSum { context } => self.send_totals(context, args[0], outs[0]),
-            Op::StartSum { context, keys: 1.., .. } => {
-                self.receive_least(context, args[0], outs[0])
-            }
-            Op::StartSum { context, totals, .. } => {
-                self.receive_totals(context, totals, args[0], outs[0])
-            }
+            Op::StartSum { context, keys: 1.., .. } => self.receive_least(context, inst),
+            Op::StartSum { context, totals, .. } => self.receive_totals(context, totals, inst),
             _ => unreachable!("`{}` is never active", op.name()),
         }
+    }
+
+    /// The cotangents in what has come back to a send or a sum, from the ranks that got `value`.
+    fn lanes(&mut self, inst: &Inst, received: Value, value: Value) -> Vec<(Lane, Value)> {
+        if !self.activity.carries(&inst.op, self.phase) || !self.activity.value(inst.args[0]) {
+            return vec![(Lane::Plain, received)];
+        }
+        let numbers = self.e.reshape(self.primal.of(value), &self.e.shape(received));
+        self.unpack(received, numbers).into()
     }
 
     /// Opens the adjoints of a step's loose sums.
@@ -50,7 +58,7 @@ impl Reverser<'_> {
 
     /// Every member got a sum's totals, so their cotangents are summed in turn.
     fn send_totals(&mut self, context: Context, request: Value, result: Value) {
-        let cotangent = self.take_or_zeros(result);
+        let cotangent = self.take_packed(result);
         if self.loose.contains(&context) {
             self.e.push(Op::SendAdjoint, vec![cotangent, self.primal.of(request)], None);
         } else if let Op::StartSum { ref group, totals, .. } = self.definitions[&request].op {
@@ -62,7 +70,8 @@ impl Reverser<'_> {
     }
 
     /// A member takes the cotangents of the columns that it won, which it knows by its last key.
-    fn receive_least(&mut self, context: Context, x: Value, request: Value) {
+    fn receive_least(&mut self, context: Context, inst: &Inst) {
+        let (x, request) = (inst.args[0], inst.outs[0]);
         let (op, ty) = (Op::FinishSum { context: context.adjoint() }, self.e.floats(x));
         let sums = self.e.push(op, vec![self.adjoint_sums.of(request)], Some(&ty))[0];
         let mut last = Vec::from_iter(ty.shape.iter().map(|&extent| Span::from(0..extent)));
@@ -72,11 +81,15 @@ impl Reverser<'_> {
             self.e.apply(Op::Slice(last.clone().into()), &[rows])
         });
         let (won, zero) = (self.e.apply(Op::Binary(Binary::Equal), &keys), self.e.float(0.0));
-        let cotangent = self.e.apply(Op::Select, &[won, sums, zero]);
-        self.add(x, cotangent.into());
+        for (lane, sums) in self.lanes(inst, sums, self.results.of(request)) {
+            let cotangent = self.e.apply(Op::Select, &[won, sums, zero]);
+            self.add_to((x, lane), cotangent.into());
+        }
     }
 
-    fn receive_totals(&mut self, context: Context, totals: usize, x: Value, request: Value) {
+    fn receive_totals(&mut self, context: Context, totals: usize, inst: &Inst) {
+        let (x, request) = (inst.args[0], inst.outs[0]);
+        let result = self.results.of(request);
         let (op, request) = match self.loose.contains(&context) {
             true => (Op::ReceiveAdjoint, self.primal.of(request)),
             false => (Op::FinishSum { context: context.adjoint() }, self.adjoint_sums.of(request)),
@@ -89,8 +102,10 @@ impl Reverser<'_> {
             _ => (vec![totals, 1], vec![totals, run]),
         };
         let sums = self.e.push(op, vec![request], Some(&Type::new(DType::Float, &narrow)))[0];
-        let spread = self.e.broadcast(sums, &wide);
-        let spread = self.e.reshape(spread, &shape);
-        self.add(x, spread.into());
+        for (lane, sums) in self.lanes(inst, sums, result) {
+            let spread = self.e.broadcast(sums, &wide);
+            let spread = self.e.reshape(spread, &shape);
+            self.add_to((x, lane), spread.into());
+        }
     }
 }

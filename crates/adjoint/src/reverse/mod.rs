@@ -32,6 +32,7 @@ use cotangents::Cotangents;
 use ebbtide_ir::{
     Block, Context, Inst, Op, Phase, Reverse, Value, array_ops, message_ops, result_ops,
 };
+use faint::{Lane, Slot};
 use infinities::Doubts;
 use kinks::{Kinks, Later};
 use recover::Recoveries;
@@ -43,7 +44,7 @@ pub struct RankReverser<'a> {
     activity: &'a Activity<'a>,
     loose: &'a FxHashSet<Context>,
     /// For each fixed value, the fixed values that add up to its cotangent so far.
-    running: FxHashMap<Value, Vec<Value>>,
+    running: FxHashMap<Slot, Vec<Value>>,
     doubts: Doubts,
     later: Vec<Later>,
     steady: Steady,
@@ -57,7 +58,7 @@ impl<'a> RankReverser<'a> {
 
     /// Ends the rank. A cotangent that no phase has taken would be missing from the gradient.
     pub fn finish(self) {
-        let lost = Vec::from_iter(self.running.keys().filter(|&&x| self.activity.value(x)));
+        let lost = Vec::from_iter(self.running.keys().filter(|&&(x, _)| self.activity.value(x)));
         assert!(lost.is_empty(), "the cotangents of {lost:?} were lost");
     }
 
@@ -117,7 +118,7 @@ struct Reverser<'a> {
     e: &'a mut Emitter,
     activity: &'a Activity<'a>,
     loose: &'a FxHashSet<Context>,
-    running: &'a mut FxHashMap<Value, Vec<Value>>,
+    running: &'a mut FxHashMap<Slot, Vec<Value>>,
     doubts: &'a mut Doubts,
     later: &'a [Later],
     steady: &'a Steady,
@@ -180,7 +181,7 @@ impl<'a> Reverser<'a> {
         phase: &Phase,
         runs: Runs,
         kept: &[Value],
-    ) -> (Block, Block, Vec<Value>) {
+    ) -> (Block, Block, Vec<Slot>) {
         if phase.steps.is_none() {
             self.open_step(body, runs, kept);
             let (results, targets) = self.stretch(body);
@@ -194,7 +195,7 @@ impl<'a> Reverser<'a> {
 
         self.open_step(body, runs, kept);
         let results = self.turn(body, &carried);
-        let targets = carried.iter().map(|&Carried { first, .. }| first).collect();
+        let targets = carried.iter().map(|&Carried { first, lane, .. }| (first, lane)).collect();
         (start, self.e.close(results), targets)
     }
 
@@ -210,24 +211,27 @@ impl<'a> Reverser<'a> {
         self.reverse_loose_sums(body);
     }
 
-    fn stretch(&mut self, body: &'a Block) -> (Vec<Value>, Vec<Value>) {
+    fn stretch(&mut self, body: &'a Block) -> (Vec<Value>, Vec<Slot>) {
         // Not only its results: a value that only a custom rule answers for is read by nothing.
-        for &value in body.insts.iter().flat_map(|inst| &inst.outs) {
-            self.resume(value);
-            if let Some(cotangent) = self.take_plain(value) {
-                self.add(value, cotangent.into());
+        let made = Vec::from_iter(body.insts.iter().flat_map(|inst| &inst.outs).copied());
+        for slot in self.slots(&made) {
+            self.resume(slot.0);
+            if let Some(cotangent) = self.take_plain_from(slot) {
+                self.add_to(slot, cotangent.into());
             }
         }
-        let fixed = self.active_captures([body]);
-        fixed.iter().for_each(|&value| self.resume(value));
+        let fixed = self.slots(&self.active_captures([body]));
+        fixed.iter().for_each(|&(value, _)| self.resume(value));
         self.block(body, self.later);
-        fixed.into_iter().filter_map(|value| Some((self.take_plain(value)?, value))).unzip()
+        fixed.into_iter().filter_map(|slot| Some((self.take_plain_from(slot)?, slot))).unzip()
     }
 
     /// Takes over what later phases found of a fixed value's cotangent.
     fn resume(&mut self, value: Value) {
-        let terms = self.running.remove(&value).unwrap_or_default();
-        terms.into_iter().for_each(|term| self.add(value, term.into()));
+        for slot in [Lane::Plain, Lane::Faint].map(|lane| (value, lane)) {
+            let terms = self.running.remove(&slot).unwrap_or_default();
+            terms.into_iter().for_each(|term| self.add_to(slot, term.into()));
+        }
     }
 
     /// Turns the cotangents of a block's results into those of its parameters and captures. `later`
@@ -236,7 +240,6 @@ impl<'a> Reverser<'a> {
         self.replay(block);
         let local: FxHashSet<_> = block.insts.iter().flat_map(|inst| &inst.outs).collect();
         let mut kinks = Kinks::new(block, self.phase, later);
-        let mut faint = self.faint(block, &mut kinks);
         for inst in block.insts.iter().rev() {
             if !self.activity.inst(inst, self.phase) {
                 continue;
@@ -253,14 +256,13 @@ impl<'a> Reverser<'a> {
                 message_ops!() => self.message(inst),
                 array_ops!() | Op::Step | Op::Read { .. } | result_ops!() => {
                     self.doubts.exponents.extend(roots::data_exponent(inst, self.e));
-                    self.pass_faint(inst, &mut faint);
+                    self.pass_faint(inst);
                     self.count_kinks(inst, &mut kinks);
                     let steering = self.heed_infinities(inst, &mut kinks);
-                    self.rule(inst, steering, Some(&mut faint));
+                    self.rule(inst, steering);
                 }
             }
         }
-        faint.finish();
         self.doubts.leave(block, &[]);
     }
 

@@ -2,7 +2,6 @@
 
 use super::Reverser;
 use super::cotangents::Patch;
-use super::faint::Faint;
 use super::infinities::Steering;
 use super::recover::{is_padding, opposite};
 use ebbtide_ir::elementwise::{Scaled, Writer};
@@ -12,7 +11,7 @@ use ebbtide_ir::{
 use {Binary::*, Unary::*};
 
 impl Reverser<'_> {
-    pub fn rule(&mut self, inst: &Inst, steering: Steering, mut faint: Option<&mut Faint>) {
+    pub fn rule(&mut self, inst: &Inst, steering: Steering) {
         let Inst { op, args, outs, .. } = inst;
         if *op == Op::AddMisfit {
             let ones = self.e.full(self.e.floats(args[0]), 1.0);
@@ -51,7 +50,7 @@ impl Reverser<'_> {
             Op::Unary(f) => self.unary(f, x, y, g),
             Op::Binary(f) => {
                 for (at, term) in self.binary(f, [x, args[1]], y, g).into_iter().enumerate() {
-                    let term = self.split_faint(inst, at, g, term, faint.as_deref_mut());
+                    let term = self.split_faint(inst, at, g, term);
                     let term = self.steer(inst, steering, at, g, term);
                     self.add(args[at], term);
                 }
@@ -85,7 +84,7 @@ impl Reverser<'_> {
                 unreachable!("`{}` is never active", op.name())
             }
         };
-        let term = self.split_faint(inst, 0, g, term, faint);
+        let term = self.split_faint(inst, 0, g, term);
         let term = self.steer(inst, steering, 0, g, term);
         self.add(x, term);
     }

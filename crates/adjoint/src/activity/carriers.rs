@@ -1,0 +1,112 @@
+//! Finds the values, messages and sums that may have a faint cotangent beside their plain one.
+//!
+//! Those come after a quotient, and their every use leads to a divisor. In `r / (1 + r)` two faint
+//! terms cancel, and to save one of them alone would be worse than to lose both.
+
+use super::{Activity, Flow};
+use crate::Hoisted;
+use crate::emit::Emitter;
+use crate::graph::{Graph, Node, Shared};
+use ebbtide_ir::{Binary::*, Context, Inst, Op, Reduction, Unary::*, Value};
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// The active paths of one rank, as a faint cotangent finds them.
+#[derive(Default)]
+struct Paths {
+    quotients: Vec<Value>,
+    /// The edges that it can go back along.
+    passable: Vec<(Node, Node)>,
+    /// What has a use that is neither such an edge nor a divisor.
+    open: Vec<Node>,
+}
+
+pub(super) fn find(
+    ranks: &[Hoisted],
+    flows: &[Flow],
+    activities: &[Activity],
+    loose: &FxHashSet<Context>,
+) -> Vec<Graph> {
+    let each = ranks.par_iter().zip(flows).zip(activities);
+    let paths: Vec<_> = each.map(|((rank, flow), own)| own.paths(rank, flow, loose)).collect();
+    let upstream = |paths: &Paths| {
+        let mut graph = Graph::default();
+        paths.open.iter().for_each(|&node| graph.link(Node::Source, node));
+        paths.passable.iter().for_each(|&(from, to)| graph.link(to, from));
+        graph
+    };
+    let mut open: Vec<_> = paths.par_iter().map(upstream).collect();
+    Graph::search_together(&mut open);
+    let downstream = |(paths, open): (&Paths, Graph)| {
+        let mut graph = Graph::default();
+        let closed = paths.quotients.iter().filter(|&&quotient| !open.reached(quotient));
+        closed.for_each(|&quotient| graph.link(Node::Source, quotient));
+        paths.passable.iter().for_each(|&(from, to)| graph.link(from, to));
+        graph
+    };
+    let mut carriers: Vec<_> = paths.par_iter().zip(open).map(downstream).collect();
+    Graph::search_together(&mut carriers);
+    carriers
+}
+
+impl Activity<'_> {
+    fn paths(&self, rank: &Hoisted, flow: &Flow, loose: &FxHashSet<Context>) -> Paths {
+        let (e, mut paths, mut makers) = (flow.e, Paths::default(), FxHashMap::default());
+        rank.main.visit(&mut |inst| {
+            if inst.op.is_pure() && self.value(inst.outs[0]) {
+                makers.insert(Node::Value(inst.outs[0]), inst);
+                paths.quotients.extend(self.divisor(inst, e).map(|_| inst.outs[0]));
+            }
+        });
+        paths.open.extend(flow.misfits.iter().map(|&misfit| Node::Value(misfit)));
+        for &(from, to) in &flow.edges {
+            let from = flow.last_results.get(&to).map_or(from, |&result| result.into());
+            if from == Node::Source || !self.active.reached(from) || !self.active.reached(to) {
+                continue;
+            }
+            let is_passable = match (makers.get(&to), to) {
+                (Some(inst), _) if let Some(at) = self.flattened(inst, e) => {
+                    let mut others = inst.args.iter().enumerate().filter(|&(i, _)| i != at);
+                    if others.all(|(_, &x)| from != x.into()) {
+                        continue;
+                    }
+                    false
+                }
+                (Some(inst), _) => passes(&inst.op),
+                // Where a loose sum starts, its total is not known, which sets the cotangent's unit.
+                (_, Node::Shared(Shared::Sum(context))) => !loose.contains(&context),
+                _ => matches!(to, Node::Value(_) | Node::Shared(Shared::Messages(..))),
+            };
+            if is_passable { paths.passable.push((from, to)) } else { paths.open.push(from) }
+        }
+        paths
+    }
+
+    /// The position of an active argument that is raised to a negative power, and that power.
+    pub fn divisor(&self, inst: &Inst, e: &Emitter) -> Option<(usize, f64)> {
+        let (at, power) = match inst.op {
+            Op::Binary(Div) => (1, -1.0),
+            Op::Binary(Pow) => (0, e.literal(inst.args[1]).filter(|&power| power < 0.0)?),
+            _ => return None,
+        };
+        let is_plain = at == 1 || !self.value(inst.args[1]);
+        (is_plain && self.value(inst.args[at])).then_some((at, power))
+    }
+
+    /// The position of an argument for which the slope is faint if that argument is huge.
+    pub fn flattened(&self, inst: &Inst, e: &Emitter) -> Option<usize> {
+        self.divisor(inst, e).map(|(at, _)| at).or((inst.op == Op::Unary(Atan)).then_some(0))
+    }
+}
+
+/// Whether the own rule of an operation with no active divisor serves for a faint cotangent.
+fn passes(op: &Op) -> bool {
+    match op {
+        Op::Unary(Cast | Neg | Abs | Sqrt | Cbrt) => true,
+        Op::Binary(Add | Sub | Mul | Div | Pow | Min | Max) | Op::Select => true,
+        Op::Broadcast | Op::Reshape | Op::Transpose { .. } | Op::Window { .. } => true,
+        Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } => true,
+        Op::Reduce { kind, .. } => *kind != Reduction::Product,
+        _ => matches!(op, Op::Cumsum { .. }),
+    }
+}
