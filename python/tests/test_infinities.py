@@ -274,3 +274,21 @@ def test_a_root_whose_exponent_is_out_of_sight_still_fails(gradient):
 @pytest.mark.parametrize("root", [np.sqrt, np.cbrt, lambda x: x**0.5])
 def test_a_root_of_the_zero_that_an_infinity_made_is_a_kink(gradient, root, zero):
     assert run(gradient, lambda k: root(zero(k))).kinks == 1
+
+
+def far_behind(k):
+    return 1 / np.cbrt(sum([0.1] * 12, 1 / k**3))
+
+
+def far_behind_in_the_state(k):
+    def step(state, n):
+        return 1 / k**3, state[1] + 1 / np.cbrt(1 + 0.5 * (2 * state[0] + 1))
+
+    return eb.time_loop(step, (eb.ones(6), eb.zeros(6)), 3)[1]
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("terms", [far_behind, far_behind_in_the_state])
+def test_the_root_of_an_infinity_is_a_kink_however_far_its_cause(gradient, terms, interpret):
+    assert run(gradient, terms, interpret=interpret).kinks > 0
+    assert run(gradient, terms, k=K + 1, interpret=interpret).kinks == 0

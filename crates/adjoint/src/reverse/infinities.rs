@@ -270,7 +270,7 @@ impl<'a> Reverser<'a> {
         };
         self.add(inst.args[at], term);
         let roots = if at == 0 { Roots::of(inst, self.e) } else { Roots::default() };
-        if !roots.is_empty() && self.has_cause(inst.args[at], DEPTH) {
+        if !roots.is_empty() {
             self.count_marks(inst, &roots, term.value);
         }
         self.doubt(inst.args[at], DEPTH, roots);
