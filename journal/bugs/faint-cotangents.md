@@ -29,13 +29,19 @@ A lifted cotangent also became infinite at a root of zero, where a faint one cou
 Five points went from right to wrong, all in one formula whose slope is 0 and is now 9e-16. Most of the wrong ones that we read cancel, as `x * (1 / x)` does, so they are rounding. The
 limiter's gradient is now within 7e-14 of an adjoint by hand.
 
-**Left open.** The slope is still lost if the huge number comes from the state, a message, a branch or before the loop, or if it has another use. That needs the wider exponent, and is a known issue.
+**Beyond one block.** The first fix stopped at the state, a message, a branch and the edge of a loop. So a gradient could depend on the rank count, though `rank_check` said that it was proved: on one rank an
+exchange is only windows and updates. **Found by** a tester of that fix, with `exchange(1 / c)` in a harmonic mean, where four ranks were 27% off in norm.
 
-So a gradient can now depend on the rank count, though `rank_check` says that it is proved. On one rank an exchange is only windows and updates, which carry a faint cotangent. On more it has messages, which do not.
-**Found by** a tester of this fix, with `exchange(1 / c)` in a harmonic mean: four ranks were 27% off in norm. Before, every count lost that slope. We kept one rank right, and added this to the known issue.
+`carriers.rs` now finds those values over all ranks and phases. Branches and loops carry the faint cotangent beside the plain one. A message or a sum has one number for each cell, and both ends know the
+value that it carried. Where that is huge, the number is the cotangent times the value times 2^500, so no message grows.
+
+**Left open.** The slope is still lost if the huge number has another use, goes through a custom rule, or goes into a sum that stays open across steps. A channel counts as one value, so messages that share a tag
+share their uses. The other use would need its own term lifted too, and that is the wider exponent. A NaN in its place would fail a limiter whose two lost terms cancel, as in
+`test_faint_cotangents_that_cancel_are_lost_together`. Neither was built. A maximum over the ranks is a custom rule. It loses the slope that one rank keeps, and the comparison fails the job.
 
 **Tests.** `python/tests/test_tails.py`.
 
 **Cost.** A model with a quotient in a divisor reverses the operations between them twice, and that kernel has no quick form. A gradient through that limiter, on 256 x 256 cells for 1,000 steps, took a median of 1.7 s for 1.2 s, on a machine with a load of 400.
 The gradient of a mixing by the Richardson number took 1.9 times as long. That is one figure, by a tester, on a loaded machine.
-The last bits of its gradient may change. The coastal model has no such quotient.
+The last bits of its gradient may change. The coastal model has no such quotient, and carrying them beyond one block left its program the same to the letter.
+A packed cotangent overflows, and fails the job, if its product with the huge value is above 1e158.

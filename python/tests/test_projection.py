@@ -99,20 +99,74 @@ def test_the_energy_of_a_projected_flow_has_a_gradient(gradient, settings):
     np.testing.assert_allclose(found, wanted, atol=1e-9 * abs(wanted).max())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the level jumps at a leak of 0")
-def test_a_leak_may_be_fitted_from_zero(gradient):
-    wave = np.sin(2 * np.pi * np.arange(8) / 8)
+WAVE = np.sin(2 * np.pi * np.arange(8) / 8)
+AREA = 1 + 0.8 * WAVE
 
-    def matrix(p, leak):
-        return 2 * p - np.roll(p, 1, -1) - np.roll(p, -1, -1) + leak * (1 + 0.8 * wave) * p
+# The diagonal of a ring, from the conductance, the leak and the area of each cell.
+LEAKS = {
+    "by area": lambda k, leak, area: 2 * k + leak * area,
+    "in small units": lambda k, leak, area: 2 * k + 1e-20 * leak * area,
+    "through a function": lambda k, leak, area: 2 * k * np.exp(leak * area),
+}
+
+
+def ring_slope(gradient, diagonal, wrt="leak", leak=0.0, ranks=1):
+    """The slope that Ebbtide finds, and that by differences."""
 
     def model(comm, inputs):
-        p = eb.conjugate_gradient(comm, lambda p: matrix(p, inputs["leak"]), eb.asarray(wave))
-        eb.add_misfit((p - np.roll(p, 1)) ** 2)
+        grid = eb.Grid(comm, (1, 8), periodic=True)
+        k, own = inputs["k"][...], grid.tile[1]
+        d = diagonal(k, inputs["leak"][own if np.ndim(leak) else ...], AREA[own])
 
-    def plain(leak):
-        p = np.linalg.solve(matrix(np.eye(8), leak), wave)
+        def matrix(p):
+            padded = grid.exchange(p)
+            return d * p - k * grid.at(padded, x=-1) - k * grid.at(padded, x=1)
+
+        p = eb.conjugate_gradient(comm, matrix, grid.read(inputs["b"]))
+        eb.add_misfit((p - grid.at(grid.exchange(p), x=-1)) ** 2)
+
+    def plain(k, leak):
+        one = np.eye(8)
+        matrix = diagonal(k, leak, AREA) * one - k * np.roll(one, 1, 0) - k * np.roll(one, -1, 0)
+        p = np.linalg.lstsq(matrix, WAVE, 1e-12)[0]
         return np.sum((p - np.roll(p, 1)) ** 2)
 
-    found = gradient(model, {"leak": 0.0}, wrt="leak", ranks=1, interpret=True).gradient["leak"]
-    assert float(found) == pytest.approx((plain(1e-5) - plain(-1e-5)) / 2e-5, rel=1e-4)
+    given = {"k": 0.7, "leak": leak}
+    result = gradient(model, given | {"b": WAVE[None]}, wrt=wrt, ranks=ranks, interpret=True)
+    above, below = (plain(**given | {wrt: given[wrt] + step}) for step in (1e-5, -1e-5))
+    return float(result.gradient[wrt].sum()), pytest.approx((above - below) / 2e-5, rel=1e-4)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("leak", [0.0, np.zeros(8)], ids=["one number", "a field"])
+@pytest.mark.parametrize("name", LEAKS)
+def test_a_leak_of_zero_gets_no_wrong_slope(gradient, name, leak, ranks):
+    with pytest.raises(eb.RunError, match="gradient for `leak` is not finite"):
+        ring_slope(gradient, LEAKS[name], leak=leak, ranks=ranks)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize(
+    "case",
+    [
+        {"diagonal": LEAKS["by area"], "wrt": "k"},
+        {"diagonal": LEAKS["by area"], "leak": 0.01},
+        {"diagonal": lambda k, leak, area: 2 * k + leak + 0 * area},
+    ],
+    ids=["another input", "a small leak", "an even leak"],
+)
+def test_a_slope_that_the_level_does_not_touch_is_given(gradient, case, ranks):
+    found, wanted = ring_slope(gradient, ranks=ranks, **case)
+    assert found == wanted
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the level jumps at a leak of 0")
+def test_a_leak_may_be_fitted_from_zero(gradient):
+    found, wanted = ring_slope(gradient, LEAKS["by area"])
+    assert found == wanted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not followed between cells")
+def test_a_leak_may_come_from_other_cells(gradient):
+    found, wanted = ring_slope(gradient, lambda k, leak, area: 2 * k + np.roll(leak * area, 1))
+    assert found == wanted

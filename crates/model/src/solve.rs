@@ -1,5 +1,6 @@
 //! Linear systems, differentiated through their equation and not through a solver's iterations.
 
+mod leaks;
 mod rows;
 mod transpose;
 
@@ -7,6 +8,7 @@ use crate::error::ensure;
 use crate::trace::{self, Mark, keeping_site, mark};
 use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
 use ebbtide_ir::DType;
+use leaks::Suspect;
 use rows::Attempt;
 use transpose::Transpose;
 
@@ -26,19 +28,22 @@ pub fn linear_solve(
     solve_transposed: impl FnOnce(Traced) -> Traced,
 ) -> Traced {
     transpose::note_solver(UNKNOWN_TOLERANCE);
-    solve_beside(apply, b, zeros(&[0]), solve, |cotangent, _| solve_transposed(cotangent))
+    let solve_transposed = |cotangent, _, _: &[Suspect]| (solve_transposed(cotangent), Vec::new());
+    solve_beside(apply, b, zeros(&[0]), solve, |_| Vec::new(), solve_transposed)
 }
 
 /// The transposed system is also solved if only `guess` needs a derivative. That derivative is zero
 /// if the system has a solution. If it has none, the result kept a part of the guess that a singular
-/// matrix does not see, and the solver fails the job. It is given the forward solution too.
+/// matrix does not see, and the solver fails the job. It is given the forward solution too,
+/// and gives a cotangent for each of the `suspects` that are found behind that solution's image.
 #[track_caller]
 fn solve_beside(
     apply: impl FnOnce(Traced) -> Traced,
     b: Traced,
     guess: Traced,
     solve: impl FnOnce(Traced) -> Traced,
-    solve_transposed: impl FnOnce(Traced, Traced) -> Traced,
+    suspects: impl FnOnce(Traced) -> Vec<Suspect>,
+    solve_transposed: impl FnOnce(Traced, Traced, &[Suspect]) -> (Traced, Vec<Traced>),
 ) -> Traced {
     let b = b.cast(DType::Float);
     // Inside `custom`, the solver's messages have no adjoints even if they share `apply`'s tags.
@@ -46,12 +51,14 @@ fn solve_beside(
     let image = keeping_site(|| apply(solution));
     let (given, wanted) = (image.ty(), b.ty());
     ensure!(given == wanted, Shape, "the matrix gives {given}, but the right side is {wanted}");
+    let suspects = suspects(image);
     // A change in the residual moves the solution by the inverse of the matrix times that change.
     custom(
-        (solution, b - image, guess),
+        (solution, b - image, guess, Vec::from_iter(suspects.iter().map(|suspect| suspect.part))),
         |(solution, ..)| solution,
         |(solution, ..), _, cotangent| {
-            (zeros(&solution.shape()), solve_transposed(cotangent, solution), zeros(&guess.shape()))
+            let (adjoint, leaks) = solve_transposed(cotangent, solution, &suspects);
+            (zeros(&solution.shape()), adjoint, zeros(&guess.shape()), leaks)
         },
     )
 }
@@ -140,19 +147,21 @@ impl ConjugateGradient {
             " If it is singular, the solution {kept}, which the misfit must not depend on: \
              take the mean out of the solution, in each basin"
         );
-        let solve_transposed = |cotangent, forward| {
+        let solve_transposed = |cotangent, forward, suspects: &[Suspect]| {
             let solve = |b| solve(b, None, &hint);
             let transpose = Transpose { comm, apply: &apply, forward, tolerance };
             let smooth = |noise: Traced| {
                 let start = [noise, zeros(&noise.shape()) + 1.0];
                 self.descend(comm, &apply, &precondition, start, SMOOTHED.into(), 0.into()).0
             };
-            let solution = transpose.solve(cotangent, solve, smooth);
+            let (solution, level) = transpose.solve(cotangent, solve, smooth);
+            let leaks = level.cotangents(comm, solution, suspects);
             mark(zeros(&[0]), Mark::ExactRule);
-            solution
+            (solution, leaks)
         };
         let start = guess.map_or_else(|| zeros(&[0]), |guess| guess.cast(DType::Float));
-        let solution = solve_beside(apply, b, start, |b| solve(b, guess, FIXED), solve_transposed);
+        let solve = |b| solve(b, guess, FIXED);
+        let solution = solve_beside(apply, b, start, solve, leaks::suspects, solve_transposed);
         if tolerance <= TIGHT {
             trace::with(|recorder| recorder.tight_solves.insert(recorder.site()));
         }

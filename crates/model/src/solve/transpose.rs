@@ -3,6 +3,7 @@
 //! The method may converge on a matrix that is not symmetric, so that is checked: `u . A v` must
 //! equal `v . A u`, for the solution `u` and several `v`.
 
+use super::leaks::Level;
 use super::{dots, noise, normalised};
 use crate::{Comm, Traced, insist, select, while_loop, zeros};
 use std::cell::Cell;
@@ -47,7 +48,7 @@ impl Transpose<'_> {
         b: Traced,
         solve: impl FnOnce(Traced) -> Traced,
         smooth: impl Fn(Traced) -> Traced,
-    ) -> Traced {
+    ) -> (Traced, Level) {
         let Self { comm, apply, .. } = *self;
         let noise = noise(comm, &b.shape());
         let earlier = LOOSEST.take();
@@ -69,7 +70,7 @@ impl Transpose<'_> {
         let [reads, is_read] = dots(comm, [any(is_fixed, of_joined.1), any(!is_lone, of_driven.1)]);
         let is_one_way = reads.eq(0) & is_read.gt(0);
         let was_spoilt = is_lone & !b.eq(b) | is_driven & is_one_way;
-        let (b, varying) = self.without_level(select(was_spoilt, 0.0, b), !is_lone, image);
+        let (b, varying, level) = self.without_level(select(was_spoilt, 0.0, b), !is_lone, image);
         let solution = solve(b);
 
         let (u, _) = normalised(comm, solution);
@@ -106,7 +107,7 @@ impl Transpose<'_> {
         insist(is_symmetric, "conjugate gradients need a symmetric matrix");
         let is_spoilt = was_spoilt | is_fixed & !agrees(of_fixed);
         // A division is what the error's message traces a NaN back to.
-        select(is_spoilt, 0.0, solution) / select(is_spoilt, 0.0, 1.0)
+        (select(is_spoilt, 0.0, solution) / select(is_spoilt, 0.0, 1.0), level)
     }
 
     /// Tests a solution `u` that is nearly level, as for a mean, on the solution `v` for some noise.
@@ -144,16 +145,19 @@ impl Transpose<'_> {
     /// side must then add up to zero, and the adjoint's is often far smaller than what it was made
     /// of. So a mean that is only rounding is taken out. A larger one has no derivative that we know.
     ///
-    /// Gives that right side, and the forward solution without its mean over the `joined` rows.
-    fn without_level(&self, b: Traced, joined: Traced, image: Traced) -> (Traced, Traced) {
+    /// Gives that right side, the forward solution without its mean over the `joined` rows, and what
+    /// becomes of a level field.
+    fn without_level(&self, b: Traced, joined: Traced, image: Traced) -> (Traced, Traced, Level) {
         let level = select(joined, 1.0, 0.0);
         let own = |x| (level, select(joined, x, 0.0));
-        let (x, of_level) = (self.forward, (self.apply)(level).abs());
-        let terms = [level, of_level, image.abs(), b, b.abs(), x];
+        let (x, row_sums) = (self.forward, (self.apply)(level));
+        let terms = [level, row_sums.abs(), image.abs(), b, b.abs(), x];
         let [rows, of_level, usual, sum, size, held] = dots(self.comm, terms.map(own));
-        let may_go = of_level.lt(NIL * usual) & sum.abs().le(NEGLIGIBLE * size);
+        let is_singular = of_level.lt(NIL * usual);
+        let may_go = is_singular & sum.abs().le(NEGLIGIBLE * size);
         let b = select(joined & may_go, b - sum / rows, b);
-        (b, select(joined, x - held / rows, 0.0))
+        let level = Level { joined, image: row_sums, image_of_noise: image, is_singular };
+        (b, select(joined, x - held / rows, 0.0), level)
     }
 }
 

@@ -1,0 +1,18 @@
+# A leak of zero got a wrong slope
+
+**How it showed.** `conjugate_gradient` gave a wrong slope for `leak` in `L + leak * area` at 0, where `L` is singular. So did 282d52d. **Found by** a tester of [the fix for rigid lids](rigid-lid-has-no-gradient.md).
+
+**Cause.** For any other leak the solution's level is `(1 . db - 1 . dA x) / (1 . dA 1)`. That is not linear in the change `dA`, so no gradient can hold it for all inputs at once. The job has to fail where `dA 1` is not zero.
+
+**What failed.** We tried a NaN as the cotangent of the level's image. It failed the leak, but also two right matrices: one whose diagonal is the sum of its neighbours, and one with a closed face beside a halo of zeros.
+`d * p - k * left - k * right` has the same numbers whether `d` is `2 * k` or `2 * k + leak`, and a NaN cannot cancel.
+
+**Fix.** `leaks.rs` works out `dA 1` forwards, for each input that meets the matrix only by arithmetic within each cell, so the terms of `k` do cancel. If the matrix is singular and they do not, that input alone gets NaN.
+One number that leaks evenly keeps its slope, since the level then drops out.
+
+**Left open.** A leak is not followed from one cell to another, nor through a branch, a loop's state or another solve. Nor is it if the same input also reaches the matrix in such a way. That needs a tangent of the whole model,
+messages included. Nor is a singular basin seen beside a regular one. These still get a wrong slope. A right matrix would be refused if its diagonal came from an input, and its other terms from a copy of that in the state.
+
+**Tests.** `python/tests/test_projection.py`.
+
+**Cost.** Each adjoint solve has one more sum over the ranks, and two tangents of that arithmetic for each such input. It was not timed.
