@@ -51,9 +51,9 @@ def time_loop(
         *new, stop = trace_step(loop, step, until, [*flat, n], steps)
         return new, stop
 
-    return loop.end(
-        _native.time_loop(count_of(steps, "steps"), leaves(state), body), has_turned=steps > 0
-    )
+    steps = count_of(steps, "steps")
+    last = _native.time_loop(steps, leaves(state), body)
+    return loop.end(last, range(steps if until is None else min(steps, 1), steps + 1))
 
 
 def trace_step(
@@ -137,7 +137,7 @@ def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> 
 
     turns = count_of(most, "turns")
     last = loop.order.learn(lambda: _native.while_loop(turns, leaves(state), test, advance))
-    return loop.end(last, has_turned=None if most and not counts else most > 0)
+    return loop.end(last, range(turns if counts else 0, turns + 1))
 
 
 def when(

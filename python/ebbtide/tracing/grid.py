@@ -101,7 +101,7 @@ class Grid:
             return trace_step(loop, step, None, [*flat, n], steps, may_branch=not self._renews)[:-1]
 
         last = self._grid.time_loop(count_of(steps, "steps"), leaves(state), body)
-        return loop.end(last, has_turned=steps > 0, renews=self._renews)
+        return loop.end(last, range(steps, steps + 1), renews=self._renews)
 
     def at(self, padded: Any, *, y: int = 0, x: int = 0) -> Array:
         """For each cell of the tile, a padded field's value `y` rows and `x` columns on."""

@@ -10,7 +10,6 @@ does so is handed that original before anything is concluded, and the last trace
 """
 
 import operator
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
@@ -21,6 +20,7 @@ from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.caches import Caches
 from ebbtide.tracing.key_order import KeyOrder
+from ebbtide.tracing.moves import Moves
 from ebbtide.tracing.nest import (
     Entries,
     changed_keys,
@@ -37,13 +37,14 @@ from ebbtide.tracing.stand_ins import (
     STAND_INS,
     Stale,
     catch_up,
+    excuse,
     handed_on,
+    has_a_name,
     hide,
     hide_originals,
     hiding_meanwhile,
     lineage,
-    stand_in,
-    with_other_names,
+    link,
 )
 from ebbtide.tracing.watched import watched
 
@@ -121,8 +122,8 @@ class LoopState:
         self._changed: dict[int, set[Any]] = {}
         #: Containers in the body's reach whose copies have changed, with what hides their values.
         self._stale: dict[int, tuple[Any, Entries]] = {}
-        #: For each container that the last call of the body returned, all that it may be.
-        self._sources: dict[Any, list[Any]] = {}
+        #: Where the last call of the body put the state's containers.
+        self._moves = Moves({}, {}, {})
         #: What that call hid.
         self._hidden: list[tuple[Any, Any, Stale]] = []
         #: The ids of the originals that the body has changed by another name.
@@ -143,16 +144,27 @@ class LoopState:
         flat = self._with_enums(flat)
         originals = self._followed if self._hands_originals else self._rearranged
         kept = self._kept if self._hands_originals else []
-        stale = [*self._stale.values()] if self._hands_originals else []
-        earlier = [(x, entries(x)) for x in [*originals, *(original for original, _ in stale)]]
+        earlier = [(x, entries(x)) for x in originals]
         try:
-            for original, hidden in stale:
-                fill(original, {key: hidden.get(key, x) for key, x in entries(original).items()})
-            with self._caches.given(rebuild(self.start, flat, originals, kept)) as state:
+            state = rebuild(self.start, flat, originals, kept)
+            with hiding_meanwhile(), self._caches.given(state):
+                if self._hands_originals:
+                    for original, held in [*earlier]:
+                        earlier += excuse(original, held, self._changed[id(original)])
+                    self._hide_other_names()
                 yield self.order.arrange(state)
         finally:
             for original, held in earlier:
                 fill(original, held)
+
+    def _hide_other_names(self) -> None:
+        """Hides the values that an earlier turn would have changed."""
+        for original in self._originals.values():
+            hide_originals(original, self._changed.get(id(original), ()))
+        for original, hidden in self._stale.values():
+            for key, value in entries(original).items():
+                if key in hidden and not isinstance(value, Stale):
+                    hide(original, key, hidden[key])
 
     def _with_enums(self, flat: Sequence[Any]) -> list[Any]:
         return [self._leaves[i] if i in self._enums else leaf for i, leaf in enumerate(flat)]
@@ -170,16 +182,13 @@ class LoopState:
         older = len(STAND_INS.get().all)
 
         def call(state: Any) -> tuple[dict[Any, Any], list[Any]]:
-            starts = {id(x): self._originals[path] for path, x in containers(state).items()}
+            handed = containers(state)
             with hiding_meanwhile() as self._hidden:
                 result = finish(new := body(state))
             self.order.note(new)
             self._is_passed = [*map(operator.is_, self._with_enums(flat), result)]
             returned = containers(new)
-            self._sources = {
-                path: [starts.get(id(each), each) for each in lineage(x)]
-                for path, x in returned.items()
-            }
+            self._moves = Moves(self._originals, handed, returned)
             return returned, result
 
         is_trial = self._rearranged and not self._hands_originals
@@ -251,7 +260,7 @@ class LoopState:
         reach, own = self._reach(), {*map(id, self._originals.values())}
         for is_older, maker, original, keys in changed:
             stale = Stale.of_copy(maker, original)
-            if not is_older and original in reach:
+            if not is_older and any(x in reach for x in lineage(original, as_far_as=own)):
                 stale.refuse()
             if is_older and id(original) not in own and original in reach:
                 self._stale[id(original)] = original, dict.fromkeys(keys, stale)
@@ -264,22 +273,18 @@ class LoopState:
 
         self._caches.note(copies, [*filter(stays, copies)], changes, spare)
         changed = [path for path in changes if changes[path]]
-        starts = {id(copy): id(self._originals[path]) for path, copy in copies.items()}
-        for nest in self._originals, returned:
-            places = {path: starts.get(id(x), id(x)) for path, x in nest.items()}
-            counts = Counter(places.values())
-            twice = {path for path in nest if counts[places[path]] > 1}
-            if nest is self._originals:  # One may be a copy that stands in for another.
-                for path, x in nest.items():
-                    if others := {id(each) for each in lineage(x)[1:]} & counts.keys():
-                        twice |= {path, *(each for each in nest if places[each] in others)}
-            if not twice.isdisjoint(changed):
-                refuse(
-                    "this loop's body changes a list, dict or dataclass that the state holds "
-                    "twice. Give each place a copy of its own"
-                )
+        if changed and not self._moves.shared().isdisjoint(changed):
+            refuse(
+                "this loop's body changes a list, dict or dataclass that the state holds "
+                "twice. Give each place a copy of its own"
+            )
         self._followed = [self._originals[path] for path in changed if stays(path)]
-        self._changed = {id(self._originals[path]): changes[path] for path in changed}
+        # What moves to another place in the state may be changed there in a later turn.
+        sooner_or_later: dict[Any, set[Any]] = {}
+        for place in changed:
+            for path in self._moves.leading_to(place):
+                sooner_or_later.setdefault(path, set()).update(changes[place])
+        self._changed = {id(self._originals[path]): keys for path, keys in sooner_or_later.items()}
         self._same = {path for path in changes if stays(path) and not changes[path]}
         # The loop completes requests, and traces plain values, so it remakes their containers.
         others = {
@@ -288,12 +293,8 @@ class LoopState:
             if path not in self._same or any(map(is_remade, leaves(original)))
         }
         self._kept = [x for x in self._originals.values() if id(x) not in others]
-        lost = {path: changes[path] for path in changed if not stays(path)}
+        lost = {path: keys for path, keys in sooner_or_later.items() if not stays(path)}
         given = {path: entries(x) for path, x in containers(spare()).items()} if lost else {}
-        if lost:  # What moves to another place in the state may be changed in a later turn.
-            handed_on = {*map(id, returned.values())}
-            moved = (path for path in copies if id(copies[path]) in handed_on and not stays(path))
-            lost |= {path: given[path].keys() for path in moved}
         self._spoiled = [
             (self._originals[path], {key: given[path][key] for key in keys & given[path].keys()})
             for path, keys in lost.items()
@@ -327,21 +328,21 @@ class LoopState:
             if not (self._followed or self._spoiled or self._kept or self._stale or must_repeat):
                 return True
             reach = self._reach()
+            is_named = has_a_name(reach.__contains__)
             for original, spoiled in self._spoiled:
-                if original in reach:
+                if is_named(original):
                     stale = Stale.of_copy("this loop", original)
                     self._stale[id(original)] = original, dict.fromkeys(spoiled, stale)
             if any(id(original) in self._reached for original, _ in self._spoiled):
                 _refuse_other_name()
-            own = {*map(id, self._originals.values())}
             for path, original in self._originals.items():
-                outsiders = (x for x in self._sources.get(path, ()) if id(x) not in own)
+                outsiders = self._moves.others[path]
                 if id(original) in self._changed and any(x in reach for x in outsiders):
                     refuse(
                         "this loop's body returns a list, dict or dataclass from outside, which "
                         "the next turn would change in place. Return a copy of it"
                     )
-            self._hands_originals = any(x in reach for x in [*self._followed, *self._kept])
+            self._hands_originals = any(map(is_named, [*self._followed, *self._kept]))
             self._hands_originals |= bool(self._stale) or must_repeat
             return not self._hands_originals
 
@@ -352,22 +353,17 @@ class LoopState:
             self._rearranged += self._newly_rearranged
         return result
 
-    def _older_sources(self) -> dict[Any, list[Any]]:
-        """For the last state's places, the containers from before the loop that they may be."""
-        own = {*map(id, self._originals.values())}
-        others = [x for found in self._sources.values() for x in found if id(x) not in own]
-        reach = self._reach() if others else ()
-        return with_other_names(self._sources, lambda x: id(x) in own or x in reach)
-
-    def end(self, flat: Sequence[Any], *, has_turned: bool | None, renews: bool = False) -> Any:
-        """The last state. A loop that `renews` halos changes even what its body has kept."""
+    def end(self, flat: Sequence[Any], turns: range, *, renews: bool = False) -> Any:
+        """The last state, after one of these numbers of `turns`. A loop that `renews` halos changes
+        even what its body has kept."""
         if renews:
             self._followed, self._kept = self._followed + self._kept, []
         flat = [
             handed_on(after, before) if is_passed else after
             for before, after, is_passed in zip(self._leaves, flat, self._is_passed, strict=True)
         ]
-        sources = self._older_sources()
+        reach = self._reach() if any(self._moves.others.values()) else ()
+        sources = self._moves.sources(turns, reach.__contains__)
         copied = {id(self._originals[path]) for path in sources if path in self._originals}
 
         def adopt(copy: Any, original: Any) -> Any:
@@ -375,7 +371,7 @@ class LoopState:
 
         write([(original, entries(original)) for original in self._followed])
         last = rebuild(self.start, flat, self._followed, self._kept, adopt)
-        self.order.end(last, has_turned=has_turned)
+        self.order.end(last, has_turned=None if turns[0] == 0 < turns[-1] else turns[0] > 0)
         self._caches.end(last)
         write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
         for original in self._originals.values():
@@ -384,9 +380,5 @@ class LoopState:
         for container, key, stale in self._hidden:
             if id(container) not in followed:
                 hide(container, key, stale)
-        for path, copy in containers(last).items():
-            for original in sources.get(path, ()):
-                if original is not copy:
-                    is_sure = path in self._same and len(sources[path]) == 1
-                    stand_in("a loop", copy, original, is_sure=is_sure)
+        link("a loop", last, sources, sure=self._same)
         return last

@@ -5,6 +5,7 @@ Python the two would be one object. So a model that has such a copy is traced a 
 care: a change to either then hides the other's value, and a later use of that value is refused.
 """
 
+import itertools
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
@@ -18,14 +19,16 @@ from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.nest import Entries, changed_keys, containers, entries, extras, fill, put
 
 ABSENT = object()
+#: The containers that one may be, each with a case in which it is: a branch, or a number of turns.
+Sources = list[tuple[Any, int]]
 
 
 class Stale:
     """Hides a value that has been changed under another name."""
 
-    def __init__(self, message: str, writer: Any = None) -> None:
-        #: The copy that holds the true value.
-        self._message, self._writer = message, writer
+    def __init__(self, message: str, writer: Any = None, hides: Any = ABSENT) -> None:
+        #: The `writer` is the copy that holds the true value.
+        self._message, self._writer, self._hides = message, writer, hides
 
     @classmethod
     def of_copy(cls, maker: str, original: Any, writer: Any = None) -> "Stale":
@@ -62,6 +65,10 @@ class StandIn(NamedTuple):
     extras: dict[str, Any]
     #: Whether the copy stands for this original whatever the job's numbers are.
     is_sure: bool
+    #: The copies in one result share this number, which grows from one result to the next.
+    result: int
+    #: The cases of that result in which the copy is this original.
+    cases: set[int]
 
     def changed_extras(self) -> set[str]:
         return changed_keys(self.extras, extras(self.original))
@@ -98,13 +105,27 @@ class StandIns:
 STAND_INS: ContextVar[StandIns] = ContextVar("copied containers")
 
 
-def stand_in(maker: str, copy: Any, original: Any, *, is_sure: bool, is_alias: bool = True) -> None:
-    """Unless it `is_alias`, the copy is one in plain Python too."""
+def link(
+    maker: str,
+    copy: Any,
+    sources: dict[Any, Sources],
+    *,
+    sure: Collection[Any],
+    is_alias: bool = True,
+) -> None:
+    """Notes the containers of a nest that were copied from these `sources`, by place. In a `sure`
+    place, a single source is certain. Unless it `is_alias`, the copy is one in plain Python too."""
     known = STAND_INS.get()
-    held = entries(copy), entries(original), extras(original)
-    known.all.append(new := StandIn(maker, copy, original, *held, is_sure))
-    if is_alias:
-        known.by_copy.setdefault(id(copy), []).append(new)
+    result = len(known.all)
+    for path, part in containers(copy).items():
+        found = {id(x): x for x, _ in sources.get(path, ())}
+        for original in (x for x in found.values() if x is not part):
+            held = entries(part), entries(original), extras(original)
+            cases = {case for x, case in sources[path] if x is original}
+            is_sure = path in sure and len(found) == 1
+            known.all.append(new := StandIn(maker, part, original, *held, is_sure, result, cases))
+            if is_alias:
+                known.by_copy.setdefault(id(part), []).append(new)
 
 
 def stand_ins(
@@ -116,31 +137,71 @@ def stand_ins(
     among: Collection[Any] | None = None,
 ) -> Any:
     """Notes each container of a nest that was copied from these, if its place is `among` those."""
-    sources = [*map(containers, originals)]
-    for path, part in containers(copy).items():
-        found = {id(each[path]): each[path] for each in sources if path in each}
-        for original in found.values():
-            if original is not part and (among is None or path in among):
-                stand_in(
-                    maker, part, original, is_sure=is_sure and len(found) == 1, is_alias=is_alias
-                )
+    sources: dict[Any, Sources] = {}
+    for case, original in enumerate(originals):
+        for path, part in containers(original).items():
+            if among is None or path in among:
+                sources.setdefault(path, []).append((part, case))
+    link(maker, copy, sources, sure=sources if is_sure else (), is_alias=is_alias)
     return copy
 
 
-def links(container: Any) -> list[StandIn]:
-    """Those that lead from a container to all that it stands in for, the nearest first."""
+def links(container: Any, as_far_as: Collection[int] = ()) -> list[StandIn]:
+    """Those that lead from a container to all that it stands in for, the nearest first. They go on
+    from no container whose id is in `as_far_as`."""
     by_copy = known.by_copy if (known := STAND_INS.get(None)) else {}
-    found, seen = [*by_copy.get(id(container), ())], {id(container)}
+    found, seen = [] if id(container) in as_far_as else [*by_copy.get(id(container), ())], set()
     for each in found:
-        if id(each.original) not in seen:
+        if id(each.original) not in seen and id(each.original) not in as_far_as:
             seen.add(id(each.original))
             found += by_copy.get(id(each.original), ())
     return found
 
 
-def lineage(container: Any) -> list[Any]:
+def lineage(container: Any, as_far_as: Collection[int] = ()) -> list[Any]:
     """A container, and all that it stands in for."""
-    return [container, *{id(each.original): each.original for each in links(container)}.values()]
+    originals = {id(each.original): each.original for each in links(container, as_far_as)}
+    return [container, *originals.values()]
+
+
+def may_be_one(first: Any, second: Any, standing_for: dict[int, Any]) -> bool:
+    """Whether plain Python may have one object for both. Two levels that may have been swapped have
+    the same originals, but in no case the same one. `standing_for` has further originals, by id."""
+    by_copy, pairs, seen = STAND_INS.get().by_copy, [(first, second)], set()
+    for pair in pairs:
+        a, b = (standing_for.get(id(x), x) for x in pair)
+        if a is b:
+            return True
+        if (id(a), id(b)) in seen:
+            continue
+        seen.add((id(a), id(b)))
+        ours, theirs = by_copy.get(id(a), []), by_copy.get(id(b), [])
+        our_result, their_result = (found[0].result if found else -1 for found in (ours, theirs))
+        if our_result == their_result:
+            pairs += [(x.original, y.original) for x in ours for y in theirs if x.cases & y.cases]
+        elif our_result > their_result:
+            pairs += [(x.original, b) for x in ours]
+        else:
+            pairs += [(a, y.original) for y in theirs]
+    return False
+
+
+def twins(parts: dict[Any, Any], standing_for: dict[int, Any]) -> set[tuple[Any, Any]]:
+    """The pairs of places that `may_be_one`."""
+    related: dict[int, set[Any]] = {}
+    for path, part in parts.items():
+        for near in lineage(part):
+            for x in lineage(standing_for.get(id(near), near)):
+                related.setdefault(id(x), set()).add(path)
+    pairs = {pair for paths in related.values() for pair in itertools.combinations(paths, 2)}
+    return {(p, q) for p, q in pairs if may_be_one(parts[p], parts[q], standing_for)}
+
+
+def has_a_name(is_named: Callable[[Any], bool]) -> Callable[[Any], bool]:
+    """Widens a test to containers that share an original with one that passes it."""
+    copies = (found[0].copy for found in STAND_INS.get().by_copy.values())
+    named = {id(x) for copy in filter(is_named, copies) for x in lineage(copy)}
+    return lambda container: any(id(x) in named or is_named(x) for x in lineage(container))
 
 
 def with_other_names(
@@ -160,7 +221,7 @@ def hide(container: Any, key: Any, stale: Stale) -> None:
     held = entries(container)
     if key in held or isinstance(container, dict):
         STAND_INS.get().hidden.append((container, key, held.get(key, ABSENT)))
-        put(container, key, stale)
+        put(container, key, Stale(stale._message, stale._writer, held.get(key, ABSENT)))
 
 
 def hide_originals(copy: Any, keys: Collection[Any]) -> None:
@@ -187,12 +248,25 @@ def hiding_meanwhile() -> Iterator[list[tuple[Any, Any, Stale]]]:
                 fill(container, {k: x for k, x in (held | {key: value}).items() if x is not ABSENT})
 
 
+def _as_seen_by(copy: Any, each: StandIn) -> Entries:
+    """What an original holds, without the changes of copies that this one cannot be."""
+    seen = {}
+    for key, x in entries(each.original).items():
+        while isinstance(x, Stale) and x is not each.original_held.get(key):
+            if x._writer is None or may_be_one(x._writer, copy, {}):
+                break
+            x = x._hides
+        if x is not ABSENT:
+            seen[key] = x
+    return seen
+
+
 def read(copy: Any, key: Any, value: Any) -> Any:
     """The copy's value, unless an original has been changed there since the copy was."""
     found = links(copy)
     own = {id(each.copy) for each in found}
     for each in found:
-        now, mine = entries(each.original), entries(each.copy)
+        now, mine = _as_seen_by(copy, each), entries(each.copy)
         theirs = {
             key
             for key in changed_keys(each.original_held, now)
@@ -206,6 +280,17 @@ def read(copy: Any, key: Any, value: Any) -> Any:
         if key in theirs or theirs - (now.keys() & mine.keys()):
             return stale
     return value
+
+
+def excuse(original: Any, before: Entries, changed: Collection[Any]) -> list[tuple[Any, Entries]]:
+    """Lets its copies pass over an original's new values, save under the `changed` keys, since
+    those only carry what it held `before` through a loop. Gives the way back, for `fill`."""
+    notes = [each.original_held for each in STAND_INS.get().all if each.original is original]
+    back, now = [(held, dict(held)) for held in notes], entries(original)
+    for held in notes:
+        same = before.keys() - changed - changed_keys(before, held)
+        held.update({key: now[key] for key in same})
+    return back
 
 
 def catch_up(copy: Any) -> None:

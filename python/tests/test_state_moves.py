@@ -1,0 +1,264 @@
+"""Parts of a state that loops move about, and the copies that stand in for them, give what plain
+Python gives, or are refused."""
+
+import random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+X = np.array([1.0, 3.0])
+
+
+def plain(case):
+    terms = []
+
+    def loop(step, state, steps, until=lambda _: False):
+        for n in range(steps):
+            if until(state := step(state, n)):
+                break
+        return state
+
+    def while_loop(go_on, body, state, most):
+        while go_on(state):
+            state = body(state)
+        return state
+
+    def when(condition, then, otherwise):
+        return then() if condition else otherwise()
+
+    loops = {"time_loop": loop, "for_loop": loop, "while_loop": while_loop}
+    case(SimpleNamespace(when=when, add_misfit=terms.append, **loops), X)
+    return sum(terms)
+
+
+@pytest.fixture
+def traced(forward):
+    def run(case):
+        return forward(lambda comm, inputs: case(eb, inputs["x"]), {"x": X}, interpret=True).misfit
+
+    return run
+
+
+def levels(x):
+    return {"t": x[0], "depth": 5 * x[0]}, {"t": x[1], "depth": 7 * x[0]}
+
+
+def swap(both, n):
+    return both[::-1]
+
+
+def leapfrog(both, n):
+    old, now = both
+    old["t"] = old["t"] + 0.5 * now["t"]
+    return now, old
+
+
+def doubling(eb, state, read):
+    def step(state, n):
+        state["t"] = 2 * state["t"]
+        eb.add_misfit(read())
+        return state
+
+    eb.time_loop(step, state, 3)
+
+
+def either(eb, x, a, b):
+    return eb.when(x[0] > 0, lambda: a, lambda: b)
+
+
+def reads_a_copy(eb, x, key="t"):
+    a, b = levels(x)
+    watch = either(eb, x, a, b)
+    doubling(eb, a, lambda: watch[key])
+
+
+def reads_another_copy(eb, x, key="t"):
+    a, b = levels(x)
+    watch = either(eb, x, a, b)
+    doubling(eb, either(eb, x, a, b), lambda: watch[key])
+
+
+def reads_the_originals_original(eb, x, key="t"):
+    a, b = levels(x)
+    doubling(eb, either(eb, x, either(eb, x, a, b), b), lambda: a[key])
+
+
+def reads_a_copy_during_a_passing_change(eb, x):
+    a, b = levels(x)
+    watch = either(eb, x, a, b)
+
+    def step(state, n):
+        old, state["t"] = state["t"], 2 * state["t"]
+        eb.add_misfit(watch["t"])
+        state["t"] = old
+        return state
+
+    eb.time_loop(step, a, 3)
+
+
+def changes_what_no_turn_left(eb, x):
+    first = {"t": x[0]}
+    last = eb.while_loop(lambda s: s["t"] > 5, lambda s: {"t": s["t"] / 2}, first, most=9)
+    last["t"] = 2 * last["t"]
+    eb.add_misfit(first["t"])
+
+
+def changes_a_swapped_level(eb, x, steps=4, changed=1, until=None):
+    start = levels(x)
+    last = eb.time_loop(swap, start, steps, **({"until": until} if until else {}))
+    last[changed]["t"] = 2 * x[1]
+    eb.add_misfit(start[1]["t"])
+
+
+def changes_a_level_after_no_steps(eb, x):
+    changes_a_swapped_level(eb, x, 0)
+
+
+def changes_a_level_after_an_early_end(eb, x):
+    changes_a_swapped_level(eb, x, 5, until=lambda both: both[0]["t"] < 2)
+
+
+def returns_a_level_twice_through_when(eb, x):
+    def step(both, n):
+        old, now = both
+        old["t"] = 2 * old["t"]
+        return eb.when(x[0] > 0, lambda: now, lambda: dict(old)), now
+
+    eb.add_misfit(eb.time_loop(step, levels(x), 3)[1]["t"])
+
+
+def holds_a_level_twice_two_turns_later(eb, x):
+    def step(four, n):
+        four[2]["t"] = 2 * four[2]["t"]
+        eb.add_misfit(four[3]["t"])
+        return (new := dict(four[2])), new, four[0], four[1]
+
+    eb.time_loop(step, levels(x) + levels(x), 4)
+
+
+def changes_an_outsider_two_turns_later(eb, x):
+    outsider = levels(x)[0]
+
+    def step(both, n):
+        both[1]["t"] = 2 * both[1]["t"]
+        eb.add_misfit(outsider["t"])
+        return outsider, both[0]
+
+    eb.time_loop(step, levels(x), 4)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        reads_a_copy,
+        reads_another_copy,
+        reads_the_originals_original,
+        reads_a_copy_during_a_passing_change,
+        changes_what_no_turn_left,
+        changes_a_swapped_level,
+        changes_a_level_after_no_steps,
+        changes_a_level_after_an_early_end,
+        returns_a_level_twice_through_when,
+        holds_a_level_twice_two_turns_later,
+        changes_an_outsider_two_turns_later,
+    ],
+)
+def test_a_name_that_cannot_follow_is_refused(traced, case):
+    with pytest.raises(eb.TraceError, match=r"in place|holds twice"):
+        traced(case)
+
+
+@pytest.mark.parametrize("case", [reads_a_copy, reads_another_copy, reads_the_originals_original])
+def test_another_name_still_gives_what_the_loop_leaves_alone(traced, case):
+    def of_depth(eb, x):
+        case(eb, x, "depth")
+
+    assert traced(of_depth) == plain(of_depth)
+
+
+def changes_the_other_level(eb, x):
+    changes_a_swapped_level(eb, x, 1001, 1)
+    changes_a_swapped_level(eb, x, 1000, 0)
+
+
+def goes_on_after_a_spin_up(eb, x):
+    both = eb.time_loop(leapfrog, levels(x), 9, until=lambda both: both[1]["t"] > 4)
+    both[1]["t"] = 0.9 * both[1]["t"]
+    old, now = eb.time_loop(leapfrog, both, 4)
+    eb.add_misfit(old["t"] + 2 * now["t"])
+
+
+def swaps_on_a_condition(eb, x):
+    def step(both, n):
+        both[0]["t"] = both[0]["t"] + 0.5 * both[1]["t"]
+        return eb.when(n % 3 == 0, lambda: both, lambda: both[::-1])
+
+    old, now = eb.time_loop(step, levels(x), 5)
+    eb.add_misfit(old["t"] + 2 * now["t"])
+
+
+def changes_a_solution_in_a_step(eb, x):
+    ocean = {"fields": levels(x)[1]}
+
+    def step(state, n):
+        ocean["fields"] = eb.while_loop(
+            lambda s: s["t"] > 2, lambda s: s | {"t": s["t"] / 2}, ocean["fields"], most=9
+        )
+        ocean["fields"]["t"] = 1.5 * ocean["fields"]["t"]
+        return state
+
+    eb.add_misfit(eb.time_loop(step, ocean, 5)["fields"]["t"])
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        changes_the_other_level,
+        goes_on_after_a_spin_up,
+        swaps_on_a_condition,
+        changes_a_solution_in_a_step,
+    ],
+)
+def test_parts_that_are_never_one_may_be_changed(traced, case):
+    assert traced(case) == pytest.approx(plain(case), rel=1e-14)
+
+
+def random_case(seed):
+    """Two loops that move, copy and change three levels, with a change and a read after each."""
+
+    def case(eb, x):
+        draw = random.Random(seed)
+        names = [{"t": x[i % 2] + i} for i in range(3)]
+        for _ in range(2):
+            step = random_step(eb, draw, draw.choice([*names, None, None, None]))
+            names += eb.time_loop(step, tuple(draw.sample(names, 3)), draw.randrange(5))
+            draw.choice(names)["t"] = draw.random() * x[1]
+            eb.add_misfit(draw.choice(names)["t"])
+
+    return case
+
+
+def random_step(eb, draw, watch):
+    changed, copied, order = draw.randrange(6), draw.randrange(4), draw.sample(range(3), 3)
+
+    def step(state, n):
+        if changed < 3:
+            state[changed]["t"] = state[changed]["t"] + 0.5 * state[0]["t"]
+        eb.add_misfit((state[1] if watch is None else watch)["t"])
+        return tuple(dict(state[i]) if i == copied else state[i] for i in order)
+
+    return step
+
+
+def test_random_models_are_right_or_refused(traced):
+    answers = {}
+    for seed in range(150):
+        try:
+            answers[seed] = traced(random_case(seed))
+        except eb.TraceError:
+            continue
+    assert len(answers) >= 50
+    assert answers == pytest.approx({seed: plain(random_case(seed)) for seed in answers}, rel=1e-13)
