@@ -1,6 +1,10 @@
 """Parts of a state that loops move about, and the copies that stand in for them, give what plain
 Python gives, or are refused."""
 
+import contextlib
+import dataclasses
+import enum
+import functools
 import random
 from types import SimpleNamespace
 
@@ -10,6 +14,7 @@ import pytest
 import ebbtide as eb
 
 X = np.array([1.0, 3.0])
+Phase = enum.IntEnum("Phase", "SPIN_UP RUN")
 
 
 def plain(case):
@@ -224,6 +229,80 @@ def changes_a_solution_in_a_step(eb, x):
 )
 def test_parts_that_are_never_one_may_be_changed(traced, case):
     assert traced(case) == pytest.approx(plain(case), rel=1e-14)
+
+
+@dataclasses.dataclass
+class Layer:
+    t: object
+    depth: object
+    density = functools.cached_property(lambda self: 2 * self.t)
+    volume = functools.cached_property(lambda self: 2 * self.depth)
+
+
+def cached_levels(name, *, clears=False):
+    def case(eb, x):
+        def step(both, n):
+            old, now = both
+            old.t = old.t + getattr(now, name)
+            if clears:
+                vars(old).pop(name, None)
+            return now, old
+
+        eb.add_misfit(eb.time_loop(step, tuple(Layer(**level) for level in levels(x)), 5)[1].t)
+
+    return case
+
+
+def test_a_level_that_moves_takes_its_cache_along(traced):
+    with pytest.raises(eb.TraceError, match="is cached"):
+        traced(cached_levels("density"))
+    for case in cached_levels("volume"), cached_levels("density", clears=True):
+        assert traced(case) == plain(case)
+
+
+def outdated_before_a_branch(eb, x):
+    layer = Layer(x[0], x[1])
+    layer.t = layer.density + 1
+    eb.add_misfit(either(eb, x, layer, Layer(x[1], x[1])).density)
+
+
+def outdated_in_a_new_part(eb, x):
+    def step(layer, n):
+        new = Layer(layer.density, layer.depth)
+        new.t = new.density + 1
+        return new
+
+    eb.add_misfit(eb.time_loop(step, Layer(x[0], x[1]), 3).t)
+
+
+def filled_through_a_copy(eb, x):
+    def step(layer, n):
+        layer.t = layer.t + either(eb, x, layer, Layer(x[1], x[1])).density
+        return layer
+
+    eb.add_misfit(eb.time_loop(step, Layer(x[0], x[1]), 3).t)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy works its cache out anew")
+@pytest.mark.parametrize(
+    "case", [outdated_before_a_branch, outdated_in_a_new_part, filled_through_a_copy]
+)
+def test_a_copy_keeps_a_cache_that_is_out_of_date(traced, case):
+    with contextlib.suppress(eb.TraceError):
+        assert traced(case) == plain(case)
+
+
+def test_an_enum_may_be_changed_by_another_name(traced):
+    def case(eb, x):
+        ocean = {"phase": Phase.SPIN_UP, "t": x[0]}
+
+        def step(state, n):
+            ocean["t"], ocean["phase"] = state["t"] * state["phase"], Phase.RUN
+            return state
+
+        eb.add_misfit(eb.time_loop(step, ocean, 3)["t"])
+
+    assert traced(case) == plain(case)
 
 
 def random_case(seed):

@@ -285,6 +285,17 @@ class LoopState:
             for path in self._moves.leading_to(place):
                 sooner_or_later.setdefault(path, set()).update(changes[place])
         self._changed = {id(self._originals[path]): keys for path, keys in sooner_or_later.items()}
+        if changed:
+            ever = {
+                place: {
+                    key for x in self._moves.leading_to(place) for key in sooner_or_later.get(x, ())
+                }
+                for place in copies
+            }
+            arrivals = {
+                path: returned[path] for path in copies if path in returned and not stays(path)
+            }
+            self._caches.note_brought(arrivals, ever, spare)
         self._same = {path for path in changes if stays(path) and not changes[path]}
         # The loop completes requests, and traces plain values, so it remakes their containers.
         others = {
@@ -321,7 +332,7 @@ class LoopState:
 
         def with_copies() -> bool:
             result[:] = body()
-            if self._newly_rearranged:
+            if self._caches.learn_brought() or self._newly_rearranged:
                 return False
             has_caches = self._caches.learn()
             must_repeat = has_caches or bool(self._rearranged)
