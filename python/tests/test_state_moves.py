@@ -339,5 +339,5 @@ def test_random_models_are_right_or_refused(traced):
             answers[seed] = traced(random_case(seed))
         except eb.TraceError:
             continue
-    assert len(answers) >= 50
     assert answers == pytest.approx({seed: plain(random_case(seed)) for seed in answers}, rel=1e-13)
+    assert len(answers) >= 50
