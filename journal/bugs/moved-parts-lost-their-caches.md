@@ -16,7 +16,7 @@ only in the copy. Nothing shows whether a field was set before or after the cach
 cached value cannot be compared with a fresh one, since a trace gives equal operations
 different values. To hide every cache in a copy would refuse models that change nothing in place.
 Such a model uses an outdated value in plain Python, and an up-to-date one when it is traced. Of
-about 2,000 random models with caches, two still differ.
+about 2,300 random models with caches, three still differ.
 
 **Test.** `python/tests/test_state_moves.py`. `test_a_copy_keeps_a_cache_that_is_out_of_date` is
 expected to fail.
