@@ -58,8 +58,10 @@ def churn(lab):
         print(f"churn: {promise}, after {time.time() - start:.0f} s", flush=True)
 
     def short(chunks, without=None):
+        # What an epoch stored before it was killed was never saved, and is rightly deleted.
+        unsaved = {folder for folders in lab.result_folders().values() for folder in folders[:-1]}
         holders = lab.holders()
-        return sum(len(holders[chunk] - {without}) < 3 for chunk in chunks)
+        return sum(len(holders[c] - {without}) < 3 for c in chunks if c[0] not in unsaved)
 
     chunks, backlogs = list(lab.holders()), []
     lab.load(lambda: backlogs.extend(m["backlog"]["chunks"] for m in lab.machines().values()), 1)

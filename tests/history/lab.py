@@ -179,12 +179,19 @@ class Lab:
                 holders[chunk.parent.name, chunk.name].add(node)
         return holders
 
-    def saved_chunks(self, node):
-        """A job that failed while saving leaves chunks too, which nobody reads."""
+    def result_folders(self):
+        """Where each job's epochs would save, in order. Only the last can have done so."""
         lines = [line for log in self.folder.glob("log*") for line in log.read_text().splitlines()]
         began = [json.loads(line) for line in lines if '"epoch_began"' in line]
-        epochs = {e["job"]: e["epoch"] for e in sorted(began, key=lambda e: e["epoch"])}
-        folders = [f"{epochs[job]:x}-{'f' * 16}" for job in [*self.saved]]
+        folders = defaultdict(list)
+        for job, epoch in sorted({(event["job"], event["epoch"]) for event in began}):
+            folders[job].append(f"{epoch:x}-{'f' * 16}")
+        return folders
+
+    def saved_chunks(self, node):
+        """A job that failed while saving leaves chunks too, which nobody reads."""
+        of_jobs = self.result_folders()
+        folders = [of_jobs[job][-1] for job in [*self.saved]]
         return [c for f in folders for c in self.disk(node).glob(f"store/{f}/[0-9a-f]*")]
 
     # The operator.
