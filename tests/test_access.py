@@ -314,6 +314,14 @@ def test_a_refused_jobs_uploads_make_way(cluster, grant):
     assert una.run(una.specify(np.ones(10**6 // 8)))["misfit"] == 10**6 // 8
 
 
+def test_they_make_way_for_the_rows_that_a_job_will_record(cluster, grant):
+    ask("limit", "uma", storage="10MB", cluster=cluster)
+    uma = grant("uma")
+    assert uma.submit(uma.specify(np.arange(9e6 / 8) + 1))[0] == 422
+    code, answer = uma.ask("POST", "/v1/jobs?follow=true", uma.specify(np.full(1024, 0.3), movie))
+    assert (code, ask("wait", answer["job"], cluster=uma.file)["stage"]) == (200, "saved")
+
+
 def test_remove_gives_up_an_interrupted_jobs_uploads(cluster, grant):
     ask("limit", "vic", storage="10MB", cluster=cluster)
     vic = grant("vic")

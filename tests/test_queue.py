@@ -28,8 +28,8 @@ def refusal(*arguments, status=1, **options):
     return done.stderr
 
 
-def saved(file, seed):
-    job = eb.submit("coastal", coastal(seed=seed), ranks=2, cluster=file)
+def saved(file, seed, ranks=2):
+    job = eb.submit("coastal", coastal(seed=seed), ranks=ranks, cluster=file)
     job.wait(progress=False)
     return job.id
 
@@ -84,6 +84,18 @@ def test_anothers_fresh_run_leaves_an_owner_her_own_result(cluster, grant, is_fi
     assert [saved(user, seed) for user in (ida, jo, ida)] == [job, other.id, job]
     ask("remove", job, cluster=ida)
     assert saved(jo, seed) == other.id
+
+
+def test_a_cancelled_fresh_run_does_not_hide_a_filed_result(cluster, grant):
+    kim = grant("kim")
+    job = saved(kim, 28, ranks=4)
+    # It asks for a machine that never comes, so it is still queued when it is cancelled.
+    fresh = eb.submit("coastal", coastal(seed=28), ranks=4, machines=4, cluster=kim, fresh=True)
+    assert fresh.cancel().stage == "cancelled"
+    ask("limit", listed=0, cluster=cluster)
+    eventually(lambda: len(ask("status", cluster=kim)["jobs"]) == 1, "the receipt to be filed")
+    ask("limit", listed=8192, cluster=cluster)
+    assert saved(kim, 28, ranks=4) == job
 
 
 def test_only_the_operator_sets_limits_and_they_refuse_by_name(cluster, grant, desk):

@@ -93,6 +93,11 @@ impl Controller {
         user: &str,
         spec: &mut Spec,
     ) -> Result<Option<(JobId, Blob)>> {
+        let (own, named) = (JobId::from(spec.identity()), self.ledger.borrow().id_for(user, spec));
+        if spec.fresh.is_none() && named != own && self.ledger.borrow().jobs.contains_key(&named) {
+            // The first run's result may have been filed. If its page cannot be read, the twin will do.
+            _ = self.with_job(own, |_, _| ()).await;
+        }
         loop {
             let id = self.ledger.borrow().id_for(user, spec);
             match self.with_job(id, |ledger, page| (ledger.result_of(id), page)).await {

@@ -288,6 +288,10 @@ impl Ledger {
     pub(super) fn foresee(&mut self, id: JobId, bytes: u64) {
         let job = &self.jobs[&id];
         let more = bytes.saturating_sub(job.spec.result_bytes());
+        for user in Vec::from_iter(job.claimants().filter(|_| more > 0).map(String::from)) {
+            self.make_way(&user, &[], more);
+        }
+        let job = &self.jobs[&id];
         let verdicts = job.claimants().map(|user| self.check_storage(user, empty(), more));
         let verdict = verdicts.reduce(Result::or).filter(|_| more > 0);
         let job = self.jobs.get_mut(&id).expect("it was just read");
