@@ -62,7 +62,11 @@ impl Bearer {
 
     /// Refuses a token that is void, if its user's are so `until` that number.
     pub fn check(&self, until: Option<u64>) -> Result<()> {
-        let is_void = self.granted.zip(until).is_some_and(|(granted, until)| granted <= until);
+        // After a return to a backup, a release may have revoked by its date a token that is past all dates.
+        let is_void = self.granted.zip(until).is_some_and(|(granted, until)| match until {
+            ..PAST_ALL_DATES => granted % PAST_ALL_DATES <= until,
+            _ => granted <= until,
+        });
         if is_void { Err(Error::revoked()) } else { Ok(()) }
     }
 }
@@ -238,4 +242,11 @@ fn provider() -> Arc<rustls::crypto::CryptoProvider> {
 
 fn unusable(why: impl std::fmt::Display) -> Error {
     Error::Rejected(format!("the cluster's certificate or key is unusable: {why}"))
+}
+
+#[test]
+fn a_releases_revocation_voids_the_tokens_from_before_its_date() {
+    let bearer = Bearer { user: "eve".into(), granted: Some(PAST_ALL_DATES + 1000) };
+    let untils = [999, 1001, PAST_ALL_DATES + 999, PAST_ALL_DATES + 1001];
+    assert_eq!(untils.map(|until| bearer.check(Some(until)).is_ok()), [true, false, true, false]);
 }
