@@ -1,5 +1,6 @@
 """Real nodes that are wiped, moved or given one folder. The simulation has more such cases."""
 
+import fcntl
 import json
 import shutil
 import signal
@@ -11,7 +12,7 @@ import numpy as np
 import pytest
 from by_hand import await_event, await_up, free_address, kill, leader, save
 from cases import FRUGAL, endless
-from harness import ask, ebbtide, eventually
+from harness import ask, ebbtide, eventually, finish, start
 
 
 @pytest.mark.parametrize("size", [1, 3])
@@ -184,6 +185,21 @@ def test_a_copy_of_a_shared_folder_leaves_the_real_cluster_alone(node):
     node("real", address)
     await_up("real", 1)
     ask("remove", job, dir="copy")
+    ask("result", job, out="again.npz", cluster="real")
+
+
+def test_nobody_follows_the_address_in_a_copy_while_its_controller_starts(node):
+    node("real", free_address())
+    await_up("real", 1)
+    job = save(0, "real")
+    shutil.copytree("real", "copy")
+    with open("copy/node.lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        node("copy", free_address())
+        removal = start("remove", job, dir="copy")
+        time.sleep(2)
+    finish(removal)
+    assert len(ask("machines", cluster="real")["machines"]) == 1
     ask("result", job, out="again.npz", cluster="real")
 
 

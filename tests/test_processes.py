@@ -8,7 +8,7 @@ import subprocess
 import psutil
 import pytest
 from cases import FRUGAL, coastal, endless
-from harness import alive, ask, descendants, ebbtide, eventually, finish, nodes, workers
+from harness import alive, ask, descendants, ebbtide, eventually, finish, nodes, start, workers
 
 
 def read_until(stream, word):
@@ -40,6 +40,16 @@ def test_an_interrupted_run_leaves_no_process_and_no_file(empty_desk, send, numb
     assert finish(client).returncode != 0
     assert_all_end(started)
     assert list(desk.folder.iterdir()) == [inputs]
+
+
+def test_an_embedded_node_that_is_killed_as_it_starts_is_started_again(empty_desk):
+    desk = empty_desk
+    command = start("status", dir=desk.store)
+    while not (children := psutil.Process(command.pid).children()):
+        assert command.poll() is None
+    children[0].kill()
+    done = finish(command)
+    assert done.returncode == 0, done.stderr
 
 
 def test_an_interrupted_trace_leaves_no_process(empty_desk):

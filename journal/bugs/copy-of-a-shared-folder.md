@@ -14,4 +14,14 @@ in its log too, which is that of the folder's first controller. The original ans
 
 **Cost.** None is known.
 
-**What is left.** If several nodes start in a copy at once, the others can read the original's address before their controller has replaced it, and join the original until then.
+## A second node followed the copied address
+
+**Seen.** The same tester started two nodes in a copy, and paused the first before it had written its address. The second joined the original, and saved 12 of its 16 results into the copy.
+A command could follow that address too.
+
+**Fix.** Nodes and commands follow a folder's address only if it is that of the last numbered file, and that file has the inode that it names, which a copy's has not (`may_misdirect`).
+The first form gave up waiting after 10 s, which a longer pause would have passed.
+
+**Test.** `test_nobody_follows_the_address_in_a_copy_while_its_controller_starts`, which failed before.
+
+**Cost.** A shared file system must give a file the same inode on every machine. A command with `--dir` waits a minute before it says that an earlier version's node holds the folder.

@@ -1,6 +1,7 @@
 //! The cluster of one node that needs no set-up. Clients with the same folder share the node.
 
-use ebbtide_protocol::local::{Folder, Presence, start_node};
+use ebbtide_protocol::credentials::Credentials;
+use ebbtide_protocol::local::{Folder, Presence, Starting, start_node};
 use ebbtide_protocol::timeouts::{EXIT_PATIENCE, START_PATIENCE};
 use ebbtide_protocol::{At, Error, Result};
 use ebbtide_store::Hash;
@@ -8,6 +9,9 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
+
+/// A node that dies more often than this as it starts has not just been killed.
+const MOST_DEATHS: usize = 2;
 
 pub struct Embedded {
     executable: PathBuf,
@@ -29,13 +33,38 @@ impl Embedded {
     }
 
     pub fn ensure_node(&self) -> Result<()> {
-        if self.folder.is_taken() {
-            return Ok(());
+        let (deadline, mut deaths) = (Instant::now() + START_PATIENCE, 0);
+        loop {
+            if !self.folder.is_taken() {
+                let node = self.start_node()?;
+                match node.verdict(deadline) {
+                    Some(verdict) => verdict?,
+                    None if deaths < MOST_DEATHS && Instant::now() < deadline => {
+                        deaths += 1;
+                        continue;
+                    }
+                    None => node.joined(deadline)?,
+                }
+            }
+            let published = Credentials::read(self.folder.path());
+            if !published.is_ok_and(|credentials| self.folder.may_misdirect(&credentials)) {
+                return Ok(());
+            } else if Instant::now() > deadline {
+                return Err(Error::Unavailable(format!(
+                    "the node that uses {} has not left its address there: it may be paused, be of \
+                     an earlier version, or have been started with --cluster",
+                    self.folder
+                )));
+            }
+            std::thread::sleep(Duration::from_millis(5));
         }
+    }
+
+    fn start_node(&self) -> Result<Starting> {
         let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).at("cannot listen on loopback")?;
         let mut command = Command::new(&self.executable);
         command.args(["node", "--embedded"]);
-        start_node(command, &self.folder, port)?.joined(Instant::now() + START_PATIENCE)
+        start_node(command, &self.folder, port)
     }
 }
 

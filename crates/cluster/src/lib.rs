@@ -202,8 +202,8 @@ impl<'a> Process<'a> {
                 }
                 (None, None) if self.options.embedded => return Ok(()),
                 (None, None) => match Credentials::read(self.folder.path()) {
-                    Ok(credentials) => credentials,
-                    Err(_) => {
+                    Ok(credentials) if !self.folder.may_misdirect(&credentials) => credentials,
+                    _ => {
                         std::thread::sleep(FOLDER_POLL);
                         continue;
                     }

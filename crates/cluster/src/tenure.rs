@@ -6,31 +6,17 @@
 //! removed before it acknowledges another write.
 
 use ebbtide_protocol::credentials::{Credentials, NODE_PROTOCOL, server_name};
-use ebbtide_protocol::local::{Folder, has_open};
+use ebbtide_protocol::local::{Folder, Tenant, has_open};
 use ebbtide_protocol::timeouts::TENANT_PATIENCE;
 use ebbtide_protocol::{At, Result};
 use rustix::process::Pid;
-use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use tempfile::NamedTempFile;
 use tokio_rustls::rustls::ClientConnection;
-
-const PREFIX: &str = "node.tenure.";
-
-/// What a numbered file says of its maker.
-#[derive(Serialize, Deserialize)]
-struct Tenant {
-    /// The same wherever `pid` means the same process.
-    machine: String,
-    pid: i32,
-    address: String,
-    /// The file's own, which a copy of the folder does not have.
-    inode: u64,
-}
 
 #[derive(Debug)]
 pub struct Tenure {
@@ -42,8 +28,8 @@ pub struct Tenure {
 impl Tenure {
     /// Gives `None` while another node has it.
     pub fn take(folder: &Folder, address: &str) -> Result<Option<Self>> {
-        let path = |number: u64| folder.path().join(format!("{PREFIX}{number}"));
-        let last = numbers(folder)?.into_iter().max();
+        let path = |number: u64| folder.tenure(number);
+        let last = folder.tenures()?.into_iter().max();
         let tenant = last.and_then(|last| Tenant::read(&path(last)));
         let is_here = |tenant: &Tenant| Some(&tenant.machine) == machine().as_ref();
         let lives = |tenant: &Tenant| match Pid::from_raw(tenant.pid).zip(last) {
@@ -59,7 +45,7 @@ impl Tenure {
             made => made.at(folder)?,
         };
         // While this node looked, another may have had this number, and been followed by a third.
-        let all = numbers(folder)?;
+        let all = folder.tenures()?;
         if all.iter().any(|&other| other > number) {
             return Ok(None);
         }
@@ -98,20 +84,6 @@ impl Tenure {
         let kinds = [ErrorKind::NotFound, ErrorKind::StaleNetworkFileHandle];
         self.check().is_err_and(|error| kinds.contains(&error.kind()))
     }
-}
-
-impl Tenant {
-    fn read(path: &Path) -> Option<Self> {
-        let tenant: Self = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
-        (tenant.inode == path.metadata().ok()?.ino()).then_some(tenant)
-    }
-}
-
-fn numbers(folder: &Folder) -> Result<Vec<u64>> {
-    let entries = fs::read_dir(folder.path()).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    let number =
-        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok();
-    Ok(entries.at(folder)?.into_iter().filter_map(number).collect())
 }
 
 fn machine() -> Option<String> {

@@ -41,13 +41,17 @@ fn attend(mut child: Child, announce: mpsc::Sender<Result<()>>) {
 
 impl Starting {
     pub fn joined(self, deadline: Instant) -> Result<()> {
-        let time = deadline.saturating_duration_since(Instant::now());
-        self.announcement.recv_timeout(time).unwrap_or_else(|_| {
+        self.verdict(deadline).unwrap_or_else(|| {
             Err(Error::Unavailable(format!(
                 "a node did not start: see node.log and node.stderr in {}",
                 self.folder
             )))
         })
+    }
+
+    /// Gives `None` if the node has died without a word, or has said none in time.
+    pub fn verdict(&self, deadline: Instant) -> Option<Result<()>> {
+        self.announcement.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()
     }
 }
 

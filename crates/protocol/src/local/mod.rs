@@ -4,7 +4,9 @@ pub mod durable;
 mod folder;
 mod launch;
 mod presence;
+mod tenant;
 
 pub use folder::{BALLAST, ENROLMENT, Folder, has_open};
 pub use launch::{Starting, announce, close_inherited_files, start_node};
 pub use presence::Presence;
+pub use tenant::Tenant;
