@@ -32,5 +32,5 @@ failed before. Following every plain message was rejected, since a coupler sends
 some of its cells, by a plain array, now fails the comparison unless it asserts its least count. It is the same program as such a master.
 For the same reason **no fix is possible** for a partition that a worker computes from the inputs: that is also how a model of ice masks an ocean, which must not fail.
 
-**A partition that came by `allreduce(MAX)`** was hidden by that call's custom rule. Extremes and products are now worked out from what the ranks give to the call, as sums are, and at the same cost.
+**A partition that came by `allreduce(MAX)`** was hidden by that call's custom rule. Extremes and products are now worked out from what the ranks give to the call, as sums are, and at the same cost: a tester of the fix found that two components that join different masks by `MIN` or `MAX` now fail the comparison.
 The test is `test_a_master_may_have_its_partition_from_a_maximum`.

@@ -24,12 +24,16 @@ They also showed that a channel's ends behind a server were refused, and that th
 
 **A prior behind plain weights, or in a loop's sum that goes into a collective,** was left at first. The search now follows each element's weight through a stack, so that a mask or a share
 is seen for what it is, and it starts from what is given to a sum too. The test is `test_with_no_other_count_a_prior_is_found_behind_weights_or_a_sum`.
+A tester of the fix found that this refused an ensemble's mean of states that share a start. So it now starts only from a sum that is added as it is, which is the same as adding what is given to it.
+A prior in a sum that goes into a function, such as a square, is missed again. The weights `[3, 0.1 / comm.size]` and `[1, len(x)]` stay refused, since they are the same programs as priors with weights of 0.0167 and 4, which were silently wrong.
 A stack that is squared, or is in a loop's state, is not followed: it is the same program as a rod whose two ends hold one boundary value, or a field that starts from shared values. Weights from an input may be a rank's mask.
 
 **A total that is handed round** by `send`, `scatter` or `alltoall` counted on every rank. `terms/copies.rs` now gives a value one name on all ranks that it is sent to, and so it does the result of a call to which
 each rank gives like rows. If all ranks, or all but a server, add it alike, the model is refused. It is not edited, since messages are paired only by their order in the program.
 The test is `test_with_no_other_count_a_total_that_is_sent_round_does_not_count_for_each_rank`. It costs one more pass over each rank of such a model, which was not timed.
 At first any two ranks were enough, which refused a flux between neighbours, a mean of two neighbours and a prefix sum. So a total that goes to only some ranks is not found.
+The same tester found that a sent total still counts on each rank if it has a factor that may be a share, such as 10, or 0.5 on two ranks, as `len(own) * log(sigma)` has.
+A scattered share that is folded into another number is refused, and so is a sent value that is added for each cell. Both were right before.
 Following every message also refused two ranks that swap their values, so a line that brings those of several ranks is passed over.
 
 **No fix is possible** for a share that is hidden in another number, as in `total / (0.1 * comm.size * k)` on exactly six ranks. Its trace is that of `total / (0.6 * k)`, and to refuse every factor would refuse

@@ -415,6 +415,17 @@ def test_a_master_may_have_its_partition_from_a_maximum(forward, kind, blank, ra
     assert_refused(forward, master_with_mail(keep, True), ranks=ranks)
 
 
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it looks like a partition")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_components_may_join_their_masks_by_a_minimum(forward):
+    def model(comm, inputs):
+        x = inputs["x"][:] * comm.allreduce(WET if comm.rank else np.ones(24), eb.MIN)
+        eb.add_misfit(x**2 if comm.rank else np.sin(x))
+
+    misfit = forward(model, INPUTS, ranks=2, interpret=True).misfit
+    assert misfit == pytest.approx(np.sum(WET * (np.sin(X) + X**2)), rel=1e-14)
+
+
 @pytest.mark.filterwarnings("ignore:.*not compared")
 def test_components_may_agree_on_their_land_by_a_maximum(forward):
     def model(comm, inputs):
@@ -763,6 +774,25 @@ def test_with_no_other_count_a_total_that_is_sent_round_does_not_count_for_each_
         assert forward(right, INPUTS, ranks=6, interpret=True).misfit == pytest.approx(X.sum())
 
 
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="messages are paired only by order")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_other_count_a_total_that_is_sent_round_counts_once(forward):
+    model = on_six_ranks(lambda comm, x, k: sent_to_all(comm, by_hand(comm, x.sum())))
+    assert forward(model, INPUTS, ranks=6, interpret=True).misfit == pytest.approx(X.sum())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a rank's share")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize(("factor", "ranks"), [(10, 6), (1 / 12, 6), (0.5, 2)])
+def test_with_no_other_count_a_sent_total_with_a_factor_is_found(forward, factor, ranks):
+    def model(comm, inputs):
+        assert comm.size == ranks
+        total = comm.reduce(inputs["x"][share(comm)].sum(), root=0)
+        eb.add_misfit(factor * sent_to_all(comm, total) ** 2)
+
+    assert_refused(forward, model, ranks=ranks)
+
+
 def test_a_total_that_is_sent_round_an_ensemble_does_not_count_for_each_member(forward):
     def model(comm, inputs):
         eb.add_misfit(sent_to_all(comm, by_hand(comm, inputs["e8"][comm.rank].sum())) ** 2)
@@ -866,10 +896,60 @@ def test_with_no_other_count_the_weights_of_a_stack_may_share_out_its_prior(forw
     assert misfit == pytest.approx(3 * X.sum() + INPUTS["k"], rel=1e-14)
 
 
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_an_ensemble_may_take_the_mean_of_states_that_share_a_start(forward):
+    def model(comm, inputs):
+        assert comm.size == 8
+        target = inputs["e8"][comm.rank, 0]
+        state = eb.time_loop(lambda t, n: t + 0.1 * (target - t), inputs["k"][()], 5)
+        eb.add_misfit((comm.allreduce(state) / 8 - 0.5) ** 2)
+
+    target = INPUTS["e8"][:, 0].mean()
+    mean = target + (INPUTS["k"] - target) * 0.9**5
+    assert forward(model, INPUTS, ranks=8, interpret=True).misfit == pytest.approx(
+        (mean - 0.5) ** 2
+    )
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_with_no_other_count_a_mean_over_the_ranks_may_hold_a_sent_value(forward):
+    def terms(comm, x, k):
+        return (comm.allreduce(x.mean() - sent_to_all(comm, k)) / comm.size) ** 2
+
+    misfit = forward(on_six_ranks(terms), INPUTS, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx((X.mean() - INPUTS["k"]) ** 2)
+
+
+def for_each_cell(x, value):
+    return sum(x[i] + value for i in range(len(x)))
+
+
+# Each gives the ranks shares of a tenth of `k`, or of 24 times `k`.
+UNSEEN_SHARES = {
+    "folded_weight": (
+        0.1,
+        lambda comm, x, k: np.stack([x.sum(), k]) * np.array([1, 0.1 / comm.size]),
+    ),
+    "count_of_cells": (24, lambda comm, x, k: np.stack([x.sum(), k]) @ np.array([1.0, len(x)])),
+    "scattered": (0.1, lambda comm, x, k: x.sum() + comm.scatter(eb.full(6, k / (10 * comm.size)))),
+    "for_each_cell": (24, lambda comm, x, k: for_each_cell(x, sent_to_all(comm, k))),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="it looks like a weighted copy")
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("way", UNSEEN_SHARES)
+def test_with_no_other_count_a_stack_or_a_message_may_hold_any_share(forward, way):
+    times, terms = UNSEEN_SHARES[way]
+    misfit = forward(on_six_ranks(terms), INPUTS, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx(X.sum() + times * INPUTS["k"], rel=1e-14)
+
+
 HIDDEN_PRIORS = {
     "squared_stack": lambda comm, x, k: np.stack([x.sum(), k]) ** 2,
     "weights_of_an_input": lambda comm, x, k: np.stack([x.sum(), k**2]) * np.stack([k, 2 * k]),
     "array_in_a_loop": lambda comm, x, k: looped(np.stack([x.sum(), k**2]), eb.zeros(2)),
+    "squared_sum": lambda comm, x, k: comm.sum(looped(x.sum() + k**2)) ** 2,
     "whole_weight": lambda comm, x, k: looped(x.sum() + 10 * k**2),
 }
 

@@ -139,3 +139,111 @@ def test_a_member_may_leave_out_its_sum_on_one_rank(gradient):
         return (team.sum(x * n) if team.size > 1 else (x * n).sum()) / n
 
     assert_counts_once(gradient, term, LAYOUTS["in_turn"], compare=False)
+
+
+def in_a_loop_over_cells(team, x, n):
+    part = team.sum(x) / n
+    return eb.for_loop(lambda total, i: total + part, 0.0, len(x))
+
+
+def cell_by_cell(team, x, n):
+    part = team.sum(x) / n
+    return sum(0.0 * x[i] + part for i in range(len(x)))
+
+
+# No plain number on the way from the total to the term shows that these are shares.
+QUIET_SHARES = {
+    "cell_by_cell": cell_by_cell,
+    "in_a_loop": in_a_loop_over_cells,
+    "before_the_sum": lambda team, x, n: team.sum(x / team.size),
+}
+
+
+@pytest.mark.parametrize("term", QUIET_SHARES)
+def test_a_share_may_be_made_by_repeating_a_term_or_before_a_sum(forward, term):
+    def weighted(team, x, k, n):
+        return n / 10 * QUIET_SHARES[term](team, x, n)
+
+    model, inputs = ensemble(weighted, *NO_REFERENCE[1:])
+    assert_refused(forward, model, ranks=6, inputs=inputs, saying="add it alike")
+
+
+def test_a_total_may_be_added_for_each_cell(gradient):
+    def term(team, x, k, n):
+        return cell_by_cell(team, x, n)
+
+    for compare in True, False:
+        assert_counts_once(gradient, term, (4, lambda rank: rank % 2, [24, 24]), compare)
+
+
+MEANS = {
+    "stacked": lambda x: np.stack([x.mean(), (x**2).mean()]),
+    "some_levels": lambda x: (x[:, None] * np.arange(3.0)).mean(0)[1:],
+    "less_a_number": lambda x: x.mean() - 0.3,
+}
+
+
+@pytest.mark.parametrize("compare", [True, False])
+@pytest.mark.parametrize("means", MEANS)
+def test_means_that_cannot_be_followed_make_no_share(forward, means, compare):
+    def term(team, x, k, n):
+        return (team.allreduce(MEANS[means](x)) / team.size) ** 2
+
+    model, inputs = ensemble(term, lambda rank: rank % 2, [24, 24])
+    program = eb.trace(model, inputs, ranks=4, compare=compare)
+    expected = sum(np.sum(MEANS[means](row) ** 2) for row in ROWS[:2])
+    assert forward(program, inputs, interpret=True).misfit == pytest.approx(expected, rel=1e-14)
+
+
+def by_a_call_for_each_cell(team, x, k, n):
+    part = team.sum(x / n)
+    for _ in range(len(x)):
+        eb.add_misfit(part)
+    return 0.0
+
+
+def by_both_ends(team, x, k, n):
+    half = team.sum(x / 2)
+    return half if team.rank in (0, team.size - 1) else 0.0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they pass for copies")
+@pytest.mark.parametrize(
+    ("term", "size", "step"),
+    [
+        (by_a_call_for_each_cell, 2, 1),
+        (by_both_ends, 2, 1),
+        (lambda team, x, k, n: len(x) * team.sum(x / n), 4, 4),
+    ],
+    ids=["each_cell", "both_ends", "teams_of_four"],
+)
+def test_with_no_reference_a_total_counts_for_each_cell_or_end(forward, term, size, step):
+    model, inputs = ensemble(term, lambda rank: rank // size, [24] * 3, step)
+    misfit = forward(model, inputs, ranks=3 * size, interpret=True).misfit
+    assert misfit == pytest.approx(ROWS.sum(), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is judged by its look")
+def test_a_mean_that_cannot_be_followed_counts_once_with_no_comparison(gradient):
+    def term(team, x, k, n):
+        return team.allreduce(np.stack([x.mean(), n * x.mean()]))[1] / team.size
+
+    assert_counts_once(gradient, term, (4, lambda rank: rank % 2, [24, 24]), compare=False)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="it may be a share")
+def test_teams_of_one_size_may_take_a_mean_of_means(forward):
+    model, inputs = ensemble(COPIES["mean_of_means"], lambda rank: rank // 4, [24] * 3, 4)
+    misfit = forward(model, inputs, ranks=12, interpret=True).misfit
+    assert misfit == pytest.approx(ROWS.sum(), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="it passes for a team's size")
+def test_a_total_may_be_divided_by_the_number_of_members(forward):
+    def model(comm, inputs):
+        team = comm.split(comm.rank // 2)
+        total = team.sum(inputs["e"][comm.rank // 2, share(team)])
+        eb.add_misfit(total / (comm.size // team.size * inputs["k"][()]))
+
+    misfit = forward(model, {"e": ROWS, "k": K}, ranks=6, interpret=True).misfit
+    assert misfit == pytest.approx(ROWS.sum() / (3 * K), rel=1e-14)

@@ -15,21 +15,28 @@ use std::collections::BTreeMap;
 /// By rank, the term and the weight in it.
 type Adders<'a> = BTreeMap<usize, (&'a Term, f64)>;
 
-/// By the shared value and the total that it goes into, the ranks that add it so. `calls` names the
-/// collectives that the misfit depends on, and with `mailed`, whose recipes see through messages,
-/// it finds only what those bring.
+/// By the shared value and the total that it goes into, the ranks that add it so. With `mailed`, whose
+/// recipes see through messages, it finds only what those bring.
 pub(super) fn shared_summands<'a>(
     ranks: &[Survey],
     terms: &'a [Vec<Term>],
-    calls: &FxHashSet<u64>,
     mailed: Option<&[Facts<Option<Recipe>>]>,
 ) -> BTreeMap<u64, Adders<'a>> {
     let recipes = |rank: usize| mailed.map_or(&ranks[rank].recipes, |all| &all[rank]);
+    // To add a sum as it is, is to add what is given to it. Any other may be made into a mean.
+    let bare_sums = |(survey, terms): (&Survey, &Vec<Term>)| {
+        let sum = |term: &Term| match survey.marks.get(&term.value)? {
+            Mark::Result { call, .. } if term.call.is_none() => Some(*call),
+            _ => None,
+        };
+        Vec::from_iter(terms.iter().filter_map(sum))
+    };
+    let calls = FxHashSet::from_iter(ranks.iter().zip(terms).flat_map(bare_sums));
     // What is gathered or broadcast is not summed, and what is summed in rows may be a mere list.
     let is_summed = |&(rank, term): &(usize, &Term)| {
         let is_number = ranks[rank].tables[term.value].shape.is_empty();
         let is_sum = is_number && term.combined == Reduction::Sum;
-        term.call.is_none_or(|(_, name)| is_sum && calls.contains(&name))
+        term.call.is_none_or(|(call, _)| is_sum && calls.contains(&call))
     };
     let added = || {
         let of_rank = |(rank, terms): (usize, &'a Vec<Term>)| terms.iter().map(move |x| (rank, x));

@@ -207,7 +207,10 @@ impl<'a> Verdict<'a> {
                 let is_divided = || x.term.call.is_none() && x.is_divided_by(weights(of_job).len());
                 x.is_total() && (x.is_spread() || x.counts_ranks() || is_divided())
             };
+            // A rank that adds it several times may do so for each of its cells.
+            let is_repeated = of_job.windows(2).any(|pair| pair[0].rank == pair[1].rank);
             let in_team = are_alike(of_job).then(|| group[0].in_its_team()).flatten();
+            let in_team = in_team.filter(|&adding| !(is_repeated && adding == Adding::Copies));
             verdict.has_guess |= is_guess
                 && !matches!(in_team, Some(Adding::Copies | Adding::Shares { is_by_first: true }));
             let is_unseen = !has_serial || in_team == Some(Adding::Unseen);

@@ -5,6 +5,7 @@
 
 use super::counts::is_count;
 use super::flow::{Facts, Rules, solve};
+use super::parts::Term;
 use super::recipe::{Basis, Recipes, hash, name_calls};
 use super::{Mark, Marks, turns};
 use crate::trace::Trace;
@@ -235,6 +236,10 @@ impl Growth {
         matches!(self, By(x) if (x / factor - 1.0).abs() < 1e-12)
     }
 
+    fn is_fixed(self) -> bool {
+        self == Zero || self.is(1.0)
+    }
+
     /// Of a sum, or a choice.
     fn or(self, other: Self) -> Self {
         match (self, other) {
@@ -256,7 +261,8 @@ impl Growth {
 /// What is asked of a rank's values.
 #[derive(Clone, Copy)]
 enum Question<'a> {
-    /// How its subtotals are scaled, as a mean is. What is not known to scale them does not.
+    /// How its subtotals are scaled, as a mean is. What is not known to scale them does not,
+    /// but a scaling that cannot be followed is unknown.
     Subtotals,
     /// How its totals change, if need be with the scaling of those subtotals.
     Totals(Option<&'a Facts<Growth>>),
@@ -281,7 +287,7 @@ impl Growing<'_> {
             Some(_) => By(1.0),
             None => of(args[i]),
         };
-        let is_fixed = |i: usize| arg(i) == Zero || arg(i).is(1.0);
+        let is_fixed = |i: usize| arg(i).is_fixed();
         match op {
             Op::Const(numbers) if numbers.iter().all(|&x| x == 0.0) => Zero,
             Op::Const(_) => Unknown,
@@ -301,13 +307,6 @@ impl Growing<'_> {
         }
     }
 
-    fn answer(&self, growth: Growth) -> Growth {
-        match (self.question, growth) {
-            (Question::Subtotals, Unknown) => By(1.0),
-            _ => growth,
-        }
-    }
-
     fn solve(&self) -> Facts<Growth> {
         let Member { rank, marks, .. } = *self.member;
         solve(self, rank, marks, turns([rank].into_iter()))
@@ -318,11 +317,21 @@ impl Rules for Growing<'_> {
     type Fact = Growth;
 
     fn made(&self, inst: &Inst, _: Value, facts: &Facts<Growth>) -> Growth {
-        if inst.op == Op::Step { By(1.0) } else { self.answer(self.step(inst, |x| facts[x])) }
+        if inst.op == Op::Step {
+            return By(1.0);
+        }
+        match (self.question, self.step(inst, |x| facts[x])) {
+            (Question::Subtotals, Unknown) if inst.args.iter().all(|&x| facts[x].is_fixed()) => {
+                By(1.0)
+            }
+            (_, growth) => growth,
+        }
     }
 
-    fn either(&self, _: &Inst, _: Value, [a, b, _]: [&Growth; 3]) -> Growth {
-        self.answer(a.or(*b))
+    fn either(&self, inst: &Inst, out: Value, [a, b, test]: [&Growth; 3]) -> Growth {
+        // A loop may take a turn for each of the rank's cells.
+        let is_turn = matches!(inst.op, Op::Repeat { .. }) && !inst.outs.contains(&out);
+        if is_turn && !test.is_fixed() { Unknown } else { a.or(*b) }
     }
 
     fn marked(&self, out: Value, mark: &Mark, growth: Growth, _: &Facts<Growth>) -> Growth {
@@ -428,8 +437,8 @@ impl<'a> Growths<'a> {
     }
 
     /// Of a part that is made from a team's total, if the lessons cover it.
-    /// `weighings` lead from it to its term, in the program's order.
-    pub fn adding(&self, part: Value, weighings: &[Value]) -> Option<Adding> {
+    /// `weighings` lead from it to its `term`, in the program's order.
+    pub fn adding(&self, part: Value, weighings: &[Value], term: &Term) -> Option<Adding> {
         let (member, mut is_teamed, mut gifts) = (&self.0, false, Vec::new());
         member.sources.walk([part], |value, source| {
             is_teamed |= member.teamed.contains(&value);
@@ -446,14 +455,16 @@ impl<'a> Growths<'a> {
                 let mut held = FxHashMap::from_iter([(part, facts[part])]);
                 weighings.iter().fold(facts[part], |_, &out| {
                     let growth = match member.sources[out] {
-                        // The other summands are other parts.
+                        // The other summands are other parts. One that is added again may be
+                        // added for each of the rank's cells.
                         Source::Inst(Inst {
                             op: Op::Binary(Binary::Add | Binary::Sub),
                             args,
                             ..
-                        }) => {
-                            args.iter().filter_map(|x| held.get(x).copied()).fold(Zero, Growth::or)
-                        }
+                        }) => match (held.get(&args[0]), held.get(&args[1])) {
+                            (Some(&growth), None) | (None, Some(&growth)) => growth,
+                            _ => Unknown,
+                        },
                         Source::Inst(inst) => {
                             growing.step(inst, |x| held.get(&x).copied().unwrap_or(facts[x]))
                         }
@@ -462,9 +473,14 @@ impl<'a> Growths<'a> {
                     *held.entry(out).or_insert(growth)
                 })
             });
-            match of_totals {
-                _ if of_totals.is(1.0) || with_means.is(1.0) => Some(Adding::Copies),
-                By(_) if lesson.has_same_cells && !member.has_average(&gifts) => {
+            let is_fixed = |&(test, _): &(Value, bool)| {
+                member.sources.numbers(test).is_some() || answers[0][test].is_fixed()
+            };
+            match (of_totals, with_means) {
+                _ if !term.conditions.iter().all(is_fixed) => None,
+                _ if with_means.is(1.0) => Some(Adding::Copies),
+                _ if of_totals.is(1.0) => None,
+                (By(_), By(_)) if lesson.has_same_cells && !member.has_average(&gifts) => {
                     Some(Adding::Shares { is_by_first: lesson.source == 0 })
                 }
                 _ => None,

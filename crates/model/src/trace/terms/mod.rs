@@ -180,8 +180,8 @@ fn decide(
     let mut edits = Vec::from_iter((0..ranks).map(|_| Edits::default()));
     let mut has_any_guess = false;
     if comparison.serial.len() != 1 && ranks > 1 {
-        let ours = joined::shared_summands(&surveys[..ranks], &terms[..ranks], &calls, None);
-        let theirs = joined::shared_summands(&surveys[ranks..], &terms[ranks..], &calls, None);
+        let ours = joined::shared_summands(&surveys[..ranks], &terms[..ranks], None);
+        let theirs = joined::shared_summands(&surveys[ranks..], &terms[ranks..], None);
         // A comparison finds it, unless as many ranks add it in both jobs.
         has_any_guess =
             ours.iter().any(|(x, adders)| theirs.get(x).is_some_and(|y| y.len() == adders.len()));
@@ -190,8 +190,8 @@ fn decide(
             first.map(|(&rank, (term, _))| ledger::refusal(&surveys[rank], term, ledger::SHARED)),
         );
     }
-    let sent = mailed
-        .map(|x| joined::shared_summands(&surveys[..ranks], &terms[..ranks], &calls, Some(&x)));
+    let sent =
+        mailed.map(|x| joined::shared_summands(&surveys[..ranks], &terms[..ranks], Some(&x)));
     let first = sent.iter().flat_map(BTreeMap::values).flatten().next();
     objections.extend(
         first.map(|(&rank, (term, _))| ledger::refusal(&surveys[rank], term, ledger::ALIKE)),

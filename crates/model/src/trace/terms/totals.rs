@@ -28,7 +28,7 @@ impl Entry<'_> {
         let growths =
             self.survey.growths.as_ref().filter(|_| self.term.call.is_none() && self.is_total())?;
         let weighings = Vec::from_iter(self.weighings().iter().map(|inst| inst.outs[0]));
-        growths.adding(self.part.value, &weighings)
+        growths.adding(self.part.value, &weighings, self.term)
     }
 
     /// Whether it is spread over an array, which may have the size of the rank's share.
