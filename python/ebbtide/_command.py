@@ -15,7 +15,6 @@ from ebbtide import _native
 from ebbtide.calibration.command import calibrate
 from ebbtide.errors import Error, InputError, Refused
 from ebbtide.files import Dataset, spare, write_whole
-from ebbtide.files.reading import FORMATS
 from ebbtide.files.sparing import LOOKING
 from ebbtide.results import fetched
 from ebbtide.run import problem
@@ -84,20 +83,6 @@ def guard_outputs(outputs: list[str]) -> None:
 
     if existing := [os.path.abspath(out) for out in outputs if os.path.exists(out)]:
         sys.addaudithook(watch)
-    if any(FORMATS.get(Path(out).suffix.lower()) == "netcdf4" for out in existing):
-        _audit_netcdf(watch)
-
-
-def _audit_netcdf(watch: Callable[[str, tuple[Any, ...]], None]) -> None:
-    """Its library opens files where Python does not see it."""
-    import netCDF4
-
-    class Watched(netCDF4.Dataset):
-        def __init__(self, filename: Any, *arguments: Any, **options: Any) -> None:
-            watch("open", (filename,))
-            super().__init__(filename, *arguments, **options)
-
-    vars(netCDF4)["Dataset"] = Watched
 
 
 def main() -> int:

@@ -130,7 +130,19 @@ def as_dataset(arrays: "dict[str, xarray.DataArray]", attrs: dict[str, Any]) -> 
         array = arrays[name]
         others = [dim for dim, size in array.sizes.items() if sizes.setdefault(dim, size) != size]
         arrays[name] = _alike(array.rename({dim: f"{name}_{dim}" for dim in others}), coords)
-    return xarray.Dataset(arrays, attrs=attrs).drop_encoding()
+    return xarray.Dataset(_without_lone_rivals(arrays), attrs=attrs).drop_encoding()
+
+
+def _without_lone_rivals(arrays: dict[str, Any]) -> dict[str, Any]:
+    """Slices may each have a date or a depth of their own, and a dataset has only one."""
+    taken = {dim for x in arrays.values() for dim in x.dims}
+    every = [(key, c.variable) for x in arrays.values() for key, c in x.coords.items()]
+    last = dict(every)
+    taken |= {key for key, c in every if c.ndim or not c.equals(last[key])}
+    return {
+        name: x.drop_vars([key for key, c in x.coords.items() if key in taken and not c.ndim])
+        for name, x in arrays.items()
+    }
 
 
 def _alike(array: "xarray.DataArray", known: dict[Any, Any]) -> "xarray.DataArray":

@@ -1,6 +1,8 @@
 """Inputs that are changed after they were opened, on disk or in memory."""
 
 import shutil
+import subprocess
+import sys
 
 import netCDF4
 import numpy as np
@@ -51,3 +53,46 @@ def test_a_file_that_the_user_is_writing_is_read_as_it_now_is(tmp_path):
         file["v"][:] = 7
         file.sync()
         assert (Dataset(tmp_path / "a.nc")["v"] == 7).all()
+
+
+STATIONS = """
+import netCDF4, numpy as np, xarray as xr
+from ebbtide.files import Dataset
+names = ["Dover", "Calais", "Ostend"]
+xr.Dataset({"v": ("s", [1.0, 2, 3], {"valid_range": [0, 30.0]})}, {"s": names}).to_netcdf("a.nc")
+"""
+HOLDERS = {
+    "xarray": """
+held = xr.open_dataset("a.nc")
+for _ in range(3):
+    assert Dataset(held)["v"].tolist() == [1, 2, 3]
+assert xr.load_dataset("a.nc").s.values.tolist() == names
+""",
+    "a writer": """
+with netCDF4.Dataset("a.nc", "a") as file:
+    for k in range(3):
+        file["v"][:] = k
+        file.createDimension(f"t{k}", None)
+        file.createVariable(f"w{k}", "f8", f"t{k}", zlib=True)[:5000] = np.arange(5000) + k
+        dataset = Dataset("a.nc")
+        assert (dataset["v"][0], dataset[f"w{k}"][-1]) == (k, 4999 + k)
+        assert file["s"][:].tolist() == names
+assert xr.load_dataset("a.nc").v.values.tolist() == [2, 2, 2]
+""",
+}
+
+
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_a_file_with_text_may_be_held_open(tmp_path, holder):
+    """The NetCDF library would take the whole Python down."""
+    subprocess.run([sys.executable, "-c", STATIONS + HOLDERS[holder]], cwd=tmp_path, check=True)
+
+
+@pytest.mark.parametrize("kind", ["f4", "f8"])
+def test_unwritten_cells_of_a_later_file_are_missing(tmp_path, kind):
+    for name, fill in ("a.nc", netCDF4.default_fillvals[kind]), ("b.nc", None):
+        with netCDF4.Dataset(tmp_path / name, "w") as file:
+            file.createDimension("n", 2)
+            file.createVariable("v", kind, "n", fill_value=fill)[0] = 1
+    joined = xr.concat([xr.load_dataset(tmp_path / name) for name in ("a.nc", "b.nc")], "n")
+    assert_array_equal(Dataset(joined)["v"], [1, np.nan, 1, np.nan])

@@ -394,6 +394,8 @@ def test_levels_that_count_downwards_need_no_unit_to_show_it(read, title):
         *("Negative values: levels below chart datum", "Stage below Smith Creek, m"),
         *("Water level below Austin, TX", "Stage below Austin TX", "WATER LEVEL BELOW YORK"),
         *("Water level below A38 bridge", "Stage below RM 45", "Stage below Ogre Dam, Latvia (m)"),
+        "Water level below WWTP",
+        pytest.param("Stage below I95", marks=pytest.mark.xfail(strict=True, raises=eb.InputError)),
     ],
 )
 def test_below_may_tell_where_a_gauge_or_its_rows_are(read, title):
@@ -441,3 +443,18 @@ def test_the_name_of_a_frames_columns_is_not_passed_over(name):
     assert len(eb.read_gauges(wide.rename_axis(columns="station"), stations=places)) == 2
     with pytest.raises(eb.InputError, match=name[:5]):
         eb.read_gauges(wide.rename_axis(columns=name), stations=places)
+
+
+def test_a_frames_columns_may_be_kilometres_along_a_river():
+    places = pd.DataFrame({"station": ["10"], "lat": 50, "lon": 3})
+    wide = pd.DataFrame({"10": [0.1, 0.2]}, HOURS).rename_axis(columns="river_km")
+    assert eb.read_gauges(wide, stations=places)["eta"].tolist() == [0.1, 0.2]
+
+
+@pytest.mark.parametrize("name", ["relative_sea_level", "level_rel_msl"])
+def test_an_error_is_not_relative_because_its_level_is(name):
+    rows = pd.DataFrame({name: [0.1, 0.2], f"{name}_uncertainty": 0.02}, HOURS)
+    assert eb.read_gauges(rows, columns={name: "eta"})["eta_sigma"].tolist() == [0.02, 0.02]
+    rows.columns = name, f"{name}_uncertainty_percent"
+    with pytest.raises(eb.InputError, match="percent"):
+        eb.read_gauges(rows, columns={name: "eta"})

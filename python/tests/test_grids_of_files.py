@@ -193,3 +193,15 @@ def test_two_axes_of_time_are_lined_up():
     wind = xr.DataArray(np.arange(24.0).reshape(3, 2, 2, 2), coords)
     dataset = Dataset(xr.Dataset({"wind": wind, "observed": xr.ones_like(wind.step) * wind}))
     assert dataset["wind"].tolist() == dataset["observed"].tolist() == wind.values.tolist()
+
+
+@pytest.mark.parametrize("name", ["out.nc", "out.npz"])
+def test_a_result_of_several_slices_is_saved(gradient, tmp_path, name):
+    def model(_, inputs):
+        eb.add_misfit(inputs["top"][...] * inputs["bed"][...])
+
+    u = xr.DataArray(np.ones((2, 3, 4)), {"depth": [0, 50], "time": 7}, ("depth", "y", "x"))
+    result = gradient(model, {"top": u[0], "bed": u[1]}, wrt=["top", "bed"], interpret=True)
+    result.save(tmp_path / name)
+    assert (result.gradient["top"].depth, result.gradient["bed"].depth) == (0, 50)
+    assert {*result.to_dataset().coords} == {"time"}

@@ -622,3 +622,34 @@ def test_a_variable_of_netcdf4_is_refused_if_its_decoding_is_off(tmp_path, setti
     with netCDF4.Dataset(write(tmp_path / "w.nc", [1, NAN], "f8", fill=NAN)) as file:
         getattr(file, setting)(False)
         assert_array_equal(Dataset(file.variables)["v"], [1, NAN])
+
+
+def test_zarrs_array_of_ones_holds_values():
+    assert_array_equal(Dataset({"v": zarr.ones(2, zarr_format=2)})["v"], [1, 1])
+
+
+def test_a_profile_may_be_taken_from_a_packed_map(tmp_path):
+    two_files(tmp_path, "sst", [])
+    start = xr.load_dataset(tmp_path / "0.nc").v - xr.DataArray([0, 1, 5.0], dims="depth")
+    assert Dataset({"v": start}).labelled("v", Dataset({"v": start})["v"]).equals(start)
+
+
+def test_a_flag_is_found_in_files_that_are_joined_along_a_new_axis(tmp_path):
+    two_files(tmp_path, "ice", [1])
+    members = [xr.load_dataset(tmp_path / f"{k}.nc").v.drop_vars("time") for k in range(2)]
+    with pytest.raises(eb.InputError, match="may come from flags"):
+        Dataset({"v": xr.concat(members, "member").fillna(0)})["v"]
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it looks like another file's flag")
+def test_a_border_past_the_range_need_be_no_flag(tmp_path):
+    wider = two_files(tmp_path, "sst", []).v.fillna(0).reindex(lon=np.arange(8.0), fill_value=-1)
+    assert_array_equal(Dataset({"v": wider})["v"], wider)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like arithmetic")
+def test_a_later_flag_is_found_beside_gaps_that_were_filled_from_a_map(tmp_path):
+    ice = two_files(tmp_path, "ice", [1]).v
+    ice[3, 0, 0] = NAN
+    with pytest.raises(eb.InputError):
+        Dataset({"v": ice.fillna(0.1234 + ice.lat / 10)})["v"]

@@ -6,6 +6,7 @@ other cells can be traced back too, though they may be from files that xarray do
 
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -53,12 +54,29 @@ def find_flag(numbers: Any, coords: Mapping[Any, Any], stored: Any) -> float | N
         if is_shown and (flags := ours[is_on & ~is_valid]).size:
             return float(flags[0])
         if is_shown:
-            return _among_the_rest(numbers.values, ours[~is_on], line, stored, is_shown=True)
+            values = _without_shifted_layers(numbers, stored)
+            return _among_the_rest(values, ours[~is_on], line, stored, is_shown=True)
         if line == Line() and (is_on | ~is_valid).all():
             flag = _among_the_rest(numbers.values, ours[~is_on], line, stored, is_shown=False)
             if flag is not None:
                 return flag
     return None
+
+
+def _without_shifted_layers(numbers: Any, stored: Any) -> Any:
+    """If each layer along the axes that its file lacks is the first one plus a number, as in
+    `sst - profile`, none of them is from another file."""
+    added = [dim for dim in numbers.dims if dim not in stored.dims]
+    values = numbers.transpose(*added, ...).values
+    first = values[(0,) * len(added)]
+    is_known = np.isfinite(first)
+    for layer in (values[at] for at in islice(np.ndindex(values.shape[: len(added)]), 1, None)):
+        if (np.isfinite(layer) != is_known).any():
+            return values
+        ours, theirs = layer[is_known], first[is_known]
+        if np.ptp(ours - theirs) > ROUNDING * (abs(ours).max() + abs(theirs).max()):
+            return values
+    return first
 
 
 def _lines(ours: Any, theirs: Any) -> Iterator[Line]:

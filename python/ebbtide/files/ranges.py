@@ -1,13 +1,14 @@
 """A valid range belongs to the numbers of a file, and xarray keeps it when they are changed."""
 
 from collections.abc import Generator, Mapping
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from typing import Any
 
 import numpy as np
 
 from ebbtide.files.flags import find_flag
 from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, decoded, is_a_mark, valid_ends
+from ebbtide.files.versions import is_hdf5, netcdf_store
 
 CELLS_AT_ONCE = 2**24
 
@@ -95,7 +96,8 @@ def _with_limits(
     for source in sources:
         with (
             suppress(OSError, ValueError),
-            xarray.open_dataset(source, mask_and_scale=not is_raw, **AS_NUMBERS) as file,
+            closing(netcdf_store(source)) if is_hdf5(source) else nullcontext(source) as store,
+            xarray.open_dataset(store, mask_and_scale=not is_raw, **AS_NUMBERS) as file,
         ):
             for name, x in file.variables.items():
                 if all(np.array_equal(x.attrs.get(key, ()), end) for key, end in limits.items()):

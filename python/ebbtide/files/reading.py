@@ -12,7 +12,7 @@ from ebbtide.errors import InputError
 from ebbtide.files.grids import same_cells, within_a_cell
 from ebbtide.files.roles import is_geographic, may_be_degrees
 from ebbtide.files.values import AS_NUMBERS, LONE_ZEROS, UNCLEAR_FILL, is_a_mark
-from ebbtide.files.versions import open_netcdf
+from ebbtide.files.versions import netcdf_store
 
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
 # Values are decoded when they are read, in the same way as those of a dataset in memory.
@@ -52,9 +52,7 @@ def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
 
         if kind == "zarr":
             return _open_zarr(path), lambda: None
-        backends: Any = xarray.backends
-        manager = backends.CachingFileManager(open_netcdf, str(path.absolute()), mode="r")
-        store = backends.NetCDF4DataStore(manager, mode="r")
+        store = netcdf_store(path)
         try:
             if store.ds.disk_format == "NETCDF3" and not _is_whole(path, store.ds):
                 raise ValueError("it is shorter than its header says. Was it copied whole?")

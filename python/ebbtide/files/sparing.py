@@ -9,6 +9,7 @@ from typing import Any
 from ebbtide.errors import InputError
 from ebbtide.files.dataset import Outline
 from ebbtide.files.reading import format_of, one_at_a_time, open_arrays
+from ebbtide.files.versions import open_netcdf
 from ebbtide.files.writing import save_arrays
 
 #: Set while a file is opened only to see what replacing it would lose. Zarr reads in other threads.
@@ -62,9 +63,7 @@ def _has_groups(path: Path) -> bool:
             import zarr
 
             return any(zarr.open_group(path, mode="r", use_consolidated=False).group_keys())
-        import netCDF4
-
-        with netCDF4.Dataset(path) as file:
+        with open_netcdf(path) as file:
             return bool(file.groups)
     return False
 

@@ -83,9 +83,14 @@ def decoded(variable: Any) -> Any:
 
 
 def _is_applied(mark: NDArray[Any], variable: Any) -> bool:
-    """Whether xarray has made it NaN already, so that any cell with it has been set since."""
+    """Whether xarray has made it NaN already, so that any cell with it has been set since. But
+    NetCDF's default may be from a file that was joined to it, and does not state that."""
+    import netCDF4
+
+    if mark.dtype.kind != "f" or mark == netCDF4.default_fillvals.get(mark.dtype.str[1:]):
+        return False
     fills = [np.ravel(variable.encoding.get(key, [])) for key in FILLS if key not in variable.attrs]
-    return mark.dtype.kind == "f" and any(x.dtype.kind in "fiu" and mark in x for x in fills)
+    return any(x.dtype.kind in "fiu" and mark in x for x in fills)
 
 
 def check_needs_no_decoding(array: Any) -> None:
@@ -115,7 +120,8 @@ def _left_unapplied(array: Any) -> list[str]:
         return ["_FillValue"] if is_gap.any() else []
     form = getattr(getattr(array, "metadata", None), "zarr_format", None)
     if form and array.dtype.kind in "fiu" and (fill := array.fill_value):
-        is_mark = form == 2 or is_a_mark(fill, array.dtype)
+        is_of_ones = fill == 1 and "_ARRAY_DIMENSIONS" not in array.attrs  # xarray writes those.
+        is_mark = (form == 2 and not is_of_ones) or is_a_mark(fill, array.dtype)
         return ["fill_value"] if is_mark and (np.asarray(array) == fill).any() else []
     return []
 

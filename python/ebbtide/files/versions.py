@@ -1,10 +1,12 @@
 """A file may be replaced while it is in use. All that is read must be of its present version."""
 
 import fcntl
+import gc
 import os
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from weakref import WeakSet
 
 import numpy as np
 
@@ -12,6 +14,7 @@ from ebbtide.errors import InputError
 
 HDF5 = b"\x89HDF"
 ZARR_HEADERS = "zarr.json", ".zarray", ".zattrs"
+_IMAGES: WeakSet[Any] = WeakSet()
 
 
 class Version:
@@ -19,6 +22,8 @@ class Version:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        if is_hdf5(path) and _modes_held(path) - {os.O_RDONLY}:
+            _flush_handles(path)
         files = [x for name in ZARR_HEADERS for x in path.glob(f"*/{name}")] or [path]
         self._stamps = {x: _stamp(x) for x in files if x.suffix.lower() != ".npz"}
 
@@ -34,23 +39,52 @@ def _stamp(file: Path) -> tuple[int, ...]:
     return ()
 
 
-def open_netcdf(path: str, mode: Any) -> Any:
-    """HDF5 has one cache for all handles of a file, and a user's may be older than its contents. An
-    image in memory shares nothing."""
+def netcdf_store(path: str | Path) -> Any:
+    """For `xarray.open_dataset`. Once closed, it opens its file again when that is needed."""
+    import xarray
+
+    backends: Any = xarray.backends
+    manager = backends.CachingFileManager(open_netcdf, str(Path(path).absolute()), mode="r")
+    return backends.NetCDF4DataStore(manager, mode="r")
+
+
+def open_netcdf(path: str | Path, mode: Any = "r") -> Any:
+    """HDF5 has one cache for all handles of a file. A user's may be older than its contents, and
+    closing ours leaves their strings dangling. An image in memory shares nothing."""
     import netCDF4
 
-    if _is_held_for_reading(path):
+    modes = _modes_held(path)
+    if modes and is_hdf5(path) and (modes == {os.O_RDONLY} or _flush_handles(path)):
         image: Any = np.memmap(path, mode="r")
-        if image[: len(HDF5)].tobytes() == HDF5:
-            return netCDF4.Dataset(path, mode, memory=image)
+        _IMAGES.add(handle := netCDF4.Dataset(path, mode, memory=image))
+        return handle
     return netCDF4.Dataset(path, mode)
 
 
-def _is_held_for_reading(path: str) -> bool:
-    """A handle that writes has the newest contents in its cache."""
+def is_hdf5(path: str | Path) -> bool:
+    with suppress(OSError), open(path, "rb") as file:
+        return file.read(len(HDF5)) == HDF5
+    return False
+
+
+def _modes_held(path: str | Path) -> set[int]:
     file, modes = os.stat(path), set()
     for handle in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
             if os.path.samestat(os.fstat(handle), file):
                 modes.add(fcntl.fcntl(handle, fcntl.F_GETFL) & os.O_ACCMODE)
-    return modes == {os.O_RDONLY}
+    return modes
+
+
+def _flush_handles(path: str | Path) -> bool:
+    """One that writes has the newest contents in its cache. Says whether any was found."""
+    import netCDF4
+
+    is_found = False
+    for handle in [x for x in gc.get_objects() if type(x) is netCDF4.Dataset]:
+        with suppress(OSError, RuntimeError, ValueError):
+            is_on_disk = handle.isopen() and handle not in _IMAGES
+            if is_on_disk and os.path.samefile(handle.filepath(), path):
+                handle.sync()
+                is_found = True
+    return is_found

@@ -58,7 +58,8 @@ def _check_title(table: pd.DataFrame, options: TableOptions) -> None:
     """The name of a frame's columns speaks of them all."""
     title = str(table.columns.name or "")
     check_are_levels([title], "", "make them a column with that name")
-    if not options.get("units") and any(LENGTHS[unit] != 1 for unit in lengths_in(title)):
+    # Kilometres tell where gauges are, and not how high the water is.
+    if not options.get("units") and {LENGTHS[unit] for unit in lengths_in(title)} - {1, 1000}:
         raise InputError(f"its columns are named `{title}`: give their unit with `units`")
 
 

@@ -73,9 +73,10 @@ ZEROS += rf"|(?i:{DATUM})|(zero|reference( level| plane)?|bench mark|(low|high) 
 NO_ZEROS += rf"(, (?!{ZEROS}|top)\w+)?(?=,? ?([(\[]|in ))|are |is "
 LEVEL_BELOW = rf"(?!.*(negative|minus))(.*[,:-] )?{READINGS},? below (the )?"
 UNIT_AT_THE_END = rf"\W*((in )?{ANY_LENGTH}\W*)?"
-#: Unlike a town's name, that of a datum is mostly an abbreviation, and often has a year.
+#: Unlike a town's name, that of a datum is mostly an abbreviation, and often has a year. A
+#: waste water treatment plant is a site.
 DOWN_FROM_AN_ABBREVIATION = (
-    rf"(?i:{LEVEL_BELOW})([A-Z]+\d\d+|[A-Z]+[ -](19|20)\d\d|(?<=[a-z] )[A-Z]{{2,5}})"
+    rf"(?i:{LEVEL_BELOW})([A-Z]+\d\d+|[A-Z]+[ -](19|20)\d\d|(?<=[a-z] )(?!WWTP)[A-Z]{{2,5}})"
     rf"(?i:{UNIT_AT_THE_END})"
 )
 #: A title such as `Water level (m below datum)`. With a number, it would be about the site.

@@ -1,7 +1,7 @@
 """What a table's columns hold, from their headings."""
 
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from ebbtide.errors import InputError
@@ -62,7 +62,8 @@ class Heading(NamedTuple):
     is_chosen: bool = False
 
     @staticmethod
-    def of(given: Any) -> "Heading":
+    def of(given: Any, beside: Container[str] = ()) -> "Heading":
+        """The name of a column `beside` it, such as `relative_sea_level`, is only a name in it."""
         text = plain(given)
         name, *rest = re.split(AFTER_NAME, text, maxsplit=1)
         name, unit = slug(name), "".join(rest).strip(")] ")
@@ -80,7 +81,8 @@ class Heading(NamedTuple):
             if match := re.search(rf"(^|_)({pattern})(\d|code|level)?(_|$)", spelling):
                 subject = spelling[: match.start()] or spelling[match.end() :]
                 subject = re.sub(r"^(obs\w*|measurement|reading|value|data)$", "", subject)
-                if role == "sigma" and (other := re.search(NO_PLAIN_ERROR, name)):
+                own = name.replace(subject, "", 1) if subject in beside else name
+                if role == "sigma" and (other := re.search(NO_PLAIN_ERROR, own)):
                     its_unit = other[0].strip("_")
                 return Heading(text, name, its_unit, role, subject=subject)
         return Heading(text, name, unit, None)

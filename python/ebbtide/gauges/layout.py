@@ -32,7 +32,8 @@ class Block:
 
 
 def block(rows: pd.DataFrame, stated: Statements) -> Block:
-    headings = [Heading.of(text) for text in rows.columns]
+    names = {Heading.of(text).name for text in rows.columns}
+    headings = [Heading.of(text, names) for text in rows.columns]
     return Block(rows.set_axis(range(len(headings)), axis=1), headings, stated)
 
 
