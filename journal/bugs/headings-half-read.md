@@ -12,3 +12,6 @@ A frame whose columns were named `salinity` or `level (cm)` gave levels in metre
 **Test.** Those from `test_gauges_may_differ_only_in_a_sign` on, in `python/tests/test_gauge_sources.py`.
 
 **Cost.** `lon (O)` needs another heading even where it means east.
+
+**Caused by the fix.** A tester of the fix found that columns named `river_km`, and `relative_sea_level_uncertainty`, were refused. Kilometres are now no unit of
+a level there, and the name of another column is not searched for such words. The last two tests in that file show them.

@@ -19,6 +19,7 @@ then kept its sign. It is one word now.
 **Cost.** None.
 
 **Later.** `Water level below RH2000` kept its sign, since titles had a list of datums of their own. They now use the common one too. Any other abbreviation
-in that place is refused, with a message that allows for both meanings. So `Water level below WWTP` needs another title, though it names a place.
+in that place is refused, with a message that allows for both meanings. A tester of the fix found that this refused places too. `WWTP` is now known to be one.
+`Stage below I95` still needs another title, since it has the form of the Finnish datum `N60`, and passing both would lose a sign in silence.
 
 **No fix for the rest.** With no unit, an unknown zero whose name is spelt out reads just as the town in `Water level below Teddington` does.

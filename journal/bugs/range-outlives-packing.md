@@ -40,3 +40,9 @@ Sixteen million took up to 13 s. A sum or a filled number that passes the range 
 
 **No fix for the rest.** A flag that has gone into a mean, or through a curve such as `sqrt`, gives a number that valid values or `where` could have given too.
 With no shared cells, nothing shows what the factor was. A later file's flag of 0 is what `fillna(0)` gives.
+
+**Caused by the fix.** A tester of the fix found that `sst - profile` was refused, since its deeper layers passed for later files. Layers that are the first one plus a number are now
+left out, as `test_a_profile_may_be_taken_from_a_packed_map` shows. It also made a [crash](held-file-with-text-crashed.md) common.
+
+**Open.** That tester found two more. An added border of -1 is refused, since a later tile's flag looks the same. A later file's flag passes if gaps were filled from a climatology,
+since numbers that the file could not store are the only sign of arithmetic there. Dropping that sign would refuse right arrays, and was not tried.

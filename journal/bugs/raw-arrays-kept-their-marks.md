@@ -11,3 +11,6 @@
 **Test.** `test_an_array_of_zarrs_own_is_refused_if_it_holds_its_mark`, and the one after it.
 
 **Cost.** It is read once or twice more.
+
+**Caused by the fix.** A tester of the fix found that `zarr.ones` was refused in Zarr 2. A fill value of 1 is now a mark only in an array with xarray's axes.
+The test is `test_zarrs_array_of_ones_holds_values`.

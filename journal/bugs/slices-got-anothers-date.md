@@ -11,3 +11,6 @@
 **Test.** `test_slices_in_a_dict_keep_their_own_dates`.
 
 **Cost.** None.
+
+**Caused by the fix.** A tester of the fix found that a result for two such slices could not be saved, since a dataset has one coordinate of each name.
+It now drops the lone values on which its arrays differ, or whose name is that of an axis. The test is `test_a_result_of_several_slices_is_saved`.

@@ -11,3 +11,6 @@
 **Test.** `test_a_cell_may_be_set_to_the_fill_value_of_its_file`.
 
 **Cost.** None.
+
+**Caused by the fix.** A tester of the fix found that the unwritten cells of a later joined file came through as 9.97e36, if the first file stated that fill value.
+NetCDF's default is now always missing. The test is `test_unwritten_cells_of_a_later_file_are_missing`.
