@@ -24,3 +24,6 @@ expected to fail.
 **Cost.** A body that brings such a cache along is traced once more for each place that it reaches.
 Of 834 random models with caches, five that had been right are now refused. The manual asks that
 such a cache be read before the loop, but for a part that moves even that is now refused.
+A tester of this fix found that a cache is refused too if it is filled after its part's last change.
+That stays open for the reason above, and the same file has
+`test_a_level_that_moves_may_fill_its_cache_after_its_last_change`, which is expected to fail.

@@ -25,6 +25,6 @@ To hide values before the state was rebuilt lost the state's structure, which a 
 **Test.** `python/tests/test_state_moves.py`.
 
 **Cost.** A model is traced a second time if a `while_loop` in it builds a list, dict or dataclass
-anew. If it changes that result in place, it may no longer read the start's old value, even where the
-loop happens to take a turn. Of 1,332 random models, three that had been right are now refused, and
+anew. If it changes that result in place and reads the start's old value, the loop
+[must take a turn](solvers-results-could-not-be-changed.md). Of 1,332 random models, three that had been right are now refused, and
 four that had been refused are right.

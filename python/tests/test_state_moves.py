@@ -6,6 +6,7 @@ import dataclasses
 import enum
 import functools
 import random
+from sys import gettrace
 from types import SimpleNamespace
 
 import numpy as np
@@ -162,7 +163,6 @@ def changes_an_outsider_two_turns_later(eb, x):
         reads_another_copy,
         reads_the_originals_original,
         reads_a_copy_during_a_passing_change,
-        changes_what_no_turn_left,
         changes_a_swapped_level,
         changes_a_level_after_no_steps,
         changes_a_level_after_an_early_end,
@@ -218,9 +218,58 @@ def changes_a_solution_in_a_step(eb, x):
     eb.add_misfit(eb.time_loop(step, ocean, 5)["fields"]["t"])
 
 
+def goes_on_after_swaps_that_the_job_counts(eb, x):
+    def step(both, n):
+        both[0]["t"] = both[0]["t"] + 5
+        return eb.while_loop(lambda both: both[1]["t"] > 1, sweep, both, most=9)
+
+    def sweep(both):
+        both[0]["t"] = both[1]["t"] / 4 + both[0]["t"] / 8
+        return both[::-1]
+
+    old, now = eb.time_loop(step, eb.time_loop(step, levels(x), 3), 3)
+    eb.add_misfit(old["t"] + 2 * now["t"])
+
+
+def halved(eb, start, limit):
+    return eb.while_loop(lambda s: s["t"] > limit, lambda s: s | {"t": s["t"] / 2}, start, most=9)
+
+
+def sets_a_solution_beside_its_start(eb, x, limit=2, guess=lambda now: now):
+    def step(both, n):
+        old, now = both
+        new = halved(eb, guess(now), limit)
+        new["t"] = 2 * new["t"] + old["t"]
+        return now, new
+
+    old, now = eb.time_loop(step, levels(x), 4)
+    eb.add_misfit(old["t"] + 2 * now["t"])
+
+
+def sets_a_solution_from_a_fixed_guess(eb, x):
+    rest = levels(x)[1]
+    sets_a_solution_beside_its_start(eb, x, guess=lambda _: rest)
+
+
+def takes_no_turn_from_a_copy(eb, x):
+    sets_a_solution_beside_its_start(eb, x, 1000, dict)
+
+
+def takes_no_turn_in_another_loop(eb, x):
+    mixed = eb.while_loop(lambda s: s["t"] > 9, lambda s: {"t": s["t"] - 1}, {"t": x[0]}, most=9)
+    mixed["t"] = 2 * mixed["t"]
+    eb.add_misfit(mixed["t"])
+    sets_a_solution_beside_its_start(eb, x)
+
+
 @pytest.mark.parametrize(
     "case",
     [
+        goes_on_after_swaps_that_the_job_counts,
+        sets_a_solution_beside_its_start,
+        sets_a_solution_from_a_fixed_guess,
+        takes_no_turn_from_a_copy,
+        takes_no_turn_in_another_loop,
         changes_the_other_level,
         goes_on_after_a_spin_up,
         swaps_on_a_condition,
@@ -229,6 +278,65 @@ def changes_a_solution_in_a_step(eb, x):
 )
 def test_parts_that_are_never_one_may_be_changed(traced, case):
     assert traced(case) == pytest.approx(plain(case), rel=1e-14)
+
+
+def sets_a_solution_that_is_its_start(eb, x):
+    sets_a_solution_beside_its_start(eb, x, 1000)
+
+
+@pytest.mark.parametrize("case", [changes_what_no_turn_left, sets_a_solution_that_is_its_start])
+def test_no_turn_fails_the_job_if_a_change_would_reach_the_start(traced, case):
+    with pytest.raises(eb.RunError, match=r"took no turn.*in place"):
+        traced(case)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the check is in the solver's loop")
+def test_a_solver_that_must_turn_in_one_place_may_idle_in_another(traced):
+    def case(eb, x):
+        eb.add_misfit(halved(eb, levels(x)[0], 1000)["t"])
+        sets_a_solution_beside_its_start(eb, x)
+
+    assert traced(case) == plain(case)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every instruction is watched")
+def test_a_solution_may_be_asked_for_its_type_at_full_speed(traced):
+    debuggers = set()
+
+    def case(eb, x):
+        debuggers.add(gettrace())
+        solution = halved(eb, levels(x)[1], 2)
+        eb.add_misfit(solution["t"] if type(solution) is dict else solution)
+
+    traced(case)
+    assert debuggers == {gettrace()}
+
+
+def test_a_second_loop_refuses_a_level_that_the_first_may_hold_twice(traced):
+    def case(eb, x):
+        outsider = levels(x)[0]
+        both = eb.time_loop(lambda both, n: (outsider, both[0]), levels(x), 3)
+        eb.add_misfit(eb.time_loop(leapfrog, both, 3)[0]["t"])
+
+    with pytest.raises(eb.TraceError, match="holds twice"):
+        traced(case)
+
+
+def test_a_start_from_outside_the_model_is_left_as_it_was(traced):
+    ocean = {"a": {"t": 1.0}, "b": {"t": 2.0}, "c": {"t": 4.0}}
+
+    def case(eb, x):
+        def sub_step(_, turn):
+            ocean["c"] = {"t": ocean["c"]["t"] + x[1]}
+            return ocean
+
+        def step(_, n):
+            ocean["a"], ocean["b"], ocean["c"] = ocean["b"], ocean["c"], ocean["a"]
+            return eb.for_loop(sub_step, ocean, 2)
+
+        eb.add_misfit(eb.time_loop(step, ocean, 3)["c"]["t"])
+
+    assert [traced(case), traced(case)] == [plain(case)] * 2
 
 
 @dataclasses.dataclass
@@ -258,6 +366,19 @@ def test_a_level_that_moves_takes_its_cache_along(traced):
         traced(cached_levels("density"))
     for case in cached_levels("volume"), cached_levels("density", clears=True):
         assert traced(case) == plain(case)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="the change may have come later")
+def test_a_level_that_moves_may_fill_its_cache_after_its_last_change(traced):
+    def case(eb, x):
+        def step(both, n):
+            old, now = both
+            now.t = 0.5 * now.t
+            return now, Layer(now.density + old.density, now.depth)
+
+        eb.add_misfit(eb.time_loop(step, tuple(Layer(**level) for level in levels(x)), 4)[1].t)
+
+    assert traced(case) == plain(case)
 
 
 def outdated_before_a_branch(eb, x):

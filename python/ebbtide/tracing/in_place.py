@@ -145,6 +145,8 @@ class LoopState:
         originals = self._followed if self._hands_originals else self._rearranged
         kept = self._kept if self._hands_originals else []
         earlier = [(x, entries(x)) for x in originals]
+        at_start = {id(x): entries(x) for x in self._originals.values()}
+        older = len(notes := OVERWRITTEN.get())
         try:
             state = rebuild(self.start, flat, originals, kept)
             with hiding_meanwhile(), self._caches.given(state):
@@ -156,6 +158,8 @@ class LoopState:
         finally:
             for original, held in earlier:
                 fill(original, held)
+            # What an inner loop overwrote in the state was from the middle of a turn.
+            notes[older:] = [(x, at_start.get(id(x), held)) for x, held in notes[older:]]
 
     def _hide_other_names(self) -> None:
         """Hides the values that an earlier turn would have changed."""
@@ -364,9 +368,11 @@ class LoopState:
             self._rearranged += self._newly_rearranged
         return result
 
-    def end(self, flat: Sequence[Any], turns: range, *, renews: bool = False) -> Any:
+    def end(
+        self, flat: Sequence[Any], turns: range, *, renews: bool = False, must_turn: bool = False
+    ) -> Any:
         """The last state, after one of these numbers of `turns`. A loop that `renews` halos changes
-        even what its body has kept."""
+        even what its body has kept. One that `must_turn` fails the job if it does not."""
         if renews:
             self._followed, self._kept = self._followed + self._kept, []
         flat = [
@@ -374,7 +380,7 @@ class LoopState:
             for before, after, is_passed in zip(self._leaves, flat, self._is_passed, strict=True)
         ]
         reach = self._reach() if any(self._moves.others.values()) else ()
-        sources = self._moves.sources(turns, reach.__contains__)
+        sources = self._moves.sources(turns[1:] if must_turn else turns, reach.__contains__)
         copied = {id(self._originals[path]) for path in sources if path in self._originals}
 
         def adopt(copy: Any, original: Any) -> Any:
@@ -391,5 +397,6 @@ class LoopState:
         for container, key, stale in self._hidden:
             if id(container) not in followed:
                 hide(container, key, stale)
-        link("a loop", last, sources, sure=self._same)
+        apart = self._moves.apart(reach.__contains__) if len(sources) > 1 else ()
+        link("a loop", last, sources, sure=self._same, apart=apart)
         return last

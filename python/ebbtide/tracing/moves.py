@@ -42,6 +42,12 @@ class Moves:
             seen |= new
         return {path for pair in pairs for path in pair}
 
+    def apart(self, is_older: Callable[[Any], bool]) -> set[Any]:
+        """Places of which no two ever hold the same container."""
+        from_outside = {path for path, found in self.others.items() if any(map(is_older, found))}
+        single = self._originals.keys() - self.shared()
+        return {path for path in single if from_outside.isdisjoint(self.leading_to(path))}
+
     def sources(self, turns: range, is_older: Callable[[Any], bool]) -> dict[Any, Sources]:
         """For each place after any of these numbers of turns, what it may hold that has another
         name. The cases are the numbers of turns that differ in their outcome."""

@@ -69,6 +69,8 @@ class StandIn(NamedTuple):
     result: int
     #: The cases of that result in which the copy is this original.
     cases: set[int]
+    #: Of the copies in one result, no two that are apart are ever one object.
+    is_apart: bool
 
     def changed_extras(self) -> set[str]:
         return changed_keys(self.extras, extras(self.original))
@@ -111,6 +113,7 @@ def link(
     sources: dict[Any, Sources],
     *,
     sure: Collection[Any],
+    apart: Collection[Any] = (),
     is_alias: bool = True,
 ) -> None:
     """Notes the containers of a nest that were copied from these `sources`, by place. In a `sure`
@@ -123,7 +126,8 @@ def link(
             held = entries(part), entries(original), extras(original)
             cases = {case for x, case in sources[path] if x is original}
             is_sure = path in sure and len(found) == 1
-            known.all.append(new := StandIn(maker, part, original, *held, is_sure, result, cases))
+            new = StandIn(maker, part, original, *held, is_sure, result, cases, path in apart)
+            known.all.append(new)
             if is_alias:
                 known.by_copy.setdefault(id(part), []).append(new)
 
@@ -178,6 +182,8 @@ def may_be_one(first: Any, second: Any, standing_for: dict[int, Any]) -> bool:
         ours, theirs = by_copy.get(id(a), []), by_copy.get(id(b), [])
         our_result, their_result = (found[0].result if found else -1 for found in (ours, theirs))
         if our_result == their_result:
+            if ours and ours[0].is_apart and theirs[0].is_apart:
+                continue
             pairs += [(x.original, y.original) for x in ours for y in theirs if x.cases & y.cases]
         elif our_result > their_result:
             pairs += [(x.original, b) for x in ours]
