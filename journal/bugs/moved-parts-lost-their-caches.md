@@ -27,3 +27,7 @@ such a cache be read before the loop, but for a part that moves even that is now
 A tester of this fix found that a cache is refused too if it is filled after its part's last change.
 That stays open for the reason above, and the same file has
 `test_a_level_that_moves_may_fill_its_cache_after_its_last_change`, which is expected to fail.
+
+That test's mark names `TraceError`, which showed another slip. The probe of a cache left the error
+that it caught among the rank's refusals, so a body that could reach that list was blamed for changing
+it. The probe now withdraws its error.

@@ -15,4 +15,5 @@ links keep that, and `may_be_one` stops at two such places.
 
 **Test.** `goes_on_after_swaps_that_the_job_counts` in `python/tests/test_state_moves.py`.
 
-**Cost.** None was measured, but the ring still takes a second or two, in the careful trace.
+**Cost.** A chain of 72 loops with `until` traces in about 8 s, where it took 5 s. The ring still takes
+1.5 s, mostly in the careful trace.

@@ -115,7 +115,8 @@ def _rests_on(changes: Any, state: Any, place: Any, name: str) -> bool:
     def read() -> bool:
         try:
             found[0] = any(isinstance(x, Stale) for x in leaves(getattr(parts[place], name, None)))
-        except TraceError:
+        except TraceError as error:
+            error.withdrawn()
             found[0] = True
         return False
 
