@@ -188,7 +188,8 @@ def test_a_copy_of_a_shared_folder_leaves_the_real_cluster_alone(node):
     ask("result", job, out="again.npz", cluster="real")
 
 
-def test_nobody_follows_the_address_in_a_copy_while_its_controller_starts(node):
+@pytest.mark.parametrize("option", ["dir", "cluster"])
+def test_nobody_follows_the_address_in_a_copy_while_its_controller_starts(node, option):
     node("real", free_address())
     await_up("real", 1)
     job = save(0, "real")
@@ -196,10 +197,20 @@ def test_nobody_follows_the_address_in_a_copy_while_its_controller_starts(node):
     with open("copy/node.lock") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         node("copy", free_address())
-        removal = start("remove", job, dir="copy")
+        removal = start("remove", job, **{option: "copy"})
         time.sleep(2)
     finish(removal)
     assert len(ask("machines", cluster="real")["machines"]) == 1
+    ask("result", job, out="again.npz", cluster="real")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_releases_copy_is_not_taken_for_its_original(node):
+    node("real", free_address())
+    await_up("real", 1)
+    job = save(0, "real")
+    shutil.copytree("real", "copy", ignore=shutil.ignore_patterns("node.tenure.*"))
+    ebbtide("remove", job, cluster="copy")
     ask("result", job, out="again.npz", cluster="real")
 
 

@@ -13,6 +13,8 @@ from faults import Cluster
 from harness import MODELS, ask, ebbtide, eventually, finish, parsed, start
 from test_page import get
 
+import ebbtide as eb
+
 RING = {"ranks": 2, "wrt": "x", "interpret": True}
 
 
@@ -131,3 +133,25 @@ def test_a_job_waits_for_the_only_machine_that_has_its_memory(node, desk, how):
     else:
         node("large", large, memory="1GiB", **admin)
     eventually(lambda: status()["stage"] == "forward", "the job to go on")
+
+
+def test_a_drain_keeps_no_job_whose_rows_outgrow_every_machine(node):
+    def model(comm, inputs):
+        def step(x, n):
+            eb.when((n >= 200_000) & (x[0] > 0), lambda: eb.record("x", x))
+            return x * 1.0000001
+
+        eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], steps=201_000))
+
+    addresses, admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
+    for address, memory in zip(addresses, [130, 128, 64], strict=True):
+        node(f"n{memory}", address, memory=f"{memory}MiB", **admin)
+    await_up("cluster.json", 3)
+    ask("drain", addresses[2], **admin)
+    options = FRUGAL | admin | {"wrt": "x", "ranks": 2, "machines": 2}
+    job = eb.submit(model, {"x": np.ones((2, 2**15))}, **options)
+    eventually(lambda: job.status().stage == "failed" or job.status().recoveries > 5, "its end")
+    assert job.status().stage == "failed"
+    with pytest.raises(eb.Refused):
+        job.wait(progress=False)

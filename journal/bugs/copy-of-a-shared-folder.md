@@ -20,8 +20,10 @@ in its log too, which is that of the folder's first controller. The original ans
 A command could follow that address too.
 
 **Fix.** Nodes and commands follow a folder's address only if it is that of the last numbered file, and that file has the inode that it names, which a copy's has not (`may_misdirect`).
-The first form gave up waiting after 10 s, which a longer pause would have passed.
+The first form gave up waiting after 10 s, which a longer pause would have passed. It also left out a folder that is named by `--cluster`, as a tester of the fix showed.
 
 **Test.** `test_nobody_follows_the_address_in_a_copy_while_its_controller_starts`, which failed before.
 
 **Cost.** A shared file system must give a file the same inode on every machine. A command with `--dir` waits a minute before it says that an earlier version's node holds the folder.
+
+**What is left.** With `--cluster`, a copy that 282d52d left has no numbered file, and so passes for a folder that only holds a cluster's file. A snapshot that keeps inode numbers would pass too, which was not tried.

@@ -12,6 +12,9 @@ A drained one counts only for a job that has run, and that the others are too sm
 
 **What was rejected.** Retrying whenever the members have changed leaves a gap between the decision and its commit. Counting every drained machine would retry for ever a job whose rows outgrow any machine.
 
+**What failed.** A tester of the fix showed that such a job was retried for ever all the same, if the machines' memories differed. Its guess of what the rows need
+passed what the machines in service have, and is now held to that (`test_a_drain_keeps_no_job_whose_rows_outgrow_every_machine`).
+
 **Test.** `test_a_job_waits_for_the_only_machine_that_has_its_memory`, whose stopped and drained cases failed before. The race is covered by
 `a_lack_of_memory_is_not_final_for_a_job_that_was_placed_without_a_machine`.
 

@@ -43,6 +43,9 @@ That was wrong: both releases keep the numbers of the latest 10,000 changes, so 
 longer retention holds, and a share stays only if both have it (`a_share_that_one_life_has_ended_stays_so_whichever_has_run_for_longer`). If the present ledger has done more than idle on a release,
 it keeps every result that it has, whatever the other life removed.
 
+A tester of this fix restored a backup from after the upgrade, but before the lives were merged. It counted as a life of its own, and undid a removal and a limit.
+A ledger is now judged by an old fork only if it remembers one itself (`a_backup_from_before_two_lives_were_merged_undoes_no_removal`).
+
 **Cost.** If both lives were used, a share that only one has opened ends, and a retention that only one has set is lifted. If a restored lone controller takes a job or a change on the old command,
 the results that were removed since its backup are listed again, as lost if their bytes are gone. The same follows if it is merely started so, with a backup that is over 10,000 changes old.
 

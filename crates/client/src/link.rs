@@ -5,6 +5,7 @@ use super::pace::{Pace, receive};
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::ErrorBody;
+use ebbtide_protocol::local::Folder;
 use ebbtide_protocol::timeouts::{
     DIAL_STAGGER, FULL_DISK_PATIENCE, SEARCH_PATIENCE, UPKEEP_INTERVAL,
 };
@@ -161,6 +162,12 @@ impl Link {
             Err(error) if self.embedded.is_some() => return Err(Error::unavailable(error)),
             credentials => credentials?,
         };
+        if Folder::is_misdirecting_copy(&self.file, &credentials) {
+            return Err(Error::Unavailable(format!(
+                "{} is a copy, in which no node has started: reach it with --dir",
+                self.file.display()
+            )));
+        }
         let tls = self.tls(&credentials)?;
         let (addresses, turn) = (&credentials.addresses, only.unwrap_or(self.turn.load(Relaxed)));
         let dials = (0..only.map_or(addresses.len(), |_| 1)).map(|later| {

@@ -12,7 +12,7 @@ use super::worker_group::Task;
 use super::worker_process::WorkerProcess;
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Seat};
-use ebbtide_controller::{Allocation, overhead_bytes};
+use ebbtide_controller::{Allocation, Roster, overhead_bytes};
 use ebbtide_protocol::timeouts::{PREPARING_PATIENCE, STANDBY_AFTER};
 use ebbtide_protocol::{Capacity, Error, Laps, Vectors, wire};
 use ebbtide_runtime::Error::Refused;
@@ -246,7 +246,13 @@ impl Lead {
         }
         let known = self.node.known.borrow();
         let largest = known.roster.members.iter().map(|member| member.capacity.memory_bytes).max();
-        let least_bytes = largest.unwrap_or(0) * self.allocation.seats.len() as u64;
+        // This is a guess, so it must not have the job wait for a drain to be undone.
+        let Roster { members, notices, .. } = &known.roster;
+        let in_service = members
+            .iter()
+            .filter(|m| m.down_since.is_none() && !notices.drained.contains_key(&m.address));
+        let least_bytes = (largest.unwrap_or(0) * self.allocation.seats.len() as u64)
+            .min(in_service.map(|member| member.capacity.memory_bytes).sum());
         let reason = format!("waiting for more memory: {why}");
         EpochError::setback(Cause::Shortage { least_bytes }, reason)
     }

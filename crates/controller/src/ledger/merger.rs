@@ -86,7 +86,10 @@ impl<'a> Merger<'a> {
         let new_fork = fork.filter(|_| ours.end_of(RELEASED) != theirs.end_of(RELEASED));
         let shorter = std::cmp::min_by_key(ours, theirs, |ledger| ledger.end_of(RELEASED));
         let fork_of_jobs = new_fork.filter(|&fork| shorter.has_released_job(fork));
-        let has_own_life = [ours.has_own_life(theirs, fork), theirs.has_own_life(ours, new_fork)];
+        // If only theirs remembers a fork, ours is a backup from before that merger.
+        let our_fork = if ours.history.fork.is_some() { fork } else { new_fork };
+        let has_own_life =
+            [ours.has_own_life(theirs, our_fork), theirs.has_own_life(ours, new_fork)];
         let mut this = Self {
             ours,
             theirs,

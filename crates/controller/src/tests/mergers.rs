@@ -357,3 +357,22 @@ fn a_result_that_a_return_has_regained_outlasts_the_second_upgrade() {
         }
     }
 }
+
+#[test]
+fn a_backup_from_before_two_lives_were_merged_undoes_no_removal() {
+    let (Lab { ledger: mut backup, .. }, _) = with_a_result();
+    start_a_release(&mut backup, 1, 1);
+    let mut live = backup.clone();
+    start_a_release(&mut backup, 2, 100);
+    let job = save(&mut backup, None, 1);
+    commit(&mut backup, 2, 0, Command::Mark);
+    start_a_release(&mut live, 3, 1);
+    take_in(&mut live, &backup);
+    let removal = Change::Remove { job, saved_by: None };
+    commit(&mut live, 1, 0, Command::Change("ada".into(), removal, Some(1)));
+
+    let share = Change::Share { with: "bob".into(), access: Some(Access::Read) };
+    commit(&mut backup, 3, 0, Command::Change("ada".into(), share, Some(2)));
+    take_in(&mut backup, &live);
+    assert!(!backup.saved.contains_key(&job), "a removed result is back");
+}

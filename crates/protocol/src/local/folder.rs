@@ -25,7 +25,7 @@ pub const BALLAST: &str = "node.ballast";
 const PARTS: [&str; 4] = [ENROLMENT, "store", "scratch", "kernels"];
 
 #[derive(Clone)]
-pub struct Folder(PathBuf);
+pub struct Folder(pub(super) PathBuf);
 
 impl std::fmt::Display for Folder {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {

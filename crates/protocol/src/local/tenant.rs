@@ -29,6 +29,12 @@ impl Tenant {
 }
 
 impl Folder {
+    /// For a client, which may have been given a cluster's file or any cluster's folder.
+    pub fn is_misdirecting_copy(path: &Path, credentials: &Credentials) -> bool {
+        let folder = Self(path.into());
+        folder.tenures().is_ok_and(|all| !all.is_empty()) && folder.may_misdirect(credentials)
+    }
+
     pub fn tenure(&self, number: u64) -> PathBuf {
         self.path().join(format!("{PREFIX}{number}"))
     }
