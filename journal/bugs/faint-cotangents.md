@@ -39,6 +39,9 @@ value that it carried. Where that is huge, the number is the cotangent times the
 share their uses. The other use would need its own term lifted too, and that is the wider exponent. A NaN in its place would fail a limiter whose two lost terms cancel, as in
 `test_faint_cotangents_that_cancel_are_lost_together`. Neither was built. A maximum over the ranks is a custom rule. It loses the slope that one rank keeps, and the comparison fails the job.
 
+A tester of the second fix found a right gradient that it fails. If a quotient starts below about 1e-49 and a loop grows it past 1e80, its lifted cotangent overflows on the way back. `ROOM` takes it that a huge number
+was never far below 1. To lift fewer cells would lose slopes in silence, where this fails the job, so the limits were left as they are.
+
 **Tests.** `python/tests/test_tails.py`.
 
 **Cost.** A model with a quotient in a divisor reverses the operations between them twice, and that kernel has no quick form. A gradient through that limiter, on 256 x 256 cells for 1,000 steps, took a median of 1.7 s for 1.2 s, on a machine with a load of 400.

@@ -10,9 +10,17 @@
 **Fix.** `leaks.rs` works out `dA 1` forwards, for each input that meets the matrix only by arithmetic within each cell, so the terms of `k` do cancel. If the matrix is singular and they do not, that input alone gets NaN.
 One number that leaks evenly keeps its slope, since the level then drops out.
 
+**What the fix broke.** A tester of the fix found three right gradients that it failed, with an error that blamed a division by zero. The error now names a leak too.
+
+- A rigid lid kept its diagonal in the state, and divided the neighbours by `dx**2` in the step. Only half of the terms of `dx` were seen, so they looked like a leak. An input is now left out if the part of the
+  state that the matrix reads starts from it. We did not leave out every input of such a matrix, since a true leak beside a changing depth would get its wrong slope again.
+- An even leak was not excused as `q[1]`, or with the shape `(1,)`. Each element that is read by itself now counts as one number, with its own weight, so two leaks that are even only together still fail.
+  All such numbers share one sum, so one that leaks unevenly fails the even ones too.
+- A term `1e-14 * h / dx * p` still fails the gradient for `dx`. The solve cannot tell it from a leak in small units, whose slope would be wrong, so no limit on its size was set.
+
 **Left open.** A leak is not followed from one cell to another, nor through a branch, a loop's state or another solve. Nor is it if the same input also reaches the matrix in such a way. That needs a tangent of the whole model,
-messages included. Nor is a singular basin seen beside a regular one. These still get a wrong slope. A right matrix would be refused if its diagonal came from an input, and its other terms from a copy of that in the state.
+messages included. Nor is a singular basin seen beside a regular one. These still get a wrong slope. A right matrix is still refused if some of an input's terms come from a state that only a step makes from it, since the rest of the step is not yet traced.
 
 **Tests.** `python/tests/test_projection.py`.
 
-**Cost.** Each adjoint solve has one more sum over the ranks, and two tangents of that arithmetic for each such input. It was not timed.
+**Cost.** Each adjoint solve has one more sum over the ranks, and two tangents of that arithmetic for each such input, or four if it is read as single numbers. It was not timed.

@@ -170,3 +170,102 @@ def test_a_leak_may_be_fitted_from_zero(gradient):
 def test_a_leak_may_come_from_other_cells(gradient):
     found, wanted = ring_slope(gradient, lambda k, leak, area: 2 * k + np.roll(leak * area, 1))
     assert found == wanted
+
+
+def rings_slope(gradient, pressure, wrt, ranks=1, **given):
+    """As `ring_slope`, for any `pressure(inputs, area, solve, loop)`, which calls `solve(d, k)`."""
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (1, 8), periodic=True)
+
+        def solve(d, k):
+            def matrix(p):
+                padded = grid.exchange(p)
+                return d * p - k * grid.at(padded, x=-1) - k * grid.at(padded, x=1)
+
+            return eb.conjugate_gradient(comm, matrix, grid.read(inputs["b"]))
+
+        p = pressure(inputs, AREA[None, grid.tile[1]], solve, eb.time_loop)
+        eb.add_misfit((p - grid.at(grid.exchange(p), x=-1)) ** 2)
+
+    def solve(d, k):
+        one = np.eye(8)
+        matrix = d * one - k * np.roll(one, 1, 0) - k * np.roll(one, -1, 0)
+        return np.linalg.lstsq(matrix, WAVE, 1e-12)[0]
+
+    def plain(step):
+        inputs = {name: np.asarray(x + step * (name == wrt)) for name, x in given.items()}
+        p = pressure(inputs, AREA, solve, plain_loop)
+        return np.sum((p - np.roll(p, 1)) ** 2)
+
+    result = gradient(model, given | {"b": WAVE[None]}, wrt=wrt, ranks=ranks, interpret=True)
+    wanted = (plain(1e-5) - plain(-1e-5)) / 2e-5
+    return float(result.gradient[wrt].sum()), pytest.approx(wanted, rel=1e-4)
+
+
+def diagonal_in_the_state(inputs, area, solve, loop):
+    k, leak = inputs["k"][...], inputs["leak"][...]
+
+    def step(state, n):
+        d, depth, _ = state
+        return 2 * k * (depth + 1), depth + 1, solve(d + leak * area, k * depth)
+
+    return loop(step, (2 * k, 1.0, 0 * area), 2)[2]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_diagonal_in_the_state_is_no_leak(gradient, ranks):
+    found, wanted = rings_slope(gradient, diagonal_in_the_state, "k", ranks, k=0.7, leak=0.0)
+    assert found == wanted
+
+
+def test_a_leak_is_seen_beside_a_diagonal_in_the_state(gradient):
+    with pytest.raises(eb.RunError, match=r"`leak` is not finite.* may be a leak"):
+        rings_slope(gradient, diagonal_in_the_state, "leak", k=0.7, leak=0.0)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize(
+    ("q", "ring"),
+    [
+        ([0.7, 0], lambda q: (2 * q[0] + q[1], q[0])),
+        ([0.0], lambda q: (1.4 + q[...], 0.7)),
+    ],
+    ids=["one of two", "the only one"],
+)
+def test_an_even_leak_may_be_an_element(gradient, q, ring, ranks):
+    def pressure(inputs, area, solve, loop):
+        return solve(*ring(inputs["q"]))
+
+    found, wanted = rings_slope(gradient, pressure, "q", ranks, q=np.array(q))
+    assert found == wanted
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_leaks_that_are_even_only_together_get_no_wrong_slopes(gradient, ranks):
+    def pressure(inputs, area, solve, loop):
+        return solve(2 + inputs["q"][0] * area + inputs["q"][1] * (2 - area), 1)
+
+    with pytest.raises(eb.RunError, match="gradient for `q` is not finite"):
+        rings_slope(gradient, pressure, "q", ranks, q=np.zeros(2))
+
+
+def tiny_leak(inputs, area, solve, loop):
+    dx = inputs["dx"][...]
+    return dx * solve(2 + 1e-14 * area / dx, 1)
+
+
+def diagonal_from_a_step(inputs, area, solve, loop):
+    k = inputs["k"][...]
+
+    def step(state, n):
+        return 2 + k * area, 1.0, k * solve(state[0] - state[1] * k * area, 1)
+
+    return loop(step, (2 + 0 * area, 0.0, 0 * area), 2)[2]
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it is taken for a leak")
+@pytest.mark.parametrize(("pressure", "wrt"), [(tiny_leak, "dx"), (diagonal_from_a_step, "k")])
+def test_an_input_may_only_seem_to_leak(gradient, pressure, wrt):
+    found, wanted = rings_slope(gradient, pressure, wrt, **{wrt: 3.7})
+    assert found == wanted

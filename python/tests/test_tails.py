@@ -241,3 +241,12 @@ def test_an_entropy_has_its_slope_at_a_subnormal_number(gradient):
     c = abs(TAIL[:-1])
     found = run(gradient, lambda c: c * np.log(c), True, c=c).gradient
     np.testing.assert_allclose(found["c"], 1 + np.log(c), rtol=1e-12)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a lifted cotangent overflows")
+def test_a_tiny_number_may_grow_into_a_huge_divisor(gradient):
+    def terms(p):
+        return eb.time_loop(lambda r, n: 2 * r, p / (1 - p), 500) ** -1.0
+
+    found = run(gradient, terms, True, p=1e-60).gradient["p"]
+    assert found == pytest.approx(-(2.0**-500) / 1e-120, rel=1e-12, abs=0)

@@ -21,18 +21,21 @@ const CANCELLED: f64 = 1e-9;
 pub struct Suspect {
     name: Arc<str>,
     pub part: Traced,
-    is_one_number: bool,
+    /// Whether each read of it is of one number.
+    is_numbers: bool,
 }
 
 /// The inputs that are followed into an image of the matrix.
 pub fn suspects(image: Traced) -> Vec<Suspect> {
     let mut found = Vec::<Suspect>::new();
-    for Inst { op, args, outs, .. } in chain(image) {
-        if let Op::Read { input: name, selection } = op
-            && found.iter().all(|other| other.name != name)
-        {
-            let is_one_number = selection.is_empty() && args.is_empty();
-            found.push(Suspect { name, part: handle(outs[0]), is_one_number });
+    for inst in chain(image) {
+        let Op::Read { input, .. } = &inst.op else { continue };
+        let is_numbers = weight(&inst).is_some();
+        match found.iter_mut().find(|other| other.name == *input) {
+            Some(other) => other.is_numbers &= is_numbers,
+            None => {
+                found.push(Suspect { name: input.clone(), part: handle(inst.outs[0]), is_numbers })
+            }
         }
     }
     found
@@ -51,23 +54,23 @@ impl Level {
     pub fn cotangents(&self, comm: &Comm, adjoint: Traced, suspects: &[Suspect]) -> Vec<Traced> {
         let adjoint = select(self.joined, adjoint, 0.0);
         let ends = [self.image, self.image_of_noise].map(|end| (end, chain(end)));
-        let leak = |suspect: &Suspect| {
-            let [leak, usual] = ends
-                .each_ref()
-                .map(|(end, chain)| select(self.joined, tangent(chain, &suspect.name, *end), 0.0));
+        let leak = |suspect: &Suspect, rise: fn(&Inst) -> f64| {
+            let [leak, usual] = ends.each_ref().map(|(end, chain)| {
+                select(self.joined, tangent(chain, &suspect.name, rise, *end), 0.0)
+            });
             select(leak.abs().gt(NIL * usual.abs().sum()), leak, 0.0)
         };
-        let leaks = Vec::from_iter(suspects.iter().map(leak));
+        let leaks = Vec::from_iter(suspects.iter().map(|suspect| leak(suspect, |_| 1.0)));
         // One number's terms cancel over the rows if it leaks evenly. Ranks may differ in their
         // suspects, so all share one sum, with weights that keep them from cancelling each other.
-        let numbers = suspects.iter().zip(&leaks).filter(|(suspect, _)| suspect.is_one_number);
-        let weighted = numbers.map(|(suspect, &leak)| weight(&suspect.name) * leak);
+        let numbers = suspects.iter().filter(|suspect| suspect.is_numbers);
+        let weighted = numbers.map(|suspect| leak(suspect, |read| weight(read).unwrap_or(1.0)));
         let terms = adjoint * weighted.fold(zeros(&adjoint.shape()), |a, b| a + b);
         let one = full(&adjoint.shape(), 1.0);
         let [sum, size] = dots(comm, [(one, terms), (one, terms.abs())]);
         let cancels = sum.abs().le(CANCELLED * size);
         let cotangent = |(suspect, leak): (&Suspect, Traced)| {
-            let is_excused = cancels & Traced::from(suspect.is_one_number);
+            let is_excused = cancels & Traced::from(suspect.is_numbers);
             let is_lost = self.is_singular & (adjoint * leak).abs().sum().gt(0) & !is_excused;
             // A division is what the error's message traces a NaN back to.
             zeros(&suspect.part.shape()) / select(is_lost, 0.0, 1.0)
@@ -76,8 +79,15 @@ impl Level {
     }
 }
 
-fn weight(name: &str) -> f64 {
-    2.0 + name.bytes().fold(0.0, |x: f64, byte| (1e3 * x + f64::from(byte)).sin())
+/// If a read is of one known element of an input, a weight that all ranks give to that element.
+fn weight(read: &Inst) -> Option<f64> {
+    let Op::Read { input, selection } = &read.op else { return None };
+    let record = |&arg| trace::with(|recorder| recorder.builder.known_number(arg));
+    let records = read.args.iter().map(|arg| record(arg).map(|at| at as usize));
+    let picks = selection.iter().map(|pick| (pick.count() == 1).then(|| pick.index(0)));
+    let place: Vec<_> = records.chain(picks).collect::<Option<_>>()?;
+    let name = format!("{input}{place:?}");
+    Some(2.0 + name.bytes().fold(0.0, |x: f64, byte| (1e3 * x + f64::from(byte)).sin()))
 }
 
 fn handle(value: Value) -> Traced {
@@ -89,7 +99,8 @@ fn value(x: Traced) -> Value {
 }
 
 /// The arithmetic within each cell that leads to `end`, in order, with the reads that begin it. An
-/// input that also gets there in another way is left out, since the two ways may cancel.
+/// input that also gets there in another way is left out, since the two ways may cancel. One
+/// such way is through what a loop's state starts from.
 fn chain(end: Traced) -> Vec<Inst> {
     trace::with(|recorder| {
         let builder = &recorder.builder;
@@ -125,6 +136,12 @@ fn chain(end: Traced) -> Vec<Inst> {
             if is_hidden || !is_followed {
                 hidden.extend(inst.uses());
             }
+            let mut used = Vec::from_iter(inst.uses());
+            // An inner loop may start from the state of an outer one.
+            while !used.is_empty() {
+                used = used.iter().filter_map(|x| recorder.firsts.get(x).copied()).collect();
+                hidden.extend(&used);
+            }
         }
         chain
             .retain(|inst| !matches!(&inst.op, Op::Read { input, .. } if left_out.contains(input)));
@@ -133,17 +150,17 @@ fn chain(end: Traced) -> Vec<Inst> {
     })
 }
 
-/// How fast the chain's end changes if every element of an input rises alike.
-fn tangent(chain: &[Inst], name: &str, end: Traced) -> Traced {
+/// How fast the chain's end changes if each part of an input rises by its `rise`.
+fn tangent(chain: &[Inst], name: &str, rise: fn(&Inst) -> f64, end: Traced) -> Traced {
     let mut tangents = FxHashMap::<Value, Traced>::default();
-    for Inst { op, args, outs, .. } in chain {
+    for inst @ Inst { op, args, outs, .. } in chain {
         let (y, of) = (outs[0], |at: usize| tangents.get(&args[at]).copied());
         let shape = handle(y).shape();
         let mut forward = Forward { y };
         let given = |at: usize| of(at).map(|x| Scaled::from(value(x.broadcast_to(&shape))));
         let plain = |term: Scaled| term.by * handle(term.value);
         let found = match op {
-            Op::Read { input, .. } => (**input == *name).then(|| full(&shape, 1.0)),
+            Op::Read { input, .. } => (**input == *name).then(|| full(&shape, rise(inst))),
             Op::Reshape => of(0).map(|x| x.reshape(&shape)),
             Op::Select => of(1).or(of(2)).map(|_| {
                 let [a, b] = [1, 2].map(|at| of(at).unwrap_or(0.0.into()));

@@ -29,6 +29,8 @@ pub(crate) struct Recorder {
     pub checks: rustc_hash::FxHashSet<Arc<str>>,
     /// The lines at which the library solves to a tolerance that no comparison can notice.
     pub tight_solves: rustc_hash::FxHashSet<Arc<str>>,
+    /// What each parameter of a loop is in the first turn.
+    pub firsts: rustc_hash::FxHashMap<Value, Value>,
     /// The communicators that `split` has given this rank, each with its size.
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
     /// Each `scatter` and `alltoall`, with any rows that this rank gives to it, and what it gets.
@@ -68,6 +70,7 @@ impl Recorder {
             origins: Origins::default(),
             checks: Default::default(),
             tight_solves: Default::default(),
+            firsts: Default::default(),
             teams: Vec::new(),
             deals: Vec::new(),
             ordered_sums: Default::default(),
