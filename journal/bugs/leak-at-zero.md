@@ -18,6 +18,9 @@ One number that leaks evenly keeps its slope, since the level then drops out.
   All such numbers share one sum, so one that leaks unevenly fails the even ones too.
 - A term `1e-14 * h / dx * p` still fails the gradient for `dx`. The solve cannot tell it from a leak in small units, whose slope would be wrong, so no limit on its size was set.
 
+A fourth showed while we tried the neighbours of those. A step was refused as not the same when called again, if its matrix used `sendrecv` and it later sent something that was made from the matrix's input.
+The second call saw the first one's later sends, and left that input out. It now passes over them.
+
 **Left open.** A leak is not followed from one cell to another, nor through a branch, a loop's state or another solve. Nor is it if the same input also reaches the matrix in such a way. That needs a tangent of the whole model,
 messages included. Nor is a singular basin seen beside a regular one. These still get a wrong slope. A right matrix is still refused if some of an input's terms come from a state that only a step makes from it, since the rest of the step is not yet traced.
 

@@ -269,3 +269,20 @@ def diagonal_from_a_step(inputs, area, solve, loop):
 def test_an_input_may_only_seem_to_leak(gradient, pressure, wrt):
     found, wanted = rings_slope(gradient, pressure, wrt, **{wrt: 3.7})
     assert found == wanted
+
+
+def test_a_step_may_send_what_it_makes_of_a_solution(gradient):
+    def model(comm, inputs):
+        k, other = inputs["k"][...], 1 - comm.rank
+
+        def swap(p):
+            return comm.sendrecv(p, dest=other, source=other)
+
+        def step(b, n):
+            return swap(k * k * eb.conjugate_gradient(comm, lambda p: k * (2 * p - swap(p)), b))
+
+        eb.add_misfit(eb.time_loop(step, inputs["b"][comm.rank], 2), own=True)
+
+    given = {"k": 0.7, "b": AREA.reshape(2, 4)}
+    found = gradient(model, given, wrt="k", ranks=2, interpret=True).gradient["k"]
+    assert float(found) == pytest.approx(2 * 0.7 * AREA.sum())

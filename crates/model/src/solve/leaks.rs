@@ -109,8 +109,9 @@ fn chain(end: Traced) -> Vec<Inst> {
         for inst in builder.open_blocks().into_iter().flatten().rev() {
             let [is_direct, is_hidden] =
                 [&direct, &hidden].map(|set| inst.outs.iter().any(|out| set.contains(out)));
-            let is_sent =
-                matches!(inst.op, Op::Send(channel) if contexts.contains(&channel.context));
+            // A body's second call must find what its first did, so it heeds none of that one's sends.
+            let is_sent = matches!(inst.op, Op::Send(channel) if contexts.contains(&channel.context))
+                && !recorder.first_takes.iter().any(|made| made.contains(&inst.outs[0].0));
             if !(is_direct || is_hidden || is_sent) {
                 continue;
             }

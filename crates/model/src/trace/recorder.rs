@@ -31,6 +31,8 @@ pub(crate) struct Recorder {
     pub tight_solves: rustc_hash::FxHashSet<Arc<str>>,
     /// What each parameter of a loop is in the first turn.
     pub firsts: rustc_hash::FxHashMap<Value, Value>,
+    /// The values from the first call of each body that is now being called again.
+    pub first_takes: Vec<std::ops::Range<u32>>,
     /// The communicators that `split` has given this rank, each with its size.
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
     /// Each `scatter` and `alltoall`, with any rows that this rank gives to it, and what it gets.
@@ -71,6 +73,7 @@ impl Recorder {
             checks: Default::default(),
             tight_solves: Default::default(),
             firsts: Default::default(),
+            first_takes: Vec::new(),
             teams: Vec::new(),
             deals: Vec::new(),
             ordered_sums: Default::default(),

@@ -38,7 +38,10 @@ pub fn same_each_time<G: State, S: State>(
     if let Some(first) = kept {
         let calls = with(|recorder| recorder.rewind_calls(&calls_before));
         let types = Vec::from_iter(arrays.iter().map(|x| x.ty()));
+        let made = first.start..Moment::now().0;
+        with(|recorder| recorder.first_takes.push(made));
         let second = Take::of(&types, |others| flatten(&again(enter(given, others))));
+        with(|recorder| recorder.first_takes.pop());
         with(|recorder| recorder.calls = calls);
         if let Some(site) = first.difference(second) {
             with(|recorder| recorder.builder.use_site(site));
