@@ -163,6 +163,7 @@ def changes_an_outsider_two_turns_later(eb, x):
         reads_another_copy,
         reads_the_originals_original,
         reads_a_copy_during_a_passing_change,
+        changes_what_no_turn_left,
         changes_a_swapped_level,
         changes_a_level_after_no_steps,
         changes_a_level_after_an_early_end,
@@ -266,10 +267,7 @@ def takes_no_turn_in_another_loop(eb, x):
     "case",
     [
         goes_on_after_swaps_that_the_job_counts,
-        sets_a_solution_beside_its_start,
-        sets_a_solution_from_a_fixed_guess,
         takes_no_turn_from_a_copy,
-        takes_no_turn_in_another_loop,
         changes_the_other_level,
         goes_on_after_a_spin_up,
         swaps_on_a_condition,
@@ -280,23 +278,22 @@ def test_parts_that_are_never_one_may_be_changed(traced, case):
     assert traced(case) == pytest.approx(plain(case), rel=1e-14)
 
 
-def sets_a_solution_that_is_its_start(eb, x):
-    sets_a_solution_beside_its_start(eb, x, 1000)
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="the solver may take no turn")
+@pytest.mark.parametrize(
+    "case",
+    [
+        sets_a_solution_beside_its_start,
+        sets_a_solution_from_a_fixed_guess,
+        takes_no_turn_in_another_loop,
+    ],
+)
+def test_a_solution_may_be_changed_beside_its_start(traced, case):
+    assert traced(case) == pytest.approx(plain(case), rel=1e-14)
 
 
-@pytest.mark.parametrize("case", [changes_what_no_turn_left, sets_a_solution_that_is_its_start])
-def test_no_turn_fails_the_job_if_a_change_would_reach_the_start(traced, case):
-    with pytest.raises(eb.RunError, match=r"took no turn.*in place"):
-        traced(case)
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the check is in the solver's loop")
-def test_a_solver_that_must_turn_in_one_place_may_idle_in_another(traced):
-    def case(eb, x):
-        eb.add_misfit(halved(eb, levels(x)[0], 1000)["t"])
-        sets_a_solution_beside_its_start(eb, x)
-
-    assert traced(case) == plain(case)
+def test_a_solution_that_is_its_start_is_refused(traced):
+    with pytest.raises(eb.TraceError, match=r"in place|holds twice"):
+        traced(lambda eb, x: sets_a_solution_beside_its_start(eb, x, 1000))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every instruction is watched")
@@ -310,6 +307,57 @@ def test_a_solution_may_be_asked_for_its_type_at_full_speed(traced):
 
     traced(case)
     assert debuggers == {gettrace()}
+
+
+def test_a_flag_for_the_first_step_is_refused_beside_a_solver(traced):
+    scheme = {"is_first": True}
+
+    def case(eb, x):
+        def step(now, n):
+            dt, scheme["is_first"] = 0.5 if scheme["is_first"] else 1.0, False
+            new = halved(eb, now, 1)
+            return {"t": new["t"] + dt * x[0]}
+
+        eb.add_misfit(eb.time_loop(step, {"t": x[1]}, 3)["t"])
+
+    with pytest.raises(eb.TraceError):
+        traced(case)
+
+
+def test_a_flag_for_the_first_step_is_refused_beside_a_solution_that_is_kept(traced):
+    scheme = {"is_first": True}
+
+    def case(eb, x):
+        def step(both, n):
+            dt, scheme["is_first"] = 0.5 if scheme["is_first"] else 1.0, False
+            old, now = both
+            new = halved(eb, now, 1)
+            new["t"] = 2 * new["t"] + dt * old["t"]
+            return now, new
+
+        eb.add_misfit(eb.time_loop(step, ({"t": x[0]}, {"t": x[1]}), 3)[1]["t"])
+
+    with pytest.raises(eb.TraceError):
+        traced(case)
+
+
+def test_a_flag_for_the_first_step_is_refused_beside_a_solver_and_sub_steps(traced):
+    scheme = {"is_first": True}
+
+    def sub_step(both, turn):
+        both[1]["t"] = both[1]["t"] + both[0]["t"]
+        return both
+
+    def case(eb, x):
+        def step(now, n):
+            dt, scheme["is_first"] = 0.5 if scheme["is_first"] else 1.0, False
+            _, new = eb.for_loop(sub_step, (now, halved(eb, now, 1)), 2)
+            return {"t": new["t"] + dt * x[0]}
+
+        eb.add_misfit(eb.time_loop(step, {"t": x[1]}, 3)["t"])
+
+    with pytest.raises(eb.TraceError):
+        traced(case)
 
 
 def test_a_second_loop_refuses_a_level_that_the_first_may_hold_twice(traced):

@@ -20,11 +20,10 @@ from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, asarray, refuse
 from ebbtide.tracing.branches import Branches
 from ebbtide.tracing.in_place import LoopState, ask
-from ebbtide.tracing.nest import class_pairs, containers, leaves, outline, rebuild, strays
+from ebbtide.tracing.nest import class_pairs, leaves, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
 from ebbtide.tracing.request import body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
-from ebbtide.tracing.solvers import NO_TURN, SOLVERS
 from ebbtide.tracing.stand_ins import handed_on, stand_ins
 from ebbtide.tracing.watched import watched
 
@@ -103,8 +102,6 @@ def for_loop(body: Callable[[State, Array], State], state: State, turns: int) ->
 
 def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> State:
     loop, is_sure = LoopState(state, go_on, body), counts and most > 0
-    may_give_start = not counts and most > 0 and bool(containers(state))
-    must_turn = may_give_start and SOLVERS.get().must_turn(body)
 
     def at(turn: Array, function: Any) -> Callable[[State], Any]:
         return (lambda now: function(now, turn)) if counts else function
@@ -122,8 +119,6 @@ def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> 
 
     def test(flat: Any, turn: Array) -> Any:
         more, *held = loop.order.follow(look, [*flat, turn])
-        if must_turn:
-            check((turn > 0) | more, NO_TURN)
         return more, held
 
     def call(given: Sequence[Any]) -> list[Any]:
@@ -142,7 +137,7 @@ def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> 
 
     turns = count_of(most, "turns")
     last = loop.order.learn(lambda: _native.while_loop(turns, leaves(state), test, advance))
-    return loop.end(last, range(turns if counts else 0, turns + 1), must_turn=must_turn)
+    return loop.end(last, range(turns if counts else 0, turns + 1))
 
 
 def when(

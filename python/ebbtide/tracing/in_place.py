@@ -368,11 +368,9 @@ class LoopState:
             self._rearranged += self._newly_rearranged
         return result
 
-    def end(
-        self, flat: Sequence[Any], turns: range, *, renews: bool = False, must_turn: bool = False
-    ) -> Any:
+    def end(self, flat: Sequence[Any], turns: range, *, renews: bool = False) -> Any:
         """The last state, after one of these numbers of `turns`. A loop that `renews` halos changes
-        even what its body has kept. One that `must_turn` fails the job if it does not."""
+        even what its body has kept."""
         if renews:
             self._followed, self._kept = self._followed + self._kept, []
         flat = [
@@ -380,7 +378,7 @@ class LoopState:
             for before, after, is_passed in zip(self._leaves, flat, self._is_passed, strict=True)
         ]
         reach = self._reach() if any(self._moves.others.values()) else ()
-        sources = self._moves.sources(turns[1:] if must_turn else turns, reach.__contains__)
+        sources = self._moves.sources(turns, reach.__contains__)
         copied = {id(self._originals[path]) for path in sources if path in self._originals}
 
         def adopt(copy: Any, original: Any) -> Any:

@@ -19,7 +19,6 @@ from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import TRACING, WatchedDataset
 from ebbtide.tracing.open_orders import OpenOrders
 from ebbtide.tracing.reach import LARGE, LargeArrays
-from ebbtide.tracing.solvers import SOLVERS, Solvers, with_fewest_checks
 from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile
 
 
@@ -36,14 +35,10 @@ class Passes:
         self._notes = {"model": name}
         self._watched = WatchedDataset(dataset, self._notes)
         self._watched.widen(wrt)
-
-    def program(self) -> Any:
-        return with_fewest_checks(self._program)
-
-    def _program(self, solvers: Solvers) -> Any:
-        self._solvers = solvers
         #: Whether a trace has made a copy that Python would not, and seen either of them change.
         self._has_copied = self._has_parted = False
+
+    def program(self) -> Any:
         large = LargeArrays(trusts_earlier_ranks=True)
         program = self._trace(orders := OpenOrders(), large)
         if self._watched.stray:  # Only one rank may take enough of it to show that.
@@ -102,7 +97,6 @@ class Passes:
         def trace_ranks() -> Any:
             TRACING.set(self._watched)
             NOTES.set(self._notes)
-            SOLVERS.set(self._solvers)
             LARGE.set(large or LargeArrays(trusts_earlier_ranks=False))
             OWN_PACKAGES.set({package_of(self._model)})
             return _native.trace(self._ranks, self._dataset, trace_rank, self._notes)
