@@ -68,6 +68,16 @@ for _ in range(3):
     assert Dataset(held)["v"].tolist() == [1, 2, 3]
 assert xr.load_dataset("a.nc").s.values.tolist() == names
 """,
+    "a writer in another folder": """
+import os
+path = os.path.abspath("a.nc")
+with netCDF4.Dataset("a.nc", "a") as file:
+    os.chdir("..")
+    for k in range(3):
+        file["v"][:] = k
+        assert Dataset(path)["v"].tolist() == [k] * 3
+        assert list(file["s"][:]) == names
+""",
     "a writer": """
 with netCDF4.Dataset("a.nc", "a") as file:
     for k in range(3):

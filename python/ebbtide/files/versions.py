@@ -84,7 +84,12 @@ def _flush_handles(path: str | Path) -> bool:
     for handle in [x for x in gc.get_objects() if type(x) is netCDF4.Dataset]:
         with suppress(OSError, RuntimeError, ValueError):
             is_on_disk = handle.isopen() and handle not in _IMAGES
-            if is_on_disk and os.path.samefile(handle.filepath(), path):
+            if is_on_disk and _may_name(Path(handle.filepath()), Path(path)):
                 handle.sync()
                 is_found = True
     return is_found
+
+
+def _may_name(opened: Path, path: Path) -> bool:
+    """A relative path may be from before a change of the working folder."""
+    return (not opened.is_absolute() and opened.name == path.name) or opened.samefile(path)
