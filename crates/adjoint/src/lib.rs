@@ -19,7 +19,7 @@ pub use lower::{lag, makes_choices, renumber};
 pub use prune::{prune, prune_repeats};
 
 use activity::{Activity, Channels};
-use ebbtide_ir::{Context, DType, Inst, Op, Sweeps, Type};
+use ebbtide_ir::{ABSENT, ClassedProgram, Context, DType, Inst, Op, RankProgram, Sweeps, Type};
 use rayon::prelude::*;
 use reverse::RankReverser;
 use rustc_hash::FxHashSet;
@@ -54,6 +54,27 @@ pub enum Error {
          and the rule cannot give that sum's derivative. Wait for the sum inside the function"
     )]
     SumLeftOpen { site: Arc<str> },
+    #[error(
+        "the model takes the plain values of input `{name}`, so its gradient would be incomplete; \
+         read it as a traced array instead. `np.array`, `int`, `float`, `math` functions and \
+         writing into a plain array all take plain values"
+    )]
+    TakenPlain { name: String },
+}
+
+/// Refuses to differentiate a program for an input that shaped it, or past a custom rule, where
+/// part of the derivative would be missing.
+pub fn check_wrt(program: &ClassedProgram, wrt: &[impl AsRef<str>]) -> Result<(), Error> {
+    let wrt = Vec::from_iter(wrt.iter().map(AsRef::as_ref));
+    let is_custom = |inst: &Inst| contains(inst, &|op| matches!(op, Op::Custom { .. }));
+    let has_rule = |class: &RankProgram| class.main.insts.iter().any(is_custom);
+    if !wrt.is_empty() && program.classes.par_iter().any(has_rule) {
+        check_rules(program, &wrt)?;
+    }
+    let is_plain = |name: &&str| program.shaped_by.get(*name).is_some_and(|hash| *hash != ABSENT);
+    wrt.into_iter()
+        .find(is_plain)
+        .map_or(Ok(()), |name| Err(Error::TakenPlain { name: name.into() }))
 }
 
 /// The sums across ranks that need care, by their contexts.

@@ -31,6 +31,12 @@ impl Error {
     }
 }
 
+impl From<ebbtide_ir::Reshaped> for Error {
+    fn from(reshaped: ebbtide_ir::Reshaped) -> Self {
+        Self::Job(reshaped.to_string())
+    }
+}
+
 /// Ends the trace with an error of the model's own.
 pub fn raise(cause: impl Into<Cause>) -> ! {
     throw(Error::Foreign(cause.into()))

@@ -4,12 +4,9 @@ use crate::array::Access;
 use crate::error::{Cause, Error, ensure, fail, raise};
 use crate::trace;
 use crate::{Index, Traced};
-use ebbtide_ir::{AsClasses, ClassedProgram, DType, Pick, Program, ShapeText, Type};
+use ebbtide_ir::{ABSENT, AsClasses, DType, Pick, Program, Type, check_unchanged, shaping_hash};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// In [`Program::shaped_by`], the hash of an input that the model looked for and did not find.
-pub const ABSENT: [u8; 32] = [0; 32];
 
 /// Where a model's inputs come from while it is traced.
 pub trait Dataset: Send + Sync {
@@ -84,18 +81,12 @@ impl Usage {
     }
 }
 
-/// What [`Program::shaped_by`] holds for an input, given the BLAKE3 of its little-endian doubles.
-/// A cluster names inputs by that, and so can check one without reading it.
-pub fn shaping_hash(shape: &[usize], contents: [u8; 32]) -> [u8; 32] {
-    blake3::hash(&[ShapeText(shape).to_string().as_bytes(), &contents].concat()).into()
-}
-
 fn hash_of(shape: &[usize], values: &[f64]) -> [u8; 32] {
     let bytes = Vec::from_iter(values.iter().flat_map(|x| x.to_le_bytes()));
     shaping_hash(shape, blake3::hash(&bytes).into())
 }
 
-/// Both [`check_wrt`] and [`check_unchanged`].
+/// Refuses inputs other than those that shaped a program, and a gradient that would be incomplete.
 pub fn check_shaping(
     program: &impl AsClasses,
     dataset: &dyn Dataset,
@@ -104,39 +95,9 @@ pub fn check_shaping(
     let program = &*program.as_classes();
     check_unchanged(&program.shaped_by, |name| match dataset.ty(name) {
         Some(ty) => Ok(hash_of(&ty.shape, &dataset.values(name).map_err(Error::Foreign)?)),
-        None => Ok(ABSENT),
+        None => Ok::<_, Error>(ABSENT),
     })?;
-    check_wrt(program, wrt)
-}
-
-/// Refuses inputs other than those that shaped a program.
-pub fn check_unchanged(
-    shaped_by: &BTreeMap<Arc<str>, [u8; 32]>,
-    hash_now: impl Fn(&str) -> Result<[u8; 32], Error>,
-) -> Result<(), Error> {
-    for (name, traced_with) in shaped_by {
-        if hash_now(name)? != *traced_with {
-            return Err(Error::Job(format!(
-                "input `{name}` shaped this program and has changed since; trace the model again"
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Refuses to differentiate a program for an input that shaped it, or past a custom rule, where
-/// part of the derivative would be missing.
-pub fn check_wrt(program: &ClassedProgram, wrt: &[impl AsRef<str>]) -> Result<(), Error> {
-    let wrt = Vec::from_iter(wrt.iter().map(AsRef::as_ref));
-    trace::check_closures(program, &wrt)?;
-    let is_plain = |name: &&str| program.shaped_by.get(*name).is_some_and(|hash| *hash != ABSENT);
-    wrt.into_iter().find(is_plain).map_or(Ok(()), |name| {
-        Err(Error::Job(format!(
-            "the model takes the plain values of input `{name}`, so its gradient would be \
-             incomplete; read it as a traced array instead. `np.array`, `int`, `float`, \
-             `math` functions and writing into a plain array all take plain values"
-        )))
-    })
+    ebbtide_adjoint::check_wrt(program, wrt).map_err(|error| Error::Job(error.to_string()))
 }
 
 /// One of the job's global arrays.

@@ -2,8 +2,8 @@
 
 use crate::stored::name_of;
 use crate::{Error, Result, limits};
+use ebbtide_ir::{ABSENT, Reshaped, check_unchanged, shaping_hash};
 use ebbtide_kernels::Isa;
-use ebbtide_model::{ABSENT, check_unchanged, shaping_hash};
 use ebbtide_runtime::{Forecast, Goal, Options, Progress};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
@@ -222,7 +222,7 @@ impl Spec {
     pub fn check_shaping(&self, shaped_by: &BTreeMap<Arc<str>, [u8; 32]>) -> Result<()> {
         let hash = |input: &InputSpec| shaping_hash(&input.shape, input.upload.hash.0);
         check_unchanged(shaped_by, |name| Ok(self.inputs.get(name).map_or(ABSENT, hash)))
-            .map_err(Error::rejected)
+            .map_err(|reshaped: Reshaped| Error::rejected(reshaped))
     }
 
     /// The hash of all that decides the result.

@@ -24,7 +24,7 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
     }
     program.verify_names().map_err(Error::rejected)?;
     let job = CompiledJob::new(&program, &goal, fuses)?;
-    ebbtide_model::check_wrt(&program, &job.summary.wrt).map_err(Error::rejected)?;
+    ebbtide_adjoint::check_wrt(&program, &job.summary.wrt).map_err(Error::rejected)?;
     let compiled = Compiled {
         summary: wire::encode(&(&job.summary, readers(&program))),
         classes: job.classes.par_iter().map(wire::deflate).collect(),

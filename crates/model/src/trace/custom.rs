@@ -22,20 +22,6 @@ fn customs(rank: &RankProgram) -> Vec<(&Inst, &Block, &Block)> {
     found
 }
 
-/// Refuses a function whose result depends on `wrt` through more than its arguments, since its rule
-/// cannot give that part of the derivative.
-pub(crate) fn check_closures(program: &ClassedProgram, wrt: &[&str]) -> Result<(), Error> {
-    let has_rule = |rank: &RankProgram| {
-        let mut found = false;
-        rank.main.visit(&mut |inst| found |= matches!(inst.op, Op::Custom { .. }));
-        found
-    };
-    if wrt.is_empty() || !program.classes.par_iter().any(has_rule) {
-        return Ok(());
-    }
-    ebbtide_adjoint::check_rules(program, wrt).map_err(|error| Error::Job(error.to_string()))
-}
-
 /// Refuses a rule that is not linear for a result that several ranks hold, since each rank has only
 /// its part of the cotangent. Values with one `recipe` are equal, on whichever ranks.
 pub(super) fn check_linear<'a>(

@@ -15,7 +15,6 @@ mod standing;
 mod terms;
 
 pub(crate) use agreement::Calls;
-pub(crate) use custom::check_closures;
 pub use gist::gist;
 pub(crate) use proof::{Claim, How, Share};
 pub use recorder::attempt;
