@@ -115,9 +115,9 @@ def test_an_output_cannot_take_the_misfits_name(desk):
 
 
 def test_a_failure_spares_an_older_result(desk):
-    desk.out.write_text("last week's gradient")
-    desk.failure(desk.save(coastal() | {"dt": 1e5}), ranks=2)
-    assert desk.out.read_text() == "last week's gradient"
+    np.savez(desk.out, misfit=7.0, provenance="{}")
+    assert "overwrite" not in desk.failure(desk.save(coastal() | {"dt": 1e5}), ranks=2)
+    assert np.load(desk.out)["misfit"] == 7
 
 
 def on_a_small_disk(folder, *arguments, **options):

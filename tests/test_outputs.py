@@ -35,6 +35,9 @@ def folder(tmp_path, monkeypatch):
     np.savez("in.npz", h=np.ones(2))
     np.savez("weights.npz", w=np.ones(2))
     xr.Dataset({"h": ("n", np.ones(2))}).to_zarr("in.zarr", zarr_format=2)
+    xr.Dataset({"misfit": 1.0}).to_netcdf("other.nc")
+    xr.Dataset({"misfit": 1.0}).to_zarr("other.zarr", zarr_format=2)
+    np.savez("other.npz", misfit=1.0)
     for name in "table.nc", "saved.npz", "cluster.json":
         (tmp_path / name).write_text("precious")
     (tmp_path / "link.npz").symlink_to("in.npz")
@@ -54,6 +57,11 @@ def folder(tmp_path, monkeypatch):
         f"calibrate {JOB} --out ./in.npz --dir STORE",
         "forward saved.npz in.npz --out saved.npz --dir STORE",
         f"profile {JOB} --cluster cluster.json --trace cluster.json",
+        *(f"gradient {JOB} --out other.{x} --dir STORE" for x in ("npz", "nc", "zarr")),
+        f"calibrate {JOB} --out other.nc --dir STORE",
+        f"forward {JOB} --out table.nc --dir STORE",
+        f"profile {JOB} --trace cluster.json --dir STORE",
+        "gauges in.zarr table.csv --out other.nc",
         "gauges in.zarr table.nc --out table.nc",
         "gauges in.zarr other.csv --stations table.nc --out table.nc",
     ],
@@ -67,6 +75,18 @@ def test_no_output_replaces_an_input(folder, store, line):
     assert done.returncode == 1
     assert "would overwrite" in done.stderr
     assert contents() == before
+
+
+@pytest.mark.parametrize("out", ["a.npz", "a.nc", "a.zarr"])
+def test_an_earlier_result_is_replaced_unless_the_model_reads_it(folder, store, out):
+    job = ["gradient", *JOB.split(), "--interpret", "--dir", store, "--out", out]
+    if out != "a.zarr":
+        (folder / out).touch()
+    assert [ebbtide(*job).returncode for _ in range(2)] == [0, 0]
+    opening = "np.load" if out == "a.npz" else '__import__("xarray").load_dataset'
+    reading = f'np.asarray({opening}("{out}")["gradient_h"])'
+    (folder / "model.py").write_text(MODEL.replace('np.load("weights.npz")["w"]', reading))
+    assert "which the job reads" in ebbtide(*job).stderr
 
 
 def test_python_does_not_save_over_the_inputs(folder, store):
@@ -144,7 +164,6 @@ def test_an_earlier_output_does_not_change_what_a_model_reads(folder):
     assert [ebbtide(*job).returncode for _ in range(2)] == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python does not see it opened")
 def test_a_file_that_a_model_reads_with_netcdf4_is_not_replaced(folder):
     xr.Dataset({"w": ("n", np.ones(2))}).to_netcdf("weights.nc")
     before = (folder / "weights.nc").read_bytes()
@@ -170,6 +189,6 @@ def test_a_saved_program_replaces_only_a_program(folder):
     traced = eb.trace(lambda comm, inputs: eb.add_misfit(inputs["h"]), "in.npz")
     traced.save("program")
     traced.save("program")
-    with pytest.raises(eb.InputError, match="is not a program"):
+    with pytest.raises(eb.InputError, match="that is not a program"):
         traced.save("in.npz")
     assert [*np.load("in.npz")] == ["h"]

@@ -55,7 +55,7 @@ def test_file_formats_change_no_bit(desk, source, target):
 
 
 def test_a_link_is_written_through(desk):
-    kept = desk.save({"old": 1.0}, "kept.npz")
+    kept = desk.save({"misfit": 1.0, "provenance": "{}"}, "kept.npz")
     desk.out.symlink_to(kept)
     again(desk, desk.save(coastal()))
     assert desk.out.is_symlink()

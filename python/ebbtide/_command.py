@@ -14,8 +14,8 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.calibration.command import calibrate
 from ebbtide.errors import Error, InputError, Refused
-from ebbtide.files import Dataset, spare, write_whole
-from ebbtide.files.sparing import LOOKING
+from ebbtide.files import Dataset, write_whole
+from ebbtide.files.sparing import check_place_of_result, guarding
 from ebbtide.results import fetched
 from ebbtide.run import problem
 
@@ -71,32 +71,21 @@ def explain(error: BaseException) -> str:
     return "".join(report.format()).rstrip()
 
 
-def guard_outputs(outputs: list[str]) -> None:
-    """Refuses a model that opens, as a file of its own, what the command is about to replace."""
-
-    def watch(event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "open" and isinstance(arguments[0], str | bytes | os.PathLike):
-            path = os.fsdecode(arguments[0])
-            if os.path.isfile(path) and not LOOKING.is_set():
-                for out in existing:
-                    spare(path, out)
-
-    if existing := [os.path.abspath(out) for out in outputs if os.path.exists(out)]:
-        sys.addaudithook(watch)
-
-
 def main() -> int:
     """Standard output carries the task's answer, or why it failed."""
     tasks: dict[str, Callable[..., bytes | None]]
     tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
     tasks["gauges"] = gauges
     tasks["calibrate"] = calibrate
+    tasks["check-place"] = lambda out: check_place_of_result(Path(out))
     task, *arguments = sys.argv[1:]
-    guard_outputs(json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]")))
+    outputs = json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]"))
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
         try:
-            answer.write(tasks[task](*arguments) or b"")
+            with guarding(outputs):
+                reply = tasks[task](*arguments)
+            answer.write(reply or b"")
         except (Exception, SystemExit) as error:
             answer.write(explain(error).encode(errors="replace"))
             return 2 if isinstance(error, Refused) else 1

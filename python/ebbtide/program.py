@@ -45,10 +45,6 @@ class TracedModel(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes a program file, which serves as a model here and on the command line."""
-        if os.path.isfile(path):
-            with open(path, "rb") as file:
-                if not b"ebbtide program ".startswith(file.read(16)):
-                    raise InputError(f"cannot write {path}: it is there, and is not a program")
         self._program.save(path)
 
     def wet(self, shape: tuple[int, ...]) -> "np.typing.NDArray[np.bool_]":

@@ -67,9 +67,7 @@ class Result(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        # A result that was fetched by its id knows only the names of its inputs.
-        names = self._inputs.names or self._outcome.inputs
-        save_result(self.to_dataset(), path, self._inputs._replace(names=names))
+        save_result(self.to_dataset(), path, self._inputs.sources)
 
     def _as_output(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         notes = self._outcome.notes

@@ -101,14 +101,16 @@ def test_no_result_is_saved_over_inputs_however_they_were_read(gradient, pier, t
     assert_array_equal(Dataset(path)["depth"], MAP[1])
 
 
-def test_a_calibrated_field_is_replaced_only_by_another(cluster, gradient, tmp_path):
+def test_a_result_is_not_replaced_by_a_job_that_reads_it(cluster, gradient, tmp_path):
     path = tmp_path / "best.nc"
     options = {"wrt": "depth", "interpret": True, "progress": False, "cluster": cluster}
     eb.calibrate(squares, sea(), iterations=1, logbook=tmp_path, **options).save(path)
     inputs = sea().assign(depth=xr.load_dataset(path).depth)
-    with pytest.raises(eb.InputError, match="holds the input `depth`"):
-        gradient(squares, inputs, **options).save(path)
-    eb.calibrate(squares, inputs, iterations=1, logbook=tmp_path, **options).save(path)
+    again = eb.calibrate(squares, inputs, iterations=1, logbook=tmp_path, **options)
+    for result in gradient(squares, inputs, **options), again:
+        with pytest.raises(eb.InputError, match="which the job reads"):
+            result.save(path)
+    gradient(squares, sea(), **options).save(path)
 
 
 def test_a_fetched_result_has_the_labels_of_its_own_inputs(cluster, tmp_path):
@@ -150,7 +152,7 @@ def test_gauges_are_added_beside_a_variable_that_cannot_be_read(pier, tmp_path):
 def test_a_result_that_was_fetched_by_its_id_spares_its_inputs(cluster, tmp_path):
     np.savez(case := tmp_path / "case.npz", depth=np.arange(4.0))
     job = eb.submit(squares, case, wrt="depth", cluster=cluster)
-    with pytest.raises(eb.InputError, match="the input `depth`"):
+    with pytest.raises(eb.InputError, match="not a result"):
         eb.Job(job.id, cluster=cluster).result(False).save(case)
 
 
@@ -158,7 +160,7 @@ def test_a_result_that_was_fetched_by_its_id_spares_its_inputs(cluster, tmp_path
 def test_a_file_with_groups_is_not_replaced(gradient, tmp_path, name):
     how = {"zarr_format": 2} if "zarr" in name else {}
     (sea().to_zarr if how else sea().to_netcdf)(tmp_path / name, group="grid", **how)
-    with pytest.raises(eb.InputError, match="groups"):
+    with pytest.raises(eb.InputError, match="not a result"):
         gradient(squares, sea(), wrt="depth").save(tmp_path / name)
 
 

@@ -1,6 +1,6 @@
 //! What a job gives back.
 
-use crate::files::{Values, Variable, name_axes, npz, write_whole};
+use crate::files::{Output, Values, Variable, name_axes, npz, write_whole};
 use crate::{JobId, Result, Tensor, Tensors};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::Format;
@@ -134,8 +134,10 @@ impl Outcome {
     }
 
     /// Saves `misfit`, each output under its name, and each gradient as `gradient_NAME`. `provenance`
-    /// holds [`Self::provenance`] as JSON, with the arrays' `units` and `axes`.
+    /// holds [`Self::provenance`] as JSON, with the arrays' `units` and `axes`. It replaces only
+    /// an empty file or an earlier result.
     pub fn save_npz(&self, path: &Path, inputs: Option<&Path>) -> Result<()> {
+        Output::Result.check_place(path)?;
         write_whole(path, |file| self.write_npz(file, inputs))
     }
 

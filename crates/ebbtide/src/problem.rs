@@ -1,6 +1,6 @@
 //! A traced program with the values of its inputs.
 
-use crate::files::{npz, write_whole};
+use crate::files::{Output, npz, write_whole};
 use crate::{Error, Options, Program, Result, Tensor};
 use ebbtide_ir::{Block, Inst, Op, Type};
 use ebbtide_model::{Arrays, Comm, check_shaping};
@@ -135,6 +135,7 @@ fn check_shape(name: &str, shape: &[usize], traced: &Type) -> Result<()> {
 }
 
 pub fn save_program(program: &Program, path: &Path) -> Result<()> {
+    Output::Program.check_place(path)?;
     write_whole(path, |file| PROGRAM.write(program, file))
 }
 

@@ -2,7 +2,7 @@
 
 from ebbtide.files.dataset import Dataset, Outline, Source
 from ebbtide.files.reading import format_of
-from ebbtide.files.sparing import save_result, spare
+from ebbtide.files.sparing import save_result
 from ebbtide.files.values import decoded
 from ebbtide.files.writing import save_arrays, write_whole
 
@@ -14,6 +14,5 @@ __all__ = [
     "format_of",
     "save_arrays",
     "save_result",
-    "spare",
     "write_whole",
 ]

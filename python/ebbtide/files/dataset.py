@@ -61,8 +61,7 @@ class Outline(NamedTuple):
 
     labels: dict[str, Label]
     path: str | None
-    #: The inputs that are not coordinates, and the files that xarray says they were read from.
-    names: list[str]
+    #: The files that they are known to be from.
     sources: set[str]
 
 
@@ -172,8 +171,7 @@ class Dataset:
         return {name: self._labels[name] for name in self._labelled if name in self._labels}
 
     def outline(self) -> Outline:
-        names = [name for name in self.names if name not in self._coords]
-        return Outline(self.labels(), self.path, names, self._all_sources())
+        return Outline(self.labels(), self.path, self.sources())
 
     def labelled(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         """Values in the model's layout, with the layout, coordinates and units of an input."""
@@ -297,10 +295,11 @@ class Dataset:
     def _origins(self, array: Any) -> set[str]:
         """The files that an array may have come from. After arithmetic, only coordinates tell."""
         coords = *getattr(array, "coords", {}).values(), *self._coords.values()
-        return _sources(array) or self._all_sources() | _sources(*coords)
+        return _sources(array) or self.sources() | _sources(*coords)
 
-    def _all_sources(self) -> set[str]:
-        return _sources(self.source, *self._labelled.values())
+    def sources(self) -> set[str]:
+        """The files that the inputs are known to be from."""
+        return {self.path} if self.path else _sources(self.source, *self._labelled.values())
 
     def texts(self, name: str) -> list[Any]:
         """An input that need not hold numbers, such as the names of stations."""

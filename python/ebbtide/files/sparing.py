@@ -1,77 +1,98 @@
-"""No output takes the place of a file of inputs."""
+"""An output replaces only an empty file, or an earlier one of its kind that is not being read."""
 
 import os
+import sys
 import threading
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from itertools import product
 from pathlib import Path
 from typing import Any
+from zipfile import ZipFile
 
 from ebbtide.errors import InputError
-from ebbtide.files.dataset import Outline
-from ebbtide.files.reading import format_of, one_at_a_time, open_arrays
+from ebbtide.files.reading import format_of, one_at_a_time
 from ebbtide.files.versions import open_netcdf
 from ebbtide.files.writing import save_arrays
 
-#: Set while a file is opened only to see what replacing it would lose. Zarr reads in other threads.
-LOOKING = threading.Event()
-
-
-def spare(source: str | None, out: str | os.PathLike[str]) -> None:
-    """Refuses to write `out` in place of a file that it is made from, or inside or around it."""
-    if source is not None and _overlap(source, out):
-        raise InputError(f"cannot write {out}: it would overwrite {source}")
+#: Set while a file is opened only to see what it is. Zarr reads in other threads.
+_LOOKING = threading.Event()
 
 
 @one_at_a_time()
-def save_result(result: Any, out: str | os.PathLike[str], inputs: Outline) -> None:
-    """Arrays in memory may not say which file they came from, so a file that is in the way is also
-    judged by what it holds. Every result has a `misfit`."""
-    spare(inputs.path, out)
-    LOOKING.set()
-    try:
-        has_groups, held = _has_groups(Path(out)), _names_in(Path(out))
-    finally:
-        LOOKING.clear()
-    if has_groups:
-        raise InputError(
-            f"cannot write {out}: it would overwrite a file with groups, which no result has. "
-            "Choose another name"
-        )
-    is_source = any(_overlap(source, out) for source in inputs.sources)
-    lost = held & {*inputs.names}
-    if "misfit" in held:
-        lost = lost - result.keys() if is_source else set()
-    if lost or (is_source and "misfit" not in held):
-        what = f"the input `{min(lost)}`" if lost else "the inputs"
-        raise InputError(
-            f"cannot write {out}: it would overwrite a file that holds {what}. Choose another name"
-        )
+def save_result(result: Any, out: str | os.PathLike[str], sources: Iterable[str]) -> None:
+    for refusal in _clashes(sources, [out]):
+        raise refusal
+    check_place_of_result(Path(out))
     save_arrays(result, Path(out))
 
 
-def _overlap(source: str, out: str | os.PathLike[str]) -> bool:
-    read, written = Path(source).resolve(), Path(out).resolve()
-    return read.exists() and (read.is_relative_to(written) or written.is_relative_to(read))
+def check_place_of_result(path: Path) -> None:
+    origin = "provenance" if format_of(path) == "npz" else "program_checksum"
+    check_place(path, "a result", {"misfit", origin})
 
 
-def _has_groups(path: Path) -> bool:
-    kind = format_of(path)
-    if kind == "npz" or not path.exists():
-        return False
-    with suppress(OSError, ValueError):
-        if kind == "zarr":
-            import zarr
+@one_at_a_time()
+def check_place(path: Path, kind: str, marks: set[str]) -> None:
+    """`marks` are the arrays and attributes that every output of this `kind` has."""
+    if not path.exists() or not (any(path.iterdir()) if path.is_dir() else path.stat().st_size):
+        return
+    _LOOKING.set()
+    try:
+        is_earlier = marks <= _names_in(path)
+    finally:
+        _LOOKING.clear()
+    if not is_earlier:
+        raise InputError(
+            f"cannot write {path}: it would overwrite a file that is not {kind}. Choose another "
+            "name, or remove the file first"
+        )
 
-            return any(zarr.open_group(path, mode="r", use_consolidated=False).group_keys())
-        with open_netcdf(path) as file:
-            return bool(file.groups)
-    return False
+
+@contextmanager
+def guarding(outputs: list[str]) -> Iterator[None]:
+    """Refuses a model that opens, as a file of its own, what the command is about to replace."""
+    refusals: list[InputError] = []
+
+    def watch(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open" and isinstance(arguments[0], str | bytes | os.PathLike):
+            path = os.fsdecode(arguments[0])
+            if os.path.isfile(path) and not _LOOKING.is_set():
+                for refusal in _clashes([path], existing):
+                    refusals.append(refusal)
+                    raise refusal
+
+    if existing := [os.path.abspath(out) for out in outputs if os.path.exists(out)]:
+        sys.addaudithook(watch)
+    try:
+        yield
+    finally:
+        existing.clear()
+        if refusals:  # xarray turns it into a warning, and then blames its engines.
+            raise refusals[0]
+
+
+def _clashes(sources: Iterable[str], outputs: Iterable[Any]) -> Iterator[InputError]:
+    """A Zarr store is a folder, so either may lie inside the other."""
+    for source, out in product(sources, outputs):
+        read, written = Path(source).resolve(), Path(out).resolve()
+        if read.exists() and (read.is_relative_to(written) or written.is_relative_to(read)):
+            yield InputError(
+                f"cannot write {out}: it would overwrite {source}, which the job reads"
+            )
 
 
 def _names_in(path: Path) -> set[str]:
-    with suppress(InputError):
-        arrays: Any = open_arrays(path)[0]
-        if hasattr(arrays, "keys"):
-            with arrays:
-                return {*arrays.keys()}
+    kind = format_of(path)
+    with suppress(Exception):  # What cannot be read is no output.
+        if kind == "npz":
+            with ZipFile(path) as archive:
+                return {name.removesuffix(".npy") for name in archive.namelist()}
+        if kind == "zarr":
+            import zarr
+
+            group = zarr.open_group(path, mode="r", use_consolidated=False)
+            return {*group.array_keys(), *group.attrs}
+        with open_netcdf(path) as file:
+            return {*file.variables, *file.ncattrs()}
     return set()

@@ -10,6 +10,7 @@ import pandas as pd
 from ebbtide.errors import InputError
 from ebbtide.files import format_of, save_arrays
 from ebbtide.files.reading import ORDER
+from ebbtide.files.sparing import check_place
 from ebbtide.gauges.attach import SIGMAS, with_gauges
 from ebbtide.gauges.table import SIGMA
 
@@ -18,6 +19,7 @@ def run(inputs: str, tables: list[str], out: str, columns: list[str], **options:
     """Gives a line for each gauge, by which a wrong unit, zone or position can be seen."""
     if (format_of(Path(inputs)) == "npz") != (format_of(Path(out)) == "npz"):
         raise InputError(f"an .npz names no axes, so {out} must be one only if {inputs} is")
+    check_place(Path(out), "inputs with gauges", {"gauge_number", "reading_gauge"})
     renames = dict(name.rsplit("=", 1) for name in columns if "=" in name)
     if renames and len(renames) < len(columns):
         raise InputError(

@@ -2,7 +2,7 @@
 
 use super::{PASSES, Part, Profile, Worker};
 use crate::Result;
-use crate::files::write_whole;
+use crate::files::{Output, write_whole};
 use ebbtide_runtime::{Activity, Place, Slice};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -22,6 +22,7 @@ struct Track {
 impl Profile {
     /// Writes a timeline of the stages, and of each worker's threads and checkpoints.
     pub fn save_trace(&self, path: &Path) -> Result<()> {
+        Output::Timeline.check_place(path)?;
         let job = Track { pid: 1, tid: 1, origin_s: 0.0 };
         let mut events = vec![
             job.named("process_name", &format!("job {}", self.outcome.job)),

@@ -1,7 +1,7 @@
 //! What a command leaves behind: its file, and its answer on standard output.
 
 use crate::python;
-use ebbtide::files::{Reservation, is_zarr_store, npz};
+use ebbtide::files::{Output, Reservation, is_vacant, is_zarr_store};
 use ebbtide::{Error, Outcome, Result, printable};
 use serde_json::Value;
 use std::fmt::Display;
@@ -36,20 +36,6 @@ fn last_written(path: &Path) -> Option<SystemTime> {
     parts.map(|part| last_written(&part.path())).fold(own, Option::max)
 }
 
-/// An archive in the way is judged by what it holds. Every result has a `misfit`.
-fn spare_inputs(path: &Path, outcome: &Outcome) -> Result<()> {
-    let held = npz::names(path).unwrap_or_default();
-    match held.iter().find(|name| outcome.origin.inputs.contains_key(name.as_str())) {
-        Some(input) if !held.iter().any(|name| name == "misfit") => Err(Error::Input(format!(
-            "cannot write {}: it would overwrite a file that holds the input `{input}`. The result \
-             is saved: `ebbtide result {}` fetches it under another name",
-            path.display(),
-            outcome.job
-        ))),
-        _ => Ok(()),
-    }
-}
-
 /// A result's file, known to be writable before the job runs.
 pub struct Destination<'a> {
     path: &'a Path,
@@ -71,6 +57,11 @@ impl<'a> Destination<'a> {
         if inputs.is_none() && !has_suffix(path, "npz") {
             return refuse("--inputs is needed for its coordinates");
         }
+        if has_suffix(path, "npz") {
+            Output::Result.check_place(path)?;
+        } else if !is_vacant(path) {
+            python::run("check-place", &[path.as_ref()], &[])?;
+        }
         let inputs_written = inputs.and_then(last_written);
         Ok(Self { path, inputs, inputs_written, reservation: Reservation::new(path)? })
     }
@@ -85,10 +76,7 @@ impl<'a> Destination<'a> {
         // An `.npz` of inputs has no coordinates to pass on, so no Python is needed.
         let is_plain = |inputs| has_suffix(inputs, "npz") && has_suffix(self.path, "npz");
         match self.inputs.filter(|&inputs| !is_plain(inputs)) {
-            None => {
-                spare_inputs(self.path, outcome)?;
-                outcome.save_npz(self.path, self.inputs)
-            }
+            None => outcome.save_npz(self.path, self.inputs),
             // Another case may have the same values, and differ only in its coordinates.
             Some(inputs) if last_written(inputs) != self.inputs_written => {
                 Err(Error::Input(format!(

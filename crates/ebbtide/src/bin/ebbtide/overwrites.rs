@@ -2,8 +2,6 @@
 
 use crate::arguments::{Asking, Command, JobArgs, Model};
 use ebbtide::{Error, Result};
-use std::fs::File;
-use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -29,20 +27,6 @@ pub fn check(command: &Command) -> Result<Vec<PathBuf>> {
         }
     }
     Ok(outputs.into_iter().cloned().collect())
-}
-
-/// A program may have any name, even that of a module which the model imports.
-pub fn require_program(out: &Path) -> Result<()> {
-    const START: &[u8] = b"ebbtide program ";
-    let begins_well = || {
-        let mut start = Vec::new();
-        let read = File::open(out)?.take(START.len() as u64).read_to_end(&mut start);
-        read.map(|_| START.starts_with(&start))
-    };
-    if !out.exists() || (out.is_file() && begins_well().map_err(Error::io("read", out))?) {
-        return Ok(());
-    }
-    Err(Error::Input(format!("--out would overwrite {}, which is not a program", out.display())))
 }
 
 fn of_job(job: &JobArgs) -> Vec<PathBuf> {

@@ -3,7 +3,7 @@
 use crate::arguments::{JobArgs, Profiling};
 use crate::output::{Destination, print};
 use crate::{clusters, run};
-use ebbtide::files::Reservation;
+use ebbtide::files::{Output, Reservation};
 use ebbtide::profile::Part;
 use ebbtide::{Client, Error, Result};
 use std::time::Instant;
@@ -20,6 +20,7 @@ pub fn run(Profiling { job, forward, trace, out }: &Profiling) -> Result<()> {
             let why = format!("cannot write {}: a trace is a .json file", trace.display());
             return Err(Error::Input(why));
         }
+        Output::Timeline.check_place(trace)?;
         Reservation::new(trace)?;
     }
     let (client, connecting_s) = timed(|| clusters::connect(asking))?;

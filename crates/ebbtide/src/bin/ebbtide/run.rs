@@ -2,8 +2,8 @@
 
 use crate::arguments::{JobArgs, Model};
 use crate::output::{Destination, has_suffix, print, print_outcome};
-use crate::{clusters, overwrites, python};
-use ebbtide::files::Reservation;
+use crate::{clusters, python};
+use ebbtide::files::{Output, Reservation};
 use ebbtide::{Client, Error, Options, Outcome, Problem, Result, Watch};
 use serde_json::json;
 use std::num::NonZeroUsize;
@@ -99,7 +99,7 @@ pub fn check(job: &JobArgs) -> Result<()> {
 }
 
 pub fn trace(model: &Model, out: &Path) -> Result<()> {
-    overwrites::require_program(out)?;
+    Output::Program.check_place(out)?;
     Reservation::new(out)?;
     ebbtide::save_program(&load(model, &[])?.program, out)
 }
