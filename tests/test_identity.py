@@ -204,14 +204,20 @@ def test_nobody_follows_the_address_in_a_copy_while_its_controller_starts(node, 
     ask("result", job, out="again.npz", cluster="real")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_releases_copy_is_not_taken_for_its_original(node):
     node("real", free_address())
     await_up("real", 1)
     job = save(0, "real")
     shutil.copytree("real", "copy", ignore=shutil.ignore_patterns("node.tenure.*"))
-    ebbtide("remove", job, cluster="copy")
+    assert "may be a copy" in ebbtide("remove", job, cluster="copy").stderr
     ask("result", job, out="again.npz", cluster="real")
+
+
+def test_a_copy_of_ups_folder_is_not_taken_for_its_original(cluster, node):
+    job = save(0, cluster)
+    shutil.copytree(cluster, "copy", ignore=shutil.ignore_patterns("scratch", "store"))
+    assert "may be a copy" in ebbtide("remove", job, cluster="copy").stderr
+    ask("result", job, out="again.npz", cluster="copy/cluster.json")
 
 
 def test_a_cluster_that_is_wiped_whole_is_founded_again(node):

@@ -26,4 +26,15 @@ The first form gave up waiting after 10 s, which a longer pause would have passe
 
 **Cost.** A shared file system must give a file the same inode on every machine. A command with `--dir` waits a minute before it says that an earlier version's node holds the folder.
 
-**What is left.** With `--cluster`, a copy that 282d52d left has no numbered file, and so passes for a folder that only holds a cluster's file. A snapshot that keeps inode numbers would pass too, which was not tried.
+**What is left.** A snapshot that keeps inode numbers would pass for its original, which was not tried.
+
+## A release's copy had no numbered file
+
+**Seen.** With `--cluster`, a copy that 282d52d left passed for a folder that only holds a cluster's file. So did a copy of the folder of `up`.
+
+**Fix.** The rule was turned round (`check_addresses`). A folder with a node's data is followed only if it shows that the addresses are its own: by a valid
+numbered file, or under `up` by the lock of a running controller. It used to be followed unless it showed that they were not.
+
+**Test.** `test_a_releases_copy_is_not_taken_for_its_original` and `test_a_copy_of_ups_folder_is_not_taken_for_its_original`.
+
+**Cost.** Whoever keeps the nodes' file inside a node's folder must name the file. The refusal comes after the client's 10 s of patience, since a node may be starting there.

@@ -162,12 +162,7 @@ impl Link {
             Err(error) if self.embedded.is_some() => return Err(Error::unavailable(error)),
             credentials => credentials?,
         };
-        if Folder::is_misdirecting_copy(&self.file, &credentials) {
-            return Err(Error::Unavailable(format!(
-                "{} is a copy, in which no node has started: reach it with --dir",
-                self.file.display()
-            )));
-        }
+        Folder::check_addresses(&self.file, &credentials)?;
         let tls = self.tls(&credentials)?;
         let (addresses, turn) = (&credentials.addresses, only.unwrap_or(self.turn.load(Relaxed)));
         let dials = (0..only.map_or(addresses.len(), |_| 1)).map(|later| {

@@ -118,10 +118,6 @@ fn wait_while(patience: Duration, stopping: impl Fn() -> bool) {
     }
 }
 
-pub(super) fn node_folder(root: &Path, index: usize) -> PathBuf {
-    root.join(format!("node{index}"))
-}
-
 struct Place {
     folder: Folder,
     address: String,
@@ -131,8 +127,9 @@ struct Place {
 
 impl Place {
     fn new(root: &Folder, index: usize) -> Result<Self> {
-        root.check_maker(&node_folder(Path::new(""), index).to_string_lossy())?;
-        let folder = Folder::for_node(&node_folder(root.path(), index), false)?;
+        let path = root.of_node(index);
+        root.check_maker(&path.file_name().unwrap_or_default().to_string_lossy())?;
+        let folder = Folder::for_node(&path, false)?;
         // A killed process keeps its locks for a moment.
         wait_while(STOP_PATIENCE, || folder.holder_id().is_some_and(is_killed));
         // Beside the node's folder, so that the node keeps its address if it loses its disk.

@@ -58,7 +58,7 @@ impl Storage<'_> {
         let (enrolment, has) = (self.enrolment()?, |name| self.0.path().join(name).exists());
         let is_enrolled = enrolment.map_or(has(ENROLMENT) && !has(FILE_NAME), |e| e != UNENROLLED);
         let has_controllers = Credentials::read(self.0.path()).is_ok_and(|c| c.addresses.len() > 1);
-        if is_enrolled || has_controllers || super::local::node_folder(self.0.path(), 0).exists() {
+        if is_enrolled || has_controllers || self.0.of_node(0).exists() {
             let reason = format!("{} belongs to a cluster; reach that with --cluster", self.0);
             return Err(Error::Rejected(reason));
         }

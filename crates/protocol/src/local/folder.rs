@@ -67,7 +67,7 @@ impl Folder {
     }
 
     /// Any one sign will do, since the others may be lost or damaged.
-    fn has_had_a_node(&self) -> bool {
+    pub(super) fn has_had_a_node(&self) -> bool {
         let is_sealed = |name| fs::read(self.0.join(name)).is_ok_and(|all| verified(&all).is_ok());
         self.raft_log().exists() || [ENROLMENT, "store/format"].into_iter().any(is_sealed)
     }
@@ -105,6 +105,11 @@ impl Folder {
 
     pub fn part(&self, name: &str) -> Result<PathBuf> {
         Ok(Self::create(&self.0.join(name))?.0)
+    }
+
+    /// Where `up` keeps one of its nodes.
+    pub fn of_node(&self, index: usize) -> PathBuf {
+        self.0.join(format!("node{index}"))
     }
 
     pub fn raft_log(&self) -> PathBuf {

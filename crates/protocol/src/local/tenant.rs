@@ -1,8 +1,8 @@
 //! The numbered files, of which the last says which node controls a shared folder.
 
 use super::Folder;
-use crate::credentials::Credentials;
-use crate::{At, Result};
+use crate::credentials::{Credentials, FILE_NAME};
+use crate::{At, Error, Result};
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -29,10 +29,22 @@ impl Tenant {
 }
 
 impl Folder {
-    /// For a client, which may have been given a cluster's file or any cluster's folder.
-    pub fn is_misdirecting_copy(path: &Path, credentials: &Credentials) -> bool {
+    /// Refuses a folder with nodes' data, unless its addresses are shown to be those nodes' own. A
+    /// copy names the nodes of its original. `path` may also be a cluster's file.
+    pub fn check_addresses(path: &Path, credentials: &Credentials) -> Result<()> {
         let folder = Self(path.into());
-        folder.tenures().is_ok_and(|all| !all.is_empty()) && folder.may_misdirect(credentials)
+        let mut of_up = (0..credentials.addresses.len()).map(|index| Self(folder.of_node(index)));
+        let why = if folder.has_had_a_node() && folder.may_misdirect(credentials) {
+            "no node of this version has left its address in it: reach it with --dir"
+        } else if of_up.clone().any(|it| it.has_had_a_node()) && !of_up.any(|it| it.is_taken()) {
+            "none of its controllers runs: start them with `ebbtide up`"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Unavailable(format!(
+            "{folder} may be a copy, since {why}. To reach the nodes that its {FILE_NAME} names, \
+             give that file"
+        )))
     }
 
     pub fn tenure(&self, number: u64) -> PathBuf {
