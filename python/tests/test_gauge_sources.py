@@ -239,7 +239,7 @@ def test_a_title_may_tell_its_quantity_in_short_or_by_its_unit(read, table, stat
 )
 @pytest.mark.parametrize("heading", ["", "time,level\n"])
 def test_a_title_may_say_that_levels_count_downwards(read, title, heading):
-    with pytest.raises(eb.InputError, match="apply that to its values"):
+    with pytest.raises(eb.InputError, match="give `positive`"):
         read(f"# {title}\n{heading}{TABLES[1][0]}")
 
 
@@ -253,7 +253,6 @@ def test_a_title_may_say_that_levels_count_downwards(read, title, heading):
             "Wind Point",
             "Coverage 98 (%)",
         ),
-        *("Values below datum are negative", "Sensor depth (m below surface): 2"),
         "Water level\n# Battery (V)",
     ],
 )
@@ -312,8 +311,8 @@ DAYS = "date,time,level\n2024-01-01,{},0.1\n2024-01-02,{},0.2\n"
         ("time (UTC),level\n2024-01-01 06:00-07:00,0.1\n", "a span of time"),
         ("time (CET),level\n2024-01-01 06:00-07:00,0.1\n", "a span of time"),
         ("# Pier\n" + PARTS.format("The Battery"), "between its rows"),
-        ("# Water level below casing (m)\n" + PARTS.format(""), "apply that"),
-        ("# Water level below lock datum (m)\n" + PARTS.format(""), "apply that"),
+        ("# Water level below casing (m)\n" + PARTS.format(""), "give `positive`"),
+        ("# Water level below lock datum (m)\n" + PARTS.format(""), "give `positive`"),
         ("time,salinity %\n2024-01-01 01:00,3.4\n", "psu"),
     ],
 )
@@ -330,8 +329,6 @@ def test_what_changes_the_meaning_of_some_cells_is_not_passed_over(read, text, c
         f"time,level,time2,battery %\n{TWICE}",
         "# Pier\n" + PARTS.format("battery changed"),
         "# Pier\n" + PARTS.format("Maintenance"),
-        "# Water level below weir (m)\n" + PARTS.format(""),
-        "# Water levels below are in m\n" + PARTS.format(""),
         f"time,level,Julian date,salinity\n{TWICE}",
         "time (UTC-5),level\n2024-01-01 00:00-05:00,0.1\n2024-01-01 01:00-05:00,0.2\n",
         "# January\n" + PARTS.format("February"),
@@ -377,12 +374,15 @@ def test_frames_that_were_joined_keep_their_stations_apart():
         *("Water level below RH2000", "water level below dvr90", "Level below Belgian TAW"),
         *("Water level below N2000", "WATER LEVEL BELOW DHHN92", "Water level below LN 1902"),
         *("Water level below SKN", "Water level below gauge zero", "Level below Normalnull"),
-        pytest.param("Water level below Amsterdams Peil", marks=pytest.mark.xfail(strict=True)),
+        *("Water level below Amsterdams Peil", "Groundwater level below ground (m)"),
+        *("Water level (m bgl)", "Depth to water", "Datum: m beneath the quay", "Air gap"),
     ],
 )
 def test_levels_that_count_downwards_need_no_unit_to_show_it(read, title):
-    with pytest.raises(eb.InputError, match="apply that to its values"):
-        read(f"# {title}\n{PARTS.format('')}")
+    table = f"# {title}\n{PARTS.format('')}"
+    with pytest.raises(eb.InputError, match="give `positive`"):
+        read(table)
+    assert read(table, positive="down")["eta"].tolist() == [-0.1, -0.2]
 
 
 @pytest.mark.parametrize(
@@ -394,12 +394,12 @@ def test_levels_that_count_downwards_need_no_unit_to_show_it(read, title):
         *("Negative values: levels below chart datum", "Stage below Smith Creek, m"),
         *("Water level below Austin, TX", "Stage below Austin TX", "WATER LEVEL BELOW YORK"),
         *("Water level below A38 bridge", "Stage below RM 45", "Stage below Ogre Dam, Latvia (m)"),
-        "Water level below WWTP",
-        pytest.param("Stage below I95", marks=pytest.mark.xfail(strict=True, raises=eb.InputError)),
+        *("Water level below WWTP", "Stage below I95", "Water levels below are in m"),
+        *("Values below datum are negative", "Sensor depth (m below surface): 2"),
     ],
 )
 def test_below_may_tell_where_a_gauge_or_its_rows_are(read, title):
-    assert read(f"# {title}\n{PARTS.format('')}")["eta"].tolist() == [0.1, 0.2]
+    assert read(f"# {title}\n{PARTS.format('')}", positive="up")["eta"].tolist() == [0.1, 0.2]
 
 
 @pytest.mark.parametrize("form", ["dd.mm", "DD MM", "d.mmss", "dd°mm"])

@@ -67,7 +67,7 @@ def test_a_stated_zone_is_obeyed(read, content, options, first):
     [
         ("Water levels in centimetres\n" + PLAIN, {}, [0.01, 0.02]),
         ("Units,ft above MLLW\n" + PLAIN, {}, [0.3048, 0.6096]),
-        ("# The sensor is 30 cm below the level of the quay\n" + PLAIN, {}, [1, 2]),
+        ("# The sensor is 30 cm below the level of the quay\n" + PLAIN, {"positive": "up"}, [1, 2]),
         ("# Dates are yyyy-mm-dd hh:mm, as in the data\n" + PLAIN, {}, [1, 2]),
         ("Water levels in Ft. Myers, at km 3\n" + PLAIN, {}, [1, 2]),
         ("# NULL VALUE -5\n" + PLAIN.replace(",2", ",-5"), {}, [1]),

@@ -9,6 +9,7 @@ import pandas as pd
 
 from ebbtide.errors import InputError
 from ebbtide.gauges.digits import decimal_mark, numbers
+from ebbtide.gauges.doubts import doubts_of_the_vertical
 from ebbtide.gauges.formats import by_headings, named_format
 from ebbtide.gauges.headings import COMPANIONS, TIME_ROLES, Heading, listed, renamed, slug
 from ebbtide.gauges.layout import Block, any_layout, block
@@ -41,7 +42,8 @@ def columns_of(
     names, separator = options.get("columns") or {}, None
     if isinstance(table, pd.DataFrame):
         _check_title(table, options)
-        blocks = [block(_with_its_index(table).rename_axis("row"), Statements())]
+        stated = Statements(doubts=doubts_of_the_vertical(str(table.columns.name or "")))
+        blocks = [block(_with_its_index(table).rename_axis("row"), stated)]
     else:
         sheet = _read_sheet(Path(table))
         blocks, separator = named_format(sheet) or [any_layout(sheet, names)], sheet.separator

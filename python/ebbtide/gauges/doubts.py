@@ -7,7 +7,6 @@ from typing import NamedTuple, NoReturn
 from ebbtide.errors import InputError
 from ebbtide.gauges.words import (
     ANY_LENGTH,
-    DATUM,
     DOUBTFUL,
     FILLER,
     LENGTHS,
@@ -29,6 +28,15 @@ KINDS = {
     "zone": ("times", "give `zone`, as an offset such as '+01:00' or a place"),
     "units": ("unit", "it is no unit of length alone, so give `units` as m, cm, mm or ft"),
     "datum": ("datum", "give `datum`, the level that is the model's zero, which may be 0"),
+    "positive": (
+        "levels",
+        "give `positive` as 'up' if the numbers rise with the water, or as 'down' if they fall",
+    ),
+    "depths": (
+        "readings",
+        "a model compares all readings with one layer, and the coastal model with the surface. "
+        "Keep only those of that layer, and give `depths` as 'ignore'",
+    ),
     "mean_over": ("times", "give `mean_over`, or 0 if each reading is at an instant"),
     "stamp": ("times", "write when each mean begins and take that out, or give `mean_over` as 0"),
     "missing": (
@@ -57,35 +65,13 @@ MEAN = r"means?|averages?|averaged|avg|\w*mittel(wert\w*)?|gemiddeld\w*|moyennes
 EXTREME = r"max|min|maxim(um|a)|minim(um|a)|highest|lowest|peaks?"
 PERIOD = r"hourly|daily|weekly|monthly|annual|yearly|minutes?|mins?|hours?|h|days?|months?"
 ELSEWHEN = r"end|ends|ending|preceding|previous|centred|centered|centre|center|middle|midpoint"
-DOWN = (
-    r"positive (is )?down\w*|down\w* (is )?positive|measured down\w*|sign (is )?(reversed|inverted)"
+#: Whatever else a text says, with one of these its levels may fall as the water rises.
+FALLING = (
+    r"below|beneath|under ?ground|m?b(gl|gs|ls|mp|sl|toc)|depths?|dtw|(draw)?down|downwards?"
+    r"|dist|distances?|air ?gaps?|ullage|freeboard|inverted|reversed"
 )
-#: In a heading, these make its numbers fall as the water rises.
-FALLING = r"down|downwards?|below|distance|dist|air ?gap|ullage|freeboard|dtw|depth to|inverted"
-READINGS = r"((water|sea|tide) )?(levels?|heights?|values|readings|data|units?|stage|tides?)"
-#: After `below`, these tell where the gauge stands on a river, or point to the rows.
-NO_ZEROS = r"(the )?(\w+ )?(weir|dam|lock|sluice|barrage|falls|confluence)\b"
-NO_ZEROS += r"( and dam)?( (no\.? ?|#)?\d+\w?)?"
-#: What a level may be measured down from.
-ZEROS = r"datum|casing|surface|ground( level)?|benchmark|(measuring|reference) point|top of \w+"
-ZEROS += r"|crest|sill|deck|mean sea level|msl|mllw|nap|n[ag]vd ?\d*|odn?|cd|tgz|pnp|nhn"
-ZEROS += rf"|(?i:{DATUM})|(zero|reference( level| plane)?|bench mark|(low|high) water|\w+null)\b"
-NO_ZEROS += rf"(, (?!{ZEROS}|top)\w+)?(?=,? ?([(\[]|in ))|are |is "
-LEVEL_BELOW = rf"(?!.*(negative|minus))(.*[,:-] )?{READINGS},? below (the )?"
-UNIT_AT_THE_END = rf"\W*((in )?{ANY_LENGTH}\W*)?"
-#: Unlike a town's name, that of a datum is mostly an abbreviation, and often has a year. A
-#: waste water treatment plant is a site.
-DOWN_FROM_AN_ABBREVIATION = (
-    rf"(?i:{LEVEL_BELOW})([A-Z]+\d\d+|[A-Z]+[ -](19|20)\d\d|(?<=[a-z] )(?!WWTP)[A-Z]{{2,5}})"
-    rf"(?i:{UNIT_AT_THE_END})"
-)
-#: A title such as `Water level (m below datum)`. With a number, it would be about the site.
-DOWN_FROM_A_DATUM = (
-    rf"((\D*[,:-] |all )?{READINGS}( \w+ed| are| at \D+?)*\W*)?"
-    rf"(in )?\W*{ANY_LENGTH}\W+below\b[^:=]*"
-    rf"|(\D*[,:-] )?{READINGS},? below (?!{NO_ZEROS})[^:=]*(\bin |[(\[]){ANY_LENGTH}\W*"
-    rf"|{LEVEL_BELOW}(\w+ )?({ZEROS}){UNIT_AT_THE_END}"
-)
+#: With one of these, readings other than levels may be from under the surface.
+DEEP = r"depths?|deep|bottom|below|beneath|layers?"
 SERIAL = r"(?i)\b((LGR|SEN) )?S/N:? *\d+|\bLBL: *[^,)]*"
 
 
@@ -164,8 +150,8 @@ def read_unit(label: str, *, is_name: bool = False) -> tuple[list[str], bool]:
         others = " ".join(word for word in all_words if word not in units)
         return units, not says(like, others) and others.split()[-1:] != ["m"]
     # Whatever follows such a word names a datum.
-    text = re.sub(r"\b(above|over|uber|u|rel|relative|ref|wrt|re)\b[^\d,;]*", " ", text)
-    known = rf"{MEAN}|{EXTREME}|{PERIOD}|decimal|positive|up|upwards?"
+    text = re.sub(r"\b(above|below|over|uber|u|rel|relative|ref|wrt|re)\b[^\d,;]*", " ", text)
+    known = rf"{MEAN}|{EXTREME}|{PERIOD}|{FALLING}|decimal|positive|up|upwards?"
     known += r"|us|survey|international|a?m?sl|s|l"
     rest = [word for word in words(text) if word not in FILLER and word not in units]
     return units, all(re.fullmatch(known, word) for word in rest)
@@ -193,20 +179,15 @@ def doubts_of_means(text: str, *, is_label: bool = False) -> list[Doubt]:
     return [Doubt(text, "mean_over", is_weak=not is_longer)] * are_means
 
 
+def doubts_of_the_vertical(text: str) -> list[Doubt]:
+    kinds = {"positive": FALLING, "depths": DEEP}
+    return [Doubt(text, kind) for kind, pattern in kinds.items() if says(pattern, text)]
+
+
 def doubts_of_note(line: str) -> list[Doubt]:
     """Of anything but its zone and its unit."""
-    values = r"(levels?|values|readings|heights?|data) (are|is|give)"
-    falling = rf"{values} (\w+ ){{0,3}}(distances?|air gaps?|below)|depths? to (the )?water"
-    by = r"(multipl[iy]\w*|divid\w+|scaled) (\w+ ){0,3}by \d+"
-    if says(rf"{falling}|{by}", line) or (says(DOWN, line) and not says(r"depths?|velocity", line)):
+    if says(r"(multipl[iy]\w*|divid\w+|scaled) (\w+ ){0,3}by \d+", line):
         cannot_obey(line)
-    if re.fullmatch(DOWN_FROM_A_DATUM, spaced(line)):
-        cannot_obey(line)
-    if re.fullmatch(DOWN_FROM_AN_ABBREVIATION, line):
-        raise InputError(
-            f"it says `{line}`. If its levels count downwards from that, apply that to its values. "
-            "In any case, take the words out"
-        )
     if says(r"lon|longitudes?", line) and says(
         r"positive (to the |is )?west\w*|west\w* (is |are )?positive|(is|are|in) degrees west"
         r"|east\w* (is |are )?negative",
@@ -214,7 +195,7 @@ def doubts_of_note(line: str) -> list[Doubt]:
     ):
         cannot_obey(line)
 
-    found = doubts_of_means(line)
+    found = doubts_of_the_vertical(line) + doubts_of_means(line)
     timeless = without_names(re.sub(MOMENT, " ", line))
     zero = r"datum|zero|offset|corrections?|bias|add|added|subtract\w*|\w*nullpunkt|raised|lowered"
     is_of_times = says(rf"{TIME}|utc|gmt|zone|hours?|minutes?", line)

@@ -27,6 +27,8 @@ class Tidied(NamedTuple):
     datum: str
     #: What its `y` and `x` count: a length, `cells`, or nothing stated.
     map_unit: str
+    #: Whether it has a word by which its levels may count downwards.
+    may_fall: bool
 
 
 class Stations(NamedTuple):
@@ -50,6 +52,11 @@ def joined(tables: list[Tidied], stations: Stations | None, options: TableOption
         raise InputError("no table of gauges was given")
     if len({table.rows["time"].dtype.kind for table in tables}) > 1:
         raise InputError("some tables have dates, and others only the time since the start")
+    if options.get("positive") == "down" and len({t.may_fall for t in tables if t.units}) > 1:
+        raise InputError(
+            "only some tables say that their levels may count downwards, so one `positive` cannot "
+            "serve: read each kind with `eb.read_gauges`, and give a list of the results"
+        )
     rows = pd.concat([t.rows.assign(_table=i) for i, t in enumerate(tables)], ignore_index=True)
     rows["station"] = rows["station"].groupby(key(rows["station"])).transform("first")
     if "mean_over" in rows:

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, TypeAlias, TypedDict, Unpack
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypedDict, Unpack
 
 from ebbtide.errors import InputError
 
@@ -30,6 +30,10 @@ class TableOptions(TypedDict, total=False):
     #: The unit of the levels, and the level that is the model's zero, in that unit, or "mean".
     units: str | None
     datum: float | str | None
+    #: Whether the levels rise with the water, or count down to it. `datum` counts the same way.
+    positive: Literal["up", "down"] | None
+    #: That the readings belong to the layer that the model compares, whatever their depths.
+    depths: Literal["ignore"] | None
     #: The zone of the times that state none. The default is UTC.
     zone: str | None
     #: How long each reading is a mean over, from its time on. Dates alone are daily means.
@@ -58,12 +62,17 @@ def read_gauges(
     for name in options.keys() - TableOptions.__annotations__.keys():
         known = ", ".join(TableOptions.__annotations__)
         raise TypeError(f"there is no option named `{name}`, only {known}")
+    for name, choices in {"positive": ("up", "down"), "depths": ("ignore",)}.items():
+        if (given := options.get(name)) not in (None, *choices):
+            raise InputError(
+                f"`{name}` is `{given}`, but must be {' or '.join(map(repr, choices))}"
+            )
     tables: Any = [table] if is_table(table) else table
     stations = read_stations(options)
     parts = [part for each in tables for part in tidied(each, stations, options)]
     readings = joined(parts, stations, options)
     others = [x for x in readings if x not in (*KEYS, "salt") and not str(x).endswith(SIGMA)]
-    for option in ("units", "datum") if others and "eta" not in readings else ():
+    for option in ("units", "datum", "positive") if others and "eta" not in readings else ():
         if options.get(option) is not None:
             raise InputError(
                 f"`{option}` is about levels, and no column is known to hold them: name one `eta`, "

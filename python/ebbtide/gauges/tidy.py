@@ -10,7 +10,7 @@ import pandas as pd
 
 from ebbtide.errors import InputError
 from ebbtide.gauges.columns import INSTRUMENTS, Column, Columns, columns_of
-from ebbtide.gauges.doubts import Doubt
+from ebbtide.gauges.doubts import Doubt, doubts_of_the_vertical
 from ebbtide.gauges.flags import passes
 from ebbtide.gauges.gaps import (
     WIDEST_RANGE,
@@ -25,7 +25,7 @@ from ebbtide.gauges.records import Stations, Tidied, distinct_positions, one_eac
 from ebbtide.gauges.sheet import NUMBER, refuse
 from ebbtide.gauges.stamps import times_of
 from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions
-from ebbtide.gauges.unread import distinct
+from ebbtide.gauges.unread import distinct, may_be_depths
 from ebbtide.gauges.values import (
     check_metres,
     check_salinity,
@@ -93,6 +93,7 @@ def _tidied(
         check_are_levels(columns.stated.lines, file_name, remedy)
     columns.check_unread([series.heading for series in all_series])
     columns.stated.doubts += stations.doubts if stations else []
+    columns.stated.doubts += _doubts_of_labels(all_series, columns)
     decimal, missing = options.get("decimal"), options.get("missing")
 
     parts: dict[Any, pd.DataFrame] = {}
@@ -117,6 +118,7 @@ def _tidied(
             units |= set(pd.Series(factor).dropna().unique())
             values = in_metres(values, factor, options.get("datum"))
             check_apart(series.cells, values, part["station"], WIDEST_RANGE)
+            values = 0 - values if options.get("positive") == "down" else values
         elif series.quantity == "salt":
             check_salinity(series.heading)
             check_apart(series.cells, values, part["station"], WIDEST_SALINITY)
@@ -142,21 +144,43 @@ def _tidied(
     if not options.get("station"):
         columns.check_stations(first["station"], read + [h for h, _ in columns.known.values()])
     times, is_local = times_of(columns, is_read, first["station"], options)
-    _check_doubts(columns, stations, options)
+    _check_doubts(columns, quantities, stations, options)
     rows = pd.concat([part[is_read].join(times) for part in parts.values()])
     rows = rows.dropna(subset=quantities, how="all")
     is_named = bool(name or "station" in columns or all_series[0].station)
     is_named |= stations is not None and file_name in stations.rows.index
     datum = columns.datum(is_read, first["station"], options.get("datum"))
-    return Tidied(rows, is_named, frozenset(units), has_unit, is_local, datum, columns.map_unit())
+    may_fall = bool(columns.stated.doubts_of("positive"))
+    return Tidied(
+        rows, is_named, frozenset(units), has_unit, is_local, datum, columns.map_unit(), may_fall
+    )
 
 
-def _check_doubts(columns: Columns, stations: Stations | None, options: TableOptions) -> None:
+def _doubts_of_labels(all_series: list[Series], columns: Columns) -> list[Doubt]:
+    """A heading speaks only of its own column, and a station's name of none."""
+    found = []
+    for series in all_series:
+        text = series.heading.unit if series.station else series.heading.text
+        kind = "positive" if series.quantity == "eta" else "depths"
+        is_named = series.quantity in ("eta", "salt")
+        found += [x for x in doubts_of_the_vertical(text) if is_named and x.kind == kind]
+    for heading, cells in (columns.known[role] for role in ("units", "datum") if role in columns):
+        found += [
+            x for text in [heading.text, *distinct(cells)] for x in doubts_of_the_vertical(text)
+        ]
+    return found
+
+
+def _check_doubts(
+    columns: Columns, quantities: list[str], stations: Stations | None, options: TableOptions
+) -> None:
     """Those of its zone, its means and its unit are settled where these are read."""
     has_flags = any(heading.role == "flag" for heading, _ in columns.companions)
     is_settled = {
         "datum": options.get("datum") is not None
         or columns.known.keys() & {"eta", "salt"} == {"salt"},
+        "positive": options.get("positive") is not None or "eta" not in quantities,
+        "depths": options.get("depths") is not None or quantities == ["eta"],
         "missing": options.get("missing") is not None or has_flags,
         "position": options.get("position") is not None or stations is not None,
     }
@@ -266,6 +290,8 @@ def _unapplied(stations: Columns) -> list[Doubt]:
         is_height = any(NUMBER.match(cell) and cell.strip("-+0.,") for cell in some)
         if is_height and says("datum|offset|zero", heading.name) and heading.role != "zone":
             found.append(Doubt(text, "datum"))
+        elif may_be_depths(heading, some):
+            found.append(Doubt(text, "depths"))
         elif heading.role in ("zone", "units") and {*some} - {"UTC", "GMT", "0", "m"}:
             found.append(Doubt(text, heading.role, is_weak=True))
     return found

@@ -6,7 +6,7 @@ from collections.abc import Container
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.doubts import Doubt
+from ebbtide.gauges.doubts import DEEP, Doubt
 from ebbtide.gauges.headings import Heading
 from ebbtide.gauges.sheet import NUMBER, is_gap
 from ebbtide.gauges.statements import MADE, NULL
@@ -42,6 +42,8 @@ OF_STATIONS = (
     r"stations?|stn|sta|sites?|gauges?|gages?|loc|location|place|port|harbou?r|logger|sensor|device"
     r"|instrument|serial|buoy|platform|mooring|well|id|pegel\w*|messstelle\w*|locatie\w*|estacion"
 )
+OF_DEPTHS = rf"{DEEP}|dep\w?|dep[hs]\w*|z|pres|press|pressure|dbars?|height|elevation|altitude"
+OF_DEPTHS += r"|\w*tiefe|\w*diepte|profond\w+|profundidade?|dybde|djup"
 OF_MODELS = r"predict\w*|pred|forecasts?|hindcasts?|modell?ed|model|astronomical|harmonic"
 YES_OR_NO = r"true|false|yes|no|y|n|t|f|ja|nein|oui|non"
 
@@ -68,9 +70,17 @@ def check_unread(
             + (f"name it `{role}` with `columns`" if role != "other" else "apply it")
             + ", or name it `ignore`"
         )
+    found = [Doubt(heading.text, "depths")] * may_be_depths(heading, some)
     if says(OF_MEANS, heading.name):
-        return [Doubt(heading.text, "mean_over")]
-    return [Doubt(heading.text, "zone", is_weak=True)] * says(OF_ZONES, heading.text)
+        return [*found, Doubt(heading.text, "mean_over")]
+    return found + [Doubt(heading.text, "zone", is_weak=True)] * says(OF_ZONES, heading.text)
+
+
+def may_be_depths(heading: Heading, cells: list[str]) -> bool:
+    """Whether a column may tell how far under the surface each reading was taken."""
+    is_of_the_air = says(r"wind\w*|waves?|air|atm\w*|baro\w*", heading.text)
+    has_layers = any(cell in ("bottom", "deep") for cell in map(str.lower, cells))
+    return has_layers or (says(OF_DEPTHS, heading.text) and not is_of_the_air)
 
 
 def check_second_time(

@@ -8,7 +8,7 @@ import pandas as pd
 
 from ebbtide.errors import InputError
 from ebbtide.gauges.columns import Columns
-from ebbtide.gauges.doubts import FALLING, Doubt, cannot_obey, read_unit
+from ebbtide.gauges.doubts import Doubt, cannot_obey, read_unit
 from ebbtide.gauges.gaps import WIDEST_RANGE
 from ebbtide.gauges.headings import Heading, in_brackets, listed, slug
 from ebbtide.gauges.sheet import refuse
@@ -99,8 +99,6 @@ def unit_of_levels(
 def _units_of(heading: Heading, asked: float | None) -> tuple[list[str], list[Doubt]]:
     """The lengths in the heading of some levels, and what else in it may change them."""
     name, label = in_brackets(heading)
-    if says(FALLING, heading.text):
-        cannot_obey(heading.text)
     if re.search(SCALE, spaced(heading.text)):
         return [], [Doubt(heading.text, "units")]
     # A null value is read elsewhere.

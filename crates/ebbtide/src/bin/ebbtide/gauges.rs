@@ -43,6 +43,12 @@ pub struct Gauges {
     /// The level that is the model's zero, in the table's unit, or `mean`
     #[arg(long, value_name = "LEVEL")]
     datum: Option<String>,
+    /// Whether the levels rise with the water, or count down to it
+    #[arg(long, value_parser = ["up", "down"])]
+    positive: Option<String>,
+    /// Compare all readings with the model's one layer, whatever depths the table gives
+    #[arg(long, value_parser = ["ignore"])]
+    depths: Option<String>,
     /// The zone of times that state none, as +01:00 or Europe/Oslo [default: the table's, or UTC]
     #[arg(long, allow_hyphen_values = true)]
     zone: Option<String>,
