@@ -282,9 +282,9 @@ def test_a_state_holds_nothing_stale_beside_its_fields(forward):
             self.twice = 2 * self.u
 
     @dataclasses.dataclass
-    class Cached:
+    class Computed:
         u: float
-        twice = functools.cached_property(lambda self: 2 * self.u)
+        twice = property(lambda self: 2 * self.u)
 
     def model(kind, comm, inputs):
         start = kind(1.0)
@@ -292,7 +292,7 @@ def test_a_state_holds_nothing_stale_beside_its_fields(forward):
 
     with pytest.raises(eb.TraceError, match=r"changes `Derived\.twice`, which is not carried"):
         eb.trace(functools.partial(model, Derived), {})
-    assert forward(functools.partial(model, Cached), {}, interpret=True).misfit == 2 + 8
+    assert forward(functools.partial(model, Computed), {}, interpret=True).misfit == 2 + 8
 
 
 def test_state_that_only_one_rank_keeps_is_refused():

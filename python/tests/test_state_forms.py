@@ -1,7 +1,6 @@
-"""A state keeps its classes, caches, tables and order of keys, as it does in plain Python."""
+"""A state keeps its classes, tables and order of keys, as it does in plain Python."""
 
 import enum
-import functools
 from collections import Counter, OrderedDict, defaultdict
 from dataclasses import dataclass
 
@@ -74,41 +73,6 @@ class Ocean:
 
 def reached_through_the_state(eb, a):
     return eb.time_loop(lambda state, n: state.step(n), Ocean(a), 3).u
-
-
-@dataclass
-class Tank:
-    mass: object
-    width: object
-    first = functools.cached_property(lambda self: self.mass)
-    area = functools.cached_property(lambda self: self.width**2)
-
-    def fill(self, n):
-        self.mass = 1.5 * self.mass + self.area
-        return self
-
-    def restore(self, n):
-        self.mass = 1.5 * self.mass - self.first
-        return self
-
-    def restore_afresh(self, n):
-        del self.restore(n).first
-        return self
-
-
-def cached_before_the_loop(eb, a):
-    tank = Tank(a, a)
-    start = tank.first
-    return eb.time_loop(Tank.restore, tank, 3).mass + tank.first * start
-
-
-def cached_from_what_stays(eb, a):
-    return eb.time_loop(Tank.fill, Tank(a, a), 3).mass
-
-
-def cached_and_cleared(eb, a):
-    tank = Tank(a, a)
-    return tank.first * eb.time_loop(Tank.restore_afresh, tank, 3).mass
 
 
 def counted(eb, a):
@@ -225,7 +189,6 @@ def class_made_at_each_call(eb, a):
     [
         *(switched_on_after_a_spin_up, switched_on_after_a_branch, added_after_a_spin_up),
         *(changed_by(1), changed_by(-1), reached_through_the_state),
-        *(cached_before_the_loop, cached_from_what_stays, cached_and_cleared),
         *(counted, by_attribute, of_kind(OrderedDict), of_kind(defaultdict), reordered),
         *(scheme_in_the_state, class_made_at_each_call, flag_that_changes, exact_type),
         *(key_added_to_a_copy, sorted_by_swaps),
@@ -265,7 +228,8 @@ def halve(state):
     ("case", "cause"),
     [
         (lambda a: eb.time_loop(lambda s, n: s.step(n), Timed(a, a), 3), "changes `CLOCK"),
-        (lambda a: eb.time_loop(Tank.restore, Tank(a, a), 3), "`Tank.first` is cached"),
+        (lambda a: eb.time_loop(lambda s, n: s + np.ones(3), 0.0, 3), r"full\(\(3,\), 0.0\)"),
+        (lambda a: eb.for_loop(lambda s, n: [s[0] * np.ones(2)], [1.0], 3), r"full\(\(2,\), 1"),
         (lambda a: eb.when(a > 0, lambda: law(1)(a), lambda: law(2)(a)), "another class"),
         (
             lambda a: eb.time_loop(lambda s, n: Pair(a, a), Pair(a, a), 3, until=halve),
@@ -285,15 +249,6 @@ def test_what_one_trace_cannot_follow_is_refused(case, cause):
 
     with pytest.raises(eb.TraceError, match=cause):
         eb.trace(model, {"a": 2.0})
-
-
-def test_a_cache_that_a_step_has_filled_outlives_a_later_change(forward):
-    def model(comm, inputs):
-        tank = eb.time_loop(Tank.fill, Tank(1.0, 2.0), 2)
-        tank.width = 3.0
-        eb.add_misfit(tank.area)
-
-    assert forward(model, {}, interpret=True).misfit == 4
 
 
 @pytest.mark.parametrize("tests_types", [False, True])

@@ -1,7 +1,6 @@
 """Parts of a state that loops move about, and the copies that stand in for them, give what plain
 Python gives, or are refused."""
 
-import contextlib
 import dataclasses
 import enum
 import functools
@@ -391,74 +390,59 @@ def test_a_start_from_outside_the_model_is_left_as_it_was(traced):
 class Layer:
     t: object
     depth: object
+    density = property(lambda self: 2 * self.t)
+
+
+class CachedLayer(Layer):
     density = functools.cached_property(lambda self: 2 * self.t)
-    volume = functools.cached_property(lambda self: 2 * self.depth)
 
 
-def cached_levels(name, *, clears=False):
-    def case(eb, x):
-        def step(both, n):
-            old, now = both
-            old.t = old.t + getattr(now, name)
-            if clears:
-                vars(old).pop(name, None)
-            return now, old
+def levels_that_move(kind, eb, x):
+    def step(both, n):
+        old, now = both
+        now.t = 0.5 * now.t
+        return now, kind(now.density + old.density, now.depth)
 
-        eb.add_misfit(eb.time_loop(step, tuple(Layer(**level) for level in levels(x)), 5)[1].t)
-
-    return case
+    eb.add_misfit(eb.time_loop(step, tuple(kind(**level) for level in levels(x)), 4)[1].t)
 
 
-def test_a_level_that_moves_takes_its_cache_along(traced):
-    with pytest.raises(eb.TraceError, match="is cached"):
-        traced(cached_levels("density"))
-    for case in cached_levels("volume"), cached_levels("density", clears=True):
-        assert traced(case) == plain(case)
-
-
-@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="the change may have come later")
-def test_a_level_that_moves_may_fill_its_cache_after_its_last_change(traced):
-    def case(eb, x):
-        def step(both, n):
-            old, now = both
-            now.t = 0.5 * now.t
-            return now, Layer(now.density + old.density, now.depth)
-
-        eb.add_misfit(eb.time_loop(step, tuple(Layer(**level) for level in levels(x)), 4)[1].t)
-
-    assert traced(case) == plain(case)
-
-
-def outdated_before_a_branch(eb, x):
-    layer = Layer(x[0], x[1])
+def outdated_before_a_branch(kind, eb, x):
+    layer = kind(x[0], x[1])
     layer.t = layer.density + 1
-    eb.add_misfit(either(eb, x, layer, Layer(x[1], x[1])).density)
+    eb.add_misfit(either(eb, x, layer, kind(x[1], x[1])).density)
 
 
-def outdated_in_a_new_part(eb, x):
+def outdated_in_a_new_part(kind, eb, x):
     def step(layer, n):
-        new = Layer(layer.density, layer.depth)
+        new = kind(layer.density, layer.depth)
         new.t = new.density + 1
         return new
 
-    eb.add_misfit(eb.time_loop(step, Layer(x[0], x[1]), 3).t)
+    eb.add_misfit(eb.time_loop(step, kind(x[0], x[1]), 3).t)
 
 
-def filled_through_a_copy(eb, x):
+def filled_through_a_copy(kind, eb, x):
     def step(layer, n):
-        layer.t = layer.t + either(eb, x, layer, Layer(x[1], x[1])).density
+        layer.t = layer.t + either(eb, x, layer, kind(x[1], x[1])).density
         return layer
 
-    eb.add_misfit(eb.time_loop(step, Layer(x[0], x[1]), 3).t)
+    eb.add_misfit(eb.time_loop(step, kind(x[0], x[1]), 3).t)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy works its cache out anew")
 @pytest.mark.parametrize(
-    "case", [outdated_before_a_branch, outdated_in_a_new_part, filled_through_a_copy]
+    "case",
+    [levels_that_move, outdated_before_a_branch, outdated_in_a_new_part, filled_through_a_copy],
 )
-def test_a_copy_keeps_a_cache_that_is_out_of_date(traced, case):
-    with contextlib.suppress(eb.TraceError):
-        assert traced(case) == plain(case)
+def test_what_is_copied_may_have_a_property_but_no_cache(traced, case):
+    with pytest.raises(eb.TraceError, match=r"`CachedLayer\.density`.*Make it a `property`"):
+        traced(functools.partial(case, CachedLayer))
+    assert traced(functools.partial(case, Layer)) == plain(functools.partial(case, Layer))
+
+
+@pytest.mark.parametrize("copy", [eb.stop_gradient, eb.custom_gradient(print)(lambda x: x.t)])
+def test_nor_may_what_a_function_copies_have_a_cache(traced, copy):
+    with pytest.raises(eb.TraceError, match="is a `cached_property`"):
+        traced(lambda eb, x: copy(CachedLayer(x[0], x[1])))
 
 
 def test_an_enum_may_be_changed_by_another_name(traced):

@@ -30,7 +30,7 @@ import numpy as np
 from ebbtide.tracing.array import Array
 from ebbtide.tracing.inputs import Input, Inputs
 from ebbtide.tracing.looks import WatchedDataset
-from ebbtide.tracing.nest import attributes, cached_in, entries
+from ebbtide.tracing.nest import attributes, cached_properties, entries
 from ebbtide.tracing.request import Request
 from ebbtide.tracing.watched import Watched
 
@@ -232,22 +232,19 @@ def _sequence(value: Any) -> Contents:
 def _instance(value: Any) -> Contents:
     """An object whose classes are all written in Python, or the part of another that is."""
     members = dict(attributes(value))
-    slots, has_caches = _layout(type(value))  # type: ignore[arg-type]
-    for slot in slots:
+    kind: Any = type(value)
+    for slot in _slots(kind):
         with contextlib.suppress(AttributeError):
             members[slot.__name__] = slot.__get__(value)
-    keys = members.keys() - cached_in(value) if has_caches else set(members)
-    members["__class__"] = type(value)
+    keys = members.keys() - cached_properties(kind)
+    members["__class__"] = kind
     return keys, members
 
 
 @functools.lru_cache(1024)
-def _layout(kind: type) -> tuple[list[Any], bool]:
-    """A class's slots, and whether it has a `cached_property`."""
+def _slots(kind: type) -> list[Any]:
     slotted = [x for base in kind.__mro__ if "__slots__" in vars(base) for x in vars(base).values()]
-    members = (x for base in kind.__mro__ for x in vars(base).values())
-    slots = [x for x in slotted if isinstance(x, types.MemberDescriptorType)]
-    return slots, any(isinstance(x, functools.cached_property) for x in members)
+    return [x for x in slotted if isinstance(x, types.MemberDescriptorType)]
 
 
 def _with_attributes(read: Callable[[Any], Contents]) -> Callable[[Any], Contents]:

@@ -18,7 +18,6 @@ from typing import Any, NoReturn
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
-from ebbtide.tracing.caches import Caches
 from ebbtide.tracing.key_order import KeyOrder
 from ebbtide.tracing.moves import Moves
 from ebbtide.tracing.nest import (
@@ -98,6 +97,16 @@ def _refuse_other_name() -> NoReturn:
     )
 
 
+def _refuse_growth(starts: Sequence[Any], results: Sequence[Any]) -> None:
+    """To spread the number would change what the first turn makes of it, such as its sum."""
+    for start, result in zip(starts, results, strict=False):
+        if isinstance(start, int | float) and isinstance(result, Array) and result.shape:
+            refuse(
+                f"a loop's state must keep its shapes, but the number {start} becomes an array. "
+                f"Start from `eb.full({result.shape}, {start})`"
+            )
+
+
 class LoopState:
     """The state that a loop starts from, and what its body does to it."""
 
@@ -109,7 +118,7 @@ class LoopState:
         self.surroundings = (*classes(start), *strays(start).values())
         self.start, self._functions = start, (*functions, *self.surroundings)
         self._originals, self.order = containers(start), KeyOrder(start)
-        self._leaves, self._caches = leaves(start), Caches(start)
+        self._leaves = leaves(start)
         #: The originals that every turn changes and hands on.
         self._followed: list[Any] = []
         #: Those that it hands on as they were.
@@ -149,7 +158,7 @@ class LoopState:
         older = len(notes := OVERWRITTEN.get())
         try:
             state = rebuild(self.start, flat, originals, kept)
-            with hiding_meanwhile(), self._caches.given(state):
+            with hiding_meanwhile():
                 if self._hands_originals:
                     for original, held in [*earlier]:
                         earlier += excuse(original, held, self._changed[id(original)])
@@ -190,6 +199,7 @@ class LoopState:
             with hiding_meanwhile() as self._hidden:
                 result = finish(new := body(state))
             self.order.note(new)
+            _refuse_growth(self._leaves, result)
             self._is_passed = [*map(operator.is_, self._with_enums(flat), result)]
             returned = containers(new)
             self._moves = Moves(self._originals, handed, returned)
@@ -275,7 +285,6 @@ class LoopState:
         def stays(path: Any) -> bool:
             return _stays(path, returned, copies, self._originals)
 
-        self._caches.note(copies, [*filter(stays, copies)], changes, spare)
         changed = [path for path in changes if changes[path]]
         if changed and not self._moves.shared().isdisjoint(changed):
             refuse(
@@ -289,17 +298,6 @@ class LoopState:
             for path in self._moves.leading_to(place):
                 sooner_or_later.setdefault(path, set()).update(changes[place])
         self._changed = {id(self._originals[path]): keys for path, keys in sooner_or_later.items()}
-        if changed:
-            ever = {
-                place: {
-                    key for x in self._moves.leading_to(place) for key in sooner_or_later.get(x, ())
-                }
-                for place in copies
-            }
-            arrivals = {
-                path: returned[path] for path in copies if path in returned and not stays(path)
-            }
-            self._caches.note_brought(arrivals, ever, spare)
         self._same = {path for path in changes if stays(path) and not changes[path]}
         # The loop completes requests, and traces plain values, so it remakes their containers.
         others = {
@@ -336,10 +334,9 @@ class LoopState:
 
         def with_copies() -> bool:
             result[:] = body()
-            if self._caches.learn_brought() or self._newly_rearranged:
+            if self._newly_rearranged:
                 return False
-            has_caches = self._caches.learn()
-            must_repeat = has_caches or bool(self._rearranged)
+            must_repeat = bool(self._rearranged)
             if not (self._followed or self._spoiled or self._kept or self._stale or must_repeat):
                 return True
             reach = self._reach()
@@ -387,7 +384,6 @@ class LoopState:
         write([(original, entries(original)) for original in self._followed])
         last = rebuild(self.start, flat, self._followed, self._kept, adopt)
         self.order.end(last, has_turned=None if turns[0] == 0 < turns[-1] else turns[0] > 0)
-        self._caches.end(last)
         write([(original, entries(original) | spoiled) for original, spoiled in self._spoiled])
         for original in self._originals.values():
             hide_originals(original, self._changed.get(id(original), ()))

@@ -5,10 +5,10 @@ import dataclasses
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from enum import Enum
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any
 
-from ebbtide.tracing.array import Array
+from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.request import snapshot
 
 #: What a list, a dict or a dataclass holds, by position, key or field.
@@ -39,18 +39,18 @@ def attributes(owner: Any) -> dict[str, Any]:
     return object.__getattribute__(owner, "__dict__") if type(owner).__dictoffset__ else {}
 
 
-def cached_in(owner: Any) -> list[str]:
-    """The attributes that hold the value of a `cached_property`."""
-    kind, names = type(owner), attributes(owner)
-    return [name for name in names if isinstance(getattr(kind, name, None), cached_property)]
+@lru_cache(1024)
+def cached_properties(kind: type) -> list[str]:
+    members = {name: x for base in reversed(kind.__mro__) for name, x in vars(base).items()}
+    return [name for name, x in members.items() if isinstance(x, cached_property)]
 
 
 def extras(container: Any) -> dict[str, Any]:
-    """A container's attributes that are neither fields nor caches."""
+    """A container's attributes that are no fields."""
     held = attributes(container)
     if not held or held is container:
         return {}
-    known = {*(entries(container) if _is_dataclass(container) else ()), *cached_in(container)}
+    known = entries(container) if _is_dataclass(container) else ()
     return {name: value for name, value in held.items() if name not in known}
 
 
@@ -187,11 +187,15 @@ def recast(container: Any, kind: Any) -> Any:
 
 def _copy(container: Any) -> Any:
     kind = container.__class__
+    # Its value depends on when it was first read, which only the job knows.
+    for name in cached_properties(kind):
+        refuse(
+            f"`{kind.__name__}.{name}` is a `cached_property`, which cannot follow its object "
+            "through a loop, a branch or a copy. Make it a `property`, or keep its value in a field"
+        )
     rebuilt = copy.copy(container) if type(container) is kind else recast(container, kind)
     if attributes(container) is container:  # A dict whose keys are its attributes
         rebuilt.__dict__ = rebuilt
-    for name in cached_in(rebuilt):
-        del attributes(rebuilt)[name]  # It was worked out from the old leaves.
     return rebuilt
 
 
