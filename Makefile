@@ -4,26 +4,44 @@
 PYTHON ?= python3
 BIN := .venv/bin
 WORKSPACE := --release --workspace
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 DEVELOP := PIP_QUIET=1 VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --release
 export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
-.PHONY: install demo test lint bench dist clean
+.PHONY: install demo test test-rust test-python quick lint lint-rust lint-python bench dist clean
 
-install: $(BIN)/maturin
+# Two installations into one environment must not run at once.
+install: $(BIN)/maturin | $(if $(filter-out install demo,$(MAKECMDGOALS)),.venv/tools)
 	$(DEVELOP)
 	cargo build $(WORKSPACE) --bin ebbtide
-	install $${CARGO_TARGET_DIR:-target}/release/ebbtide $(BIN)/ebbtide
+	install $(TARGET)/release/ebbtide $(BIN)/ebbtide
 
 demo: install
 	$(BIN)/ebbtide demo
 
-test: .venv/tools install
-	cargo test $(WORKSPACE) --no-fail-fast
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+# `make -j test` runs the parts side by side.
+test: test-rust test-python
 
-lint: .venv/tools
+test-rust: install
+	cargo test $(WORKSPACE) --no-fail-fast
+
+test-python: .venv/tools install
+	$(PYTEST)
+
+# The modelling interface and each crate's own tests, without whole clusters or random programs.
+quick: .venv/tools install
+	cargo test $(WORKSPACE) --lib
+	$(PYTEST) python/tests -m "not slow"
+
+lint: lint-rust lint-python
+
+# With a folder of its own, since cargo locks it, and the tests are built meanwhile.
+lint-rust:
 	cargo fmt --check
-	cargo clippy $(WORKSPACE) --all-targets -- -D warnings
+	cargo clippy $(WORKSPACE) --all-targets --target-dir $(TARGET)/lint -- -D warnings
+
+lint-python: .venv/tools
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
