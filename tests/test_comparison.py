@@ -91,13 +91,14 @@ def test_a_comparison_on_ranks_of_its_own_outlives_a_node_in_each_sweep(cluster,
         assert tight[0] == cluster.ask("gradient", MODEL, inputs, **roomy)["checksum"]
 
 
-def test_the_command_warns_of_an_undecided_result(desk):
+def test_the_command_warns_of_a_comparison_that_fell_short(desk):
     def model(comm, inputs):
         own = inputs["x"][12 * comm.rank : 12 * (comm.rank + 2 // comm.size)]
-        eb.add_misfit((comm.allreduce(np.cumsum(own)[-1]) - 1) ** 2)
+        eb.check(own.sum() < 20, "there is no room")
+        eb.add_misfit(own[:12])
 
-    inputs, program = {"x": np.array([1.0] + 23 * [2.0**-53])}, desk.folder / "fit.program"
+    inputs, program = {"x": np.ones(24)}, desk.folder / "fit.program"
     eb.trace(model, inputs, ranks=2).save(program)
     where = {"out": desk.folder / "fit.npz", "dir": desk.folder / "jobs"}
     done = ebbtide("gradient", program, desk.save(inputs), wrt="x", **where)
-    assert done.returncode == 0 and "warning: this result is undecided" in done.stderr
+    assert done.returncode == 0 and "warning: this result is not compared, since a" in done.stderr

@@ -106,6 +106,28 @@ def test_a_calibration_goes_on_from_its_logbook(facts):
         assert (after["computed"], after["checksum"]) == (0, before["checksum"])
 
 
+def test_what_was_undecided_opens_and_is_decided_when_it_runs_again(tmp_path, monkeypatch):
+    with tarfile.open(Path(__file__).parent / "released/0.2.0/comparison.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    monkeypatch.chdir(tmp_path)
+    facts, options = json.loads(Path("facts.json").read_text()), {"dir": "embedded", "out": "o.npz"}
+    for saved in facts.values():
+        done = ebbtide("result", saved["job"], json=True, **options)
+        assert saved.items() <= json.loads(done.stdout).items()
+        assert ("warning" in done.stderr) == saved["rank_check"].startswith("undecided")
+
+    options |= {"wrt": "x", "interpret": True}
+    again = ask("gradient", "peak.ebb", "untied.npz", **options)
+    assert all(again[key] == facts["untied"][key] for key in ("checksum", "rank_check"))
+    assert "there is no room" in ask("gradient", "peak.ebb", "full.npz", **options)["rank_check"]
+    refused = ebbtide("gradient", "peak.ebb", "tied.npz", **options)
+    assert refused.returncode == 1 and "rank_tolerance" in refused.stderr
+    eb.trace("peak.ebb", "tied.npz", compare=False).save("alone.ebb")
+    assert (
+        ask("gradient", "alone.ebb", "tied.npz", **options)["checksum"] == facts["tied"]["checksum"]
+    )
+
+
 def test_pip_would_replace_every_release():
     def number(name):
         return tuple(map(int, name.partition("+")[0].split(".")))

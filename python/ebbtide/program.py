@@ -126,7 +126,7 @@ def _traced(
     program = TracedModel(trace_with(dataset))
     check_sections(program._program, dataset, trace_with)
     check_outputs(program._program, dataset)
-    if program.rank_check.startswith("not compared with"):
+    if program._program.falls_short:
         warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)
     return program
 

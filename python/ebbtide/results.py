@@ -20,10 +20,10 @@ if TYPE_CHECKING:
     import xarray
 
 
-def warn_if_unchecked(what: str, rank_check: str) -> None:
-    """Warns of a comparison that tracing promised, and that the job could not make."""
-    if _native.falls_short(rank_check):
-        warnings.warn(f"{what} is {rank_check}", stacklevel=5)
+def warn_if_unchecked(what: str, outcome: Any) -> None:
+    """Warns of a comparison that showed less than one with the serial run would."""
+    if outcome.falls_short:
+        warnings.warn(f"{what} is {outcome.rank_check}", stacklevel=5)
 
 
 class Result(Summarised):
@@ -42,7 +42,7 @@ class Result(Summarised):
         self.provenance: dict[str, Any] = json.loads(outcome.provenance(inputs.path))
         #: Whether it is proved to be the answer of one rank, or was compared, or neither.
         self.rank_check: str = self.provenance["rank_check"]
-        warn_if_unchecked("this result", self.rank_check)
+        warn_if_unchecked("this result", outcome)
 
     def __repr__(self) -> str:
         return str(self._outcome)

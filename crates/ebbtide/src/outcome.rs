@@ -2,6 +2,7 @@
 
 use crate::files::{Output, Values, Variable, name_axes, npz, write_whole};
 use crate::{JobId, Result, Tensor, Tensors};
+use ebbtide_ir::{RankCheck, Standing};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::Format;
 use ebbtide_protocol::{Origin, Saved};
@@ -79,7 +80,12 @@ impl Outcome {
 
     /// What shows that the misfit and the gradient are those of the serial run, if anything does.
     pub fn rank_check(&self) -> &str {
-        ebbtide_ir::rank_check(&self.origin.notes, self.origin.ranks as usize)
+        RankCheck::text_of(&self.origin.notes, self.origin.ranks as usize)
+    }
+
+    /// Whether that tells of a comparison which showed less than one with the serial run would.
+    pub fn falls_short(&self) -> bool {
+        RankCheck::of(&self.origin.notes, self.origin.ranks as usize).standing == Standing::Short
     }
 
     /// All but the arrays.

@@ -15,8 +15,11 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-static PROBLEM: Format =
-    Format { kind: "problem", schema: schema!("formats/problem.jsonl"), deflated_from: None };
+static PROBLEM: Format = Format {
+    kind: "problem",
+    schema: schema!("formats/problem.jsonl", "Reference.delicate_lines"),
+    deflated_from: None,
+};
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;

@@ -171,7 +171,8 @@ impl Serialize for ClassedProgram {
 
 impl<'de> Deserialize<'de> for ClassedProgram {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let program = Self::deserialize(from)?;
+        let mut program = Self::deserialize(from)?;
+        program.reference.iter_mut().for_each(Reference::convert_released_checks);
         if program.ranks.is_empty() {
             return Ok(program.sorted());
         }
@@ -389,7 +390,7 @@ fn moved(
 }
 
 /// Kernels' bodies are passed over, so that a class's ranks go on sharing them.
-fn each_mut(block: &mut Block, change: &mut impl FnMut(&mut Inst)) {
+pub(crate) fn each_mut(block: &mut Block, change: &mut impl FnMut(&mut Inst)) {
     for inst in block.insts.iter_mut().filter(|inst| !matches!(inst.op, Op::Fused(_))) {
         change(inst);
         inst.op.blocks_mut().for_each(|nested| each_mut(nested, change));

@@ -2,7 +2,7 @@
 
 use crate::Traced;
 use crate::array::whole;
-use crate::error::reject;
+use crate::error::{ensure, reject};
 use crate::trace::{self, Mark, emit_as, emit_effect};
 use ebbtide_ir::{Op, Pick, check_output_name};
 
@@ -28,6 +28,17 @@ pub fn add_own_misfit(x: impl Into<Traced>) {
             recorder.builder.set_site(&format!("{}, as its own", recorder.site()))
         });
         add_misfit(term);
+    });
+}
+
+/// States how far the misfit and each gradient may be from those of the run that the job is compared
+/// with, relative to their norms. A mistake that is smaller passes too. Of several, the greatest holds.
+#[track_caller]
+pub fn rank_tolerance(tolerance: f64) {
+    let is_valid = tolerance > 0.0 && tolerance.is_finite();
+    ensure!(is_valid, Bounds, "a rank tolerance must be finite and above 0, not {tolerance}");
+    trace::with(|recorder| {
+        recorder.rank_tolerance = Some(recorder.rank_tolerance.unwrap_or(0.0).max(tolerance))
     });
 }
 

@@ -12,8 +12,6 @@ use leaks::Suspect;
 use rows::Attempt;
 use transpose::Transpose;
 
-/// Two solves to this tolerance differ by far less than two divisions of a job may.
-const TIGHT: f64 = 1e-10;
 /// What a model's own solver is taken to reach.
 const UNKNOWN_TOLERANCE: f64 = 1e-8;
 
@@ -136,6 +134,7 @@ impl ConjugateGradient {
             ensure!(fits, Shape, "the guess is {given}, but the right side is {wanted}");
         }
         transpose::note_solver(tolerance);
+        trace::with(|recorder| recorder.loosest_solve = recorder.loosest_solve.max(tolerance));
         let apply = |x| keeping_site(|| apply(x));
         let precondition = |residual| keeping_site(|| precondition(residual));
         let solve = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
@@ -161,11 +160,7 @@ impl ConjugateGradient {
         };
         let start = guess.map_or_else(|| zeros(&[0]), |guess| guess.cast(DType::Float));
         let solve = |b| solve(b, guess, FIXED);
-        let solution = solve_beside(apply, b, start, solve, leaks::suspects, solve_transposed);
-        if tolerance <= TIGHT {
-            trace::with(|recorder| recorder.tight_solves.insert(recorder.site()));
-        }
-        solution
+        solve_beside(apply, b, start, solve, leaks::suspects, solve_transposed)
     }
 
     /// The usual form of the method. The residual that it carries drifts from the true one, so that
@@ -294,7 +289,6 @@ fn noise(comm: &Comm, shape: &[usize]) -> Traced {
     let len: usize = shape.iter().product();
     let first = if len < 16 { 16 * comm.rank() } else { 0 };
     let places = (zeros(&[len]) + 1.0).cumsum(0);
-    trace::with(|recorder| recorder.ordered_sums.extend(places.value()));
     (1.0 + (1e4 * (places + first).sin()) % 1.0).reshape(shape)
 }
 

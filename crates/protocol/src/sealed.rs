@@ -7,8 +7,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
 
 /// A program is uploaded as it is saved.
-pub static PROGRAM: Format =
-    Format { kind: "program", schema: schema!("formats/program.jsonl"), deflated_from: Some(11) };
+pub static PROGRAM: Format = Format {
+    kind: "program",
+    schema: schema!("formats/program.jsonl", "Reference.delicate_lines"),
+    deflated_from: Some(11),
+};
 
 const DEFLATE_LEVEL: u8 = 1;
 

@@ -51,12 +51,13 @@ mod _native {
     #[pymodule_export]
     use crate::profile::Profile;
     #[pymodule_export]
-    use crate::run::{Client, Outcome, Problem, Program, falls_short, plan};
+    use crate::run::{Client, Outcome, Problem, Program, plan};
     #[pymodule_export]
     use crate::site::trace_error;
     #[pymodule_export]
     use crate::trace::{
-        Input, add_misfit, check, default_wrt, has_input, record, record_part, trace,
+        Input, add_misfit, check, default_wrt, has_input, rank_tolerance, record, record_part,
+        trace,
     };
     #[pymodule_export]
     use crate::trust::{check_gradient, inspect};

@@ -3,6 +3,7 @@
 use crate::errors::{InputError, from_job};
 use crate::operand::Plain;
 use crate::options::Options;
+use ebbtide::ir::Standing;
 use ebbtide::{Progress, Tensor, Tensors, Watch};
 use numpy::{PyArray1, PyArrayDyn, PyArrayMethods};
 use pyo3::prelude::*;
@@ -81,8 +82,14 @@ impl Program {
     }
 
     #[getter]
-    fn rank_check(&self) -> &str {
-        ebbtide::ir::rank_check(&self.0.notes, self.ranks())
+    fn rank_check(&self) -> String {
+        self.0.rank_check().to_string()
+    }
+
+    /// Whether the model, and not the user, keeps it from being held against one rank.
+    #[getter]
+    fn falls_short(&self) -> bool {
+        matches!(self.0.rank_check().standing, Standing::NoReference | Standing::Short)
     }
 
     fn uncompared(&self) -> Self {
@@ -112,11 +119,6 @@ impl Problem {
         self.0.write(&mut bytes)?;
         Ok(bytes)
     }
-}
-
-#[pyfunction]
-pub fn falls_short(rank_check: &str) -> bool {
-    ebbtide::ir::falls_short(rank_check)
 }
 
 #[pyfunction]
@@ -241,6 +243,16 @@ impl Outcome {
     #[getter]
     fn checksum(&self) -> &str {
         &self.0.checksum
+    }
+
+    #[getter]
+    fn rank_check(&self) -> &str {
+        self.0.rank_check()
+    }
+
+    #[getter]
+    fn falls_short(&self) -> bool {
+        self.0.falls_short()
     }
 
     #[getter]

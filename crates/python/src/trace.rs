@@ -101,6 +101,11 @@ pub fn add_misfit(py: Python, x: Operand, own: bool) -> Answer {
 }
 
 #[pyfunction]
+pub fn rank_tolerance(py: Python, tolerance: f64) -> Answer {
+    traced(py, || model::rank_tolerance(tolerance))
+}
+
+#[pyfunction]
 pub fn check(py: Python, condition: Operand, message: &str) -> Answer {
     traced(py, || model::check(condition.get().cast(DType::Bool), message))
 }

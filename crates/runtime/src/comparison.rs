@@ -1,27 +1,27 @@
 //! Holds a job's answer against that of its reference, which is the same model on other ranks.
 
 use crate::{ModelFailure, Outcome, Tensor};
-use ebbtide_ir::{ExactSum, Rank, RankCount, Reference, Run, outputs_text};
+use ebbtide_ir::{
+    Aliases, ClassedProgram, ExactSum, Rank, RankCheck, RankCount, RankTolerance, Run, Standing,
+    TOO_LARGE, outputs_text,
+};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// Sums in another order, and iterative solvers, differ by less than this between rank counts,
-/// relative to the L2 norm.
-pub const RANK_TOLERANCE: f64 = 1e-8;
 /// What is left of numbers that cancel, relative to those numbers.
 const ROUNDING: f64 = 1e-12;
 /// What is left of a misfit whose terms cancel, if they are of ordinary size.
 const RESIDUE: f64 = 1e-14;
 /// A run's rounding may act as a change of its inputs by this part of them.
 const INPUT_ROUNDING: f64 = 1e-10;
-/// A misfit that a change of its inputs by this part could undo is a close fit, in any units.
+/// A misfit that a change of its inputs by this part could undo is a close fit, or else chaotic.
 const CLOSE_FIT: f64 = 1e-4;
-/// Two divisions may be so many times as far apart as the nudged run is from the reference. That is
-/// one draw from the same errors, and may be a small one by chance.
-const MARGIN: f64 = 256.0;
-/// An element of a gradient that moves by less than this part of itself has no share in a tie.
-const UNMOVED: f64 = 1e-14;
+/// Only its size tells the two apart.
+const NEAR_ZERO: f64 = 1e-6;
+const IF_RIGHT: &str = "A right model differs too if it makes the rounding of a sum grow, or takes a tied \
+    extreme in stages or by hand. Use `comm.sum`, `grid.max` or one `allreduce(x.max(), MAX)` there, or state \
+    how far the two may be apart with `rank_tolerance`";
 
 /// The part of a plan that is the reference's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,11 +31,35 @@ pub struct Compared {
     pub job_ranks: u32,
     /// The runs that follow the job's own, each with its first phase.
     pub runs: Vec<(Run, usize)>,
-    /// Whether an element of a gradient that the nudged run leaves alone must agree.
-    pub(crate) marks_ties: bool,
-    pub(crate) advice: Arc<str>,
-    /// What a result says if the two agree.
-    pub(crate) note: Arc<str>,
+    pub(crate) aliases: Aliases,
+    pub(crate) excused_checks: BTreeSet<Arc<str>>,
+    tolerance: RankTolerance,
+    advice: Arc<str>,
+    /// What a result says if the two agree, and if only the serial run's misfit does.
+    agreed: RankCheck,
+    only_serial_agreed: RankCheck,
+}
+
+impl Compared {
+    pub(crate) fn of(program: &ClassedProgram) -> Option<Self> {
+        let reference = program.reference.as_ref()?;
+        let only_serial = format!(
+            "not compared with one rank, {TOO_LARGE}. Only its misfit was, since the model has \
+             another on {}, the count that fits",
+            RankCount(reference.ranks.len())
+        );
+        Some(Self {
+            ranks: reference.ranks.len() as u32,
+            job_ranks: program.ranks.len() as u32,
+            runs: program.later_runs(),
+            aliases: Aliases::of(program),
+            excused_checks: reference.excused_checks.clone(),
+            tolerance: reference.tolerance,
+            advice: reference.advice.clone(),
+            agreed: program.rank_check(),
+            only_serial_agreed: reference.but_for_own(Standing::Short.saying(only_serial)),
+        })
+    }
 }
 
 /// What a rank has for the comparison, beside its gradients and outputs.
@@ -92,138 +116,127 @@ pub(crate) struct Comparison {
     pub parts: BTreeMap<Arc<str>, f64>,
 }
 
+/// How near two answers are that agree.
+#[derive(Clone, Copy, PartialEq)]
+enum Agreement {
+    WithinTolerance,
+    /// Nothing else is left of them, as at a perfect fit.
+    WithinRounding,
+}
+
 impl Comparison {
     /// Fails if the misfits or the gradients differ. It takes the reference's outputs out of the
     /// job's, and only names those that differ, since an output may be about the ranks themselves.
     pub fn conclude(&self, job: &mut Outcome) -> Result<(), ModelFailure> {
+        let Compared { aliases, tolerance, agreed, only_serial_agreed, .. } = &self.plan;
         let outputs = std::mem::take(&mut job.outputs).into_iter();
         let theirs: BTreeMap<_, _>;
-        (job.outputs, theirs) = outputs.partition(|(name, _)| Reference::original(name) == &**name);
+        (job.outputs, theirs) = outputs.partition(|(name, _)| aliases.run(name).is_none());
         let differs = |name: &&Arc<str>| {
-            !theirs.get(&Run::Reference.alias(name)).is_some_and(|x| agree(&job.outputs[*name], x))
+            let other = theirs.get(&Run::Reference.alias(name));
+            !other.is_some_and(|other| agree(&job.outputs[*name], other, tolerance.misfit))
         };
-        let others = Vec::from_iter(job.outputs.keys().filter(differs).cloned());
-        let verdict = self.judge(job);
-        if let (Err(_), Some(failure)) = (&verdict, &self.tally.failed_check) {
-            job.rank_check = Some(format!("not compared, since a check failed: {failure}"));
-            return Ok(());
-        }
-        if verdict.is_err() && self.is_reference_wrong(job.misfit) {
-            let (note, ranks) = (&self.plan.note, RankCount(self.plan.ranks as usize));
-            let note = note.split(", but with").next().unwrap_or_default();
-            job.rank_check = Some(format!(
-                "{note}. Only its misfit was, since the model has another on {ranks}, the count that fits"
-            ));
-            return Ok(());
-        }
-        let mut note = self.plan.note.to_string();
-        if !others.is_empty() {
-            note += &format!(", which has other numbers for {}", outputs_text(&others));
-        }
-        if self.has_serial() {
-            note += ". Only its misfit was compared with one rank";
-        }
-        let undecided = verdict?.map(|why| format!("undecided: {why}"));
-        job.rank_check = undecided.or((note != *self.plan.note).then_some(note));
+        let check = match (self.judge(job), &self.tally.failed_check) {
+            (Ok(agreement), _) => {
+                let mut text = agreed.to_string();
+                let others = Vec::from_iter(job.outputs.keys().filter(differs).cloned());
+                if !others.is_empty() {
+                    text += &format!(", which has other numbers for {}", outputs_text(&others));
+                }
+                if self.has_serial() {
+                    text += ". Only its misfit was compared with one rank";
+                }
+                if agreement == Agreement::WithinRounding {
+                    text += ". The answer is so near zero that the two agree only to rounding";
+                }
+                agreed.standing.saying(text)
+            }
+            (Err(_), Some(failure)) => {
+                Standing::Short.saying(format!("not compared, since a check failed: {failure}"))
+            }
+            (Err(_), None) if self.is_reference_wrong(job.misfit) => only_serial_agreed.clone(),
+            (Err(difference), None) => return Err(difference),
+        };
+        job.rank_check = (check != *agreed).then_some(check);
         Ok(())
     }
 
     /// Whether one rank has the job's misfit and not the reference's, as with a model that needs
     /// equal shares.
     fn is_reference_wrong(&self, misfit: f64) -> bool {
-        let [reference, own, _, serial] = self.tally.misfits.each_ref().map(ExactSum::round);
-        let is_serial = |x: f64| (x - (serial + own)).abs() <= RANK_TOLERANCE * x.abs();
+        let [reference, own, serial] = self.tally.misfits.each_ref().map(ExactSum::round);
+        let is_serial = |x: f64| (x - (serial + own)).abs() <= self.plan.tolerance.misfit * x.abs();
         self.has_serial() && is_serial(misfit) && !is_serial(reference + own)
     }
 
-    fn has(&self, run: Run) -> bool {
-        self.plan.runs.iter().any(|&(other, _)| other == run)
-    }
-
     fn has_serial(&self) -> bool {
-        self.has(Run::Serial) && !self.tally.is_serial_void
+        self.plan.runs.iter().any(|&(run, _)| run == Run::Serial) && !self.tally.is_serial_void
     }
 
-    /// Fails if the answers differ. If rounding or ties may explain that, as near a perfect fit or
-    /// in a chaotic model, it gives the reason why it could not decide.
-    fn judge(&self, job: &Outcome) -> Result<Option<String>, ModelFailure> {
-        let [ours, theirs] = [self.plan.job_ranks, self.plan.ranks].map(|x| RankCount(x as usize));
-        let mut undecided = None;
-        let mut weigh = |what: &str, how: String, [gap, size, rounding, nudge]: [f64; 4]| {
-            let why = match () {
-                _ if !gap.is_finite() => None,
-                _ if gap <= RANK_TOLERANCE * size => return Ok(()),
-                _ if gap <= MARGIN * nudge && nudge.is_finite() => Some(
-                    "moves so much with the order of sums or of ties that they may explain why",
-                ),
-                _ if gap <= rounding => Some("is so near zero that rounding may explain why"),
-                _ => None,
-            };
-            undecided = why.map(|why| format!("{what} {why} {how}"));
-            undecided.is_some().then_some(()).ok_or_else(|| {
-                let message =
-                    format!("{what} changes with the rank count: {how}. {}", self.plan.advice);
-                ModelFailure { message, rank: Rank(0), step: None, site: None }
-            })
+    /// Fails if the answers differ by more than the tolerance, and by more than their rounding.
+    fn judge(&self, job: &Outcome) -> Result<Agreement, ModelFailure> {
+        let Compared { tolerance, advice, job_ranks, ranks, .. } = &self.plan;
+        let [ours, theirs] = [job_ranks, ranks].map(|&x| RankCount(x as usize));
+        let mut agreement = Agreement::WithinTolerance;
+        let mut weigh = |what: &str, how: String, [gap, size, tolerance, rounding]: [f64; 4]| {
+            if !(gap.is_finite() && gap <= rounding.max(tolerance * size)) {
+                let message = format!(
+                    "{what} changes with the rank count: {how}, and the tolerance is \
+                     {tolerance:e}. {advice}. {IF_RIGHT}"
+                );
+                return Err(ModelFailure { message, rank: Rank(0), step: None, site: None });
+            }
+            if gap > tolerance * size {
+                agreement = Agreement::WithinRounding;
+            }
+            Ok(())
         };
 
         let Tally { leverage, terms, .. } = self.tally;
-        let [reference, own, nudged, serial] = self.tally.misfits.each_ref().map(ExactSum::round);
+        let [reference, own, serial] = self.tally.misfits.each_ref().map(ExactSum::round);
         let (found, wanted) = (job.misfit, reference + own);
         let misfit = found.abs().max(wanted.abs());
-        // A misfit of squares is rounded as its residuals are, which are about its root. That takes
-        // fields to be of ordinary size, so it excuses nothing that the gradient shows to be a poor fit.
-        let may_fit = f64::from(leverage == 0.0 || misfit <= CLOSE_FIT * leverage);
-        let rounding = ROUNDING * terms
-            + INPUT_ROUNDING * leverage
-            + may_fit * (RESIDUE + ROUNDING * misfit.sqrt());
-        let how = format!("it is {found:?} on {ours} and {wanted:?} on {theirs}");
-        let nudge = if self.has(Run::Nudged) { (nudged - reference).abs() } else { 0.0 };
-        weigh("the misfit", how, [(found - wanted).abs(), misfit, rounding, nudge])?;
-        if self.has_serial() {
-            let how = format!("it is {found:?} on {ours} and {:?} on 1 rank", serial + own);
-            weigh("the misfit", how, [(found - (serial + own)).abs(), misfit, rounding, nudge])?;
-        }
-        let noise = if found == wanted {
-            0.0
-        } else {
-            INPUT_ROUNDING * leverage / misfit + may_fit * 10.0 * ROUNDING / misfit.sqrt()
+        let is_fit = misfit <= NEAR_ZERO && (leverage == 0.0 || misfit <= CLOSE_FIT * leverage);
+        // A misfit of squares is rounded as its residuals are, which are about its root.
+        let [of_fit, floor] = match is_fit {
+            true => [INPUT_ROUNDING * leverage + ROUNDING * misfit.sqrt(), RESIDUE],
+            false => [0.0; 2],
         };
+        let rounding = ROUNDING * terms + of_fit + floor;
+        let of_serial = self.has_serial().then_some((serial + own, &RankCount(1)));
+        for (wanted, theirs) in [(wanted, &theirs)].into_iter().chain(of_serial) {
+            let gap = (found - wanted).abs();
+            let how = format!(
+                "it is {found:?} on {ours} and {wanted:?} on {theirs}, a relative difference of {:.1e}",
+                gap / misfit
+            );
+            weigh("the misfit", how, [gap, misfit, tolerance.misfit, rounding])?;
+        }
+        let noise = if found == wanted { 0.0 } else { 10.0 * of_fit / misfit };
 
         for (name, Tensor { elements: found, .. }) in &job.gradients {
-            let [reference, own, nudged] = [Run::Reference, Run::OwnTerms, Run::Nudged]
+            let [reference, own] = [Run::Reference, Run::OwnTerms]
                 .map(|run| self.gradients.get(&run.alias(name)).map_or(&[][..], |x| &x.elements));
             let wanted = reference.iter().enumerate().map(|(i, x)| x + own.get(i).unwrap_or(&0.0));
-            let gaps = found.iter().zip(wanted.clone()).map(|(a, b)| a - b);
+            let gap = norm(found.iter().zip(wanted.clone()).map(|(a, b)| a - b));
             let size = norm(found.iter().copied()).max(norm(wanted));
-            let nudge = norm(nudged.iter().zip(reference).map(|(a, b)| a - b));
             let [parts, most] = [&self.parts, &self.tally.input_sizes]
                 .map(|by_input| by_input.get(name).copied().unwrap_or(0.0));
             let rounding = ROUNDING * (parts + misfit / most.max(1.0)) + noise * size;
-            let mut weigh = |gap: f64, nudge: f64, place: &str| {
-                let how = format!(
-                    "it differs by {:.1e} of its norm between {ours} and {theirs}{place}",
-                    gap / size
-                );
-                weigh(&format!("the gradient for `{name}`"), how, [gap, size, rounding, nudge])
-            };
-            if self.plan.marks_ties && nudge > 0.0 {
-                let is_unmoved = |(a, b): (&f64, &f64)| (a - b).abs() <= UNMOVED * b.abs();
-                let unmoved = gaps.clone().zip(nudged.iter().zip(reference).map(is_unmoved));
-                let gap = norm(unmoved.filter_map(|(gap, is_unmoved)| is_unmoved.then_some(gap)));
-                weigh(gap, 0.0, ", in elements that no tie reaches")?;
-            }
-            weigh(norm(gaps), nudge, "")?;
+            let how =
+                format!("it differs by {:.1e} of its norm between {ours} and {theirs}", gap / size);
+            let what = format!("the gradient for `{name}`");
+            weigh(&what, how, [gap, size, tolerance.gradient, rounding])?;
         }
-        Ok(undecided)
+        Ok(agreement)
     }
 }
 
-fn agree(a: &Tensor, b: &Tensor) -> bool {
+fn agree(a: &Tensor, b: &Tensor, tolerance: f64) -> bool {
     let pairs = a.elements.iter().zip(&b.elements);
     let gaps = pairs.filter(|(a, b)| a != b && !(a.is_nan() && b.is_nan())).map(|(a, b)| a - b);
     let size = norm(a.elements.iter().copied().filter(|x| x.is_finite()));
-    a.shape == b.shape && norm(gaps) <= RANK_TOLERANCE * size
+    a.shape == b.shape && norm(gaps) <= tolerance * size
 }
 
 /// The L2 norm, scaled so that no square overflows or vanishes.

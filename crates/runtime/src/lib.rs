@@ -21,7 +21,7 @@ mod scheduler;
 mod worker;
 
 pub use checkpoint::*;
-pub use comparison::{Compared, RANK_TOLERANCE};
+pub use comparison::Compared;
 pub use deployment::*;
 pub use ebbtide_schedule::{Refusal, Size};
 pub use error::*;

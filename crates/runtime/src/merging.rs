@@ -7,7 +7,7 @@
 use crate::comparison::{Comparison, Tally, norm};
 use crate::rank::{Contribution, Entry};
 use crate::{Error, ModelFailure, Outcome, Plan, Share, Tensor};
-use ebbtide_ir::{ExactSum, Rank, Reference, Run, add_selected, write_selected};
+use ebbtide_ir::{ExactSum, Rank, Run, add_selected, write_selected};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -162,11 +162,11 @@ impl Merger {
             let target = &self.ranks[rank.0 as usize].targets[target];
             let (name, picks) = (&target.name, &target.selection);
             if target.is_gradient {
-                let gradient = match (&mut self.comparison, Reference::original(name)) {
-                    (Some(comparison), input) if *input != **name => {
+                let gradient = match &mut self.comparison {
+                    Some(comparison) if comparison.plan.aliases.run(name).is_some() => {
                         comparison.gradients.get_mut(name)
                     }
-                    (comparison, _) => {
+                    comparison => {
                         if let Some(Comparison { parts, .. }) = comparison {
                             *parts.entry(name.clone()).or_default() += norm(part.iter().copied());
                         }

@@ -29,7 +29,7 @@ pub struct Outcome {
     /// What the comparison with the job's reference showed, if that is less than its program's
     /// note promises. A saved result has it in place of that note.
     #[serde(skip)]
-    pub rank_check: Option<String>,
+    pub rank_check: Option<ebbtide_ir::RankCheck>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -33,8 +33,8 @@ impl Merge {
         let Merging { job, mut origin, machines, recoveries, earlier, mut profile, .. } =
             self.order;
         let mut outcome = self.merger.finish()?;
-        if let Some(note) = outcome.rank_check.take() {
-            origin.notes.insert(ebbtide_ir::RANK_CHECK.into(), note.into());
+        if let Some(check) = outcome.rank_check.take() {
+            check.note_in(&mut origin.notes);
         }
         outcome.statistics.forward_s += earlier.forward_s;
         outcome.statistics.reverse_s += earlier.reverse_s;

@@ -45,7 +45,7 @@ class Objective(Summarised):
         _check_wrt(self.wrt, program)
         self._dataset.detach(self.wrt)
         self._native = _native.Objective(problem(program, self._dataset, ranks, ()), parsed)
-        self._warned: set[str] = set()
+        self._has_warned = False
         if options.get("series") is None:
             self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
         masks = for_each("mask", mask, self.wrt)
@@ -168,10 +168,9 @@ class Objective(Summarised):
 
     def _evaluate(self) -> tuple[float, Vector]:
         self._outcome = self._native.evaluate(self._cluster._client, self._watcher)
-        rank_check = self._outcome.notes.get("rank_check", "")
-        if (kind := rank_check.partition(":")[0]) not in self._warned:
-            self._warned.add(kind)
-            warn_if_unchecked("a gradient", rank_check)
+        if not self._has_warned:
+            self._has_warned = self._outcome.falls_short
+            warn_if_unchecked("a gradient", self._outcome)
         return self._outcome.misfit, self._pack(dict(self._outcome.gradient()))
 
     def _free_cells(self, name: str, mask: Any) -> NDArray[np.bool_]:

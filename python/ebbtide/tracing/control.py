@@ -214,6 +214,12 @@ def add_misfit(x: Any, *, own: bool = False) -> None:
     _native.add_misfit(x, own)
 
 
+def rank_tolerance(tolerance: float) -> None:
+    """States how far the misfit and each gradient may be from those of the run that the job is
+    compared with, relative to their norms. A mistake that is smaller passes too."""
+    _native.rank_tolerance(tolerance)
+
+
 def check(condition: Any, message: str) -> None:
     """Fails the job with this message, its step, rank and line, unless every element is true."""
     _native.check(condition, message)

@@ -74,7 +74,7 @@ def solver(comm, inputs):
 
 
 def relay(comm, inputs):
-    """It has open receives, peers that are traced, teams, a third run and terms of its own."""
+    """It has open receives, peers that are traced, teams and terms of its own."""
 
     def step(t, n):
         comm.send(t[:1] * 0 + comm.rank, (comm.rank + n + 1) % comm.size)
@@ -93,7 +93,10 @@ def relay(comm, inputs):
 @pytest.mark.parametrize("model", [rod(steps=20), solver, relay], ids=["rod", "solver", "relay"])
 def test_the_least_budget_of_a_gradient_has_room_to_compare(gradient, model):
     alone, options = eb.trace(model, LONG, ranks=3, compare=False), {"wrt": "k", "interpret": True}
-    least = least_memory(gradient, alone, wrt="k")
+    # Terms of its own run the job's ranks twice, which takes a little more.
+    least = least_memory(
+        gradient, eb.trace(model, LONG, ranks=3) if model is relay else alone, wrt="k"
+    )
     with pytest.warns(UserWarning, match=f"{TOO_LARGE} 4 ranks"):
         tight = gradient(model, LONG, ranks=3, memory=least, **options)
     assert tight.checksum == gradient(alone, LONG, **options).checksum
@@ -168,8 +171,9 @@ def test_a_count_whose_misfit_is_not_one_ranks_fails_no_job(gradient):
         gradient(model, inputs, ranks=8, interpret=True, **options)
 
 
-def test_a_sum_that_only_the_other_division_cuts_is_nudged(forward):
-    def model(comm, inputs):
+def test_a_sum_that_only_the_other_division_cuts_needs_a_tolerance(forward):
+    def model(comm, inputs, tolerance=1e-8):
+        eb.rank_tolerance(tolerance)
         rod()(comm, inputs)
         team = comm.split(comm.rank // 3 if comm.size > 2 else comm.rank)
         start = team.allreduce(inputs["x"][share(team)].sum()) % 0.9
@@ -179,8 +183,9 @@ def test_a_sum_that_only_the_other_division_cuts_is_nudged(forward):
             eb.time_loop(lambda y, n: y, start, 200)
 
     least = least_memory(forward, eb.trace(model, LONG, ranks=2, compare=False))
-    with pytest.warns(UserWarning, match="undecided.* on 9 ranks"):
-        forward(model, LONG, ranks=2, memory=least, interpret=True)
+    with pytest.warns(UserWarning, match=f"{TOO_LARGE} 9 ranks"):
+        forward(lambda *given: model(*given, 1e-4), LONG, ranks=2, memory=least, interpret=True)
+    assert_refused(forward, model, 2, LONG, memory=least)
 
 
 def test_a_check_that_fails_only_on_one_rank_excuses_no_mistake(gradient):
@@ -194,10 +199,10 @@ def test_a_check_that_fails_only_on_one_rank_excuses_no_mistake(gradient):
         gradient(lambda *given: model(*given, False), inputs, ranks=8, interpret=True, **options)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only one rank can show it")
-@pytest.mark.filterwarnings("ignore:.*not compared with one rank")
-def test_a_mistake_that_all_counts_share_is_found_with_no_room_for_one_rank(forward):
-    assert_refused(forward, with_a_shared_mistake(2), 16, LONG, memory="4MiB")
+def test_a_job_with_no_room_for_one_rank_warns_of_what_it_cannot_find(forward):
+    with pytest.warns(UserWarning, match=TOO_LARGE):
+        forward(with_a_shared_mistake(2), LONG, ranks=16, memory="4MiB", interpret=True)
+    assert_refused(forward, with_a_shared_mistake(2), 16, LONG)
 
 
 def test_a_count_that_drops_cells_is_no_reference():

@@ -124,14 +124,21 @@ def test_a_whole_field_may_be_cut_by_a_partition_file(forward, cut):
     assert result.misfit == pytest.approx(np.sum(INPUTS["f"] ** 2), rel=1e-14)
 
 
-@pytest.mark.filterwarnings("ignore:.*undecided")
-def test_a_nudge_below_zero_fails_no_job(forward):
+def test_sums_that_cancel_exactly_fail_no_job(forward):
     def model(comm, inputs):
         x = inputs["x"][share(comm)]
         first, second = comm.allreduce(x.sum()), comm.allreduce((2 * x).sum())
         eb.add_misfit(np.sqrt(2 * first - second) + np.sqrt(second - 2 * first))
 
     assert forward(model, {"x": np.full(24, 0.25)}, ranks=4, interpret=True).misfit == 0
+
+
+def within(tolerance, model):
+    def tolerant(comm, inputs):
+        eb.rank_tolerance(tolerance)
+        model(comm, inputs)
+
+    return tolerant
 
 
 def chaotic(steps, swaps_ends=False):
@@ -148,20 +155,47 @@ UNEVEN = {"x": np.array([1.0] + [2.0**-53, 2.0**-54, 2.0**-55] * 7 + [2.0**-53] 
 
 
 @pytest.mark.parametrize("interpret", [True, False])
-@pytest.mark.parametrize("steps", [30, 200])
-def test_rounding_that_grows_is_no_mistake(gradient, steps, interpret):
-    with pytest.warns(UserWarning, match="undecided.* the order of sums"):
-        gradient(chaotic(steps), UNEVEN, wrt="x", ranks=4, interpret=interpret)
+@pytest.mark.parametrize(("steps", "tolerance"), [(30, 1e-3), (200, 2)])
+def test_rounding_that_grows_needs_a_tolerance(gradient, steps, tolerance, interpret):
+    options = {"wrt": "x", "ranks": 4, "interpret": interpret}
+    with pytest.raises(eb.RunError, match=r"tolerance is 1e-8.*comm.sum.*rank_tolerance"):
+        gradient(chaotic(steps), UNEVEN, **options)
+    result = gradient(within(tolerance, chaotic(steps)), UNEVEN, **options)
+    assert float(result.rank_check.removeprefix(f"{COMPARED}, to ")) == tolerance
+    alone = eb.trace(chaotic(steps), UNEVEN, ranks=4, compare=False)
+    assert result.checksum == gradient(alone, UNEVEN, **options).checksum
+
+
+@pytest.mark.parametrize(("stated", "passes"), [(1e-5, True), (1e-7, False)])
+@pytest.mark.parametrize("is_in_misfit", [True, False])
+def test_a_stated_tolerance_is_kept_to(gradient, is_in_misfit, stated, passes, tmp_path):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        off = eb.stop_gradient(x) if is_in_misfit else x - eb.stop_gradient(x)
+        eb.add_misfit(x + 1e-6 * (comm.size > 1) * off)
+
+    eb.trace(within(stated, model), INPUTS, ranks=4).save(saved := tmp_path / "saved.ebb")
+    if passes:
+        assert gradient(saved, INPUTS, wrt="x", interpret=True).rank_check.endswith("to 1e-5")
+    else:
+        with pytest.raises(eb.RunError, match=r"1.0e-6.*the tolerance is 1e-7"):
+            gradient(saved, INPUTS, wrt="x", interpret=True)
+
+
+@pytest.mark.parametrize("tolerance", [0, -1e-3, np.nan, np.inf])
+def test_a_tolerance_is_a_positive_number(tolerance):
+    with pytest.raises(eb.TraceError, match="finite and above 0"):
+        eb.trace(within(tolerance, chaotic(1)), UNEVEN)
 
 
 def test_rounding_that_grows_a_little_excuses_no_mistake(forward):
     assert_refused(forward, chaotic(15, swaps_ends=True), inputs=UNEVEN)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="rounding could do as much")
-@pytest.mark.filterwarnings("ignore:.*undecided")
-def test_a_mistake_is_found_beside_rounding_that_has_grown(forward):
-    assert_refused(forward, chaotic(200, swaps_ends=True), inputs=UNEVEN)
+@pytest.mark.parametrize("steps", [30, 200])
+def test_a_mistake_is_found_beside_rounding_that_has_grown(forward, gradient, steps):
+    assert_refused(forward, chaotic(steps, swaps_ends=True), inputs=UNEVEN)
+    assert_refused(gradient, chaotic(steps, swaps_ends=True), inputs=UNEVEN, wrt="x")
 
 
 def solving(tolerance, leak=1.0):
@@ -181,7 +215,6 @@ def solving(tolerance, leak=1.0):
     return model
 
 
-@pytest.mark.filterwarnings("ignore:.*undecided")
 @pytest.mark.parametrize("tolerance", [1e-3, 1e-5])
 def test_a_loose_solver_may_make_much_of_its_cotangents_rounding(gradient, tolerance):
     k, b = np.random.default_rng(1).standard_normal((2, 48, 48))
@@ -189,7 +222,10 @@ def test_a_loose_solver_may_make_much_of_its_cotangents_rounding(gradient, toler
     one, four = (gradient(solving(tolerance), inputs, ranks=n, **options) for n in (1, 4))
     gap = np.linalg.norm(four.gradient["k"] - one.gradient["k"])
     assert gap < tolerance * np.linalg.norm(one.gradient["k"])
-    assert_refused(gradient, solving(tolerance, leak=0.99), inputs=inputs, wrt="k")
+    assert four.rank_check.endswith("in the gradient")
+    # The misfit is still held to the usual tolerance.
+    for leak in 0.99, 1 - 1e-5:
+        assert_refused(gradient, solving(tolerance, leak), inputs=inputs, wrt="k")
 
 
 def test_terms_that_cancel_may_leave_only_their_rounding(forward):
@@ -197,8 +233,8 @@ def test_terms_that_cancel_may_leave_only_their_rounding(forward):
         x = 1e6 * inputs["x"][share(comm)]
         eb.add_misfit((x - comm.allreduce(x.sum()) / 24).sum())
 
-    with pytest.warns(UserWarning, match="undecided"):
-        assert abs(forward(model, INPUTS, ranks=4, interpret=True).misfit) < 1e-7
+    result = forward(model, INPUTS, ranks=4, interpret=True)
+    assert abs(result.misfit) < 1e-7 and result.rank_check.endswith("agree only to rounding")
 
 
 OWN_SUMS = {
@@ -209,10 +245,10 @@ OWN_SUMS = {
 
 
 @pytest.mark.parametrize("own_sum", OWN_SUMS)
-def test_rounding_that_grows_from_any_sum_is_no_mistake(forward, own_sum):
+def test_rounding_that_grows_from_any_sum_needs_a_tolerance(forward, own_sum):
     def model(comm, inputs):
         start = comm.allreduce(OWN_SUMS[own_sum](inputs["x"][share(comm)])) - 1 + 0.3
         eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), start, 200))
 
-    with pytest.warns(UserWarning, match="undecided.* the order of sums"):
-        forward(model, UNEVEN, ranks=4, interpret=True)
+    assert_refused(forward, model, inputs=UNEVEN, saying="rank_tolerance")
+    assert 0 < forward(within(1, model), UNEVEN, ranks=4, interpret=True).misfit < 1

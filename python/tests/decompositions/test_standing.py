@@ -34,6 +34,8 @@ STEPS = {
     "sum_of_subtotals": lambda comm, grid, f: f - comm.allreduce(f.sum() / 144),
     "branch": lambda comm, grid, f: eb.when(grid.sum(f) > 70, lambda: 0.9 * f, lambda: f),
     "inner_loop": lambda comm, grid, f: eb.for_loop(lambda f, _: diffused(grid, f), f, 3),
+    "extremes": lambda comm, grid, f: f / (grid.max(f) - 0.5 * grid.min(f)),
+    "place_of_the_greatest": lambda comm, grid, f: f + 0.01 * grid.maxloc(grid.exchange(f))[1],
     "layers": lambda comm, grid, f: np.cumsum(np.stack([f, f**2]), axis=0).max(axis=0),
 }
 MISTAKES = {
@@ -49,6 +51,9 @@ MISTAKES = {
     "sum_of_halos": lambda comm, grid, f: f / comm.sum(grid.exchange(f)),
     "own_branch": lambda comm, grid, f: eb.when(f.sum() > 30, lambda: 0.9 * f, lambda: f),
     "own_turns": lambda comm, grid, f: eb.for_loop(lambda f, _: 0.9 * f, f, comm.size),
+    "one_rank_has_a_higher_peak": lambda comm, grid, f: f / grid.max(f + (comm.rank == 3)),
+    "least_for_greatest": lambda comm, grid, f: f * (grid.min if comm.size > 1 else grid.max)(f),
+    "place_for_value": lambda comm, grid, f: f + grid.maxloc(f)[comm.size > 1],
     "mirrored": lambda comm, grid, f: f + f[::-1],
 }
 
@@ -76,6 +81,35 @@ def test_a_mistake_is_not_proved_and_gets_no_result(forward, mistake):
     assert standing(stepping(MISTAKES[mistake]), ranks=144) == COMPARED
     with pytest.raises(eb.RunError, match=r"changes with the rank count|not zero .* in a halo"):
         forward(stepping(MISTAKES[mistake]), INPUTS, ranks=4, interpret=True)
+
+
+def test_the_greatest_of_a_number_that_each_rank_chooses_is_not_proved():
+    def model(comm, inputs):
+        grid, f = on_grid(comm, inputs)
+        peak = grid.max(eb.full(f.shape, 1.0 + comm.rank))
+        if comm.rank == 0:
+            eb.add_misfit(peak)
+
+    assert standing(model) == COMPARED
+
+
+TIED = np.random.default_rng(2).choice([-1.0, -0.0, 0.0], (3, 12, 12))
+
+
+@pytest.mark.parametrize("ranks", [4, 7])
+@pytest.mark.parametrize("wet", [None, WET], ids=["open", "coast"])
+@pytest.mark.parametrize("first_zero", [-0.0, 0.0])
+def test_a_proved_extreme_gives_a_tie_to_the_cell_that_one_rank_does(
+    gradient, first_zero, wet, ranks
+):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (12, 12), wet=wet)
+        f = grid.read(inputs["f"])
+        eb.add_misfit(grid.max(f) + 3 * grid.min(f) + 9 * grid.min(-f))
+
+    inputs = {"f": np.where(TIED == 0, TIED * np.copysign(1, first_zero), TIED)}
+    one, many = (gradient(model, inputs, wrt="f", ranks=n, interpret=True) for n in (1, ranks))
+    assert many.rank_check == PROVED and many.checksum == one.checksum
 
 
 def test_a_halo_that_wears_out_in_later_steps_is_not_proved():
@@ -198,17 +232,6 @@ def test_a_saved_program_is_compared_on_the_inputs_of_each_job(gradient, cluster
         eb.submit(tmp_path / "rod.ebb", INPUTS, wrt="x", cluster=cluster).result()
 
 
-def test_a_calibration_does_not_step_round_a_difference(cluster, tmp_path):
-    def model(comm, inputs):
-        x, k = inputs["x"][share(comm)], inputs["k"][()]
-        eb.add_misfit((k + 1) ** 2)
-        eb.add_misfit(np.where(k < 0, 0.01 * along_a_rod(comm, x, k, swaps_ends=True) ** 2, 0.0))
-
-    options = {"cluster": cluster, "logbook": tmp_path, "progress": False, "interpret": True}
-    with pytest.raises(eb.Error, match="changes with the rank count"):
-        eb.calibrate(model, INPUTS, wrt="k", ranks=4, **options)
-
-
 def test_a_mistake_that_all_counts_above_one_share_is_found(forward):
     def model(comm, inputs):
         x = inputs["x"][share(comm, len(inputs["x"]))]
@@ -250,10 +273,9 @@ def test_a_perfect_fit_is_not_refused_for_its_rounding(gradient):
         eb.add_misfit((total - inputs["observed"]) ** 2)
 
     x = np.array([1.0] + 23 * [2.0**-53])
-    with pytest.warns(UserWarning, match="undecided"):
-        result = gradient(model, {"x": x, "observed": 1.0}, wrt="x", ranks=4, interpret=True)
+    result = gradient(model, {"x": x, "observed": 1.0}, wrt="x", ranks=4, interpret=True)
     assert 0 < result.misfit < 1e-28
-    assert result.provenance["rank_check"].startswith("undecided")
+    assert result.rank_check.startswith(COMPARED) and result.rank_check.endswith("to rounding")
 
 
 def served(comm, inputs):

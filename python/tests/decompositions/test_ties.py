@@ -1,6 +1,5 @@
 """An extreme over the ranks shares a tie alike on any of them, unless it has stages."""
 
-import contextlib
 import functools
 
 import numpy as np
@@ -85,6 +84,17 @@ def peaked(peak, reduce=lambda comm, x: comm.allreduce(x, eb.MAX)):
     return model
 
 
+def with_any_share(gradient, model, inputs, **options):
+    """The slopes for a tie that the division decides, which fails the job unless it is allowed."""
+
+    def tolerant(comm, inputs):
+        eb.rank_tolerance(2)
+        model(comm, inputs)
+
+    assert_refused(gradient, model, inputs=inputs, saying="grid.max.*rank_tolerance", **options)
+    return gradient(tolerant, inputs, interpret=True, **options).gradient[options["wrt"]].values
+
+
 def assert_as_on_one_rank(gradient, model, counts=(2, 6), interpret=True, inputs=LEVEL):
     options = {"wrt": ["f", "k"], "interpret": interpret}
     one, *others = (gradient(model, inputs, ranks=n, **options) for n in (1, *counts))
@@ -115,18 +125,19 @@ def test_a_tie_is_shared_as_on_one_rank(gradient, peak):
 
 @pytest.mark.parametrize("peak", PEAKS)
 def test_a_tie_gives_one_of_its_slopes(gradient, peak):
-    options = {"wrt": "f", "interpret": True}
-    with contextlib.nullcontext() if peak in ALIKE else pytest.warns(match="undecided.* ties"):
-        slopes = gradient(peaked(peak), LEVEL, ranks=4, **options).gradient["f"].values
+    if peak in ALIKE:
+        slopes = (
+            gradient(peaked(peak), LEVEL, wrt="f", ranks=4, interpret=True).gradient["f"].values
+        )
+    else:
+        slopes = with_any_share(gradient, peaked(peak), LEVEL, wrt="f", ranks=4)
     assert slopes.min() == 0 and not slopes[LEVEL["f"] == 0].any()
     assert slopes.sum() == pytest.approx(SLOPES.get(peak, 1))
     assert_as_on_one_rank(gradient, peaked(peak), counts=[4], inputs=UNTIED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each stage shares by itself")
-@pytest.mark.filterwarnings("ignore:.*undecided")
-def test_a_tie_in_a_maximum_of_maxima_is_shared_as_on_one_rank(gradient):
-    assert_as_on_one_rank(gradient, peaked("of_rows"), counts=[4])
+def test_a_tie_in_a_maximum_of_maxima_is_not_shared_otherwise_than_on_one_rank(gradient):
+    assert_refused(gradient, peaked("of_rows"), inputs=LEVEL, wrt="f")
 
 
 @pytest.mark.parametrize("scan", ["iscan", "iexscan"])
@@ -151,8 +162,7 @@ def test_a_count_that_doubles_in_every_step_stays_finite(gradient):
         f = inputs["f"][0, :, share(comm, 12)]
         eb.add_misfit(comm.allreduce(eb.time_loop(step, 0.0, 1100), eb.MAX))
 
-    with pytest.warns(UserWarning, match="undecided.* ties"):
-        slopes = gradient(model, LEVEL, wrt="f", ranks=2, interpret=True).gradient["f"].values
+    slopes = with_any_share(gradient, model, LEVEL, wrt="f", ranks=2)
     assert slopes.sum() == pytest.approx(1)
 
 
@@ -182,19 +192,6 @@ def test_a_tie_excuses_no_mistake(gradient, peak):
     assert_refused(gradient, model, inputs=LEVEL, wrt="f")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the tie reaches every cell")
-@pytest.mark.filterwarnings("ignore:.*undecided")
-def test_a_tie_excuses_no_mistake_in_the_cells_that_share_it(gradient):
-    def model(comm, inputs):
-        peaked("of_rows")(comm, inputs)
-        own = rows_of(comm, inputs)[0]
-        eb.add_misfit(1e-3 * np.concatenate([eb.stop_gradient(own[:, :1]), own[:, 1:]], axis=1))
-
-    assert_refused(gradient, model, inputs=LEVEL | {"f": np.ones((3, 12, 12))}, wrt="f")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a choice is not nudged")
-@pytest.mark.filterwarnings("ignore:.*undecided")
 @pytest.mark.parametrize(
     "keep", [np.fmax, lambda a, b: np.where(b > a, b, a)], ids=["fmax", "where"]
 )
@@ -217,21 +214,21 @@ def test_the_early_steps_of_a_running_maximum_have_a_part_in_its_tie(gradient):
         eb.add_misfit(comm.allreduce(eb.time_loop(step, 0.0, 300), eb.MAX))
         eb.add_misfit(x**2)
 
-    with pytest.warns(UserWarning, match="undecided.* ties"):
-        gradient(model, {"x": np.ones(6)}, wrt="x", ranks=2, interpret=True)
+    slopes = with_any_share(gradient, model, {"x": np.ones(6)}, wrt="x", ranks=2)
+    assert slopes.sum() == pytest.approx(13)
 
 
-def test_a_tie_between_the_steps_alone_fails_no_job(gradient):
+def test_a_tie_between_the_steps_alone_needs_a_tolerance(gradient):
     def model(comm, inputs):
         f = inputs["f"][:, share(comm, 3)]
         peak = eb.time_loop(lambda peak, n: np.maximum(peak, f[n].max()), 0.0, 3)
         eb.add_misfit(comm.allreduce(peak, eb.MAX))
 
-    with pytest.warns(UserWarning, match="undecided.* ties"):
-        gradient(model, {"f": np.eye(3)}, wrt="f", ranks=3, interpret=True)
+    slopes = with_any_share(gradient, model, {"f": np.eye(3)}, wrt="f", ranks=3)
+    assert np.trace(slopes) == pytest.approx(1)
 
 
-def test_a_tie_in_a_running_maximum_that_is_kept_by_a_choice_fails_no_job(gradient):
+def test_a_tie_in_a_running_maximum_that_is_kept_by_a_choice_needs_a_tolerance(gradient):
     def model(comm, inputs):
         def step(peak, n):
             now = inputs["level"][:, share(comm, 12)][n].max()
@@ -240,8 +237,7 @@ def test_a_tie_in_a_running_maximum_that_is_kept_by_a_choice_fails_no_job(gradie
         eb.add_misfit(comm.allreduce(eb.time_loop(step, 0.0, 4), eb.MAX))
 
     crest = {"level": np.kron(np.eye(4), [1, 1, 0])}
-    with pytest.warns(UserWarning, match="undecided.* ties"):
-        gradient(model, crest, wrt="level", ranks=3, interpret=True)
+    assert with_any_share(gradient, model, crest, wrt="level", ranks=3).sum() == pytest.approx(1)
 
 
 def rows_of(comm, inputs):
@@ -320,22 +316,22 @@ RIVALS = {
 
 
 @pytest.mark.parametrize("rival", RIVALS)
-def test_a_tie_that_no_counts_settle_fails_no_job(gradient, rival):
+def test_a_tie_that_no_counts_settle_needs_a_tolerance(gradient, rival):
     def model(comm, inputs):
         peak = np.maximum(rows_of(comm, inputs).max(), RIVALS[rival](comm, inputs))
         eb.add_misfit(comm.allreduce(peak, eb.MAX))
 
-    with pytest.warns(UserWarning, match="undecided.* ties"):
-        gradient(model, LEVEL, wrt="f", ranks=4, interpret=True)
+    slopes = with_any_share(gradient, model, LEVEL, wrt="f", ranks=4)
+    assert slopes.min() == 0 and 0 < (slopes * LEVEL["f"]).sum() == pytest.approx(slopes.sum())
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="only reductions have counts")
-def test_a_tie_in_a_maximum_that_is_found_cell_by_cell_fails_no_job(gradient):
+def test_a_tie_in_a_maximum_that_is_found_cell_by_cell_needs_a_tolerance(gradient):
     def model(comm, inputs):
         peak = functools.reduce(np.maximum, list(inputs["x"][share(comm, 6)]))
         eb.add_misfit(comm.allreduce(peak, eb.MAX))
 
-    gradient(model, {"x": np.ones(6)}, wrt="x", ranks=2, interpret=True)
+    slopes = with_any_share(gradient, model, {"x": np.ones(6)}, wrt="x", ranks=2)
+    assert slopes.sum() == pytest.approx(1)
 
 
 BY_HAND = {
@@ -348,14 +344,7 @@ BY_HAND = {
 
 @pytest.mark.parametrize("reduce", BY_HAND)
 def test_a_tie_in_a_reduction_by_hand_gives_one_of_its_slopes(gradient, reduce):
-    with pytest.warns(UserWarning, match="undecided.* ties"):
-        model = peaked("picked", BY_HAND[reduce])
-        slopes = gradient(model, LEVEL, wrt="f", ranks=4, interpret=True).gradient["f"].values
+    model = peaked("picked", BY_HAND[reduce])
+    slopes = with_any_share(gradient, model, LEVEL, wrt="f", ranks=4)
     assert slopes.min() == 0 and (slopes * LEVEL["f"]).sum() == pytest.approx(1) == slopes.sum()
     assert_as_on_one_rank(gradient, model, counts=[4], inputs=UNTIED)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no counts go with its messages")
-@pytest.mark.filterwarnings("ignore:.*undecided")
-def test_a_tie_in_a_reduction_by_hand_is_shared_as_on_one_rank(gradient):
-    assert_as_on_one_rank(gradient, peaked("picked", BY_HAND["gathered"]))

@@ -6,7 +6,6 @@ mod sweep;
 pub use sweep::{Step, Sweep};
 
 use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Watch};
-use ebbtide_runtime::RANK_TOLERANCE;
 use input::Found;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -96,8 +95,10 @@ impl Client {
         if matches!(one_rank, OneRank::Skipped(_)) && compared.program.reference.is_some() {
             self.gradient(compared, options, watch)?;
         }
+        let tolerance =
+            compared.program.reference.as_ref().map(|x| x.tolerance).unwrap_or_default();
         let ranks = match one_rank {
-            OneRank::Difference(difference) if difference > RANK_TOLERANCE => {
+            OneRank::Difference(difference) if difference > tolerance.gradient => {
                 Verdict::DependsOnRanks
             }
             _ => Verdict::Right,

@@ -1,6 +1,6 @@
 //! What a job is compared with if it lacks the memory for its reference, from the best to the least.
 
-use super::{Division, RANK_CHECK};
+use super::{Division, TOO_LARGE};
 use crate::ClassedProgram;
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +54,7 @@ impl ClassedProgram {
             let division = std::mem::take(&mut reference.fallbacks).swap_remove(choice.division);
             let ranks = std::mem::replace(&mut reference.ranks, division.ranks);
             reference.serial = choice.has_serial.then_some(Division { ranks });
-            self.notes.insert(RANK_CHECK.into(), reference.note(false).into());
+            reference.rank_check(Some(TOO_LARGE)).note_in(&mut self.notes);
         }
     }
 }

@@ -2,7 +2,6 @@
 //! work, and then the first of them do that of each later run. A reference on more ranks is for a
 //! budget that the job's own run fills, so each later run then has ranks of its own.
 
-use super::nudge::nudge;
 use super::team::{Team, idle, time_loops};
 use crate::*;
 use rayon::prelude::*;
@@ -68,7 +67,7 @@ impl ClassedProgram {
     fn division_of(&self, run: Run) -> Option<&[RankProgram]> {
         let reference = self.reference.as_ref()?;
         match run {
-            Run::Reference | Run::Nudged => Some(&reference.ranks),
+            Run::Reference => Some(&reference.ranks),
             Run::Serial => Some(&reference.serial.as_ref()?.ranks),
             Run::OwnTerms => None,
         }
@@ -106,9 +105,6 @@ impl Reference {
             Op::Check { .. } => matches!(run, Run::Reference | Run::Serial),
             _ => true,
         });
-        if run == Run::Nudged {
-            nudge(&mut rank, &self.delicate_lines);
-        }
         rank
     }
 }

@@ -3,43 +3,24 @@
 //! They run as one program, which `join` makes. So schedules, checkpoints and recoveries cover both,
 //! and know of neither.
 
+mod aliases;
 mod fallback;
 mod join;
-mod nudge;
-mod stages;
+mod rank_check;
+mod released;
 mod team;
 
+pub use aliases::Aliases;
 pub use fallback::Fallbacks;
-pub use nudge::{chain_at, ties_at};
+pub use rank_check::{RankCheck, Standing};
 
 use crate::*;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// Among a program's notes, that which says whether its answer was proved or compared.
-pub const RANK_CHECK: &str = "rank_check";
-/// Begins a later run's names for inputs and outputs, so that it gets results of its own.
-/// It also begins the message of a check that may fail in the reference and not end the job.
-const ALIAS: char = '\0';
-
-/// What shows that a program's answer is that of the serial run, if anything does.
-pub fn rank_check(notes: &Notes, ranks: usize) -> &str {
-    match notes.get(RANK_CHECK) {
-        Some(note) => note,
-        None if ranks == 1 => "this is the run on one rank",
-        None => "not compared, since an earlier version traced the program",
-    }
-}
-
-/// Whether a [`rank_check`] tells of a comparison that fell short of what the model allows.
-pub fn falls_short(rank_check: &str) -> bool {
-    let reasons = ["not compared with one rank", "not compared, since a check failed", "undecided"];
-    let of_others = rank_check.strip_prefix(BUT_FOR_OWN).unwrap_or(rank_check);
-    reasons.iter().any(|reason| of_others.starts_with(reason))
-}
-
-/// Begins the note of a model that has both terms of its ranks' own and others.
-pub const BUT_FOR_OWN: &str = "not compared in the terms that are each rank's own. The rest is ";
+/// The shortfall of a job that has no room or no time for one rank.
+pub const TOO_LARGE: &str = "for which it is too large";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reference {
@@ -54,9 +35,12 @@ pub struct Reference {
     /// The lines whose terms are each rank's own. The reference takes them from the job's ranks.
     #[serde(default)]
     pub own_lines: Vec<Arc<str>>,
-    /// The lines at which the division decides how a sum is rounded, or how a tie is shared.
+    /// The messages of the model's own checks. They may fail in a later run and not end the job, since
+    /// a right model may lack the room to run on fewer ranks.
     #[serde(default)]
-    pub delicate_lines: Vec<Arc<str>>,
+    pub excused_checks: BTreeSet<Arc<str>>,
+    #[serde(default)]
+    pub tolerance: RankTolerance,
     /// The model on one rank, if a job that has fallen back still has room for its forward run.
     #[serde(skip)]
     pub serial: Option<Division>,
@@ -68,6 +52,21 @@ pub struct Division {
     pub ranks: Vec<RankProgram>,
 }
 
+/// How far two divisions may be apart, relative to the L2 norm.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RankTolerance {
+    /// For the outputs too.
+    pub misfit: f64,
+    pub gradient: f64,
+}
+
+impl Default for RankTolerance {
+    /// Sums in another order differ by far less, unless the model makes their rounding grow.
+    fn default() -> Self {
+        Self { misfit: 1e-8, gradient: 1e-8 }
+    }
+}
+
 /// What may follow the job's own run.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Run {
@@ -75,58 +74,47 @@ pub enum Run {
     Reference,
     /// The job again, with only those terms.
     OwnTerms,
-    /// The reference again, with its delicate lines nudged. It shows how much they can matter.
-    Nudged,
     /// The model on one rank, with no gradient, beside a reference that has more.
     Serial,
 }
 
 impl Run {
-    pub const COUNT: usize = 4;
-
-    /// Its name for an input or an output.
-    pub fn alias(self, name: &str) -> Arc<str> {
-        format!("{}{name}", String::from_iter(vec![ALIAS; self as usize + 1])).into()
-    }
+    pub const COUNT: usize = 3;
 }
 
 impl Reference {
-    /// What the model calls an input or an output of a joined program.
-    pub fn original(name: &str) -> &str {
-        name.trim_start_matches(ALIAS)
-    }
-
     /// In their order.
     pub fn runs(&self) -> impl Iterator<Item = Run> + use<> {
         let own = (!self.own_lines.is_empty()).then_some(Run::OwnTerms);
-        let nudged = (!self.delicate_lines.is_empty()).then_some(Run::Nudged);
         let serial = self.serial.is_some().then_some(Run::Serial);
-        [serial, Some(Run::Reference), own, nudged].into_iter().flatten()
+        [serial, Some(Run::Reference), own].into_iter().flatten()
     }
 
-    /// Whether the nudged run moves each element of a gradient that the division can, and rounds nothing
-    /// otherwise. On several ranks it would miss the ties between those.
-    pub fn marks_ties(&self) -> bool {
-        let is_of_ties = |line: &Arc<str>| line.starts_with(&*ties_at(""));
-        let [rank] = &self.ranks[..] else { return false };
-        !self.delicate_lines.is_empty()
-            && self.delicate_lines.iter().all(is_of_ties)
-            && !stages::Stages::of(rank, &self.delicate_lines).may_be_chosen_by_hand(rank)
-    }
-
-    /// What a result says of the terms that it has compared, given what is said of those alone.
-    pub fn qualified(&self, note: &str) -> String {
-        format!("{}{note}", if self.own_lines.is_empty() { "" } else { BUT_FOR_OWN })
-    }
-
-    /// What a result says if it agrees. Unless these are the fewest ranks that do the whole model,
-    /// they find most mistakes, but not one that all counts above the fewest share.
-    pub fn note(&self, is_fewest: bool) -> String {
-        let how = match is_fewest {
-            true => "compared with",
-            false => "not compared with one rank, for which it is too large, but with",
+    /// What a result says if the two agree. The `shortfall` is why this is no run on one rank, or
+    /// on the fewest. It then finds most mistakes, but not one that both counts share.
+    pub fn rank_check(&self, shortfall: Option<&str>) -> RankCheck {
+        let RankTolerance { misfit, gradient } = self.tolerance;
+        let mut run = format!("a run on {}", RankCount(self.ranks.len()));
+        if self.tolerance != RankTolerance::default() {
+            let of = if misfit == gradient { "" } else { " in the gradient" };
+            run += &format!(", to {gradient:e}{of}");
+        }
+        let check = match shortfall {
+            None => Standing::Shown.saying(format!("compared with {run}")),
+            Some(why) => {
+                Standing::Short.saying(format!("not compared with one rank, {why}, but with {run}"))
+            }
         };
-        self.qualified(&format!("{how} a run on {}", RankCount(self.ranks.len())))
+        self.but_for_own(check)
+    }
+
+    /// What a result says, given what holds for the terms that are not each rank's own.
+    pub fn but_for_own(&self, check: RankCheck) -> RankCheck {
+        let own = "not compared in the terms that are each rank's own";
+        match self.own_lines.is_empty() {
+            true => check,
+            false => check.standing.saying(format!("{own}. The rest is {check}")),
+        }
     }
 
     /// Moves on to the next division, if there is one.
@@ -152,12 +140,16 @@ impl std::fmt::Display for RankCount {
 }
 
 impl ClassedProgram {
+    pub fn rank_check(&self) -> RankCheck {
+        RankCheck::of(&self.notes, self.ranks.len())
+    }
+
     /// The program without its reference, whose results then say that they were not compared.
     pub fn uncompared(&self) -> Self {
         let mut program = self.clone();
         if program.reference.take().is_some() {
-            let note = "not compared, since the comparison was turned off";
-            program.notes.insert(RANK_CHECK.into(), note.into());
+            let text = "not compared, since the comparison was turned off";
+            Standing::Waived.saying(text).note_in(&mut program.notes);
         }
         program
     }

@@ -39,8 +39,10 @@ impl Display for Program {
         };
         print(f, &self.ranks)?;
         let Some(reference) = &self.reference else { return Ok(()) };
-        let Reference { ranks, advice, fallbacks, own_lines, delicate_lines, .. } = reference;
-        writeln!(f, "\nreference {advice:?} own {own_lines:?} delicate {delicate_lines:?}")?;
+        let Reference { ranks, advice, fallbacks, own_lines, tolerance, .. } = reference;
+        let excused = Vec::from_iter(&reference.excused_checks);
+        write!(f, "\nreference {advice:?} own {own_lines:?} excused {excused:?} ")?;
+        writeln!(f, "misfit {:?} gradient {:?}", tolerance.misfit, tolerance.gradient)?;
         print(f, ranks)?;
         fallbacks
             .iter()
@@ -128,9 +130,15 @@ impl std::str::FromStr for Program {
                 "reference" if program.reference.is_none() => {
                     let advice = Syntax::parse(from)?;
                     let own_lines = from.after::<Arc<[_]>>("own")?.to_vec();
-                    let delicate_lines = from.after::<Arc<[_]>>("delicate")?.to_vec();
-                    program.reference =
-                        Some(Reference { advice, own_lines, delicate_lines, ..Default::default() });
+                    let excused = from.after::<Arc<[Arc<str>]>>("excused")?;
+                    let (misfit, gradient) = (from.after("misfit")?, from.after("gradient")?);
+                    program.reference = Some(Reference {
+                        advice,
+                        own_lines,
+                        excused_checks: excused.iter().cloned().collect(),
+                        tolerance: RankTolerance { misfit, gradient },
+                        ..Default::default()
+                    });
                 }
                 "fallback" if let Some(reference) = &mut program.reference => {
                     reference.fallbacks.push(Default::default())

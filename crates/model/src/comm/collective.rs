@@ -172,13 +172,14 @@ impl Comm {
         call.give(among, kind);
         let given = own.index;
         let own = [value, given.broadcast_to(&value.shape())];
-        let best = match call.compares_in_engine(value) {
+        let [value, index] = match call.compares_in_engine(value) {
             true => call.least_keys(own),
             false => call.all_fold(own, least),
         };
-        let [value, index] = best.map(|x| call.replicated(x, kind));
+        let [value, index] =
+            [settled(signed(value), kind), index].map(|x| call.replicated(x, kind));
         call.find(given, index);
-        Located { value: settled(signed(value), kind), index }
+        Located { value, index }
     }
 
     /// The least of all elements on all ranks, and its index. `index` numbers the elements, each

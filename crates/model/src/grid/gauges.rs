@@ -3,7 +3,7 @@
 use super::{Grid, Point};
 use crate::array::whole;
 use crate::error::{ensure, fail};
-use crate::trace::{Claim, How, Mark, Share, emit_as, hash};
+use crate::trace::{Claim, How, Share, Subject, emit_as, hash};
 use crate::{Traced, constant, for_loop, record_part, trace};
 use ebbtide_ir::{ANY, DType, Op, Pick, Reduction, Type};
 use std::sync::Arc;
@@ -180,14 +180,9 @@ impl Gauges {
 
     #[track_caller]
     fn claim(&self, how: How, args: &[Traced], made: Traced) -> Traced {
-        let (result, args) = trace::with(|recorder| {
-            (recorder.value(made), args.iter().map(|&arg| recorder.value(arg)).collect())
-        });
-        let (grid, share) = (self.grid.clone(), Share { own: self.own().len(), all: self.count() });
-        let (places, own) = (self.places, hash(self.own()));
-        let claim = Claim { result, args, how, grid, places, own, share };
-        trace::mark(constant(DType::Bool, &[0], &[0.0]), Mark::Claims(claim.into()));
-        made
+        let share = Share { own: self.own().len(), all: self.count() };
+        let subject = Subject::Gauges { how, places: self.places, own: hash(self.own()), share };
+        Claim::make(&self.grid, subject, args, made)
     }
 
     #[track_caller]

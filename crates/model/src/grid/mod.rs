@@ -16,7 +16,7 @@ pub use tiling::Tile;
 
 use crate::array::whole;
 use crate::error::ensure;
-use crate::trace::{Axis, Made, Moment};
+use crate::trace::{Axis, Claim, Made, Moment, Subject};
 use crate::{Comm, Input, Located, Traced, arange, constant, record_part, select, trace};
 use ebbtide_ir::{DType, MAX_ELEMENTS, MAX_STRIDE, Pick, Reduction, ShapeText};
 use halo::{Cells, Halo};
@@ -413,7 +413,7 @@ impl Grid {
     pub fn min(&self, field: Traced) -> Located {
         let tile = self.in_water(field, f64::INFINITY);
         let (value, index) = self.cell(tile, tile.ravel().argmin(0));
-        self.comm.locate(Reduction::Min, tile, Located { value, index })
+        self.locate(Reduction::Min, tile, Located { value, index })
     }
 
     /// As [`min`](Self::min), for the greatest.
@@ -421,7 +421,19 @@ impl Grid {
     pub fn max(&self, field: Traced) -> Located {
         let tile = self.in_water(field, f64::NEG_INFINITY);
         let (value, index) = self.cell(tile, tile.ravel().argmax(0));
-        self.comm.locate(Reduction::Max, tile, Located { value, index })
+        self.locate(Reduction::Max, tile, Located { value, index })
+    }
+
+    /// The best of the tiles' `own`, which the library vouches to be that of one rank.
+    #[track_caller]
+    fn locate(&self, kind: Reduction, tile: Traced, own: Located) -> Located {
+        let found = self.comm.locate(kind, tile, own);
+        Claim::make(self, Subject::Extreme { kind, is_index: false }, &[tile], found.value);
+        // Infinite water ties with land, whose first cell may be in no tile.
+        if self.layout.wet.is_none() {
+            Claim::make(self, Subject::Extreme { kind, is_index: true }, &[tile], found.index);
+        }
+        found
     }
 
     /// The value at a row-major position in a tile, and that cell's position in the global field.

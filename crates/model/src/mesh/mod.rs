@@ -273,7 +273,6 @@ impl Mesh {
         let mut sums = marked(constant(dtype, &shape, &[0.0]), &self.padded_axis, Made::Directly);
         for (corner, &part) in corners.iter().enumerate() {
             sums = sums.scatter(self.corner(corner), layers.len(), part, true);
-            trace::with(|recorder| recorder.ordered_sums.extend(sums.value()));
         }
         marked(self.interior(sums), &self.own_axis, Made::Directly)
     }

@@ -3,7 +3,6 @@
 mod agreement;
 mod coverage;
 mod custom;
-mod delicate;
 mod gist;
 mod own;
 mod proof;
@@ -16,7 +15,7 @@ mod terms;
 
 pub(crate) use agreement::Calls;
 pub use gist::gist;
-pub(crate) use proof::{Claim, How, Share};
+pub(crate) use proof::{Claim, How, Share, Subject};
 pub use recorder::attempt;
 pub(crate) use recorder::{
     Recorder, block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, mark, with,

@@ -27,8 +27,10 @@ pub(crate) struct Recorder {
     pub origins: Origins,
     /// The messages of the model's own checks.
     pub checks: rustc_hash::FxHashSet<Arc<str>>,
-    /// The lines at which the library solves to a tolerance that no comparison can notice.
-    pub tight_solves: rustc_hash::FxHashSet<Arc<str>>,
+    /// The greatest tolerance of the library's solvers, or 0.
+    pub loosest_solve: f64,
+    /// The greatest that the model has stated for the comparison.
+    pub rank_tolerance: Option<f64>,
     /// What each parameter of a loop is in the first turn.
     pub firsts: rustc_hash::FxHashMap<Value, Value>,
     /// The values from the first call of each body that is now being called again.
@@ -37,8 +39,6 @@ pub(crate) struct Recorder {
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
     /// Each `scatter` and `alltoall`, with any rows that this rank gives to it, and what it gets.
     pub deals: Vec<(ebbtide_ir::Context, Option<Value>, Value)>,
-    /// The library's sums whose bits no division changes.
-    pub ordered_sums: rustc_hash::FxHashSet<Value>,
     /// The values that stand for counts of ties, until the trace is finished.
     pub tie_counts: rustc_hash::FxHashSet<Value>,
     /// The shapes of the fields of grids that have land.
@@ -71,12 +71,12 @@ impl Recorder {
             marks: Marks::default(),
             origins: Origins::default(),
             checks: Default::default(),
-            tight_solves: Default::default(),
+            loosest_solve: 0.0,
+            rank_tolerance: None,
             firsts: Default::default(),
             first_takes: Vec::new(),
             teams: Vec::new(),
             deals: Vec::new(),
-            ordered_sums: Default::default(),
             tie_counts: Default::default(),
             coasts: Vec::new(),
             repeating: 0,

@@ -1,25 +1,20 @@
 //! Decides what shows that a job's answer is that of the serial run: a proof, a comparison that the
 //! job makes as it runs, or nothing, which its result then says.
 
+mod comparing;
 mod fallbacks;
 mod fewest;
-pub(super) mod ties;
+mod ties;
 
 use super::terms::{self, Findings, Hashes, Lessons, OR_OWN};
-use super::{Recorder, Trace, delicate, own, proof};
+use super::{Trace, own, proof};
 use crate::Error;
 use ebbtide_ir::*;
 use fewest::Search;
-use std::collections::BTreeSet;
 
 /// The most ranks that are tried for a model that cannot be traced whole on fewer. A job of no more
 /// is compared with its fewest, however long that takes.
 const FEW: usize = 4;
-/// A larger job's reference does at most so many operations on one element on each of its ranks.
-/// That takes some hours for a gradient.
-const MOST_WORK: f64 = (1u64 << 42) as f64;
-/// What an inner loop is counted for, unless it is limited to fewer.
-const LIKELY_TURNS: u64 = 100;
 
 /// Traces the model again on so many ranks. A model need not have been written for them, and the
 /// inner error is how it then fails. The outer one ends all tracing.
@@ -52,14 +47,14 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
     let of_fewest = reference.map(|fewest| settle(fewest, job, &lessons)).transpose()?.flatten();
     edits.apply(&mut job.program);
 
-    let note = match (fewest, lines.first()) {
+    let check = match (fewest, lines.first()) {
         (Some(fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
             if let Some(outputs) = proof::prove(job, &fewest) {
-                reference.qualified(&match outputs.is_empty() {
+                reference.but_for_own(Standing::Shown.saying(match outputs.is_empty() {
                     true => PROVED.into(),
                     false => format!("{PROVED}, but for {}", outputs_text(&outputs)),
-                })
+                }))
             } else if let Some(objection) = of_fewest {
                 return Err(refusal(objection));
             } else {
@@ -67,9 +62,6 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();
                 let others = fallbacks::other_cuts(job, &fewest, &lessons, looks_wrong, retrace)?;
-                // Another division may cut an axis that the job's leaves whole.
-                let lines = others.iter().chain([&*job]).flat_map(|x| delicate::lines(x, &fewest));
-                reference.delicate_lines = Vec::from_iter(BTreeSet::from_iter(lines));
                 // Another count may share a mistake, so a job that looks wrong has all the time.
                 let has_deadline = ranks > FEW && !looks_wrong;
                 let shortfall = match is_in_doubt {
@@ -80,8 +72,7 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                     ties::count(&mut trace);
                     trace
                 });
-                let note = attach(&mut job.program, reference, divisions, has_deadline);
-                shortfall.map(|why| note.replace("compared with a run", why)).unwrap_or(note)
+                comparing::attach(job, reference, divisions, has_deadline, shortfall)
             }
         }
         _ if let Some(objection) = objection => return Err(refusal(objection)),
@@ -90,20 +81,20 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
         }
         _ if ranks == 1 => return Ok(hashes),
         (_, None) if own_lines.is_empty() => {
-            "nothing to compare, since the model has no misfit".into()
+            Standing::Waived.saying("nothing to compare, since the model has no misfit")
         }
-        (_, None) => "not compared, since the model says that its terms are each rank's own".into(),
-        _ if !own_lines.is_empty() => {
-            "not compared, since fewer ranks cannot do the terms that are not each rank's own"
-                .into()
-        }
-        _ => match obstacle {
+        (_, None) => Standing::Waived
+            .saying("not compared, since the model says that its terms are each rank's own"),
+        _ if !own_lines.is_empty() => Standing::Waived.saying(
+            "not compared, since fewer ranks cannot do the terms that are not each rank's own",
+        ),
+        _ => Standing::NoReference.saying(match obstacle {
             Some(why) => format!("not compared with fewer ranks, on which the model fails: {why}"),
             None => "not compared with fewer ranks, which do only a part of the model".into(),
-        },
+        }),
     };
     ties::count(job);
-    job.program.notes.insert(RANK_CHECK.into(), String::into(note));
+    check.note_in(&mut job.program.notes);
     Ok(hashes)
 }
 
@@ -127,11 +118,9 @@ fn share_a_team(job: &Trace, fewest: &Trace) -> bool {
     fewest.recorders.iter().flat_map(|rank| &rank.teams).any(|team| team.1 > 1 && has(team))
 }
 
-const SAME_TEAM: &str =
-    "not compared with one rank, nor with another size of one of its teams, but with a run";
+const SAME_TEAM: &str = "nor with another size of one of its teams";
 const PROVED: &str = "proved to be that of one rank";
-const ONE_COMPONENT: &str =
-    "not compared with one rank, which seems to do only one component, but with a run";
+const ONE_COMPONENT: &str = "which seems to do only one component";
 const ROWS_LEFT_OVER: &str = "each rank takes the row with its number, and rows are left over, so the misfit \
     changes with the rank count. Run one rank for each row, or share the rows out";
 const OTHER_MODEL: &str = "Only if fewer ranks run another model, as with a partition that was made for \
@@ -142,63 +131,4 @@ const ADVICE: &str = "among what leads to the misfit, look for a forgotten or wr
 
 fn refusal(objection: String) -> Error {
     Error::Job(format!("{objection}. {OR_OWN}"))
-}
-
-/// Gives the note. With `has_deadline`, it passes over the divisions that would take too long.
-fn attach(
-    job: &mut Program,
-    mut reference: Reference,
-    divisions: impl Iterator<Item = Trace>,
-    has_deadline: bool,
-) -> String {
-    let mut divisions = divisions.map(|trace| {
-        let Program { inputs, shaped_by, mut ranks, .. } = trace.program;
-        for (rank, recorder) in ranks.iter_mut().zip(&trace.recorders) {
-            excuse_checks(&mut rank.main, recorder);
-        }
-        // A later trace lists all that any has used.
-        (job.inputs, job.shaped_by) = (inputs, shaped_by);
-        Division { ranks }
-    });
-    reference.ranks = divisions.next().expect("the fewest come first").ranks;
-    reference.fallbacks = divisions.collect();
-    let (fewest, is_slow) =
-        (reference.ranks.len(), |rank: &RankProgram| work(&rank.main, &rank.tables) > MOST_WORK);
-    let is_fewer = |next: &Division| next.ranks.len() < job.ranks.len();
-    while has_deadline
-        && reference.fallbacks.first().is_some_and(is_fewer)
-        && reference.ranks.iter().any(is_slow)
-    {
-        reference.fall_back();
-    }
-    let note = reference.note(reference.ranks.len() == fewest);
-    job.reference = Some(reference);
-    note
-}
-
-/// A right model's own checks may fail on fewer ranks, for lack of room.
-fn excuse_checks(block: &mut Block, recorder: &Recorder) {
-    for inst in &mut block.insts {
-        inst.op.blocks_mut().for_each(|nested| excuse_checks(nested, recorder));
-        if let Op::Check { message } = &mut inst.op
-            && recorder.checks.contains(message)
-        {
-            *message = Run::Reference.alias(message);
-        }
-    }
-}
-
-/// The operations on one element that a block does.
-fn work(block: &Block, tables: &Tables) -> f64 {
-    let of_inst = |inst: &Inst| {
-        let elements: usize = inst.outs.iter().map(|&out| tables[out].elements()).sum();
-        let turns = match inst.op {
-            Op::TimeLoop { steps, .. } => steps,
-            Op::Repeat { most, .. } => most.min(LIKELY_TURNS),
-            _ => 1,
-        };
-        let nested: f64 = inst.op.blocks().map(|block| work(block, tables)).sum();
-        elements as f64 + turns as f64 * nested
-    };
-    block.insts.iter().map(of_inst).sum()
 }

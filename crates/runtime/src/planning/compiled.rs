@@ -61,14 +61,14 @@ impl CompiledJob {
         program.verify().map_err(Error::invalid)?;
         program.classes.iter().try_for_each(limits::check)?;
         let wrt = wrt(program, goal)?;
-        let (inputs, compared) = (program.inputs.clone(), compared(program));
+        let (inputs, compared) = (program.inputs.clone(), Compared::of(program));
         let runs =
             program.reference.iter().flat_map(Reference::runs).filter(|&run| run != Run::Serial);
         let aliases = runs.flat_map(|run| wrt.iter().map(move |name| run.alias(name)));
         let both = Vec::from_iter(wrt.iter().cloned().chain(aliases));
         let (teams, program) = (teams(program), &*program.joined());
         let compiled = compile_classes(program, &both, fuses).map_err(Error::invalid)?;
-        let result = ResultSize::new(program, &compiled, &both);
+        let result = ResultSize::new(program, &compiled, &both, compared.as_ref());
         let CompiledClasses { classes, ranks: members, source } = compiled;
         let phases = phases(program, &classes)?;
 
@@ -104,20 +104,6 @@ impl CompiledJob {
 
 pub(super) fn hash(value: &impl Serialize) -> [u8; 32] {
     blake3::hash(&postcard::to_stdvec(value).expect("memory can be written")).into()
-}
-
-fn compared(program: &ClassedProgram) -> Option<Compared> {
-    let reference @ Reference { ranks, advice, .. } = program.reference.as_ref()?;
-    let note = ebbtide_ir::rank_check(&program.notes, program.ranks.len()).into();
-    let (ranks, runs) = (ranks.len() as u32, program.later_runs());
-    Some(Compared {
-        ranks,
-        job_ranks: program.ranks.len() as u32,
-        runs,
-        marks_ties: reference.marks_ties(),
-        advice: advice.clone(),
-        note,
-    })
 }
 
 /// The first phase and the ranks of the job's own run and of each later one, unless they have all.

@@ -176,6 +176,11 @@ impl Plan {
         runs.rfind(|&&(_, phase)| step >= self.phases[phase].offset).map(|&(run, _)| run)
     }
 
+    /// What the model calls an input that any of the job's runs reads.
+    pub(crate) fn original<'a>(&'a self, input: &'a str) -> &'a str {
+        self.compared.as_ref().map_or(input, |compared| compared.aliases.original(input))
+    }
+
     /// Whether a step is there only for the comparison.
     pub(crate) fn is_reference(&self, step: u64) -> bool {
         self.run_of(step).is_some()

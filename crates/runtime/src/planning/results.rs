@@ -3,7 +3,7 @@
 use super::occasions::{Guard, Occasions};
 use crate::Error;
 use ebbtide_compiler::CompiledClasses;
-use ebbtide_ir::{ClassedProgram, Inst, Op, Pick, RankProgram, Reference, Sweeps};
+use ebbtide_ir::{ClassedProgram, Inst, Op, Pick, RankProgram, Sweeps};
 use ebbtide_schedule::Size;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -57,6 +57,7 @@ impl ResultSize {
         program: &ClassedProgram,
         compiled: &CompiledClasses,
         wrt: &[Arc<str>],
+        compared: Option<&crate::Compared>,
     ) -> Self {
         let writes: Vec<Write> =
             program.classes.par_iter().enumerate().flat_map_iter(writes).collect();
@@ -69,10 +70,11 @@ impl ResultSize {
         let guards = writes.iter().map(|write| &write.guards);
         let occasions = Occasions::count(guards.chain(rows.values().map(|(_, guards)| guards)));
 
-        let called = |what: &str, name: &str| match Reference::original(name) {
-            original if original == name => format!("the {what} `{name}`"),
-            original => format!("the compared run's {what} `{original}`"),
-        };
+        let called =
+            |what: &str, name: &str| match compared.map_or(name, |x| x.aliases.original(name)) {
+                original if original == name => format!("the {what} `{name}`"),
+                original => format!("the compared run's {what} `{original}`"),
+            };
         let gradient = |name: &Arc<str>| {
             let bytes = 8.0 * program.inputs[name].elements() as f64;
             (called("gradient for", name), [bytes; 2])

@@ -8,9 +8,7 @@ use crate::code::{Code, Instruction, Kind, Message, Operand, Target};
 use crate::origin::Symptom;
 use crate::{Boundary, ModelFailure};
 use ebbtide_comm::{Endpoint, Pass, Step};
-use ebbtide_ir::{
-    Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Reference, Site, Tables,
-};
+use ebbtide_ir::{Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Run, Site, Tables};
 use ebbtide_kernels::Verdict;
 use smallvec::SmallVec;
 use std::cell::RefCell;
@@ -236,30 +234,17 @@ impl Machine {
                 Kind::Write(target) => self.write(*target, args, site)?,
                 Kind::AddMisfit => {
                     let run = self.around.plan.run_of(self.step.number);
-                    // A nudge may take a root's argument below zero. That run then excuses nothing.
-                    if run != Some(ebbtide_ir::Run::Nudged) {
-                        self.require_finite(args[0], "the misfit", site)?;
-                    }
+                    self.require_finite(args[0], "the misfit", site)?;
                     let (Ledger { misfit, reference, .. }, terms) =
                         (&mut self.ledger, &self.slots[args[0]]);
                     run.map_or(misfit, |run| &mut reference.misfits[run as usize]).add_slice(terms);
-                    if self.around.plan.compared.is_some() && run != Some(ebbtide_ir::Run::Nudged) {
+                    if self.around.plan.compared.is_some() {
                         reference.terms += terms.iter().map(|x| x.abs()).sum::<f64>();
                     }
                 }
                 Kind::Check(message) => {
                     if slots[args[0]].contains(&0.0) {
-                        let said = Reference::original(message);
-                        if *said == **message || !self.around.plan.is_reference(self.step.number) {
-                            return Poll::Ready(Err(self.failure(message, site)));
-                        } else if self.around.plan.run_of(self.step.number)
-                            == Some(ebbtide_ir::Run::Serial)
-                        {
-                            self.ledger.reference.is_serial_void = true;
-                        } else if self.ledger.reference.failed_check.is_none() {
-                            let failure = self.place(said.into(), site);
-                            self.ledger.reference.failed_check = Some(failure);
-                        }
+                        self.fail_check(message, site)?;
                     }
                 }
                 Kind::CountKinks if self.around.plan.is_reference(self.step.number) => {}
@@ -273,6 +258,20 @@ impl Machine {
             *next += 1;
         }
         Poll::Ready(Ok(()))
+    }
+
+    /// Ends the job, unless the check is one that a later run may fail.
+    #[cold]
+    fn fail_check(&mut self, message: &str, site: Site) -> Result<(), Stop> {
+        let plan = &self.around.plan;
+        let is_excused = plan.compared.iter().any(|it| it.excused_checks.contains(message));
+        match plan.run_of(self.step.number).filter(|_| is_excused) {
+            None => return Err(self.failure(message, site)),
+            Some(Run::Serial) => self.ledger.reference.is_serial_void = true,
+            Some(_) if self.ledger.reference.failed_check.is_some() => {}
+            Some(_) => self.ledger.reference.failed_check = Some(self.place(message.into(), site)),
+        }
+        Ok(())
     }
 
     fn put_watched(&mut self, watched: usize, args: &[Operand], outs: &[Operand], out: Array) {
@@ -320,7 +319,7 @@ impl Machine {
         record: Option<Operand>,
         site: Site,
     ) -> Result<Array, Stop> {
-        let name = Reference::original(name);
+        let name = self.around.plan.original(name);
         let (record, mut part) = (self.record(name, record, site)?, Array::scratch(len));
         self.around.inputs[name]
             .read(record, picks, part.make_mut())
@@ -351,7 +350,8 @@ impl Machine {
             if !self.around.plan.is_reference(self.step.number) {
                 self.require_finite(args[0], format_args!("the gradient for `{name}`"), site)?;
             }
-            let record = self.record(Reference::original(name), args.get(1).copied(), site)?;
+            let record =
+                self.record(self.around.plan.original(name), args.get(1).copied(), site)?;
             if self.around.plan.compared.is_some() {
                 self.note_gradient(target, record, args[0])?;
             }
@@ -381,7 +381,7 @@ impl Machine {
         part: Operand,
     ) -> Result<(), Stop> {
         let (Target { name, selection, .. }, part) = (&self.targets[target], &self.slots[part]);
-        let (name, mut picks) = (Reference::original(name), selection.to_vec());
+        let (name, mut picks) = (self.around.plan.original(name), selection.to_vec());
         let row = picks.iter().skip(1).map(Pick::count).product::<usize>().max(1);
         let rows = (super::PAGE_ELEMENTS / row).max(1);
         let mut cells = vec![0.0; part.len().min(rows * row)];

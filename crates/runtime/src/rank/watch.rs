@@ -201,7 +201,7 @@ impl Machine {
         let whose = if self.moment().is_reverse() { "the derivative" } else { "the model" };
         match &inst.op {
             Op::Read { input, selection } => {
-                let input = ebbtide_ir::Reference::original(input);
+                let input = self.around.plan.original(input);
                 let near = unravel(cell, &self.tables[out].shape);
                 let far = selection.iter().zip(near).map(|(pick, position)| pick.index(position));
                 let index = args.iter().map(|record| record[0] as usize).chain(far).collect();

@@ -19,7 +19,7 @@ pub fn print(json: bool, text: impl Display, object: Value) -> Result<()> {
 }
 
 pub fn print_outcome(json: bool, outcome: &Outcome) -> Result<()> {
-    if ebbtide::ir::falls_short(outcome.rank_check()) {
+    if outcome.falls_short() {
         eprintln!("warning: this result is {}", outcome.rank_check());
     }
     print(json, outcome, outcome.to_json())

@@ -1,6 +1,6 @@
 //! Follows the forms of one rank's values through its program, to its terms and its collective calls.
 
-use super::{Claim, How, Share};
+use super::{Claim, How, Share, Subject};
 use crate::Grid;
 use crate::grid::Origin;
 use crate::trace::Recorder;
@@ -128,7 +128,14 @@ impl<'a> Forms<'a> {
                 let part = self.of(given).filter(|x| !matches!(x.layout, Layout::Whole { .. }));
                 self.effects.calls.push(part.map(|part| hash((call, part.formula))));
             }
-            Some(Mark::Claims(claim)) => self.set(claim.result, self.claimed(claim)),
+            Some(Mark::Claims(claim)) => {
+                let form = self.claimed(claim);
+                self.set(claim.result, form);
+                // Each rank may have filled its tile with another number.
+                if let Subject::Extreme { .. } = claim.subject {
+                    self.effects.calls.push(form.map(|form| form.formula));
+                }
+            }
             _ => {}
         }
     }
@@ -151,12 +158,22 @@ impl<'a> Forms<'a> {
         Some(Form { formula, layout: Layout::field(pad) })
     }
 
-    fn claimed(
-        &self,
-        &Claim { ref args, ref how, ref grid, places, own, share, .. }: &Claim,
-    ) -> Option<Form> {
+    fn claimed(&self, Claim { args, grid, subject, .. }: &Claim) -> Option<Form> {
         self.grid.filter(|ours| ours.is_same(grid))?;
-        let gauges = Layout::Gauges { places, own, share };
+        match *subject {
+            Subject::Gauges { ref how, places, own, share } => {
+                let Form { formula, layout } =
+                    self.of_gauges(how, args, Layout::Gauges { places, own, share })?;
+                Some(Form { formula: hash((formula, places)), layout })
+            }
+            Subject::Extreme { kind, is_index } => {
+                let formula = hash(("extreme", kind, is_index, self.as_field(args[0])?.formula));
+                Some(Form { formula, layout: Layout::Whole { flat: 2 } })
+            }
+        }
+    }
+
+    fn of_gauges(&self, how: &How, args: &[Value], gauges: Layout) -> Option<Form> {
         let at_gauges = |&arg: &Value| self.operand(arg, gauges);
         let (formula, layout) = match *how {
             How::Sampled { reach } => {
@@ -173,7 +190,7 @@ impl<'a> Forms<'a> {
                 (hash((function, args.iter().map(at_gauges).collect::<Option<Vec<_>>>()?)), gauges)
             }
         };
-        Some(Form { formula: hash((formula, places)), layout })
+        Some(Form { formula, layout })
     }
 
     fn when(&mut self, inst: &Inst, ways: [&'a Block; 2], depth: usize) {

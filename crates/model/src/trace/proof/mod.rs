@@ -7,9 +7,9 @@
 mod forms;
 mod rules;
 
-use super::Trace;
-use crate::Grid;
-use ebbtide_ir::Value;
+use super::{Mark, Trace};
+use crate::{Grid, Traced, constant};
+use ebbtide_ir::{DType, Reduction, Value};
 use forms::{Effects, Forms};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -19,15 +19,31 @@ use std::sync::Arc;
 /// What the library vouches for of an array that it makes by other instructions on each rank.
 #[derive(Clone)]
 pub(crate) struct Claim {
-    pub result: Value,
-    pub args: Vec<Value>,
-    pub how: How,
-    pub grid: Grid,
-    /// Stands for where all the gauges are.
-    pub places: u64,
-    /// Stands for the list of the rank's own.
-    pub own: u64,
-    pub share: Share,
+    result: Value,
+    args: Vec<Value>,
+    grid: Grid,
+    subject: Subject,
+}
+
+impl Claim {
+    /// Notes one in the trace, and gives `made` back.
+    #[track_caller]
+    pub fn make(grid: &Grid, subject: Subject, args: &[Traced], made: Traced) -> Traced {
+        let (result, args) = super::with(|recorder| {
+            (recorder.value(made), args.iter().map(|&arg| recorder.value(arg)).collect())
+        });
+        let claim = Self { result, args, grid: grid.clone(), subject };
+        super::mark(constant(DType::Bool, &[0], &[0.0]), Mark::Claims(claim.into()));
+        made
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Subject {
+    /// `places` stands for where all the gauges are, and `own` for the list of the rank's own.
+    Gauges { how: How, places: u64, own: u64, share: Share },
+    /// A field's least or greatest value on the whole grid, or the first cell that has it.
+    Extreme { kind: Reduction, is_index: bool },
 }
 
 #[derive(Clone)]

@@ -9,36 +9,12 @@ use crate::trace::{Mark, Source, Sources, Trace};
 use ebbtide_ir::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::sync::Arc;
 
 /// Writes the counts into a trace whose terms have been examined.
 pub(super) fn count(trace: &mut Trace) {
     let all = Vec::from_iter((0..trace.marks.len()).map(|rank| Stages::of(trace, rank)));
     let ranks = trace.program.ranks.par_iter_mut().zip(all);
     ranks.for_each(|(rank, stages)| counts::write(rank, &stages));
-}
-
-/// The lines whose reductions lead to a collective with no further extreme on the way, so that the
-/// counts share a tie as one rank does.
-pub(in crate::trace) fn settled_lines(job: &Trace) -> FxHashSet<Arc<str>> {
-    // Counts do not come out of a team's extreme, which may be a stage of the job's.
-    let is_of_team =
-        |mark: &Mark| matches!(mark, Mark::Result { team: Some(_), is_sum: false, .. });
-    let mut has_stages = job.marks.iter().flat_map(|marks| marks.values()).any(is_of_team);
-    let mut lines = FxHashMap::default();
-    for (rank, RankProgram { tables, main }) in job.program.ranks.iter().enumerate() {
-        let stages = Stages::of(job, rank);
-        main.visit(&mut |inst| {
-            let is_counted = inst.outs.first().is_some_and(|out| stages.needed.contains(out));
-            has_stages |= is_counted && matches!(inst.op, Op::Binary(Binary::Min | Binary::Max));
-            if is_reduction(&inst.op) && tables[inst.outs[0]].dtype == DType::Float {
-                has_stages |= is_counted && stages.counted.contains_key(&inst.args[0]);
-                let line = tables.sites[inst.site.line as usize].clone();
-                *lines.entry(line).or_insert(true) &= is_counted;
-            }
-        });
-    }
-    lines.into_iter().filter(|(_, is_counted)| *is_counted && !has_stages).map(|x| x.0).collect()
 }
 
 fn is_reduction(op: &Op) -> bool {
