@@ -265,23 +265,29 @@ def test_a_function_may_saturate_close_to_a_start_that_is_not_zero(calibrate):
 
 
 @pytest.mark.parametrize("cells", [2, 500])
-def test_a_cell_that_fails_below_zero_keeps_no_other_from_going_there(calibrate, cells):
+def test_a_cell_that_is_bounded_at_zero_keeps_no_other_from_going_below(calibrate, cells):
     model = of_cells(lambda x: (x[0] * abs(x[0]) + 4) ** 2 + x[1] ** 2.5)
-    best = calibrate(model, {"x": np.zeros(cells)})
+    lower = np.where(np.arange(cells) == 1, 0, -np.inf)
+    best = calibrate(model, {"x": np.zeros(cells)}, bounds=(lower, None))
     assert best.converged and best.misfit < 1e-8
 
 
 @pytest.mark.parametrize("prior", [{}, {"prior_sigma": 3.0}])
-def test_land_that_fails_below_zero_needs_no_bounds(calibrate, prior):
+@pytest.mark.parametrize("word", ["mask", "bounds"])
+def test_land_that_fails_below_zero_needs_a_mask_or_bounds(calibrate, word, prior):
     sea = np.arange(100) % 10 < 6
-    best = calibrate(of_cells(lambda x: sea * (x**1.5 - 2) ** 2), {"x": 1.0 * sea}, **prior)
+    model, start = of_cells(lambda x: sea * (x**1.5 - 2) ** 2), {"x": 1.0 * sea}
+    best = calibrate(model, start, **prior)
+    assert not best.converged and f"`{word}`" in best.reason
+    best = calibrate(model, start, **prior, **{word: sea if word == "mask" else (0, None)})
     assert best.converged and best.stats.gradients < 25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for land")
 def test_a_cell_may_act_only_on_the_side_where_another_fails(calibrate):
     model = of_cells(lambda x: (np.minimum(x[0], 0) ** 2 - 4) ** 2 + x[1] ** 2.5)
-    assert calibrate(model, {"x": np.zeros(2)}).misfit < 1
+    best = calibrate(model, {"x": np.zeros(2)})
+    assert not best.converged and "`bounds`" in best.reason
+    assert calibrate(model, {"x": np.zeros(2)}, bounds=([-np.inf, 0], None)).misfit < 1
 
 
 def test_cells_that_could_not_be_tried_are_not_called_converged(calibrate):
@@ -289,7 +295,7 @@ def test_cells_that_could_not_be_tried_are_not_called_converged(calibrate):
     best = calibrate(model, start)
     assert not best.converged and "`bounds`" in best.reason
     assert calibrate(model, start, bounds=(0, None)).converged
-    assert calibrate(model, {"x": np.zeros(3)}).converged
+    assert calibrate(model, {"x": np.zeros(3)}, bounds=(0, None)).converged
 
 
 def test_a_start_with_no_gradient_is_kept_if_it_is_the_least(calibrate):

@@ -8,7 +8,7 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock};
 
-/// It serves one program with one set of options. Its owner says when an input has changed.
+/// It serves one set of options. Its owner says when the program or an input has changed.
 #[derive(Default)]
 pub struct Memo {
     program: OnceLock<(Upload, Vec<u8>)>,
@@ -36,6 +36,10 @@ impl Memo {
 
     pub fn forget(&self, input: &str) {
         self.inputs.lock().unwrap().remove(input);
+    }
+
+    pub fn forget_program(&mut self) {
+        (self.program, self.forecast) = Default::default();
     }
 
     pub fn traffic(&self) -> Traffic {

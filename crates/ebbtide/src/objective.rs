@@ -1,8 +1,8 @@
 //! Many gradients of one problem, as an optimiser asks for them.
 
-use crate::{Error, Options, Problem, Result};
+use crate::{Error, Options, Problem, Program, Result};
 use ebbtide_client::{Memo, Traffic};
-use ebbtide_ir::RankProgram;
+use ebbtide_ir::{Block, RankProgram};
 use ebbtide_protocol::{Upload, stored};
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -15,19 +15,41 @@ pub struct Objective {
     pub(crate) memo: Memo,
     /// The ranks' instructions, without their source positions.
     instructions: Vec<Upload>,
+    /// The program as it was given, and what stands for its comparison in the same way.
+    given: Arc<Program>,
+    comparison: Vec<Upload>,
 }
 
 impl Objective {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
-        let hash =
-            |rank: RankProgram| Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)));
+        let hash = |mut rank: RankProgram| {
+            forget_lines(&mut rank.main);
+            Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)))
+        };
         let program = problem.program.as_ref();
         let ranks = (0..program.ranks.len()).into_par_iter().map(|rank| program.rank(rank));
-        // A gradient that was not compared must not stand in for one that is to be.
-        let reference = program.reference.as_ref().map_or(&[][..], |x| &x.ranks);
-        let instructions = ranks.chain(reference.par_iter().cloned()).map(hash).collect();
-        Ok(Self { problem, options, memo: Memo::default(), instructions })
+        let (instructions, mut comparison) = (ranks.map(hash).collect(), Vec::new());
+        if let Some(reference) = &program.reference {
+            comparison = reference.ranks.par_iter().cloned().map(hash).collect();
+            comparison.push(Upload::of(&stored::naming(&reference.tolerance)));
+        }
+        let given = problem.program.clone();
+        Ok(Self { problem, options, memo: Memo::default(), instructions, given, comparison })
+    }
+
+    /// Whether the gradients from now on are compared with a run on other ranks, as they are at first
+    /// if the program has one. That changes none of their bits.
+    pub fn set_compared(&mut self, is_wanted: bool) {
+        if self.given.reference.is_some() && is_wanted != self.is_compared() {
+            self.problem.program =
+                if is_wanted { self.given.clone() } else { self.given.uncompared().into() };
+            self.memo.forget_program();
+        }
+    }
+
+    pub fn is_compared(&self) -> bool {
+        self.problem.program.reference.is_some()
     }
 
     pub fn wrt(&self) -> Vec<Arc<str>> {
@@ -63,11 +85,22 @@ impl Objective {
         let hash = |(name, _): (&Arc<str>, _)| self.memo.input(name, &inputs[name]);
         let values: Vec<_> = program.inputs.par_iter().map(hash).collect();
         let version = ebbtide_runtime::NUMERICS_VERSION;
-        let all = (version, &self.instructions, &program.inputs, values, self.wrt());
+        // A gradient that was not compared must not stand in for one that is to be.
+        let comparison = self.comparison.iter().filter(|_| self.is_compared());
+        let instructions = Vec::from_iter(self.instructions.iter().chain(comparison));
+        let all = (version, instructions, &program.inputs, values, self.wrt());
         stored::name_of(&all).to_string()
     }
 
     pub fn traffic(&self) -> Traffic {
         self.memo.traffic()
+    }
+}
+
+/// Their numbers change with a line that computes nothing, such as one that states a tolerance.
+fn forget_lines(block: &mut Block) {
+    for inst in &mut block.insts {
+        inst.site.line = 0;
+        inst.op.blocks_mut().for_each(forget_lines);
     }
 }

@@ -20,6 +20,14 @@ impl Objective {
         self.0.set(name, elements.as_slice()?).map_err(from_job)
     }
 
+    fn set_compared(&mut self, is_wanted: bool) {
+        self.0.set_compared(is_wanted);
+    }
+
+    fn is_compared(&self) -> bool {
+        self.0.is_compared()
+    }
+
     fn set_series(&mut self, series: String) {
         self.0.set_series(series);
     }

@@ -16,8 +16,8 @@ SHORTER_TRIES = 4
 TINY, TINY_PART = 1e-30, 1e-12
 # The edge of a plateau is sought within so many halvings of the way from the start.
 HALVINGS = 48
-# At most so many probes seek the cells at which the model fails, and so many a saddle.
-SIFTING_PROBES, SADDLE_PROBES = 48, 6
+# At most so many probes seek a saddle.
+SADDLE_PROBES = 6
 
 
 class Level:
@@ -25,7 +25,6 @@ class Level:
 
     def __init__(self, probes: Probes, controls: Controls, point: Point) -> None:
         self._probes, self._point, self._is_level = probes, point, point.gradient == 0
-        self._controls = controls
         sizes = [c.start.size for c in controls.each]
         inputs = np.repeat(np.arange(len(sizes)), sizes)
         self._inputs = [inputs == each for each in np.unique(inputs[self._is_level])]
@@ -38,7 +37,7 @@ class Level:
         # A field that acts through its differences does not feel an even step, and a penalty on
         # its roughness resists an uneven one.
         self._uneven = np.random.default_rng(0).uniform(0.5, 1, inputs.size)
-        #: Whether failures of the model have kept cells from being tried that may not cause them.
+        #: Whether a failure of the model has kept any cell from being tried.
         self.is_in_doubt = False
         self._last: tuple[Vector, Point | None] = np.zeros(inputs.size), None
 
@@ -79,7 +78,7 @@ class Level:
         return None
 
     def _length_that_runs(self, cells: Cells, sign: int) -> float:
-        """If the model fails at any length, the cells that it fails at are kept from this side."""
+        """If the model fails at any length, all these cells are kept from this side."""
         step = sign * self._uneven * (self._may_go[sign] & cells)
         if not step.any():
             return self._probes.part
@@ -87,23 +86,8 @@ class Level:
             length = self._probes.part / FACTOR**tries
             if self._runs(length * step):
                 return length
-        # Cells that the misfit does not feel on their other side, as on land, need no sifting.
-        others = self._may_go[-sign] & cells
-        if back := self._visit(-length * sign * self._uneven * others):
-            _, of_the_prior = self._controls.cost(back.z, np.zeros(back.z.size))
-            self._may_go[sign] &= ~(others & (back.gradient == of_the_prior))
-            if self._runs(length * (step := step * self._may_go[sign])):
-                return length
-        failing, places = [np.flatnonzero(step)], np.arange(step.size)
-        for _ in range(SIFTING_PROBES // 2):
-            if (at := next((i for i, x in enumerate(failing) if x.size > 1), None)) is None:
-                break
-            halves = np.array_split(failing.pop(at), 2)
-            failing += [x for x in halves if not self._runs(length * step * np.isin(places, x))]
-        for each in failing:
-            self._may_go[sign][each] = False
-        rest = length * step * self._may_go[sign]
-        self.is_in_doubt |= any(x.size > 1 for x in failing) or not self._runs(rest)
+        self._may_go[sign] &= ~cells
+        self.is_in_doubt = True
         return length
 
     def _visit(self, step: Vector) -> Point | None:

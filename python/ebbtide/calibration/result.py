@@ -140,10 +140,8 @@ class Calibration:
         source = "data:image/png;base64," + base64.b64encode(picture.getvalue()).decode()
         return html_table(self._rows()) + f'<img alt="The cost\'s fall" src="{source}">'
 
-    def _ended(self, converged: bool, reason: str, stats: Stats) -> "Calibration":
+    def _ended(self, converged: bool, reason: str) -> "Calibration":
         self.converged, self.reason = converged, reason
-        total_s = time.monotonic() - stats.began
-        self.stats = replace(stats, total_s=total_s, **self._objective.traffic)
         return self
 
     def _end(self) -> str:

@@ -30,7 +30,10 @@ from ebbtide.run import Cluster, Options, Place, Progress
 # Once the gradient has fallen to this part of what it was, the steps before tell nothing of it.
 STALE = 1e-12
 STUCK = "no lower cost was found"
-UNTRIED = f"{STUCK}, but the model fails on one side of cells with no gradient: give them `bounds`"
+UNTRIED = (
+    f"{STUCK}, but the model fails on one side of cells with no gradient: "
+    "give them `bounds`, or leave them out by `mask`"
+)
 
 
 def calibrate(
@@ -88,30 +91,37 @@ def calibrate(
             prior_sigma=prior_sigma,
             smoothing=smoothing,
         )
+        # A comparison changes no bit, so a calibration that failed one goes on without it.
+        objective._native.set_compared(False)
         digests = [objective._native.fingerprint().encode(), *(c.digest() for c in controls.each)]
         identity = hashlib.sha256(b"".join(digests)).hexdigest()[:16]
         shelf = default_shelf(dir) if logbook is None else Path(logbook)
         book = Logbook(shelf, identity, options.get("fresh", False))
         series = options.get("series") or book.folder.name
         stack.enter_context(objective._series(series))
-        search = Search(Terrain(objective, controls, book, stats, options), tolerance)
-
+        terrain = Terrain(objective, controls, book, stats, options)
+        search = Search(terrain, tolerance)
         history: list[Iteration] = []
-        for point in search.descend(optimiser, iterations):
-            history.append(Iteration(point.misfit, point.prior, point.steepness, stats.gradients))
+
+        def report(point: Point) -> Calibration:
             made_by = json.loads(point.provenance) | {"series": series}
-            best = Calibration(
+            return Calibration(
                 objective, controls, point.values, history, stats, book.folder, made_by
             )
+
+        for point in search.descend(optimiser, iterations):
+            history.append(Iteration(point.misfit, point.prior, point.steepness, stats.gradients))
+            best = report(point)
             if progress is True:
                 print(best._latest_line(), file=sys.stderr, flush=True)
             try:
                 if callback is not None:
                     callback(best)
             except StopIteration:
-                return best._ended(False, "the callback stopped it", stats)
+                search.end = False, "the callback stopped it"
+                break
         assert search.end
-        return best._ended(*search.end, stats)
+        return report(terrain.confirmed(point))._ended(*search.end)
 
 
 class Search:
@@ -127,7 +137,7 @@ class Search:
 
     def descend(self, optimiser: Optimiser, iterations: int) -> Iterator[Point]:
         """The start, and then each iterate."""
-        best = self._terrain.visit(np.zeros_like(self._terrain.controls.lower))
+        best = self._terrain.start()
         first, done = best.steepness, 0
         while True:
             enough, way_off = self._tolerance * max(first, best.steepness), None

@@ -10,15 +10,13 @@ from ebbtide.calibration.controls import Controls
 from ebbtide.calibration.logbook import Entry, Logbook
 from ebbtide.calibration.objective import Objective, Vector
 from ebbtide.calibration.result import Stats
-from ebbtide.errors import Error, Refused, RunError
+from ebbtide.errors import Refused, RunError
 from ebbtide.run import Options
 
 #: The options that decide how much room a job's plan has.
 BUDGET = "memory", "disk", "max_recompute", "machines", "ranks_per_process", "checkpoint_interval"
 #: How a job ends whose messages outgrew its memory.
 LACK_OF_MEMORY = "give the job more memory"
-#: How one ends whose answer is not that of fewer ranks.
-OTHER_ANSWER = "changes with the rank count"
 
 
 class Point(NamedTuple):
@@ -49,13 +47,27 @@ class Terrain:
     ) -> None:
         self._objective, self.controls = objective, controls
         self._logbook, self._stats = logbook, stats
+        self._start: Point | None = None
         self._budget = json.dumps({name: str(options.get(name)) for name in BUDGET})
 
-    def visit(self, z: Vector) -> Point:
+    def start(self) -> Point:
+        """Fails unless its answer is that of one rank."""
+        self._start = self.visit(np.zeros_like(self.controls.lower), compare=True)
+        return self._start
+
+    def confirmed(self, point: Point) -> Point:
+        """The same point, whose answer has been proved or compared, or else a failure. The points
+        between only steer the search, so they are spared the second run."""
+        self._objective._native.set_compared(True)
+        if point is self._start or not self._objective._native.is_compared():
+            return point
+        return self.visit(point.z, compare=True)
+
+    def visit(self, z: Vector, compare: bool = False) -> Point:
         """Raises `RunError` where the model fails."""
         controls = self.controls
         values, follows = controls.values(z)
-        entry = self._recall_or_compute(values)
+        entry = self._recall_or_compute(values, compare)
         if entry.failure:
             raise RunError(entry.failure)
         prior, gradient = controls.cost(z, entry.gradient * follows)
@@ -67,9 +79,10 @@ class Terrain:
         """The length of the step downhill that moves the furthest cell by its scale."""
         return 1 / self.controls.reach(point.unblocked / point.steepness)
 
-    def _recall_or_compute(self, values: Vector) -> Entry:
+    def _recall_or_compute(self, values: Vector, compare: bool) -> Entry:
         objective, stats = self._objective, self._stats
         objective._move_to(values)
+        objective._native.set_compared(compare)
         fingerprint = objective._native.fingerprint()
         entry = self._logbook.find(fingerprint)
         if entry is None or (entry.failure and entry.provenance != self._budget):
@@ -78,12 +91,11 @@ class Terrain:
             except RunError as error:
                 if not stats.gradients:
                     raise
-                if OTHER_ANSWER in str(error):
-                    # To step round it would end at a point that depends on the rank count.
-                    raise Error(str(error)) from error
                 if LACK_OF_MEMORY in str(error):
                     # To step round it would make the answer depend on the memory.
                     raise Refused(f"{error}. Calibrating again goes on from here") from error
+                if compare:
+                    raise
                 entry = Entry(math.nan, np.empty(0), self._budget, str(error))
                 stats.computed += 1
             else:

@@ -1,0 +1,93 @@
+"""A calibration compares its first point and the one that it reports, however it ends."""
+
+import numpy as np
+import pytest
+from divided import INPUTS, along_a_rod, share
+
+import ebbtide as eb
+
+COMPARED = "compared with a run on 1 rank"
+
+
+@pytest.fixture
+def calibrate(cluster, tmp_path):
+    defaults = {"cluster": cluster, "logbook": tmp_path, "progress": False, "interpret": True}
+    defaults |= {"wrt": "k", "ranks": 4}
+    return lambda model, inputs=INPUTS, **more: eb.calibrate(model, inputs, **defaults | more)
+
+
+def turning(swaps_ends, tolerance=None):
+    """Its halos matter only once `k` is below zero, as it is from the first iteration on."""
+
+    def model(comm, inputs):
+        x, k = inputs["x"][share(comm)], inputs["k"][()]
+        if tolerance:
+            eb.rank_tolerance(tolerance)
+        eb.add_misfit(np.cosh(k + 1))
+        eb.add_misfit(np.where(k < 0, 0.01 * along_a_rod(comm, x, k, swaps_ends) ** 2, 0.0))
+
+    return model
+
+
+def stop_below_zero(best):
+    if best.fields["k"] < 0:
+        raise StopIteration
+
+
+ENDS = {"by_itself": {}, "iterations": {"iterations": 2}, "callback": {"callback": stop_below_zero}}
+
+
+@pytest.mark.parametrize("end", ENDS)
+def test_a_late_mistake_fails_at_the_end(calibrate, end):
+    with pytest.raises(eb.RunError, match="changes with the rank count"):
+        calibrate(turning(True), scale=0.3, **ENDS[end])
+    best = calibrate(turning(False), scale=0.3, **ENDS[end])
+    assert best.fields["k"] < 0 and best.provenance["rank_check"] == COMPARED
+
+
+def test_a_mistake_at_the_start_fails_before_any_iteration(calibrate):
+    seen = []
+    with pytest.raises(eb.RunError, match="changes with the rank count"):
+        calibrate(turning(True), INPUTS | {"k": -0.1}, callback=seen.append)
+    assert not seen
+
+
+def test_only_two_gradients_are_compared_and_that_changes_no_bit(calibrate):
+    seen = []
+    best = calibrate(turning(False), callback=seen.append)
+    checks = [each.provenance["rank_check"] for each in seen]
+    assert checks[0] == COMPARED and len(checks) > 2
+    assert all(check.startswith("not compared") for check in checks[1:])
+    alone = calibrate(eb.trace(turning(False), INPUTS, ranks=4, compare=False))
+    assert (best.checksum, best.stats.gradients) == (alone.checksum, alone.stats.gradients + 1)
+    assert calibrate(turning(False)).stats.computed == 0
+    assert calibrate(turning(False), iterations=0).stats.gradients == 1
+
+
+def test_a_tolerance_that_is_stated_after_a_failure_repeats_only_the_comparisons(calibrate):
+    with pytest.raises(eb.RunError, match="rank_tolerance"):
+        calibrate(turning(True))
+    assert calibrate(turning(True, tolerance=2)).stats.computed == 2
+    with pytest.raises(eb.RunError, match="the tolerance is 1e-6"):
+        calibrate(turning(True, tolerance=1e-6))
+
+
+@pytest.mark.parametrize("noise", [0, 0.1])
+@pytest.mark.parametrize("tolerance", [1e-3, 1e-6, 1e-12])
+def test_a_gradient_that_has_vanished_agrees(calibrate, forward, tolerance, noise):
+    def model(comm, inputs):
+        x, k = inputs["x"][share(comm, 240)], inputs["k"][()]
+        mean = comm.sum(x) / 240
+        p = eb.conjugate_gradient(
+            comm, lambda p: along_a_rod(comm, p, -50 * np.exp(k)), x - mean, tolerance=tolerance
+        )
+        smooth = along_a_rod(comm, p, 0.3)
+        eb.record("smooth", smooth, shape=240, at=share(comm, 240))
+        eb.add_misfit((smooth - inputs["observed"][share(comm, 240)]) ** 2)
+
+    x, error = np.random.default_rng(0).standard_normal((2, 240))
+    truth = (
+        forward(model, {"x": x, "k": 0.5, "observed": x}, interpret=True).outputs["smooth"].values
+    )
+    best = calibrate(model, {"x": x, "k": 0.1, "observed": truth + noise * truth.std() * error})
+    assert best.fields["k"] == pytest.approx(0.5, abs=0.05)
