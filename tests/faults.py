@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 from cases import coastal
 from harness import alive, ask, descendants, ebbtide, eventually, running, workers
+from test_security import request
 
 # Delays make a small job last, with little work. The budget makes its reverse sweep recompute.
 SETTINGS = {"ranks": 6, "memory": "2MiB", "max_recompute": 6}
@@ -94,6 +95,12 @@ class Cluster:
 
     def ask(self, *arguments, **options):
         return ask(*arguments, cluster=self.folder, **options)
+
+    def hold_jobs(self):
+        """Drains every machine. The command would wait for one to take their place."""
+        for address in self.nodes:
+            change = json.dumps({"Drain": {"address": address, "undo": False}})
+            assert request(self.folder, "POST", "/v1/changes", change)[0] == 200
 
     def copies(self, pattern):
         return list(self.folder.glob(f"node*/store/{pattern}"))

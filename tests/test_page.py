@@ -188,7 +188,7 @@ def test_long_lists_come_a_page_at_a_time(browser, desk):
         options = {"goal": "Forward", "max_recompute": 2, "compiled": True, "networked": False}
         spec = {"program": upload(cluster.folder, b"never read"), "inputs": {}, "layout": {}}
         spec |= {"options": options, "detached": False}
-        cluster.ask("drain", *cluster.nodes)
+        cluster.hold_jobs()
         for n in range(1, 121):
             body = json.dumps(spec | {"ranks": n, "series": f"run {n % 60}"})
             assert request(cluster.folder, "POST", "/v1/jobs", body)[0] == 200

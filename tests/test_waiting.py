@@ -59,8 +59,7 @@ def test_a_small_job_passes_its_users_six_large_ones(frail, desk):
 def test_full_disks_fail_no_job_and_hide_no_result(frail, desk):
     cluster, faults = frail
     saved = cluster.ask("gradient", *ring(desk, 0), out=desk.out, **RING)
-    for address in cluster.nodes:
-        cluster.ask("drain", address)
+    cluster.hold_jobs()
     queued = cluster.ask("submit", *ring(desk, 1), **RING)["job"]
 
     (faults / "full").touch()

@@ -328,14 +328,18 @@ impl Controller {
                 }
                 let soft_state = self.soft_state.lock().unwrap();
                 let successors = soft_state.voters(&ledger, &voters, self.voters);
-                // The controllers then keep the store, and are not said to be free to go.
-                let are_all_drained = ledger.members.values().all(|m| ledger.is_drained(m));
+                // The store then stays on drained machines, so none is free to go.
+                let has_no_heir = !self.node.has_shared_disk()
+                    && ledger.members.values().all(|m| ledger.is_drained(m));
+                let staying = voters.iter().filter_map(|id| ledger.members.get(id));
+                let has_majority =
+                    2 * staying.filter(|m| !ledger.is_drained(m)).count() > self.voters;
                 let drain = |member: &Member| {
                     let &since = ledger.notices.drained.get(&member.address)?;
-                    let is_relieved = self.voters == 1 || successors == voters;
+                    let is_spared = has_majority || !voters.contains(&member.id);
+                    let is_relieved = self.voters == 1 || (successors == voters && is_spared);
                     let is_tidy = member.down_since.is_some()
-                        || soft_state.is_tidy(member.boot, since)
-                        || (are_all_drained && voters.contains(&member.id));
+                        || (!has_no_heir && soft_state.is_tidy(member.boot, since));
                     let is_done = is_relieved && is_tidy && !busy.contains_key(&member.boot);
                     Some(if is_done { Drain::Drained } else { Drain::Draining })
                 };
@@ -405,6 +409,15 @@ impl Controller {
                 ..,
                 Report::Interrupted(Setback { cause: Cause::Blame { by, on }, .. }),
             ) if by != on => self.check_on(*on).await,
+            &mut Command::Report(
+                job,
+                epoch,
+                Report::Interrupted(Setback { cause: Cause::InputsAway { as_of }, .. }),
+            ) => {
+                if let Some(lost) = self.lost_inputs(job, as_of) {
+                    command = Command::Report(job, epoch, Report::Failed(lost));
+                }
+            }
             Command::Change(_, Change::Remove { job, .. }, _)
                 if self.with_job(*job, |_, lacking| lacking.is_some()).await? =>
             {

@@ -1,9 +1,9 @@
-//! Finding the saved results that have no copy left.
+//! Finding the saved results and the inputs that have no copy left.
 //!
 //! A loss is only what the leader has seen. Nothing is deleted for it, so a result whose holders
 //! return after all is saved again.
 
-use super::ledger::{Ledger, Member, Stamp};
+use super::ledger::{Cause, Ledger, Member, Stamp};
 use super::{Controller, Raft};
 use ebbtide_protocol::timeouts::{
     AUDIT_INTERVAL, RESULT_AWAITED, SEARCH_INTERVAL, SEARCH_PATIENCE,
@@ -137,6 +137,26 @@ impl Controller {
         };
         self.node.has_shared_disk()
             || (roster_stamp == ledger.members_stamp && !ledger.members.values().any(is_awaited))
+    }
+
+    /// Inputs count as lost when a result would. The nodes of that roster have just been asked.
+    pub(super) fn lost_inputs(&self, job: JobId, roster_stamp: Stamp) -> Option<Error> {
+        let ledger = self.ledger.borrow();
+        let searches =
+            ledger.jobs.get(&job)?.setbacks.iter().rev().map_while(|it| match it.cause {
+                Cause::InputsAway { as_of } => Some(Some(as_of)),
+                Cause::HoldersAway { .. } | Cause::CutOff(_) => Some(None),
+                _ => None,
+            });
+        // The holders were down by the first search, whichever machines have gone since.
+        let missed = searches.flatten().last().unwrap_or(roster_stamp);
+        let absence = Duration::from_micros(self.time(&ledger).stamp.saturating_sub(missed));
+        let is_overdue = absence > RESULT_AWAITED;
+        let is_lost = self.has_asked_all(&ledger, roster_stamp)
+            || (is_overdue && roster_stamp == ledger.members_stamp);
+        let why =
+            "no machine that is up has a sound copy of the job's inputs; submit the job again";
+        is_lost.then(|| Error::Lost(why.into()))
     }
 
     async fn search(&self, results: &[(JobId, Blob)]) {

@@ -11,7 +11,7 @@ const CHANGES_KEPT: usize = 1024;
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
     pub stamp: Stamp,
-    /// The stamp with which the places of chunks last changed: by a member, or by a drain.
+    /// The stamp with which the places of chunks last changed: by a member, a drain or a stop.
     pub places_stamp: Stamp,
     /// In the order of their ids.
     pub members: Vec<Member>,
@@ -39,7 +39,8 @@ pub struct Rosters {
 impl Roster {
     pub fn amend(&mut self, RosterDelta { stamp, outdated, members, notices }: RosterDelta) {
         let has_same_members = outdated.as_ref().is_some_and(BTreeSet::is_empty);
-        if !has_same_members || notices.drained != self.notices.drained {
+        let Notices { drained, leaving, .. } = &self.notices;
+        if !has_same_members || notices.drained != *drained || notices.leaving != *leaving {
             self.places_stamp = stamp;
         }
         self.members

@@ -11,8 +11,8 @@ use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus};
 use crate::metrics::METRICS;
 use ebbtide_protocol::timeouts::{
-    ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, LONGEST_BACKOFF,
-    MACHINES_AWAITED, RESUMED, SHUNNED, TICK, Ticks, UNATTENDED,
+    ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, INPUTS_SOUGHT,
+    LONGEST_BACKOFF, MACHINES_AWAITED, RESUMED, SHUNNED, TICK, Ticks, UNATTENDED,
 };
 use ebbtide_protocol::{Error, JobId, Stage};
 use ebbtide_store::Backlog;
@@ -90,6 +90,15 @@ impl SoftState {
     /// Whether the node has seen to its chunks' other copies since then.
     pub fn is_tidy(&self, boot: Boot, since: Stamp) -> bool {
         self.store_status.get(&boot).is_some_and(|store_status| store_status.tidy_stamp >= since)
+    }
+
+    /// Has all nodes told of those that are to stop, so that they send them no copies.
+    fn announce_leavers(&self, ledger: &Ledger) -> Option<Command> {
+        let unannounced = self.leaving.difference(&ledger.notices.leaving);
+        let unannounced = BTreeSet::from_iter(unannounced.copied());
+        let up = ledger.up().map(|member| member.boot);
+        let boots = BTreeSet::from_iter(up.filter(|boot| unannounced.contains(boot)));
+        (!boots.is_empty() && !self.has_shared_disk).then_some(Command::Leave(boots))
     }
 
     pub fn backlog(&self, member: &Member) -> Backlog {
@@ -182,6 +191,7 @@ impl SoftState {
         self.learn(ledger);
         self.forget_the_past(ledger);
         let down = self.detector.take_down(ledger, &self.leaving);
+        let down = down.or_else(|| self.announce_leavers(ledger));
         if let Some(command) = down.or_else(|| self.rescue(ledger)).or_else(|| self.pardon(ledger))
         {
             return vec![command];
@@ -254,7 +264,9 @@ impl SoftState {
                 impatient.insert(id);
             }
             let hopeless = cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
-            if waited < backoff(job) || (hopeless && !impatient.contains(&id)) {
+            let has_looked = cause == Some(Cause::InputsAway { as_of: ledger.members_stamp });
+            let pause = if has_looked { INPUTS_SOUGHT } else { backoff(job) };
+            if waited < pause || (hopeless && !impatient.contains(&id)) {
                 continue;
             }
             match self.disks.judge(self.detector.now, id, job, are_all_full) {

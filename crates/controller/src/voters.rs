@@ -47,14 +47,18 @@ impl SoftState {
             Some(member) => self.detector.is_gone_for_good(member),
             None => self.detector.now > DOWN,
         };
-        let is_drained = |id: &NodeId| ledger.members.get(id).is_some_and(|m| ledger.is_drained(m));
+        let must_relieve = ledger.notices.must_relieve(current, ledger.members.values());
+        let should_go = |id: &NodeId| {
+            let is_leaving = |boot| must_relieve && self.is_leaving(boot);
+            ledger.members.get(id).is_some_and(|m| ledger.is_drained(m) || is_leaving(m.boot))
+        };
         let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
         let (lost, sound): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|id| lost(id));
         let mut able: Vec<_> = sound.into_iter().chain(spares.map(|member| member.id)).collect();
         let is_full_spare =
             |id: &NodeId| !current.contains(id) && self.disks.is_full(ledger.members[id].boot);
         // Each that has failed gets its next try after all the others.
-        able.sort_by_key(|id| (is_drained(id), self.pupils.failed.get(id), is_full_spare(id)));
+        able.sort_by_key(|id| (should_go(id), self.pupils.failed.get(id), is_full_spare(id)));
         able.into_iter().chain(lost).take(count).collect()
     }
 }

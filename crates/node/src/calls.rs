@@ -231,6 +231,10 @@ impl store::Peers for Calls {
         self.node.upgrade().map_or_else(BTreeSet::new, |node| node.draining())
     }
 
+    fn leaving(&self) -> BTreeSet<String> {
+        self.node.upgrade().map_or_else(BTreeSet::new, |node| node.leavers())
+    }
+
     async fn hail(&self, address: &str) -> bool {
         self.call::<()>(address, Request::Ping, SHELF_PATIENCE).await.is_ok()
     }

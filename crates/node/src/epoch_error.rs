@@ -91,12 +91,9 @@ impl MembershipSnapshot<'_> {
     }
 
     /// Gives `None` if the data will not come back.
-    fn holders_away(&self, what: &str, error: &Error) -> Option<EpochError> {
+    fn holders_away(&self, what: &str, if_down: Cause, error: &Error) -> Option<EpochError> {
         let (cause, why) = match error {
-            Error::Lost(_) if !self.is_complete() => {
-                let as_of = Some(self.roster_stamp);
-                (Cause::HoldersAway { as_of }, "waiting for nodes that are down")
-            }
+            Error::Lost(_) if !self.is_complete() => (if_down, "waiting for nodes that are down"),
             Error::Unavailable(why) => (self.unanswered(), &**why),
             _ => return None,
         };
@@ -105,14 +102,18 @@ impl MembershipSnapshot<'_> {
 
     /// An `impatient` job has stopped hoping that the holders will come back.
     pub fn on_checkpoint(&self, at: Boundary, error: Error, impatient: bool) -> EpochError {
-        self.holders_away("a checkpoint", &error).filter(|_| !impatient).unwrap_or_else(|| {
-            let reason = format!("a checkpoint is lost: {error}");
-            EpochError::setback(Cause::LostCheckpoint(at), reason)
-        })
+        let if_down = Cause::HoldersAway { as_of: Some(self.roster_stamp) };
+        self.holders_away("a checkpoint", if_down, &error).filter(|_| !impatient).unwrap_or_else(
+            || {
+                let reason = format!("a checkpoint is lost: {error}");
+                EpochError::setback(Cause::LostCheckpoint(at), reason)
+            },
+        )
     }
 
     pub fn on_input(&self, error: Error) -> EpochError {
-        self.holders_away("the inputs", &error).unwrap_or_else(|| match error {
+        let if_down = Cause::InputsAway { as_of: self.roster_stamp };
+        self.holders_away("the inputs", if_down, &error).unwrap_or_else(|| match error {
             Error::Lost(why) => {
                 EpochError::Fatal(Error::Lost(format!("{why}; submit the job again")))
             }

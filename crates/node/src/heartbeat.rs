@@ -7,8 +7,7 @@ use ebbtide_controller::{
     Beat, Controller, Former, LeaderRequest, Role, StoreStatus, Survey, View,
 };
 use ebbtide_protocol::timeouts::{
-    ELECTION_PATIENCE, HANDOVER_LIMIT, IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD, LEAVING_LINGER,
-    RETRY_PAUSES, RETRY_SPREAD,
+    ELECTION_PATIENCE, IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD, RETRY_PAUSES, RETRY_SPREAD,
 };
 use ebbtide_protocol::{Error, Result, scaling};
 use futures::future::select_ok;
@@ -133,28 +132,6 @@ impl Node {
     /// Whether any job is to go on with no client.
     pub async fn has_detached_jobs(&self) -> Result<bool> {
         self.ask_leader(LeaderRequest::AnyDetached).await
-    }
-
-    /// Has the jobs on this node take a checkpoint and move on. Returns when it may stop.
-    pub async fn leave(&self) {
-        self.leaving.send_replace(true);
-        let start = Instant::now();
-        let free = || {
-            let (patience, known) = (ELECTION_PATIENCE * self.slack(), self.known.borrow());
-            let lingered = start.elapsed() > LEAVING_LINGER;
-            let forsaken = known.heard.is_none_or(|heard| heard.elapsed() > patience);
-            let needed = known.view.busy && (known.view.handing_over || !lingered);
-            // A job may have begun elsewhere since a shared folder's controller last heard.
-            let is_stale = self.shared_disk && self.controller.is_some() && !known.view.is_ending;
-            forsaken || (known.worker_groups.is_empty() && !needed && !is_stale)
-        };
-        while !free() && start.elapsed() < HANDOVER_LIMIT {
-            sleep(LEADING_HOLD).await;
-        }
-        if start.elapsed() >= LEADING_HOLD && self.controller.is_some() {
-            // The others have yet to hear that they may go.
-            sleep(2 * LEADING_HOLD).await;
-        }
     }
 
     /// The leader may get the request more than once.

@@ -23,6 +23,7 @@ mod identity;
 mod inputs;
 mod last_resort;
 mod lead;
+mod leaving;
 mod merging;
 mod moving;
 mod neighbours;

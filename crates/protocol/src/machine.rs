@@ -32,6 +32,6 @@ pub struct Machine {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Drain {
     Draining,
-    /// Its jobs, its part of the store and its vote have gone to others, as far as there are any.
+    /// Machines that stay have its jobs and its part of the store, and can do without its vote.
     Drained,
 }

@@ -125,6 +125,8 @@ pub const UNATTENDED: Ticks = ticks(secs(5));
 pub const MACHINES_AWAITED: Ticks = ticks(secs(10));
 /// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
 pub const CHECKPOINT_AWAITED: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(30)));
+/// Between a job's searches for inputs whose holders are down, while the members stay as they are.
+pub const INPUTS_SOUGHT: Ticks = ticks(secs(20));
 /// A job that has run for so long has read its checkpoint, and waits afresh for the next absence.
 pub const RESUMED: Ticks = ticks(secs(2));
 /// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
@@ -315,7 +317,7 @@ pub const RESTART_PAUSE: Duration = secs(2);
 /// Nodes that are told to leave together need each other's disks and votes until the last
 /// checkpoint is committed. This is time for the leader to hear from them all.
 pub const LEAVING_LINGER: Duration = secs(2);
-/// For a node's jobs to take a checkpoint and move on. Slurm sends SIGKILL 30 s after SIGTERM.
+/// For a node to hand over its jobs, chunks and vote. Slurm sends SIGKILL 30 s after SIGTERM.
 pub const HANDOVER_LIMIT: Duration = secs(25);
 /// For a stopping node's threads to come back from the disk.
 pub const SHUTDOWN_PATIENCE: Duration = secs(5);

@@ -7,6 +7,7 @@
 mod blob;
 mod disk;
 mod logs;
+mod parting;
 mod ranking;
 mod repair;
 mod replicas;
@@ -17,6 +18,7 @@ mod upkeep;
 pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Home, Sealed};
 pub use disk::{Disk, FileDisk, blocking};
 pub use logs::Logs;
+pub use parting::Parting;
 pub use repair::Backlog;
 pub use replicas::{Copies, Peers, Store};
 pub use shelf::{RESERVE_BYTES, Reply, Request, Shelf};

@@ -196,7 +196,9 @@ impl Repair {
             }
         }
         // A drain does not wait for a third copy that no node will take. Its holders go on trying.
-        if self.shelf.is_closed() && want.copies >= SAFE_COPIES {
+        // A node that is stopping has no time to wait for a second.
+        let enough = if self.shelf.is_shut() { 1 } else { SAFE_COPIES };
+        if (self.shelf.is_shut() || self.shelf.is_closed()) && want.copies >= enough {
             want.lacking = 0;
         }
         false
@@ -209,7 +211,8 @@ impl Repair {
         let draining = self.store.peers.draining();
         let staying = self.store.peers.nodes().into_keys().filter(|node| !draining.contains(node));
         // It waits for machines that are down, rather than leave a chunk with one copy or none.
-        let least = if self.shelf.is_closed() { staying.count().clamp(1, SAFE_COPIES) } else { 0 };
+        let waits = self.shelf.is_closed() && !self.shelf.is_shut();
+        let least = if waits { staying.count().clamp(1, SAFE_COPIES) } else { 0 };
         for group in groups {
             let version = self.version;
             let (ids, standing) = (self.shelf.chunks(group), self.standing(group));
@@ -221,8 +224,7 @@ impl Repair {
             let wanted = standing.wanted;
             listed.push(group);
             chunks.extend(ids.into_iter().filter(|&id| !self.shelf.is_rotten(id)).map(|id| {
-                let mut nodes = blocking(|| self.store.ranked(id));
-                nodes.retain(|node| !draining.contains(node));
+                let nodes = blocking(|| self.store.keepers(id));
                 (id, wanted.min(nodes.len().max(least)), nodes)
             }));
         }
@@ -243,7 +245,6 @@ impl Repair {
         self.list(next.collect(), &mut listings).await;
         let want = |(id, wanted, mut nodes): (ChunkId, usize, Vec<String>)| {
             let copies = nodes.iter().filter(|node| has(&listings, node, &id)).count();
-            let copies = copies.max(1);
             // The next node stands in for one that fails.
             nodes.retain(|node| !self.is_shunned(node));
             let in_place = nodes.iter().take(wanted).filter(|node| has(&listings, node, &id));
@@ -265,7 +266,7 @@ impl Repair {
             }
         }
         let asks = by_node.into_iter().map(|(node, groups)| async move {
-            (node, self.ask(node, Request::List(groups.into_iter().collect())).await)
+            (node, self.ask(node, Request::Vouch(groups.into_iter().collect())).await)
         });
         let mut replies = stream::iter(Vec::from_iter(asks)).buffer_unordered(REQUESTS_AT_ONCE);
         while let Some((node, reply)) = replies.next().await {
@@ -300,7 +301,7 @@ impl Repair {
             let (copies, version) = (copies.remove(&group).unwrap_or_default(), self.version);
             let standing = self.standing(group);
             standing.chunks = copies.len() as u32;
-            standing.lone_chunks = copies.iter().filter(|&&copies| copies == 1).count() as u32;
+            standing.lone_chunks = copies.iter().filter(|&&copies| copies <= 1).count() as u32;
             match copies.into_iter().min() {
                 Some(fewest) => standing.copies = fewest,
                 None => (standing.placed, standing.tries) = (version, 0),

@@ -27,6 +27,10 @@ pub trait Peers: Send + Sync {
     fn draining(&self) -> BTreeSet<String> {
         BTreeSet::new()
     }
+    /// Those that have been told to stop. They are written to only when too few others can be.
+    fn leaving(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
     /// How many times as long as usual an answer may take.
     fn slack(&self) -> u32 {
         1
@@ -47,7 +51,7 @@ pub struct Copies {
     pub wanted: usize,
 }
 
-const ONE: Copies = Copies { required: 1, wanted: 1 };
+pub(crate) const ONE: Copies = Copies { required: 1, wanted: 1 };
 
 #[derive(Clone)]
 pub struct Store {
@@ -275,6 +279,14 @@ impl Store {
         ranked
     }
 
+    /// The nodes that can be counted on to keep a chunk, best first.
+    pub(crate) fn keepers(&self, id: ChunkId) -> Vec<String> {
+        let (draining, leaving) = (self.peers.draining(), self.peers.leaving());
+        let mut nodes = ranked(self.peers.nodes(), id);
+        nodes.retain(|node| !draining.contains(node) && !leaving.contains(node));
+        nodes
+    }
+
     pub(crate) async fn put_chunk(
         &self,
         id: ChunkId,
@@ -284,9 +296,14 @@ impl Store {
     ) -> Result<()> {
         let hash = hash.unwrap_or_else(|| Hash::of(&payload));
         let request = Request::Put(id, id.seal(payload, hash));
-        let (mut takers, draining) = (self.ranked(id), self.peers.draining());
-        takers.retain(|node| !draining.contains(node));
-        let (made, error) = self.gather(takers, request, copies).await;
+        let (mut takers, leaving) = (self.keepers(id), self.peers.leaving());
+        let wanted = copies.wanted.min(takers.len()).max(copies.required);
+        if !leaving.is_empty() {
+            let (draining, kept) = (self.peers.draining(), BTreeSet::from_iter(takers.clone()));
+            let is_left = |node: &String| !kept.contains(node) && !draining.contains(node);
+            takers.extend(self.ranked(id).into_iter().filter(is_left));
+        }
+        let (made, error) = self.gather(takers, request, Copies { wanted, ..copies }).await;
         if made.len() >= copies.required {
             return Ok(());
         }
@@ -336,7 +353,7 @@ impl Store {
     /// Asks nodes in order until enough have said yes or none is left. A node that is slow or fails
     /// brings in the next, and one that lacks the chunk two, so that even a search of all is short.
     /// Gives the replies, and the failure that says the most.
-    async fn gather(
+    pub(crate) async fn gather(
         &self,
         nodes: Vec<String>,
         request: Request,

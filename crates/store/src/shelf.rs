@@ -26,6 +26,8 @@ pub enum Request {
     /// Reads the chunk, but does not send it.
     Check(ChunkId),
     List(Vec<Group>),
+    /// The same, for one who would count them as copies. A node that is leaving refuses.
+    Vouch(Vec<Group>),
     /// Looks in every group for the first chunk with this name.
     Find(Hash),
     /// Lists the pieces of all its logs.
@@ -50,6 +52,9 @@ pub struct Shelf {
     flawed: Mutex<BTreeMap<ChunkId, Flaw>>,
     /// Whether it refuses new chunks, as when it is drained.
     is_closed: AtomicBool,
+    /// Whether its node has been told to stop, and whether it has since begun to hand its chunks over.
+    is_leaving: AtomicBool,
+    is_shut: AtomicBool,
     pub tally: Tally,
 }
 
@@ -69,8 +74,8 @@ pub struct Tally {
 
 impl Shelf {
     pub fn new(disk: Arc<dyn Disk>, place: String) -> Self {
-        let (damaged, flawed, is_closed, tally) = Default::default();
-        Self { disk, place, damaged, flawed, is_closed, tally }
+        let (damaged, flawed, is_closed, is_leaving, is_shut, tally) = Default::default();
+        Self { disk, place, damaged, flawed, is_closed, is_leaving, is_shut, tally }
     }
 
     /// What another node sends may have been damaged on its way.
@@ -87,7 +92,8 @@ impl Shelf {
             Request::Put(id, sealed) => self.take(id, &sealed).map(|()| Some(Reply::Whole))?,
             Request::Get(id) => found(id, self.get(id)?),
             Request::Check(id) => self.get(id)?.map(|_| Reply::Whole),
-            Request::List(groups) => {
+            Request::Vouch(_) if self.is_leaving.load(SeqCst) => return Err(self.leaving()),
+            Request::List(groups) | Request::Vouch(groups) => {
                 let chunks = groups.into_iter().map(|group| self.chunks(group));
                 let mut chunks = chunks.collect::<Result<Vec<_>>>()?.concat();
                 let flawed = self.flawed.lock().unwrap();
@@ -120,8 +126,27 @@ impl Shelf {
         self.is_closed.load(SeqCst)
     }
 
+    /// From now on no other node counts on its copies.
+    pub fn give_notice(&self) {
+        self.is_leaving.store(true, SeqCst);
+    }
+
+    pub(crate) fn shut(&self) {
+        self.give_notice();
+        self.is_shut.store(true, SeqCst);
+    }
+
+    pub(crate) fn is_shut(&self) -> bool {
+        self.is_shut.load(SeqCst)
+    }
+
+    fn leaving(&self) -> Error {
+        Error::Unavailable(format!("{} is being stopped", self.place))
+    }
+
     fn take(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
         let check = || match self.is_closed() {
+            _ if self.is_shut() => Err(self.leaving()),
             true => Err(Error::Unavailable(format!("{} is drained", self.place))),
             false => Ok(()),
         };

@@ -137,6 +137,10 @@ impl Upkeep {
     /// Counts and makes copies for a few seconds, and tells how things stand after each. Gives
     /// whether it got anything done.
     pub async fn repair(&mut self, tell: impl Fn(&Self)) -> bool {
+        if self.shelf.is_shut() {
+            // Its `Parting` needs all the time that is left.
+            return false;
+        }
         let has_counted = self.repair.count_stalest().await;
         tell(self);
         let has_copied = self.repair.copy_rarest().await;

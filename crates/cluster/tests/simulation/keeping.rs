@@ -419,7 +419,7 @@ pub fn ask<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     storm.complete("an answer", async move { user.ask(request).await })
 }
 
-fn machines(storm: &mut Storm, user: &User) -> Vec<Machine> {
+pub fn machines(storm: &mut Storm, user: &User) -> Vec<Machine> {
     ask(storm, user, async |node: Arc<Node>| node.machines().await).unwrap()
 }
 
@@ -441,7 +441,7 @@ pub fn save(storm: &mut Storm, user: &User, work: &Arc<Work>) -> Status {
     })
 }
 
-fn fetch(storm: &mut Storm, user: &User, job: JobId, work: &Work) {
+pub fn fetch(storm: &mut Storm, user: &User, job: JobId, work: &Work) {
     let (user, checksum) = (user.clone(), work.expected.clone().unwrap());
     storm.complete("a result", async move { user.result("user", job, &checksum).await });
 }

@@ -18,6 +18,7 @@ mod reckless;
 mod scenes;
 mod setbacks;
 mod speeds;
+mod stopping;
 mod storage;
 mod tenants;
 mod upgrade;
@@ -77,6 +78,7 @@ fn one_seed() {
             .chain([(RECKLESS, reckless::simulate as fn())])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
+            .chain(stopping::SCENES)
             .chain([(TENANTS, tenants::simulate as fn()), (STORM, faults::simulate)])
             .filter(|(name, _)| *name == scene);
         let [(_, play)] = Vec::from_iter(named)[..] else { panic!("no one scene is `{scene}`") };
@@ -157,6 +159,13 @@ fn faults_cost_no_more_than_they_must() {
 fn no_fault_of_a_machine_holds_a_job_or_fails_it() {
     for (scene, _) in setbacks::SCENES {
         assert_all_pass(scene, seeds(if scene == setbacks::SHEDDING { "0..1" } else { "0..4" }));
+    }
+}
+
+#[test]
+fn machines_that_are_taken_away_lose_nothing_and_hold_up_no_job() {
+    for (scene, _) in stopping::SCENES {
+        assert_all_pass(scene, seeds("0..8"));
     }
 }
 

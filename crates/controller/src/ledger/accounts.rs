@@ -1,12 +1,12 @@
 //! What users are allowed, who may see whose jobs, and the operator's other decisions.
 
-use super::{Job, Ledger, Member, Owners, Stamp};
+use super::{Boot, Job, Ledger, Member, Owners, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{
     Access, Allowance, Change, EVERYONE, Error, Result, Terms, Usage, Users, limits,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,6 +39,9 @@ pub struct Notices {
     pub drained: BTreeMap<String, Stamp>,
     /// Up to which number each user's tokens are void.
     pub revoked: BTreeMap<String, u64>,
+    /// The nodes that are up, and have been told to stop.
+    #[serde(default)]
+    pub leaving: BTreeSet<Boot>,
 }
 
 impl Ledger {

@@ -4,6 +4,7 @@ use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
 use ebbtide_protocol::{Change, Error, JobId, Spec, Spent, Upload, abridge, limits};
 use ebbtide_store::{Blob, Hash};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +71,8 @@ pub enum Command {
     Renew(String, Hash),
     /// Drains the address at which the folder of a drained machine is about to join.
     CarryDrain(String),
+    /// These nodes have been told to stop.
+    Leave(BTreeSet<Boot>),
 }
 
 impl Command {

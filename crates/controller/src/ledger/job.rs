@@ -99,6 +99,9 @@ pub enum Cause {
     Unexplained(Option<Boot>),
     /// Only in older ledgers, from when late messages needed another plan.
     Outgrown,
+    /// No node that was up `as_of` then has some part of its inputs, and others were down.
+    #[strum(serialize = "holders_away")]
+    InputsAway { as_of: Stamp },
 }
 
 impl Job {

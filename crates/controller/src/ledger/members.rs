@@ -1,10 +1,10 @@
-//! The machines: joining, going down, and being forgotten.
+//! The machines: joining, leaving, going down, and being forgotten.
 
-use super::{Boot, Cause, Ledger, NodeId, Setback, Stamp};
+use super::{Boot, Cause, Ledger, NodeId, Notices, Setback, Stamp};
 use ebbtide_protocol::Capacity;
 use ebbtide_protocol::timeouts::ABSENT_MEMBERS_KEPT;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
@@ -13,6 +13,21 @@ pub struct Member {
     pub address: String,
     pub capacity: Capacity,
     pub down_since: Option<Stamp>,
+}
+
+impl Notices {
+    /// Whether the voters that are leaving would take the majority with them, and spares can keep
+    /// it. Otherwise they keep their votes, since most are only being restarted.
+    pub fn must_relieve<'a>(
+        &self,
+        voters: &BTreeSet<NodeId>,
+        members: impl Iterator<Item = &'a Member>,
+    ) -> bool {
+        let staying = members.filter(|m| m.down_since.is_none() && !self.leaving.contains(&m.boot));
+        let (sitting, mut spares): (Vec<_>, Vec<_>) = staying.partition(|m| voters.contains(&m.id));
+        spares.retain(|member| !self.drained.contains_key(&member.address));
+        (sitting.len()..sitting.len() + spares.len()).contains(&(voters.len() / 2))
+    }
 }
 
 impl Ledger {
@@ -43,10 +58,17 @@ impl Ledger {
         self.members.insert(member.id, member);
     }
 
+    pub(super) fn note_leaving(&mut self, boots: &BTreeSet<Boot>) {
+        let up = Vec::from_iter(self.up().map(|member| member.boot));
+        self.notices.leaving.extend(up.into_iter().filter(|boot| boots.contains(boot)));
+        self.members_stamp = self.stamp;
+    }
+
     pub(super) fn take_down(&mut self, gone: impl Fn(&Member) -> bool, how: &str) {
         self.members_stamp = self.stamp;
         for member in self.members.values_mut().filter(|member| gone(member)) {
             member.down_since.get_or_insert(self.stamp);
+            self.notices.leaving.remove(&member.boot);
             for job in self.jobs.values_mut() {
                 // It was the node that failed, and not its links.
                 job.blames.retain(|&(by, on)| by == on || ![by, on].contains(&member.boot));

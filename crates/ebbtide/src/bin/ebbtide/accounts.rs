@@ -166,9 +166,13 @@ fn drain(address: String, undo: bool, asking: &Asking) -> Result<()> {
     }
     let mut told = Instant::now();
     let machine = loop {
-        match client.machines()?.into_iter().find(|machine| machine.address == address) {
+        let machines = client.machines()?;
+        let has_spares = machines.iter().any(|m| m.up && m.drain.is_none() && !m.controller);
+        match machines.into_iter().find(|machine| machine.address == address) {
             Some(machine) if machine.drain == Some(Drain::Draining) => {
-                if let Some(news) = repair([&machine]).filter(|_| told.elapsed() > NEWS_INTERVAL) {
+                let waiting = "no machine can take its place yet: start another node";
+                let news = repair([&machine]).or((!has_spares).then(|| waiting.into()));
+                if let Some(news) = news.filter(|_| told.elapsed() > NEWS_INTERVAL) {
                     eprintln!("{news}");
                     told = Instant::now();
                 }
