@@ -1,112 +1,146 @@
-"""Runs a model's file, with the modules beside it.
-
-Python has one table of modules. So each folder's modules are put aside while another folder's
-model runs, and brought back with all that the user has set in them.
-"""
+"""Runs a model that is given by name as a new Python would: with fresh imports of the user's
+modules, and leaving none of them behind. See journal/fresh-imports.md."""
 
 import importlib
-import os
 import sys
 import threading
-import types
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Collection
+from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
+from types import CodeType, ModuleType
+from typing import Any, Self, TypeVar
 
-from ebbtide.added_paths import AddedPaths
-from ebbtide.edits import importing_from_source, note_imported, require_unedited
 from ebbtide.errors import InputError
-from ebbtide.user_modules import (
-    Modules,
-    homes,
-    imported_by,
-    neighbours,
-    rivals,
-    take,
-    with_importers,
-)
+from ebbtide.user_modules import is_the_users, loaded, top
 
 NAME = "__model__"
+#: Python has one table of modules, which a trace in another thread would see changed.
 TURN = threading.RLock()
+Traced = TypeVar("Traced")
 
 
-def check_edits(source: bytes, near: set[str]) -> None:
-    """Refuses code that imports an edited module, at any remove and from any folder."""
-    note_imported()
-    for name in sorted(imported_by(source, near)):
-        require_unedited(sys.modules[name])
+def afresh(
+    name: str, trace: Callable[[], Traced], are_same: Callable[[Traced, Traced], bool]
+) -> Traced:
+    """Calls `trace`, which imports the model of this name.
 
-
-class _Folders:
-    def __init__(self) -> None:
-        #: That of the last model, and whether it is on `sys.path` only for that.
-        self.present, self.is_added = "", False
-        self.aside: dict[str, Modules] = {}
-        #: The caller's own modules that make way for the model's namesakes, while it is traced.
-        self.displaced: Modules = {}
-        self._paths, self._source = AddedPaths(), b""
-
-    def enter(self, file: Path, source: bytes) -> None:
-        self._paths.note_held()
-        if (folder := str(file.parent)) != self.present:
-            if self.is_added and self.present in sys.path:
-                sys.path.remove(self.present)
-                self._put_aside(with_importers(neighbours(self.present)))
-            self.present, self.is_added = folder, folder not in map(os.path.realpath, sys.path)
-        self._paths.turn_to(file, source)
-        own = self.aside.pop(folder, {})
-        others = rivals(folder) - self._paths.kept()
-        self.displaced |= take(with_importers(others) | (own.keys() & sys.modules.keys()))
-        sys.modules.update(own)
-        sys.path[:] = [folder, *(each for each in sys.path if each != folder)]
-        self._paths.begin()
-        importlib.invalidate_caches()
-        self._source = source
-        self._check_edits()
-
-    def finish(self) -> None:
-        if self._source:
-            self._paths.check_held()
-            self._paths.check_found()
-            self._check_edits()
-
-    def _check_edits(self) -> None:
-        own = {name for name, at in homes().items() if Path(at).is_relative_to(self.present)}
-        check_edits(self._source, own | self._paths.names())
-
-    def leave(self) -> None:
-        self._paths.end()
-        self._source = b""
-        note_imported()
-        self._put_aside(self.displaced.keys() & sys.modules.keys())
-        sys.modules.update(self.displaced)
-        self.displaced = {}
-
-    def _put_aside(self, names: set[str]) -> None:
-        self.aside.setdefault(self.present, {}).update(take(names))
-
-
-FOLDERS = _Folders()
-
-
-@contextmanager
-def one_file_at_a_time() -> Iterator[None]:
-    """Lasts through the trace, since a model may import as it runs."""
-    with TURN, importing_from_source():
+    The caller may have imported some of the same files, and then edited them or set values in
+    their modules. Nothing tells which is meant, so both must give the same program.
+    """
+    file = name.rpartition(":")[0]
+    folder = Path(file).resolve().parent if file.endswith(".py") else None
+    with TURN:
+        with _Imports(folder) as imports:
+            try:
+                fresh = trace()
+            except Exception as error:
+                if shared := imports.shared():
+                    error.add_note(f"`{name}` ran with a fresh import of {_advice(shared)}")
+                raise
+        if not (shared := imports.shared()):
+            return fresh
+        refusal = InputError(
+            f"`{name}` is another model with fresh imports than with this Python's own "
+            + _advice(shared)
+        )
         try:
-            yield
-            FOLDERS.finish()
-        finally:
-            FOLDERS.leave()
+            with _Imports(folder, kept=imports.compatible()):
+                other = trace()
+        except Exception as error:
+            raise refusal from error
+    if not are_same(fresh, other):
+        raise refusal
+    return fresh
 
 
-def run_file(path: Path) -> types.ModuleType:
-    """Runs a file afresh, as a module that can import its neighbours."""
+def _advice(modules: list[str]) -> str:
+    return (
+        ", ".join(f"`{name}`" for name in modules)
+        + ". If you have edited a module, call `importlib.reload` on it, and on what imports from "
+        "it. If you have set values in one, import the model's function and pass that"
+    )
+
+
+def run_file(path: Path) -> ModuleType:
     if not path.is_file():
         raise InputError(f"{path} does not exist")
-    FOLDERS.enter(path.resolve(), source := path.read_bytes())
-    module = sys.modules[NAME] = types.ModuleType(NAME)
+    module = sys.modules[NAME] = ModuleType(NAME)
     module.__file__ = str(path)
-    # Cached bytecode is passed over: it can miss an edit made within the same second.
-    exec(compile(source, path, "exec", dont_inherit=True), vars(module))
+    exec(_compiled(path), vars(module))
     return module
+
+
+def _compiled(file: str | Path) -> CodeType:
+    """Cached bytecode is passed over: it can miss an edit made within the same second."""
+    return compile(Path(file).read_bytes(), file, "exec", dont_inherit=True)
+
+
+class _FromSource(SourceFileLoader):
+    def get_code(self, fullname: str) -> CodeType:
+        return _compiled(self.path)
+
+
+class _Imports:
+    """Meanwhile the model's `folder` is first on the path, and the user's modules are imported
+    anew, but for those that are `kept`."""
+
+    def __init__(self, folder: Path | None, kept: Collection[str] = ()) -> None:
+        self._folder, self._list, self._path = folder, sys.path, [*sys.path]
+        self._before, self._kept = dict(sys.modules), kept
+        #: The files of the caller's modules that make way, and of those that are imported.
+        self._aside = {name: file for name, file in loaded().items() if self._yields(name, file)}
+        self._found: dict[str, str] = {}
+
+    def _yields(self, name: str, file: str) -> bool:
+        """A library makes way for a namesake beside the model."""
+        forms = f"{top(name)}.py", f"{top(name)}/__init__.py"
+        folder = self._folder
+        is_hidden = folder and any((folder / form).is_file() for form in forms)
+        return bool(is_hidden) or is_the_users(name, file, self._path)
+
+    def __enter__(self) -> Self:
+        for name in {*self._aside, NAME}.difference(self._kept):
+            sys.modules.pop(name, None)
+        sys.path[:0] = [str(self._folder)] if self._folder else []
+        sys.meta_path.insert(0, self)
+        importlib.invalidate_caches()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        sys.meta_path.remove(self)
+        sys.path, self._list[:] = self._list, self._path
+        new = {name for name, file in loaded().items() if self._yields(name, file)}
+        for name in {*new, *self._found, NAME}:
+            module, (parent, _dot, child) = sys.modules.pop(name, None), name.rpartition(".")
+            if name in self._before:
+                sys.modules[name] = self._before[name]
+            elif parent in self._kept and vars(self._before[parent]).get(child, self) is module:
+                delattr(self._before[parent], child)
+        sys.modules.update({name: self._before[name] for name in self._aside})
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        finders = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
+        spec = next(filter(None, (x.find_spec(name, path, target) for x in finders)), None)
+        if spec is None:
+            return None
+        places = [spec.origin] if spec.has_location else spec.submodule_search_locations or ()
+        if is_the_users(name, file := str(next(iter(places), "")), self._path):
+            self._found[name] = file
+            if type(spec.loader) is SourceFileLoader:
+                spec.loader = _FromSource(name, file)
+        return spec
+
+    def shared(self) -> list[str]:
+        """The caller's modules that the model may mean in place of those that were imported."""
+        return sorted(filter(self._may_be_meant, self._aside.keys() & self._found.keys()))
+
+    def _may_be_meant(self, name: str) -> bool:
+        """A model's file does not mean a namesake from another folder, unless the caller has put
+        that under this name by hand."""
+        had, found = Path(self._aside[name]), Path(self._found[name])
+        return not self._folder or had.name != found.name or had.resolve() == found.resolve()
+
+    def compatible(self) -> set[str]:
+        """The caller's modules, but for the namesakes of others that were imported."""
+        rivals = self._found.keys() - self.shared()
+        return {name for name in self._aside if rivals.isdisjoint({name, top(name)})}

@@ -5,24 +5,23 @@ import inspect
 import os
 import warnings
 from collections.abc import Callable, Iterable
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.edits import require_unedited
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import claim_threads
 from ebbtide.layouts import check_outputs, check_sections, check_traced_sections
-from ebbtide.model_files import check_edits, one_file_at_a_time, run_file
+from ebbtide.model_files import TURN, afresh, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import check_looks
 from ebbtide.tracing.passes import Passes
-from ebbtide.user_modules import homes, neighbours
 
 
 class TracedModel(Summarised):
@@ -97,9 +96,16 @@ def load(path: str | os.PathLike[str]) -> TracedModel:
 def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]) -> TracedModel:
     claim_threads()
     if not isinstance(model, str | os.PathLike):
-        return _traced(model, dataset, ranks, wrt)
-    with one_file_at_a_time():
-        return _traced(_find(os.fspath(model)), dataset, ranks, wrt)
+        with nullcontext() if isinstance(model, TracedModel) else TURN:
+            return _traced(model, dataset, ranks, wrt)
+    name, wrt = os.fspath(model), [*wrt]
+    if ":" not in name:
+        return _traced(_find(name), dataset, ranks, wrt)
+    return afresh(name, lambda: _traced(_find(name), dataset, ranks, wrt), _are_same)
+
+
+def _are_same(*models: TracedModel) -> bool:
+    return len({_native.Problem(model._program, {}).to_bytes() for model in models}) == 1
 
 
 def _traced(
@@ -165,10 +171,7 @@ def _find(name: str) -> Callable[[Comm, Inputs], Any] | TracedModel:
 
 def _imported(name: str) -> Any:
     try:
-        module = importlib.import_module(name)
-        require_unedited(module)
-        check_edits(f"import {name}".encode(), neighbours(homes().get(name, "")))
-        return module
+        return importlib.import_module(name)
     except ModuleNotFoundError as error:
         if not f"{name}.".startswith(f"{error.name}."):
             raise  # It is there, and one of its own imports is not.
