@@ -4,6 +4,8 @@ A job's gradient must be that of one rank. Two earlier designs tried to decide t
 ([shared-terms.md](shared-terms.md)). They passed ten everyday mistakes at 512 x 512, missed mistakes that begin late or on other inputs,
 and refused right models that they could not decide.
 
+The third run and "undecided", which this page describes, have since been [replaced by a stated tolerance](a-stated-tolerance.md).
+
 ## Options
 
 | Option | Against it |

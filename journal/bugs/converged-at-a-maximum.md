@@ -29,3 +29,6 @@ A third showed that a penalty on roughness resists the uneven step, so an even o
 
 **With a prior,** a second tester showed, land was sifted after all, and a calibration at its least took 67 gradients and did not converge. The prior's
 own slope is now left out of that test. `test_land_that_fails_below_zero_needs_no_bounds` has both cases.
+
+**The sifting is gone.** No probe tells land from a cell that acts only on the side where another fails, so it could still call a maximum converged. Now any failure that keeps a
+cell with no gradient from being tried leaves the end not converged, and the reason names `bounds` and `mask`. The tester's field of land needs one of them, and then converges in under 25 gradients.
