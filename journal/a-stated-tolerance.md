@@ -45,7 +45,14 @@ A late mistake now fails at the end. The logbook keeps the gradients, so after `
 
 ## What each change gains
 
-MEASURED
+These are seconds in the sweeps, on four ranks and one thread. The two builds ran side by side on 32 cores at a load of 400 to 750, so the times are rough.
+Each case gave the same bits with both.
+
+| Change | Case | 0.2.0 | Now |
+|---|---|---|---|
+| No third run | A rod of 200,000 cells and 200 steps, with `allreduce(t.sum())` in each | 3.95, 4.05, 3.46 | 7.01, 2.18, 2.22 |
+| Extremes are proved | The flood example at 128 x 128, with 300 steps | 8.90, 9.36, 3.31 | 3.33, 4.34, 2.43 |
+| Two comparisons in a calibration | Ten iterations on that rod's start: 13 gradients before, and 14 now | 14.0, 16.1, 19.8 | 11.0, 10.7, 14.0 |
 
 ## Old programs
 
