@@ -43,6 +43,7 @@ from ebbtide.tracing.numerics import (
     shift,
     tridiagonal,
 )
+from ebbtide.tracing.positions import axes_rise
 from ebbtide.tracing.readings import Readings
 from ebbtide.tracing.request import Request, Status, waitall, waitany, waitsome
 from ebbtide.trust import check_gradient, inspect
@@ -81,6 +82,7 @@ __all__ = [
     "TracedModel",
     "add_misfit",
     "asarray",
+    "axes_rise",
     "bilinear",
     "calibrate",
     "check",

@@ -7,6 +7,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.labels import label_of_output
 from ebbtide.tracing.looks import LAYERS_LAST, has_looked_at_axes
+from ebbtide.tracing.positions import AXES_RISE
 
 
 def check_sections(program: Any, dataset: Dataset, trace: Callable[[Dataset], Any]) -> None:
@@ -43,43 +44,24 @@ def check_traced_sections(program: Any, dataset: Dataset) -> None:
 
 def check_outputs(program: Any, dataset: Dataset) -> None:
     """An output's axis with no name may run along a flipped one, as a zonal mean's does, or be a
-    list that is as long by chance. Only the first must be turned back."""
+    list. Only the first must be turned back."""
     read, notes = _read_by(program, dataset), program.notes
-    labels = [*filter(None, map(dataset.label, read))]
-    sizes = {dim: n for x in labels for dim, n in zip(x.dims, x.shape, strict=True)}
-    flipped = {dim: sizes[dim] for x in labels for dim in x.flipped}
-    for name, shape in program.outputs.items() if flipped else ():
+    flipped = [dim for x in filter(None, map(dataset.label, read)) for dim in x.flipped]
+    for name, shape in program.outputs.items() if flipped and AXES_RISE not in notes else ():
         rows = (0,) * (f"rows in {name}" in notes)
         try:
             label = label_of_output(dataset.labels(), read, notes, name, (*rows, *shape))
         except InputError:
             continue  # Its result says that it cannot be labelled.
-        if label.flipped and f"axes of {name}" in notes:
-            continue
         own = shape[:-1] if f"gauges in {name}" in notes else shape
-        maps = [x for x in labels if len(x.sides) == 2 and _is_coarser(own, x.model_shape)]
-        for at, (length, axis) in enumerate(zip(own, label.order[len(rows) :], strict=False)):
-            if axis in label.flipped or not axis.startswith("dim_"):
-                continue
-            for dim, size in flipped.items():
-                # Faces, an interior or a halo, unless it is just as long as some other axis.
-                slack = 0 if length in sizes.values() else min(size // 4, 2)
-                is_coarser = len(own) - at <= 2 and any(x.order[at - len(own)] == dim for x in maps)
-                if is_coarser or abs(length - size) <= slack:
-                    raise InputError(
-                        f"the output `{name}` has an axis of {length} that may run along `{dim}`, "
-                        "which is stored from high to low, and would then come back upside down: "
-                        f"name its axes with `eb.label_output({name!r}, dims=...)`"
-                    )
-
-
-def _is_coarser(shape: tuple[int, ...], of_map: tuple[int, ...]) -> bool:
-    """Whether it has both sides of a map over one factor. A short list would fit some large one."""
-    sides = [*zip(shape[-2:], of_map[-2:], strict=True)] if len(shape) > 1 else []
-    return any(
-        all(abs(ours * factor - theirs) < factor for ours, theirs in sides)
-        for factor in range(2, min((ours for ours, _ in sides), default=0) + 1)
-    )
+        axes = zip(own, label.order[len(rows) :], strict=False)
+        if not label.flipped and any(n > 1 and axis.startswith("dim_") for n, axis in axes):
+            raise InputError(
+                f"the output `{name}` has an axis with no name that may run along `{flipped[0]}`, "
+                "which is stored from high to low, and would then come back upside down: name its "
+                f"axes with `eb.label_output({name!r}, dims=...)`, or call `eb.axes_rise()` to "
+                "have it in the model's order"
+            )
 
 
 def _read_by(program: Any, dataset: Dataset) -> list[str]:

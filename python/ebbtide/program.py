@@ -125,12 +125,14 @@ def _traced(
     if not isinstance(count, int | np.integer) or count < 1:
         raise InputError(f"`ranks` is {ranks!r}, but must be an integer, 1 or more")
 
-    def trace_with(inputs: Dataset) -> Any:
-        return Passes(found, _name_of(found), inputs, count, wrt).program()
-
     wrt = [*wrt]
-    program = TracedModel(trace_with(dataset))
-    check_sections(program._program, dataset, trace_with)
+
+    def passes(inputs: Dataset) -> Passes:
+        return Passes(found, _name_of(found), inputs, count, wrt)
+
+    program = TracedModel((first := passes(dataset)).program())
+    first.check_positions()
+    check_sections(program._program, dataset, lambda other: passes(other).program())
     check_outputs(program._program, dataset)
     if program._program.falls_short:
         warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)

@@ -44,6 +44,7 @@ def test_one_date_and_no_date():
 @pytest.mark.parametrize("calendar", ["standard", "360_day", "julian"])
 def test_falling_dates_are_flipped_and_come_back(gradient, tmp_path, calendar):
     def model(comm, inputs):
+        eb.axes_rise()
         assert inputs["time"].units == "seconds since 1970-01-01"
         assert inputs["wind"].dims == ("k", "n")
         eb.add_misfit(inputs["wind"][0, 0] * (inputs["k"][1] - inputs["k"][0]))

@@ -258,6 +258,7 @@ def test_a_mask_must_be_on_its_models_grid(cells, spacing):
 )
 def test_outputs_run_the_way_that_their_file_does(forward, dims, make):
     def model(comm, inputs):
+        eb.axes_rise()
         eb.label_output("out", dims=dims)
         eb.record("out", make(inputs["h"][...]))
 
@@ -269,6 +270,7 @@ def test_outputs_run_the_way_that_their_file_does(forward, dims, make):
 
 def test_a_list_for_each_step_is_no_map(forward):
     def model(comm, inputs):
+        eb.axes_rise()
         grid = eb.Grid(comm, (3, 4), wet=inputs["mask"])
         gauges = eb.Readings(grid, inputs, dt=60, steps=3).gauges
 
@@ -326,49 +328,6 @@ def test_things_and_networks_are_not_flipped():
         {"v": BIAS, "w": BIAS.set_axis(pd.Index([*"abc"], name="station"))},
     ):
         assert_array_equal(Dataset(data)["v"], [1, 2, 3])
-
-
-TALL = xr.Dataset({"h": (("lat", "lon"), np.arange(40.0).reshape(8, 5))}, {"lat": np.arange(8.0)})
-
-
-@pytest.mark.parametrize(
-    "make",
-    [
-        lambda h: h.mean(axis=1),
-        lambda h: h[1:] - h[:-1],
-        lambda h: h[1:-1, 1:-1],
-        lambda h: np.stack([h[:, 0], h[:, 1]]),
-    ],
-)
-def test_an_output_that_may_run_along_a_flipped_axis_needs_dims(forward, make):
-    def model(comm, inputs):
-        eb.record("out", make(inputs["h"][...]))
-
-    program = eb.trace(model, TALL)
-    assert_array_equal(forward(program, TALL, interpret=True).outputs["out"], make(TALL.h.values))
-    for each in model, program:
-        with pytest.raises(eb.InputError, match=r"`out` has an axis of . that may run along `lat`"):
-            forward(each, TALL.isel(lat=BACK), interpret=True)
-
-
-@pytest.mark.parametrize(
-    "make",
-    [
-        lambda h: h,
-        lambda h: h.sum(),
-        lambda h: h.sum(axis=0),
-        lambda h: np.stack([h, 2 * h]),
-        lambda h: np.stack([h.min(), h.max(), h.sum()]),
-    ],
-)
-def test_other_outputs_need_no_dims_even_in_as_many_steps(forward, make):
-    def model(comm, inputs):
-        eb.time_loop(lambda _, n: eb.record("out", make(inputs["h"][...])), None, steps=8)
-
-    stored = TALL.isel(lat=BACK)
-    assert_array_equal(
-        forward(model, stored, interpret=True).outputs["out"][7], make(stored.h.values)
-    )
 
 
 SOUTHWARDS = SEA.isel(lat=BACK)
@@ -429,6 +388,7 @@ def test_a_list_of_maps_must_lie_as_the_model_sees_the_others():
 def test_a_data_array_in_a_model_must_lie_as_its_inputs_do(use):
     def trace(inputs, weight):
         def model(comm, inputs):
+            eb.axes_rise()
             use(comm, inputs, weight + 1)
 
         eb.trace(model, inputs)
@@ -484,70 +444,6 @@ def test_a_gauge_is_in_the_cell_whose_bounds_hold_it(way):
     assert (placed.rows.tolist(), placed.columns.tolist()) == ([1, 2, 2], [1, 1, 2])
 
 
-@pytest.mark.parametrize(
-    "make", [lambda h: h[::2, ::2], lambda h: h[:15, :12].reshape(5, 3, 4, 3).mean(axis=(1, 3))]
-)
-def test_a_map_that_is_coarser_both_ways_needs_dims(forward, make):
-    def run(stored, *dims):
-        def model(comm, inputs):
-            eb.record("out", make(inputs["h"][...]))
-            eb.record("table", eb.ones((8, 3)))
-            if dims:
-                eb.label_output("out", dims=dims)
-
-        return forward(model, stored, interpret=True).outputs["out"]
-
-    h = np.arange(16 * 13.0).reshape(16, 13)
-    sea = xr.Dataset({"h": (("lat", "lon"), h)}, {"lat": np.arange(16.0)})
-    assert_array_equal(run(sea), make(h))
-    assert_array_equal(run(sea.isel(lat=BACK), "y", "x"), make(h)[BACK])
-    with pytest.raises(eb.InputError, match="may run along `lat`"):
-        run(sea.isel(lat=BACK))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what its axes are")
-@pytest.mark.parametrize("make", [lambda h: h[2:-2], lambda h: h.reshape(4, 10).sum(axis=1)])
-def test_a_short_output_with_no_dims_runs_the_way_of_the_file(forward, make):
-    stored = TALL.isel(lat=BACK)
-    result = forward(lambda _, i: eb.record("out", make(i["h"][...])), stored, interpret=True)
-    assert_array_equal(result.outputs["out"], make(stored.h.values))
-
-
-@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may be a table of that shape")
-def test_a_coarser_map_with_no_dims_runs_the_way_of_the_file(forward):
-    def model(comm, inputs):
-        eb.record("out", inputs["h"][:, :2].reshape(4, 2, 2).sum(axis=1))
-
-    stored = TALL.isel(lat=BACK)
-    right = stored.h.values[:, :2].reshape(4, 2, 2).sum(axis=1)
-    assert_array_equal(forward(model, stored, interpret=True).outputs["out"], right)
-
-
-@pytest.mark.parametrize(
-    "make", [lambda h: h, lambda h: h > 0, lambda h: h == 0, lambda h: (h > 0) * 1.0]
-)
-def test_a_plain_copy_of_a_flipped_input_is_refused(make):
-    def trace(stored, weight):
-        eb.trace(lambda comm, i: eb.add_misfit(i["h"] * make(weight(i))), stored)
-
-    trace(SEA, lambda _: SEA.h.values)
-    trace(SOUTHWARDS, lambda inputs: np.asarray(inputs["h"]))
-    trace(SOUTHWARDS, lambda inputs: np.asarray(inputs["h"])[::-1])
-    trace(SOUTHWARDS, lambda _: np.ones((3, 4)))
-    with pytest.raises(eb.TraceError, match="`h` as it is stored"):
-        trace(SOUTHWARDS, lambda _: SOUTHWARDS.h.values)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a NumPy array names no axes")
-@pytest.mark.parametrize("squares", [SOUTHWARDS.h.values**2, SOUTHWARDS.h**2])
-def test_a_plain_array_in_a_model_goes_with_its_file(forward, squares):
-    def model(comm, inputs):
-        for j in range(3):
-            eb.add_misfit(inputs["h"][j] * squares[j])
-
-    assert forward(model, SOUTHWARDS, interpret=True).misfit == (MAP**3).sum()
-
-
 def test_bounds_shape_a_program_unless_their_coordinate_has_left_them(forward):
     def model(comm, inputs):
         grid = eb.Grid(comm, (3, 4))
@@ -568,52 +464,14 @@ def test_bounds_shape_a_program_unless_their_coordinate_has_left_them(forward):
         forward(eb.trace(model, cases[0]), cases[1], interpret=True)
 
 
-def test_a_flipped_inputs_values_are_refused_in_slabs_too():
-    def model(comm, inputs):
-        rows = slice(comm.rank * 3 // comm.size, (comm.rank + 1) * 3 // comm.size)
-        eb.add_misfit(inputs["h"][rows] * SOUTHWARDS.h.values[rows])
-
-    with pytest.raises(eb.TraceError, match="`h` as it is stored"):
-        eb.trace(model, SOUTHWARDS, ranks=3)
-
-
-def test_dims_must_reach_to_an_axis_that_may_be_flipped():
-    def trace(*dims):
-        def model(comm, inputs):
-            eb.record("out", inputs["h"][:, :2])
-            eb.label_output("out", dims=dims)
-
-        eb.trace(model, TALL.isel(lat=BACK))
-
-    trace("lat", "coast")
-    trace("moment", "coast")
-    with pytest.raises(eb.InputError, match="may run along `lat`"):
-        trace("coast")
-
-
 @pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it runs with either order")
 def test_a_model_to_which_a_sections_order_is_no_matter_is_not_refused():
     eb.trace(lambda comm, inputs: eb.add_misfit(inputs["v"] ** 2), SECTION.transpose())
 
 
-@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="it is the stored mask by chance")
-def test_a_models_own_mask_may_mirror_an_inputs():
-    sponge = np.repeat([[1.0], [1], [0]], 4, axis=1)
-    eb.trace(lambda _, i: eb.add_misfit(i["h"] * sponge), SOUTHWARDS.assign(wet=SOUTHWARDS.h > 3))
-
-
 @pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may mean the first column")
 def test_the_surface_of_a_transposed_section_is_found(forward):
     assert forward(surface, SECTION.transpose(), interpret=True).misfit == 6
-
-
-@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may be a list of as many")
-def test_a_zonal_mean_with_no_dims_runs_the_way_of_the_file(forward):
-    def model(comm, inputs):
-        eb.record("mean", inputs["h"][...].mean(axis=1))
-
-    stored = TALL.isel(lat=BACK)
-    assert_array_equal(forward(model, stored, interpret=True).outputs["mean"], stored.h.mean("lon"))
 
 
 def test_a_program_with_gauges_takes_its_inputs_from_a_netcdf_copy(forward, tmp_path):

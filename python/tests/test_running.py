@@ -109,7 +109,7 @@ def test_a_link_to_a_file_that_is_yet_to_be_made_is_written_through(tmp_path):
 def test_a_folder_of_other_files_is_not_replaced(forward, tmp_path):
     (tmp_path / "notes.zarr").mkdir()
     (tmp_path / "notes.zarr" / "thesis.txt").write_text("years")
-    with pytest.raises(eb.InputError, match="cannot be written"):
+    with pytest.raises(eb.InputError, match="not a result"):
         forward(model, PLAIN).save(tmp_path / "notes.zarr")
     assert (tmp_path / "notes.zarr" / "thesis.txt").read_text() == "years"
 

@@ -52,6 +52,7 @@ def test_a_row_is_an_element_however_the_model_sees_the_table(dims):
     faces = np.array([[0, 1, 2], [1, 2, 3], [2, 3, 4], [0, 2, 4]])
 
     def model(comm, inputs):
+        eb.axes_rise()
         mesh = eb.Mesh(comm, 5, inputs["faces"])
         assert (len(mesh.elements), len(mesh.has_corners())) == faces.shape
 

@@ -4,7 +4,6 @@ import copy
 import os
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 from weakref import WeakKeyDictionary
@@ -29,7 +28,7 @@ from ebbtide.files.reading import (
 )
 from ebbtide.files.roles import is_geographic, role_of_list, wraps
 from ebbtide.files.series import check_indexes, times_of
-from ebbtide.files.strays import check_unknown, check_unnamed, digest_of, stored_digests, stray_axis
+from ebbtide.files.strays import check_unknown, check_unnamed, stray_axis
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
     as_array,
@@ -102,8 +101,6 @@ class Dataset:
         self.axes = Axes(self._labelled | self._placing, self._coords)
         self._loaded: dict[str, NDArray[Any]] = {}
         self._labels: dict[str, Label] = {}
-        #: By shape, the digests of the inputs that a model does not see as they are stored.
-        self._copies: dict[tuple[int, ...], dict[bytes, str]] = {}
         #: By their shape and their sides, the first of the maps that have been loaded.
         self._maps: dict[tuple[int, ...], dict[tuple[str, str], str]] = {}
         #: The same, by the grid that read them.
@@ -470,23 +467,6 @@ class Dataset:
                 f"{what} is taken as it is stored, but a model sees inputs with time, y and x "
                 f"rising, and y before x, which its axis `{dim}` is not: make it an input of its "
                 "own, or use `sortby` and `transpose`"
-            )
-
-    def require_no_copy(self, given: Any) -> None:
-        """For a plain array that a model uses, which may be an input's `values`, or their mask."""
-        if not self._labelled or given.ndim < 2:
-            return
-        if given.shape not in self._copies:
-            self._copies[given.shape] = {
-                digest: name
-                for name, label in self.labels().items()
-                if label.shape == given.shape and label.is_rearranged
-                for digest in stored_digests(label, partial(self._read, name, self._numbers))
-            }
-        if (copies := self._copies[given.shape]) and (name := copies.get(digest_of(given))):
-            raise InputError(
-                f"this array is `{name}` as it is stored, or its mask, but a model sees that "
-                f"flipped or transposed: take it from `np.asarray(inputs[{name!r}])`"
             )
 
 

@@ -42,6 +42,13 @@ class Label(NamedTuple):
         return self.order != self.dims or bool(self.flipped)
 
     @property
+    def reordered(self) -> set[str]:
+        """The axes that a model sees flipped, or as the sides of a map that is transposed."""
+        sides = [*dict(self.sides)]
+        swapped = sides if sides != [dim for dim in self.order if dim in sides] else []
+        return {*self.flipped, *self.turned, *swapped}
+
+    @property
     def layout(self) -> tuple[bool, bool, bool]:
         """Of a map's two sides: whether they are stored transposed, and whether each is flipped."""
         *_, y, x = self.order

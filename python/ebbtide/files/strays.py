@@ -1,11 +1,8 @@
 """Arrays that are taken as they are stored, beside maps that are flipped or transposed."""
 
-import hashlib
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import Any
-
-import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes
@@ -43,25 +40,6 @@ def check_unknown(name: str, labels: Mapping[str, Label], axes: Axes) -> None:
                 f"`{dim}` of `{name}` goes with its `{side}`: give it that name, or sort and "
                 "transpose all the inputs so that y and x rise and come last"
             )
-
-
-def digest_of(values: Any) -> bytes:
-    if values.dtype.kind not in "fiub":
-        return b""
-    numbers = np.where(values != values, np.inf, values).astype(float, order="C") + 0.0
-    return hashlib.sha256(numbers.tobytes()).digest()
-
-
-def stored_digests(label: Label, read: Callable[[], Any]) -> set[bytes]:
-    """Those of an input's values and masks as they are stored, unless a model sees them so too."""
-    try:
-        stored = np.asarray(read(), float)
-    except (InputError, TypeError, ValueError):
-        return set()
-    if label.model_shape != stored.shape:
-        return set()  # It cannot pass for the other layout.
-    forms = stored, stored > 0, ~(stored > 0), stored == 0, np.isfinite(stored), np.isnan(stored)
-    return {*map(digest_of, forms)} - {digest_of(x) for x in map(label.arrange, forms)}
 
 
 def stray_axis(given: Any, axes: Axes) -> str | None:

@@ -45,6 +45,7 @@ class State(NamedTuple):
 def coastal(comm: eb.Comm, inputs: eb.Inputs) -> None:
     """Runs one step for each value of `tide`, and adds the misfit at the gauges."""
     eb.default_wrt("depth", "log_drag", "log_mix")
+    eb.axes_rise()
     if comm.rank == 0:
         check_inputs(inputs, MAPS)
         label_outputs(inputs)

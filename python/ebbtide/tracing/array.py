@@ -14,6 +14,7 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files.values import is_masked
 from ebbtide.tracing.looks import TRACING
+from ebbtide.tracing.positions import SYMMETRIC, note_index, note_plain, note_position
 
 Axes = int | tuple[int, ...] | None
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -124,6 +125,7 @@ class Operand:
         return (self[i] for i in range(len(self)))
 
     def __getitem__(self, index: Any) -> "Array":
+        note_index(index)
         return _native.get(self, index)
 
     def __setitem__(self, index: Any, value: Any) -> NoReturn:
@@ -206,6 +208,8 @@ class Operand:
     def __array_function__(self, function: Any, types: Any, args: Any, options: Any) -> Any:
         if function not in FUNCTIONS:
             self._lacks(_name_of(function))
+        if function not in SYMMETRIC:
+            note_position(f"`np.{function.__name__}`")
         try:
             return FUNCTIONS[function](*args, **options)
         except (TypeError, ValueError, OverflowError) as error:
@@ -305,6 +309,7 @@ class Updater:
         self._array, self._index = array, index
 
     def __getitem__(self, index: Any) -> "Updater":
+        note_index(index)
         return Updater(self._array, index)
 
     def set(self, value: Any) -> Array:
@@ -368,7 +373,6 @@ def require_laid_out(values: Any) -> None:
     if (inputs := TRACING.get(None)) is not None:
         try:
             inputs.require_laid_out("this `DataArray`", values)
-            inputs.require_no_copy(values)
         except InputError as error:
             inputs.stray = _native.trace_error(str(error))
             raise inputs.stray from None
@@ -377,6 +381,7 @@ def require_laid_out(values: Any) -> None:
 def from_plain(values: Any) -> Any:
     """What the native layer takes in place of a list or a NumPy value."""
     if isinstance(values, list | tuple) and _holds_traced(values):
+        note_position("a list")
         return FUNCTIONS[np.stack](values)
     require_laid_out(values)
     if is_masked(values):
@@ -393,6 +398,7 @@ def from_plain(values: Any) -> Any:
     if kind is None:
         given = array.dtype if isinstance(values, np.ndarray) else type(values).__name__
         refuse(f"an array of real numbers is needed here, not {given}")
+    note_plain(array)
     return kind, array.shape, np.ascontiguousarray(array, np.float64).ravel()
 
 

@@ -14,6 +14,7 @@ from ebbtide.tracing.in_place import LoopState
 from ebbtide.tracing.inputs import Input, native_input
 from ebbtide.tracing.looks import TRACING
 from ebbtide.tracing.nest import leaves
+from ebbtide.tracing.positions import note_plain, note_position
 
 Point = Literal["centre", "east", "north", "corner"]
 
@@ -46,9 +47,11 @@ class Grid:
             refuse(f"a grid's shape is (ny, nx), not {self.shape}. For layers, give `shape[-2:]`")
         if wet is not None and np.shape(wet) != self.shape:
             refuse(f"`wet` has shape {np.shape(wet)}, but the grid has {self.shape}")
-        if wet is not None:
+        if isinstance(wet, Input):
+            wet = self._map(wet)
+        elif wet is not None:
             require_laid_out(wet)
-            wet = self._map(wet) if isinstance(wet, Input) else (np.asarray(wet) > 0).ravel()
+            note_plain(wet := (np.asarray(wet) > 0).ravel())
         wraps = (periodic, periodic) if isinstance(periodic, bool) else periodic
         self._renews = exchange_every is not None
         self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet, exchange_every)
@@ -67,10 +70,12 @@ class Grid:
 
     def owner(self, y: int, x: int) -> int | None:
         """The rank that has a cell, unless it is off the grid or was dropped as land."""
+        note_position("a row number")
         return None if min(y, x) < 0 else self._grid.owner(y, x)
 
     def indices(self) -> tuple[Array, Array]:
         """The global row and column numbers of the tile's cells, which broadcast to the tile."""
+        note_position("row numbers")
         return self._grid.indices()
 
     def read(self, input: Any, record: Any = None) -> Array:
@@ -105,6 +110,7 @@ class Grid:
 
     def at(self, padded: Any, *, y: int = 0, x: int = 0) -> Array:
         """For each cell of the tile, a padded field's value `y` rows and `x` columns on."""
+        note_position("a stencil")
         return self._grid.at(padded, y, x)
 
     def interior(self, field: Any) -> Array:
@@ -113,10 +119,12 @@ class Grid:
 
     def average(self, padded: Any, source: Point, to: Point) -> Array:
         """A padded field's tile, averaged from one point of each cell to another."""
+        note_position("a stencil")
         return self._grid.average(padded, source, to)
 
     def difference(self, padded: Any, source: Point, to: Point) -> Array:
         """A padded field's difference across each `to` point, half a cell from a `source` point."""
+        note_position("a stencil")
         return self._grid.difference(padded, source, to)
 
     def sum(self, field: Any) -> Array:
@@ -125,16 +133,18 @@ class Grid:
 
     def min(self, field: Any) -> Array:
         """The least value on the whole grid. In a tie, the first cell gets the derivative."""
-        return self.minloc(field)[0]
+        return self._grid.apply("min", field)[0]
 
     def max(self, field: Any) -> Array:
-        return self.maxloc(field)[0]
+        return self._grid.apply("max", field)[0]
 
     def minloc(self, field: Any) -> tuple[Array, Array]:
         """The least value, and its row-major position in the global field."""
+        note_position("a cell's number")
         return self._grid.apply("min", field)
 
     def maxloc(self, field: Any) -> tuple[Array, Array]:
+        note_position("a cell's number")
         return self._grid.apply("max", field)
 
     def record(self, name: str, field: Any) -> None:
@@ -184,6 +194,7 @@ def _positions(y: Any, x: Any) -> tuple[Any, Any]:
     y, x = np.atleast_1d(np.asarray(y)), np.atleast_1d(np.asarray(x))
     if y.ndim != 1 or y.shape != x.shape:
         refuse(f"gauges need one row and one column each, but have shapes {y.shape} and {x.shape}")
+    note_position("row numbers")
     if flipped := TRACING.get().flipped_axis():
         raise InputError(
             f"the axis `{flipped}` is stored from high to low, so a gauge's row or column could "

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.tracing.array import Array, Operand, refuse
 from ebbtide.tracing.looks import TRACING, WatchedDataset
+from ebbtide.tracing.positions import note_index, note_position
 
 
 class Input(Operand):
@@ -50,11 +51,17 @@ class Input(Operand):
         return self._dataset.look("units", self.name)
 
     def __getitem__(self, index: Any) -> Array:
+        if label := self._dataset.reordered(self.name):
+            is_step = label.is_timed and isinstance(index, Operand)
+            if isinstance(index, tuple) or (label.order[0] in label.reordered and not is_step):
+                note_index(index)
         return self._input.read(index)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         self._input.shape_program()
-        return np.array(self._dataset.plain(self.name), dtype, copy=copy)
+        if self._dataset.reordered(self.name):
+            note_position(f"`{self.name}` as a plain array")
+        return np.array(self._dataset[self.name], dtype, copy=copy)
 
     def __float__(self) -> float:
         if self.size != 1:

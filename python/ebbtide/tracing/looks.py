@@ -43,12 +43,13 @@ class WatchedDataset(Dataset):
     """A job's inputs, which note what is asked of them while a model is traced."""
 
     def __init__(self, dataset: Dataset, notes: dict[str, str]) -> None:
-        self._dataset, self._notes = dataset, notes
+        self._dataset, self.notes = dataset, notes
         #: The refusal of an array that does not lie as the inputs do, on whatever rank count.
         self.stray: Exception | None = None
+        #: Where the model first uses something that depends on the order of an axis.
+        self.first_position = ""
         self._floats: set[str] = set()
-        self._read_names: set[str] = set()
-        self._plain_shapes: set[tuple[int, ...]] = set()
+        self.read_names: set[str] = set()
         self._answers: dict[tuple[str, ...], Any] = {}
         self._maps_read: WeakKeyDictionary[object, str] = WeakKeyDictionary()
 
@@ -56,9 +57,9 @@ class WatchedDataset(Dataset):
         return getattr(self._dataset, name)
 
     def __getitem__(self, name: str) -> Any:
-        if name not in self._read_names and self._dataset.has_layers_last(name):
-            self._notes[LAYERS_LAST + name] = ""
-        self._read_names.add(name)
+        if name not in self.read_names and self._dataset.has_layers_last(name):
+            self.notes[LAYERS_LAST + name] = ""
+        self.read_names.add(name)
         return self._dataset[name]
 
     def look(self, question: str, *name: str) -> Any:
@@ -67,7 +68,7 @@ class WatchedDataset(Dataset):
             answer = self._answers[question, *name] = ask(self._dataset, *name)
             if question != "type" or name[0] not in self._floats:
                 quoted = [f"`{AND.join(name)}`"] if name else []
-                self._notes[PREFIX + " ".join([wording, *quoted])] = _as_text(answer)
+                self.notes[PREFIX + " ".join([wording, *quoted])] = _as_text(answer)
         return self._answers[question, *name]
 
     def widen(self, names: Iterable[str]) -> None:
@@ -91,14 +92,10 @@ class WatchedDataset(Dataset):
         if (first := self._maps_read.setdefault(grid, name)) != name:
             self.look("one_grid", first, name)
 
-    def plain(self, name: str) -> Any:
-        """An input that the model takes as plain NumPy, and may then turn on purpose."""
-        self._plain_shapes.add(self[name].shape[-2:])
-        return self[name]
-
-    def require_no_copy(self, given: Any) -> None:
-        if type(given) is np.ndarray and given.shape[-2:] not in self._plain_shapes:
-            self._dataset.require_no_copy(given)
+    def reordered(self, name: str) -> Label | None:
+        """An input's label, if a model sees it flipped or transposed. This shapes no program."""
+        label = self._dataset.label(name)
+        return label if label and label.reordered else None
 
     def flipped_axis(self) -> Any:
         return self.look("flipped_axis")

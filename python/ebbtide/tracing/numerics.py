@@ -6,6 +6,7 @@ from typing import Any
 from ebbtide import _native
 from ebbtide.tracing.array import Array
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.positions import note_position
 from ebbtide.tracing.request import body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
 
@@ -17,6 +18,7 @@ def shift(x: Any, *offset: int) -> Array:
 
     Stencils made of shifts and slices are fused into one kernel, and copy nothing.
     """
+    note_position("a stencil")
     return _native.shift(x, offset)
 
 
@@ -27,6 +29,7 @@ def bilinear(field: Any, y: Any, x: Any, *, wet: Any = None) -> Array:
     With `wet`, a mask of the field's cells, only those where it is positive share the weight. A
     field of a grid that has land needs it, or `wet=True` if its values on land should count.
     """
+    note_position("row numbers")
     return _native.bilinear(field, y, x, wet)
 
 
@@ -41,6 +44,7 @@ def tridiagonal(lower: Any, diagonal: Any, upper: Any, rhs: Any, axis: int = 0) 
 
     The three bands broadcast to `rhs`. The first `lower` and the last `upper` are not used.
     """
+    note_position("a stencil")
     return _native.tridiagonal((lower, diagonal, upper, rhs), axis)
 
 

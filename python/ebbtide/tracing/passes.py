@@ -9,7 +9,7 @@ from types import FrameType
 from typing import Any
 
 from ebbtide import _native
-from ebbtide.errors import REFUSALS, TraceError
+from ebbtide.errors import REFUSALS, InputError, TraceError
 from ebbtide.files import Dataset
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, is_stateless, package_of
@@ -18,6 +18,7 @@ from ebbtide.tracing.in_place import undoing_writes
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import TRACING, WatchedDataset
 from ebbtide.tracing.open_orders import OpenOrders
+from ebbtide.tracing.positions import AXES_RISE
 from ebbtide.tracing.reach import LARGE, LargeArrays
 from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile
 
@@ -49,6 +50,19 @@ class Passes:
             self._check_copies()
         orders.check(self._trace)
         return program
+
+    def check_positions(self) -> None:
+        """Refuses a model that may be written for the order in which its inputs are stored."""
+        seen = self._watched
+        if seen.first_position and AXES_RISE not in self._notes:
+            for name in sorted(filter(seen.reordered, seen.read_names)):
+                raise InputError(
+                    f"{seen.first_position}, which may be meant for the order in which `{name}` is "
+                    "stored. But a model sees that flipped or transposed, with y before x, and "
+                    "time, y and x rising. If all its own arrays, row numbers and spacings are for "
+                    "that layout, call `eb.axes_rise()` in it. If any are made from the file, "
+                    "`sortby` and `transpose` the dataset first"
+                )
 
     def _check_copies(self) -> None:
         """A change may be taken back before anything looks, so every copy is checked. The careful

@@ -15,6 +15,7 @@ GAUGE_ERROR = 0.005  # metres, for readings that have no standard error of their
 def tides(comm: eb.Comm, inputs: eb.Inputs) -> None:
     """`u` sits on a cell's east face, and `v` on its north face."""
     eb.default_wrt("log_drag")
+    eb.axes_rise()
     grid = eb.Grid(comm, inputs["mask"].shape, wet=inputs["mask"])
     dx, dy, dt, steps = (*(float(inputs[x]) for x in ("dx", "dy", "dt")), int(inputs["steps"]))
     readings = eb.Readings(grid, inputs, dt=dt, steps=steps)

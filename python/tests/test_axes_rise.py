@@ -1,0 +1,141 @@
+"""A model that can tell an axis's ends apart must say that it is written for rising axes."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import ebbtide as eb
+
+BACK = slice(None, None, -1)
+# It is square, so that no shape gives a transposed map away.
+SEA = xr.Dataset(
+    {"h": (("lat", "lon"), np.arange(36.0).reshape(6, 6))},
+    {"lat": 10.0 * np.arange(6), "lon": np.arange(6.0)},
+)
+SOUTHWARDS = SEA.isel(lat=BACK)
+
+
+def rising(model):
+    def declared(comm, inputs):
+        eb.axes_rise()
+        model(comm, inputs)
+
+    return declared
+
+
+def north(ds):
+    return (ds.h * 0 + ds.lat > 25).values
+
+
+def row(ds):
+    return int(abs(ds.lat.values - 40).argmin())
+
+
+# Each is given a grid, the input, and the dataset from which it takes something as plain NumPy.
+OUTSIDE = {
+    "a mask": lambda grid, h, ds: grid.read(h) * north(ds)[grid.tile],
+    "values": lambda grid, h, ds: grid.read(h) * ds.h.values[grid.tile] ** 2,
+    "a column": lambda grid, h, ds: grid.read(h) * np.cos(ds.lat.values)[grid.tile[0], None],
+    "a list": lambda grid, h, ds: grid.read(h) * [[x] for x in ds.lat.values[grid.tile[0]]],
+    "land": lambda grid, h, ds: (sea := eb.Grid(grid.comm, (6, 6), wet=north(ds))).sum(sea.read(h)),
+    "a row": lambda grid, h, ds: h[row(ds)],
+    "a row of a copy": lambda grid, h, ds: (2 * h)[row(ds) :],
+    "a row that is taken": lambda grid, h, ds: np.take(h, row(ds), axis=0),
+    "a row that is set": lambda grid, h, ds: h.at[row(ds)].set(0),
+    "row by row": lambda grid, h, ds: sum(a * b for a, b in zip(h, ds.lat.values, strict=True)),
+    "a plain copy": lambda grid, h, ds: np.asarray(h)[row(ds)].sum(),
+    "indices": lambda grid, h, ds: grid.read(h) * (grid.indices()[0] == row(ds)),
+    "a spacing": lambda grid, h, ds: (
+        grid.difference(grid.read_padded(h), "centre", "north") / np.diff(ds.lat)[0]
+    ),
+    "a shift": lambda grid, h, ds: (eb.shift(h, 1, 0) - h) / np.diff(ds.lat)[0],
+}
+
+
+@pytest.mark.parametrize("use", OUTSIDE)
+def test_what_may_be_from_the_files_own_order_needs_the_word(forward, use):
+    def model_of(ds):
+        return lambda comm, i: eb.add_misfit(OUTSIDE[use](eb.Grid(comm, (6, 6)), i["h"], ds))
+
+    right = forward(model_of(SEA), SEA, interpret=True).misfit
+    for stored in SOUTHWARDS, SEA.transpose(), {"g": SEA.h, "h": SOUTHWARDS.h}:
+        with pytest.raises(eb.InputError, match=r"test_axes_rise.py:\d+ uses .*eb.axes_rise\(\)"):
+            eb.trace(model_of(SOUTHWARDS), stored)
+        assert forward(rising(model_of(SEA)), stored, interpret=True).misfit == right
+
+
+def test_a_mask_that_is_even_on_each_rank_needs_it_too():
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (6, 6))
+        eb.add_misfit(grid.read(inputs["h"]) * north(SOUTHWARDS)[grid.tile])
+
+    with pytest.raises(eb.InputError, match="axes_rise"):
+        eb.trace(model, SOUTHWARDS, ranks=4)
+
+
+def test_a_model_that_works_cell_by_cell_needs_no_word(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (6, 6), wet=inputs["mask"])
+        readings = eb.Readings(grid, inputs, dt=60, steps=2)
+
+        def step(level, n):
+            level = np.clip(level + grid.read(inputs["rain"], n) * inputs["rates"][1], 0, 1e3)
+            level = np.where(level > 1, level, np.ones(grid.tile_shape))
+            readings.when_due(n, lambda error: eb.add_misfit(error("eta", level) ** 2))
+            readings.gauges.record("level", readings.gauges.sample(level))
+            eb.record("wettest", grid.max(level) + inputs["rain"][n].mean())
+            return level
+
+        grid.record("last", eb.time_loop(step, grid.read(inputs["h"]), steps=2))
+
+    table = pd.DataFrame({"lat": [10, 40], "lon": 2, "time (s)": 120, "eta": 0.1})
+    rain = SEA.h * xr.DataArray([1.0, 2], {"time": [0, 60]})
+    sea = eb.with_gauges(SEA.assign(mask=SEA.h + 1, rain=rain, rates=("k", [1.0, 2])), table)
+    right, found = (
+        gradient(model, x, wrt="h", ranks=2, interpret=True)
+        for x in (sea, sea.isel(lat=BACK, time=BACK).transpose("lon", ...))
+    )
+    assert found.checksum == right.checksum
+    xr.testing.assert_equal(found.outputs["last"].sortby("lat").T, right.outputs["last"])
+
+
+def test_nor_does_one_that_reads_nothing_flipped(forward):
+    inputs = SOUTHWARDS.assign(flow=(("station", "time"), [[1.0, 2], [3, 4]]))
+    result = forward(lambda _, i: eb.add_misfit(i["flow"][1, 0]), inputs, interpret=True)
+    assert result.misfit == 2
+
+
+OUTPUTS = [
+    lambda h: h.mean(axis=1),
+    lambda h: h[1:] - h[:-1],
+    lambda h: h[2:-2],
+    lambda h: h[::2, ::2],
+    lambda h: h.reshape(3, 12).sum(axis=1),
+    lambda h: np.stack([h.min(), h.max(), h.sum()]),
+]
+
+
+@pytest.mark.parametrize("make", OUTPUTS)
+def test_an_output_that_is_no_map_needs_dims_or_the_word(forward, make):
+    def model(comm, inputs):
+        eb.record("out", make(inputs["h"][...]))
+
+    for each in model, eb.trace(model, SEA):
+        with pytest.raises(eb.InputError, match="axes_rise"):
+            eb.trace(each, SOUTHWARDS)
+    found = forward(rising(model), SOUTHWARDS, interpret=True).outputs["out"]
+    assert_array_equal(found, make(SEA.h.values))
+
+
+@pytest.mark.parametrize(
+    ("make", "dims"), [(lambda h: h, ()), (lambda h: h.sum(), ()), (lambda h: h.sum(1), ("lat",))]
+)
+def test_other_outputs_run_as_their_file_does_even_in_as_many_steps(forward, make, dims):
+    def model(comm, inputs):
+        eb.label_output("out", dims=dims)
+        eb.time_loop(lambda _, n: eb.record("out", make(inputs["h"][...])), None, steps=6)
+
+    found = forward(model, SOUTHWARDS, interpret=True).outputs["out"][5]
+    assert_array_equal(found, make(SOUTHWARDS.h.values))
