@@ -9,6 +9,7 @@ from ebbtide.calibration.objective import Objective, value_and_gradient
 from ebbtide.calibration.result import Calibration
 from ebbtide.calibration.search import calibrate
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
+from ebbtide.files.opening import open as open
 from ebbtide.gauges import read_gauges, with_gauges
 from ebbtide.jobs import Job, list_jobs, submit
 from ebbtide.profiling import Profile, profile

@@ -15,23 +15,32 @@ from ebbtide import _native
 from ebbtide.calibration.command import calibrate
 from ebbtide.errors import Error, InputError, Refused
 from ebbtide.files import Dataset, write_whole
+from ebbtide.files.reading import File
 from ebbtide.files.sparing import check_place_of_result, guarding
 from ebbtide.results import fetched
 from ebbtide.run import problem
 
 
+def as_inputs(path: str) -> File:
+    """With `--valid-range`, which the native command hands on as a list of `[NAME=]WORD`."""
+    words = [x.rpartition("=") for x in json.loads(os.environ.get("EBBTIDE_VALID_RANGE", "[]"))]
+    return File(path, {name: word for name, _, word in words})
+
+
 def trace(model: str, inputs: str, ranks: str, *wrt: str) -> bytes:
-    return problem(model, Dataset(inputs), int(ranks), wrt).to_bytes()
+    return problem(model, Dataset(as_inputs(inputs)), int(ranks), wrt).to_bytes()
 
 
 def save(result: str, inputs: str, out: str) -> None:
-    fetched(_native.Outcome.from_bytes(Path(result).read_bytes()), Dataset(inputs)).save(out)
+    outcome = _native.Outcome.from_bytes(Path(result).read_bytes())
+    fetched(outcome, Dataset(as_inputs(inputs))).save(out)
 
 
 def gauges(arguments: str) -> bytes:
     from ebbtide.gauges.command import run
 
-    return run(**json.loads(arguments)).encode()
+    options = json.loads(arguments)
+    return run(as_inputs(options.pop("inputs")), **options).encode()
 
 
 def demo_inputs(out: str, size: str = "") -> None:
@@ -76,7 +85,7 @@ def main() -> int:
     tasks: dict[str, Callable[..., bytes | None]]
     tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
     tasks["gauges"] = gauges
-    tasks["calibrate"] = calibrate
+    tasks["calibrate"] = lambda keywords: calibrate(keywords, as_inputs)
     tasks["check-place"] = lambda out: check_place_of_result(Path(out))
     task, *arguments = sys.argv[1:]
     outputs = json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]"))

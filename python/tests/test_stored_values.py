@@ -15,6 +15,7 @@ from numpy.testing import assert_array_equal
 
 import ebbtide as eb
 from ebbtide.files import Dataset
+from ebbtide.files.reading import File
 from ebbtide.gauges import command
 
 NAN = np.nan
@@ -41,34 +42,45 @@ def write(path, values, dtype, format="NETCDF4", **attributes):
 
 PACKED = {"scale_factor": 0.5, "add_offset": 10.0}
 UNSIGNED = {"_Unsigned": "true"}
+SPIKES = {"has_spikes": 1}
 
 
 @pytest.mark.parametrize(
     ("stored", "dtype", "attributes", "expected"),
     [
         ([-4, 7, -99], "i2", PACKED | {"fill": -99}, [8, 13.5, NAN]),
-        ([-4, 7, 8], "i2", PACKED | {"valid_range": np.int16([-4, 7])}, [8, 13.5, NAN]),
-        ([-4, 7, 8], "i2", PACKED | {"valid_max": 13.5}, [8, 13.5, NAN]),
+        ([-4, 7, 8], "i2", SPIKES | PACKED | {"valid_range": np.int16([-4, 7])}, [8, 13.5, NAN]),
+        ([-4, 7, 8], "i2", SPIKES | PACKED | {"valid_max": 13.5}, [8, 13.5, NAN]),
         ([-4, 7, None], "i2", PACKED, [8, 13.5, NAN]),
         ([4, 0, 428], "f8", {"fill": 0}, [4, NAN, 428]),
         ([1, -999, 1e20], "f4", {"missing_value": np.float32(1e20), "valid_min": 0}, [1, NAN, NAN]),
         ([1, None, 3], "f4", {}, [1, NAN, 3]),
         ([1, None, -43], "i2", {}, [1, NAN, -43]),
         ([6, 12, 36], "i4", {"units": "hours since 2024-01-01"}, [6, 12, 36]),
-        ([1, -7, -5], "i2", UNSIGNED | {"valid_range": np.int16([0, -6])}, [1, 65529, NAN]),
+        (
+            [1, -7, -5],
+            "i2",
+            SPIKES | UNSIGNED | {"valid_range": np.int16([0, -6])},
+            [1, 65529, NAN],
+        ),
         ([1, -6, -5], "i1", UNSIGNED | {"valid_range": np.int16([2, 250])}, [NAN, 250, NAN]),
         ([1, -2, -1], "i1", UNSIGNED | PACKED | {"missing_value": np.int8(-1)}, [10.5, 137, NAN]),
         ([1, -32767, -1], "i2", UNSIGNED | {"fill": -1}, [1, 32769, NAN]),
         ([1, 254, 200], "u1", {"_Unsigned": "false", "valid_min": np.int8(-2)}, [1, -2, NAN]),
-        ([-11, 0, 50], "f4", PACKED | {"valid_range": np.float32([-10, 50])}, [NAN, 10, 35]),
-        ([1, 2, 3], "i2", {"scale_factor": -2.0, "valid_min": np.int16(2)}, [NAN, -4, -6]),
+        (
+            [-11, 0, 50],
+            "f4",
+            SPIKES | PACKED | {"valid_range": np.float32([-10, 50])},
+            [NAN, 10, 35],
+        ),
+        ([1, 2, 3], "i2", SPIKES | {"scale_factor": -2.0, "valid_min": np.int16(2)}, [NAN, -4, -6]),
         (
             [1, 0.1, 1e20],
             "f4",
             {"missing_value": 1e20, "valid_max": 1e30},
             [1, np.float32(0.1), NAN],
         ),
-        ([0, 0.1, 1], "f4", {"valid_max": 0.1}, [0, np.float32(0.1), NAN]),
+        ([0, 0.1, 1], "f4", SPIKES | {"valid_max": 0.1}, [0, np.float32(0.1), NAN]),
         ([1, -999, None], "f8", {"missing_value": "-999"}, [1, NAN, NAN]),
         ([0, 255, 7], "u1", {"missing_value": -1}, [0, 255, 7]),
         ([0, -127, 7], "i1", {}, [0, -127, 7]),
@@ -82,8 +94,17 @@ def test_values_from_a_file_or_however_xarray_opened_it(
     tmp_path, stored, dtype, attributes, expected
 ):
     path = write(tmp_path / "a.nc", stored, dtype, **attributes)
+    if attributes or "f" in dtype:
+        assert_array_equal(Dataset(eb.open(path, valid_range="apply"))["v"], expected)
+    elif np.isnan(expected).any():
+        with pytest.raises(eb.InputError, match="never written"):
+            eb.open(path).load()
     for source in (path, xr.load_dataset(path), xr.load_dataset(path, decode_cf=False)):
-        assert_array_equal(Dataset(source)["v"], expected)
+        if attributes.get("has_spikes"):
+            with pytest.raises(eb.InputError, match='valid_range="apply"'):
+                Dataset(source)["v"]
+        else:
+            assert_array_equal(Dataset(source)["v"], expected)
 
 
 def test_random_packings_give_what_netcdf4_gives(tmp_path):
@@ -108,7 +129,8 @@ def test_random_packings_give_what_netcdf4_gives(tmp_path):
         )
         with netCDF4.Dataset(path) as file:
             expected = file["v"][:].astype(float).filled(NAN)
-        np.testing.assert_allclose(Dataset(path)["v"], expected, rtol=1e-6, err_msg=str(attributes))
+        found = Dataset(File(path, "apply"))["v"]
+        np.testing.assert_allclose(found, expected, rtol=1e-6, err_msg=str(attributes))
 
 
 @pytest.mark.parametrize(
@@ -132,12 +154,6 @@ def test_values_that_cannot_be_trusted_are_refused(tmp_path):
         Dataset(xr.load_dataset(write(tmp_path / "b.nc", [9], "i2", scale_factor=np.int16(9))))["v"]
 
 
-def test_a_range_that_outlived_its_packing_is_refused(tmp_path):
-    path = write(tmp_path / "a.nc", [-4, 7], "i2", **PACKED, valid_range=np.int16([-4, 9]))
-    with pytest.raises(eb.InputError, match="computed from"):
-        Dataset(xr.load_dataset(path).drop_encoding())["v"]
-
-
 def write_zarr(path, version, dtype, **options):
     """Its last value is never written."""
     group = zarr.open_group(path, mode="w", zarr_format=version)
@@ -152,7 +168,17 @@ def write_zarr(path, version, dtype, **options):
 def test_a_zarr_fill_is_missing_unless_it_is_zero(tmp_path, version, dtype):
     for fill, last in (0, 0), (99, NAN):
         path = write_zarr(tmp_path / "a.zarr", version, dtype, fill_value=fill)
+        if (version, fill) == (2, 0):
+            with pytest.raises(eb.InputError, match="whether its zeros are missing"):
+                Dataset(path)["v"]
+            zarr.open_array(path / "v").attrs["missing_value"] = 7
         assert_array_equal(Dataset(path)["v"], [0, 65535, last])
+
+
+def test_an_axis_of_zarrs_own_may_start_at_zero(tmp_path):
+    group = zarr.open_group(tmp_path / "a.zarr", mode="w", zarr_format=2)
+    group.create_array("n", data=np.arange(3.0), attributes={"_ARRAY_DIMENSIONS": ["n"]})
+    assert_array_equal(Dataset(tmp_path / "a.zarr")["n"], [0, 1, 2])
 
 
 def test_zeros_that_xarray_may_have_meant_as_missing_are_refused(tmp_path):
@@ -252,15 +278,12 @@ def test_a_fill_value_of_zarr_3_may_be_a_value(tmp_path):
         Dataset(tmp_path / "a.zarr")["layers"]
 
 
-UNDECIDABLE = pytest.mark.xfail(strict=True, reason="Zarr writes the same bytes for a real zero")
-
-
 @pytest.mark.parametrize(
     ("values", "others"),
     [
         ([34, NAN, 36], {}),
         ([-1, NAN, 1], {"w": ("n", np.ones(3))}),
-        pytest.param([-1, NAN, 1], {}, marks=UNDECIDABLE),
+        ([-1, NAN, 1], {}),
     ],
 )
 def test_gaps_marked_by_zero_in_a_store_that_is_not_consolidated(tmp_path, values, others):
@@ -275,24 +298,15 @@ def test_gaps_marked_by_zero_in_a_store_that_is_not_consolidated(tmp_path, value
 )
 def test_a_valid_range_in_words(tmp_path, text):
     path = write(tmp_path / "a.nc", [-1, 4, 12000], "i2", valid_range=text)
-    assert_array_equal(Dataset(path)["v"], [NAN, 4, NAN])
+    assert_array_equal(eb.open(path, valid_range="apply")["v"], [NAN, 4, NAN])
     with pytest.raises(eb.InputError, match="is the text"):
         Dataset(write(path, [4], "i2", valid_range=text, **PACKED))["v"]
-
-
-def test_a_range_is_not_applied_to_values_that_were_changed_in_place(tmp_path):
-    limits = {"valid_range": np.int16([0, 100])}
-    dataset = xr.load_dataset(write(tmp_path / "v.nc", [0, 80, 200], "i2", **PACKED | limits))
-    assert_array_equal(Dataset(dataset)["v"], [10, 50, NAN])
-    dataset["v"] -= 5
-    with pytest.raises(eb.InputError, match="that its file does not have"):
-        Dataset(dataset)["v"]
 
 
 def test_attributes_in_single_precision_beside_doubles(tmp_path):
     single = {"missing_value": np.float32(999.9), "valid_min": np.float32(0.1)}
     path = write(tmp_path / "v.nc", [0.1, 999.9, 0.09], "f8", **single)
-    assert_array_equal(Dataset(path)["v"], [0.1, NAN, NAN])
+    assert_array_equal(eb.open(path, valid_range="apply")["v"], [0.1, NAN, NAN])
 
 
 def test_masked_records_in_a_list_keep_their_masks():
@@ -311,36 +325,6 @@ found = ThreadPoolExecutor(4).map(lambda n: Dataset(f"{n % 8}.nc")["v"][0], rang
 assert list(found) == [n % 8 for n in range(400)]
 """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
-
-
-def test_customary_marks_need_no_file(tmp_path):
-    path = write(tmp_path / "v.nc", [1, -999], "f8", valid_range=[0.0, 50.0])
-    dataset = xr.load_dataset(path)
-    path.unlink()
-    assert_array_equal(Dataset(dataset)["v"], [1, NAN])
-
-
-@pytest.mark.parametrize("change", [lambda x: x * 100, lambda x: -x, lambda x: x - 1])
-def test_a_range_is_not_applied_to_the_results_of_arithmetic(tmp_path, change):
-    path = write(tmp_path / "v.nc", [0, 0.5, 1, 77], "f8", valid_range=[0.0, 5.0])
-    dataset = xr.load_dataset(path)
-    assert_array_equal(Dataset(dataset.assign(w=dataset.v * 1))["w"], [0, 0.5, 1, NAN])
-    for inputs in dataset.assign(w=change(dataset.v)), {"w": change(dataset.v)}:
-        with pytest.raises(eb.InputError, match="delete `valid_range`"):
-            Dataset(inputs)["w"]
-
-
-def test_nor_is_it_once_they_are_saved(tmp_path):
-    dataset = xr.Dataset({"v": ("n", [0, 0.5, 1, 77, -999], {"valid_range": [0.0, 5.0]})})
-    dataset.assign(w=dataset.v * 100).to_netcdf(tmp_path / "a.nc")
-    assert_array_equal(Dataset(tmp_path / "a.nc")["v"], [0, 0.5, 1, NAN, NAN])
-    with pytest.raises(eb.InputError, match="delete `valid_range`"):
-        Dataset(tmp_path / "a.nc")["w"]
-
-
-def test_an_array_that_was_made_by_hand_may_have_a_mark_outside_its_range():
-    made = xr.DataArray([1, 2, 500.0, -999], attrs={"valid_range": [0.0, 50.0]})
-    assert_array_equal(Dataset({"v": made})["v"], [1, 2, NAN, NAN])
 
 
 @pytest.mark.parametrize("out", ["b.nc", "b.zarr"])
@@ -381,47 +365,6 @@ def test_zarr_2_stores_a_chunk_of_zeros_as_a_lost_one(tmp_path):
     assert_array_equal(Dataset(tmp_path / "zeros.zarr")["v"], [0, 0, 1, 2])
 
 
-@UNDECIDABLE
-def test_a_lost_chunk_of_integers_is_refused(tmp_path):
-    how = {"zarr_format": 2, "encoding": {"v": {"chunks": (2,)}}}
-    xr.Dataset({"v": ("n", [7, 8, 1, 2])}).to_zarr(tmp_path / "a.zarr", **how)
-    (tmp_path / "a.zarr/v/0").unlink()
-    with pytest.raises(eb.InputError):
-        Dataset(tmp_path / "a.zarr")["v"]
-
-
-def test_a_saved_range_that_arithmetic_has_barely_passed_is_refused(tmp_path):
-    dataset = xr.Dataset({"v": ("n", [0, 1, 2, 3.0], {"valid_range": [0.0, 5.0]})})
-    dataset.assign(v=dataset.v * 2).to_netcdf(tmp_path / "a.nc")
-    with pytest.raises(eb.InputError):
-        Dataset(tmp_path / "a.nc")["v"]
-
-
-@pytest.mark.parametrize(("dtype", "fill"), [("f4", -999), ("i2", None)])
-def test_a_saved_range_that_most_values_have_passed_is_refused_with_any_fill(tmp_path, dtype, fill):
-    path = write(tmp_path / "a.nc", [0, -12, -30, -8], dtype, fill=fill, valid_min=0)
-    with pytest.raises(eb.InputError, match="outside its valid range"):
-        Dataset(path)["v"]
-
-
-@pytest.mark.parametrize("spikes", [[-999], [1e20, -9999], [80], [-40, 75.5]])
-def test_a_saved_range_still_removes_marks_and_spikes(tmp_path, spikes):
-    data = xr.Dataset({"v": ("n", [0, 1, 2, 3.0, *spikes], {"valid_range": [0.0, 5.0]})})
-    data.to_netcdf(tmp_path / "a.nc")
-    assert_array_equal(Dataset(tmp_path / "a.nc")["v"], [0, 1, 2, 3] + [NAN] * len(spikes))
-
-
-@pytest.mark.xfail(strict=True, reason="a range that marks spikes is saved as the same bytes")
-@pytest.mark.parametrize(("last", "fill"), [(40, NAN), (3, -999)])
-def test_a_saved_range_is_known_to_be_stale(tmp_path, last, fill):
-    dataset = xr.Dataset({"v": ("n", [0, 1, 2.0, last], {"valid_range": [0.0, 5.0]})})
-    dataset.assign(v=dataset.v * 2).to_netcdf(
-        tmp_path / "a.nc", encoding={"v": {"_FillValue": fill}}
-    )
-    with pytest.raises(eb.InputError):
-        Dataset(tmp_path / "a.nc")["v"]
-
-
 def test_a_file_with_only_groups_is_refused_with_their_names(tmp_path):
     data = xr.Dataset({"v": ("n", [1.0])})
     data.to_netcdf(tmp_path / "a.nc", group="ocean")
@@ -447,158 +390,9 @@ def test_an_array_of_zarrs_own_is_refused_if_it_must_be_decoded(tmp_path):
         Dataset({"v": array})["v"]
 
 
-ICE = {"scale_factor": 0.01, "valid_range": np.uint8([0, 100])}
-UNPACKING = [lambda x: x.fillna(0), lambda x: x.where(x > 0), lambda x: x.astype("f4")]
-
-
-@pytest.mark.parametrize("change", UNPACKING)
-def test_flags_outside_a_packed_range_do_not_become_values(tmp_path, change):
-    dataset = xr.load_dataset(write(tmp_path / "v.nc", [5, 100, 251, 254], "u1", **ICE))
-    with pytest.raises(eb.InputError, match="that its file calls invalid"):
-        Dataset(dataset.assign(v=change(dataset.v)))["v"]
-    masked = dataset.assign(v=change(dataset.v.where(dataset.v <= 1)))
-    assert Dataset(masked)["v"][:2] == pytest.approx([0.05, 1])
-
-
-@pytest.mark.parametrize("change", [*UNPACKING, lambda x: x.mean("time", keep_attrs=True)])
-def test_nor_do_they_if_only_a_coordinate_names_the_file(tmp_path, change):
-    attrs = {"scale_factor": np.float32(0.004), "valid_range": np.uint8([0, 250])}
-    stored = ("time", "n"), np.uint8(31 * [[5, 100, 253]]), attrs
-    xr.Dataset({"v": stored}, {"n": [1.0, 2, 3]}).to_netcdf(tmp_path / "v.nc")
-    dataset = xr.load_dataset(tmp_path / "v.nc")
-    for inputs in change(dataset), {"v": change(dataset.v)}:
-        with pytest.raises(eb.InputError, match="that its file calls invalid"):
-            Dataset(inputs)["v"]
-
-
-@pytest.mark.xfail(strict=True, reason="without its file, nothing shows what the packing was")
-def test_nor_do_they_in_an_array_that_has_lost_its_file(tmp_path):
-    dataset = xr.load_dataset(write(tmp_path / "v.nc", [5, 100, 251, 254], "u1", **ICE))
-    alone = xr.DataArray(dataset.v.values, dims="n", attrs=dataset.v.attrs)
-    assert np.isnan(Dataset({"v": alone})["v"][2:]).all()
-
-
-def test_a_packed_range_is_not_applied_to_unpacked_values(tmp_path):
-    path = write(tmp_path / "v.nc", [5, 50, 500], "i2", scale_factor=10.0, valid_range=[0, 1100])
-    dataset = xr.load_dataset(path)
-    with pytest.raises(eb.InputError, match="delete `valid_range`"):
-        Dataset(dataset.assign(v=dataset.v.fillna(0)))["v"]
-
-
-@pytest.mark.parametrize(
-    "change", [lambda x: x - 273.15, lambda x: x.where(x > 274, 0), *UNPACKING]
-)
-def test_a_packed_array_with_no_flags_may_be_changed(tmp_path, change):
-    packing = {"scale_factor": 0.01, "add_offset": 273.15, "valid_range": np.int16([-300, 4500])}
-    dataset = xr.load_dataset(write(tmp_path / "v.nc", [0, 1000, 2500], "i2", **packing))
-    assert_array_equal(Dataset(dataset.assign(v=change(dataset.v)))["v"], change(dataset.v))
-
-
 def test_a_list_of_variables_of_netcdf4_keeps_their_masks(tmp_path):
     with netCDF4.Dataset(write(tmp_path / "v.nc", [1, 7], "f8", missing_value=7.0)) as file:
         assert_array_equal(Dataset({"v": [file["v"], file["v"]]})["v"], 2 * [[1, NAN]])
-
-
-def test_a_flag_of_a_later_file_does_not_become_a_value(tmp_path):
-    files = [write(tmp_path / f"{x}.nc", [5, x], "u1", **ICE) for x in (50, 254)]
-    joined = xr.concat([*map(xr.load_dataset, files)], "n")
-    with pytest.raises(eb.InputError, match=r"such as 2\.54 that may come from flags"):
-        Dataset(joined.assign(v=joined.v.fillna(0)))["v"]
-
-
-KELVIN = {"scale_factor": np.float32(0.01), "add_offset": np.float32(273.15)}
-PRODUCTS = {
-    "ice": ("u1", 254, ICE | {"_FillValue": 255}),
-    "percent": ("u1", 254, {"valid_range": np.uint8([0, 100]), "_FillValue": 255}),
-    "sst": ("i2", 4000, KELVIN | {"valid_range": np.int16([-300, 3500]), "_FillValue": -32768}),
-}
-CHANGES = [
-    ("ice", lambda x: x.fillna(0)),
-    ("ice", lambda x: x.where(x > 0.15, 0)),
-    ("ice", lambda x: x.fillna(0) * 20 + 1),
-    ("ice", lambda x: x.fillna(x.mean())),
-    ("percent", lambda x: x / 100),
-    ("sst", lambda x: x.fillna(0)),
-    ("sst", lambda x: x - 273.15),
-    ("sst", lambda x: (x - 273.15).fillna(0) * 1.8 + 32),
-]
-CUTS = [
-    lambda x: x,
-    lambda x: x.isel(lat=slice(None, 0, -1)).transpose("lon", "time", "lat"),
-    lambda x: x.isel(time=slice(1, None)),
-]
-
-
-def two_files(folder, product, flagged):
-    """Two days in each, joined. The files that are `flagged` have one flag."""
-    dtype, flag, attrs = PRODUCTS[product]
-    parts = []
-    for k in range(2):
-        stored = np.random.default_rng(k).integers(0, 101, (2, 5, 6)).astype(dtype)
-        stored[:, 2, 2] = attrs["_FillValue"]
-        stored[1, 3, 4] = flag if k in flagged else 7
-        time = "time", [0, 1], {"units": f"days since 2024-01-0{1 + 2 * k}"}
-        coords = {"time": time, "lat": np.arange(5.0), "lon": np.arange(6.0)}
-        xr.Dataset({"v": ([*coords], stored, attrs)}, coords).to_netcdf(folder / f"{k}.nc")
-        parts.append(xr.load_dataset(folder / f"{k}.nc"))
-    return xr.concat(parts, "time")
-
-
-@pytest.mark.parametrize(("product", "change"), CHANGES)
-@pytest.mark.parametrize("flagged", [[0], [1]])
-def test_a_flag_is_found_after_joining_and_arithmetic(tmp_path, product, change, flagged):
-    joined = two_files(tmp_path, product, flagged)
-    for part in (cut(joined) for cut in CUTS):
-        for inputs in part.assign(v=change(part.v)), {"v": change(part.v)}:
-            with pytest.raises(eb.InputError, match="valid range"):
-                Dataset(inputs)["v"]
-
-
-def test_a_flag_is_found_in_a_part_that_is_all_from_a_later_file(tmp_path):
-    day = two_files(tmp_path, "ice", [1]).isel(time=3).fillna(0)
-    with pytest.raises(eb.InputError, match="valid range"):
-        Dataset(day)["v"]
-
-
-@pytest.mark.parametrize(
-    ("product", "change"),
-    [*CHANGES, ("ice", lambda x: x * 2), ("ice", lambda x: x.sum("time"))],
-)
-def test_joined_files_with_no_flags_may_be_changed(tmp_path, product, change):
-    joined = two_files(tmp_path, product, [])
-    for part in joined, joined.isel(time=slice(2, None)):
-        changed = change(part.v)
-        assert_array_equal(Dataset({"v": changed})["v"], changed)
-
-
-@pytest.mark.parametrize("change", [lambda x: x.fillna(2), lambda x: x.cumsum("time")])
-@pytest.mark.parametrize(
-    "first", [0, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=eb.InputError))]
-)
-def test_a_value_past_the_range_of_joined_files_need_be_no_flag(tmp_path, change, first):
-    changed = change(two_files(tmp_path, "ice", []).v[first:])
-    assert_array_equal(Dataset({"v": changed})["v"], changed)
-
-
-@pytest.mark.parametrize(("product", "change"), CHANGES)
-def test_flags_that_were_made_nan_first_are_no_matter(tmp_path, product, change):
-    joined = two_files(tmp_path, product, [0, 1])
-    changed = change(joined.v.where(joined.v < joined.v.max()))
-    assert_array_equal(Dataset({"v": changed})["v"], changed)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot be traced back")
-@pytest.mark.parametrize("change", [np.sqrt, lambda x: x.mean("time"), lambda x: x[3] * 20])
-def test_a_flag_is_found_after_any_arithmetic(tmp_path, change):
-    with pytest.raises(eb.InputError):
-        Dataset({"v": change(two_files(tmp_path, "ice", [1]).v)})["v"]
-
-
-@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it has the very number of a flag")
-def test_a_sum_of_valid_values_is_no_flag(tmp_path):
-    dataset = xr.load_dataset(write(tmp_path / "v.nc", [0, 100, 100, 54, 254], "u1", **ICE))
-    sums = dataset.v.where(dataset.v <= 1).cumsum(keep_attrs=True)
-    assert Dataset(dataset.assign(v=sums))["v"][-1] == pytest.approx(2.54)
 
 
 @pytest.mark.parametrize("form", [2, 3])
@@ -626,30 +420,3 @@ def test_a_variable_of_netcdf4_is_refused_if_its_decoding_is_off(tmp_path, setti
 
 def test_zarrs_array_of_ones_holds_values():
     assert_array_equal(Dataset({"v": zarr.ones(2, zarr_format=2)})["v"], [1, 1])
-
-
-def test_a_profile_may_be_taken_from_a_packed_map(tmp_path):
-    two_files(tmp_path, "sst", [])
-    start = xr.load_dataset(tmp_path / "0.nc").v - xr.DataArray([0, 1, 5.0], dims="depth")
-    assert Dataset({"v": start}).labelled("v", Dataset({"v": start})["v"]).equals(start)
-
-
-def test_a_flag_is_found_in_files_that_are_joined_along_a_new_axis(tmp_path):
-    two_files(tmp_path, "ice", [1])
-    members = [xr.load_dataset(tmp_path / f"{k}.nc").v.drop_vars("time") for k in range(2)]
-    with pytest.raises(eb.InputError, match="may come from flags"):
-        Dataset({"v": xr.concat(members, "member").fillna(0)})["v"]
-
-
-@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it looks like another file's flag")
-def test_a_border_past_the_range_need_be_no_flag(tmp_path):
-    wider = two_files(tmp_path, "sst", []).v.fillna(0).reindex(lon=np.arange(8.0), fill_value=-1)
-    assert_array_equal(Dataset({"v": wider})["v"], wider)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like arithmetic")
-def test_a_later_flag_is_found_beside_gaps_that_were_filled_from_a_map(tmp_path):
-    ice = two_files(tmp_path, "ice", [1]).v
-    ice[3, 0, 0] = NAN
-    with pytest.raises(eb.InputError):
-        Dataset({"v": ice.fillna(0.1234 + ice.lat / 10)})["v"]

@@ -10,7 +10,7 @@ from ebbtide.calibration.settings import OTHERS
 from ebbtide.errors import InputError
 
 
-def calibrate(keywords: str) -> bytes:
+def calibrate(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
     """Gives the summary and the figures."""
     kinds = json.loads(keywords)
     given = {
@@ -23,7 +23,7 @@ def calibrate(keywords: str) -> bytes:
         for setting in texts:
             input, has_input, text = setting.rpartition("=")
             given.setdefault(name, {})[input if has_input else OTHERS] = SETTINGS[name](text)
-    out = given.pop("out")
+    out, given["inputs"] = given.pop("out"), as_inputs(given["inputs"])
     best = search.calibrate(**given)
     best.save(out)
     return json.dumps([repr(best), best._figures()]).encode()

@@ -350,8 +350,7 @@ class Axes:
         if self._spans_a_map(dim) and (values != values).any():
             raise InputError(
                 f"the coordinate `{name}` has values that are missing, or outside its valid range. "
-                "If they are right, delete `valid_range`, `valid_min` and `valid_max` from its "
-                "attributes"
+                'If they are right, give `eb.open` the option `valid_range="ignore"`'
             )
         if self._spans_a_map(dim) and not descends and not (values[1:] > values[:-1]).all():
             raise InputError(

@@ -4,6 +4,7 @@ import copy
 import os
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 from weakref import WeakKeyDictionary
@@ -15,9 +16,10 @@ from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes
 from ebbtide.files.grids import is_shifted, measure, same_cells, within_a_cell
 from ebbtide.files.labels import Label
-from ebbtide.files.ranges import check_range
+from ebbtide.files.ranges import decoded_in_memory
 from ebbtide.files.reading import (
     UNORDERED,
+    File,
     Turns,
     gathered,
     is_npz,
@@ -73,6 +75,7 @@ class Dataset:
         #: The arrays' file. A dataset in memory names none: it may have changed since it was read.
         self.path = None if isinstance(source, Mapping) else str(Path(source).absolute())
         self._version = Version(Path(self.path)) if self.path else None
+        self._valid_range = source.valid_range if isinstance(source, File) else {}
         self.let_go: Callable[[], None]
         self.source, self.let_go = (
             (steadied(source), lambda: None)
@@ -94,7 +97,7 @@ class Dataset:
         self._coords = self._read_coords()
         #: With the variables that may be an axis's coordinate, though nothing declares it.
         self._placing = self._coords | {
-            name: self._read(name, _coordinate)
+            name: self._read_coordinate(name)
             for name, x in self._labelled.items()
             if name not in self._coords and role_of_list(name, x)
         }
@@ -138,7 +141,7 @@ class Dataset:
             layout = self.axes.order(x.dims), self.axes.flipped(x.dims)
             units = x.attrs.get("units")
             if x.dtype.kind in "mMO" and self._read(name, holds_times):
-                units = self._read(name, self._numbers).attrs["units"]
+                units = self._read(name, partial(self._numbers, name)).attrs["units"]
             turned = self._turns.get(name, ())
             sides = tuple((d, str(self.axes.role(d))) for d in x.dims if self.axes.is_side(d))
             dims, order, flipped = map(_told_apart, (x.dims, *layout))
@@ -188,9 +191,7 @@ class Dataset:
 
             given = xarray.DataArray(given)
         if hasattr(given, "coords"):
-            numbers = decoded(given.variable)
-            check_range(given, numbers, given.coords, self._origins(given))
-            given = given.copy(data=numbers.values)
+            given = given.copy(data=decoded_in_memory(given.variable, self._origins(given)).values)
         elif is_masked(given):
             given = np.ma.filled(given.astype(float), np.nan)
         label = self.label(name)
@@ -251,6 +252,9 @@ class Dataset:
             given = given.drop_vars(side, errors="ignore").rename({dim: side})
         return given
 
+    def _read_coordinate(self, name: str) -> Any:
+        return self._read(name, lambda x: _coordinate(x, self.valid_range(name)))
+
     def _read_coords(self) -> dict[str, Any]:
         """Latitudes and longitudes count as coordinates, even where a file does not say so."""
         if not self._labelled:
@@ -258,7 +262,7 @@ class Dataset:
         holders = [self.source] if hasattr(self.source, "coords") else self.source.values()
         declared = {key for x in holders for key in getattr(x, "coords", ())}
         return {
-            key: self._read(key, _coordinate)
+            key: self._read_coordinate(key)
             for key, x in self._labelled.items()
             if key in declared or (x.ndim and any(is_geographic(role, key, x) for role in "yx"))
         }
@@ -272,15 +276,14 @@ class Dataset:
         finally:
             self.let_go()
 
-    def _numbers(self, given: Any) -> Any:
+    def _numbers(self, name: str, given: Any) -> Any:
         if not hasattr(given, "coords") and not hasattr(given, "encoding"):
             check_needs_no_decoding(given)
         array = given if hasattr(given, "dims") else as_array(given)
         if not holds_times(array) and hasattr(array, "dims"):
-            numbers = decoded(array)
             if self.path is None:
-                check_range(array, numbers, self._coords, self._origins(array))
-            return numbers
+                return decoded_in_memory(array, self._origins(array))
+            return decoded(array, self.valid_range(name))
         if not holds_times(array):
             return array
         if not hasattr(array, "dims"):
@@ -288,6 +291,16 @@ class Dataset:
 
             array = xarray.Variable([f"dim_{i}" for i in range(array.ndim)], array)
         return counted(array, self._date_units)
+
+    def valid_range(self, name: str) -> str | None:
+        return self._valid_range.get(name, self._valid_range.get(""))
+
+    def decoded(self, name: str, at: Any = ...) -> Any:
+        """A part of one of a file's variables, in the file's layout."""
+        part = self._read(name, lambda x: decoded(x[at], self.valid_range(name)))
+        if self._version:
+            self._version.require_unchanged()
+        return part
 
     def _origins(self, array: Any) -> set[str]:
         """The files that an array may have come from. After arithmetic, only coordinates tell."""
@@ -396,7 +409,7 @@ class Dataset:
         if name not in self.names:
             raise InputError(f"there is no input named `{name}`, only {', '.join(self.names)}")
         label = self.label(name)
-        given = self._read(name, lambda x: np.asanyarray(self._numbers(x)))
+        given = self._read(name, lambda x: np.asanyarray(self._numbers(name, x)))
         if self._version:
             self._version.require_unchanged()
         array = np.asarray(given)
@@ -482,11 +495,12 @@ def _told_apart(dims: tuple[str, ...]) -> tuple[str, ...]:
     return tuple(dim if n == 1 else f"{dim}_{n}" for dim, n in zip(dims, counts, strict=True))
 
 
-def _coordinate(variable: Any) -> Any:
-    """Dates stay dates, for results. Numbers that cannot be decoded matter only if read."""
+def _coordinate(variable: Any, valid_range: str | None = None) -> Any:
+    """Dates stay dates, for results. Numbers that cannot be decoded matter only if read, and
+    the holes that a range makes are refused where they matter."""
     variable = variable.to_base_variable().compute()
     with suppress(ValueError):
-        variable = decoded(variable)
+        variable = decoded(variable, valid_range or "apply")
     return variable
 
 

@@ -1,17 +1,18 @@
 """Opening users' files, and finding the arrays in them."""
 
+import os
 import threading
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files.grids import same_cells, within_a_cell
 from ebbtide.files.roles import is_geographic, may_be_degrees
-from ebbtide.files.values import AS_NUMBERS, LONE_ZEROS, UNCLEAR_FILL, is_a_mark
+from ebbtide.files.values import AS_NUMBERS, UNCLEAR_FILL, is_a_mark
 from ebbtide.files.versions import netcdf_store
 
 FORMATS = {".npz": "npz", ".nc": "netcdf4", ".nc4": "netcdf4", ".zarr": "zarr"}
@@ -22,7 +23,25 @@ UNORDERED = "unordered"
 #: In a store's attributes: the order that its arrays had in the inputs that it was made from.
 ORDER = "order_of_inputs"
 Turns = dict[str, tuple[str, ...]]
+#: What to do with values outside a valid range: in all arrays, or in some by name.
+ValidRange = Literal["apply", "ignore"] | Mapping[str, str] | None
 _FILES = threading.RLock()
+
+
+class File(os.PathLike[str]):
+    """A path, with the user's word on its valid ranges. The name "" stands for all other arrays."""
+
+    def __init__(self, path: str | os.PathLike[str], valid_range: ValidRange) -> None:
+        self._path = os.fspath(path)
+        self.valid_range = valid_range if isinstance(valid_range, Mapping) else {"": valid_range}
+        for word in self.valid_range.values():
+            if word not in ("apply", "ignore", None):
+                raise InputError(f'`valid_range` is {word!r}, but must be "apply" or "ignore"')
+
+    def __fspath__(self) -> str:
+        return self._path
+
+    __str__ = __fspath__
 
 
 @contextmanager
@@ -96,7 +115,8 @@ def _is_whole(path: Path, file: Any) -> bool:
 
 def _open_zarr(path: Path) -> Any:
     """Zarr gives every array a fill value, which need not mark anything as missing. In Zarr 2,
-    xarray keeps a `_FillValue` nowhere else."""
+    xarray keeps a `_FillValue` nowhere else, so there even Zarr's default of 0 may be a mark. Only
+    an axis's own coordinate can have no gaps."""
     import xarray
     import zarr
 
@@ -104,9 +124,6 @@ def _open_zarr(path: Path) -> Any:
     group = zarr.open_group(path, mode="r", use_consolidated=False)
     arrays = dict(group.arrays())
     _check_groups(arrays, group.group_keys())
-    # Both are xarray's defaults, and neither is Zarr's.
-    fills = [array.metadata.fill_value for array in arrays.values()]
-    is_by_xarray = (path / ".zmetadata").exists() or any(x is None or x != x for x in fills)
     for name, array in arrays.items():
         variable, fill = dataset.variables[name], array.metadata.fill_value
         if array.metadata.zarr_format == 2:
@@ -114,14 +131,11 @@ def _open_zarr(path: Path) -> Any:
             variable.attrs |= {k: x for k, x in array.attrs.items() if k == "_FillValue"}
         if variable.dtype.kind not in "fiu" or "_FillValue" in variable.attrs or fill is None:
             continue
-        is_packed = not variable.attrs.keys().isdisjoint(["scale_factor", "add_offset"])
         is_older = array.metadata.zarr_format == 2
         if fill != 0 and (is_older or is_a_mark(fill, variable.dtype)):
             variable.attrs["_FillValue"] = fill
-        elif "missing_value" in variable.attrs:
+        elif "missing_value" in variable.attrs or name in dataset.dims:
             continue
-        elif is_older and not (is_packed or is_by_xarray):
-            variable.encoding[LONE_ZEROS] = name not in dataset.dims
         elif is_older or fill not in (0, 1):
             variable.encoding[UNCLEAR_FILL] = fill
     return _in_order(dataset, arrays)

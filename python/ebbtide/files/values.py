@@ -9,7 +9,6 @@ import re
 import sys
 import warnings
 from collections.abc import Iterable, Mapping
-from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -23,8 +22,6 @@ AS_NUMBERS: Any = {"decode_times": False, "decode_timedelta": False}
 #: In a Zarr array's encoding, or in the attributes of a copy: a fill value that may or may not mark
 #: what is missing.
 UNCLEAR_FILL = "unclear_fill"
-#: There too: its zeros are unclear only if they stand apart from all its other values.
-LONE_ZEROS = "lone_zeros"
 UNIX_TIME = "seconds since 1970-01-01", "proleptic_gregorian"
 ORIGIN = (
     r"(?P<day>\d+-\d\d?-\d\d?)(?:[T_\s]+(?P<clock>\d\d?(?::\d\d?(?::[\d.]+)?)?)(?!\d))?\s*"
@@ -44,8 +41,11 @@ class UnclearFillError(ValueError):
         )
 
 
-def decoded(variable: Any) -> Any:
-    """An xarray variable, unpacked, and with NaN for all that the CF conventions call missing."""
+def decoded(variable: Any, valid_range: str | None = None, *, is_as_stored: bool = True) -> Any:
+    """An xarray variable, unpacked, and with NaN for all that the CF conventions call missing.
+
+    `valid_range` is the user's word on values outside its range. With none, they must be flags or
+    marks. Any byte is a flag, as long as the variable is known to be as its file stores it."""
     import xarray
 
     if variable.dtype.kind not in "fiu":
@@ -59,16 +59,22 @@ def decoded(variable: Any) -> Any:
     stored = np.dtype(coding.get("dtype", variable.dtype)).newbyteorder("=")
     is_raw = variable.dtype.newbyteorder("=") == stored and not variable.encoding.keys() & PACKING
     limits = {key: attrs.pop(key) for key in LIMITS if key in attrs}
-    missing = _outside(values, limits, stored, coding)
+    missing = np.zeros(values.shape, bool)
     for mark in (_as_stored(mark, stored, coding) for mark in _marks(stored, coding)):
         # Unpacked in single precision, a mark's neighbours may be the same number.
         if is_raw:
             missing |= (variable.values == mark) & (not _is_applied(mark, variable))
         elif not np.isnan(unpacked := _unpacked(mark, coding)):
             missing |= values == unpacked
+    if limits and valid_range != "ignore":
+        low, high = _valid_ends(limits, stored, coding)
+        outside = (values < low) | (values > high)
+        if valid_range is None and not (stored.itemsize == 1 and is_as_stored):
+            _require_flags(values[outside & ~missing], attrs.get("flag_values", []), stored, coding)
+        missing |= outside
     fill = attrs.pop(UNCLEAR_FILL, None)
     if fill is None or coding.get("missing_value") is not None:
-        fill = _unclear_fill(values, stored, coding)
+        fill = _unclear_fill(stored, coding)
     if (
         fill is not None
         and (~missing & (values == _unpacked(np.array(fill, stored), coding))).any()
@@ -128,23 +134,21 @@ def _left_unapplied(array: Any) -> list[str]:
 
 def is_a_mark(fill: Any, dtype: np.dtype[Any]) -> bool:
     """Whether it is one of the numbers that are customary for no value."""
-    if not abs(fill) < 1e9 or re.fullmatch(r"-?9{2,}\.(0|9+)|-9\.9+", str(fill + 0.0)):
+    if not abs(fill) < 1e19 or re.fullmatch(r"-?9{2,}\.(0|9+)|-9\.9+", str(fill + 0.0)):
         return True
     ends = [np.iinfo(dtype).min, np.iinfo(dtype).max, -1] if dtype.kind in "iu" else []
-    return fill in (*ends, -32767, -32768)
+    tens = (sign * 10.0**power for sign in (-1, 1) for power in range(9, 19))
+    return fill in (*ends, -32767, -32768, 1 - 2**31, -(2**31), *tens)
 
 
 def exceeds_floats(integers: NDArray[Any]) -> bool:
     return max(int(integers.max()), -int(integers.min())) > 2**53
 
 
-def _unclear_fill(values: NDArray[Any], stored: np.dtype[Any], coding: Mapping[str, Any]) -> Any:
+def _unclear_fill(stored: np.dtype[Any], coding: Mapping[str, Any]) -> Any:
     """A stored number that the file's writer may have meant as a value, or as none."""
     import netCDF4
 
-    if coding.get(LONE_ZEROS):
-        others = values[(values != 0) & np.isfinite(values)].astype(float)
-        return 0 if others.size and 0 < np.ptp(others) < abs(others).min() else None
     is_marked = any(coding.get(key) is not None for key in FILLS)
     is_netcdf = "dtype" in coding and "chunks" not in coding
     if is_netcdf and "_Unsigned" in coding and stored.itemsize > 1 and not is_marked:
@@ -188,14 +192,9 @@ def _as_stored(number: Any, stored: np.dtype[Any], coding: Mapping[str, Any]) ->
     if stored.kind == "f":
         with np.errstate(over="ignore"):
             return np.asarray(number).astype(stored)
-    least, most = storable_ends(stored, coding)
-    return np.asarray(min(max(int(number), least), most)).astype(stored)
-
-
-def storable_ends(stored: np.dtype[Any], coding: Mapping[str, Any]) -> tuple[int, int]:
     kinds = "iu" if "_Unsigned" in coding else stored.kind
     least, most = (np.iinfo(f"{kind}{stored.itemsize}") for kind in (kinds[0], kinds[-1]))
-    return least.min, most.max
+    return np.asarray(min(max(int(number), least.min), most.max)).astype(stored)
 
 
 def _marks(stored: np.dtype[Any], coding: Mapping[str, Any]) -> list[Any]:
@@ -236,8 +235,8 @@ def _in_words(text: str, coding: Mapping[str, Any]) -> list[float]:
     return [float(end) for end in found.groups()]
 
 
-def valid_ends(attrs: Any, stored: np.dtype[Any], coding: Any) -> tuple[Any, Any, bool]:
-    """The least and the greatest valid value, and whether the range has a type that is for packing.
+def _valid_ends(attrs: Any, stored: np.dtype[Any], coding: Any) -> tuple[Any, Any]:
+    """The least and the greatest valid value.
 
     A valid range is in stored numbers. Only floats that limit integers are in unpacked ones."""
     limits: Any = attrs.get("valid_min", -np.inf), attrs.get("valid_max", np.inf)
@@ -247,14 +246,12 @@ def valid_ends(attrs: Any, stored: np.dtype[Any], coding: Any) -> tuple[Any, Any
     packing = {key: coding[key] for key in PACKING if key in coding}
     step = np.asarray(packing.get("scale_factor", 0.0)).item()
     edges: dict[int, Any] = {-1: -np.inf, 1: np.inf}
-    is_packed_type = False
     for limit, side in zip(map(np.ravel, limits), (-1, 1), strict=True):
         number = limit.item() if limit.dtype.kind in "iu" else float(limit.item())
         if not np.isfinite(number):
             continue
         if limit.dtype == np.float32:
             number = side * max(side * number, side * _as_written(limit[0]))
-        is_packed_type |= limit.dtype.kind in "iu" and limit.itemsize < 8
         if isinstance(number, float) and stored.kind != "f":
             edges[side] = np.float64(number + side * abs(step) / 2)
         else:
@@ -262,43 +259,28 @@ def valid_ends(attrs: Any, stored: np.dtype[Any], coding: Any) -> tuple[Any, Any
             edges[-side if step < 0 else side] = edge[()]
     if edges[-1] > edges[1]:
         raise ValueError("its valid range ends before it begins")
-    return edges[-1], edges[1], is_packed_type
+    return edges[-1], edges[1]
 
 
-def _outside(values: NDArray[Any], limits: Any, stored: np.dtype[Any], coding: Any) -> Any:
-    low, high, is_packed_type = valid_ends(limits, stored, coding)
-    outside = (values < low) | (values > high)
-    is_computed = not coding.keys() & {"dtype", *PACKING} and stored.kind == "f"
-    is_stale = (
-        is_computed and outside.any() and (is_packed_type or (outside | np.isnan(values)).all())
-    )
-    is_saved = "dtype" in coding
-    if is_stale or (is_saved and outside.any() and _may_be_values(values, outside, stored, coding)):
-        raise ValueError(
-            "it has values outside its valid range, which may be that of the numbers that it was "
-            "computed from. If so, delete `valid_range`, `valid_min` and `valid_max` from its "
-            "attributes. If they are missing values, make them NaN"
-        )
-    return outside
-
-
-def _may_be_values(values: NDArray[Any], outside: Any, stored: np.dtype[Any], coding: Any) -> bool:
-    """Whether what a file's range leaves out is more than marks and spikes."""
-    kept, dropped = np.unique(values[~outside & ~np.isnan(values)]), np.unique(values[outside])
-
-    def unmarked(numbers: NDArray[Any], most: int) -> int:
-        return len([*islice((x for x in numbers if not is_a_mark(x, values.dtype)), most)])
-
-    # xarray gives NaN as its fill value to an array that it has computed and saved.
-    if coding.keys() & PACKING or str(coding.get("_FillValue")) != "nan":
-        is_plain = stored.itemsize > 1 and not coding.keys() & PACKING  # Others have codes.
-        return is_plain and not kept.any() and unmarked(dropped, 3) == 3
-    if unmarked(dropped, enough := max(kept.size, 2)) == enough:
-        return True
-    if kept.size > 1:
-        spread = kept[-1] - kept[0]
-        dropped = dropped[(dropped >= kept[0] - spread) & (dropped <= kept[-1] + spread)]
-    return bool(unmarked(dropped, 1))
+def _require_flags(outside: Any, stated: Any, stored: np.dtype[Any], coding: Any) -> None:
+    """A spike has the same bytes as a value that arithmetic has taken past a stale range."""
+    numbers = [x for x in np.ravel(stated) if isinstance(x, np.number)]
+    flags = [_unpacked(_as_stored(x, stored, coding), coding) for x in numbers]
+    step = np.asarray(coding.get("scale_factor", 1)).item()
+    offset = np.asarray(coding.get("add_offset", 0)).item()
+    is_unsigned = coding.get("_Unsigned") == "true" and stored.kind == "i"
+    kind = np.dtype(f"u{stored.itemsize}") if is_unsigned else stored
+    for value in np.unique(outside):
+        number = (value - offset) / step if (step, offset) != (1, 0) else value
+        is_mark = is_a_mark(number if kind.kind == "f" else np.rint(float(number)), kind)
+        if not is_mark and value not in flags:
+            raise ValueError(
+                f"it has values outside its valid range, such as {value:g}. They may be spikes, or "
+                "arithmetic may have left the range behind. Give `eb.open` the option "
+                '`valid_range="apply"` to make them NaN, or `"ignore"` to keep them. On the '
+                "command line that is `--valid-range`. If it is from no file, make them NaN, or "
+                "delete `valid_range`, `valid_min` and `valid_max` from its attributes"
+            )
 
 
 def holds_times(array: Any) -> bool:

@@ -145,10 +145,10 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
     return old
 
 
-def _plain(variable: Any) -> Any:
+def _plain(variable: Any, valid_range: str | None) -> Any:
     """One that cannot be decoded stays as it is stored, and matters only if a model reads it."""
     try:
-        return decoded(variable)
+        return decoded(variable, valid_range)
     except UnclearFillError as error:
         # The doubt came from its file, and must go with it into another.
         doubtful = variable.copy(deep=False)
@@ -168,7 +168,10 @@ def _merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
     kept = source.drop_vars([name for name in dataset.names if name in old])
     if dataset.path:
         # What is returned may be saved in another format, or over this very file.
-        plain = {name: _plain(x).load() for name, x in kept.variables.items()}
+        plain = {
+            name: _plain(x, dataset.valid_range(str(name))).load()
+            for name, x in kept.variables.items()
+        }
         for name, x in kept.variables.items():
             if "coordinates" in x.encoding:
                 plain[name].encoding["coordinates"] = x.encoding["coordinates"]

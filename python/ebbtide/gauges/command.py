@@ -15,7 +15,7 @@ from ebbtide.gauges.attach import SIGMAS, with_gauges
 from ebbtide.gauges.table import SIGMA
 
 
-def run(inputs: str, tables: list[str], out: str, columns: list[str], **options: Any) -> str:
+def run(inputs: Any, tables: list[str], out: str, columns: list[str], **options: Any) -> str:
     """Gives a line for each gauge, by which a wrong unit, zone or position can be seen."""
     if (format_of(Path(inputs)) == "npz") != (format_of(Path(out)) == "npz"):
         raise InputError(f"an .npz names no axes, so {out} must be one only if {inputs} is")

@@ -101,6 +101,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         inputs: Option<PathBuf>,
         #[command(flatten)]
+        reading: Reading,
+        #[command(flatten)]
         asking: Asking,
     },
     /// Stop a job
@@ -182,6 +184,16 @@ pub struct Model {
     /// The number of logical processes; a saved program knows its own
     #[arg(long, value_name = "N")]
     pub ranks: Option<NonZeroUsize>,
+    #[command(flatten)]
+    pub reading: Reading,
+}
+
+// How to read a file of inputs.
+#[derive(Args, Clone, Default)]
+pub struct Reading {
+    /// For values outside an input's valid range: `apply` makes them NaN, `ignore` keeps them
+    #[arg(long, value_name = "[NAME=]WORD")]
+    pub valid_range: Vec<String>,
 }
 
 #[derive(Args)]
@@ -195,6 +207,23 @@ pub struct JobArgs {
 }
 
 impl Command {
+    pub fn reading(&self) -> Option<&Reading> {
+        match self {
+            Self::Gradient { job, .. }
+            | Self::Forward { job, .. }
+            | Self::Calibrate(crate::calibrate::Calibration { job, .. })
+            | Self::Plan { job }
+            | Self::Check { job }
+            | Self::Inspect { job, .. }
+            | Self::Profile(Profiling { job, .. })
+            | Self::Submit { job } => Some(&job.model.reading),
+            Self::Trace { model, .. } => Some(&model.reading),
+            Self::Gauges(gauges) => Some(&gauges.reading),
+            Self::Result { reading, .. } => Some(reading),
+            _ => None,
+        }
+    }
+
     /// Jobs are listed under the name of their inputs' file, unless they are given another.
     pub fn with_inputs_named(mut self) -> Self {
         if let Self::Gradient { job, .. }

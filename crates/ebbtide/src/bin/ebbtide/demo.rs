@@ -1,6 +1,6 @@
 //! A first gradient, with nothing to prepare.
 
-use crate::arguments::{Asking, JobArgs, Model};
+use crate::arguments::{Asking, JobArgs, Model, Reading};
 use crate::output::print;
 use crate::{python, run};
 use ebbtide::{Error, Options, Result};
@@ -28,8 +28,12 @@ pub fn run(full: bool, out: &Path, dir: Option<PathBuf>) -> Result<()> {
         fresh: true,
         ..Options::default()
     };
-    let model =
-        Model { model: "coastal".into(), inputs: inputs.clone(), ranks: NonZeroUsize::new(ranks) };
+    let model = Model {
+        model: "coastal".into(),
+        inputs: inputs.clone(),
+        ranks: NonZeroUsize::new(ranks),
+        reading: Reading::default(),
+    };
     let asking = Asking { cluster: None, dir, json: false };
     run::gradient(&JobArgs { model, options, asking }, &gradient)?;
 

@@ -16,6 +16,9 @@ pub struct Gauges {
     /// Where to save the inputs with the readings
     #[arg(long, value_name = "FILE")]
     pub out: PathBuf,
+    #[command(flatten)]
+    #[serde(skip)]
+    pub reading: crate::arguments::Reading,
     /// When the run begins, such as 2024-03-31T06:00
     #[arg(long, value_name = "TIME")]
     start: Option<String>,

@@ -46,7 +46,8 @@ fn main() -> ExitCode {
 }
 
 fn dispatch(command: Command) -> Result<()> {
-    python::OUTPUTS.set(overwrites::check(&command)?).expect("a process runs one command");
+    let valid_range = command.reading().cloned().unwrap_or_default().valid_range;
+    python::tell_every_task(&overwrites::check(&command)?, valid_range);
     match command {
         Command::Gradient { job, out } => run::gradient(&job, &out),
         Command::Forward { job, out } => run::forward(&job, &out),
@@ -61,7 +62,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Submit { job } => jobs::submit(&job),
         Command::Status { id, asking } => jobs::status(id, &asking),
         Command::Wait { id, asking } => jobs::wait(id, &asking),
-        Command::Result { id, out, inputs, asking } => {
+        Command::Result { id, out, inputs, asking, .. } => {
             jobs::result(id, &out, inputs.as_deref(), &asking)
         }
         Command::Cancel { id, asking } => jobs::cancel(id, &asking),

@@ -3,6 +3,7 @@
 use crate::clusters::executable;
 use ebbtide::{Error, Result};
 use rustix::process::{Signal, set_parent_process_death_signal};
+use serde_json::Value;
 use std::ffi::OsStr;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
@@ -13,8 +14,15 @@ use std::sync::OnceLock;
 /// The installer writes this script, so it starts the very Python that has the package.
 const LAUNCHER: &str = "ebbtide-python";
 
-/// What the command will write. Only Python can see whether a model opens one of these itself.
-pub static OUTPUTS: OnceLock<Vec<PathBuf>> = OnceLock::new();
+static ENVIRONMENT: OnceLock<[(&str, String); 2]> = OnceLock::new();
+
+/// `outputs` are what the command will write. Only Python can see whether a model opens one itself.
+pub fn tell_every_task(outputs: &[PathBuf], valid_range: Vec<String>) {
+    let outputs = Value::from_iter(outputs.iter().map(|out| out.to_string_lossy()));
+    let lists = [("EBBTIDE_OUTPUTS", outputs), ("EBBTIDE_VALID_RANGE", valid_range.into())];
+    let texts = lists.map(|(name, list)| (name, list.to_string()));
+    ENVIRONMENT.set(texts).expect("a process runs one command");
+}
 
 /// Runs a task of the Python package with `input` on its standard input, and gives its output.
 /// A task that fails writes the reason there instead.
@@ -23,8 +31,7 @@ pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
     let python = if beside.exists() { beside } else { LAUNCHER.into() };
     let mut command = Command::new(&python);
     command.arg(task).args(arguments);
-    let outputs = OUTPUTS.get().into_iter().flatten().map(|out| out.to_string_lossy());
-    command.env("EBBTIDE_OUTPUTS", serde_json::Value::from_iter(outputs).to_string());
+    command.envs(ENVIRONMENT.get().into_iter().flatten().cloned());
     // A model keeps the terminal, for a debugger.
     command.stdin(if input.is_empty() { Stdio::inherit() } else { Stdio::piped() });
     command.stdout(Stdio::piped());

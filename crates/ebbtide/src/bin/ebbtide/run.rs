@@ -130,7 +130,7 @@ pub fn require_ranks(Model { model, ranks, .. }: &Model) -> Result<()> {
 /// Inputs in `wrt` are traced as floats, even if their file holds whole numbers.
 pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
     require_ranks(model)?;
-    let Model { model, inputs, ranks } = model;
+    let Model { model, inputs, ranks, .. } = model;
     inputs.metadata().map_err(Error::io("read", inputs))?;
     let (path, asked) = (Path::new(model), ranks.map(usize::from));
     let ranks = if is_saved_program(model) {
