@@ -9,7 +9,7 @@ PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 DEVELOP := PIP_QUIET=1 VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --release
 export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
-.PHONY: install demo test test-rust test-python quick lint lint-rust lint-python bench dist clean
+.PHONY: install demo test test-rust test-python test-oldest quick lint lint-rust lint-python bench dist clean
 
 # Two installations into one environment must not run at once.
 install: $(BIN)/maturin | $(if $(filter-out install demo,$(MAKECMDGOALS)),.venv/tools)
@@ -28,6 +28,13 @@ test-rust: install
 
 test-python: .venv/tools install
 	$(PYTEST)
+
+# The tests of users' files, with the least versions that pyproject.toml allows ahead of .venv's.
+FILE_TESTS := axes_rise changing_files dates gauge_* grids_of_files layouts real_files saving \
+	staggered stored_values ugrid valid_ranges
+test-oldest: .venv/oldest install
+	PYTHONPATH=$(CURDIR)/.venv/oldest $(BIN)/pytest --numprocesses 4 --dist worksteal \
+		$(FILE_TESTS:%=python/tests/test_%.py)
 
 # The modelling interface and each crate's own tests, without whole clusters or random programs.
 quick: .venv/tools install
@@ -68,3 +75,9 @@ $(BIN)/maturin:
 .venv/tools: pyproject.toml | $(BIN)/maturin
 	$(DEVELOP) --extras dev
 	touch $@
+
+.venv/oldest: pyproject.toml | .venv/tools
+	rm -rf $@ $@.new
+	$(BIN)/pip install --quiet --no-warn-conflicts --target $@.new \
+		$$(grep '^dependencies = ' $< | grep -o '"[^"]*"' | sed 's/"//g; s/>=/==/')
+	mv $@.new $@

@@ -248,7 +248,7 @@ def test_a_longitude_has_the_sign_that_its_heading_gives(read, heading, cell):
         ("time,hour,level\n2024-07-01,17,1\n", {}, "part of its times"),
         ("time,level\n1712010600,1\n", {}, "Unix times"),
         ("time,level\n2407011200,1\n", {}, "not a date"),
-        ("time (days since 0001-01-01),level\n1,1\n", {}, "a later date"),
+        ("time (days since 0001-01-01),level\n1,1\n", {}, "a later date|no real date"),  # by pandas
         ("time (days since 2024-01-01),level\n182.5,1\n", NEW_YORK, "on the clock"),
         ("time (s since 1970-01-01),level\n1704110400,1\n", NEW_YORK, "on the clock"),
         (column("end_time", "13:00", "14:00"), {}, "give `mean_over`"),
