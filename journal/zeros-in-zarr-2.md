@@ -17,7 +17,8 @@ A reader has only the files, so it gives both of a pair the same answer.
 | NaN | Wrong for Zarr's store | Wrong for the whole store |
 | A refusal | Refuses every array with Zarr's defaults that holds a zero, such as a mask | Refuses every integer mask with a chunk of land |
 
-So no fix is possible that reads ordinary stores, which the manual of 282d52d promises. Zeros are
-what the Zarr library gives, and are right unless a user chose 0 as the mark or lost a file. Where
-anything else in a store shows a doubt, it is refused: see
-[bugs/fill-values-misread.md](bugs/fill-values-misread.md).
+The first pair is now refused, until the array has a `missing_value`. Guessing from signs of xarray and from
+zeros that stood apart was [tried first](bugs/fill-values-misread.md), and missed `[-1, NaN, 1]`. The price is one attribute on
+masks that Zarr itself wrote. xarray's default stores have no fill value of 0, and need nothing.
+
+The second pair has no fix, since no attribute could tell a whole store from a damaged one. Its zeros are read as zeros.

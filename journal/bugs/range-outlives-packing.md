@@ -46,3 +46,5 @@ left out, as `test_a_profile_may_be_taken_from_a_packed_map` shows. It also made
 
 **Open.** That tester found two more. An added border of -1 is refused, since a later tile's flag looks the same. A later file's flag passes if gaps were filled from a climatology,
 since numbers that the file could not store are the only sign of arithmetic there. Dropping that sign would refuse right arrays, and was not tried.
+
+**Since then.** [A rule](../files-by-rule.md) has replaced the guesses described here.

@@ -23,3 +23,5 @@ written on purpose.
 
 **Cost.** An array that is made by hand, with several such values, needs NaN in their place. So does a
 file of xarray's whose bad values are just past its range.
+
+**Since then.** [A rule](../files-by-rule.md) has replaced the guesses described here.

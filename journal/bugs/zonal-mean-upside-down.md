@@ -21,3 +21,5 @@ the list "south, north", which must not. The two are one program. Refusing every
 **Test.** `test_an_output_that_may_run_along_a_flipped_axis_needs_dims`, and the one after it.
 
 **Cost.** Such a model needs one call of `eb.label_output`, even if its length is a coincidence.
+
+**Since then.** [A rule](../files-by-rule.md) has replaced the guesses described here.

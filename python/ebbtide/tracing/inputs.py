@@ -105,7 +105,7 @@ class Inputs(Mapping[str, Input]):
         return _native.has_input(name)
 
     def get(self, name: str, default: Any = None) -> Any:
-        return self[name] if name in self else default  # noqa: SIM401 (this is `get`)
+        return self[name] if name in self else default
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._dataset.look("names"))

@@ -1,0 +1,85 @@
+# Files are read and replaced by rule, not by guess
+
+## The problem
+
+Five kinds of ordinary use went wrong with no message at 01e2a2c. Each had a guard that guessed, and each guess had a case that it missed and one that it refused wrongly.
+
+| Use | What happened | The guess |
+|---|---|---|
+| `--out` names a file that the model reads with `netCDF4`, or any file that is not the job's | The file was lost. | It is precious if it has groups, or an array with an input's name. |
+| A mask, a row number or `cos(lat)` is made from a north-first file | It was paired with the flipped inputs. | Digests of each input's values and masks, and lengths of outputs |
+| `ds["u"] *= 100` is saved | Values past the old range became NaN. | Spikes are few, and far from the rest. |
+| Packed sea ice is coarsened | Flags were averaged in. | A line fitted between the array and its file |
+| A Zarr 2 array marks gaps with 0 | They were read as zeros. | Signs that xarray wrote the store, and zeros far from the rest |
+
+## What an output replaces
+
+It replaces an empty file, or an earlier output of its kind that the job does not read. A result is known by its `misfit` and its provenance, which every release has written. The command
+checks before the job starts. That costs one more start of Python if a NetCDF or Zarr file is in the way.
+
+| Option | Why not |
+|---|---|
+| Watch the file with inotify, which sees `netCDF4` too | It does not say who opened the file, so a look at last week's result would fail a calibration. It was not built. |
+| List a result's arrays in its provenance, so that one with additions is spared | Earlier releases' results have no list, so they could never be replaced. |
+
+**Left.** An earlier result that the model opens with `netCDF4` itself is replaced, and so is a result that a user has added to.
+
+**Wrong guess.** Raising from the audit hook seemed enough. xarray catches that while it chooses an engine, and reports that it has none. The refusal is now kept, and raised again.
+
+## Flipped axes
+
+| Rule | Sound | Cost |
+|---|---|---|
+| Never flip | Yes | Every stencil and the coastal model would have to handle both directions. |
+| Every model of a flipped file calls `eb.axes_rise()` | Yes | It refuses the manual's first example, where nothing can go wrong. |
+| Only a model with a plain array, a row number or an unnamed output calls it | No | `dy = np.diff(ds.lat)[0]` is negative, and is only a number. A difference over it has the wrong sign. |
+| **Only a model that works cell by cell need not call it** | Yes, but for weights that depend on `comm.rank` | A symmetric stencil, or `u[0]` for the top layer, needs the word too. |
+
+The last was chosen. NumPy's functions are allowed by a list, so a new one needs the word until it is added. The tracer notes the first line that can tell the ends apart, and the check comes after the
+trace, when it is known which inputs were read. Transposed maps count as flipped, since the digests had guarded square ones. A series that only has its time moved first does not count.
+
+The word is a promise, and nothing checks it. So a model that has it and also uses `ds.h.values` is wrong, where the digests refused that one array. They missed its square.
+
+## Values outside a valid range
+
+`[0, 1, 2, 40]` doubled and saved is the same file as a record with a spike of 80, so only the user can say which it is. Stated flags, customary marks and bytes need no word. Any number above 1e9 used to be a mark,
+which a change of units reaches. Now it must be a power of ten, an integer's limit, or above 1e19.
+
+In Python the word belongs to `eb.open`, and not to each of the functions that take inputs. It is needed before any arithmetic, and that is where it is given.
+
+## Flags
+
+An array in memory that bears a range is held against the files that xarray names for it. If one has flags, the array must still have its encoding, and hold only numbers that the file has. The second test is for
+`ds["ice"] /= 100`, which keeps the encoding and moves the flags inside the range.
+
+The whole of the file's array is read to learn that it has no flags. For one part of a record of 104 million cells, on a loaded machine:
+
+| Opened by | Seconds, in three runs |
+|---|---|
+| xarray, at 01e2a2c, which read only the shared cells | 0.03, 0.03, 0.03 |
+| xarray, now | 1.32, 0.53, 0.54 |
+| `eb.open` | 0.02, 0.02, 0.01 |
+
+**What was given up.** The fitted line also found a flag in a later one of joined files, if the first had none and the array had only been filled, scaled or shifted. Eleven such test cases were refused, and are now taken as they are.
+A flag of 2.54 after `fillna(0)` is the same number as a sum of three valid concentrations. Refusing every computed array would be sound, but would refuse all arithmetic on joined files that have no flags.
+A value outside the range that the array still bears does need the word, joined or not.
+
+**No fix is possible** once the file is no longer named: a mean with a flag in it is a number that valid values give too.
+
+**Wrong guess.** `eb.open` first left plain integers to xarray. A test against `netCDF4` showed that cells that were never written then became values. They are now refused there, since an unread array's type cannot depend on its values.
+
+## Zeros in Zarr 2
+
+See [zeros-in-zarr-2.md](zeros-in-zarr-2.md).
+
+## The least versions
+
+`make test-oldest` installs exactly the least versions, and runs the tests of files.
+
+| Package | Was | Is | Why |
+|---|---|---|---|
+| xarray | 2025.1.1 | 2025.11 | Arithmetic dropped the range, so nothing showed that there were flags. |
+| pandas | 2.2 | 3.0 | With 2.2.2 and 2.3.3, a coordinate with a zone was saved as bare integers. |
+| Zarr | 3.0 | 3.1.2 | A consolidated store listed its arrays in any order. |
+| Beautiful Soup | 4.13 | 4.13.5 | An empty table was read as the text `b''`. |
+| netCDF4 | 1.7 | 1.7.2 | There is no 1.7.0 to install. |
