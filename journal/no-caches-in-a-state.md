@@ -16,7 +16,7 @@ bodies again. Three test models still got [another number than plain Python's](b
 
 ## What it costs
 
-Five models in the tests were right and are now refused. `property` serves where the cache only saved work, and a field where it
+Seven models in the tests were right and are now refused. `property` serves where the cache only saved work, and a field where it
 kept a starting value. An object outside the state may still have caches.
 
 ## A number that becomes an array
