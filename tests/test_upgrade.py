@@ -92,7 +92,7 @@ def test_an_embedded_cluster_keeps_its_result_and_a_saved_program_runs(facts):
 
 def test_a_calibration_goes_on_from_its_logbook(facts):
     before = facts["embedded"]["calibration"]
-    shelf, name = Path(before["logbook"]).parent, Path(before["logbook"]).name
+    shelf, name = Path("embedded/calibrations"), Path(before["logbook"]).name
     book = Logbook(shelf, name.removeprefix("calibration-"), fresh=False)
     entries = [book.find(path.stem) for path in book.folder.glob("*.npz")]
     assert {step["misfit"] for step in before["history"]} <= {entry.misfit for entry in entries}
