@@ -185,6 +185,16 @@ def test_the_demo_replaces_no_inputs_but_its_own(folder):
     demo_inputs("own.npz")
 
 
+@pytest.mark.parametrize("name", ["inputs.nc", "gauges.csv", "calibrated.nc"])
+def test_the_tutorial_replaces_no_files_but_its_own(folder, name):
+    from ebbtide.tutorial.__main__ import run
+
+    (folder / "other.nc").rename(name)
+    with pytest.raises(eb.InputError, match="would overwrite"):
+        run(None, folder, cells=300, gauges=2, iterations=1)
+    assert xr.load_dataset(name, engine="netcdf4")["misfit"] == 1
+
+
 def test_a_saved_program_replaces_only_a_program(folder):
     traced = eb.trace(lambda comm, inputs: eb.add_misfit(inputs["h"]), "in.npz")
     traced.save("program")

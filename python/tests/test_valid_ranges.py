@@ -153,7 +153,7 @@ def two_files(folder, product, flagged):
         stored = np.random.default_rng(k).integers(0, 101, (2, 5, 6)).astype(dtype)
         stored[1, 3, 4] = flag if k in flagged else attrs["_FillValue"]
         time = "time", [0, 1], {"units": f"days since 2024-01-0{1 + 2 * k}"}
-        coords = {"time": time, "lat": np.arange(5.0), "lon": np.arange(6.0)}
+        coords = {"time": time, "lat": np.arange(5, dtype="f4"), "lon": np.arange(6.0)}
         arrays = {"v": ([*coords], stored, attrs), "mask": (("lat", "lon"), np.ones((5, 6), int))}
         xr.Dataset(arrays, coords).to_netcdf(folder / f"{k}.nc")
     return [folder / f"{k}.nc" for k in range(2)]
@@ -213,7 +213,7 @@ def test_opened_files_keep_their_dates_their_types_and_their_maps(tmp_path):
     paths = two_files(tmp_path, "ice", [0, 1])
     opened = eb.open(paths)
     assert_array_equal(opened.time, pd.date_range("2024-01-01", periods=4))
-    assert (opened.mask.dims, opened.mask.dtype) == (("lat", "lon"), int)
+    assert (opened.mask.dims, opened.mask.dtype, opened.lat.dtype) == (("lat", "lon"), int, "f4")
     for name in "time", "mask", "v":
         assert_array_equal(Dataset(eb.open(paths[0]))[name], Dataset(paths[0])[name])
     one = eb.open(paths[0]).copy(deep=True)

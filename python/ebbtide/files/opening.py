@@ -77,7 +77,8 @@ def _variable(dataset: Dataset, name: str) -> Any:
             )
         return part
 
-    data = lazily(stored.shape, stored.dtype if is_whole else float, read)
+    is_plain = is_whole or (stored.dtype.kind == "f" and stored.attrs.keys().isdisjoint(PACKING))
+    data = lazily(stored.shape, stored.dtype.newbyteorder("=") if is_plain else float, read)
     attrs = {key: x for key, x in stored.attrs.items() if key not in APPLIED}
     encoding = {key: x for key, x in stored.encoding.items() if key == "coordinates"}
     return xarray.Variable(stored.dims, data, attrs, encoding | {"source": dataset.path})

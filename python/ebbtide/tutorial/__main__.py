@@ -8,10 +8,15 @@ import numpy as np
 
 import ebbtide as eb
 from ebbtide import tutorial
+from ebbtide.files.sparing import check_place, check_place_of_result
 
 
 def run(bathymetry: Path | None, out: Path, cells: int, gauges: int, iterations: int) -> None:
     out.mkdir(parents=True, exist_ok=True)
+    check_place(out / "inputs.nc", "the tutorial's", {"tutorial"})
+    check_place_of_result(out / "calibrated.nc")
+    if (out / "gauges.csv").exists() and not (out / "inputs.nc").exists():
+        raise eb.InputError(f"it would overwrite {out / 'gauges.csv'}: give `--out` another folder")
     if bathymetry is None:
         tutorial.invent_gebco(bathymetry := out / "invented.nc")
     sea = tutorial.read_sea(bathymetry, cells)
@@ -27,7 +32,7 @@ def run(bathymetry: Path | None, out: Path, cells: int, gauges: int, iterations:
 
     # From here on, only the table knows of the hidden drag. `truth` serves to judge the answer.
     inputs = eb.with_gauges(sea, out / "gauges.csv", start=tutorial.START, units="m")
-    inputs.to_netcdf(out / "inputs.nc")
+    inputs.assign_attrs(tutorial="ebbtide").to_netcdf(out / "inputs.nc")
     errors: list[float] = []
     best = eb.calibrate(
         tutorial.tides,
