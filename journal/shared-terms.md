@@ -1,6 +1,7 @@
 # Shared terms, and state outside the trace
 
 The trials below were replaced by [a proof or a comparison](proved-or-compared.md), which catches the last section's model.
+For a model with no serial run, see [own, shared, or refused](own-or-shared.md).
 
 ## The problem
 

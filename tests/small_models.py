@@ -48,8 +48,9 @@ def forced(comm, inputs):
     def step(x, n):
         comm.send(np.sin(x + inputs["forcing"][n][comm.rank]), (comm.rank + 1) % comm.size)
         x = comm.recv(x.shape, (comm.rank - 1) % comm.size)
-        eb.add_misfit(x * x)
-        eb.record("volume", np.sum(x))
+        eb.add_misfit(x * x, own=True)
+        if comm.rank == 0:
+            eb.record("volume", np.sum(x))
         return x
 
     eb.default_wrt("x")
@@ -96,7 +97,8 @@ def laggard(comm, inputs):
     def step(state, n):
         x, [(mail, total), *queue] = state
         x = x + 1e-4 * np.sin(mail.wait() + total.wait())
-        eb.record("volume", np.sum(x))
+        if comm.rank == 0:
+            eb.record("volume", np.sum(x))
         return x, [*queue, start(x)]
 
     x = share(comm, inputs["x"])
@@ -123,7 +125,7 @@ def counter(comm, inputs):
     def step(x, n):
         comm.send(x + 1, (comm.rank + 1) % comm.size)
         x = comm.recv(x.shape, (comm.rank - 1) % comm.size)
-        eb.add_misfit(x * x)
+        eb.add_misfit(x * x, own=True)
         return x
 
     eb.default_wrt("x")

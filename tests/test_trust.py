@@ -50,7 +50,8 @@ def test_a_model_that_needs_several_ranks_is_still_checked(store):
     def pair(comm, inputs):
         if comm.size != 2:
             raise ValueError("this model needs two ranks")
-        small_models.ring(comm, inputs)
+        x = inputs["x"][comm.rank]
+        eb.add_misfit(comm.sendrecv(x * x, 1 - comm.rank, 1 - comm.rank) ** 4, own=True)
 
     check = eb.check_gradient(pair, {"x": [0.9, 1.1]}, ranks=2, wrt="x", dir=store, fresh=True)
     assert check.verdict == "right"

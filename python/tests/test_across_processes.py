@@ -343,7 +343,7 @@ def test_an_infinite_slope_is_reported_where_it_arose(apart, interpret):
             root = np.sqrt(p - n)
             return 0.5 * comm.sendrecv(x, *ring(comm)) + 2 * root
 
-        eb.add_misfit(eb.time_loop(step, eb.ones(p.shape), STEPS))
+        eb.add_misfit(eb.time_loop(step, eb.ones(p.shape), STEPS), own=True)
 
     p = np.full((3, 4, 5), 9.0)
     p[2, 1, 3] = STEPS - 1
@@ -498,7 +498,7 @@ def test_a_rule_damps_a_message_in_reverse_and_another_path_is_cut(apart):
             return comm.sendrecv(x, right, left)
 
         x = inputs["x"][comm.rank]
-        eb.add_misfit(passed(x) * eb.stop_gradient(x))
+        eb.add_misfit(passed(x) * eb.stop_gradient(x), own=True)
 
     result = apart(model, {"x": X}, wrt="x", ranks=RANKS)
     assert result.misfit == pytest.approx(np.sum(np.roll(X, 1, 0) * X), rel=1e-14)

@@ -271,7 +271,7 @@ def hidden_as_advised(comm, k, x):
 
 
 def only_recorded(comm, k, x):
-    eb.record("seen", times(k)(x).sum())
+    eb.record("seen", comm.sum(times(k)(x)))
     return k * x
 
 

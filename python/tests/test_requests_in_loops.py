@@ -111,7 +111,9 @@ def test_a_loops_test_may_poll(forward):
         barrier, _ = eb.while_loop(
             lambda s: ~s[0].test()[0], lambda s: (s[0], s[1] + 1), start, most=9
         )
-        eb.record("done", barrier.test()[0])
+        done = barrier.test()[0]
+        if comm.rank == 0:
+            eb.record("done", done)
 
     assert forward(model, {}, ranks=3, interpret=True).outputs["done"] == 1
 

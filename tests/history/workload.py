@@ -30,7 +30,7 @@ def doomed(comm, inputs):
         return comm.recv(x.shape, (comm.rank - 1) % comm.size)
 
     eb.default_wrt("x")
-    eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], steps=steps))
+    eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], steps=steps), own=True)
 
 
 class Workload:

@@ -16,7 +16,7 @@ def ring(comm, inputs):
         mixed = np.where(x > 0.5, waves, np.maximum(waves, -0.2)) + np.cumsum(logs / roots) / 50
         comm.send(0.2 * mixed, (comm.rank + 1) % comm.size, tag=7)
         x = 0.5 * start + comm.recv(x.shape, (comm.rank - 1) % comm.size, tag=7)
-        eb.add_misfit(x * x)
+        eb.add_misfit(x * x, own=True)
         return x
 
     eb.check(np.all(start < 10), "x is too large")

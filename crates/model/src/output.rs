@@ -1,13 +1,14 @@
 //! What a model gives back: its misfit, its records and its checks.
 
-use crate::Traced;
 use crate::array::whole;
 use crate::error::{ensure, reject};
 use crate::trace::{self, Mark, emit_as, emit_effect};
+use crate::{Comm, Traced};
 use ebbtide_ir::{Op, Pick, check_output_name};
 
 /// Adds every element to the job's misfit. The ranks' terms add up to what one rank would add, or
-/// the job fails. So a global sum or a prior that all ranks add counts once.
+/// the job fails. So a global sum or a prior that all ranks add counts once. If one rank cannot run the
+/// whole model, a term that several ranks may repeat needs [`add_own_misfit`] or [`add_shared_misfit`].
 #[track_caller]
 pub fn add_misfit(x: impl Into<Traced>) {
     emit_effect(Op::AddMisfit, &[x.into()]);
@@ -29,6 +30,19 @@ pub fn add_own_misfit(x: impl Into<Traced>) {
         });
         add_misfit(term);
     });
+}
+
+/// Adds a term once for a team whose ranks all call this. The model is refused unless they make the
+/// term alike, from the same inputs and collectives.
+#[track_caller]
+pub fn add_shared_misfit(x: impl Into<Traced>, team: &Comm) {
+    let x = x.into();
+    // A copy, since the model may add `x` in another way too.
+    let term = emit_as(Op::Reshape, &[x], &x.ty());
+    team.share(term);
+    if team.rank() == 0 {
+        add_misfit(term);
+    }
 }
 
 /// States how far the misfit and each gradient may be from those of the run that the job is compared
@@ -55,7 +69,7 @@ pub(crate) fn insist(condition: impl Into<Traced>, message: &str) {
     emit_effect(Op::Check { message: message.into() }, &[condition.into()]);
 }
 
-/// Writes a whole output, or in a time loop its next row. Of several ranks, the lowest wins.
+/// Writes a whole output, or in a time loop its next row. Ranks that write it must hold one value.
 #[track_caller]
 pub fn record(name: &str, x: impl Into<Traced>) {
     let x = x.into();

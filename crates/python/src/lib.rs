@@ -56,8 +56,8 @@ mod _native {
     use crate::site::trace_error;
     #[pymodule_export]
     use crate::trace::{
-        Input, add_misfit, check, default_wrt, has_input, rank_tolerance, record, record_part,
-        trace,
+        Input, add_misfit, add_shared_misfit, check, default_wrt, has_input, rank_tolerance,
+        record, record_part, trace,
     };
     #[pymodule_export]
     use crate::trust::{check_gradient, inspect};

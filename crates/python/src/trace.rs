@@ -101,6 +101,11 @@ pub fn add_misfit(py: Python, x: Operand, own: bool) -> Answer {
 }
 
 #[pyfunction]
+pub fn add_shared_misfit(py: Python, x: Operand, team: &Comm) -> Answer {
+    traced(py, || model::add_shared_misfit(x, &team.0))
+}
+
+#[pyfunction]
 pub fn rank_tolerance(py: Python, tolerance: f64) -> Answer {
     traced(py, || model::rank_tolerance(tolerance))
 }

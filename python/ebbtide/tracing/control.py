@@ -19,6 +19,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.tracing.array import Array, as_shape, asarray, refuse
 from ebbtide.tracing.branches import Branches
+from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.in_place import LoopState, ask
 from ebbtide.tracing.nest import class_pairs, leaves, outline, rebuild, strays
 from ebbtide.tracing.reach import Reach
@@ -201,17 +202,28 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
     return decorate
 
 
-def add_misfit(x: Any, *, own: bool = False) -> None:
+def add_misfit(x: Any, *, own: bool = False, shared: Comm | None = None) -> None:
     """Adds every element to the job's misfit, exactly. The ranks' terms add up to what one rank
     would add, or the job fails. So a global sum or a prior that all ranks add counts once.
 
     With `own`, `x` counts as it is, though other ranks hold the same numbers or it changes with
     their count. Only the terms on other lines are then compared with one rank.
+
+    With `shared`, a communicator whose ranks all make this call with one value, `x` counts once
+    for them all. If one rank cannot run the whole model, a term that several ranks may repeat
+    needs one of these two.
     """
     # `own` gains a term that has no counterpart on one rank. Off, since nothing then shows that
     # term to be right. Turn it on only for such a term, as an ensemble member's. See
     # journal/proved-or-compared.md.
-    _native.add_misfit(x, own)
+    if shared is None:
+        _native.add_misfit(x, own)
+    elif not isinstance(shared, Comm):
+        refuse(f"`shared` takes the communicator whose ranks hold the term, not {shared!r}")
+    elif own:
+        refuse("a term is either each rank's `own` or `shared`, not both")
+    else:
+        _native.add_shared_misfit(x, shared._comm)
 
 
 def rank_tolerance(tolerance: float) -> None:
@@ -229,7 +241,8 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
     """Writes an output. In a time loop, the output gains a row for each step that writes it.
 
     With `shape`, the output is a global array, and `x` is the part `at`: a slice or a list of
-    indices for each axis. Where ranks overlap, the lowest wins; what none writes is NaN.
+    indices for each axis. Where parts overlap, the lowest rank wins; what none writes is NaN.
+    Ranks that write a whole output must hold one value.
     """
     x = asarray(x)
     note_rows(name)

@@ -78,6 +78,19 @@ def assert_refused(run, model, ranks=4, inputs=INPUTS, saying="", **options):
     assert was_compared != ("own=True" in str(refusal.value))
 
 
+def assert_needs_a_word(run, model, ranks=4, inputs=INPUTS):
+    assert_refused(run, model, ranks, inputs, saying="own=True.*shared=comm")
+
+
+def add(term, word, team):
+    """`word` is "own", "shared" or None."""
+    eb.add_misfit(term, own=word == "own", shared=team if word == "shared" else None)
+
+
+def from_workers(comm, total):
+    return sum((comm.recv((), i) for i in range(1, comm.size)), total)
+
+
 def assert_no_wrong_gradient(gradient, model, inputs, wrt, ranks=4):
     """For a mistake that need not change the answer on these inputs."""
     one = gradient(model, inputs, wrt=wrt, ranks=1, interpret=True)

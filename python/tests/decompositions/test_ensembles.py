@@ -96,7 +96,8 @@ def test_members_may_share_a_start_and_a_prior(forward):
     def model(comm, inputs):
         start = inputs["p"][...].at[0].set(inputs["e"][comm.rank, 0])
         final = eb.time_loop(lambda x, n: x + np.roll(x, 1), start, 2)
-        eb.add_misfit(final.sum() + inputs["k"])
+        eb.add_misfit(final.sum(), own=True)
+        eb.add_misfit(inputs["k"], shared=comm)
 
     expected = 4 * (INPUTS["e"][:, 0].sum() + 4 * INPUTS["p"][1:].sum()) + INPUTS["k"]
     assert forward(model, INPUTS, ranks=4).misfit == pytest.approx(expected)

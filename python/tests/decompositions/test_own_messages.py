@@ -97,7 +97,7 @@ def a_square_on_even_ranks(comm, inputs):
 def terms_on_several_ranks(comm, inputs):
     assert comm.size > 1
     eb.add_misfit(inputs["x"][share(comm)] ** 2)
-    eb.add_misfit(comm.sum(inputs["x"][share(comm)]) ** 2)
+    eb.add_misfit(comm.sum(inputs["x"][share(comm)]) ** 2, shared=comm)
 
 
 @ON_SEVERAL.append

@@ -94,17 +94,6 @@ def test_with_no_reference_a_total_that_may_be_a_share_is_refused(forward):
     assert_refused(forward, model, inputs=INPUTS | {"owner": np.arange(24) % 4})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any shared total")
-@pytest.mark.filterwarnings("ignore:.*not compared")
-def test_with_no_reference_a_total_may_be_shared_out_by_an_input(forward):
-    def model(comm, inputs):
-        if comm.size != 2:
-            raise ValueError("it needs two ranks")
-        eb.add_misfit(comm.allreduce(inputs["x"][comm.rank]) / inputs["parts"])
-
-    assert forward(model, {"x": np.ones(2), "parts": 2.0}, ranks=2, interpret=True).misfit == 2
-
-
 OWNER = np.random.default_rng(0).integers(0, 4, (12, 12))
 PARTITIONS = {
     "list": lambda f, mine: (f[...] ** 2).ravel()[np.flatnonzero(mine)],

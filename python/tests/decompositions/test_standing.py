@@ -186,8 +186,8 @@ def test_a_proof_names_the_outputs_that_it_does_not_cover():
         grid.record("field", f)
         gauges.record("samples", gauges.sample(f))
         eb.record("total", grid.sum(f))
-        eb.record("mean", f.mean())
         if comm.rank == 0:
+            eb.record("mean", f.mean())
             grid.record("corner", f)
         eb.add_misfit(grid.sum(f))
 
@@ -317,17 +317,19 @@ def test_members_with_teams_are_compared_with_a_rank_for_each(forward):
         member = comm.rank // max(comm.size // 2, 1)
         team = comm.split(member, comm.rank)
         start = inputs["starts"][member, share(team)]
-        eb.add_misfit(eb.time_loop(lambda t, n: along_a_rod(team, t, 0.1, True), start, 3) ** 2)
+        final = eb.time_loop(lambda t, n: along_a_rod(team, t, 0.1, True), start, 3)
+        eb.add_misfit((final - inputs["seen"][member, share(team)]) ** 2)
 
+    inputs = {"starts": np.random.default_rng(0).random((2, 24)), "seen": np.zeros((2, 24))}
     with pytest.raises(eb.RunError, match=r"on 8 ranks and .* on 2 ranks"):
-        forward(model, {"starts": np.random.default_rng(0).random((2, 24))}, ranks=8)
+        forward(model, inputs, ranks=8)
 
 
 def failing_alone(error):
     def model(comm, inputs):
         if comm.size == 1:
             raise error
-        rod(swaps_ends=True)(comm, inputs)
+        eb.add_misfit(np.diff(inputs["x"][share(comm)]) ** 2)
 
     return model
 
@@ -362,11 +364,11 @@ def test_huge_cells_excuse_no_mistake(gradient, huge):
         gradient(model, inputs, wrt="tau", ranks=4, interpret=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be meant")
 def test_a_record_of_a_ranks_own_mean_is_refused(forward):
     def model(comm, inputs):
         x = inputs["x"][share(comm)]
         eb.add_misfit(x**2)
         eb.record("mean", x.mean())
 
-    assert_refused(forward, model)
+    with pytest.raises(eb.TraceError, match=r"test_standing\.py:\d+.*`mean`.*`if comm.rank == 0`"):
+        forward(model, INPUTS, ranks=4)

@@ -33,7 +33,7 @@ fn a_ring_of_one_rank_or_several() {
     for ranks in [1, 2, 5] {
         right_on_any_schedule(ring(ranks, |comm, x| {
             let last = time_loop(9, x, |x, _| (x * pass_on(comm, x, 0)).sin() + read("p") * x);
-            add_misfit(last * last);
+            add_own_misfit(last * last);
         }));
     }
 }
@@ -59,7 +59,7 @@ fn one_channel_carries_active_inactive_and_unused_messages() {
             pass_on(comm, x.exp(), 0);
             pass_on(comm, x, 0).sin() * constant
         });
-        add_misfit(last);
+        add_own_misfit(last);
     }));
 }
 
@@ -72,7 +72,7 @@ fn wildcards_and_counts_that_depend_on_data() {
             let collect = |x: Traced, _| (0.5 * x + comm.recv(&x.ty(), ANY, ANY).data).sin();
             when(root.eq(comm.rank()), || for_loop(4, x, collect), || x)
         });
-        add_misfit(last);
+        add_own_misfit(last);
     }));
 }
 
@@ -88,7 +88,7 @@ fn a_receive_stays_open_across_steps_and_phases() {
             (x, post(x))
         };
         let (x, open) = time_loop(4, time_loop(5, (x, post(x)), step), step);
-        add_misfit(x * open.wait().data);
+        add_own_misfit(x * open.wait().data);
     }));
 }
 
@@ -100,7 +100,7 @@ fn a_message_is_received_in_a_later_phase() {
             x.sin()
         });
         let receive = |y: Traced, _| y * comm.recv(&y.ty(), previous(comm), 0).data;
-        add_misfit(time_loop(3, sent.stop_gradient() * 0.0 + 1.0, receive));
+        add_own_misfit(time_loop(3, sent.stop_gradient() * 0.0 + 1.0, receive));
     }));
 }
 
@@ -150,7 +150,7 @@ fn messages_and_sums_in_inner_loops_and_branches() {
             };
             while_loop(4, x, |_, i| i.lt(n), turn)
         });
-        add_misfit(last);
+        add_own_misfit(last);
     }));
 }
 

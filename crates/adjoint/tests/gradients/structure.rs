@@ -73,7 +73,7 @@ fn a_spin_up_is_not_reversed_though_it_shares_its_tags() {
             read("p") * comm.recv(&u.ty(), 1 - comm.rank(), 0).data
         };
         let spun = time_loop(2, Traced::from(comm.rank() as f64), step).stop_gradient();
-        add_misfit(time_loop(1, spun, step));
+        add_own_misfit(time_loop(1, spun, step));
     });
     for rank in case.sweeps() {
         assert_eq!(reversed(&rank), [true, false, false, true, true]);
@@ -88,8 +88,8 @@ fn only_active_channels_have_adjoint_messages() {
             comm.send(x, 1 - comm.rank(), tag);
             comm.recv(&x.ty(), 1 - comm.rank(), tag).data
         };
-        add_misfit(time_loop(2, read("p"), |u, n| {
-            record("watched", swap(u, 0));
+        add_own_misfit(time_loop(2, read("p"), |u, n| {
+            record(&format!("watched{}", comm.rank()), swap(u, 0));
             swap(u, 1) + swap(n * 1.0, 2)
         }));
     });

@@ -8,7 +8,7 @@ use crate::scenes::{Scene, runs_on};
 use crate::users::{Work, work_of};
 use crate::world::{address, machine_at, now, tell};
 use ebbtide_controller::DashboardQuery;
-use ebbtide_model::{Arrays, Index, add_misfit, input, time_loop, trace};
+use ebbtide_model::{Arrays, Index, add_own_misfit, input, time_loop, trace};
 use ebbtide_node::Node;
 use ebbtide_protocol::{Layout, Stage};
 use ebbtide_runtime::{Goal, Options};
@@ -80,7 +80,7 @@ fn wide_work(ranks: usize, steps: u64) -> Work {
         let [shared, x] = [0, comm.rank()].map(|i| input("x").read_part(&[Index::At(i as isize)]));
         // It leaves no room, so a recovery that counted a message twice would fail the job.
         let comm = comm.bounded(1);
-        add_misfit(time_loop(steps, x, |u, _| {
+        add_own_misfit(time_loop(steps, x, |u, _| {
             comm.send(u, (comm.rank() + 1) % ranks, 0);
             let other = comm.recv(&u.ty(), (comm.rank() + ranks - 1) % ranks, 0).data;
             u + 0.01 * shared * (u * other).sin()

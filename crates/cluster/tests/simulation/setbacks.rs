@@ -152,7 +152,7 @@ fn delay_line(late: u64, rank_bytes: u64) -> Work {
     let program = trace(2, Arc::new(Arrays::default().with("x", &[3], &x[..])), |comm| {
         let read = |index: usize| input("x").read_part(&[Index::At(index as isize)]);
         let peer = |is_due: Traced| select(is_due, 1 - comm.rank(), NOBODY);
-        add_misfit(time_loop(STEPS, read(comm.rank()), |x, n| {
+        add_own_misfit(time_loop(STEPS, read(comm.rank()), |x, n| {
             let field = full(&[1000], x);
             comm.send(field, peer((n + read(2)).lt(STEPS)), 0);
             (x + comm.recv(&field.ty(), peer(n.ge(read(2))), 0).data.mean()).sin()

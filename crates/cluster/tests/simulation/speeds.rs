@@ -5,7 +5,7 @@ use crate::faults::Storm;
 use crate::users::{User, work_of};
 use crate::worker::REPEAT_S;
 use crate::world::{now, tell};
-use ebbtide_model::{Arrays, Index, add_misfit, input, time_loop, trace};
+use ebbtide_model::{Arrays, Index, add_own_misfit, input, time_loop, trace};
 use ebbtide_protocol::timeouts::SPEED_KEPT;
 use ebbtide_protocol::{Stage, Status};
 use ebbtide_runtime::{Goal, Options, Progress};
@@ -184,7 +184,7 @@ impl Lab {
         let program =
             trace(RANKS, Arc::new(Arrays::default().with("x", &[RANKS], &x[..])), |comm| {
                 let x = input("x").read_part(&[Index::At(comm.rank() as isize)]);
-                add_misfit(time_loop(STEPS, x, |u, _| {
+                add_own_misfit(time_loop(STEPS, x, |u, _| {
                     comm.send(u, (comm.rank() + 1) % RANKS, 0);
                     let behind = comm.irecv(&u.ty(), (comm.rank() + RANKS - 1) % RANKS, 0);
                     u + 0.01 * x * (u * behind.wait().data).sin()

@@ -6,7 +6,7 @@ use crate::world::{Network, now, tell};
 use bytes::Bytes;
 use ebbtide_ir::{AsClasses, Program};
 use ebbtide_model::{
-    ANY, Arrays, Index, Traced, add_misfit, check, input, record, time_loop, trace,
+    ANY, Arrays, Index, Traced, add_own_misfit, check, input, record, time_loop, trace,
 };
 use ebbtide_node::Node;
 use ebbtide_protocol::*;
@@ -87,12 +87,12 @@ pub fn work(plan: Plan, steps: u64) -> Work {
             let u = u + 0.1 * x * (u * request.wait().data).sin();
             // A sum that lags is held for its batch of turns when a fault or a checkpoint comes.
             check(comm.sum(u).abs().gt(-1.0), "the state is not a number");
-            if plan == Plan::Record {
+            if plan == Plan::Record && comm.rank() == 0 {
                 record("u", u.broadcast_to(&[512]));
             }
             (u, pass_on(if is_cramped { u.mean() } else { u }))
         });
-        add_misfit(end * last.wait().data);
+        add_own_misfit(end * last.wait().data);
     });
     let program = program.unwrap();
     let mut options = Options {

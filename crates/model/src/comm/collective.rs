@@ -266,9 +266,7 @@ impl Comm {
     /// Gives each rank its row of the root's `x`. Elsewhere `x` gives only the type.
     #[track_caller]
     pub fn scatter(&self, x: Traced, root: impl Into<Traced>) -> Traced {
-        let (call, root) = (self.next_call(), root.into());
-        let given = (root.known() == Some(self.rank as f64)).then_some(x);
-        Self::dealt(call, given, self.scatterv(x, &vec![1; self.size], root).get(index![0]))
+        self.scatterv(x, &vec![1; self.size], root).get(index![0])
     }
 
     /// As [`scatter`](Self::scatter), with `counts` rows for each rank.
@@ -299,10 +297,9 @@ impl Comm {
         let call = self.collective(format!("alltoall of one row of {row} each"));
         // Written out, the loops would make the program grow with the square of the ranks.
         crate::for_loop(ranks, (), |(), rank| call.send(x.gather(rank, 0), rank, 0));
-        let all = crate::for_loop(ranks, constant(ty.dtype, &ty.shape, &[0.0]), |all, rank| {
+        crate::for_loop(ranks, constant(ty.dtype, &ty.shape, &[0.0]), |all, rank| {
             all.scatter(rank, 0, call.recv(&row, rank, 0).data, false)
-        });
-        Self::dealt(call.id, Some(x), all)
+        })
     }
 
     /// Sends `sent[i]` rows to rank `i`, and joins `received[i]` rows from each.

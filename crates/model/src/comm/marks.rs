@@ -4,7 +4,7 @@
 use super::Comm;
 use crate::trace::{self, Mark, emit_as};
 use crate::{Traced, constant};
-use ebbtide_ir::{Context, DType, Group, Op, Reduction};
+use ebbtide_ir::{DType, Group, Op, Reduction};
 
 impl Comm {
     /// Whether both are one communicator, on whichever of its ranks.
@@ -28,12 +28,12 @@ impl Comm {
         trace::mark(constant(DType::Bool, &[0], &[0.0]), Mark::Finds { given, found });
     }
 
-    /// Notes what this rank has `got` from a `call` that deals out rows, and any that it has `given`.
+    /// Notes that all the ranks hold this term alike.
     #[track_caller]
-    pub(super) fn dealt(call: Context, given: Option<Traced>, got: Traced) -> Traced {
-        let deal = got.value().map(|got| (call, given.and_then(Traced::value), got));
-        trace::with(|recorder| recorder.deals.extend(deal));
-        got
+    pub(crate) fn share(&self, term: Traced) {
+        let call = self.collective(format!("a shared term of {}", term.ty())).context;
+        let term = trace::with(|recorder| recorder.value(term));
+        trace::mark(constant(DType::Bool, &[0], &[0.0]), Mark::Shared { call, term });
     }
 
     /// Marks the result of this collective call as the same on all the ranks that get it.

@@ -2,24 +2,24 @@
 //! member of its ensemble.
 
 use super::{Sources, Trace, own};
-use ebbtide_ir::{Op, Pick, RankProgram, Span};
+use ebbtide_ir::{Op, Pick, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
-/// By input and axis, the indices that some rank may read, unless only for a term of its own.
-#[derive(PartialEq)]
-pub(super) struct Coverage(FxHashMap<(Arc<str>, usize), Vec<bool>>);
+pub(super) struct Coverage {
+    /// By input and axis, the indices that some rank may read, unless only for a term of its own.
+    read: FxHashMap<(Arc<str>, usize), Vec<bool>>,
+    /// The inputs that every rank reads whole. Those are no member's or component's data, and fewer
+    /// ranks may do without them, as one does without an ordering of the cells.
+    common: FxHashSet<Arc<str>>,
+}
 
 impl Coverage {
     pub fn of(trace: &Trace) -> Self {
-        Self::of_ranks(trace, 0..trace.program.ranks.len())
-    }
-
-    pub fn of_ranks(trace: &Trace, ranks: impl IntoIterator<Item = usize>) -> Self {
         let (Trace { program, recorders, marks }, mut picks) = (trace, FxHashSet::default());
-        for number in ranks {
-            let (rank, recorder, marks) =
-                (&program.ranks[number], &recorders[number], &marks[number]);
+        let mut common = FxHashSet::from_iter(program.inputs.keys().cloned());
+        for ((rank, recorder), marks) in program.ranks.iter().zip(recorders).zip(marks) {
+            let mut whole = FxHashSet::default();
             let private = own::private_values(rank, marks);
             let sources = std::cell::LazyCell::new(|| Sources::new(rank));
             rank.main.visit(&mut |inst| {
@@ -28,6 +28,9 @@ impl Coverage {
                     return;
                 }
                 let shape = &program.inputs[input].shape;
+                if rank.tables[inst.outs[0]].elements() == program.inputs[input].elements() {
+                    whole.insert(input);
+                }
                 let all = |axis: usize| Pick::Span(Span::from(0..shape[axis]));
                 let record = inst.args.first().map(|&record| match sources.numbers(record) {
                     Some(&[known]) => Pick::List([known as usize].into()),
@@ -46,6 +49,7 @@ impl Coverage {
                     picks.insert((input.clone(), 0, Pick::List([0].into())));
                 }
             });
+            common.retain(|input| whole.contains(input));
         }
         let mut read = FxHashMap::default();
         for (input, axis, pick) in picks {
@@ -55,29 +59,11 @@ impl Coverage {
             let indices = (0..pick.count()).map(|i| pick.index(i)).filter(|&index| index < extent);
             indices.for_each(|index| flags[index] = true);
         }
-        Self(read)
+        Self { read, common }
     }
 
     /// Whether a trace reads all of this, and has both ends of its messages.
     pub fn is_met_by(&self, trace: &Trace) -> bool {
-        self.is_met(trace, &FxHashSet::default())
-    }
-
-    /// The same, but the trace may leave an input wholly unread if each of the `others` reads it.
-    pub fn is_met_but_for(&self, trace: &Trace, others: &[RankProgram]) -> bool {
-        let read = others.iter().map(|rank| {
-            let mut read = FxHashSet::default();
-            rank.main.visit(&mut |inst| {
-                if let Op::Read { input, .. } = &inst.op {
-                    read.insert(input);
-                }
-            });
-            read
-        });
-        self.is_met(trace, &read.reduce(|a, b| &a & &b).unwrap_or_default())
-    }
-
-    fn is_met(&self, trace: &Trace, excused: &FxHashSet<&Arc<str>>) -> bool {
         let (mut sent, mut awaited) = (FxHashSet::default(), FxHashSet::default());
         for rank in &trace.program.ranks {
             rank.main.visit(&mut |inst| match inst.op {
@@ -86,11 +72,11 @@ impl Coverage {
                 _ => {}
             });
         }
-        let Self(read) = Self::of(trace);
+        let Self { read, .. } = Self::of(trace);
         let is_read = |(axis, wanted): (&(Arc<str>, usize), &Vec<bool>)| match read.get(axis) {
             Some(read) => wanted.iter().zip(read).all(|(wanted, read)| read >= wanted),
-            None => excused.contains(&axis.0),
+            None => self.common.contains(&axis.0),
         };
-        sent == awaited && self.0.iter().all(is_read)
+        sent == awaited && self.read.iter().all(is_read)
     }
 }

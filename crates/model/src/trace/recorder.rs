@@ -37,8 +37,6 @@ pub(crate) struct Recorder {
     pub first_takes: Vec<std::ops::Range<u32>>,
     /// The communicators that `split` has given this rank, each with its size.
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
-    /// Each `scatter` and `alltoall`, with any rows that this rank gives to it, and what it gets.
-    pub deals: Vec<(ebbtide_ir::Context, Option<Value>, Value)>,
     /// The values that stand for counts of ties, until the trace is finished.
     pub tie_counts: rustc_hash::FxHashSet<Value>,
     /// The shapes of the fields of grids that have land.
@@ -76,7 +74,6 @@ impl Recorder {
             firsts: Default::default(),
             first_takes: Vec::new(),
             teams: Vec::new(),
-            deals: Vec::new(),
             tie_counts: Default::default(),
             coasts: Vec::new(),
             repeating: 0,

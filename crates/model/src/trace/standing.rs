@@ -6,7 +6,7 @@ mod fallbacks;
 mod fewest;
 mod ties;
 
-use super::terms::{self, Findings, Hashes, Lessons, OR_OWN};
+use super::terms::{self, Findings, Hashes, OR_OWN};
 use super::{Trace, own, proof};
 use crate::Error;
 use ebbtide_ir::*;
@@ -27,24 +27,17 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
         0 => Search::default(),
         _ => fewest::search(job, retrace)?,
     };
-    // A mistake could make one rank seem a part.
-    let is_in_doubt = part.is_some();
-    let lessons = Lessons::new(job, fewest.iter().chain(&part));
-
-    // The first member of an ensemble is no reference, but shows which terms all members share.
-    let of_members = part.map(|part| terms::examine(job, Some(&part), &lessons)).transpose()?;
-    let rows_left_over = of_members.as_ref().and_then(|x| x.rows_left_over.clone());
-    let findings = match of_members.filter(|findings| findings.has_members) {
-        Some(findings) => findings,
-        None => {
-            let findings = terms::examine(job, fewest.as_ref(), &lessons)?;
-            fewest = fewest.filter(|_| !findings.has_members);
-            findings
-        }
-    };
-    let Findings { edits, hashes, objection, .. } = findings;
+    let has_part = part.is_some();
+    let Findings { edits, hashes, objection, doubt, has_members, rows_left_over } =
+        terms::examine(job, fewest.as_ref(), part.as_ref())?;
+    fewest = fewest.filter(|_| !has_members);
+    if let Some(doubt) = doubt {
+        return Err(Error::Job(doubt));
+    } else if let Some(line) = rows_left_over.filter(|_| fewest.is_none() && !lines.is_empty()) {
+        return Err(refusal(format!("{line}: {ROWS_LEFT_OVER}")));
+    }
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
-    let of_fewest = reference.map(|fewest| settle(fewest, job, &lessons)).transpose()?.flatten();
+    let of_fewest = reference.map(settle).transpose()?.flatten();
     edits.apply(&mut job.program);
 
     let check = match (fewest, lines.first()) {
@@ -61,11 +54,11 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
                 let looks_wrong = objection.is_some();
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();
-                let others = fallbacks::other_cuts(job, &fewest, &lessons, looks_wrong, retrace)?;
+                let others = fallbacks::other_cuts(job, &fewest, looks_wrong, retrace)?;
                 // Another count may share a mistake, so a job that looks wrong has all the time.
                 let has_deadline = ranks > FEW && !looks_wrong;
-                let shortfall = match is_in_doubt {
-                    true => Some(ONE_COMPONENT),
+                let shortfall = match has_part {
+                    true => Some(ONLY_A_PART),
                     false => share_a_team(job, &fewest).then_some(SAME_TEAM),
                 };
                 let divisions = [fewest].into_iter().chain(others).map(|mut trace| {
@@ -76,9 +69,6 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
             }
         }
         _ if let Some(objection) = objection => return Err(refusal(objection)),
-        (None, Some(_)) if let Some(line) = rows_left_over => {
-            return Err(refusal(format!("{line}: {ROWS_LEFT_OVER}")));
-        }
         _ if ranks == 1 => return Ok(hashes),
         (_, None) if own_lines.is_empty() => {
             Standing::Waived.saying("nothing to compare, since the model has no misfit")
@@ -98,18 +88,12 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
     Ok(hashes)
 }
 
-/// Makes the reference's shared terms count once, and gives any objection to one rank's.
-fn settle(fewest: &mut Trace, job: &Trace, lessons: &Lessons) -> Result<Option<String>, Error> {
-    let mut findings = terms::examine(fewest, None, lessons)?;
-    if findings.objection.is_some() && fewest.program.ranks.len() > 1 {
-        // Only another count shows what its ranks share. The comparison checks what comes of that.
-        let beside_the_job = terms::examine(fewest, Some(job), lessons)?;
-        if !beside_the_job.has_guess {
-            findings = Findings { objection: None, ..beside_the_job };
-        }
-    }
-    findings.edits.apply(&mut fewest.program);
-    Ok(findings.objection)
+/// Makes the reference's shared terms count once, and gives any objection to them. A doubt is none,
+/// since the comparison checks what comes of it.
+fn settle(fewest: &mut Trace) -> Result<Option<String>, Error> {
+    let Findings { edits, objection, .. } = terms::examine(fewest, None, None)?;
+    edits.apply(&mut fewest.program);
+    Ok(objection)
 }
 
 /// Whether some team has several ranks, and as many in both, so that a comparison shows nothing of it.
@@ -120,11 +104,12 @@ fn share_a_team(job: &Trace, fewest: &Trace) -> bool {
 
 const SAME_TEAM: &str = "nor with another size of one of its teams";
 const PROVED: &str = "proved to be that of one rank";
-const ONE_COMPONENT: &str = "which seems to do only one component";
+const ONLY_A_PART: &str = "which does only a part of the model";
 const ROWS_LEFT_OVER: &str = "each rank takes the row with its number, and rows are left over, so the misfit \
     changes with the rank count. Run one rank for each row, or share the rows out";
-const OTHER_MODEL: &str = "Only if fewer ranks run another model, as with a partition that was made for \
-    one rank count, trace it with `compare=False`";
+const OTHER_MODEL: &str = "If one rank is only a part of the model, such as its server, begin with \
+    `assert comm.size > 1`. Only if all fewer ranks run another model, as with a partition that was made for one \
+    rank count, trace it with `compare=False`";
 const ADVICE: &str = "among what leads to the misfit, look for a forgotten or wrong exchange, a boundary condition \
     that every rank applies to its own edge, a number that depends on the rank or on the size of its share, or a \
     custom rule that treats an edge or a share in a way of its own";

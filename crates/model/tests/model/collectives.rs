@@ -231,7 +231,8 @@ fn ties_go_to_the_lowest_global_index_for_every_rank_count() {
     assert_result(&outcome, 1.0, &values.map(|x| f64::from(x == 1.0) / 3.0));
     let outcome = gradient(7, &x(&[7], &values), |comm| {
         let (own, index) = (own_row(comm), 60 - 10 * comm.rank());
-        add_misfit(comm.iminloc(own, index).wait().data + comm.imaxloc(own, index).wait().data);
+        let [least, most] = [comm.iminloc(own, index), comm.imaxloc(own, index)];
+        add_shared_misfit(least.wait().data + most.wait().data, comm);
     });
     assert_result(&outcome, 35.0, &[0.0, 0.0, 0.0, 0.0, 1.0, 1.0, 0.0]);
 }
@@ -249,7 +250,7 @@ fn extremes_have_the_same_bits_however_many_there_are() {
             assert_eq!(truths.map(|truth| truth.dtype()), [DType::Bool; 2]);
             record("truths", stack(&truths, 0));
             let tied = own_row(comm).broadcast_to(&[copies, 4]);
-            add_misfit(comm.allreduce(tied, Max).get(index![0]));
+            add_shared_misfit(comm.allreduce(tied, Max).get(index![0]), comm);
         });
         assert_result(&outcome, 20.0, &[0.0, 2.0, 2.0]);
         let extremes = format!("{:?}", outcome.outputs["extremes"].elements);

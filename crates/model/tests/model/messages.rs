@@ -19,7 +19,7 @@ fn assert_ring(steps: usize, run: impl Fn(&Comm, Traced) -> Traced + Sync) {
             &x(&[ranks], &numbers(ranks)),
             |x| serial_ring(x, steps),
             |comm| {
-                add_misfit(run(comm, own_row(comm)).pow(2) * (comm.rank() + 1));
+                add_own_misfit(run(comm, own_row(comm)).pow(2) * (comm.rank() + 1));
             },
         );
     }
@@ -175,7 +175,8 @@ fn destinations_may_depend_on_data() {
             let due = comm.allreduce(arange(ranks).eq(target), Reduction::Sum).take(comm.rank(), 0);
             comm.send(own, target, 0);
             let take = |sum: Traced, _| 0.5 * sum + comm.recv(&own.ty(), ANY, 0).data;
-            add_misfit(while_loop(ranks as u64, 0.0.into(), |_, taken| taken.lt(due), take).pow(2));
+            let sum = while_loop(ranks as u64, 0.0.into(), |_, taken| taken.lt(due), take);
+            add_own_misfit(sum.pow(2));
         });
     }
 }

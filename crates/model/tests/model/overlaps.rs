@@ -106,13 +106,13 @@ fn a_term_over_land_that_is_partly_dropped_is_refused() {
 #[test]
 fn a_shared_term_inside_a_global_sum_is_refused() {
     let total = |comm: &Comm| own_row(comm).sum() + input("x").read().pow(2).sum();
-    let words = ["overlaps.rs", "once for each rank"];
+    let words = ["overlaps.rs", "a sum of both kinds"];
     assert_fails(4, &field(), &words, |comm| add_misfit(0.5 * comm.sum(total(comm))));
     assert_fails(4, &field(), &words, |comm| {
-        comm.gather(total(comm), 1 % comm.size()).into_iter().for_each(add_misfit);
+        comm.gather(total(comm), 1 % comm.size()).inspect(|&x| add_misfit(x));
     });
     assert_fails(4, &field(), &words, |comm| {
-        comm.reduce(total(comm), Reduction::Sum, 0).into_iter().for_each(add_misfit);
+        comm.reduce(total(comm), Reduction::Sum, 0).inspect(|&x| add_misfit(x));
     });
 }
 

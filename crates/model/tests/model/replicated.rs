@@ -5,6 +5,13 @@ use crate::harness::*;
 /// `x` is 1, 2, 3, and each of three ranks has one element as its own.
 #[track_caller]
 fn assert_scores(misfit: f64, slopes: [f64; 3], model: impl Fn(&Comm, Traced) + Sync) {
+    let outcome = gradient(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| model(comm, own_share(comm)));
+    assert_result(&outcome, misfit, &slopes);
+}
+
+/// The same for an ensemble, which has no serial run.
+#[track_caller]
+fn assert_members_score(misfit: f64, slopes: [f64; 3], model: impl Fn(&Comm, Traced) + Sync) {
     let outcome = gradient(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| model(comm, own_row(comm)));
     assert_result(&outcome, misfit, &slopes);
 }
@@ -16,8 +23,11 @@ fn first() -> Traced {
 #[test]
 fn results_of_collectives_count_once() {
     assert_scores(36.0, [12.0; 3], |comm, own| add_misfit(comm.sum(own).pow(2)));
-    assert_scores(2.0, [0.0, 1.0, 0.0], |comm, own| add_misfit(comm.bcast(own, 1)));
-    assert_scores(6.0, [1.0; 3], |comm, own| add_misfit(comm.allgather(own)));
+    assert_members_score(2.0, [0.0, 1.0, 0.0], |comm, own| add_misfit(comm.bcast(own, 1)));
+    assert_members_score(6.0, [1.0; 3], |comm, own| add_misfit(comm.allgather(own)));
+    assert_members_score(36.0, [12.0; 3], |comm, own| {
+        add_shared_misfit(comm.sum(own).pow(2), comm)
+    });
     assert_scores(12.0, [2.0; 3], |comm, own| {
         let total = comm.sum(own);
         (0..2).for_each(|_| add_misfit(total));
@@ -27,9 +37,11 @@ fn results_of_collectives_count_once() {
 #[test]
 fn a_prior_counts_once_even_inside_a_sum() {
     assert_scores(1.0, [2.0, 0.0, 0.0], |_, _| add_misfit(first().pow(2)));
-    assert_scores(7.5, [2.5, 2.0, 3.0], |_, own| add_misfit(0.5 * (own * own + first().pow(3))));
+    assert_scores(7.5, [2.5, 2.0, 3.0], |_, own| {
+        add_misfit(0.5 * ((own * own).sum() + first().pow(3)))
+    });
     assert_scores(-4.0, [-0.5, -1.5, -2.5], |comm, own| {
-        add_misfit((comm.sum(own) - own * own) / 2)
+        add_misfit((comm.sum(own) - (own * own).sum()) / 2)
     });
 }
 
@@ -43,10 +55,10 @@ fn shared_state_counts_once_whatever_else_is_carried() {
         });
         add_misfit(state[1]);
     });
-    assert_scores(12.0, [2.0; 3], |comm, own| {
+    assert_members_score(12.0, [2.0; 3], |comm, own| {
         let one = |i: usize| arange(3).eq(i) * own;
         let step = |sums: Traced, _| sums + comm.allreduce(one(comm.rank()), Reduction::Sum);
-        add_misfit(time_loop(2, zeros(&[3]), step));
+        add_shared_misfit(time_loop(2, zeros(&[3]), step), comm);
     });
 }
 
@@ -55,21 +67,27 @@ fn terms_that_only_look_alike_count_for_each_rank() {
     assert_scores(6.0, [6.0, 0.0, 0.0], |comm, _| {
         add_misfit(comm.sum(zeros(&[6 / comm.size()]) + first()));
     });
-    assert_scores(30.0, [5.0; 3], |comm, own| add_misfit(comm.sum(own) * (1 + comm.rank().min(1))));
+    assert_members_score(30.0, [5.0; 3], |comm, own| {
+        add_own_misfit(comm.sum(own) * (1 + comm.rank().min(1)))
+    });
     assert_scores(1.0, [1.0, 0.0, 0.0], |comm, _| add_misfit(comm.sum(first() / comm.size())));
-    assert_scores(18.0, [3.0; 3], |comm, own| {
+    assert_members_score(18.0, [3.0; 3], |comm, own| {
         time_loop(3, (), |(), n| {
             let total = comm.sum(own);
-            only_when(n.eq(comm.rank()), || add_misfit(total));
+            only_when(n.eq(comm.rank()), || add_own_misfit(total));
         });
     });
 }
 
 #[test]
 fn a_prior_may_also_be_one_ranks_own_term() {
-    assert_scores(7.5, [2.0, 2.0, 3.0], |_, own| add_misfit(0.5 * (own.pow(2) + first().pow(2))));
+    assert_scores(7.5, [2.0, 2.0, 3.0], |_, own| {
+        add_misfit(0.5 * (own.pow(2).sum() + first().pow(2)))
+    });
     assert_scores(7.5, [2.0, 2.0, 3.0], |comm, own| {
-        add_misfit(0.5 * (own * own + if comm.rank() == 0 { first().pow(2) } else { 0.0.into() }));
+        add_misfit(
+            0.5 * ((own * own).sum() + if comm.rank() == 0 { first().pow(2) } else { 0.0.into() }),
+        );
     });
 }
 
@@ -119,11 +137,14 @@ fn a_shared_value_among_a_ranks_own_is_refused() {
     // The ranks' own data reach the scored part of the state only in the third step.
     refused(|own, prior| time_loop(3, [prior; 3], |[a, b, c], _| [b, c, own.sum() + a])[0]);
 
-    assert_scores(7.0, [-5.0, 1.0, 1.0], |_, own| add_misfit((own + first()) / first()));
+    assert_members_score(7.0, [-5.0, 1.0, 1.0], |comm, own| {
+        add_misfit(own / first());
+        add_shared_misfit(first() / first(), comm);
+    });
     assert_scores(9.0, [4.0, 1.0, 1.0], |_, own| add_own_misfit(own + first()));
     assert_scores(14.0, [4.0, 2.0, 2.0], |comm, own| {
         let prior = if comm.rank() == 0 { first().abs() } else { 0.0.into() };
-        add_misfit(time_loop(2, 0.0.into(), |total: Traced, _| total + own + prior));
+        add_misfit(time_loop(2, 0.0.into(), |total: Traced, _| total + own.sum() + prior));
     });
 }
 
@@ -134,7 +155,7 @@ fn a_model_that_needs_several_ranks_may_add_a_total_but_no_other_shared_term() {
         several(comm);
         add_misfit(comm.sum(own));
     });
-    assert_fails(2, &x(&[1], &[1.0]), &["cannot be traced on one rank"], |comm| {
+    assert_fails(2, &x(&[1], &[1.0]), &["add_shared_misfit"], |comm| {
         several(comm);
         add_misfit(first());
     });
@@ -143,7 +164,7 @@ fn a_model_that_needs_several_ranks_may_add_a_total_but_no_other_shared_term() {
 #[test]
 fn a_total_that_is_divided_by_the_rank_count_is_refused() {
     let refused = |ranks: usize, term: fn(Traced, Traced, usize) -> Traced| {
-        let words = ["replicated.rs", "add_own_misfit", "one rank only"];
+        let words = ["replicated.rs", "add_own_misfit", "add_shared_misfit"];
         assert_fails(ranks, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
             add_misfit(term(comm.sum(own_row(comm)), own_row(comm), comm.size()));
         });
@@ -153,20 +174,23 @@ fn a_total_that_is_divided_by_the_rank_count_is_refused() {
     refused(3, |total, own, size| own + 0.5 * (total * (1.0 / size as f64)));
     refused(3, |_, _, size| (input("x").read() / size).sum());
 
-    assert_scores(2.0, [1.0 / 3.0; 3], |comm, own| add_misfit(own / comm.size()));
-    assert_scores(2.0, [1.0 / 3.0; 3], |comm, own| {
+    assert_members_score(2.0, [1.0 / 3.0; 3], |comm, own| add_misfit(own / comm.size()));
+    assert_members_score(2.0, [1.0 / 3.0; 3], |comm, own| {
         let mean = comm.sum(own) / comm.size();
         (comm.rank() == 0).then(|| add_misfit(mean));
     });
-    let half = |comm: &Comm| add_misfit(0.5 * comm.sum(own_row(comm)));
+    let half = |comm: &Comm| add_shared_misfit(0.5 * comm.sum(own_row(comm)), comm);
     assert_result(&gradient(2, &x(&[2], &[1.0, 2.0]), half), 1.5, &[0.5; 2]);
 }
 
 #[test]
-fn the_lowest_rank_records() {
+fn one_rank_at_a_time_records_a_value_of_its_own() {
+    assert_fails(3, &x(&[3], &[1.0, 2.0, 3.0]), &["replicated.rs", "comm.rank == 0"], |comm| {
+        record("any", own_row(comm));
+    });
     let outcome = forward(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
         time_loop(3, (), |(), n| {
-            record("lowest", own_row(comm));
+            (comm.rank() == 0).then(|| record("lowest", own_row(comm)));
             only_when(n.eq(comm.rank()), || record("in_turn", own_row(comm)));
         });
     });

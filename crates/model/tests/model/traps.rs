@@ -21,7 +21,7 @@ fn a_global_score_is_seeded_once() {
 fn two_global_sums_add() {
     let outcome = gradient(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
         let x = own_row(comm);
-        add_misfit(comm.sum(comm.sum(x) * x) + comm.sum(x * x));
+        add_shared_misfit(comm.sum(comm.sum(x) * x) + comm.sum(x * x), comm);
     });
     assert_result(&outcome, 50.0, &[14.0, 16.0, 18.0]);
 }

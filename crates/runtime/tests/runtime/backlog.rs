@@ -26,7 +26,7 @@ fn mix(x: Traced, mail: Request) -> Traced {
 
 fn case(model: impl Fn(&Comm, Traced) -> Traced + Sync) -> Case {
     Case::new(2, &[("x", &[2], &[0.3, 0.8])], |comm| {
-        add_misfit(model(comm, input("x").read_part(index![comm.rank()])));
+        add_own_misfit(model(comm, input("x").read_part(index![comm.rank()])));
     })
 }
 
@@ -554,7 +554,7 @@ fn many_ranks_that_are_late_take_one_plan_whatever_the_budget() {
         let x = input("x").read_part(index![comm.rank()]);
         let late = select(x.gt(0.0), LATE, 0);
         let peer = |by: usize, is_due| select(is_due, (comm.rank() + by) % RANKS, NOBODY);
-        add_misfit(time_loop(STEPS, x, |x, n| {
+        add_own_misfit(time_loop(STEPS, x, |x, n| {
             comm.send(full(&[LEN], x), peer(1, (n + late).lt(STEPS)), 0);
             mix(x, comm.irecv(&zeros(&[LEN]).ty(), peer(RANKS - 1, n.ge(late)), 0))
         }));

@@ -16,7 +16,7 @@ fn ring(bounds: impl Fn(usize) -> Option<usize> + Sync, surge: u64) -> Case {
     Case::new(RANKS, &[("x", &[RANKS], &[0.3, 0.8, 0.1, 0.5, 0.9, 0.4])], |world| {
         let comm = bounds(world.rank()).map_or_else(|| world.dup(), |most| world.bounded(most));
         let x = input("x").read_part(index![comm.rank()]);
-        add_misfit(time_loop(STEPS, x, |x, n| {
+        add_own_misfit(time_loop(STEPS, x, |x, n| {
             let (long, payload) = (n % LOOPS, full(&[ROOM], x));
             for k in 0..LOOPS {
                 let short = select(n.ge(surge) & (k == LOOPS - 1), 2, 1);

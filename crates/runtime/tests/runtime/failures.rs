@@ -85,7 +85,7 @@ fn going_past_a_bound_is_the_models_failure() {
 fn a_deadlock_is_the_models_failure() {
     let case = Case::new(2, &[("x", &[], &[1.0])], |comm| {
         let x = input("x").read();
-        add_misfit(x * comm.recv(&x.ty(), 1 - comm.rank(), 0).data);
+        add_own_misfit(x * comm.recv(&x.ty(), 1 - comm.rank(), 0).data);
         comm.send(x, 1 - comm.rank(), 0);
     });
     for workers in [1, 2] {

@@ -15,7 +15,7 @@ fn gathers_of(seed: u64, step: impl Fn(&Comm, Traced, Traced) -> Traced + Sync) 
     let case = Case::new(RANKS, &[("x", &[RANKS, 1], &START)], |comm| {
         let start = input("x").read_part(index![comm.rank()]);
         let last = time_loop(12, start, |x, n| step(comm, x, n));
-        add_misfit(last * last * (comm.rank() + 1));
+        add_own_misfit(last * last * (comm.rank() + 1));
     });
     let job = case.prepare(None).unwrap();
     let mut by_rounds = job.clone();

@@ -22,7 +22,7 @@ fn layouts() -> [Local; 4] {
 fn case(model: impl Fn(&Comm, Traced) -> Traced + Sync) -> Case {
     Case::new(RANKS, &[("x", &[RANKS, 2], &START)], |comm| {
         let last = model(comm, input("x").read_part(index![comm.rank()]));
-        add_misfit(last * last * (comm.rank() + 1));
+        add_own_misfit(last * last * (comm.rank() + 1));
     })
 }
 
@@ -281,7 +281,7 @@ fn a_message_that_nobody_receives_is_an_error() {
 #[test]
 fn a_collective_that_one_rank_skips_is_an_error() {
     let message = failure(|comm, x, is_due| {
-        only_when(!is_due | Traced::from(comm.rank() != 2), || add_misfit(comm.sum(x)));
+        only_when(!is_due | Traced::from(comm.rank() != 2), || add_own_misfit(comm.sum(x)));
     });
     assert!(message.starts_with("mismatched") && message.ends_with("without rank 2"), "{message}");
 }

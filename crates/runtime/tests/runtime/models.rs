@@ -73,6 +73,6 @@ pub fn relay(ranks: usize, steps: u64) -> Case {
             let x = (x * request.wait().data).sin() + 0.1 * comm.sum(x) / ranks as f64 + 0.4;
             (x, pass_on(x))
         });
-        add_misfit(x * last.wait().data);
+        add_own_misfit(x * last.wait().data);
     })
 }

@@ -22,7 +22,7 @@ pub fn wanderers(ranks: usize, steps: u64) -> Case {
             let came = comm.irecv(&x.ty(), ANY, 0).wait().data;
             ((came * x + older).sin() * 0.5 + 0.6, x)
         });
-        add_misfit(end * end);
+        add_own_misfit(end * end);
     })
 }
 

@@ -30,7 +30,7 @@ fn post_office(comm: &Comm) {
         record_part("sources", &[RANKS, RANKS], &place, sources.reshape(&[1, RANKS]));
         x
     });
-    add_misfit(last * (comm.rank() + 1));
+    add_own_misfit(last * (comm.rank() + 1));
 }
 
 /// The misfit and gradient of the run with these matches, by forward differentiation in one loop.

@@ -52,11 +52,12 @@ fn rows_that_the_step_decides_are_counted_exactly() {
         let (steps, ranks, from) = (rng.u64(1..90), rng.usize(1..4), rng.usize(..60));
         let periods = [(); 3].map(|()| rng.usize(1..12));
         let case = case(ranks, |comm, x| {
+            let x = comm.bcast(x, 0);
             record("start", x);
             for _ in 0..2 {
                 time_loop(steps, x, |x, n| {
                     let is_due = |which: usize| (n % periods[which]).eq(0);
-                    only_if(is_due(comm.rank()), || record("turns", x * (1 + comm.rank())));
+                    only_if(is_due(comm.rank()), || record("turns", x));
                     only_if(n.lt(from), || only_if(!is_due(1), || record("nested", x.sum())));
                     only_if(is_due(2), || record("nested", x.sum()));
                     x.sin()

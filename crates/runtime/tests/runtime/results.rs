@@ -123,7 +123,7 @@ fn every_snapshot_is_charged_for_the_messages_in_a_pipeline() {
             send(x);
             (x * receive()).cos()
         });
-        (0..depth).for_each(|_| add_misfit(x * receive()));
+        (0..depth).for_each(|_| add_own_misfit(x * receive()));
     });
     let [few, more] = [5, 15].map(|snapshots| case.with_snapshots(snapshots).plan.rank_bytes);
     assert!(more - few >= (10 * depth * 8 * len) as u64);

@@ -23,7 +23,7 @@ fn cascade(steps: u64) -> Case {
                 _ => 0.9 * x + 0.1 * comm.irecv(&x.ty(), rank as i64 - 1, 0).wait().data,
             }
         });
-        add_misfit(end * end);
+        add_own_misfit(end * end);
     })
 }
 

@@ -5,7 +5,7 @@ use super::Retrace;
 use crate::Error;
 use crate::trace::Trace;
 use crate::trace::coverage::Coverage;
-use crate::trace::terms::{self, Findings, Lessons, hash};
+use crate::trace::terms::{self, Findings, hash};
 use ebbtide_ir::{MAX_RANKS, Op, RankProgram};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -18,7 +18,6 @@ const TINY: usize = 256;
 pub(super) fn other_cuts(
     job: &Trace,
     fewest: &Trace,
-    lessons: &Lessons,
     looks_wrong: bool,
     retrace: &mut Retrace,
 ) -> Result<Vec<Trace>, Error> {
@@ -45,7 +44,7 @@ pub(super) fn other_cuts(
             if let Ok(mut other) = retrace(count)?
                 && coverage.is_met_by(&other)
                 && let Ok(Findings { edits, objection, .. }) =
-                    terms::examine(&other, Some(fewest), lessons)
+                    terms::examine(&other, Some(fewest), None)
                 && (looks_wrong || (objection.is_none() && patterns.are_met_by(&other)))
             {
                 edits.apply(&mut other.program);

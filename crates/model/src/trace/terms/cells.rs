@@ -444,6 +444,7 @@ impl Rules for Placing<'_> {
     fn marked(&self, out: Value, mark: &Mark, cells: Cells, facts: &Facts<Cells>) -> Cells {
         let field = match mark {
             Mark::Own
+            | Mark::Shared { .. }
             | Mark::ExactRule
             | Mark::Claims(_)
             | Mark::Finds { .. }

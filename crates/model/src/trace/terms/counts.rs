@@ -4,8 +4,6 @@
 //! has the number in its place. It then counts as `comm.size` does. The job's own program is kept.
 
 use super::cells::number;
-use super::mail::combine;
-use super::members::places;
 use super::recipe::{hash, name_calls};
 use super::{Mark, Marks};
 use crate::trace::Trace;
@@ -28,49 +26,47 @@ struct Count {
     sum: f64,
     givers: usize,
     line: u64,
-    place: u64,
     is_scalar: bool,
 }
 
 impl Count {
-    /// What it has in common with its like in another team: its place among the calls on its line,
-    /// or failing that, its line and whether it may count ranks.
-    fn likenesses(&self) -> [u64; 2] {
-        [self.place, hash((self.line, self.sum == self.givers as f64))]
+    /// What it has in common with its like in another team: its line, and whether it may count ranks.
+    fn likeness(&self) -> (u64, bool) {
+        (self.line, self.sum == self.givers as f64)
     }
 }
 
 /// Other numbers may have been rounded, and would then differ where they are meant to be the same.
-pub(super) fn is_count(x: &f64) -> bool {
+fn is_count(x: &f64) -> bool {
     *x == f64::from(*x as u32)
 }
 
-/// The job's view, and then that of any trace on `fewer` ranks.
-pub(super) fn views<'a>(job: &'a Trace, fewer: Option<&'a Trace>) -> Vec<View<'a>> {
-    let view = |x: &'a Trace| View { ranks: (&x.program.ranks).into(), marks: (&x.marks).into() };
-    let mut views = Vec::from_iter([job].into_iter().chain(fewer).map(view));
-    let [job, fewer] = &mut views[..] else { return views };
-    let (mut ours, mut theirs) = (job.known(), fewer.known());
-    // A team that the fewer ranks lack goes by one that they have at that place, if its size differs.
+impl<'a> From<&'a Trace> for View<'a> {
+    fn from(trace: &'a Trace) -> Self {
+        Self { ranks: (&trace.program.ranks).into(), marks: (&trace.marks).into() }
+    }
+}
+
+/// Puts in the counts that differ between a job and its serial run.
+pub(super) fn put_in<'a>(job: &mut View<'a>, serial: &mut View<'a>) {
+    let (mut ours, mut theirs) = (job.known(), serial.known());
+    // A team that one rank lacks goes by the one that it has on that line, if its size differs.
     let mut changes = FxHashMap::<_, bool>::default();
     for (x, y) in ours.iter().filter_map(|(name, x)| x.zip(*theirs.get(name)?)) {
         if x.givers != y.givers {
-            for likeness in x.likenesses() {
-                *changes.entry(likeness).or_default() |= x.sum != y.sum;
-            }
+            *changes.entry(x.likeness()).or_default() |= x.sum != y.sum;
         }
     }
     ours.retain(|name, x| {
         x.is_some_and(|x| match theirs.get(name) {
             Some(y) => y.is_some_and(|y| y.sum != x.sum),
-            None => *x.likenesses().iter().find_map(|x| changes.get(x)).unwrap_or(&x.is_scalar),
+            None => *changes.get(&x.likeness()).unwrap_or(&x.is_scalar),
         })
     });
     theirs.retain(|name, _| ours.contains_key(name));
     job.put_in(&ours);
-    fewer.put_in(&theirs);
-    super::repeats::put_in(job, fewer);
-    views
+    serial.put_in(&theirs);
+    super::repeats::put_in(job, serial);
 }
 
 impl View<'_> {
@@ -81,7 +77,6 @@ impl View<'_> {
         let names = name_calls(&self.ranks, &self.marks);
         for ((rank, marks), names) in self.ranks.iter().zip(&*self.marks).zip(&names) {
             let sources = std::cell::LazyCell::new(|| Sources::new(rank));
-            let places = std::cell::LazyCell::new(|| places(rank, marks, &sources));
             let mut calls = FxHashMap::<_, (Vec<_>, Vec<_>)>::default();
             for (&value, mark) in marks {
                 match *mark {
@@ -118,8 +113,7 @@ impl View<'_> {
                     all
                 });
                 let line = hash(&rank.tables.sites[site.line as usize]);
-                let place = all.as_ref().map_or(0, |_| places[&out]);
-                results.push((names[&out], (call, team), [line, place], &rank.tables[out]));
+                results.push((names[&out], (call, team), line, &rank.tables[out]));
             }
         }
         let total = |gifts: &Option<Vec<(f64, Reduction)>>| {
@@ -128,7 +122,7 @@ impl View<'_> {
             Some((gifts.iter().copied().reduce(combine)?.0, gifts.len()))
         };
         let totals = FxHashMap::from_iter(totals.iter().map(|(key, gifts)| (key, total(gifts))));
-        let of_result = |&(name, key, [line, place], ty): &(u64, _, [u64; 2], &Type)| {
+        let of_result = |&(name, key, line, ty): &(u64, _, u64, &Type)| {
             let total = totals[&key].filter(|&(_, givers)| [1, givers].contains(&ty.elements()));
             (
                 name,
@@ -136,7 +130,6 @@ impl View<'_> {
                     sum,
                     givers,
                     line,
-                    place,
                     is_scalar: ty.shape.is_empty(),
                 }),
             )
@@ -167,6 +160,15 @@ impl View<'_> {
             numbers.retain(|&x, _| tables[x].shape.is_empty());
             fold(main, tables, &mut numbers);
         }
+    }
+}
+
+fn combine(kind: Reduction, a: f64, b: f64) -> f64 {
+    match kind {
+        Reduction::Sum => a + b,
+        Reduction::Product => a * b,
+        Reduction::Min => a.min(b),
+        Reduction::Max => a.max(b),
     }
 }
 

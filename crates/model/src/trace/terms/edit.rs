@@ -38,6 +38,10 @@ impl Edits {
         self.terms.entry(index).or_insert_with(new).0.insert((part.value, part.scale));
     }
 
+    pub fn leave_out_term(&mut self, index: usize, term: Value) {
+        self.terms.insert(index, (FxHashSet::from_iter([(term, 0)]), Vec::new()));
+    }
+
     pub fn check(&mut self, entry: Entry, drops_halo: bool) {
         if let Some((shape, counted)) = entry.cells().counted(drops_halo) {
             let is_sum = |inst: &&Inst| {

@@ -25,10 +25,6 @@ pub(super) enum Kind {
     Subtotal(Site),
     /// Made here from a rank's share in a way that no other rank's can complete.
     Mixed(Site),
-    /// The rank's own, with no counterpart: a member of an ensemble, or said to be so.
-    Own,
-    /// A member's own, but joined here to a value that all members share.
-    Joined(Site),
 }
 use Kind::*;
 
@@ -41,13 +37,7 @@ impl Kind {
             Local(_) => 3,
             Subtotal(_) => 4,
             Mixed(_) => 5,
-            Own => 6,
-            Joined(_) => 7,
         }
-    }
-
-    pub fn is_own(self) -> bool {
-        matches!(self, Own | Joined(_))
     }
 
     fn or(self, other: Self) -> Self {
@@ -73,8 +63,7 @@ impl Sorting<'_> {
         let (recipe, ty) = (self.survey.recipes[out], &self.survey.tables[out]);
         let is_plain = recipe.is_some_and(|recipe| recipe.basis == Basis::Constants);
         match kind {
-            Own | Joined(_) => kind,
-            _ if self.comparison.serial.is_empty() => kind,
+            _ if self.comparison.serial.is_none() => kind,
             _ if self.misplaced.contains(&out)
                 && let Source::Inst(inst) = self.survey.sources[out] =>
             {
@@ -95,13 +84,7 @@ impl Sorting<'_> {
         let is_carried = matches!(self.survey.sources[arg], Source::OneOf(..));
         match kinds[arg] {
             // A loop's state may start as that of one rank, and part from it in a later turn.
-            Whole
-                if is_carried
-                    && !self.comparison.is_ensemble()
-                    && !self.comparison.is_common(self.survey, arg) =>
-            {
-                Cells
-            }
+            Whole if is_carried && !self.comparison.is_common(self.survey, arg) => Cells,
             Whole if !is_mask && !self.comparison.has(self.survey.use_of(inst, arg)) => {
                 Local(inst.site)
             }
@@ -146,35 +129,6 @@ impl Sorting<'_> {
         is_its_cell
     }
 
-    /// Of a result that a member's own value goes into.
-    fn of_member(&self, inst: &Inst, kinds: &Facts<Kind>) -> Kind {
-        let (survey, size) = (self.survey, self.survey.size(inst.outs[0]));
-        let side_by_side = |values: &mut dyn Iterator<Item = Value>| {
-            let is_plain = |x: Value| survey.recipes[x].is_none_or(|x| x.basis == Basis::Constants);
-            values.fold(Own, |kind, x| match kinds[x] {
-                Whole if !is_plain(x) && self.comparison.is_common(survey, x) => {
-                    kind.or(Joined(inst.site))
-                }
-                other => kind.or(other),
-            })
-        };
-        let args = || inst.args.iter().copied();
-        match inst.op {
-            Op::Update { add: false, .. } => side_by_side(&mut args()),
-            Op::Reshape | Op::Transpose { .. } | Op::Reduce { kind: Reduction::Sum, .. } => {
-                kinds[inst.args[0]]
-            }
-            Op::Window { .. } if survey.keeps_all(inst) => kinds[inst.args[0]],
-            Op::Unary(_) | Op::Binary(_) | Op::Select if size == 1 => {
-                side_by_side(&mut survey.summands(inst, kinds).into_iter().flatten().map(|x| x.0))
-            }
-            Op::Unary(_) | Op::Binary(_) | Op::Select if args().all(|x| kinds[x] != Own) => {
-                args().filter(|&x| survey.size(x) == size).fold(Own, |kind, x| kind.or(kinds[x]))
-            }
-            _ => Own,
-        }
-    }
-
     /// Whether some rank has only a part of the axis that this instruction works along.
     fn is_divided(&self, inst: &Inst, arg: Value, axis: usize) -> bool {
         let cells = &self.survey.cells[arg];
@@ -185,12 +139,6 @@ impl Sorting<'_> {
     /// Of a part of the first argument.
     fn cut(&self, inst: &Inst, kinds: &Facts<Kind>) -> Kind {
         match kinds[inst.args[0]] {
-            Whole
-                if self.comparison.is_member(self.survey.line(inst.site), "")
-                    && matches!(inst.op, Op::Slice(_)) =>
-            {
-                Own
-            }
             Subtotal(_)
                 if !self.survey.keeps_all(inst)
                     && !self.comparison.has(self.survey.shape_in(inst)) =>
@@ -258,10 +206,7 @@ impl Rules for Sorting<'_> {
         let (survey, site, args) = (self.survey, inst.site, &inst.args[..]);
         let kind = match &inst.op {
             Op::Step => return Whole,
-            op if !op.communicates() && args.iter().any(|&arg| kinds[arg].is_own()) => {
-                return self.of_member(inst, kinds);
-            }
-            Op::Const(_) if self.comparison.serial.is_empty() => Whole,
+            Op::Const(_) if self.comparison.serial.is_none() => Whole,
             Op::Const(numbers) => {
                 let is_known = |&x: &f64| self.comparison.has_number(survey.line(site), x);
                 let ty = &survey.tables[out];
@@ -273,7 +218,6 @@ impl Rules for Sorting<'_> {
                     Local(site)
                 }
             }
-            Op::Read { input, .. } if self.comparison.is_member(survey.line(site), input) => Own,
             Op::Read { .. } | Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast => {
                 self.combined(inst, args, kinds)
             }
@@ -313,7 +257,7 @@ impl Rules for Sorting<'_> {
                     Whole
                 })
             }
-            message_ops!() => return if self.comparison.is_ensemble() { Own } else { Received },
+            message_ops!() => return Received,
             op @ (control_ops!() | result_ops!() | stack_ops!() | Op::Fused(_)) => {
                 unreachable!("`{}` makes no traced value by itself", op.name())
             }
@@ -323,10 +267,7 @@ impl Rules for Sorting<'_> {
 
     fn either(&self, inst: &Inst, out: Value, [&a, &b, &choice]: [&Kind; 3]) -> Kind {
         let kind = match (a.or(b), choice) {
-            // A member's field may start as a shared one, or have a shared boundary.
-            (Joined(_), _) if (a == Own || b == Own) && self.survey.size(out) > 1 => Own,
             (kind, Whole) => kind,
-            (kind, Joined(_)) => kind.or(Own),
             (kind, choice) => kind.bent(inst.site).or(choice.bent(inst.site)),
         };
         // A loop that trades by hand also treats its edges by hand, with numbers of its own.
@@ -336,22 +277,20 @@ impl Rules for Sorting<'_> {
 
     fn marked(&self, out: Value, mark: &Mark, kind: Kind, kinds: &Facts<Kind>) -> Kind {
         match *mark {
-            Mark::Own => Own,
-            Mark::ExactRule | Mark::Claims(_) | Mark::Finds { .. } | Mark::Gives { .. } => kind,
+            Mark::Own
+            | Mark::Shared { .. }
+            | Mark::ExactRule
+            | Mark::Claims(_)
+            | Mark::Finds { .. }
+            | Mark::Gives { .. } => kind,
             Mark::Field(ref field) => match field.made {
                 Made::From(x) => self.settle(out, kinds[x].or(Cells)),
                 Made::Directly | Made::WithoutLand => self.settle(out, kind.or(Cells)),
             },
             Mark::Result { is_sum, site, .. } => {
                 let elements = self.survey.recipes[out].map_or(0, |recipe| recipe.elements);
-                let kind = match (self.comparison.has(elements), is_sum) {
-                    (true, true) if !self.comparison.is_ensemble() => Subtotal(site),
-                    _ => Mixed(site),
-                };
-                match self.settle(out, kind) {
-                    Mixed(_) if self.comparison.is_ensemble() => Own,
-                    kind => kind,
-                }
+                let is_subtotal = is_sum && self.comparison.has(elements);
+                self.settle(out, if is_subtotal { Subtotal(site) } else { Mixed(site) })
             }
         }
     }

@@ -1,9 +1,9 @@
 //! Sets what all the ranks add to one total against what a job of one rank adds to it.
 
 use super::cells::{Cells, is_zero};
+use super::declared::WORDS;
 use super::flow::Facts;
 use super::kind::Kind;
-use super::members::Adding;
 use super::parts::{Part, Term};
 use super::recipe::{Basis, Recipe, hash};
 use super::survey::{Comparison, Survey};
@@ -37,8 +37,8 @@ pub(super) struct Verdict<'a> {
     pub checks: Vec<(Entry<'a>, bool)>,
     /// The first part that could not be settled. It is left as it was written.
     pub objection: Option<Error>,
-    /// Whether a part was taken for a copy in both jobs, so that their agreement shows nothing.
-    pub has_guess: bool,
+    /// A part that may be a copy or a share, for all that the serial run shows.
+    pub doubt: Option<String>,
 }
 
 pub(in crate::trace) const OR_OWN: &str = "If every rank's should count as it is, write `add_misfit(x, own=True)`, or in Rust `add_own_misfit(x)`";
@@ -116,10 +116,6 @@ impl Entry<'_> {
         self.kind() != Kind::Whole && (is_placed || (is_masked && is_own_time) || is_told)
     }
 
-    fn is_own(&self) -> bool {
-        self.kind().is_own() || self.conditions().any(Kind::is_own)
-    }
-
     /// Whether it is made from the results of collectives.
     pub fn is_total(&self) -> bool {
         self.survey.recipes[self.part.value].is_some_and(|x| x.basis == Basis::Collectives)
@@ -169,69 +165,32 @@ fn grouped<'a>(
 
 impl<'a> Verdict<'a> {
     /// `entries` are in the order of their ranks, with those of the job of one rank last.
-    /// Without that job, only what several ranks add alike can be found. `subtotals` are the
-    /// types of those that the model sends.
+    /// `subtotals` are the types of those that the model sends.
     pub fn reach(
         entries: Vec<Entry<'a>>,
         comparison: &Comparison,
         subtotals: &FxHashSet<Type>,
     ) -> Self {
-        let (mut verdict, has_serial) = (Self::default(), !comparison.serial.is_empty());
-        let is_ensemble = comparison.is_ensemble();
-        let is_own = |entry: &Entry| entry.rank.is_some() && (!has_serial || entry.is_own());
+        let mut verdict = Self::default();
         let factors =
             FxHashSet::from_iter(entries.iter().filter(|x| x.rank.is_none()).map(Entry::factor));
-        let mut unmatched =
-            FxHashSet::from_iter(entries.iter().filter(|x| is_own(x)).map(Entry::line));
-        unmatched.extend(gathered_by_hand(&entries, subtotals));
-        let is_joined = |x: &&Entry| x.rank.is_some() && matches!(x.kind(), Kind::Joined(_));
-        // The first member is that of one rank, so its own values may pass for shared ones.
-        let last = entries.iter().filter(|x| is_own(x)).filter_map(|x| x.rank).max();
-        let mut joined = entries.iter().filter(is_joined);
-        if joined.clone().any(|x| x.rank == last)
-            && let Some(entry) = joined.find(|x| x.rank != last)
-        {
-            verdict.object(entry.refusal(SHARED));
-        }
-        let is_serial_own = |entry: &Entry| entry.rank.is_none() && entry.kind().is_own();
-        let entries = Vec::from_iter(entries.into_iter().filter(|entry| !is_serial_own(entry)));
-
-        let (alike, mut rest) = grouped(entries, |x| Some(hash((x.identity()?, is_own(x)))));
+        let mut unmatched = FxHashSet::from_iter(gathered_by_hand(&entries, subtotals));
+        let (alike, mut rest) = grouped(entries, |entry| entry.identity());
         let mut shared = FxHashSet::default();
-        for mut group in alike {
-            let is_guess = count_once_in_serial(&mut group, comparison.serial);
+        for group in alike {
             let is_matched = group[0].rank.is_some() && group[group.len() - 1].rank.is_none();
             let of_job = &group[..group.partition_point(|entry| entry.rank.is_some())];
             let is_copied = are_alike(of_job) && group[0].is_shared_total(comparison);
-            let may_be_a_share = |x: &Entry| {
-                let is_divided = || x.term.call.is_none() && x.is_divided_by(weights(of_job).len());
-                x.is_total() && (x.is_spread() || x.counts_ranks() || is_divided())
-            };
-            // A rank that adds it several times may do so for each of its cells.
-            let is_repeated = of_job.windows(2).any(|pair| pair[0].rank == pair[1].rank);
-            let in_team = are_alike(of_job).then(|| group[0].in_its_team()).flatten();
-            let in_team = in_team.filter(|&adding| !(is_repeated && adding == Adding::Copies));
-            verdict.has_guess |= is_guess
-                && !matches!(in_team, Some(Adding::Copies | Adding::Shares { is_by_first: true }));
-            let is_unseen = !has_serial || in_team == Some(Adding::Unseen);
-            if let Some(adding @ (Adding::Copies | Adding::Shares { .. })) = in_team {
-                match adding {
-                    Adding::Copies => verdict.leave_to_first(of_job),
-                    _ => verdict.object(group[0].refusal(ALIKE)),
-                }
-                shared.insert(group[0].line());
-                continue;
-            } else if is_unseen && are_alike(of_job) && may_be_a_share(&group[0]) {
-                // Nothing would check a guess at whether it counts once.
-                verdict.object(group[0].refusal(ALIKE));
-            } else if is_own(&group[0]) {
-                verdict.own(&group, &factors);
-            } else if is_ensemble && group[0].kind() == Kind::Whole && group[0].rank.is_some() {
-                // A mean over the members is rightly not that of one rank.
-                if are_alike(of_job) {
-                    if is_matched { verdict.whole(&group) } else { verdict.own(of_job, &factors) }
-                }
-                continue;
+            if are_alike(of_job)
+                && !is_copied
+                && group[0].term.call.is_none()
+                && group[0].is_of_a_team()
+            {
+                let line = group[0].survey.text(group[0].term.site);
+                verdict.doubt.get_or_insert(format!(
+                    "{line}: several ranks add this term alike, and it is their team's total with a weight that \
+                     one rank lacks, so it may be a copy or a share. {WORDS}"
+                ));
             } else if is_matched && is_copied && group[0].is_mean_over_ranks(comparison) {
                 verdict.leave_to_first(of_job);
                 continue;
@@ -250,7 +209,7 @@ impl<'a> Verdict<'a> {
         rest.retain(|entry| entry.rank.is_some() || !shared.contains(&entry.line()));
         unmatched.extend(shared);
         rest.sort_by_key(|entry| (entry.rank.is_none(), entry.rank));
-        for entry in rest.iter().filter(|entry| entry.rank.is_some() && !is_own(entry)) {
+        for entry in rest.iter().filter(|entry| entry.rank.is_some()) {
             entry.check_kind().unwrap_or_else(|objection| verdict.object(objection));
             if entry.is_in_slots() && (factors.is_empty() || factors.contains(&entry.factor())) {
                 unmatched.insert(entry.line());
@@ -259,29 +218,37 @@ impl<'a> Verdict<'a> {
         let (lines, others) =
             grouped(rest, |x| Some(x.line()).filter(|line| !unmatched.contains(line)));
         for entry in others.into_iter().filter(|entry| entry.rank.is_some()) {
-            let is_said = matches!(entry.survey.marks.get(&entry.part.value), Some(Mark::Own));
-            if entry.kind() == Kind::Whole && !is_own(&entry) {
-                verdict.object(entry.refusal(UNEVEN));
-                continue;
+            match entry.kind() {
+                Kind::Whole => verdict.object(entry.refusal(UNEVEN)),
+                _ => verdict.checks.push((entry, entry.cells().is_padded())),
             }
-            verdict.checks.extend((!is_said).then(|| (entry, entry.cells().is_padded())));
         }
         // A model may add on one line what it adds on another with one rank.
         let open = Vec::from_iter(lines.into_iter().filter(|line| !verdict.covers(line)).flatten());
         if !open.is_empty() && !verdict.covers(&open) {
             verdict.object(open[0].refusal(UNEVEN));
         }
-        verdict.checks.retain(|(entry, _)| entry.rank.is_some() && !entry.is_without_land());
+        verdict.with_needed_checks()
+    }
+
+    /// With no serial run, the entries only have to leave out land, halos and ghosts.
+    pub fn alone(entries: Vec<Entry<'a>>) -> Self {
+        let checks = entries.into_iter().map(|x| (x, x.cells().is_padded())).collect();
+        Self { checks, ..Self::default() }.with_needed_checks()
+    }
+
+    fn with_needed_checks(mut self) -> Self {
+        self.checks.retain(|(entry, _)| entry.rank.is_some() && !entry.is_without_land());
         let is_sum = |entry: &Entry| entry.term.combined == Reduction::Sum;
         let takes_land =
             |(x, halo): &mut (Entry, bool)| !is_sum(x) && x.cells().counted(*halo).is_some();
-        let unmasked = Vec::from_iter(verdict.checks.extract_if(.., takes_land));
+        let unmasked = Vec::from_iter(self.checks.extract_if(.., takes_land));
         if let Some((entry, _)) = unmasked.first() {
-            verdict.object(entry.refusal(
+            self.object(entry.refusal(
                 "it takes in land or a halo. Use `grid.max` or `grid.min`, or take `interior`",
             ));
         }
-        verdict
+        self
     }
 
     fn object(&mut self, objection: Error) {
@@ -307,17 +274,6 @@ impl<'a> Verdict<'a> {
                 "the ranks add one value with weights that are not those of one rank, as in `total / comm.size`. \
                  If it should count once, add it by itself, or on one rank only",
             ))
-        }
-    }
-
-    /// Settles a part that several ranks may add alike, but that one rank does not have.
-    fn own(&mut self, group: &[Entry<'a>], factors: &FxHashSet<u64>) {
-        let is_bare = group[0].part.weight == 1.0 || factors.contains(&group[0].factor());
-        match () {
-            _ if !are_alike(group)
-                || matches!(group[0].term.combined, Reduction::Min | Reduction::Max) => {}
-            _ if group[0].is_total() && is_bare => self.leave_to_first(group),
-            _ => self.object(group[0].refusal(ALIKE)),
         }
     }
 
@@ -372,38 +328,7 @@ fn gathered_by_hand(entries: &[Entry], subtotals: &FxHashSet<Type>) -> impl Iter
     adders.into_iter().filter(|(_, ranks)| ranks.len() == 1).map(|(line, _)| line)
 }
 
-/// If the job to compare with has several ranks, what they add alike is left to the first. As many
-/// ranks in both jobs show no copy, though: they may be the two ends of a channel, or a team of one
-/// size. A total counts once even so, and any other term for each. The result says whether that was
-/// such a guess.
-fn count_once_in_serial(group: &mut Vec<Entry>, serial: &[Survey]) -> bool {
-    let start = group.partition_point(|entry| entry.rank.is_some());
-    let ranks = Vec::from_iter(group[start..].chunk_by(|a, b| std::ptr::eq(a.survey, b.survey)));
-    let weight = |entries: &[Entry]| entries.iter().map(Entry::weight).sum::<f64>();
-    let adders = group[..start].chunk_by(|a, b| a.rank == b.rank).count();
-    if let [first, rest @ ..] = &ranks[..]
-        && first[0].kind() == Kind::Whole
-        && rest.iter().all(|other| weight(other) == weight(first))
-    {
-        let (end, is_guess) = (start + first.len(), adders > 1 && adders == ranks.len());
-        if adders != ranks.len() || first[0].is_total() {
-            group.truncate(end);
-            return is_guess;
-        }
-        let place = |x: &Entry| x.rank.or(serial.iter().position(|y| std::ptr::eq(y, x.survey)));
-        let are_apart = |x: &[Entry]| place(&x[x.len() - 1]) > place(&x[0]).map(|first| first + 1);
-        let are_ends = adders == 2 && (are_apart(&group[..start]) || are_apart(&group[start..]));
-        // A team may count its cells, or find the least of what all its ranks hold.
-        let is_term = first[0].term.call.is_none();
-        return is_guess && is_term && !are_ends;
-    }
-    false
-}
-
-pub(super) const ALIKE: &str = "several ranks add it alike, and one rank does not, or the model cannot be traced on one rank. \
-    If it should count once, add it on one rank only";
-
-pub(super) const SHARED: &str = "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
+const SHARED: &str = "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
     If it should count once, add it by itself, or on one rank only";
 
 const UNEVEN: &str = "between them, the ranks do not add the cells that one rank does, each once and with the same weight and neighbours. \

@@ -12,6 +12,8 @@ pub(crate) type Marks = FxHashMap<Value, Mark>;
 pub(crate) enum Mark {
     /// The model has said that this term is the rank's own.
     Own,
+    /// Stands where the model says that the ranks of a call hold one term, which their first adds.
+    Shared { call: Context, term: Value },
     /// Stands in a custom rule of the library's, which gives the true derivative.
     ExactRule,
     /// Stands after an array whose form the library vouches for.

@@ -2,54 +2,54 @@
 //!
 //! Each value gets a `recipe`, its `cells` and then a `kind`. Each term, and all that is given to a
 //! collective that a term depends on, is taken apart into `parts`. The `ledger` sets the ranks' parts
-//! against those of a job of fewer ranks, and `edit` takes out the copies and puts in the checks that
-//! this calls for. What no sum shows is compared by `reach`, for stencils, by `plain`, for plain
-//! arrays, and by `messages`. None of this is a proof either way: see `standing` for what is.
+//! against those of the serial run, and `edit` takes out the copies and puts in the checks that this
+//! calls for. What no sum shows is compared by `reach`, for stencils, by `plain`, for plain arrays,
+//! and by `messages`. None of this is a proof either way: see `standing` for what is.
+//!
+//! With no serial run, nothing would check the ledger, so `declared` counts the terms instead.
 
 mod axis;
 mod cells;
-mod copies;
 mod counts;
+mod declared;
 mod edit;
 mod flow;
-mod formulas;
-mod joined;
 mod kind;
 mod ledger;
-mod mail;
 mod marks;
-mod members;
 mod messages;
+mod ownership;
 mod parts;
 mod plain;
 mod reach;
 mod recipe;
+mod records;
 mod repeats;
+mod rows;
 mod survey;
 mod tally;
 mod totals;
 mod turns;
 
 pub(crate) use axis::{Axis, Label, Role};
-pub(super) use formulas::{Formulas, formulas};
 pub(super) use ledger::OR_OWN;
 pub(crate) use marks::{Field, Made, Mark, Marks};
-pub(super) use members::Lessons;
 pub(crate) use recipe::hash;
 
 use super::Trace;
 use super::custom::check_linear;
 use super::sources::Source;
 use crate::Error;
+use counts::View;
 use ebbtide_ir::*;
 use edit::Edits;
 use flow::Facts;
 use kind::{Kind, Sorting};
 use ledger::{Entry, Verdict};
-use members::Growths;
-use parts::Term;
+use parts::{Effects, Term};
 use rayon::prelude::*;
 use recipe::{Recipe, name_calls};
+use rows::Rows;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
@@ -71,8 +71,8 @@ pub(super) struct Findings {
     pub hashes: Hashes,
     /// The first thing that looks like a mistake, with its line. A right model may have one.
     pub objection: Option<String>,
-    /// Whether a comparison with the job of fewer ranks would not check some edit.
-    pub has_guess: bool,
+    /// The refusal of a term that the model must say is shared or each rank's own.
+    pub doubt: Option<String>,
     /// Whether the ranks are members of an ensemble, of which the job of fewer ranks lacks some.
     pub has_members: bool,
     /// A line at which each rank takes the row with its number, and none takes the rest.
@@ -88,82 +88,101 @@ impl JobEdits {
     }
 }
 
-/// `fewer` is the same model on fewer ranks.
+/// `fewest` is the whole model on fewer ranks, and `part` is less than that.
 pub(super) fn examine(
     job: &Trace,
-    fewer: Option<&Trace>,
-    lessons: &Lessons,
+    fewest: Option<&Trace>,
+    part: Option<&Trace>,
 ) -> Result<Findings, Error> {
     let Trace { program, marks, .. } = job;
     let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
     if program.ranks.len() == 1 && !marks[0].values().any(has_land) {
         return Ok(Findings::default());
     }
-    let views = counts::views(job, fewer);
+    let has_serial = fewest.is_some_and(|fewest| fewest.program.ranks.len() == 1);
+    let mut views = Vec::from_iter([job].into_iter().chain(fewest.or(part)).map(View::from));
+    if let ([job, serial], true) = (&mut views[..], has_serial) {
+        counts::put_in(job, serial);
+    }
     let traces = Vec::from_iter(views.iter().flat_map(|x| x.ranks.iter().zip(&*x.marks)));
     let (teamed, turns) = (teamed(&traces), turns(traces.iter().map(|x| x.0)));
     let calls = Vec::from_iter(views.iter().flat_map(|x| name_calls(&x.ranks, &x.marks)));
-    let surveys: Vec<_> = (traces.par_iter().zip(calls).enumerate())
-        .map(|(number, ((rank, marks), calls))| {
-            let is_ours = number < program.ranks.len();
-            let growths = is_ours.then(|| Growths::new(job, number, &teamed, lessons)).flatten();
-            Survey::new(rank, marks, calls, &teamed, turns, growths)
-        })
+    let surveys: Vec<_> = (traces.par_iter().zip(calls))
+        .map(|((rank, marks), calls)| Survey::new(rank, marks, calls, &teamed, turns))
         .collect();
-    let (ranks, serial) = surveys.split_at(program.ranks.len());
+    let (ranks, fewer) = surveys.split_at(program.ranks.len());
+    let Rows { are_members, left_over } = Rows::new(ranks, fewer, &program.inputs);
+    if are_members && fewest.is_some() {
+        return examine(job, None, fewest);
+    }
     check_linear(program, marks, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;
+    let effects: Vec<_> = surveys.par_iter().map(Survey::effects).collect();
+    declared::check_shared(ranks, &effects)?;
+    records::check(ranks, &effects)?;
 
-    let comparison = Comparison::new(ranks, serial, &program.inputs);
-    let sort = |(survey, (rank, marks)): (&Survey, &(&RankProgram, &Marks))| {
+    let mut edits = Vec::from_iter(ranks.iter().map(|_| Edits::default()));
+    records::leave_to_first(ranks, &effects, &mut edits);
+    let (calls, needed) = what_counts(ranks, &effects);
+    let comparison = Comparison::new(ranks, fewer.first().filter(|_| has_serial));
+    let counted = &surveys[..ranks.len() + usize::from(has_serial)];
+    let sort = |survey: &Survey| {
         let misplaced = comparison.originals.misplaced(survey);
-        flow::solve(&Sorting { survey, comparison: &comparison, misplaced }, rank, marks, 2 * turns)
+        let sorting = Sorting { survey, comparison: &comparison, misplaced };
+        flow::solve(&sorting, survey.program, survey.marks, 2 * turns)
     };
-    let kinds: Vec<_> = surveys.par_iter().zip(&traces).map(sort).collect();
+    let kinds: Vec<_> = counted.par_iter().map(sort).collect();
     let mut objections = Vec::new();
-    let is_alone = comparison.is_ensemble() && ranks.len() > 1;
-    let mailed = is_alone.then(|| copies::recipes(job, ranks, &teamed)).flatten();
-    let (edits, has_guess) =
-        decide(&surveys, &kinds, ranks.len(), &comparison, mailed, &mut objections);
-    let has_members = fewer.is_some() && comparison.is_ensemble();
-    let rows_left_over = comparison.rows_left_over.clone();
-    drop(comparison);
+    let subtotals = has_serial.then(|| messages::check(ranks, &kinds, &needed, &comparison));
+    let subtotals = subtotals.and_then(|x| x.map_err(|error| objections.push(error)).ok());
+    let (subtotals, mut doubt) = (subtotals.unwrap_or_default(), None);
+    for entries in totals(counted, &kinds, &effects, ranks.len(), &calls, &mut objections) {
+        let verdict = match has_serial {
+            true => Verdict::reach(entries, &comparison, &subtotals),
+            false => Verdict::alone(entries),
+        };
+        objections.extend(verdict.objection);
+        doubt = doubt.or(verdict.doubt);
+        verdict.copies.into_iter().for_each(|x| edits[x.rank.unwrap_or(0)].leave_out(x));
+        verdict.checks.into_iter().for_each(|(x, halo)| edits[x.rank.unwrap_or(0)].check(x, halo));
+    }
+    if has_serial {
+        objections.extend(local_position(ranks, &kinds, &needed));
+    } else if ranks.len() > 1 {
+        doubt = declared::count(ranks, &effects, &needed, &mut edits);
+    }
+    // The first member of an ensemble is no reference, but has the stencils that all should have.
+    if fewest.is_some() || are_members {
+        objections.extend(reach::check(ranks, fewer, &needed).err());
+    }
+    drop((comparison, effects));
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
-    let (hashes, objection) = (Hashes(recipes.collect()), objections.first().map(Error::to_string));
-    Ok(Findings { edits, hashes, objection, has_guess, has_members, rows_left_over })
+    Ok(Findings {
+        edits: JobEdits(edits),
+        hashes: Hashes(recipes.collect()),
+        objection: objections.first().map(Error::to_string),
+        doubt,
+        has_members: are_members,
+        rows_left_over: left_over,
+    })
 }
 
-/// The first `ranks` surveys are the job's, and any others are that of one rank. If those are
-/// no reference, `mailed` has recipes that see through the model's messages.
-fn decide(
-    surveys: &[Survey],
-    kinds: &[Facts<Kind>],
+/// The parts that go into the misfit, and into each of the `calls`. The first `ranks` surveys are the
+/// job's, and any other is the serial run's.
+fn totals<'a>(
+    surveys: &'a [Survey],
+    kinds: &'a [Facts<Kind>],
+    effects: &'a [Effects],
     ranks: usize,
-    comparison: &Comparison,
-    mailed: Option<Vec<Facts<Option<Recipe>>>>,
+    calls: &FxHashSet<u64>,
     objections: &mut Vec<Error>,
-) -> (JobEdits, bool) {
-    let (terms, records): (Vec<_>, Vec<_>) = surveys.par_iter().map(Survey::terms).unzip();
-    let (mut calls, needed) = what_counts(&surveys[..ranks], &terms);
-    // The counts of several teams do not add up to that of one.
-    let mut is_counted = FxHashMap::default();
-    for (survey, terms) in surveys[..ranks].iter().zip(&terms) {
-        for (term, (_, name)) in terms.iter().filter_map(|term| Some((term, term.call?))) {
-            *is_counted.entry(name).or_insert(true) &=
-                survey.growths.as_ref().is_some_and(|x| x.is_counted_whole(term.value));
-        }
-    }
-    calls.retain(|name| !is_counted[name]);
-    let subtotals = messages::check(&surveys[..ranks], kinds, &needed, comparison);
-    let subtotals = subtotals.map_err(|objection| objections.push(objection)).unwrap_or_default();
+) -> impl Iterator<Item = Vec<Entry<'a>>> + use<'a> {
     let mut totals = BTreeMap::<_, Vec<_>>::new();
-    for (rank, ((survey, kinds), terms)) in surveys.iter().zip(kinds).zip(&terms).enumerate() {
-        let (rank, (added, given)) = (
-            (rank < ranks).then_some(rank),
-            terms.iter().partition::<Vec<_>, _>(|term| term.call.is_none()),
-        );
+    for (rank, ((survey, kinds), effects)) in surveys.iter().zip(kinds).zip(effects).enumerate() {
+        let rank = (rank < ranks).then_some(rank);
+        let (added, given): (Vec<_>, _) = effects.terms.iter().partition(|x| x.call.is_none());
         for (index, term) in added.into_iter().chain(given).enumerate() {
             let name = term.call.map(|(_, name)| name);
-            if name.is_none_or(|name| calls.contains(&name)) {
+            if !term.is_own && name.is_none_or(|name| calls.contains(&name)) {
                 let parts = match survey.parts(term, kinds) {
                     Err(site) if rank.is_some() && ranks > 1 => {
                         objections.push(ledger::mixed(survey, term, site));
@@ -177,71 +196,34 @@ fn decide(
             }
         }
     }
-    let mut edits = Vec::from_iter((0..ranks).map(|_| Edits::default()));
-    let mut has_any_guess = false;
-    if comparison.serial.len() != 1 && ranks > 1 {
-        let ours = joined::shared_summands(&surveys[..ranks], &terms[..ranks], None);
-        let theirs = joined::shared_summands(&surveys[ranks..], &terms[ranks..], None);
-        // A comparison finds it, unless as many ranks add it in both jobs.
-        has_any_guess =
-            ours.iter().any(|(x, adders)| theirs.get(x).is_some_and(|y| y.len() == adders.len()));
-        let first = ours.values().flatten().next().filter(|_| comparison.serial.is_empty());
-        objections.extend(
-            first.map(|(&rank, (term, _))| ledger::refusal(&surveys[rank], term, ledger::SHARED)),
-        );
-    }
-    let sent =
-        mailed.map(|x| joined::shared_summands(&surveys[..ranks], &terms[..ranks], Some(&x)));
-    let first = sent.iter().flat_map(BTreeMap::values).flatten().next();
-    objections.extend(
-        first.map(|(&rank, (term, _))| ledger::refusal(&surveys[rank], term, ledger::ALIKE)),
-    );
-    for entries in totals.into_values() {
-        let Verdict { copies, checks, objection, has_guess } =
-            Verdict::reach(entries, comparison, &subtotals);
-        objections.extend(objection);
-        has_any_guess |= has_guess;
-        copies.into_iter().for_each(|entry| edits[entry.rank.unwrap_or(0)].leave_out(entry));
-        checks
-            .into_iter()
-            .for_each(|(entry, halo)| edits[entry.rank.unwrap_or(0)].check(entry, halo));
-    }
+    totals.into_values()
+}
+
+/// Objects to a `minloc` or a `maxloc` to which every rank gives a position within its share.
+fn local_position(
+    ranks: &[Survey],
+    kinds: &[Facts<Kind>],
+    needed: &[FxHashSet<Value>],
+) -> Option<Error> {
     let positions = |rank: usize| {
-        let sites = surveys[rank].local_positions(&kinds[rank], &needed[rank]);
-        Vec::from_iter(sites.into_iter().map(|site| surveys[rank].text(site)))
+        let sites = ranks[rank].local_positions(&kinds[rank], &needed[rank]);
+        Vec::from_iter(sites.into_iter().map(|site| ranks[rank].text(site)))
     };
-    let is_on_all =
-        |line: &&str| ranks > 1 && (1..ranks).all(|rank| positions(rank).contains(line));
-    if let Some(line) = positions(0).into_iter().find(is_on_all) {
-        objections.push(Error::Job(format!(
-            "{line}: the misfit depends on this index, which counts from the start of each rank's share. \
-             Add the place of that start"
-        )));
-    }
-    objections.extend(reach::check(&surveys[..ranks], comparison.serial, &needed).err());
-    // Every rank would otherwise send a row for each step of a global sum that all record.
-    let mut firsts = FxHashMap::default();
-    for (rank, edits) in edits.iter_mut().enumerate() {
-        for (place, (inst, term)) in records[rank].iter().enumerate() {
-            if let (Op::Record { output, selection, .. }, Some(rows)) =
-                (&inst.op, surveys[rank].rows_written(term))
-            {
-                let first = *firsts.entry((output, selection, rows)).or_insert(rank);
-                edits.records.extend((first < rank).then_some(place));
-            }
-        }
-    }
-    (JobEdits(edits), has_any_guess)
+    let is_on_all = |line: &&str| (1..ranks.len()).all(|rank| positions(rank).contains(line));
+    let line = positions(0).into_iter().find(is_on_all)?;
+    Some(Error::Job(format!(
+        "{line}: the misfit depends on this index, which counts from the start of each rank's share. \
+         Add the place of that start"
+    )))
 }
 
 /// What the misfit depends on, through collectives too: their names, and each rank's values.
-fn what_counts(surveys: &[Survey], terms: &[Vec<Term>]) -> (FxHashSet<u64>, Vec<FxHashSet<Value>>) {
+fn what_counts(surveys: &[Survey], effects: &[Effects]) -> (FxHashSet<u64>, Vec<FxHashSet<Value>>) {
     let (mut calls, mut seen) = (FxHashSet::default(), vec![FxHashSet::default(); surveys.len()]);
     loop {
         let counts = |term: &&Term| term.call.is_none_or(|(call, _)| calls.contains(&call));
-        let search = |((survey, terms), seen): ((&Survey, &Vec<Term>), &mut FxHashSet<Value>)| {
-            let is_said = |term: &&Term| matches!(survey.marks.get(&term.value), Some(Mark::Own));
-            let terms = terms.iter().filter(counts).filter(|term| !is_said(term));
+        let search = |((survey, effects), seen): ((&Survey, &Effects), &mut FxHashSet<Value>)| {
+            let terms = effects.terms.iter().filter(counts).filter(|term| !term.is_own);
             let starts =
                 terms.flat_map(|term| term.conditions.iter().map(|x| x.0).chain([term.value]));
             let (mut open, mut found) = (Vec::from_iter(starts), Vec::new());
@@ -260,9 +242,9 @@ fn what_counts(surveys: &[Survey], terms: &[Vec<Term>]) -> (FxHashSet<u64>, Vec<
             found
         };
         let found: Vec<_> =
-            surveys.par_iter().zip(terms).zip(&mut seen).flat_map_iter(search).collect();
+            surveys.par_iter().zip(effects).zip(&mut seen).flat_map_iter(search).collect();
         if found.iter().all(|call| calls.contains(call)) {
-            let terms = terms[..surveys.len()].iter().flatten().filter(counts);
+            let terms = effects[..surveys.len()].iter().flat_map(|x| &x.terms).filter(counts);
             return (terms.filter_map(|term| Some(term.call?.1)).collect(), seen);
         }
         calls.extend(found);

@@ -29,6 +29,33 @@ pub(super) struct Term {
     pub times: u64,
     /// Which time loop that is, counted from one.
     pub time_loop: usize,
+    pub is_in_inner_loop: bool,
+    /// Whether the model has said that it is the rank's own.
+    pub is_own: bool,
+}
+
+/// What a rank gives away, in the program's order.
+#[derive(Default)]
+pub(super) struct Effects<'a> {
+    pub terms: Vec<Term>,
+    pub records: Vec<(&'a Inst, Term)>,
+    /// The terms that the model says a team shares, each with its call.
+    pub shared: Vec<(Context, Term)>,
+}
+
+impl Effects<'_> {
+    /// What the rank gives to sums over the ranks, each with its call.
+    pub fn summed(&self) -> impl Iterator<Item = (Context, Value)> {
+        let sums = self.terms.iter().filter(|term| term.combined == Reduction::Sum);
+        sums.filter_map(|term| Some((term.call?.0, term.value)))
+    }
+
+    /// The terms of the misfit of which the model says nothing, by their places among all.
+    pub fn undeclared(&self) -> BTreeMap<usize, Term> {
+        let shared = FxHashSet::from_iter(self.shared.iter().map(|(_, term)| term.value));
+        let added = self.terms.iter().filter(|term| term.call.is_none()).cloned().enumerate();
+        added.filter(|(_, term)| !term.is_own && !shared.contains(&term.value)).collect()
+    }
 }
 
 impl Term {
@@ -43,6 +70,8 @@ impl Term {
             conditions: vec![],
             times: 1,
             time_loop: 0,
+            is_in_inner_loop: false,
+            is_own: false,
         }
     }
 }
@@ -66,9 +95,8 @@ pub(super) fn scaled(scale: u64, by: Option<u64>) -> u64 {
 }
 
 impl Survey<'_> {
-    /// In the program's order. `record` is given each record, as a term too.
-    pub fn terms(&self) -> (Vec<Term>, Vec<(&Inst, Term)>) {
-        let (mut terms, mut records, mut time_loop) = (Vec::new(), Vec::new(), 0);
+    pub fn effects(&self) -> Effects<'_> {
+        let (mut effects, mut time_loop) = (Effects::default(), 0);
         let mut open = vec![(self.main.insts.iter(), Term::outermost())];
         while let Some((insts, outer)) = open.last_mut() {
             let Some(inst) = insts.next() else {
@@ -88,7 +116,8 @@ impl Survey<'_> {
                     ]
                 }
                 Op::Repeat { body, .. } => {
-                    vec![(body, under(&[(inst.args[0], true), (body.results[0], true)]))]
+                    let outer = under(&[(inst.args[0], true), (body.results[0], true)]);
+                    vec![(body, Term { is_in_inner_loop: true, ..outer })]
                 }
                 Op::TimeLoop { body, steps, .. } => {
                     time_loop += 1;
@@ -99,25 +128,27 @@ impl Survey<'_> {
                 }
                 Op::Custom { forward, .. } => vec![(forward, under(&[]))],
                 op => {
-                    if let Op::AddMisfit = op {
-                        terms.push(term(inst.args[0]));
-                    } else if let Op::Record { .. } = op {
-                        records.push((inst, term(inst.args[0])));
-                    } else if let Some(out) = inst.outs.first()
-                        && let Some(&Mark::Gives { call, given, combined }) = self.marks.get(out)
-                    {
-                        terms.push(Term {
-                            call: Some((call, self.calls[out])),
-                            combined,
-                            ..term(given)
-                        });
+                    match (op, inst.outs.first().and_then(|out| self.marks.get(out))) {
+                        (Op::AddMisfit, _) => {
+                            let is_own = crate::trace::own::is_own(inst, self.marks);
+                            effects.terms.push(Term { is_own, ..term(inst.args[0]) })
+                        }
+                        (Op::Record { .. }, _) => effects.records.push((inst, term(inst.args[0]))),
+                        (_, Some(&Mark::Gives { call, given, combined })) => {
+                            let call = Some((call, self.calls[&inst.outs[0]]));
+                            effects.terms.push(Term { call, combined, ..term(given) })
+                        }
+                        (_, Some(&Mark::Shared { call, term: value })) => {
+                            effects.shared.push((call, term(value)))
+                        }
+                        _ => {}
                     }
                     continue;
                 }
             };
             open.extend(inner.into_iter().map(|(block, outer)| (block.insts.iter(), outer)));
         }
-        (terms, records)
+        effects
     }
 
     /// A hash of when a term comes, unless a message decides that.

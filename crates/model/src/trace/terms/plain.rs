@@ -128,9 +128,9 @@ impl<'a> Original<'a> {
 pub(super) struct Originals<'a>(FxHashMap<u64, Vec<Original<'a>>>);
 
 impl<'a> Originals<'a> {
-    pub fn new(serial: &'a [Survey]) -> Self {
+    pub fn new(serial: Option<&'a Survey>) -> Self {
         let mut originals = FxHashMap::<_, Vec<_>>::default();
-        for meeting in serial.iter().flat_map(Survey::meetings) {
+        for meeting in serial.into_iter().flat_map(Survey::meetings) {
             originals.entry(meeting.key).or_default().push(Original::new(meeting));
         }
         Self(originals)

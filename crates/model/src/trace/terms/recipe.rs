@@ -161,6 +161,7 @@ impl Rules for Recipes<'_> {
         match mark {
             Mark::Own => None,
             Mark::Field(_)
+            | Mark::Shared { .. }
             | Mark::ExactRule
             | Mark::Claims(_)
             | Mark::Finds { .. }

@@ -2,7 +2,6 @@
 
 use super::cells::{Cells, Placing};
 use super::flow::{Facts, solve};
-use super::members::Growths;
 use super::plain::Originals;
 use super::recipe::{Recipe, Recipes, hash};
 use super::{Mark, Marks};
@@ -10,12 +9,9 @@ use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-type Inputs = BTreeMap<Arc<str>, Type>;
 
 pub(super) struct Survey<'a> {
+    pub program: &'a RankProgram,
     pub main: &'a Block,
     pub tables: &'a Tables,
     pub marks: &'a Marks,
@@ -23,11 +19,10 @@ pub(super) struct Survey<'a> {
     pub calls: FxHashMap<Value, u64>,
     pub recipes: Facts<Option<Recipe>>,
     pub cells: Facts<Cells>,
-    pub growths: Option<Growths<'a>>,
     /// By site, a hash of the line that holds between ranks.
     lines: Vec<u64>,
-    /// What leads only to terms that are said to be the rank's own.
-    private: FxHashSet<Value>,
+    /// The lines at which several teams each make a collective call.
+    teamed: &'a FxHashSet<&'a str>,
 }
 
 impl<'a> Survey<'a> {
@@ -35,16 +30,14 @@ impl<'a> Survey<'a> {
         rank: &'a RankProgram,
         marks: &'a Marks,
         calls: FxHashMap<Value, u64>,
-        teamed: &FxHashSet<&str>,
+        teamed: &'a FxHashSet<&'a str>,
         turns: usize,
-        growths: Option<Growths<'a>>,
     ) -> Self {
         let (RankProgram { tables, main }, sources) = (rank, Sources::new(rank));
         let recipes = solve(&Recipes { tables, calls: &calls, teamed }, rank, marks, turns);
         let cells = solve(&Placing { tables, sources: &sources }, rank, marks, turns);
         let lines = tables.sites.iter().map(hash).collect();
-        let private = crate::trace::own::private_values(rank, marks);
-        Self { main, tables, marks, sources, calls, recipes, cells, growths, lines, private }
+        Self { program: rank, main, tables, marks, sources, calls, recipes, cells, lines, teamed }
     }
 
     pub fn line(&self, site: Site) -> u64 {
@@ -53,6 +46,11 @@ impl<'a> Survey<'a> {
 
     pub fn text(&self, site: Site) -> &'a str {
         &self.tables.sites[site.line as usize]
+    }
+
+    pub fn is_teamed(&self, value: Value) -> bool {
+        matches!(self.marks.get(&value), Some(&Mark::Result { team: Some(_), site, .. })
+            if self.teamed.contains(self.text(site)))
     }
 
     pub fn size(&self, value: Value) -> usize {
@@ -127,27 +125,6 @@ impl<'a> Survey<'a> {
         Some((along, hash((along, self.tables[arg].shape[axis]))))
     }
 
-    /// The single indices that an instruction takes, each with its line and input, its axis and the
-    /// extent of that.
-    fn rows(&self, inst: &Inst, inputs: &Inputs) -> Vec<((u64, usize, usize), usize)> {
-        let (input, picks, from) = match &inst.op {
-            _ if inst.outs.iter().any(|out| self.private.contains(out)) => return Vec::new(),
-            Op::Read { input, selection } if inputs.contains_key(input) => {
-                (&**input, selection.to_vec(), &inputs[input])
-            }
-            Op::Slice(region) if self.recipes[inst.args[0]].is_some() => (
-                "",
-                region.iter().map(|&span| Pick::Span(span)).collect(),
-                &self.tables[inst.args[0]],
-            ),
-            _ => return Vec::new(),
-        };
-        let place = hash((self.line(inst.site), input));
-        let row = |pick: &Pick| if pick.count() == 1 { pick.index(0) } else { usize::MAX };
-        let axes = picks.iter().rev().zip(from.shape.iter().rev()).enumerate();
-        axes.map(|(axis, (pick, &extent))| ((place, axis, extent), row(pick))).collect()
-    }
-
     pub fn insts(&self) -> Vec<&'a Inst> {
         let mut insts = Vec::new();
         self.main.visit(&mut |inst| insts.push(inst));
@@ -174,8 +151,8 @@ impl<'a> Survey<'a> {
 
 /// The ranks of a job, set beside a job of one rank.
 pub(super) struct Comparison<'a> {
-    /// That job, or that of the fewest ranks on which the model can be traced. It may be missing.
-    pub serial: &'a [Survey<'a>],
+    /// That job, if it is the whole model.
+    pub serial: Option<&'a Survey<'a>>,
     pub originals: Originals<'a>,
     /// The recipes that one rank has.
     recipes: FxHashSet<u64>,
@@ -185,10 +162,6 @@ pub(super) struct Comparison<'a> {
     deeds: FxHashSet<u64>,
     numbers: FxHashSet<(u64, u32)>,
     divided: FxHashSet<u64>,
-    /// The lines and inputs of which each rank or team takes the row with its number.
-    members: FxHashSet<u64>,
-    /// A line that would be among those, if no rows were left over.
-    pub rows_left_over: Option<String>,
     /// Each operation with each plain number that it takes on one rank, and the lines that do any.
     factors: FxHashSet<u64>,
     lines: FxHashSet<u64>,
@@ -197,30 +170,22 @@ pub(super) struct Comparison<'a> {
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(ranks: &[Survey], serial: &'a [Survey<'a>], inputs: &Inputs) -> Self {
-        let (recipes, common, deeds, numbers, divided, members) = Default::default();
-        let (originals, (rows_left_over, factors, lines)) =
-            (Originals::new(serial), Default::default());
+    pub fn new(ranks: &[Survey], serial: Option<&'a Survey<'a>>) -> Self {
+        let (recipes, common, deeds, numbers, divided, factors, lines) = Default::default();
         let mut this = Self {
             serial,
-            originals,
+            originals: Originals::new(serial),
             recipes,
             common,
             deeds,
             numbers,
             divided,
-            members,
-            rows_left_over,
             factors,
             lines,
             ranks: ranks.len(),
         };
-        if serial.is_empty() {
-            return this;
-        }
-        let mut rows = FxHashMap::<_, FxHashSet<usize>>::default();
-        let insts = serial.iter().flat_map(|rank| rank.insts().into_iter().map(move |x| (rank, x)));
-        for (serial, inst) in insts.filter(|(_, inst)| !inst.outs.is_empty()) {
+        let Some(serial) = serial else { return this };
+        for inst in serial.insts().into_iter().filter(|inst| !inst.outs.is_empty()) {
             let (line, out) = (serial.line(inst.site), inst.outs[0]);
             this.deeds.extend(inst.args.iter().map(|&arg| serial.use_of(inst, arg)));
             this.factors.extend(inst.args.iter().filter_map(|&arg| serial.factor(inst, arg)));
@@ -242,52 +207,27 @@ impl<'a> Comparison<'a> {
             if let Some(Mark::Result { .. }) = serial.marks.get(&out) {
                 this.deeds.extend(serial.recipes[out].map(|recipe| recipe.elements));
             }
-            serial
-                .rows(inst, inputs)
-                .into_iter()
-                .for_each(|(axis, row)| _ = rows.entry(axis).or_default().insert(row));
         }
-        rows.retain(|&(.., extent), rows| {
-            rows.iter().all(|&row| row < serial.len() && row + 1 < extent)
-        });
-
-        this.recipes.extend(serial.iter().flat_map(Survey::hashes).map(|(recipe, _)| recipe));
+        this.recipes.extend(serial.hashes().map(|(recipe, _)| recipe));
         let compare = |rank: &Survey| {
             let (insts, common) =
                 (rank.insts(), rank.hashes().filter(|x| this.recipes.contains(&x.0)).map(|x| x.1));
             let extents = insts.iter().filter_map(|inst| rank.extent(inst));
             let divided = extents.filter(|&(_, extent)| !this.has(extent)).map(|(along, _)| along);
-            let taken = insts
-                .iter()
-                .flat_map(|inst| rank.rows(inst, inputs))
-                .filter(|(axis, _)| rows.contains_key(axis));
-            (Vec::from_iter(common), Vec::from_iter(divided), Vec::from_iter(taken))
+            (Vec::from_iter(common), Vec::from_iter(divided))
         };
-        for (common, divided, taken) in ranks.par_iter().map(compare).collect::<Vec<_>>() {
+        for (common, divided) in ranks.par_iter().map(compare).collect::<Vec<_>>() {
             this.common.extend(common);
             this.divided.extend(divided);
-            taken.into_iter().for_each(|(axis, row)| _ = rows.entry(axis).or_default().insert(row));
         }
-        // With rows left over, another rank count would give another misfit.
-        let is_short = |(axis, _): &((u64, usize, usize), usize)| {
-            let is_by_rank = |rows: &FxHashSet<_>| *rows == FxHashSet::from_iter(0..ranks.len());
-            axis.2 > ranks.len() && rows.get(axis).is_some_and(is_by_rank)
-        };
-        let last = &ranks[ranks.len() - 1];
-        let takes_one = |inst: &&Inst| last.rows(inst, inputs).iter().any(is_short);
-        let short = last.insts().into_iter().find(takes_one);
-        this.rows_left_over = short.map(|inst| last.text(inst.site).into());
-        rows.retain(|&(.., extent), rows| {
-            (1..=rows.len()).all(|back| extent >= back && rows.contains(&(extent - back)))
-        });
-        this.members = rows.into_keys().map(|(place, ..)| place).collect();
         this
     }
 
     /// Whether the other job has this value too. A field that one rank holds whole is not common
     /// where the ranks hold pieces of it, even if another line reads all of it.
     pub fn is_common(&self, survey: &Survey, value: Value) -> bool {
-        let is_serial = self.serial.iter().any(|serial| std::ptr::eq(serial.tables, survey.tables));
+        let is_serial =
+            self.serial.is_some_and(|serial| std::ptr::eq(serial.tables, survey.tables));
         let is_number =
             survey.tables[value].shape.is_empty() && survey.cells[value].uniform.is_some();
         survey.made_at(value).is_some_and(|(recipe, at)| match is_serial && !is_number {
@@ -297,7 +237,7 @@ impl<'a> Comparison<'a> {
     }
 
     pub fn has(&self, deed: u64) -> bool {
-        self.serial.is_empty() || self.deeds.contains(&deed)
+        self.serial.is_none() || self.deeds.contains(&deed)
     }
 
     /// Whether one rank uses an instruction's plain numbers too, which are then none such as `comm.size`.
@@ -320,14 +260,5 @@ impl<'a> Comparison<'a> {
 
     pub fn is_divided(&self, along: u64) -> bool {
         self.divided.contains(&along)
-    }
-
-    pub fn is_member(&self, line: u64, input: &str) -> bool {
-        self.members.contains(&hash((line, input)))
-    }
-
-    /// Whether the job has data or roles that a job of one rank lacks.
-    pub fn is_ensemble(&self) -> bool {
-        self.serial.is_empty() || !self.members.is_empty()
     }
 }

@@ -46,12 +46,16 @@ impl Tally {
 impl Cells {
     /// Whether it has a whole halo or any ghosts, and is not just a shifted tile.
     pub fn is_padded(&self) -> bool {
+        (0..self.axes.len()).any(|axis| self.is_padded_along(axis))
+    }
+
+    pub fn is_padded_along(&self, axis: usize) -> bool {
         let is_halo = |axis: &Axis, i: usize| axis.at(i).role == Role::Halo;
         let is_padded = |axis: &Axis| {
             axis.has(Role::Ghost)
                 || (axis.len() > 2 && is_halo(axis, 0) && is_halo(axis, axis.len() - 1))
         };
-        self.axes.iter().flat_map(Axis::factors).any(is_padded)
+        self.axes[axis].factors().into_iter().any(is_padded)
     }
 
     /// The axes from the first to the last that decide whether a cell counts, and those round them.

@@ -6,8 +6,7 @@
 use super::Mark;
 use super::kind::Kind;
 use super::ledger::Entry;
-use super::members::Adding;
-use super::survey::{Comparison, Survey};
+use super::survey::Comparison;
 use crate::trace::sources::Source;
 use ebbtide_ir::*;
 use rustc_hash::FxHashSet;
@@ -17,22 +16,23 @@ impl Entry<'_> {
     /// With `total / comm.size` they share it out instead.
     pub fn is_shared_total(&self, comparison: &Comparison) -> bool {
         self.term.call.is_none()
-            && !comparison.is_ensemble()
             && self.is_total()
             && !self.is_spread()
             && (self.scalings(comparison) == 0 || self.is_mean_over_ranks(comparison))
     }
 
-    /// What it is to the ranks of a member's team, if it is made from a total of theirs.
-    pub fn in_its_team(&self) -> Option<Adding> {
-        let growths =
-            self.survey.growths.as_ref().filter(|_| self.term.call.is_none() && self.is_total())?;
-        let weighings = Vec::from_iter(self.weighings().iter().map(|inst| inst.outs[0]));
-        growths.adding(self.part.value, &weighings, self.term)
+    /// Whether it is made from a total that each of several teams works out for itself.
+    pub fn is_of_a_team(&self) -> bool {
+        let mut found = false;
+        self.survey.sources.walk([self.part.value], |value, source| {
+            found |= self.survey.is_teamed(value);
+            source.inputs().to_vec()
+        });
+        found
     }
 
     /// Whether it is spread over an array, which may have the size of the rank's share.
-    pub fn is_spread(&self) -> bool {
+    fn is_spread(&self) -> bool {
         let survey = self.survey;
         let is_filled = |&x: &Value| survey.size(x) > 1 && survey.cells[x].uniform.is_some();
         let spreads = |inst: &&Inst| inst.op == Op::Broadcast || inst.args.iter().any(is_filled);
@@ -51,29 +51,6 @@ impl Entry<'_> {
                 && !comparison.has_numbers(self.survey, inst)
         };
         self.sums(self.making(self.part.value).1).iter().any(is_mean)
-    }
-
-    /// Whether it may be made with a count of the ranks.
-    pub fn counts_ranks(&self) -> bool {
-        self.making(self.part.value)
-            .1
-            .into_iter()
-            .any(|given| self.survey.number(given) == Some(1.0))
-    }
-
-    /// Whether some summand of it is divided by so many ranks, as in
-    /// `total / (comm.size * sigma**2)`. A half is more often that of least squares.
-    pub fn is_divided_by(&self, ranks: usize) -> bool {
-        use Binary::{Div, Mul};
-        let mut open = vec![(self.part.value, false)];
-        let weighings = self.weighings();
-        for inst in weighings.iter().filter(|inst| matches!(inst.op, Op::Binary(Mul | Div))) {
-            let factors = inst.args.iter().zip([false, inst.op == Op::Binary(Div)]);
-            let is_factor = |x: Value| weighings.iter().all(|other| other.outs[0] != x);
-            open.extend(factors.map(|(&x, is_below)| (x, is_below)).filter(|x| is_factor(x.0)));
-        }
-        let is_count = |x, is_below| x == if is_below { ranks as f64 } else { 1.0 / ranks as f64 };
-        ranks > 2 && self.survey.has_factor(open, is_count)
     }
 
     /// How often a plain number that one rank lacks goes into it, or into its weight in its term.
@@ -121,55 +98,5 @@ impl Entry<'_> {
             _ => None,
         });
         (insts, given.collect())
-    }
-}
-
-impl Survey<'_> {
-    /// Whether any of some factors has a plain factor that `is_share`. Each comes with whether it is
-    /// a divisor.
-    pub fn has_factor(
-        &self,
-        mut open: Vec<(Value, bool)>,
-        is_share: impl Fn(f64, bool) -> bool,
-    ) -> bool {
-        use Binary::{Add, Div, Mul, Sub};
-        let mut seen = FxHashSet::default();
-        while let Some(next @ (value, is_below)) = open.pop() {
-            if !seen.insert(next) || matches!(self.marks.get(&value), Some(Mark::Result { .. })) {
-                continue;
-            }
-            let source = &self.sources[value];
-            let (inputs, same) = (source.inputs(), |&x: &Value| (x, is_below));
-            // A plain number that is added, or that a loop starts from, scales nothing.
-            let is_traced = |x: &&Value| self.sources.numbers(**x).is_none();
-            let Source::Inst(Inst { op, .. }) = source else {
-                open.extend(inputs.iter().filter(is_traced).map(same));
-                continue;
-            };
-            match op {
-                Op::Const(numbers) if numbers.iter().all(|&x| x == numbers[0]) => {
-                    let Some(x) = numbers.first() else { continue };
-                    if is_share(x.abs(), is_below) {
-                        return true;
-                    }
-                }
-                Op::Binary(Div) => open.extend([same(&inputs[0]), (inputs[1], !is_below)]),
-                Op::Binary(Mul) if inputs[0] != inputs[1] => open.extend(inputs.iter().map(same)),
-                Op::Binary(Add | Sub) | Op::Select => {
-                    let summands = inputs.iter().skip(usize::from(*op == Op::Select));
-                    open.extend(summands.filter(is_traced).map(same));
-                }
-                Op::Unary(Unary::Neg | Unary::Cast)
-                | Op::Reduce { kind: Reduction::Sum, .. }
-                | Op::Reshape
-                | Op::Broadcast
-                | Op::Transpose { .. }
-                | Op::Slice(_)
-                | Op::Window { .. }
-                | Op::Update { .. } => open.extend(inputs.iter().map(same)),
-                _ => {}
-            }
-        }
-        false
     }
 }
