@@ -107,3 +107,20 @@ fn damaged_programs_cause_no_panic() {
     }
     assert!(refused > 1000 && ran > 1000, "{refused} refused, {ran} ran");
 }
+
+#[test]
+fn the_terms_of_a_comparison_survive_the_text() {
+    let reference = Reference {
+        ranks: vec![RankProgram::default()],
+        excused_checks: ["there is no room".into()].into(),
+        tolerance: RankTolerance { misfit: 1e-8, gradient: 2.5e-3 },
+        ..Reference::default()
+    };
+    let ranks = vec![RankProgram::default(); 2];
+    let program = Program { ranks, reference: Some(reference.clone()), ..Program::default() };
+    let read = parse(&program.to_string()).reference.unwrap();
+    assert_eq!(
+        (read.excused_checks, read.tolerance),
+        (reference.excused_checks, reference.tolerance)
+    );
+}
