@@ -55,12 +55,18 @@ def ahead(tmp_path):
 
 
 def released_file(operator, user, date, file):
-    """What `grant` wrote in the first two releases."""
+    """What `grant` wrote in the first two releases, but as this ledger's, which had no upgrade."""
     key = blake3(operator.keys["key"].encode(), derive_key_context="ebbtide tokens, format 2")
-    claim = f"{user}:{date}"
+    issuer = operator.ask("POST", "/v1/tokens/anyone")[1].split(":")[2]
+    claim = f"{user}:{date}:{issuer}"
     token = f"{claim}:{blake3(claim.encode(), key=key.digest()).hexdigest()}"
     file.write_text(json.dumps(operator.keys | {"token": token, "key": None}))
     return Caller(file)
+
+
+def test_only_the_operator_gets_tokens(grant, operator):
+    assert grant("zoe").ask("POST", "/v1/tokens/zoe")[0] == 400
+    assert operator.ask("POST", "/v1/tokens/admin")[0] == 400
 
 
 def test_a_file_granted_under_the_operators_name_is_a_users(cluster, grant, operator, tmp_path):
@@ -127,26 +133,6 @@ def test_a_revocation_with_a_date_voids_what_was_granted_before_it(cluster, gran
         change = {"Revoke" if until else "Void": {"user": "di", "until": until}}
         assert operator.ask("POST", "/v1/changes", change)[0] == 200
         assert not file.is_admitted()
-
-
-def test_a_file_can_be_granted_while_the_cluster_is_down(tmp_path, ahead):
-    folder, files = tmp_path / "cluster", [tmp_path / f"{n}.json" for n in range(3)]
-
-    def granted_while_down(file):
-        ebbtide("down", dir=folder)
-        user = ahead(Caller.granted, "eve", folder, file)
-        ask("up", nodes=1, dir=folder)
-        return user
-
-    try:
-        ask("up", nodes=1, dir=folder)
-        for file in files:
-            eve = granted_while_down(file)
-            assert eve.is_admitted()
-            ask("revoke", "eve", cluster=folder)
-            assert not eve.is_admitted()
-    finally:
-        ebbtide("down", dir=folder)
 
 
 def test_a_checksum_opens_neither_an_input_nor_its_result(grant):
@@ -252,7 +238,8 @@ def test_a_revocation_holds_after_a_backup_is_put_back(tmp_path):
     folder, backup = tmp_path / "cluster", tmp_path / "backup"
     try:
         ask("up", nodes=1, dir=folder)
-        ask("users", cluster=folder)
+        # Or the backup would refuse all files, as those of a ledger that it does not know.
+        Caller.granted("ada", folder, tmp_path / "ada.json")
         ebbtide("down", dir=folder)
         shutil.copytree(folder, backup, ignore=shutil.ignore_patterns("*.sock"))
         ask("up", nodes=1, dir=folder)
@@ -290,21 +277,12 @@ def test_a_grant_waits_for_a_silent_cluster(revoked_over_http, tmp_path):
     assert Caller.granted("bob", revoked_over_http, tmp_path / "bob.json").is_admitted()
 
 
-@pytest.mark.parametrize(
-    "place",
-    [
-        "cluster",
-        pytest.param(
-            "elsewhere", marks=pytest.mark.xfail(strict=True, reason="nothing there tells of it")
-        ),
-    ],
-)
-def test_a_grant_works_though_the_cluster_that_revoked_is_down(revoked_over_http, tmp_path, place):
+def test_a_grant_is_refused_while_the_cluster_is_down(revoked_over_http, tmp_path):
     ebbtide("down", dir=revoked_over_http)
-    shutil.copy(revoked_over_http / "cluster.json", tmp_path / "elsewhere")
-    bob = Caller.granted("bob", tmp_path / place, tmp_path / "bob.json")
+    keys, file = shutil.copy(revoked_over_http / "cluster.json", tmp_path), tmp_path / "bob.json"
+    assert "cannot use the cluster" in ebbtide("grant", "bob", cluster=keys, out=file).stderr
     ask("up", nodes=1, dir=revoked_over_http)
-    assert bob.is_admitted()
+    assert Caller.granted("bob", keys, file).is_admitted()
 
 
 def test_a_refused_jobs_uploads_make_way(cluster, grant):

@@ -37,24 +37,30 @@ def test_a_wiped_controller_lets_no_revoked_user_in(node, size):
     assert "revoked" in ebbtide("status", cluster="mallory.json").stderr
 
 
-LIKE_A_FIRST_START = pytest.mark.xfail(strict=True, reason="nothing tells it from a first start")
-
-
-@pytest.mark.parametrize("lost", ["keepsake", pytest.param("*", marks=LIKE_A_FIRST_START)])
-def test_a_controller_that_is_wiped_while_alone_lets_no_revoked_user_in(node, lost):
+def test_a_controller_that_is_wiped_while_alone_lets_no_revoked_user_in(node):
     addresses, admin = [free_address(), free_address()], {"cluster": "cluster.json"}
     assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
     nodes = [node(f"node{i}", address, **admin) for i, address in enumerate(addresses)]
     await_up("cluster.json", 2)
-    assert ebbtide("grant", "mallory", out="mallory.json", **admin).returncode == 0
+    for user in ("ada", "mallory"):
+        assert ebbtide("grant", user, out=f"{user}.json", **admin).returncode == 0
     ask("revoke", "mallory", **admin)
+    eventually(Path("node1/store/memento").exists, "the other to note its cluster")
     kill(*nodes)
     shutil.rmtree("node0")
-    for file in Path().glob(f"cluster.json.{lost}"):
+    for file in Path().glob("cluster.json.*"):
         file.unlink()
 
     node("node0", addresses[0], **admin)
-    assert ebbtide("status", cluster="mallory.json").returncode != 0
+    await_up("cluster.json", 1)
+    for user in ("ada", "mallory"):
+        assert "was reinstalled" in ebbtide("status", cluster=f"{user}.json").stderr
+    assert ebbtide("grant", "bob", out="bob.json", **admin).returncode == 0
+    ask("status", cluster="bob.json")
+
+    node("node1", addresses[1], **admin)
+    eventually(lambda: ebbtide("status", cluster="ada.json").returncode == 0, "the revocations")
+    assert "has been revoked" in ebbtide("status", cluster="mallory.json").stderr
 
 
 def test_a_wiped_lone_controller_gets_its_ledger_back_with_most_members_off(node):

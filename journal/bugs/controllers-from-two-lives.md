@@ -34,3 +34,7 @@ and logs `controllers_of_another_life`. Only entries that are known to be commit
 
 **Still open.** The third row has no known cause, and no test. A scene of the simulation passed on 200 seeds, and a test on four real nodes passed three times. Twelve more runs on three real nodes, ten of them with
 the same leader in both lives, gave the same list of users under every leader. Controllers that all start together vouch for one another and so [draw no new term](two-lives-share-a-term.md), which may be a lead.
+
+## Since
+
+[Named lives](../lives.md) have replaced this fix, and most of its tests.

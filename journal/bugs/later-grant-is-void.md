@@ -22,3 +22,5 @@ start.
 **Test.** `test_a_grant_waits_for_a_silent_cluster`, and the expected failure after it.
 
 **Cost.** A grant for machines that do not exist yet may take ten seconds.
+
+**Since.** [Grants need a running cluster](../issuers.md), and the notes are gone.

@@ -58,3 +58,7 @@ The test is `a_removal_since_a_return_holds_against_the_first_upgrade`.
 A return that is upgraded with no job and no change has the very ledger of a lone controller that was restored. So all that the first life did holds there, with its removals, retentions and shares.
 
 With several controllers, [the logs themselves could be mixed](controllers-from-two-lives.md).
+
+## Since
+
+[Named lives](../lives.md) have replaced this fix, and most of its tests.

@@ -1,12 +1,12 @@
 //! What a first controller keeps beside the nodes' file, where the loss of its folder leaves it.
 
 use ebbtide_node::{Keepsake, Node};
-use ebbtide_protocol::credentials::{Credentials, FILE_NAME, RevocationNotes};
+use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
 use ebbtide_protocol::local::durable;
 use ebbtide_protocol::timeouts::FOLDER_POLL;
 use ebbtide_protocol::{At, Result, stored};
 use ebbtide_store::{Hash, blocking};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::time::sleep;
@@ -36,44 +36,42 @@ impl KeepsakeFile {
         stored::unless_damaged(file.and_then(ours)).needed_at(self.path.display())
     }
 
-    /// The nodes' file may lie where nothing can be written, which stops no node.
+    /// Writes it as it changes, and once more when the node stops.
     pub async fn keep(self, node: Arc<Node>) {
-        let (mut kept, mut has_warned) = (self.read().ok().flatten(), false);
+        let mut keeper = Keeper { kept: self.read().ok().flatten(), file: self, node };
+        let mut has_warned = false;
         loop {
-            if let Some(now) = node.keepsake().filter(|now| kept.as_ref() != Some(now)) {
-                let bytes = [&self.cluster.0[..], &stored::seal(&now)].concat();
-                match blocking(|| durable::write(&self.path, &bytes)) {
-                    Ok(()) => kept = Some(now),
-                    Err(_) if std::mem::replace(&mut has_warned, true) => {}
-                    Err(error) => {
-                        let file = self.path.display();
-                        tracing::warn!(event = "keepsake_not_written", %file, reason = %error);
-                    }
-                }
+            // The nodes' file may lie where nothing can be written, which stops no node.
+            if let Err(error) = blocking(|| keeper.write())
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                let file = keeper.file.path.display();
+                tracing::warn!(event = "keepsake_not_written", %file, reason = %error);
             }
             sleep(FOLDER_POLL).await;
         }
     }
 }
 
-/// Notes the node's revocations as they come, and once more when it is dropped.
-pub struct NoteTaker(pub RevocationNotes, pub Arc<Node>);
+struct Keeper {
+    file: KeepsakeFile,
+    node: Arc<Node>,
+    kept: Option<Keepsake>,
+}
 
-impl NoteTaker {
-    pub async fn keep(self) {
-        let mut noted = Default::default();
-        loop {
-            let revoked = self.1.revoked();
-            if revoked != noted && blocking(|| self.0.add(&revoked)).is_ok() {
-                noted = revoked;
-            }
-            sleep(FOLDER_POLL).await;
+impl Keeper {
+    fn write(&mut self) -> io::Result<()> {
+        if let Some(now) = self.node.keepsake().filter(|now| self.kept.as_ref() != Some(now)) {
+            let KeepsakeFile { path, cluster } = &self.file;
+            durable::write(path, &[&cluster.0[..], &stored::seal(&now)].concat())?;
+            self.kept = Some(now);
         }
+        Ok(())
     }
 }
 
-impl Drop for NoteTaker {
+impl Drop for Keeper {
     fn drop(&mut self) {
-        _ = self.0.add(&self.1.revoked());
+        _ = self.write();
     }
 }

@@ -21,14 +21,15 @@ use async_trait::async_trait;
 use ballast::{Ballast, Ballasted};
 use bytes::Bytes;
 use ebbtide_controller::Log;
+use ebbtide_controller::ledger::Life;
 use ebbtide_gateway::routes;
-use ebbtide_node::{Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
-use ebbtide_protocol::credentials::{Credentials, FILE_NAME, RevocationNotes, port_of};
+use ebbtide_node::{Declared, Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
+use ebbtide_protocol::credentials::{Credentials, FILE_NAME, port_of};
 use ebbtide_protocol::local::{Folder, announce, close_inherited_files};
 use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE};
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
 use ebbtide_worker::Settings;
-use keepsake::{KeepsakeFile, NoteTaker};
+use keepsake::KeepsakeFile;
 use std::cell::Cell;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
@@ -71,6 +72,13 @@ pub struct NodeOptions {
     /// The memory to give to jobs [default: four fifths of what is free]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<bytesize::ByteSize>,
+    /// Says that the folder is part of a backup that the whole cluster returns to. Give it once
+    #[arg(long, requires = "cluster")]
+    pub restored: bool,
+    /// The life of the cluster to keep, as logged by `another_life`. A folder of another sets its
+    /// ledger aside, and joins this one
+    #[arg(long, value_name = "ID", requires = "cluster", conflicts_with = "restored")]
+    pub life: Option<Life>,
     // Gains a port that nobody can take during the start, and the reason for a failed one; neither
     // was measured. Off, since a node that is started by hand has no parent to give it a listener.
     // `up` and the embedded cluster turn it on. It has no journal entry.
@@ -253,9 +261,6 @@ impl<'a> Process<'a> {
         if let Some(file) = self.keepsake(&credentials) {
             tokio::spawn(file.keep(node.clone()));
         }
-        if let Some(notes) = self.notes(&credentials) {
-            tokio::spawn(NoteTaker(notes, node.clone()).keep());
-        }
         tracing::info!(event = "node_listening", address = self.address, version = VERSION);
         let mut refilling = tokio::task::JoinSet::new();
         if lock.is_some() {
@@ -338,10 +343,12 @@ impl<'a> Process<'a> {
         let host = System {
             network: network::Pool::new(credentials)?,
             scratch: settings.scratch.clone(),
+            raft_log: self.folder.raft_log(),
             processes: processes::Launcher::new(&settings),
         };
         let keepsake = self.keepsake(credentials).map_or(Ok(None), |file| file.read())?;
-        let noted = self.notes(credentials).map(|notes| notes.read()).unwrap_or_default();
+        let declared = options.life.map(Declared::Life);
+        let declared = options.restored.then_some(Declared::Restored).or(declared);
         Node::new(Setup {
             host: Arc::new(host),
             address: self.address.clone(),
@@ -355,7 +362,10 @@ impl<'a> Process<'a> {
             shared_disk: options.cluster.is_none(),
             place: format!("{} on {}", self.folder, self.address),
             log: hold.map_or(Ok(None), |hold| self.open_log(hold, waited))?,
-            keepsake: Some(keepsake.unwrap_or_default().with(noted)),
+            keepsake,
+            // A life that began again within this process would part from the others.
+            declared: declared
+                .filter(|it| !(matches!(it, Declared::Restored) && self.has_lived.get())),
             knows_all: options.managed,
         })
     }
@@ -385,12 +395,6 @@ impl<'a> Process<'a> {
         Ok(log)
     }
 
-    fn notes(&self, credentials: &Credentials) -> Option<RevocationNotes> {
-        let file = self.options.cluster.as_deref().unwrap_or(self.folder.path());
-        let is_first = credentials.addresses.contains(&self.address);
-        is_first.then(|| RevocationNotes::beside(file, credentials))
-    }
-
     /// Only a first controller can found a ledger.
     fn keepsake(&self, credentials: &Credentials) -> Option<KeepsakeFile> {
         let file = self.options.cluster.as_ref()?;
@@ -405,6 +409,7 @@ struct System {
     network: network::Pool,
     processes: processes::Launcher,
     scratch: PathBuf,
+    raft_log: PathBuf,
 }
 
 impl System {
@@ -428,6 +433,10 @@ impl Host for System {
 
     fn round_trip(&self) -> Option<Duration> {
         self.network.round_trip()
+    }
+
+    fn read_log(&self) -> io::Result<Vec<u8>> {
+        std::fs::read(&self.raft_log)
     }
 
     fn start_worker(&self) -> io::Result<WorkerLink> {

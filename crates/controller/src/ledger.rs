@@ -9,12 +9,12 @@ mod calendar;
 mod checkpoints;
 mod claim;
 mod command;
-mod descent;
 mod epochs;
 mod fates;
 mod history;
 mod job;
 mod leaps;
+mod life;
 mod members;
 mod merger;
 mod recount;
@@ -26,11 +26,11 @@ pub use accounts::Notices;
 pub use admission::{Predecessor, Prospect};
 pub use claim::{Claim, Owners};
 pub use command::{Applied, Command, Report};
-pub use descent::Descent;
 pub use epochs::{Epoch, Seat};
 pub use fates::{DURABLE_COPIES, RESULT_SERIAL};
 pub use history::{Era, Moment};
 pub use job::{Cause, Checkpoint, Job, Setback, State};
+pub use life::{Life, Origin};
 pub use members::Member;
 pub use merger::{Merged, Merger, Shelved};
 pub use recount::Recount;
@@ -137,6 +137,7 @@ impl Ledger {
             Command::Expire(lived) => self.expire(lived),
             Command::Date(offset) => self.calendar.set(now, offset),
             Command::Mark => {}
+            Command::BeginLife(life) => self.begin_life(life),
             Command::TakeIn(merged) => self.take_in(*merged)?,
         }
         Ok(Applied::Done)

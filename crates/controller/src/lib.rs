@@ -54,7 +54,7 @@ use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, QUORUM_PATIENCE, REJOIN_GRACE, SURVEY_INTERVAL,
 };
 use ebbtide_protocol::{Error, Result};
-use ledger::{Applied, Command, Descent, Ledger, NodeId, Stamp};
+use ledger::{Applied, Command, Ledger, Life, NodeId, Stamp};
 use openraft::storage::RaftLogStorage;
 use openraft::{BasicNode, ReadPolicy};
 use raft::{Proposal, Raft};
@@ -85,8 +85,8 @@ pub struct Controller {
     floor: Mutex<Option<LogId>>,
     /// The last whose log was found to have parted from this one.
     refused_leader: Mutex<Option<raft::Vote>>,
-    /// That of the entries which were known to be committed when it started.
-    first_descent: Option<Descent>,
+    /// Its node's.
+    life: watch::Receiver<Life>,
     remedy: watch::Sender<Option<parting::Remedy>>,
     ledger: watch::Sender<Ledger>,
     soft_state: Mutex<SoftState>,
@@ -106,17 +106,14 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Its node has last heard that entry to be `committed`.
     pub fn new(
         log: Log,
         node: Arc<dyn Environment>,
         voters: usize,
-        committed: Option<LogId>,
+        life: watch::Receiver<Life>,
     ) -> Self {
-        // A snapshot that cannot be read is reported when Raft starts.
-        let sure = (voters > 1).then(|| log.replay_committed(committed).ok()).flatten();
         Self {
-            first_descent: sure.and_then(|ledger| ledger.descent()),
+            life,
             log,
             node,
             voters,
@@ -184,7 +181,7 @@ impl Controller {
     async fn start(&self, record: impl Fn() -> ClusterRecord) -> Result<&Raft> {
         let mut is_vouched_for = self.log.vote().is_none();
         if self.voters > 1 && !self.log.is_new {
-            let survey = self.survey_of_one_life(record).await?;
+            let survey = survey(&*self.node, record).await;
             *self.floor.lock().unwrap() = survey.floor(Duration::ZERO);
             is_vouched_for |= survey.heard_most_besides_one();
             let vote = survey.vote_for(self.log.id());

@@ -1,6 +1,6 @@
 //! A node's Raft log, vote and snapshot, kept in redb and mirrored in memory.
 
-use super::ledger::{Ledger, NodeId};
+use super::ledger::{Ledger, Life, NodeId};
 use super::raft::{Entry, Image, LogId, Membership, Proposal, Types, Vote, placed};
 use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
@@ -79,6 +79,8 @@ pub struct Head {
     ledger: Option<LedgerId>,
     /// Where the node was when it had this id.
     address: Option<String>,
+    /// Its node's, with the format of the version that it was lived under.
+    life: Option<(u32, Life)>,
 }
 
 /// All that a leader's log holds, with the vote under which it held that.
@@ -103,7 +105,7 @@ impl Memory {
 
 impl Head {
     fn new(id: NodeId) -> Self {
-        Self { id, vote: None, purged: None, ledger: None, address: None }
+        Self { id, vote: None, purged: None, ledger: None, address: None, life: None }
     }
 }
 
@@ -214,6 +216,17 @@ impl Log {
         self.change_head(|head| head.ledger = Some(ledger), |_| Ok(()))
     }
 
+    pub fn life(&self) -> Option<(u32, Life)> {
+        self.memory().head.life
+    }
+
+    pub fn set_life(&self, life: (u32, Life)) -> io::Result<()> {
+        if self.life() == Some(life) {
+            return Ok(());
+        }
+        self.change_head(|head| head.life = Some(life), |_| Ok(()))
+    }
+
     /// Where the other controllers call this one. Older logs say so only in their list of voters.
     pub fn address(&self) -> Option<String> {
         let memory = self.memory();
@@ -262,7 +275,8 @@ impl Log {
     /// Empties the log, for a node that is to be a new one. No controller may be running on it.
     pub fn renew(&self, id: NodeId, address: &str) -> io::Result<()> {
         let renew = |head: &mut Head| {
-            *head = Head { ledger: head.ledger, address: Some(address.into()), ..Head::new(id) }
+            (head.id, head.vote, head.purged) = (id, None, None);
+            head.address = Some(address.into());
         };
         self.change_head(renew, |records| Ok(records.retain(|_, _| false)?))?;
         let mut memory = self.memory();
@@ -322,29 +336,13 @@ impl Log {
 
     /// The ledger with all these entries, though the last may be yet to be committed.
     pub fn replay(&self) -> ebbtide_protocol::Result<Ledger> {
-        self.replay_before(u64::MAX)
-    }
-
-    /// The ledger with only its snapshot, and the entries that must have come before `committed`.
-    pub(super) fn replay_committed(
-        &self,
-        committed: Option<LogId>,
-    ) -> ebbtide_protocol::Result<Ledger> {
-        let is_sure =
-            |id: &LogId| committed.is_some_and(|c| c.leader_id == id.leader_id && c >= *id);
-        let last = self.memory().entries.values().map(|entry| entry.log_id).rfind(is_sure);
-        self.replay_before(last.map_or(0, |last| last.index + 1))
-    }
-
-    fn replay_before(&self, end: u64) -> ebbtide_protocol::Result<Ledger> {
         let (image, entries) = {
             let memory = self.memory();
             (memory.image.clone(), memory.entries.clone())
         };
         let mut ledger = image.as_ref().map_or(Ok(Ledger::default()), Image::ledger)?;
         let first = image.and_then(|image| image.applied()).map_or(0, |last| last.index + 1);
-        for (index, entry) in entries.into_iter().filter(|(index, _)| (first..end).contains(index))
-        {
+        for (index, entry) in entries.into_iter().filter(|(index, _)| *index >= first) {
             if let EntryPayload::Normal(proposal) = entry.payload {
                 _ = proposal.apply(index, &mut ledger);
             }

@@ -4,20 +4,13 @@
 //! then has two entries for one index, and cannot take back one that has been applied. So a
 //! controller that has applied what its leader lacks takes that leader's whole log, and starts
 //! again. Either life may win the election. What the other knew comes back from the transcript.
-//!
-//! A release has written no transcript, and its lives share their terms. So those are told apart by
-//! their [`Descent`] before Raft starts, and the one that makes way first writes a transcript itself.
 
-use super::ledger::{Command, DURABLE_COPIES, Descent};
+use super::ledger::{Command, Life, Origin};
 use super::log::Whole;
-use super::raft::{LogId, Proposal, Vote};
-use super::transcript::Piece;
-use super::{ClusterRecord, Controller, Message, Raft, Survey, survey};
-use ebbtide_protocol::timeouts::SURVEY_INTERVAL;
-use ebbtide_protocol::{Error, Result, stored};
-use ebbtide_store::{Copies, Group, blocking};
+use super::raft::{LogId, Vote};
+use super::{Controller, Message, Raft};
+use ebbtide_protocol::{Error, Result};
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::sleep;
 
 /// Two lives of a log take the same term about once in so many times.
 const TERMS_A_SECOND: u64 = 1 << 24;
@@ -36,49 +29,17 @@ pub fn parted() -> Error {
 }
 
 impl Controller {
-    /// That of its committed entries.
-    pub fn descent(&self) -> Option<Descent> {
+    /// For a leader: the last life that its log has begun, and where its ledger stands.
+    pub async fn origin(&self) -> Result<(Option<Life>, Origin)> {
+        self.confirm_lead().await?;
         let ledger = self.ledger.borrow();
-        if ledger.is_upgraded() { ledger.descent() } else { self.first_descent.clone() }
+        Ok((ledger.life(), ledger.origin()))
     }
 
-    /// Waits until no controller that answers has a log of another life. Fails once it has given up
-    /// its own for that of a majority.
-    pub(super) async fn survey_of_one_life(
-        &self,
-        record: impl Fn() -> ClusterRecord,
-    ) -> Result<Survey> {
-        let mut told = String::new();
-        loop {
-            let survey = survey(&*self.node, &record).await;
-            let Some(own) = &self.first_descent else { return Ok(survey) };
-            if survey.can_do_without(own) {
-                self.transcribe_log().await?;
-                return Err(self.apply_remedy(Remedy::Renew));
-            }
-            let others = Vec::from_iter(survey.parted_from(own).into_keys()).join(", ");
-            if others.is_empty() {
-                return Ok(survey);
-            }
-            if others != told {
-                let reason = "their logs and this one have gone on apart from one backup, so it \
-                              waits until most controllers are found to have the same life";
-                tracing::warn!(event = "controllers_of_another_life", controllers = others, reason);
-                told = others;
-            }
-            sleep(10 * SURVEY_INTERVAL).await;
-        }
-    }
-
-    /// In an era of its own, which no leader knows until it has taken the transcript in.
-    async fn transcribe_log(&self) -> Result<()> {
-        let (mut ledger, era) = (blocking(|| self.log.replay())?, self.node.random().max(1));
-        let mark = Proposal { stamp: 0, command: Command::Mark, by: None, era: Some(era) };
-        mark.apply(0, &mut ledger)?;
-        let (group, stamp) = (Group::log(era, ledger.stamp), ledger.stamp);
-        let piece = blocking(|| stored::encode(&Piece::Ledger(ledger.into())));
-        let copies = Copies { required: 1, wanted: DURABLE_COPIES };
-        Ok(self.node.store().append(group, stamp, piece, copies).await?)
+    /// Gives the life that holds, which another leader may have drawn.
+    pub async fn begin_life(&self, life: Life) -> Result<Life> {
+        self.commit(Command::BeginLife(life)).await?;
+        self.ledger.borrow().life().ok_or_else(Error::no_leader)
     }
 
     /// One that no forgotten life of this log has used, so that the two lives' entries can be told
@@ -148,10 +109,6 @@ impl Controller {
 
     pub(super) async fn give_up_log(&self, raft: &Raft, remedy: Remedy) -> Error {
         _ = raft.shutdown().await;
-        self.apply_remedy(remedy)
-    }
-
-    fn apply_remedy(&self, remedy: Remedy) -> Error {
         tracing::error!(event = "raft_log_put_aside", reason = "it has parted from the leader's");
         let done = match remedy {
             Remedy::Replace(whole) if self.has_outvoted(whole.vote) => Ok(()),

@@ -5,7 +5,7 @@
 //! every restart is treated as one: the node asks the others how far things had got, takes on the
 //! highest vote, and helps to elect nobody, itself included, whose log falls short.
 
-use super::ledger::{Descent, NodeId};
+use super::ledger::NodeId;
 use super::log::LedgerId;
 use super::raft::{LogId, Vote};
 use super::{Environment, Request};
@@ -57,7 +57,6 @@ pub struct RaftStatus {
     pub vote: Option<Vote>,
     pub last_entry: Option<LogId>,
     pub record: ClusterRecord,
-    pub descent: Option<Descent>,
 }
 
 /// The statuses of the nodes that answered, by address.
@@ -122,20 +121,6 @@ impl Survey {
     /// Whether those that answered would be a majority without the one that asks.
     pub fn heard_most_besides_one(&self) -> bool {
         2 * self.of_controllers().count() > self.controllers.len() + 2
-    }
-
-    /// The controllers whose logs are of another life than this, by address.
-    pub fn parted_from(&self, own: &Descent) -> BTreeMap<&str, &Descent> {
-        let all = self.controllers.iter();
-        let all = all.filter_map(|at| Some((&**at, self.heard.get(at)?.descent.as_ref()?)));
-        all.filter(|(_, other)| other.has_parted_from(own)).collect()
-    }
-
-    /// Whether those are a majority, and all of one life.
-    pub fn can_do_without(&self, own: &Descent) -> bool {
-        let others = self.parted_from(own);
-        2 * others.len() > self.controllers.len()
-            && others.values().all(|one| others.values().all(|other| !one.has_parted_from(other)))
     }
 
     /// The least log that may hold every committed entry. What nodes have only heard of counts while

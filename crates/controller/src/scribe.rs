@@ -1,6 +1,7 @@
 //! The leader's writing of its own transcript, and its taking in of those that it does not know.
 
 use super::ledger::{Command, DURABLE_COPIES, Era, Ledger, Merger, Moment, Page, Shelved, Stamp};
+use super::raft::Proposal;
 use super::transcript::{Piece, newest_first, replay};
 use super::{Controller, LogId, Raft};
 use bytes::Bytes;
@@ -55,6 +56,8 @@ struct Draft {
 impl Controller {
     pub(super) async fn keep_transcripts(&self, raft: &Raft) -> Infallible {
         let (mut scribe, mut era) = (self.scribe.subscribe(), 0);
+        // Until then the nodes with its transcripts may be of another life, and refuse it.
+        _ = self.life.clone().wait_for(|life| !life.is_pending()).await;
         _ = scribe.wait_for(|scribe| scribe.era != era).await;
         loop {
             era = self.scribe.borrow().era;
@@ -70,6 +73,11 @@ impl Controller {
                 (never, _) = term => match never {},
             }
         }
+    }
+
+    /// How many nodes its ledger lists, up or down.
+    pub fn member_count(&self) -> usize {
+        self.ledger.borrow().members.len()
     }
 
     /// A leader that lacks a committed entry keeps users waiting until it has looked for what it
@@ -143,17 +151,20 @@ impl Controller {
     }
 
     /// What is to become of a node's transcripts, each of which comes with its last stamp. One goes
-    /// only when the ledger knows all of it, and the store has a later one.
+    /// only when the ledger knows all of it, and the store has a later one with its last merger.
     pub(super) fn judge_transcripts(
         &self,
         node: &str,
         held: &[(Group, Stamp)],
     ) -> Vec<(Group, Fate)> {
         self.note_strays(node, held);
+        let Scribe { current, written, .. } = *self.scribe.borrow();
+        let ledger = self.ledger.borrow();
+        let current = current.filter(|_| written >= ledger.history.withdrawn.stamp);
         let judge = |&(group, stamp): &(Group, Stamp)| {
-            let is_known = self.ledger.borrow().knows(Moment { era: group.lease, stamp });
+            let is_known = ledger.knows(Moment { era: group.lease, stamp });
             let is_older = |current: Group| group.lease != current.lease || group < current;
-            match is_known && self.scribe.borrow().current.is_some_and(is_older) {
+            match is_known && current.is_some_and(is_older) {
                 true => (group, Fate::Dead),
                 false => (group, Fate::Kept { copies: DURABLE_COPIES }),
             }
@@ -215,6 +226,9 @@ impl Controller {
         let sequel = last.filter(|last| index < last.first + ENTRIES_OF_A_TRANSCRIPT);
         let sequel =
             sequel.and_then(|last| Some((last, self.log.proposals(last.last + 1..=index)?)));
+        // Its start may have been written while the ledger knew of no other node.
+        let is_merger = |(_, it): &(u64, Proposal)| matches!(it.command, Command::TakeIn(_));
+        let sequel = sequel.filter(|(_, entries)| !entries.iter().any(is_merger));
         let (group, first, piece) = match sequel {
             Some((last, entries)) => {
                 (last.group, last.first, Piece::Entries { first: last.last + 1, entries })
@@ -296,6 +310,10 @@ impl Controller {
                 let theirs = replay(&self.node.store(), logs, group).await?;
                 if self.ledger.borrow().knows(theirs.history.noted.0) {
                     return Ok(());
+                }
+                if !self.ledger.borrow().can_take_in(&theirs) {
+                    let why = "a transcript is of another life of an earlier version, and is left";
+                    return Err(Error::rejected(why));
                 }
                 self.scribe.send_modify(|scribe| scribe.is_closed = true);
                 self.take_in(&theirs).await

@@ -3,7 +3,7 @@
 //! A *transcript* is a group whose first piece is the whole ledger, and whose later pieces are the
 //! log's entries since. The group is named by the era, and each piece by the last stamp that it notes.
 
-use super::ledger::{Ledger, Moment, Page};
+use super::ledger::{Ledger, Moment, Origin, Page};
 use super::raft::Proposal;
 use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::SEARCH_PATIENCE;
@@ -75,6 +75,10 @@ impl Testament {
 
     pub fn knows(&self, moment: Moment) -> bool {
         self.0.knows(moment)
+    }
+
+    pub fn descends_from(&self, origin: &Origin) -> bool {
+        self.0.descends_from(origin)
     }
 
     pub fn check_token(&self, bearer: &Bearer) -> Result<()> {

@@ -20,7 +20,7 @@ use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use converter::Converter;
 use ebbtide_node::Node;
-use ebbtide_protocol::credentials::Credentials;
+use ebbtide_protocol::credentials::{Credentials, check_grantee};
 use ebbtide_protocol::http::HEADERS;
 use ebbtide_protocol::{Change, Error, JobId, Result, Spec, Status, Upload, limits};
 use futures::TryStreamExt;
@@ -59,6 +59,7 @@ type By = Extension<User>;
 /// Users' files pass through `scratch`.
 pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Router {
     let large = DefaultBodyLimit::max(limits::BLOB_BYTES as usize);
+    let keys = Arc::new(credentials);
     Router::new()
         .route("/v1/submit", post(forms::submit).layer(large))
         .route("/v1/uploads", post(reserve))
@@ -69,6 +70,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .route("/v1/machines", get(machines))
         .route("/v1/users", get(users))
         .route("/v1/revoked/{user}", get(revoked))
+        .route("/v1/tokens/{user}", post(grant).layer(Extension(keys.clone())))
         .route("/v1/changes", post(change))
         .route("/v1/salvage", post(salvage))
         .merge(results::routes())
@@ -76,7 +78,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .merge(monitoring::routes())
         .layer(Extension(Arc::new(Converter::default())))
         .layer(Extension(Arc::new(Transfers::new(scratch))))
-        .layer(middleware::from_fn_with_state((Arc::new(credentials), node.clone()), admit))
+        .layer(middleware::from_fn_with_state((keys, node.clone()), admit))
         .layer(middleware::map_response(finish))
         .layer(middleware::from_fn(monitoring::observe))
         .with_state(node)
@@ -87,15 +89,23 @@ async fn admit(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let Some(bearer) = keys.admit(token(request.headers())) else {
+    let Some((bearer, issuer)) = keys.admit(token(request.headers())) else {
         let error = Error::Rejected("the token is missing, or not of this cluster".into());
         return (StatusCode::UNAUTHORIZED, error).into_response();
     };
     let user = User(bearer.account().into());
     request.extensions_mut().insert(user.clone());
-    let response = node.serve_as(bearer, next.run(request)).await.into_response();
-    let is_revoked = response.extensions().get::<Error>().is_some_and(|e| *e == Error::revoked());
-    let status = if is_revoked { StatusCode::UNAUTHORIZED } else { response.status() };
+    let issuer = bearer.granted.map(|_| issuer);
+    let served = async {
+        if let Some(issuer) = issuer {
+            node.check_issuer(issuer).await?;
+        }
+        Ok::<_, Error>(next.run(request).await)
+    };
+    let response = node.serve_as(bearer, served).await.into_response();
+    let refusals = [Error::revoked(), Error::unknown_issuer()];
+    let is_void = response.extensions().get::<Error>().is_some_and(|e| refusals.contains(e));
+    let status = if is_void { StatusCode::UNAUTHORIZED } else { response.status() };
     (status, Extension(user), response).into_response()
 }
 
@@ -199,6 +209,17 @@ async fn change(
 
 async fn revoked(node: Served, Extension(by): By, Path(user): Path<String>) -> Result<Json<u64>> {
     node.revoked_until(&by.0, &user).await.map(Json)
+}
+
+async fn grant(
+    node: Served,
+    Extension(by): By,
+    Extension(keys): Extension<Arc<Credentials>>,
+    Path(user): Path<String>,
+) -> Result<Json<String>> {
+    check_grantee(&user)?;
+    let (number, issuer) = node.grant(&by.0, &user).await?;
+    keys.token(&user, number, issuer).map(Json)
 }
 
 async fn salvage(node: Served, Extension(user): By) -> Result<Json<Vec<String>>> {

@@ -4,8 +4,9 @@ use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Applied, Command};
 use ebbtide_controller::{Controller, LeaderRequest};
-use ebbtide_protocol::credentials::{ADMIN, Bearer};
-use ebbtide_protocol::{Change, Error, Result, Users};
+use ebbtide_protocol::credentials::{ADMIN, Bearer, Issuer};
+use ebbtide_protocol::{Change, Error, Result, Users, wire};
+use std::num::NonZeroU64;
 
 tokio::task_local!(static BEARER: Bearer);
 
@@ -36,8 +37,34 @@ impl Node {
         if asker != ADMIN {
             return Err(Error::rejected("only the operator may ask that"));
         }
-        let told: Option<u64> = self.ask_leader(LeaderRequest::Revoked(user.into())).await?;
-        Ok(told.max(self.revocations.until(user)).unwrap_or(0))
+        Ok(self.revocation(user).await?.unwrap_or(0))
+    }
+
+    async fn revocation(&self, name: &str) -> Result<Option<u64>> {
+        let told: Option<u64> = self.ask_leader(LeaderRequest::Revoked(name.into())).await?;
+        Ok(told.max(self.revocations.until(name)))
+    }
+
+    /// For the operator: the number and the issuer of a user's next token.
+    pub async fn grant(&self, asker: &str, user: &str) -> Result<(NonZeroU64, Issuer)> {
+        let number = NonZeroU64::MIN.checked_add(self.revoked_until(asker, user).await?);
+        let number =
+            number.ok_or_else(|| Error::Rejected(format!("{user} has been revoked for good")))?;
+        let issuer = Issuer(self.ledger().ok_or_else(Error::no_leader)?);
+        if self.revocation(&issuer.entry()).await?.is_none() {
+            self.log_revocation(issuer.entry(), 0).await?;
+        }
+        Ok((number, issuer))
+    }
+
+    /// Refuses a user's token unless this cluster has the revocations of the ledger that granted it.
+    pub async fn check_issuer(&self, issuer: Issuer) -> Result<()> {
+        let entry = issuer.entry();
+        let is_told = self.known.borrow().roster.notices.revoked.contains_key(&entry);
+        if is_told || self.revocations.until(&entry).is_some() {
+            return Ok(());
+        }
+        self.revocation(&entry).await?.map(drop).ok_or_else(Error::unknown_issuer)
     }
 
     pub async fn users(&self, user: &str) -> Result<Users> {
@@ -87,7 +114,16 @@ impl Node {
             )) => Some(user.clone()),
             _ => None,
         };
+        let own = match inner {
+            LeaderRequest::Revoked(name) => {
+                self.revocations.until(name).map(|it| (name.clone(), it))
+            }
+            _ => None,
+        };
         let answer = controller.answer(ask).await?;
+        if let Some((name, until)) = own {
+            return Ok(wire::encode(&controller.revoked_until(&name).max(Some(until))));
+        }
         if let Some(user) = revoked
             && let Some(until) = controller.revoked_until(&user)
         {

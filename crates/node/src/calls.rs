@@ -7,7 +7,7 @@ use crate::Host;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller as controller;
-use ebbtide_controller::ledger::{DURABLE_COPIES, NodeId, Stamp};
+use ebbtide_controller::ledger::{DURABLE_COPIES, NodeId, Origin, Stamp};
 use ebbtide_controller::{Environment, LeaderRequest, Message, Probe};
 use ebbtide_protocol::timeouts::SHELF_PATIENCE;
 use ebbtide_protocol::{At, Error, Result, Vectors, wire};
@@ -40,6 +40,8 @@ pub enum Request {
     Logged,
     /// Gives what the node knows of the controllers' logs.
     Whereabouts,
+    /// Gives whether the ledger of the node's life has gone on from that one.
+    DescendsFrom(Origin),
     /// Gives whether a controller leads, as soon as it does, or after a while.
     UntilLeading,
     Fitness(Vec<String>),
@@ -173,7 +175,10 @@ impl Environment for Calls {
         let Ok(node) = self.node() else { return Probe::Unanswered };
         let letter = node.letter(address, request.into());
         let is_stranger = |reply: &[u8]| match wire::decode::<Result<Reply>>(reply) {
-            Ok(Ok(reply)) => are_strangers(reply.ledger, letter.ledger),
+            Ok(Ok(reply)) => {
+                are_strangers(reply.ledger, letter.ledger)
+                    || (reply.ledger.is_some() && node.is_apart_from(reply.life))
+            }
             _ => false,
         };
         let reply = tokio::time::timeout(patience, self.host.call(address, wire::encode(&letter)));
@@ -192,6 +197,11 @@ impl Environment for Calls {
     async fn keep_log(&self, log: Group, number: u64, piece: Bytes) -> Result<()> {
         let node = self.node()?;
         node.ready().await?;
+        // A merger may just have brought in the members, whose number decides that of the copies.
+        let members = node.controller.as_ref().map_or(0, |controller| controller.member_count());
+        if node.size() < members.min(DURABLE_COPIES) && !self.shared_disk {
+            return Err(Error::unavailable("this node has yet to hear of the others"));
+        }
         Ok(node.store.append(log, number, piece, node.copies(DURABLE_COPIES)).await?)
     }
 

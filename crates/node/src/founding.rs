@@ -25,17 +25,6 @@ pub struct Keepsake {
     pub(super) revoked: Revoked,
 }
 
-impl Keepsake {
-    /// With revocations that have been noted elsewhere.
-    pub fn with(mut self, noted: Revoked) -> Self {
-        for (user, until) in noted {
-            let known = self.revoked.entry(user).or_default();
-            *known = until.max(*known);
-        }
-        self
-    }
-}
-
 /// Tells a first controller that its cluster exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {

@@ -35,6 +35,8 @@ pub trait Host: Send + Sync {
     fn batch_bytes(&self) -> usize {
         32 << 20
     }
+    /// The bytes of the Raft log's file.
+    fn read_log(&self) -> io::Result<Vec<u8>>;
     fn start_worker(&self) -> io::Result<WorkerLink>;
     fn has_compiler(&self) -> bool {
         true
@@ -112,4 +114,5 @@ pub struct Setup {
     /// Whether the cluster is known to have no nodes but those in the keepsake, so that a founder
     /// need not wait to be greeted.
     pub knows_all: bool,
+    pub declared: Option<crate::Declared>,
 }

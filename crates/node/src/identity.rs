@@ -5,10 +5,11 @@
 //! other. Only a lone controller, whose log has no other copy, and controllers that have
 //! [moved](super::moving) are followed to a new ledger.
 
+use super::life::Declared;
 use super::moving::are_kin;
 use super::{Node, Request};
 use bytes::Bytes;
-use ebbtide_controller::ledger::{NodeId, RESULT_SERIAL};
+use ebbtide_controller::ledger::{Life, NodeId, RESULT_SERIAL};
 use ebbtide_controller::{
     ClusterRecord, Controller, Former, LedgerId, Log, LogId, RELEASED_LEDGER,
 };
@@ -16,9 +17,10 @@ use ebbtide_persist::Verdict;
 use ebbtide_protocol::{At, Error, Result, stored};
 use ebbtide_store::{Disk, Fate, Group, blocking};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Mutex;
+use tokio::sync::watch;
 
 const FILE: &str = "allegiance";
 
@@ -30,10 +32,19 @@ pub struct Allegiance {
     inherited: BTreeMap<Group, Option<LedgerId>>,
     /// Where the node has last joined, so that a drain goes with its folder.
     address: Option<String>,
+    /// With the format of the version that it was lived under.
+    life: Option<(u32, Life)>,
 }
 
 pub struct Identity {
     pub former: Former,
+    pub life: watch::Sender<Life>,
+    /// The life that the operator has named, if it is another.
+    pub wanted: Option<Life>,
+    /// Those that have been complained of.
+    pub other_lives: Mutex<BTreeSet<Life>>,
+    /// Whether a release that named no lives had the folder last.
+    pub is_released: bool,
     allegiance: Mutex<Allegiance>,
     /// Held while the file is written.
     written: Mutex<Allegiance>,
@@ -45,6 +56,9 @@ pub struct Identity {
 #[derive(Serialize, Deserialize)]
 pub struct Letter {
     pub ledger: Option<LedgerId>,
+    pub life: Life,
+    /// Whether its sender follows any ledger at that address, which is its lone controller's.
+    pub follows: bool,
     /// The newest entry that its sender has heard to be committed.
     pub committed: Option<LogId>,
     pub to: String,
@@ -54,6 +68,7 @@ pub struct Letter {
 #[derive(Serialize, Deserialize)]
 pub struct Reply {
     pub ledger: Option<LedgerId>,
+    pub life: Life,
     /// Whether it comes from a leader whose log lacks the letter's entry, as on an old disk.
     pub has_forgotten: bool,
     /// If it comes from a leader, that one's term or a later one.
@@ -68,8 +83,11 @@ impl Identity {
         log: Option<&Log>,
         record: &ClusterRecord,
         is_lone: bool,
+        declared: Option<Declared>,
     ) -> Result<Self> {
-        let (written, ledger) = match stored::read::<Allegiance, _>(disk, FILE) {
+        let file = stored::read::<Allegiance, _>(disk, FILE);
+        let has_file = !matches!(file, Ok(None));
+        let (written, ledger) = match file {
             Ok(Some(kept)) => (kept.clone(), kept.ledger),
             Ok(None) if record.committed.is_none() => Default::default(),
             Ok(None) => (Allegiance::default(), log.and_then(Log::bond).or(Some(RELEASED_LEDGER))),
@@ -86,8 +104,24 @@ impl Identity {
         }
         let allegiance = Allegiance { ledger: ledger.or(logged), ..written.clone() };
         let former = Former { address: written.address.clone(), id: log.map(Log::id) };
+        let kept = written.life.or(log.and_then(Log::life));
+        let found = match kept {
+            Some((format, life)) if format == stored::SCHEMA.version() => life,
+            Some((_, life)) => life.next(false),
+            None => Life::after_a_release(has_file),
+        };
+        let (life, wanted) = match declared {
+            _ if allegiance.ledger.is_none() => (Life::FIRST, None),
+            Some(Declared::Restored) => (found.next(true), None),
+            Some(Declared::Life(named)) if named != found => (found, Some(named)),
+            _ => (found, None),
+        };
         Ok(Self {
             former,
+            life: watch::Sender::new(life),
+            wanted,
+            other_lives: Mutex::default(),
+            is_released: allegiance.ledger.is_some() && kept.is_none(),
             allegiance: allegiance.into(),
             written: written.into(),
             stranger: None.into(),
@@ -151,7 +185,9 @@ impl Node {
 
     pub(super) fn letter(&self, to: &str, request: Request) -> Letter {
         let committed = self.known.borrow().record.committed;
-        Letter { ledger: self.ledger(), committed, to: to.into(), request }
+        let follows = self.voters == 1 && self.founders == [to] && self.logged_ledger().is_none();
+        let (ledger, life) = (self.ledger(), self.life());
+        Letter { ledger, life, follows, committed, to: to.into(), request }
     }
 
     pub(super) async fn answer(&self, letter: Letter) -> Reply {
@@ -169,28 +205,36 @@ impl Node {
         let leader = leader.filter(|_| answer.is_ok());
         let has_forgotten = leader.zip(committed).is_some_and(|(c, entry)| c.log.lacks(entry));
         let term = leader.and_then(Controller::term);
-        Reply { ledger: self.ledger(), has_forgotten, term, answer }
+        Reply { ledger: self.ledger(), life: self.life(), has_forgotten, term, answer }
     }
 
-    fn admit(&self, Letter { ledger, to, request, .. }: &Letter) -> Result<()> {
+    fn admit(&self, Letter { ledger, life, follows, to, request, .. }: &Letter) -> Result<()> {
         if are_strangers(*ledger, self.ledger()) {
             match request {
                 Request::Greet(greeting) => self.yield_to(greeting),
                 // It may lead this node's own controllers, which have moved.
                 Request::Led => self.end_vigil(),
+                _ if *follows => self.recall_life(*life),
                 _ => {}
             }
             return Err(Error::unavailable("that node belongs to another cluster"));
         }
+        if ledger.is_some() && self.is_apart_from(*life) {
+            return Err(Error::unavailable("that node is of another life of the cluster"));
+        }
         match (request, ledger, &self.controller) {
+            (Request::Leader(_), ..) if !self.has_settled_life() => Err(Error::no_leader()),
             // A disk that is reached under two addresses must not count as two copies.
             (Request::Shelf(_), ..) if *to != self.me.address => {
                 Err(Error::Unavailable(format!("node {to} is now {}", self.me.address)))
             }
             (Request::Shelf(_) | Request::WorkerGroup { .. }, &Some(ledger), _) => {
+                self.take_first_life(*life);
                 self.adopt(ledger)
             }
             (Request::Raft(id, _), &Some(ledger), Some(controller)) if *id == self.me.id => {
+                self.take_first_life(*life);
+                self.bind_life(&controller.log).at("the controller's log")?;
                 controller.log.bind(ledger).at("the controller's log")
             }
             _ => Ok(()),
@@ -206,19 +250,28 @@ impl Node {
     ) -> Result<Bytes> {
         let is_from_leader = matches!(request, Request::Leader(_));
         let letter = self.letter(from, request);
-        let committed = letter.committed;
+        if let Some(life) = self.identity.wanted {
+            return Err(Error::Unavailable(format!("this node has yet to find the life {life}")));
+        }
+        let (committed, follows) = (letter.committed, letter.follows);
         let last = self.controller.as_ref().and_then(|controller| controller.log.last());
         let reply = post(letter).await?;
         let Some(theirs) = reply.ledger else { return reply.answer };
         if are_strangers(reply.ledger, self.ledger()) {
-            if self.voters == 1 && self.founders == [from] && self.logged_ledger().is_none() {
+            if follows && (reply.life == self.life() || self.life().precedes(reply.life)) {
                 self.adopt(theirs)?;
+            } else if follows {
+                return Err(self.refuse_life(from, reply.life));
             } else if self.identity.stranger.lock().unwrap().replace(theirs) != Some(theirs) {
                 tracing::error!(event = "another_cluster_answers", address = from);
             }
             return Err(Error::Unavailable(format!("node {from} belongs to another cluster")));
         }
+        if self.is_apart_from(reply.life) {
+            return Err(self.refuse_life(from, reply.life));
+        }
         if is_from_leader && reply.answer.is_ok() {
+            self.take_first_life(reply.life);
             self.adopt(theirs)?;
         }
         if let Some((controller, term)) = self.controller.as_ref().zip(reply.term) {
@@ -246,7 +299,10 @@ impl Node {
 
     /// Marks all that is on the shelf as known to the ledger that `change` gives. A result or a
     /// transcript needs no mark, since no ledger calls one dead that it has not known.
-    fn inherit(&self, change: impl FnOnce(&mut Allegiance) -> Option<LedgerId>) -> Result<()> {
+    pub(super) fn inherit(
+        &self,
+        change: impl FnOnce(&mut Allegiance) -> Option<LedgerId>,
+    ) -> Result<()> {
         let groups = if self.keeps_disk() { self.shelf.groups()? } else { Vec::new() };
         {
             let mut allegiance = self.identity.allegiance.lock().unwrap();
@@ -275,6 +331,17 @@ impl Node {
         self.write_allegiance();
     }
 
+    /// The log's head is a second copy.
+    pub(super) fn bind_life(&self, log: &Log) -> io::Result<()> {
+        log.set_life((stored::SCHEMA.version(), self.life()))
+    }
+
+    /// For a change that the next start must not miss.
+    pub(super) fn note_allegiance(&self) -> Result<()> {
+        let failure = || Error::unavailable("it cannot note its ledger's id and life");
+        self.write_allegiance().then_some(()).ok_or_else(failure)
+    }
+
     /// A full disk must not keep a node out, so a failure waits for the next call. A node that
     /// restarts before then meets the change again, and inherits again. Tells whether it is written.
     pub(super) fn write_allegiance(&self) -> bool {
@@ -287,7 +354,11 @@ impl Node {
             if has_joined && !self.shared_disk {
                 self.identity.allegiance.lock().unwrap().address = Some(self.me.address.clone());
             }
-            let now = self.identity.allegiance.lock().unwrap().clone();
+            let mut now = self.identity.allegiance.lock().unwrap().clone();
+            now.life = now.ledger.map(|_| (stored::SCHEMA.version(), self.life()));
+            if let Some(log) = self.any_log().filter(|_| !self.shared_disk) {
+                _ = self.bind_life(log);
+            }
             // The log's head is a second copy of the id, once no founding can be under way.
             let ledger = now.ledger.filter(|_| has_joined);
             if let Some((controller, ledger)) = self.controller.as_ref().zip(ledger) {

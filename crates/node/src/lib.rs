@@ -24,6 +24,7 @@ mod inputs;
 mod last_resort;
 mod lead;
 mod leaving;
+mod life;
 mod merging;
 mod moving;
 mod neighbours;
@@ -44,12 +45,13 @@ mod worker_process;
 pub use calls::Request;
 pub use founding::Keepsake;
 pub use host::{Host, ScratchFile, Setup, Unnamed, WorkerLink};
+pub use life::Declared;
 pub use tree::FAN_OUT;
 pub use uploads::check_room;
 
 use bytes::Bytes;
 use calls::Calls;
-use ebbtide_controller::ledger::{Member, Stamp};
+use ebbtide_controller::ledger::{Life, Member, Stamp};
 use ebbtide_controller::metrics::METRICS;
 use ebbtide_controller::{ClusterRecord, Controller, Log, RaftStatus, Roster, StoreStatus, View};
 use ebbtide_protocol::timeouts::{REACH_PATIENCE, RECORD_INTERVAL};
@@ -132,6 +134,7 @@ impl Node {
             log,
             keepsake,
             knows_all,
+            declared,
         } = setup;
         let kept = stored::unless_damaged(stored::read(&*disk, RECORD_FILE)).needed_at(&place)?;
         let mut record = kept.unwrap_or_else(|| ClusterRecord {
@@ -144,8 +147,16 @@ impl Node {
         acquaintances.extend(record.members.iter().cloned());
         revocations.add(revoked, None)?;
         let (boot, voters) = (host.random(), record.voters(founders.len()));
+        let declared = declared.filter(|_| !shared_disk);
         let identity =
-            identity::Identity::read(&*disk, &place, log.as_ref(), &record, voters == 1)?;
+            identity::Identity::read(&*disk, &place, log.as_ref(), &record, voters == 1, declared)?;
+        if shared_disk {
+            // It has one folder, which cannot be of two lives.
+            identity.life.send_replace(Life::FIRST);
+        }
+        if identity.is_released {
+            revocations.cover_releases((!shared_disk || log.is_some()).then_some(&*disk));
+        }
         let may_move = voters == 1 && founders == [&*address];
         let (log, displaced_log) = match log {
             Some(log) if shared_disk => (Some(log), None),
@@ -164,7 +175,7 @@ impl Node {
         let shelf = Arc::new(Shelf::new(disk.clone(), place));
         let groups = if shared_disk { Vec::new() } else { shelf.groups().unwrap_or_default() };
         let transcripts = upkeep::transcripts(&shelf, groups).into();
-        Ok(Arc::new_cyclic(|node| {
+        let node = Arc::new_cyclic(|node| {
             let calls = Calls {
                 node: node.clone(),
                 host: host.clone(),
@@ -173,7 +184,7 @@ impl Node {
             };
             Self {
                 controller: log.map(|log| {
-                    Controller::new(log, Arc::new(calls.clone()), voters, record.committed)
+                    Controller::new(log, Arc::new(calls.clone()), voters, identity.life.subscribe())
                 }),
                 store: Store::new(Arc::new(calls.clone()), address.clone()),
                 shelf,
@@ -202,7 +213,9 @@ impl Node {
                 disk,
                 shared_disk,
             }
-        }))
+        });
+        node.note_life_at_start(declared)?;
+        Ok(node)
     }
 
     /// Returns only if the node cannot go on.
@@ -241,12 +254,13 @@ impl Node {
                 return error.clone().expect("it was awaited");
             }
             Some(Err(panic)) = chores.join_next() => return Error::unavailable(panic),
+            found = self.settle_life() => found,
             found = self.until_moved() => found,
         };
         self.make_move(found)
             .await
             .err()
-            .unwrap_or(Error::unavailable("its controllers have moved"))
+            .unwrap_or(Error::unavailable("its controllers have moved, or are of a new life"))
     }
 
     /// Answers another node.
@@ -277,7 +291,6 @@ impl Node {
                     vote: log.and_then(Log::vote),
                     last_entry: log.and_then(Log::last),
                     record: self.record(),
-                    descent: self.controller.as_ref().and_then(Controller::descent),
                 }))
             }
             Request::Greet(greeting) => Ok(wire::encode(&self.hear_greeting(greeting))),
@@ -290,6 +303,7 @@ impl Node {
                 ebbtide_store::blocking(|| Ok(wire::encode(&log.replay()?)))
             }
             Request::Whereabouts => Ok(wire::encode(&self.whereabouts())),
+            Request::DescendsFrom(origin) => Ok(wire::encode(&self.descends_from(&origin).await)),
             Request::Ping => Ok(wire::encode(&())),
             Request::CallBack(address) => {
                 self.calls.send_within(&address, Request::Ping, REACH_PATIENCE).await

@@ -5,7 +5,7 @@
 //! whose own file names those comes to the same id, and follows.
 
 use super::{Node, Request};
-use ebbtide_controller::ledger::NodeId;
+use ebbtide_controller::ledger::{Life, NodeId};
 use ebbtide_controller::{ClusterRecord, LedgerId, Log, LogId};
 use ebbtide_protocol::timeouts::{ELECTION_PATIENCE, SURVEY_PATIENCE};
 use ebbtide_protocol::{Error, Result};
@@ -26,13 +26,14 @@ type Places = BTreeMap<NodeId, String>;
 #[derive(Serialize, Deserialize)]
 pub struct Whereabouts {
     /// Its log's, if that has entries.
-    ledger: Option<LedgerId>,
+    pub ledger: Option<LedgerId>,
+    pub life: Life,
     /// Its log's id and last entry, unless that is empty.
     log: Option<(NodeId, LogId)>,
     /// As that log has them: two groups during a change.
     voters: Vec<Places>,
     is_displaced: bool,
-    has_leader: bool,
+    pub has_leader: bool,
     record: ClusterRecord,
 }
 
@@ -41,6 +42,8 @@ pub enum Move {
     Along(LedgerId, Places),
     /// The new ledger has a leader without it.
     LeftBehind,
+    /// It is to be of this [life](super::life).
+    Life(Life, LedgerId),
 }
 
 pub fn are_kin(one: LedgerId, other: LedgerId) -> bool {
@@ -106,7 +109,7 @@ impl Whereabouts {
 }
 
 impl Node {
-    fn any_log(&self) -> Option<&Log> {
+    pub(super) fn any_log(&self) -> Option<&Log> {
         self.controller.as_ref().map(|controller| &controller.log).or(self.displaced_log.as_ref())
     }
 
@@ -116,6 +119,7 @@ impl Node {
         let ledger = log.and_then(Log::ledger).or(self.ledger());
         Whereabouts {
             ledger,
+            life: self.life(),
             log: log.and_then(|log| Some((log.id(), log.last()?))),
             voters: log.map_or(Vec::new(), Log::voters),
             is_displaced: self.displaced_log.is_some(),
@@ -124,7 +128,10 @@ impl Node {
         }
     }
 
-    async fn whereabouts_of(&self, nodes: BTreeSet<&String>) -> BTreeMap<String, Whereabouts> {
+    pub(super) async fn whereabouts_of(
+        &self,
+        nodes: BTreeSet<&String>,
+    ) -> BTreeMap<String, Whereabouts> {
         let asks = nodes.into_iter().map(async |node| {
             let patience = SURVEY_PATIENCE * self.slack();
             let answer = self.calls.call_any(node, Request::Whereabouts, patience).await;
@@ -245,13 +252,12 @@ impl Node {
             controller.stop().await;
         }
         // Only its difference from the log tells the next start of the move. A release wrote none.
-        if !self.write_allegiance() {
-            return Err(Error::unavailable("it cannot note its ledger's id"));
-        }
-        let log = self.any_log().expect("only a node with a log has one to move");
+        self.note_allegiance()?;
+        let log = || self.any_log().expect("only a node with a log has one to move");
         let done = match found {
-            Move::Along(ledger, places) => log.fork(ledger, &places[&log.id()], &places),
-            Move::LeftBehind => log.renew(self.host.random(), &self.me.address),
+            Move::Along(ledger, places) => log().fork(ledger, &places[&log().id()], &places),
+            Move::LeftBehind => log().renew(self.host.random(), &self.me.address),
+            Move::Life(life, ledger) => return self.join_life(life, ledger),
         };
         done.map_err(Error::unavailable)
     }

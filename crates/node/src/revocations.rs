@@ -2,8 +2,10 @@
 //! them, a lone controller that lost its log would let revoked users in again.
 
 use super::Node;
+use ebbtide_controller::LeaderRequest;
+use ebbtide_controller::ledger::{Applied, Command};
 use ebbtide_persist::Verdict;
-use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::credentials::{ADMIN, Issuer};
 use ebbtide_protocol::timeouts::REVOCATION_RETRY;
 use ebbtide_protocol::{At, Change, Error, Result, stored};
 use ebbtide_store::{Disk, blocking};
@@ -13,7 +15,8 @@ use tokio::time::sleep;
 
 const FILE: &str = "revocations";
 
-/// Up to when each user's tokens are void.
+/// Up to which number each user's tokens are void, and an [entry](Issuer::entry) for each ledger
+/// whose revocations these include.
 pub type Revoked = BTreeMap<String, u64>;
 
 /// It only ever grows.
@@ -37,6 +40,12 @@ impl Revocations {
             read => Some(read.needed_at(place)?.unwrap_or_default()),
         };
         Ok(Self { known: written.clone().unwrap_or_default().into(), written: written.into() })
+    }
+
+    /// A release's folder has what was known against the tokens that name no ledger.
+    pub fn cover_releases(&self, disk: Option<&dyn Disk>) {
+        // If this disk has no room, the ledger gets the entry from memory.
+        _ = self.add([(Issuer::RELEASES.entry(), 0)].into(), disk);
     }
 
     pub fn until(&self, user: &str) -> Option<u64> {
@@ -67,10 +76,6 @@ impl Revocations {
 }
 
 impl Node {
-    pub fn revoked(&self) -> Revoked {
-        self.revocations.all()
-    }
-
     /// The leader does this before it says that a revocation is done.
     pub(super) fn keep_revoked(&self, revoked: Revoked) -> Result<()> {
         self.revocations.add(revoked, self.keeps_disk().then_some(&*self.disk))
@@ -91,9 +96,17 @@ impl Node {
             while self.keep_revoked(in_ledger()).is_err() || !lacking().is_empty() {
                 sleep(REVOCATION_RETRY).await;
                 for (user, until) in lacking() {
-                    _ = self.change(ADMIN, Change::Revoke { user, until }, None).await;
+                    // In order, so that no issuer's entry comes before its revocations.
+                    if self.log_revocation(user, until).await.is_err() {
+                        break;
+                    }
                 }
             }
         }
+    }
+
+    pub(super) async fn log_revocation(&self, user: String, until: u64) -> Result<()> {
+        let command = Command::Change(ADMIN.into(), Change::Revoke { user, until }, None);
+        self.ask_leader::<Applied>(LeaderRequest::Commit(command)).await.map(drop)
     }
 }

@@ -3,10 +3,6 @@
 //! All the nodes of a cluster share one self-signed certificate, and each end of a link between
 //! them shows it. A user's file holds the certificate without its key, and a token.
 
-mod notes;
-
-pub use notes::RevocationNotes;
-
 use crate::{At, Error, Result};
 use ebbtide_persist::{damaged, unknown};
 use rustls::pki_types::pem::PemObject;
@@ -43,14 +39,28 @@ pub struct Credentials {
     key: Option<String>,
 }
 
+/// The id of the ledger that granted a token. Another honours it only with that one's revocations.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Issuer(pub u64);
+
+impl Issuer {
+    /// That of the tokens which name none.
+    pub const RELEASES: Self = Self(0);
+
+    /// A list of revocations that includes this issuer's has an entry of this name, which goes
+    /// wherever they go. It is no user's name, and sorts after all of those.
+    pub fn entry(self) -> String {
+        format!("~{:016x}", self.0)
+    }
+}
+
 /// Who has shown a token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bearer {
     /// The name in the token, which its revocation has too.
     pub user: String,
-    /// The token's number. A revocation voids all up to some number. One that was granted with no
-    /// cluster at hand is a date, in microseconds since 1970. The nodes' own token has none, and
-    /// cannot be revoked.
+    /// The token's number. A revocation voids all up to some number. An earlier release's may be a
+    /// date, in microseconds since 1970. The nodes' own token has none, and cannot be revoked.
     pub granted: Option<u64>,
 }
 
@@ -81,22 +91,24 @@ pub fn init(file: &Path, controllers: &[String]) -> Result<()> {
     Credentials::generate(controllers.to_vec())?.create(file)
 }
 
-/// Writes the file with which `user` reaches the cluster. `number` gives its token's, which must be
-/// above the user's revocation.
+/// Writes the file with which `user` reaches the cluster. `ask` gets its token from there.
 pub fn grant(
     cluster: &Path,
     user: &str,
     file: &Path,
-    number: impl FnOnce() -> Result<NonZeroU64>,
+    ask: impl FnOnce() -> Result<String>,
 ) -> Result<()> {
-    crate::account::check_name(user)?;
+    check_grantee(user)?;
+    let credentials = Credentials::read(cluster)?;
+    credentials.key()?;
+    Credentials { token: ask()?, key: None, ..credentials }.create(file)
+}
+
+pub fn check_grantee(user: &str) -> Result<()> {
     if user == ADMIN {
         return Err(Error::Rejected(format!("`{ADMIN}` is the operator's name: choose another")));
     }
-    let credentials = Credentials::read(cluster)?;
-    credentials.key()?;
-    let token = credentials.token(user, number()?.get())?;
-    Credentials { token, key: None, ..credentials }.create(file)
+    crate::account::check_name(user)
 }
 
 pub fn port_of(address: &str) -> Result<u16> {
@@ -114,7 +126,7 @@ impl Credentials {
         let made = rcgen::generate_simple_self_signed([SERVER_NAME.into()]).map_err(unusable)?;
         let (certificate, key) = (made.cert.pem(), Some(made.signing_key.serialize_pem()));
         let mut this = Self { format: FORMAT, addresses, certificate, token: String::new(), key };
-        this.token = this.token(ADMIN, 0)?;
+        this.token = this.signed(format!("{ADMIN}:0"))?;
         Ok(this)
     }
 
@@ -155,14 +167,23 @@ impl Credentials {
         self.write(file)
     }
 
-    /// Whose token this is, if it is of this cluster.
-    pub fn admit(&self, token: &str) -> Option<Bearer> {
+    /// Whose token this is, and who granted it, if it is of this cluster.
+    pub fn admit(&self, token: &str) -> Option<(Bearer, Issuer)> {
         let (claim, signature) = token.rsplit_once(':')?;
-        let (user, granted) = claim.split_once(':')?;
+        let (user, rest) = claim.split_once(':')?;
+        let (granted, issuer) = match rest.split_once(':') {
+            Some((granted, issuer)) => (granted, Issuer(u64::from_str_radix(issuer, 16).ok()?)),
+            None => (rest, Issuer::RELEASES),
+        };
         let granted = Some(granted.parse().ok()?).filter(|&granted| granted > 0 || user != ADMIN);
         // BLAKE3's hashes compare in constant time.
         let is_ours = blake3::Hash::from_hex(signature).ok()? == self.signature(claim).ok()?;
-        is_ours.then(|| Bearer { user: user.into(), granted })
+        is_ours.then(|| (Bearer { user: user.into(), granted }, issuer))
+    }
+
+    /// `number` must be above the user's revocation.
+    pub fn token(&self, user: &str, number: NonZeroU64, issuer: Issuer) -> Result<String> {
+        self.signed(format!("{user}:{number}:{:016x}", issuer.0))
     }
 
     pub fn user_tls(&self) -> Result<Arc<ClientConfig>> {
@@ -224,8 +245,7 @@ impl Credentials {
         PrivateKeyDer::from_pem_slice(self.key()?).map_err(unusable)
     }
 
-    fn token(&self, user: &str, granted: u64) -> Result<String> {
-        let claim = format!("{user}:{granted}");
+    fn signed(&self, claim: String) -> Result<String> {
         Ok(format!("{claim}:{}", self.signature(&claim)?))
     }
 

@@ -57,6 +57,13 @@ impl Error {
         Self::rejected("the token has been revoked: ask for a new file")
     }
 
+    pub fn unknown_issuer() -> Self {
+        Self::rejected(
+            "the token is from before this cluster was reinstalled, or first started, and may have \
+             been revoked: ask for a new file",
+        )
+    }
+
     /// Cuts its words to a length that the ledger can keep. A model chooses them.
     pub fn abridge(&mut self) {
         use ebbtide_runtime::Error as Job;

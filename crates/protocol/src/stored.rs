@@ -14,6 +14,8 @@ pub static SCHEMA: Schema = schema!(
     "formats/cluster.jsonl",
     "Void.until",
     "Head.moves",
+    "History.fork",
+    "History.descent",
     "Job.outgrown",
     "Outgrowth.is_reverse",
     "Outgrowth.bytes",

@@ -291,8 +291,6 @@ pub const ANSWER_PATIENCE: Duration = secs(20);
 pub const CLIENT_PATIENCE: Duration = secs(10);
 /// and, once it has that client's job, for its machines to boot again.
 pub const FOLLOWING_PATIENCE: Duration = mins(30);
-/// How long `grant` tries to reach a cluster, which may not have been started yet.
-pub const GRANT_PATIENCE: Duration = ms(500);
 /// For the next bytes of a request's body, and for a client to take the next of an answer.
 pub const TRANSFER_PATIENCE: Duration = secs(60);
 /// How long a large request or answer waits for others to end, before its client must try again.

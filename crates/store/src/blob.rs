@@ -80,7 +80,7 @@ impl Group {
         self.serial - LOGS.start
     }
 
-    pub(crate) fn folder(self) -> String {
+    pub fn folder(self) -> String {
         match self.is_log() {
             true => format!("log.{:x}.{:x}", self.lease, self.first_piece()),
             false => format!("{:x}-{:x}", self.lease, self.serial),

@@ -13,7 +13,7 @@ pub struct Contents {
     /// A write of the store's is whole and synced when it returns.
     pub files: BTreeMap<String, Bytes>,
     /// The Raft log's file, as it reads and as it would after a power cut.
-    log: Vec<u8>,
+    pub log: Vec<u8>,
     synced_log: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
     /// Whether the log's making was ever finished, whatever has become of its header since.

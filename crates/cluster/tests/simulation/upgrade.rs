@@ -1,6 +1,7 @@
 //! The disks that the first release left, in `tests/released`, under this build.
 
 mod lives;
+mod returns;
 
 use crate::chance;
 use crate::disk::Disk;
@@ -10,7 +11,7 @@ use crate::users::{HOLD, User};
 use crate::world::{ADDRESSES, now};
 use ebbtide_node::Node;
 use ebbtide_persist::Verdict;
-use ebbtide_protocol::credentials::Bearer;
+use ebbtide_protocol::credentials::{Bearer, Issuer};
 use ebbtide_protocol::{JobId, Stage, stored};
 use ebbtide_store::Hash;
 use serde_json::Value;
@@ -23,13 +24,17 @@ use tempfile::TempDir;
 
 const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
 
-pub const SCENES: [(&str, fn()); 6] = [
+pub const SCENES: [(&str, fn()); 10] = [
     ("upgrade", an_upgrade_amid_faults_loses_nothing),
     ("downgrade", a_newer_releases_disk_is_left_alone),
     ("missed return", lives::a_controller_that_missed_a_return_undoes_nothing),
     ("late life", lives::a_disk_of_the_life_that_was_given_up_comes_back_later),
     ("tied lives", lives::one_controller_of_each_life_waits_for_the_third),
     ("one life", lives::one_that_is_only_behind_still_makes_a_majority),
+    ("old disks", lives::disks_from_before_the_upgrade_are_mended),
+    ("named for a majority", lives::one_that_missed_the_upgrade_makes_a_majority_once_it_is_told),
+    ("declared return", returns::a_folder_that_was_given_up_is_refused),
+    ("return undone", returns::the_operator_can_keep_the_life_that_was_given_up),
 ];
 
 fn an_upgrade_amid_faults_loses_nothing() {
@@ -69,6 +74,8 @@ fn an_upgrade_amid_faults_loses_nothing() {
             let ask = async move |node: Arc<Node>| node.has_revoked(&bearer).await;
             assert_eq!(user.ask(ask).await, Ok(is_revoked), "{name}");
         }
+        let check = async |node: Arc<Node>| node.check_issuer(Issuer::RELEASES).await;
+        assert_eq!(user.ask(check).await, Ok(()), "the release's files are refused");
         assert!(user.disks.iter().all(|disk| disk.state().logs_put_aside == 0));
     });
 }

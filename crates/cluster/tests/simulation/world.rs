@@ -179,6 +179,10 @@ impl Host for Surroundings {
         if self.network.shared().doors.len() < 100 { 100 } else { 10_000 }
     }
 
+    fn read_log(&self) -> io::Result<Vec<u8>> {
+        Ok(self.disk.state().contents.log.clone())
+    }
+
     fn start_worker(&self) -> io::Result<WorkerLink> {
         Ok(worker::start(self.network.clone(), self.machine))
     }
@@ -218,6 +222,8 @@ pub struct Machine {
     pub paused: bool,
     /// As when that has no room.
     pub lacks_log: bool,
+    /// For its next start.
+    pub declared: Option<ebbtide_node::Declared>,
     has_failed: bool,
     process: Option<Process>,
     /// Most scenes do without, as a machine does that has been installed afresh.
@@ -290,9 +296,10 @@ impl World {
             log: (!self.machines[machine].lacks_log).then_some(log),
             keepsake: self.machines[machine].keepsake.clone(),
             knows_all: false,
+            declared: self.machines[machine].declared,
         });
         let Ok(node) = node else { return };
-        self.machines[machine].waiting_since = None;
+        (self.machines[machine].waiting_since, self.machines[machine].declared) = (None, None);
         let (door, mut errands) = mpsc::unbounded_channel::<Errand>();
         self.network.shared().doors[machine] = Some(door);
         let (host, liver) = (node.clone(), node.clone());

@@ -65,6 +65,8 @@ pub enum Command {
     Date(i64),
     /// Changes nothing, but gives a new era a moment at which its transcript can begin.
     Mark,
+    /// Follows an upgrade, or a declared return to a backup.
+    BeginLife(super::Life),
     /// Takes in what another ledger of this cluster knew.
     TakeIn(Box<super::Merged>),
     /// The user is still sending this upload, so all that were reserved with it are still awaited.

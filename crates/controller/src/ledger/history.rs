@@ -3,7 +3,7 @@
 //! A ledger that is lost, or goes back with an old disk, uses stamps a second time. So each leader
 //! draws an *era*, and a change is named by its era and its stamp.
 
-use super::{Applied, Command, Descent, Ledger, Report, Stamp};
+use super::{Applied, Command, Ledger, Life, Report, Stamp};
 use ebbtide_protocol::{Change, JobId, Result, limits};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -47,9 +47,7 @@ pub struct History {
     pub withdrawn: Moment,
     /// The last stamp that was noted in each era.
     pub(super) eras: BTreeMap<Era, Stamp>,
-    /// After this stamp a release has had two lives, which both went into this ledger.
-    pub(super) fork: Option<Stamp>,
-    pub(super) descent: Option<Descent>,
+    pub(super) life: Option<Life>,
     pub(super) subjects: BTreeMap<Subject, Moment>,
     /// The epochs of unfinished jobs. Each may have stored a result, and died before it could tell.
     pub(super) epochs: BTreeMap<JobId, Vec<Stamp>>,
@@ -112,42 +110,6 @@ impl Ledger {
         stamp <= self.end_of(era)
     }
 
-    /// A release draws no eras, so one that goes on from a copy uses its stamps again. Gives the last
-    /// that is sure to mean the same in both ledgers, if both have later ones.
-    pub(super) fn fork_with(&self, other: &Self) -> Option<Stamp> {
-        let ends = [self, other].map(|ledger| ledger.end_of(RELEASED));
-        let shared = self.calendar.shared_with(&other.calendar);
-        let new = Some(shared)
-            .filter(|&shared| ends[0] != ends[1] && ends.iter().all(|&end| end > shared));
-        let old = [self.history.fork, other.history.fork];
-        old.into_iter().filter(|_| old[0] != old[1]).chain([new]).flatten().min()
-    }
-
-    /// Whether a release has taken a job in it since that stamp.
-    pub(super) fn has_released_job(&self, since: Stamp) -> bool {
-        let jobs = self.jobs.values().map(|job| job.submitted);
-        let mut all = jobs.chain(self.saved.values().map(|receipt| receipt.submitted));
-        all.any(|at| since < at && at <= self.end_of(RELEASED))
-    }
-
-    /// Whether a release has run it past the last stamp that it shares with another ledger, and it
-    /// cannot be shown to have only idled since.
-    ///
-    /// A release dates no rule, but it notes the number of every user's change. A merger mixes those
-    /// numbers up, and sets the stamp of the rules.
-    pub(super) fn has_own_life(&self, other: &Self, fork: Option<Stamp>) -> bool {
-        let shared = fork.unwrap_or(other.end_of(RELEASED));
-        let has_changed = self.results.rules_stamp > shared
-            || self.done.back().is_some_and(|last| !other.done.contains(last));
-        self.end_of(RELEASED) > shared && (has_changed || self.has_released_job(shared))
-    }
-
-    /// Whether it knows a moment of another ledger, from which it has this `fork`.
-    pub(super) fn knows_despite(&self, fork: Option<Stamp>, moment: Moment) -> bool {
-        self.knows(moment)
-            && (moment.era != RELEASED || fork.is_none_or(|fork| moment.stamp <= fork))
-    }
-
     pub(super) fn end_of(&self, era: Era) -> Stamp {
         match self.history.eras.get(&era) {
             None if era == RELEASED => self.stamp,
@@ -193,7 +155,6 @@ impl Ledger {
         apply: impl FnOnce(&mut Self, Command) -> Result<Applied>,
     ) -> Result<Applied> {
         let Some(era) = era else { return apply(self, command) };
-        self.settle_descent();
         self.history.changed = self.last_change();
         self.history.eras.entry(RELEASED).or_insert(self.stamp);
         (self.history.era, self.history.index) = (era, index);

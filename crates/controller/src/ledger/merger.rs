@@ -3,7 +3,7 @@
 //! One rule holds throughout. What one has and the other lacks was dropped if the other knows the
 //! moment at which it was made, and is news if not. The leader works this out, and logs the outcome.
 
-use super::history::{Moment, RELEASED, Subject};
+use super::history::{Moment, Subject};
 use super::leaps::Gap;
 use super::{Cause, Claim, Job, Ledger, Member, Owners, Page, Receipt, Setback, Stamp};
 use ebbtide_protocol::{Allowance, Error, JobId, Result};
@@ -25,12 +25,6 @@ pub struct Merger<'a> {
     theirs: &'a Ledger,
     /// Whether theirs knows all that ours does and has run as long, so that no page need be read.
     is_behind: bool,
-    fork: Option<Stamp>,
-    /// The same for jobs, which a release does not date. The longer life's hold, unless the shorter
-    /// has taken one.
-    fork_of_jobs: Option<Stamp>,
-    /// Whether a release may have done in ours what theirs does not know, and the reverse.
-    has_own_life: [bool; 2],
     /// The first stamp of the ledger that is behind in stamps at which it may have news for the other.
     first_news: Stamp,
     merged: Ledger,
@@ -57,10 +51,9 @@ enum Newer {
 
 impl<'a> Merger<'a> {
     pub fn new(ours: &'a Ledger, theirs: &'a Ledger) -> Self {
-        let fork = ours.fork_with(theirs);
         // One that has idled for longer would age all their results, so each claim must be looked at.
-        let is_behind = theirs.knows_despite(fork, ours.last_change())
-            && ours.results.lived <= theirs.results.lived;
+        let is_behind =
+            theirs.knows(ours.last_change()) && ours.results.lived <= theirs.results.lived;
         let (base, other) = if is_behind { (theirs, ours) } else { (ours, theirs) };
         let mut merged = base.clone();
         merged.stamp = ours.stamp.max(theirs.stamp);
@@ -70,7 +63,6 @@ impl<'a> Merger<'a> {
             // Ours has nothing to age.
             merged.leaps.add(theirs.stamp, merged.stamp);
         }
-        merged.history.fork = [fork, ours.history.fork].into_iter().flatten().min();
         merged.results.lived = ours.results.lived.max(theirs.results.lived);
         merged.calendar = ours.calendar.after(&theirs.calendar, theirs.stamp);
         merged.members = theirs.members.clone();
@@ -82,25 +74,7 @@ impl<'a> Merger<'a> {
             *known = until.max(*known);
         }
         let (first_news, taken) = (Stamp::MAX, BTreeSet::new());
-        // With the same end, one has taken in the other's life already.
-        let new_fork = fork.filter(|_| ours.end_of(RELEASED) != theirs.end_of(RELEASED));
-        let shorter = std::cmp::min_by_key(ours, theirs, |ledger| ledger.end_of(RELEASED));
-        let fork_of_jobs = new_fork.filter(|&fork| shorter.has_released_job(fork));
-        // If only theirs remembers a fork, ours is a backup from before that merger.
-        let our_fork = if ours.history.fork.is_some() { fork } else { new_fork };
-        let has_own_life =
-            [ours.has_own_life(theirs, our_fork), theirs.has_own_life(ours, new_fork)];
-        let mut this = Self {
-            ours,
-            theirs,
-            is_behind,
-            fork,
-            fork_of_jobs,
-            has_own_life,
-            first_news,
-            merged,
-            taken,
-        };
+        let mut this = Self { ours, theirs, is_behind, first_news, merged, taken };
         if is_behind {
             this.taken.extend(theirs.jobs.keys());
         } else {
@@ -176,7 +150,7 @@ impl<'a> Merger<'a> {
 
     fn note_news(&mut self, owners: &Owners) {
         let ahead = std::cmp::max_by_key(self.ours, self.theirs, |ledger| ledger.stamp);
-        let news = owners.values().filter(|claim| !ahead.knows_despite(self.fork, claim.moment()));
+        let news = owners.values().filter(|claim| !ahead.knows(claim.moment()));
         self.first_news = news.map(Claim::asked).fold(self.first_news, Stamp::min);
     }
 
@@ -212,15 +186,7 @@ impl<'a> Merger<'a> {
 
     fn newer(&self, subject: &Subject) -> Newer {
         let sides = [self.ours, self.theirs];
-        let is_news = |side: usize| {
-            let (moment, other) = (sides[side].moment_of(subject), sides[1 - side]);
-            match subject {
-                Subject::Page(_) => !other.knows_despite(self.fork, moment),
-                Subject::Job(_) => !other.knows_despite(self.fork_of_jobs, moment),
-                _ if moment.era == RELEASED => self.has_own_life[side],
-                _ => !other.knows(moment),
-            }
-        };
+        let is_news = |side: usize| !sides[1 - side].knows(sides[side].moment_of(subject));
         match (is_news(0), is_news(1)) {
             (true, true) => Newer::Both,
             (true, false) => Newer::Ours,
@@ -297,8 +263,7 @@ impl<'a> Merger<'a> {
     fn merge_jobs(&mut self) {
         let (ours, theirs) = (self.ours, self.theirs);
         self.merged.jobs.retain(|&id, _| {
-            theirs.jobs.contains_key(&id)
-                || !theirs.knows_despite(self.fork_of_jobs, ours.moment_of(&Subject::Job(id)))
+            theirs.jobs.contains_key(&id) || !theirs.knows(ours.moment_of(&Subject::Job(id)))
         });
         for (&id, other) in &theirs.jobs {
             let newer = self.settle(Subject::Job(id));
@@ -306,8 +271,8 @@ impl<'a> Merger<'a> {
                 (None, Newer::Theirs | Newer::Both) | (Some(_), Newer::Theirs) => other.clone(),
                 (Some(own), Newer::Neither) if own.is_live() && !other.is_live() => other.clone(),
                 (Some(own), Newer::Both) => match own.is_live() || !other.is_live() {
-                    true => joined(own, other, ours, self.fork),
-                    false => joined(other, own, theirs, self.fork),
+                    true => joined(own, other, ours),
+                    false => joined(other, own, theirs),
                 },
                 _ => continue,
             };
@@ -339,19 +304,14 @@ impl<'a> Merger<'a> {
         words: [Option<Option<&Receipt>>; 2],
     ) -> Option<Receipt> {
         let sides = [(self.ours, words[0]), (self.theirs, words[1])];
-        let fork = self.fork;
-        // Theirs may be a life that a return to a backup has given up, with all that it removed.
-        let is_regained = self.has_own_life[0] && words[0].flatten().is_some();
         let stands = |user: &String, claim: &Claim| {
-            let is_ours = words[0].flatten().is_some_and(|r| r.owners.get(user) == Some(claim));
-            let judges = if is_regained && is_ours { &sides[..1] } else { &sides[..] };
-            judges.iter().all(|(ledger, word)| {
+            sides.iter().all(|(ledger, word)| {
                 let held = word.map(|receipt| receipt.and_then(|r| r.owners.get(user)));
                 match held {
                     Some(Some(own)) if own.moment() == claim.moment() => {
                         !ledger.has_lapsed(user, own)
                     }
-                    _ if !ledger.knows_despite(fork, claim.moment()) => true,
+                    _ if !ledger.knows(claim.moment()) => true,
                     Some(_) => false,
                     None => !ledger.has_lapsed(user, claim),
                 }
@@ -362,8 +322,7 @@ impl<'a> Merger<'a> {
             let Some(receipt) = word.flatten() else { continue };
             for (user, claim) in receipt.owners.iter().filter(|(user, claim)| stands(user, claim)) {
                 // The other ledger's longer life must not age a claim that it has not known.
-                let is_shared =
-                    sides.iter().all(|(side, _)| side.knows_despite(fork, claim.moment()));
+                let is_shared = sides.iter().all(|(side, _)| side.knows(claim.moment()));
                 let is_dated = is_shared || ledger.results.lived == self.merged.results.lived;
                 if claim.asked > receipt.ended {
                     asked_for_again.get_or_insert((ledger, receipt));
@@ -371,12 +330,7 @@ impl<'a> Merger<'a> {
                 let mut claim = claim.clone();
                 claim.kept_from = claim.kept_from.filter(|_| is_dated);
                 owners.entry(user.clone()).or_insert(claim);
-                let burier = if is_regained && std::ptr::eq(ledger, self.ours) {
-                    ledger
-                } else {
-                    &self.merged
-                };
-                if !burier.results.buried.contains_key(&receipt.result.group.lease) {
+                if !self.merged.results.buried.contains_key(&receipt.result.group.lease) {
                     first.get_or_insert((ledger, receipt));
                 }
             }
@@ -402,11 +356,9 @@ fn both(ours: Allowance, theirs: Allowance, default: Allowance) -> Allowance {
 }
 
 /// A job of `ledger`, with the claims of another that are news to it.
-fn joined(job: &Job, other: &Job, ledger: &Ledger, fork: Option<Stamp>) -> Job {
+fn joined(job: &Job, other: &Job, ledger: &Ledger) -> Job {
     let mut job = job.clone();
-    for (user, claim) in
-        other.owners.iter().filter(|(_, claim)| !ledger.knows_despite(fork, claim.moment()))
-    {
+    for (user, claim) in other.owners.iter().filter(|(_, claim)| !ledger.knows(claim.moment())) {
         job.owners.entry(user.clone()).or_insert(claim.clone());
     }
     job
@@ -442,7 +394,6 @@ impl Ledger {
         (self.requests, self.done, self.leaps) = (new.requests, new.done, new.leaps);
         self.gaps = new.gaps;
         let (own, other) = (&mut self.history, new.history);
-        own.fork = other.fork;
         (own.eras, own.subjects, own.epochs) = (other.eras, other.subjects, other.epochs);
         Ok(())
     }

@@ -26,14 +26,7 @@ fn record() -> ClusterRecord {
 fn status(last: Option<u64>, heard: Option<u64>) -> RaftStatus {
     let record = ClusterRecord { committed: heard.map(|index| log_id(1, index)), ..record() };
     let last_entry = last.map(|index| log_id(1, index));
-    RaftStatus {
-        id: 0,
-        ledger: Some(7),
-        vote: Some(Vote::new(4, ME)),
-        last_entry,
-        record,
-        descent: None,
-    }
+    RaftStatus { id: 0, ledger: Some(7), vote: Some(Vote::new(4, ME)), last_entry, record }
 }
 
 #[async_trait]
@@ -94,7 +87,8 @@ async fn restarted(
     let file = File::default();
     file.log(ME).blocking_append((0..3).map(|index| entry(1, index))).await.unwrap();
     let others = Others(others.into_iter().chain([("a", status(Some(2), None))]).collect());
-    let controller = Arc::new(Controller::new(file.copy().log(0), Arc::new(others), 3, None));
+    let life = tokio::sync::watch::channel(crate::ledger::Life::FIRST).1;
+    let controller = Arc::new(Controller::new(file.copy().log(0), Arc::new(others), 3, life));
     let running = controller.clone();
     tokio::spawn(async move { running.run(async { None }, record).await });
     sleep(REJOIN_GRACE / 2).await;

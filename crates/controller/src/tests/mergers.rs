@@ -155,28 +155,38 @@ fn start_a_release(ledger: &mut Ledger, offset: i64, runs_s: u64) {
 }
 
 #[test]
-fn a_release_that_has_gone_on_from_a_copy_loses_no_result_to_the_first_upgrade() {
-    for runs_s in [10, 1000] {
-        let (Lab { ledger: mut ours, .. }, shared) = with_a_result();
+fn a_release_that_has_gone_on_from_a_copy_takes_in_nothing_of_the_first_upgrade() {
+    for (theirs_s, ours_s) in [(None, 10), (Some(100), 10), (Some(100), 1000)] {
+        let (Lab { ledger: mut ours, .. }, _) = with_a_result();
         start_a_release(&mut ours, 1, 1);
         let mut theirs = ours.clone();
-        start_a_release(&mut theirs, 2, 1);
-        let abandoned = save(&mut theirs, None, 1);
-        start_a_release(&mut theirs, 3, 100);
+        theirs_s.inspect(|&runs_s| start_a_release(&mut theirs, 2, runs_s));
+        commit(&mut theirs, 2, 0, Command::Date(3));
         commit(&mut theirs, 2, 0, Command::Mark);
-        start_a_release(&mut ours, 4, 2);
-        let returned = save(&mut ours, None, 2);
-        start_a_release(&mut ours, 5, runs_s);
-        // A machine that comes later has more of the first upgrade's transcript.
-        for _ in 0..2 {
-            take_in(&mut ours, &theirs);
-            assert_eq!(
-                [shared, abandoned, returned].map(|id| ours.saved.contains_key(&id)),
-                [true; 3]
-            );
-            commit(&mut theirs, 2, 1, Command::Mark);
-        }
+        assert!(theirs.descends_from(&ours.origin()) && ours.can_take_in(&theirs));
+        start_a_release(&mut ours, 4, ours_s);
+        commit(&mut ours, 1, 0, Command::Date(5));
+        assert!(!theirs.descends_from(&ours.origin()) && !ours.can_take_in(&theirs));
     }
+}
+
+#[test]
+fn a_copy_with_eras_is_an_old_disk_only_until_it_is_changed() {
+    let ([long, mut short], _) = two_lives();
+    assert!(long.descends_from(&short.origin()));
+    save(&mut short, Some(2), 2);
+    assert!(!long.descends_from(&short.origin()));
+}
+
+#[test]
+fn of_two_lives_that_are_drawn_at_once_the_first_holds() {
+    let (mut ledger, pending) = (Ledger::default(), Life::FIRST.next(false));
+    let lives = [pending.drawn(1), pending.drawn(2), pending.drawn(1).next(true).drawn(3)];
+    let begun = lives.map(|life| {
+        commit(&mut ledger, 1, 0, Command::BeginLife(life));
+        ledger.life().unwrap()
+    });
+    assert_eq!(begun, [lives[0], lives[0], lives[2]]);
 }
 
 #[test]
@@ -197,182 +207,16 @@ fn a_copy_from_before_an_upgrade_brings_back_nothing_that_was_removed() {
 }
 
 #[test]
-fn a_backup_that_a_release_has_merely_started_undoes_no_later_limit() {
-    let (mut lab, _) = with_a_result();
-    lab.allow("ada", Allowance { jobs: Some(1), ..Allowance::default() });
-    start_a_release(&mut lab.ledger, 1, 1);
-    let mut ours = lab.ledger.clone();
-    start_a_release(&mut lab.ledger, 2, 100);
-    lab.allow("ada", Allowance { jobs: Some(2), ..Allowance::default() });
-    commit(&mut lab.ledger, 2, 0, Command::Mark);
-    start_a_release(&mut ours, 3, 1);
-    take_in(&mut ours, &lab.ledger);
-    assert_eq!(ours.terms("ada").jobs, 2);
-}
-
-#[test]
-#[should_panic = "a removed result is back"]
-fn a_removal_since_a_return_holds_against_the_first_upgrade() {
-    let (Lab { ledger: mut ours, .. }, _) = with_a_result();
-    start_a_release(&mut ours, 1, 1);
-    let mut theirs = ours.clone();
-    start_a_release(&mut theirs, 2, 1);
-    save(&mut theirs, None, 1);
-    commit(&mut theirs, 2, 0, Command::Mark);
-    start_a_release(&mut ours, 3, 2);
-    let job = save(&mut ours, None, 1);
-    let removal = Change::Remove { job, saved_by: None };
-    ours.apply(0, Command::Change("ada".into(), removal, None)).unwrap();
-    take_in(&mut ours, &theirs);
-    assert!(!ours.saved.contains_key(&job), "a removed result is back");
-}
-
-#[test]
-fn a_limit_since_a_return_holds_against_the_first_upgrade() {
-    let (mut lab, _) = with_a_result();
-    lab.allow("ada", Allowance { jobs: Some(1), ..Allowance::default() });
-    start_a_release(&mut lab.ledger, 1, 1);
-    let mut theirs = lab.ledger.clone();
-    start_a_release(&mut theirs, 2, 100);
-    commit(&mut theirs, 2, 0, Command::Mark);
-    start_a_release(&mut lab.ledger, 3, 1);
-    lab.allow("ada", Allowance { jobs: Some(2), ..Allowance::default() });
-    take_in(&mut lab.ledger, &theirs);
-    assert_eq!(lab.ledger.terms("ada").jobs, 2, "an older limit is back");
-}
-
-/// The ledger of a release, with a result that is shared with bob and kept for an hour.
-fn with_a_share_and_a_retention() -> (Ledger, JobId) {
-    let (mut lab, id) = with_a_result();
-    lab.change("ada", Change::Share { with: "bob".into(), access: Some(Access::Read) }).unwrap();
-    lab.allow("ada", Allowance { keep_s: Some(HOUR_S), ..Allowance::default() });
-    start_a_release(&mut lab.ledger, 1, 1);
-    (lab.ledger, id)
-}
-
-/// The commands that end both.
-fn liftings() -> [Command; 2] {
-    let unshare = Change::Share { with: "bob".into(), access: None };
-    let lift =
-        Change::Allow { user: Some("ada".into()), allowance: Allowance::default(), reset: true };
-    [Command::Change("ada".into(), unshare, None), Command::Change("admin".into(), lift, None)]
-}
-
-/// Whether bob may read, and whether the result is deleted within two hours.
-fn is_shared_and_deleted(mut ledger: Ledger, id: JobId) -> [bool; 2] {
-    assert!(ledger.saved.contains_key(&id));
-    idle_for_two_hours(&mut ledger);
-    [ledger.allows("ada", "bob", Access::Read), !ledger.saved.contains_key(&id)]
-}
-
-#[test]
-fn an_ended_share_and_retention_stay_so_through_a_second_upgrade() {
-    let (mut ours, id) = with_a_share_and_a_retention();
-    let mut abandoned = ours.clone();
-    start_a_release(&mut abandoned, 2, 100);
-    commit(&mut abandoned, 2, 0, Command::Mark);
-    start_a_release(&mut ours, 3, 1);
-    liftings().into_iter().for_each(|command| _ = ours.apply(0, command).unwrap());
-    assert_eq!(is_shared_and_deleted(ours.clone(), id), [false; 2]);
-    take_in(&mut ours, &abandoned);
-    assert_eq!(is_shared_and_deleted(ours, id), [false; 2], "the old rules are back");
-}
-
-#[test]
-fn a_backup_that_idles_on_a_release_deletes_no_later_result() {
-    let (mut backup, _) = with_a_share_and_a_retention();
-    let mut live = backup.clone();
-    start_a_release(&mut live, 2, 1);
-    liftings().into_iter().for_each(|command| _ = live.apply(0, command).unwrap());
-    commit(&mut live, 2, 0, Command::Mark);
-    let id = save(&mut live, Some(2), 1);
-    assert_eq!(is_shared_and_deleted(live.clone(), id), [false; 2]);
-    start_a_release(&mut backup, 3, 100);
-    take_in(&mut backup, &live);
-    assert_eq!(is_shared_and_deleted(backup, id), [false; 2], "the old rules are back");
-}
-
-#[test]
-fn a_backup_from_just_before_an_upgrade_undoes_no_rule_if_a_release_starts_it() {
+fn a_backup_from_before_an_upgrade_undoes_no_rule() {
     let (mut lab, _) = with_a_result();
     let jobs = |jobs| Allowance { jobs: Some(jobs), ..Allowance::default() };
     lab.allow("ada", jobs(1));
     start_a_release(&mut lab.ledger, 1, 1);
-    let (mut backup, mut live) = (lab.ledger.clone(), lab.ledger);
+    let mut backup = lab.ledger.clone();
+    start_a_release(&mut lab.ledger, 2, 100);
+    lab.allow("ada", jobs(2));
     let share = Change::Share { with: "bob".into(), access: Some(Access::Read) };
-    let raise = Change::Allow { user: Some("ada".into()), allowance: jobs(2), reset: false };
-    commit(&mut live, 2, 0, Command::Change("ada".into(), share, None));
-    commit(&mut live, 2, 0, Command::Change("admin".into(), raise, None));
-    let merged = |mut ledger: Ledger| {
-        take_in(&mut ledger, &live);
-        (ledger.allows("ada", "bob", Access::Read), ledger.terms("ada").jobs)
-    };
-    assert_eq!(merged(backup.clone()), (true, 2));
-    start_a_release(&mut backup, 2, 1);
-    assert_eq!(merged(backup), (true, 2), "the old rules are back");
-}
-
-/// As a release carries out a user's request, which always has a number.
-fn request(ledger: &mut Ledger, user: &str, change: Change) {
-    ledger.apply(0, Command::Change(user.into(), change, Some(ledger.stamp))).unwrap();
-}
-
-#[test]
-fn a_share_that_one_life_has_ended_stays_so_whichever_has_run_for_longer() {
-    for (is_ended_in_ours, runs_s) in [(true, 1), (true, 100), (false, 1), (false, 100)] {
-        let (mut ended, _) = with_a_share_and_a_retention();
-        let mut other = ended.clone();
-        start_a_release(&mut ended, 2, runs_s);
-        request(&mut ended, "ada", Change::Share { with: "bob".into(), access: None });
-        start_a_release(&mut other, 3, 10);
-        request(&mut other, "ada", Change::Share { with: "cy".into(), access: None });
-        let (mut ours, mut theirs) = if is_ended_in_ours { (ended, other) } else { (other, ended) };
-        commit(&mut theirs, 2, 0, Command::Mark);
-        take_in(&mut ours, &theirs);
-        assert!(!ours.allows("ada", "bob", Access::Read));
-    }
-}
-
-#[test]
-fn a_result_that_a_return_has_regained_outlasts_the_second_upgrade() {
-    for has_gone_on in [false, true] {
-        let (Lab { ledger: mut ours, .. }, job) = with_a_result();
-        start_a_release(&mut ours, 1, 1);
-        let mut theirs = ours.clone();
-        has_gone_on.then(|| start_a_release(&mut theirs, 2, 100));
-        let removal = Change::Remove { job, saved_by: None };
-        commit(&mut theirs, 2, 0, Command::Change("ada".into(), removal, Some(1)));
-        start_a_release(&mut ours, 3, 1);
-
-        let mut merely_started = ours.clone();
-        take_in(&mut merely_started, &theirs);
-        assert!(!merely_started.saved.contains_key(&job), "a removed result is back");
-
-        save(&mut ours, None, 1);
-        // A machine that comes later has more of the first upgrade's transcript.
-        for _ in 0..2 {
-            take_in(&mut ours, &theirs);
-            assert!(!ours.has_removed(job, ours.result_of(job).expect("it is deleted again")));
-            commit(&mut theirs, 2, 1, Command::Mark);
-        }
-    }
-}
-
-#[test]
-fn a_backup_from_before_two_lives_were_merged_undoes_no_removal() {
-    let (Lab { ledger: mut backup, .. }, _) = with_a_result();
-    start_a_release(&mut backup, 1, 1);
-    let mut live = backup.clone();
-    start_a_release(&mut backup, 2, 100);
-    let job = save(&mut backup, None, 1);
-    commit(&mut backup, 2, 0, Command::Mark);
-    start_a_release(&mut live, 3, 1);
-    take_in(&mut live, &backup);
-    let removal = Change::Remove { job, saved_by: None };
-    commit(&mut live, 1, 0, Command::Change("ada".into(), removal, Some(1)));
-
-    let share = Change::Share { with: "bob".into(), access: Some(Access::Read) };
-    commit(&mut backup, 3, 0, Command::Change("ada".into(), share, Some(2)));
-    take_in(&mut backup, &live);
-    assert!(!backup.saved.contains_key(&job), "a removed result is back");
+    commit(&mut lab.ledger, 2, 0, Command::Change("ada".into(), share, None));
+    take_in(&mut backup, &lab.ledger);
+    assert_eq!((backup.allows("ada", "bob", Access::Read), backup.terms("ada").jobs), (true, 2));
 }

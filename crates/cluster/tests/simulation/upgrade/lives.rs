@@ -1,19 +1,18 @@
 //! Upgrades of controllers that 282d52d has run twice from one backup. See `record_lives.py`.
 
+use super::returns::{SETTLING, declare, life_of};
 use super::{at_the_addresses_of, load, unpack};
 use crate::chance;
 use crate::disk::Contents;
 use crate::faults::{Fault, Storm};
 use crate::keeping::{ask, operate};
 use crate::users::User;
-use ebbtide_node::Node;
+use ebbtide_node::{Declared, Node};
 use ebbtide_protocol::{Allowance, Change, Error, JobId};
 use serde_json::Value;
 use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
-
-const SETTLING: Duration = Duration::from_secs(30);
 
 pub fn a_controller_that_missed_a_return_undoes_nothing() {
     let mut lives = Lives::after_a_return();
@@ -25,6 +24,7 @@ pub fn a_disk_of_the_life_that_was_given_up_comes_back_later() {
     let mut lives = Lives::after_a_return();
     let given_up = lives.disk(2);
     lives.load("backup", 2);
+    lives.storm.world.machines[2].declared = lives.is_declared.then_some(Declared::Restored);
     lives.storm.pass(SETTLING);
     lives.fill_the_log();
     lives.storm.world.cut_power(2);
@@ -40,6 +40,39 @@ pub fn one_controller_of_each_life_waits_for_the_third() {
     lives.storm.relent();
     lives.storm.pass(SETTLING);
     lives.assert_under_every_leader();
+}
+
+/// The third controller has the only word of a limit, and two old disks could outvote it.
+pub fn disks_from_before_the_upgrade_are_mended() {
+    let mut lives = Lives::new();
+    (0..3).for_each(|machine| lives.load("given_up", machine));
+    let limit = Allowance { jobs: Some(7), ..Allowance::default() };
+    let change = Change::Allow { user: Some("ada".into()), allowance: limit, reset: false };
+    operate(&mut lives.storm, &lives.user, change);
+    lives.storm.pass(SETTLING);
+    let life = life_of(&mut lives.storm, 2);
+    (0..2).for_each(|machine| lives.load(["backup", "given_up"][chance::below(2)], machine));
+    lives.storm.pass(SETTLING);
+    assert_eq!([0, 1].map(|machine| life_of(&mut lives.storm, machine)), [life; 2]);
+    lives.assert_has("given_up");
+    let users = ask(&mut lives.storm, &lives.user, async |node: Arc<Node>| node.users("ada").await);
+    assert_eq!(users.unwrap().users["ada"].terms.jobs, 7);
+}
+
+/// It cannot be told from one that has returned, and the controller that could break the tie is gone.
+pub fn one_that_missed_the_upgrade_makes_a_majority_once_it_is_told() {
+    let mut lives = Lives::new();
+    (0..2).for_each(|machine| lives.load("returned", machine));
+    lives.load("backup", 2);
+    lives.storm.hold(Fault::Crash(2));
+    lives.fill_the_log();
+    lives.storm.relent();
+    lives.storm.hold(Fault::Crash(0));
+    lives.storm.pass(SETTLING);
+    let life = life_of(&mut lives.storm, 1);
+    declare(&mut lives.storm, 2, Declared::Life(life));
+    lives.fill_the_log();
+    lives.assert_the_return_stands();
 }
 
 /// To the others, one that was off since the backup has merely been away.
@@ -64,13 +97,14 @@ struct Lives {
     user: User,
     folder: TempDir,
     facts: Value,
+    is_declared: bool,
 }
 
 impl Lives {
     fn new() -> Self {
         let (folder, facts) = unpack("0.1.0+282d52d/lives.tar.gz", "0.1.0+282d52d/lives.json");
         let (storm, user) = at_the_addresses_of(&facts);
-        Self { storm, user, folder, facts }
+        Self { storm, user, folder, facts, is_declared: false }
     }
 
     /// The last controller has the life that was given up, which may have been upgraded.
@@ -83,11 +117,13 @@ impl Lives {
             lives.fill_the_log();
             lives.storm.pass(Duration::from_secs(5));
         }
-        if life == "backup" {
-            lives.facts["given_up"].take();
-        }
         lives.storm.world.cut_power(2);
         (0..2).for_each(|machine| lives.load("returned", machine));
+        // Only the operator can tell of a return from which the same release has gone on.
+        if !is_upgraded || chance::one_in(2) {
+            (0..2).for_each(|machine| declare(&mut lives.storm, machine, Declared::Restored));
+            lives.is_declared = true;
+        }
         lives
     }
 
@@ -110,11 +146,12 @@ impl Lives {
     }
 
     fn assert_under_every_leader(&mut self) {
+        self.assert_the_return_stands();
+        let life = life_of(&mut self.storm, 0);
+        assert_ne!(life_of(&mut self.storm, 2), life, "the folder that was given up has joined");
+        declare(&mut self.storm, 2, Declared::Life(life));
         for down in [0, 1, 2, 0] {
             self.assert_the_return_stands();
-            if !self.facts["given_up"].is_null() {
-                self.assert_has("given_up");
-            }
             self.storm.relent();
             self.storm.pass(SETTLING);
             self.storm.hold(Fault::Crash(down));
@@ -126,7 +163,8 @@ impl Lives {
     fn assert_the_return_stands(&mut self) {
         self.assert_has("returned");
         self.assert_has("regained");
-        for (name, result) in [("ada", "removed"), ("bob", "returned"), ("bob", "regained")] {
+        let gone = [("ada", "removed"), ("ada", "given_up")];
+        for (name, result) in gone.into_iter().chain([("bob", "returned"), ("bob", "regained")]) {
             let job = self.job(result);
             let fetch = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
             let answer = ask(&mut self.storm, &self.user, fetch);

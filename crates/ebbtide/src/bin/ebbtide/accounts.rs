@@ -144,13 +144,7 @@ pub fn dispatch(command: Command) -> Result<()> {
 }
 
 pub fn grant(cluster: &Path, user: &str, out: &Path) -> Result<()> {
-    if !ebbtide_client::grant(cluster, user, out)? {
-        eprintln!(
-            "the cluster does not answer, so this file is void if {user} has been revoked from \
-             another machine; if so, grant it again when the cluster runs"
-        );
-    }
-    Ok(())
+    Ok(ebbtide_client::grant(cluster, user, out)?)
 }
 
 fn change(change: &Change, done: &str, asking: &Asking) -> Result<()> {

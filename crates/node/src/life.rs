@@ -1,0 +1,207 @@
+//! How a folder comes to be of a [`Life`].
+//!
+//! After an upgrade or a declared return its life is pending. Such controllers elect a leader among
+//! themselves, which logs a new life before it answers anyone. The other pending folders follow. A
+//! folder of any other life is refused, until the operator names the life that it is to join.
+
+use super::moving::{Move, Whereabouts};
+use super::{Node, RECORD_FILE, Request};
+use ebbtide_controller::ledger::{Life, Origin};
+use ebbtide_controller::{Controller, LedgerId, Log, Testament};
+use ebbtide_protocol::timeouts::{
+    ELECTION_PATIENCE, REJOIN_GRACE, SEARCH_INTERVAL, SURVEY_INTERVAL,
+};
+use ebbtide_protocol::{At, Error, Result, stored};
+use ebbtide_store::blocking;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use tokio::time::{Instant, sleep};
+
+/// What the operator has said of a folder.
+#[derive(Clone, Copy, Debug)]
+pub enum Declared {
+    /// It is part of a backup, and all that was done since is given up.
+    Restored,
+    /// It is to join this life.
+    Life(Life),
+}
+
+impl Node {
+    pub fn life(&self) -> Life {
+        *self.identity.life.borrow()
+    }
+
+    fn set_life(&self, life: Life) {
+        if self.identity.life.send_replace(life) != life {
+            tracing::info!(event = "life_joined", %life);
+        }
+    }
+
+    /// A log that gets entries must not pass for a release's, and a return is declared only once.
+    pub(super) fn note_life_at_start(&self, declared: Option<Declared>) -> Result<()> {
+        if let Some(log) = self.any_log().filter(|_| !self.shared_disk && self.ledger().is_none()) {
+            self.bind_life(log).at("the controller's log")?;
+        }
+        if let Some(Declared::Restored) = declared { self.note_allegiance() } else { Ok(()) }
+    }
+
+    /// An empty folder gets its life with its ledger.
+    pub(super) fn take_first_life(&self, life: Life) {
+        if self.ledger().is_none() {
+            self.set_life(life);
+        }
+    }
+
+    /// A lone controller that has lost its disk takes the life of the first node that comes to follow it.
+    pub(super) fn recall_life(&self, life: Life) {
+        if self.life() == Life::FIRST && self.known.borrow().record.members.len() <= 1 {
+            self.set_life(life);
+        }
+    }
+
+    /// Whether the node is to have no dealings with one of that life. An empty folder has none yet.
+    pub(super) fn is_apart_from(&self, life: Life) -> bool {
+        self.ledger().is_some() && (life != self.life() || self.identity.wanted.is_some())
+    }
+
+    pub(super) fn has_settled_life(&self) -> bool {
+        !self.life().is_pending() && self.identity.wanted.is_none()
+    }
+
+    /// Gives the error, and logs it once. Lives that are about to be one are no news.
+    pub(super) fn refuse_life(&self, address: &str, theirs: Life) -> Error {
+        let own = self.life();
+        if !own.precedes(theirs) && !theirs.precedes(own) && self.identity.wanted.is_none() {
+            self.tell_of_life(address, theirs);
+        }
+        Error::Unavailable(format!("node {address} is of another life of the cluster"))
+    }
+
+    fn tell_of_life(&self, address: &str, theirs: Life) {
+        if self.identity.other_lives.lock().unwrap().insert(theirs) {
+            let (own, reason) = (
+                self.life(),
+                "an upgrade or a return to a backup lies between the two folders: start the nodes \
+                 of the life that is given up with --life and the one to keep",
+            );
+            tracing::error!(event = "another_life", address, %own, %theirs, reason);
+        }
+    }
+
+    /// Returns only if the node must give up its log.
+    pub(super) async fn settle_life(&self) -> Move {
+        let (mut life, wanted) = (self.identity.life.subscribe(), self.identity.wanted);
+        let start = Instant::now();
+        loop {
+            _ = life.wait_for(|life| life.is_pending() || wanted.is_some()).await;
+            let (own, others) = (self.life(), self.acquaintances_now().await);
+            let is_sought = |it: &Whereabouts| match wanted {
+                Some(wanted) => it.life == wanted,
+                None => own.precedes(it.life) && it.ledger == self.ledger(),
+            };
+            let log = self.controller.as_ref().map(|it| &it.log).filter(|log| log.last().is_some());
+            for (address, it) in others.iter().filter(|(_, it)| is_sought(it)) {
+                let Some(ledger) = it.ledger else { continue };
+                // Without a leader, that node may be left from an earlier return to the same backup.
+                // A log that has not begun the life may be of a copy, which Raft cannot tell.
+                let is_logged = |log: &Log| log.replay().is_ok_and(|l| l.life() == Some(it.life));
+                if wanted.is_none() && blocking(|| log.map_or(it.has_leader, is_logged)) {
+                    self.set_life(it.life);
+                    break;
+                } else if wanted.is_some() || it.has_leader {
+                    return Move::Life(it.life, ledger);
+                } else if start.elapsed() > ELECTION_PATIENCE {
+                    self.tell_of_life(address, it.life);
+                }
+            }
+            if let Some(controller) = self.controller.as_ref().filter(|_| wanted.is_none())
+                && self.life() == own
+                && let Ok(life) = self.draw_life(controller, own).await
+            {
+                self.set_life(life);
+            }
+            self.write_allegiance();
+            sleep(SURVEY_INTERVAL * self.slack()).await;
+        }
+    }
+
+    async fn acquaintances_now(&self) -> BTreeMap<String, Whereabouts> {
+        self.whereabouts_of(self.known_addresses().iter().collect()).await
+    }
+
+    fn known_addresses(&self) -> BTreeSet<String> {
+        let record = self.acquainted_record();
+        record.controllers.into_iter().chain(record.members).chain(self.founders.clone()).collect()
+    }
+
+    /// Fails unless this controller leads.
+    async fn draw_life(&self, controller: &Controller, own: Life) -> Result<Life> {
+        let (begun, origin) = controller.origin().await?;
+        if let Some(life) = begun.filter(|&life| own.precedes(life)) {
+            return Ok(life);
+        }
+        let sequel = self.find_sequel(own, origin).await?;
+        controller.begin_life(sequel.unwrap_or(own.drawn(self.host.random()))).await
+    }
+
+    /// The one life that has gone on from this ledger, which is then merely an old disk's. A return
+    /// has been declared not to be that.
+    async fn find_sequel(&self, own: Life, origin: Origin) -> Result<Option<Life>> {
+        if own == own.next(true) {
+            return Ok(None);
+        }
+        let (start, mut others) = (Instant::now(), self.acquaintances_now().await);
+        while others.len() < self.known_addresses().len() && start.elapsed() < REJOIN_GRACE {
+            sleep(SURVEY_INTERVAL).await;
+            others = self.acquaintances_now().await;
+        }
+        let later = others.into_iter().filter(|(_, it)| own.precedes(it.life));
+        let mut sequels = Vec::new();
+        for (life, address) in BTreeMap::from_iter(later.map(|(address, it)| (it.life, address))) {
+            let ask = Request::DescendsFrom(origin.clone());
+            if self.calls.call_any(&address, ask, SEARCH_INTERVAL * self.slack()).await? {
+                sequels.push(life);
+            }
+        }
+        Ok(sequels.pop().filter(|_| sequels.is_empty()))
+    }
+
+    /// By the latest transcript of this node's life.
+    pub(super) async fn descends_from(&self, origin: &Origin) -> bool {
+        let testament = Testament::find(&self.store, self.everyone(), async { Vec::new() }).await;
+        testament.is_some_and(|testament| testament.descends_from(origin))
+    }
+
+    /// Leaves the folder as the oldest possible disk of that life. It keeps its id, so that it can
+    /// help to make a majority there. The node must then start again.
+    pub(super) fn join_life(&self, life: Life, ledger: LedgerId) -> Result<()> {
+        let aside = format!("given-up.{}", self.life());
+        if let Some(log) = self.any_log().filter(|log| log.last().is_some()) {
+            let copy = || self.disk.write(&format!("{aside}/raft.redb"), &[&self.host.read_log()?]);
+            blocking(copy).at(&aside)?;
+            log.renew(self.me.id, &self.me.address).at("the controller's log")?;
+        }
+        if self.identity.wanted.is_some() {
+            blocking(|| self.move_transcripts(&aside)).at(&aside)?;
+            self.inherit(|_| None)?;
+        }
+        self.known.send_modify(|known| known.record.committed = None);
+        let record = stored::seal(&self.known.borrow().record);
+        blocking(|| self.disk.write(RECORD_FILE, &[&record])).at(RECORD_FILE)?;
+        self.set_life(life);
+        self.adopt(ledger)?;
+        self.note_allegiance()
+    }
+
+    fn move_transcripts(&self, aside: &str) -> io::Result<()> {
+        let groups = self.shelf.groups().map_err(io::Error::other)?;
+        for group in groups.into_iter().filter(|group| group.is_log()).map(|g| g.folder()) {
+            for piece in self.disk.list(&group)? {
+                let bytes = self.disk.read(&format!("{group}/{piece}"))?.unwrap_or_default();
+                self.disk.write(&format!("{aside}/{group}.{piece}"), &[&bytes])?;
+            }
+            self.disk.remove(&group)?;
+        }
+        Ok(())
+    }
+}

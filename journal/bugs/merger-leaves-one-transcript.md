@@ -1,0 +1,13 @@
+# A merger left the ledger with one copy
+
+**Seen.** A lone controller lost its log, and took its ledger back from the store. Two seconds later it lost its whole disk, and came back with no job and no result listed.
+
+**Who found it.** Seed 13 of the simulation's `reckless` storm, after other changes had shifted its timing.
+
+**Cause.** A new ledger knows of no other node, so its first transcript has one copy. After the merger it knew the old transcripts and had written a later one, so it called those dead.
+
+**Fix.** A merger begins a new transcript, which waits until the node has heard of the members that came with it. No older one is deleted before that is written.
+
+**Test.** That seed. The three parts of the fix were not tried apart.
+
+**Cost.** After a merger, users may wait a second longer for a job's acknowledgement.

@@ -1,0 +1,87 @@
+"""Real nodes that return to a backup. The simulation has more such cases."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from by_hand import await_event, await_up, free_address, kill, save
+from harness import ask, ebbtide, eventually
+
+ADMIN = {"cluster": "cluster.json"}
+
+
+@pytest.fixture(params=[1, 3])
+def returned(node, request):
+    """Gives a way to start each node, after all but the last have returned, and two results."""
+    addresses, running = [free_address() for _ in range(3)], {}
+    controllers = ",".join(addresses[: request.param])
+    assert ebbtide("init", "cluster.json", controllers=controllers).returncode == 0
+
+    def stop():
+        kill(*running.values())
+
+    def start(*indices, **options):
+        for i in indices:
+            kill(*([running[i]] if i in running else []))
+            running[i] = node(f"node{i}", addresses[i], **ADMIN, **options)
+
+    start(0, 1, 2)
+    await_up("cluster.json", 3)
+    assert ebbtide("grant", "ada", out="ada.json", **ADMIN).returncode == 0
+    regained = save_thrice(0)
+    stop()
+    for i in range(2):
+        shutil.copytree(f"node{i}", f"backup{i}")
+    start(0, 1, 2)
+    given_up = save_thrice(1)
+    ask("remove", regained, **ADMIN)
+    stop()
+    for i in range(2):
+        shutil.rmtree(f"node{i}")
+        shutil.copytree(f"backup{i}", f"node{i}")
+    start(2)
+    start(0, 1, restored=True)
+    await_up("cluster.json", 2)
+    return start, regained, given_up
+
+
+def save_thrice(number):
+    job = save(number, "ada.json")
+    eventually(lambda: ask("verify", job, **ADMIN)["copies"] == 3, "copies")
+    return job
+
+
+def is_served(job):
+    return ebbtide("result", job, out="again.npz", cluster="ada.json").returncode == 0
+
+
+def life_of(name):
+    events = map(json.loads, Path(f"{name}.log").read_text().splitlines())
+    return [event["life"] for event in events if event.get("event") == "life_joined"][-1]
+
+
+def test_a_folder_that_was_given_up_is_refused_until_the_life_is_named(returned):
+    start, regained, given_up = returned
+    await_event("node2", "another_life")
+    assert (is_served(regained), is_served(given_up)) == (True, False)
+    results = list(Path("node2/store").glob("*-ffffffffffffffff/*"))
+    start(2, life=life_of("node0"))
+    await_up("cluster.json", 3)
+    save_thrice(2)
+    assert (is_served(regained), is_served(given_up)) == (True, False)
+    assert results and all(chunk.exists() for chunk in results)
+    ask("result", given_up, out="again.npz", **ADMIN)
+    assert list(Path("node2/store").glob("given-up.*/log.*"))
+
+
+def test_a_wiped_controller_comes_back_to_the_life_of_its_cluster(returned):
+    start, regained, _ = returned
+    start(2, life=(life := life_of("node0")))
+    await_up("cluster.json", 3)
+    later = save_thrice(2)
+    Path("node0").rename("lost")
+    start(0)
+    await_event("node0", "life_joined")
+    await_up("cluster.json", 3)
+    assert life_of("node0") == life and is_served(regained) and is_served(later)
