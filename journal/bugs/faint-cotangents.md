@@ -48,3 +48,5 @@ was never far below 1. To lift fewer cells would lose slopes in silence, where t
 The gradient of a mixing by the Richardson number took 1.9 times as long. That is one figure, by a tester, on a loaded machine.
 The last bits of its gradient may change. The coastal model has no such quotient, and carrying them beyond one block left its program the same to the letter.
 A packed cotangent overflows, and fails the job, if its product with the huge value is above 1e158.
+
+**Since then.** What is left open above [fails the job](../huge-divisors.md).

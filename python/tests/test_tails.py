@@ -105,9 +105,14 @@ def test_a_faint_cotangent_counts_as_zero_at_a_kink(gradient):
     assert found["x"] == pytest.approx(1) and found["u"] == 0
 
 
-def test_faint_cotangents_that_cancel_are_lost_together(gradient):
-    found = run(gradient, limited, True, upwind=1.0, local=1e-200).gradient
+TOO_HUGE = r"(?=.*test_tails\.py:\d+).*divisor above 1e150.*where\(abs\(x\) > 1e-100"
+
+
+def test_a_limiter_fails_where_its_faint_cotangents_are_lost(gradient):
+    found = run(gradient, limited, True, upwind=1.0, local=1e-149).gradient
     assert found["local"] == pytest.approx(2)
+    with pytest.raises(eb.RunError, match=TOO_HUGE):
+        run(gradient, limited, True, upwind=1.0, local=1e-200)
 
 
 def test_an_angle_has_its_slope_at_huge_sides(gradient):
@@ -155,13 +160,63 @@ def test_a_slope_may_lie_behind_a_huge_number_from_elsewhere(gradient, way, inte
     np.testing.assert_allclose(found, 0.5 / (SIZES + 0.5) ** 2, rtol=1e-13)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cotangent underflows on its way")
-def test_a_slope_may_lie_behind_any_huge_number(gradient):
-    def used_twice(x):
-        ratio = 0.5 / x
-        return monod(ratio) + np.exp(-ratio)
+def used_twice(x, use=monod):
+    ratio = 0.5 / x
+    return use(ratio) + np.exp(-ratio)
 
-    assert run(gradient, used_twice, True, x=1e-200).gradient["x"] == pytest.approx(2)
+
+def from_loop_to_loop(x):
+    ratio = eb.time_loop(lambda r, n: 2 * r, 0.125 / x, 2)
+    _, total = eb.time_loop(lambda s, n: (0.5 / x, s[1] + monod(s[0]) / 2), (ratio, 0 * x), 2)
+    return total + np.exp(-ratio)
+
+
+def beside_another_in_a_branch(x):
+    return used_twice(x, lambda r: monod(eb.when(x.sum() > 0, lambda: r, lambda: 0.5 / x)))
+
+
+@eb.custom_gradient(lambda arguments, result, cotangent: (cotangent,))
+def unchanged(x):
+    return x
+
+
+# No faint cotangent can be carried along these. Each is `monod(0.5 / x)` for a small `x`.
+DEAD_ENDS = {
+    "used twice": used_twice,
+    "beside one that is used once": lambda x: used_twice(x, lambda r: monod(r / 2 + 0.25 / x)),
+    "divided again": lambda x: monod(0.5 / x / (1 + x)),
+    "by a power": lambda x: used_twice(x, lambda r: (1 + r) ** -1.0),
+    "by an angle": lambda x: used_twice(x, lambda r: -np.arctan(r)),
+    "from loop to loop": from_loop_to_loop,
+    "beside another in a branch": beside_another_in_a_branch,
+    "by a rule": lambda x: monod(unchanged(0.5 / x)),
+    "in the state": lambda x: used_twice(x, lambda r: eb.time_loop(lambda r, n: monod(r), r, 1)),
+}
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("name", DEAD_ENDS)
+def test_no_slope_is_lost_behind_a_huge_number(gradient, name, interpret):
+    terms = DEAD_ENDS[name]
+    assert run(gradient, terms, interpret, x=1e-149).gradient["x"] == pytest.approx(2)
+    with pytest.raises(eb.RunError, match=TOO_HUGE):
+        run(gradient, terms, interpret, x=np.array([1, 1e-200]))
+
+
+def test_a_guard_keeps_a_divisor_small_enough(gradient):
+    def guarded(x):
+        return np.where(abs(x) > 1e-100, used_twice(x), 2 * x)
+
+    found = run(gradient, guarded, False, x=SIZES[1:]).gradient["x"]
+    np.testing.assert_allclose(found, 2, rtol=1e-13)
+
+
+def test_the_tail_of_a_sigmoid_is_no_huge_quotient(gradient):
+    def terms(x, width):
+        return 1 / (1 + np.exp(x / width))
+
+    found = run(gradient, terms, False, x=np.array([0, 400.0, 800]), width=1.0).gradient["x"]
+    np.testing.assert_allclose(found, [-0.25, 0, 0], atol=1e-170)
 
 
 @pytest.mark.parametrize("interpret", [True, False])
@@ -203,10 +258,13 @@ def test_a_huge_number_may_come_from_all_ranks(gradient, name, size):
     np.testing.assert_allclose(found, [0.64, 0.04], rtol=1e-13)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its rule has one cotangent")
-def test_a_huge_number_may_be_the_greatest_of_all_ranks(gradient):
-    found = over_all_ranks(gradient, lambda comm, r: comm.allreduce(r.max(), eb.MAX), 1e-200)
-    np.testing.assert_allclose(found, [1, 0], rtol=1e-13)
+def test_the_greatest_of_all_ranks_may_not_be_too_huge(gradient):
+    def greatest(comm, r):
+        return comm.allreduce(r.max(), eb.MAX)
+
+    np.testing.assert_allclose(over_all_ranks(gradient, greatest, 1e-149), [1, 0], rtol=1e-13)
+    with pytest.raises(eb.RunError, match=TOO_HUGE):
+        over_all_ranks(gradient, greatest, 1e-200)
 
 
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="nothing says that they were squares")

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 const WAY_OUT: &str = ". If the model divides by zero, or takes a root or a logarithm of it, mask \
     those cells with `where`, add a small number, or rewrite it, as `a * b / (a + b)` for \
-    `1 / (1 / a + 1 / b)`. If it began at a `conjugate_gradient`, the input may be a leak that \
-    would make a singular matrix regular: start from a larger one";
+    `1 / (1 / a + 1 / b)`. A divisor above 1e150 may count as infinite: guard the \
+    quotient that made it, as in `where(abs(x) > 1e-100, k / x, ...)`";
 
 /// A rank's own failure.
 #[derive(Clone, Debug, Serialize, Deserialize)]

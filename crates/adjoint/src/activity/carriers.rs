@@ -1,7 +1,8 @@
 //! Finds the values, messages and sums that may have a faint cotangent beside their plain one.
 //!
 //! Those come after a quotient, and their every use leads to a divisor. In `r / (1 + r)` two faint
-//! terms cancel, and to save one of them alone would be worse than to lose both.
+//! terms cancel, so one of them alone cannot be saved. Whatever else a quotient can make huge is found
+//! too, since a slope may be lost there.
 
 use super::{Activity, Flow};
 use crate::Hoisted;
@@ -19,6 +20,13 @@ struct Paths {
     passable: Vec<(Node, Node)>,
     /// What has a use that is neither such an edge nor a divisor.
     open: Vec<Node>,
+    /// The edges along which a huge number may stay huge.
+    onward: Vec<(Node, Node)>,
+}
+
+pub(super) struct Found {
+    pub carriers: Vec<Graph>,
+    pub after_quotients: Vec<Graph>,
 }
 
 pub(super) fn find(
@@ -26,7 +34,7 @@ pub(super) fn find(
     flows: &[Flow],
     activities: &[Activity],
     loose: &FxHashSet<Context>,
-) -> Vec<Graph> {
+) -> Found {
     let each = ranks.par_iter().zip(flows).zip(activities);
     let paths: Vec<_> = each.map(|((rank, flow), own)| own.paths(rank, flow, loose)).collect();
     let upstream = |paths: &Paths| {
@@ -46,7 +54,15 @@ pub(super) fn find(
     };
     let mut carriers: Vec<_> = paths.par_iter().zip(open).map(downstream).collect();
     Graph::search_together(&mut carriers);
-    carriers
+    let onward = |paths: &Paths| {
+        let mut graph = Graph::default();
+        paths.quotients.iter().for_each(|&quotient| graph.link(Node::Source, quotient));
+        paths.onward.iter().for_each(|&(from, to)| graph.link(from, to));
+        graph
+    };
+    let mut after_quotients: Vec<_> = paths.par_iter().map(onward).collect();
+    Graph::search_together(&mut after_quotients);
+    Found { carriers, after_quotients }
 }
 
 impl Activity<'_> {
@@ -63,6 +79,9 @@ impl Activity<'_> {
             let from = flow.last_results.get(&to).map_or(from, |&result| result.into());
             if from == Node::Source || !self.active.reached(from) || !self.active.reached(to) {
                 continue;
+            }
+            if makers.get(&to).is_none_or(|inst| may_stay_huge(inst, from)) {
+                paths.onward.push((from, to));
             }
             let is_passable = match (makers.get(&to), to) {
                 (Some(inst), _) if let Some(at) = self.flattened(inst, e) => {
@@ -96,6 +115,15 @@ impl Activity<'_> {
     /// The position of an argument for which the slope is faint if that argument is huge.
     pub fn flattened(&self, inst: &Inst, e: &Emitter) -> Option<usize> {
         self.divisor(inst, e).map(|(at, _)| at).or((inst.op == Op::Unary(Atan)).then_some(0))
+    }
+}
+
+/// What an exponential makes huge has no large slope behind it, as in the tail of a sigmoid.
+fn may_stay_huge(inst: &Inst, from: Node) -> bool {
+    match inst.op {
+        Op::Unary(_) => passes(&inst.op),
+        Op::Binary(Pow) => from == inst.args[0].into(),
+        _ => true,
     }
 }
 

@@ -32,6 +32,7 @@ pub struct Activity<'a> {
     after_poles: Graph,
     after_logarithms: Graph,
     carriers: Graph,
+    after_quotients: Graph,
     channels: &'a Channels,
     /// Whether any rank has a custom rule, which may do anything with a cotangent.
     pub has_rules: bool,
@@ -56,11 +57,22 @@ impl<'a> Activity<'a> {
         let each = active.into_iter().zip(after_poles).zip(after_logarithms);
         let mut activities =
             Vec::from_iter(each.map(|((active, after_poles), after_logarithms)| {
-                let carriers = Graph::default();
-                Self { active, after_poles, after_logarithms, carriers, channels, has_rules }
+                let (carriers, after_quotients) = Default::default();
+                Self {
+                    active,
+                    after_poles,
+                    after_logarithms,
+                    carriers,
+                    after_quotients,
+                    channels,
+                    has_rules,
+                }
             }));
-        let carriers = carriers::find(ranks, &flows, &activities, loose);
-        activities.iter_mut().zip(carriers).for_each(|(own, carriers)| own.carriers = carriers);
+        let found = carriers::find(ranks, &flows, &activities, loose);
+        let found = found.carriers.into_iter().zip(found.after_quotients);
+        for (own, found) in activities.iter_mut().zip(found) {
+            (own.carriers, own.after_quotients) = found;
+        }
         activities
     }
 
@@ -76,6 +88,11 @@ impl<'a> Activity<'a> {
     /// The same, by way of a logarithm.
     pub fn follows_logarithm(&self, value: Value) -> bool {
         self.after_logarithms.reached(value)
+    }
+
+    /// Whether a quotient may make a value huge, and yet it can have no faint cotangent.
+    pub fn loses_faint(&self, value: Value) -> bool {
+        self.after_quotients.reached(value) && !self.is_carrier(value)
     }
 
     /// Whether a value may have a faint cotangent.

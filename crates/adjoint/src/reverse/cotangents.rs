@@ -29,12 +29,16 @@ pub struct Cotangents {
     unsettled: Vec<Value>,
     /// The terms of the other [lane](super::faint::Lane).
     aside: FxHashMap<Value, Terms>,
+    /// Values that could not carry a faint cotangent, each with that, until they are marked.
+    pub lost: Vec<(Value, Value)>,
 }
 
 impl Cotangents {
     /// Ends a block. A cotangent that nothing has taken would be missing from the gradient.
     pub fn finish(self) {
-        let lost = Vec::from_iter(self.terms.keys().chain(self.aside.keys()));
+        let lost = Vec::from_iter(
+            self.terms.keys().chain(self.aside.keys()).chain(self.lost.iter().map(|(x, _)| x)),
+        );
         assert!(lost.is_empty(), "the cotangents of {lost:?} were lost");
     }
 

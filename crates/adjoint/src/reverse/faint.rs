@@ -6,6 +6,8 @@
 //!
 //! Branches and loops carry it as a second cotangent. A message has room for only one number for
 //! each cell, so the two are packed into that.
+//!
+//! Where it cannot be carried, a number above 1e150 is marked as an [infinity](super::infinities) is.
 
 use super::Reverser;
 use super::roots::may_be_root;
@@ -22,6 +24,9 @@ const ROOM: f64 = 1e-60;
 const PACKED: f64 = f64::from_bits((1023 + 500) << 52);
 /// What that lacks of a faint cotangent's factor.
 const REST: f64 = LIFT / PACKED * LIFT;
+
+/// A number overflows if it is multiplied by this, from about 1e150.
+const TOO_HUGE: f64 = f64::MAX / 1e150;
 
 /// Which of a value's two cotangents is meant. The true one is their sum, without the lift.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +47,7 @@ impl Reverser<'_> {
     /// A value that has no faint cotangent gets such a term in its plain one.
     pub fn add_to(&mut self, (value, lane): Slot, term: Scaled) {
         if lane == Lane::Faint && !self.activity.is_carrier(value) {
+            self.lose(value, term);
             let term = self.lowered(term);
             return self.add(value, term);
         }
@@ -69,6 +75,28 @@ impl Reverser<'_> {
 
     fn lowered(&mut self, faint: Scaled) -> Scaled {
         (0..2).fold(faint, |g, _| self.times_number(g, 1.0 / LIFT))
+    }
+
+    /// Notes a faint cotangent for a value that cannot carry it.
+    fn lose(&mut self, value: Value, faint: Scaled) {
+        if self.activity.loses_faint(value) {
+            self.cotangents.lost.push((value, faint.value));
+        }
+    }
+
+    /// Gives those values NaN where they are too huge to do without it. They must have been replayed.
+    pub fn mark_lost(&mut self) {
+        for (value, faint) in std::mem::take(&mut self.cotangents.lost) {
+            let zero_or_nan = self.nan_if_too_huge(value);
+            let marks = self.e.binary(Scale, faint, zero_or_nan);
+            self.add(value, marks.into());
+        }
+    }
+
+    /// Zero in the other cells.
+    pub fn nan_if_too_huge(&mut self, value: Value) -> Value {
+        let scaled = self.e.with_number(Mul, self.primal.of(value), TOO_HUGE);
+        self.e.binary(Sub, scaled, scaled)
     }
 
     /// Removes both cotangents of a value that came from other ranks, and makes one array of them.
@@ -124,10 +152,12 @@ impl Reverser<'_> {
                 let term = [y, drop, inverse].into_iter().fold(g, |g, x| self.times(g, x));
                 plain.push((inst.args[at], self.times_number(term, power)));
                 if at == 1 {
-                    plain.push((
+                    let (x, term) = (
                         inst.args[0],
                         [inverse, drop].into_iter().fold(g, |g, x| self.times(g, x)),
-                    ));
+                    );
+                    plain.push((x, term));
+                    self.lose(x, g);
                 }
             }
         } else {
@@ -141,8 +171,9 @@ impl Reverser<'_> {
             }
             self.rule(inst, Default::default());
             for &x in inst.args.iter().filter(|&&x| !activity.is_carrier(x)) {
-                let term = self.take(x);
-                plain.extend(term.map(|term| (x, self.lowered(term))));
+                let Some(term) = self.take(x) else { continue };
+                plain.push((x, self.lowered(term)));
+                self.lose(x, term);
             }
         }
         self.cotangents.swap_lanes();

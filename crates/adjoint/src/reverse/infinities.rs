@@ -248,8 +248,12 @@ impl<'a> Reverser<'a> {
 
     /// Gives NaN to the infinite cells of an argument, where they count.
     fn spoil(&mut self, inst: &Inst, at: usize, g: Scaled, kinks: &mut Kinks<'a>) {
-        let x = self.primal.of(inst.args[at]);
-        let zero_or_nan = self.e.binary(Sub, x, x);
+        let (arg, x) = (inst.args[at], self.primal.of(inst.args[at]));
+        let is_divisor = self.activity.flattened(inst, self.e) == Some(at);
+        let zero_or_nan = match is_divisor && self.activity.loses_faint(arg) {
+            true => self.nan_if_too_huge(arg),
+            false => self.e.binary(Sub, x, x),
+        };
         let term = if let Op::Tridiagonal { axis, .. } = inst.op {
             let squares = self.e.binary(Scale, g.value, g.value);
             let column = self.e.reduce(Reduction::Sum, squares, axis);

@@ -190,6 +190,7 @@ impl<'a> Reverser<'a> {
         let carried = self.carried(body, &phase.initial, &body.params, &phase.finals);
         self.e.open(Runs::AtMostOnce);
         carried.iter().for_each(|item| self.resume(item.last));
+        self.mark_lost();
         let adjoint_state = carried.iter().map(|item| self.after_loop(item)).collect();
         let start = self.e.close(adjoint_state);
 
@@ -238,6 +239,7 @@ impl<'a> Reverser<'a> {
     /// are the phases that can read its values.
     fn block(&mut self, block: &'a Block, later: &'a [Later]) {
         self.replay(block);
+        self.mark_lost();
         let local: FxHashSet<_> = block.insts.iter().flat_map(|inst| &inst.outs).collect();
         let mut kinks = Kinks::new(block, self.phase, later);
         for inst in block.insts.iter().rev() {
@@ -262,6 +264,7 @@ impl<'a> Reverser<'a> {
                     self.rule(inst, steering);
                 }
             }
+            self.mark_lost();
         }
         self.doubts.leave(block, &[]);
     }

@@ -1,0 +1,21 @@
+# A divisor that is too huge fails the job
+
+**The problem.** [Faint cotangents](bugs/faint-cotangents.md) reach only values whose every use leads to a divisor. `1 / (1 + r) + exp(-r)` with `r = 0.5 / x` gave 0 for 2 at `x = 1e-200`, in silence.
+
+| Option | Outcome |
+|---|---|
+| Carry more forms | Not built. A second use needs its own term lifted too, which is a wider exponent in every kernel. |
+| Mark every divisor above 1e150 | Not built. It would fail the tail of a sigmoid, whose lost slope is below 1e-150. |
+| **Mark those that a quotient can make huge, and that have no faint cotangent** | Chosen. |
+
+An infinite divisor was already marked by `g * (x - x)`. Such an `x` is now first multiplied by a number that makes it overflow from 1e150. The same mark goes to any such value at which a faint cotangent
+has to be lowered, as in `1 / (1 + K / x / y)`, which the first plan had missed.
+
+**What failed.** That second mark was at first written where the cotangent arrived. For the result of a loop's body, that is before the body is replayed, and the verifier refused the program. The marks now wait.
+
+**What it costs.** The coastal model's reverse gains 12 products on two-dimensional fields, which is under 0.1% of its arithmetic at 96 x 64 x 16 cells. That is a count, and it was not timed.
+A limiter such as `r / (1 + r)` was right above 1e150, since its two lost terms cancel. It now fails there, and needs a guard.
+
+**Left open.** A number that only an exponential makes huge is not marked, so `1 / (1 + exp(-log(x)))` still loses its slope below 1e-154. Nor is a side of `arctan2`, or a diagonal of `tridiagonal`.
+
+**Tests.** `python/tests/test_tails.py`.
