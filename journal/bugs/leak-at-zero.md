@@ -27,3 +27,5 @@ messages included. Nor is a singular basin seen beside a regular one. These stil
 **Tests.** `python/tests/test_projection.py`.
 
 **Cost.** Each adjoint solve has one more sum over the ranks, and two tangents of that arithmetic for each such input, or four if it is read as single numbers. It was not timed.
+
+**Since then.** A singular matrix [is declared](../singular-matrices.md), and this fix is gone.

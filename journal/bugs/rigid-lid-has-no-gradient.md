@@ -17,3 +17,5 @@ An input that would make the matrix regular has [a file of its own](leak-at-zero
 **Tests.** `python/tests/test_projection.py`.
 
 **Cost.** One more product with the matrix and one more sum in each adjoint solve.
+
+**Since then.** A singular matrix [is declared](../singular-matrices.md), and this fix is gone.

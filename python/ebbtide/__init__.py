@@ -39,6 +39,7 @@ from ebbtide.tracing.mesh import Mesh
 from ebbtide.tracing.numerics import (
     bilinear,
     conjugate_gradient,
+    fixed_point,
     interpolate_in_time,
     linear_solve,
     shift,
@@ -91,6 +92,7 @@ __all__ = [
     "conjugate_gradient",
     "custom_gradient",
     "default_wrt",
+    "fixed_point",
     "for_loop",
     "forward",
     "full",

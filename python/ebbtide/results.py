@@ -43,6 +43,8 @@ class Result(Summarised):
         #: Whether it is proved to be the answer of one rank, or was compared, or neither.
         self.rank_check: str = self.provenance["rank_check"]
         warn_if_unchecked("this result", outcome)
+        for warning in outcome.loop_warnings():
+            warnings.warn(warning, stacklevel=4)
 
     def __repr__(self) -> str:
         return str(self._outcome)

@@ -10,6 +10,7 @@ N = 6
 U, V, SEEN, LOSS = np.random.default_rng(0).uniform(1, 2, (4, N, N))
 OPEN = np.ones((N, N))
 ISLAND = 1.0 * (np.arange(N * N).reshape(N, N) != 14)
+UNDECLARED = r"seems singular.*`singular=True`.*test_projection\.py:\d+"
 
 
 def roll(a, y, x):
@@ -41,14 +42,14 @@ class Basin:
         return loop(step, (*start, 0 * start[0]), 3)
 
 
-def gradients(gradient, misfit, wet, ranks, settings):
+def gradients(gradient, misfit, wet, ranks, settings, singular=True):
     def model(comm, inputs):
         grid = eb.Grid(comm, (N, N), periodic=True)
         u, v, seen, loss, mask = (grid.read(inputs[name]) for name in given)
         basin = Basin(mask, lambda a, y, x: grid.at(grid.exchange(a), y=y, x=x))
 
         def solve(b, last):
-            return eb.conjugate_gradient(comm, basin.matrix, b, **settings(last))
+            return eb.conjugate_gradient(comm, basin.matrix, b, singular=singular, **settings(last))
 
         eb.add_misfit(misfit(*basin.flow((u, v), loss, comm.sum, solve, eb.time_loop), seen))
 
@@ -84,16 +85,20 @@ def test_a_projection_has_a_gradient(gradient, settings, wet, ranks):
     np.testing.assert_allclose(found, wanted, atol=1e-9 * abs(wanted).max())
 
 
+@pytest.mark.parametrize("misfit", MISFITS)
 @pytest.mark.parametrize("settings", SETTINGS)
-def test_a_level_that_the_method_chose_has_none(gradient, settings):
-    with pytest.raises(eb.RunError, match="take the mean out of the solution"):
-        gradients(gradient, MISFITS["pressure"], OPEN, 1, SETTINGS[settings])
+def test_a_singular_matrix_must_be_declared(gradient, settings, misfit):
+    with pytest.raises(eb.RunError, match=UNDECLARED):
+        gradients(gradient, MISFITS[misfit], ISLAND, 1, SETTINGS[settings], singular=False)
 
 
-ROUNDING = pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its cotangent is rounding")
+@pytest.mark.parametrize("settings", SETTINGS)
+def test_a_misfit_may_read_the_level(gradient, settings):
+    found, wanted = gradients(gradient, MISFITS["pressure"], ISLAND, 4, SETTINGS[settings])
+    np.testing.assert_allclose(found, wanted, atol=1e-9 * abs(wanted).max())
 
 
-@pytest.mark.parametrize("settings", ["plain", pytest.param("a guess", marks=ROUNDING)])
+@pytest.mark.parametrize("settings", SETTINGS)
 def test_the_energy_of_a_projected_flow_has_a_gradient(gradient, settings):
     found, wanted = gradients(gradient, MISFITS["energy"], ISLAND, 1, SETTINGS[settings])
     np.testing.assert_allclose(found, wanted, atol=1e-9 * abs(wanted).max())
@@ -107,10 +112,11 @@ LEAKS = {
     "by area": lambda k, leak, area: 2 * k + leak * area,
     "in small units": lambda k, leak, area: 2 * k + 1e-20 * leak * area,
     "through a function": lambda k, leak, area: 2 * k * np.exp(leak * area),
+    "from other cells": lambda k, leak, area: 2 * k + np.roll(leak * area, 1),
 }
 
 
-def ring_slope(gradient, diagonal, wrt="leak", leak=0.0, ranks=1):
+def ring_slope(gradient, diagonal, wrt="leak", leak=0.0, ranks=1, singular=False):
     """The slope that Ebbtide finds, and that by differences."""
 
     def model(comm, inputs):
@@ -122,7 +128,7 @@ def ring_slope(gradient, diagonal, wrt="leak", leak=0.0, ranks=1):
             padded = grid.exchange(p)
             return d * p - k * grid.at(padded, x=-1) - k * grid.at(padded, x=1)
 
-        p = eb.conjugate_gradient(comm, matrix, grid.read(inputs["b"]))
+        p = eb.conjugate_gradient(comm, matrix, grid.read(inputs["b"]), singular=singular)
         eb.add_misfit((p - grid.at(grid.exchange(p), x=-1)) ** 2)
 
     def plain(k, leak):
@@ -141,7 +147,7 @@ def ring_slope(gradient, diagonal, wrt="leak", leak=0.0, ranks=1):
 @pytest.mark.parametrize("leak", [0.0, np.zeros(8)], ids=["one number", "a field"])
 @pytest.mark.parametrize("name", LEAKS)
 def test_a_leak_of_zero_gets_no_wrong_slope(gradient, name, leak, ranks):
-    with pytest.raises(eb.RunError, match="gradient for `leak` is not finite"):
+    with pytest.raises(eb.RunError, match=UNDECLARED):
         ring_slope(gradient, LEAKS[name], leak=leak, ranks=ranks)
 
 
@@ -149,9 +155,9 @@ def test_a_leak_of_zero_gets_no_wrong_slope(gradient, name, leak, ranks):
 @pytest.mark.parametrize(
     "case",
     [
-        {"diagonal": LEAKS["by area"], "wrt": "k"},
+        {"diagonal": LEAKS["by area"], "wrt": "k", "singular": True},
         {"diagonal": LEAKS["by area"], "leak": 0.01},
-        {"diagonal": lambda k, leak, area: 2 * k + leak + 0 * area},
+        {"diagonal": lambda k, leak, area: 2 * k + leak + 0 * area, "singular": True},
     ],
     ids=["another input", "a small leak", "an even leak"],
 )
@@ -160,19 +166,12 @@ def test_a_slope_that_the_level_does_not_touch_is_given(gradient, case, ranks):
     assert found == wanted
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the level jumps at a leak of 0")
-def test_a_leak_may_be_fitted_from_zero(gradient):
-    found, wanted = ring_slope(gradient, LEAKS["by area"])
-    assert found == wanted
+def test_a_matrix_that_leaks_is_not_singular(gradient):
+    with pytest.raises(eb.RunError, match="Leave `singular` out if the matrix is regular"):
+        ring_slope(gradient, LEAKS["by area"], leak=1e-8, singular=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not followed between cells")
-def test_a_leak_may_come_from_other_cells(gradient):
-    found, wanted = ring_slope(gradient, lambda k, leak, area: 2 * k + np.roll(leak * area, 1))
-    assert found == wanted
-
-
-def rings_slope(gradient, pressure, wrt, ranks=1, **given):
+def rings_slope(gradient, pressure, wrt, ranks=1, singular=True, **given):
     """As `ring_slope`, for any `pressure(inputs, area, solve, loop)`, which calls `solve(d, k)`."""
 
     def model(comm, inputs):
@@ -183,7 +182,7 @@ def rings_slope(gradient, pressure, wrt, ranks=1, **given):
                 padded = grid.exchange(p)
                 return d * p - k * grid.at(padded, x=-1) - k * grid.at(padded, x=1)
 
-            return eb.conjugate_gradient(comm, matrix, grid.read(inputs["b"]))
+            return eb.conjugate_gradient(comm, matrix, grid.read(inputs["b"]), singular=singular)
 
         p = pressure(inputs, AREA[None, grid.tile[1]], solve, eb.time_loop)
         eb.add_misfit((p - grid.at(grid.exchange(p), x=-1)) ** 2)
@@ -220,8 +219,8 @@ def test_a_diagonal_in_the_state_is_no_leak(gradient, ranks):
 
 
 def test_a_leak_is_seen_beside_a_diagonal_in_the_state(gradient):
-    with pytest.raises(eb.RunError, match=r"`leak` is not finite.* may be a leak"):
-        rings_slope(gradient, diagonal_in_the_state, "leak", k=0.7, leak=0.0)
+    with pytest.raises(eb.RunError, match=UNDECLARED):
+        rings_slope(gradient, diagonal_in_the_state, "leak", singular=False, k=0.7, leak=0.0)
 
 
 @pytest.mark.parametrize("ranks", [1, 2])
@@ -246,8 +245,8 @@ def test_leaks_that_are_even_only_together_get_no_wrong_slopes(gradient, ranks):
     def pressure(inputs, area, solve, loop):
         return solve(2 + inputs["q"][0] * area + inputs["q"][1] * (2 - area), 1)
 
-    with pytest.raises(eb.RunError, match="gradient for `q` is not finite"):
-        rings_slope(gradient, pressure, "q", ranks, q=np.zeros(2))
+    with pytest.raises(eb.RunError, match=UNDECLARED):
+        rings_slope(gradient, pressure, "q", ranks, singular=False, q=np.zeros(2))
 
 
 def tiny_leak(inputs, area, solve, loop):
@@ -264,11 +263,100 @@ def diagonal_from_a_step(inputs, area, solve, loop):
     return loop(step, (2 + 0 * area, 0.0, 0 * area), 2)[2]
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it is taken for a leak")
 @pytest.mark.parametrize(("pressure", "wrt"), [(tiny_leak, "dx"), (diagonal_from_a_step, "k")])
 def test_an_input_may_only_seem_to_leak(gradient, pressure, wrt):
     found, wanted = rings_slope(gradient, pressure, wrt, **{wrt: 3.7})
     assert found == wanted
+
+
+def lakes(gradient, singular, *, outlet=0.0, ranks=1, scale=1.0, n=24, leak=0.0):
+    """Three lakes between walls, with a pond of one cell. The last lake may have an outlet.
+    Gives the gradients that Ebbtide finds, and those of the pseudo-inverse."""
+    rng = np.random.default_rng(1)
+    labels = np.repeat([1, 0, 2, 0, 3], [n // 3, 1, n // 3 - 2, 1, n // 3]) * np.ones((n, 1), int)
+    labels[:2, :2], labels[0, 0] = 0, 4
+    wet, drain = 1.0 * (labels > 0), np.zeros((n, n))
+    drain[-1, -1] = outlet
+    k, source, seen = rng.uniform(1, 2, (3, n, n))
+    for label in range(1, 5):
+        source[labels == label] -= source[labels == label].mean()
+    closed = np.where((labels == 3) & (outlet > 0), 0, labels)
+    given = {"k": k, "b": wet * source, "seen": seen, "wet": wet, "drain": drain + leak}
+    given |= {"scale": scale * np.ones((n, n)), "closed": closed, "all": labels}
+
+    def matrix(p, k, wet, drain, scale, shift):
+        sides = (0, 1), (0, -1), (1, 0), (-1, 0)
+        faces = [wet * shift(wet, *side) * (k + shift(k, *side)) for side in sides]
+        p = scale * p
+        flow = sum(face * (p - shift(p, *side)) for face, side in zip(faces, sides, strict=True))
+        return scale * (flow + (drain + 1 - wet) * p)
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (n, n))
+        fields = [grid.read(inputs[name]) for name in ("k", "wet", "drain", "scale")]
+
+        def apply(p):
+            return matrix(p, *fields, lambda a, y, x: grid.at(grid.exchange(a), y=y, x=x))
+
+        word = singular(lambda name: grid.read(inputs[name]))
+        b = fields[3] * grid.read(inputs["b"])
+        p = eb.conjugate_gradient(comm, apply, b, singular=word)
+        eb.add_misfit(grid.read(inputs["seen"]) * p)
+
+    def shift(a, y, x):
+        padded = np.pad(a, [(0, 0)] * (a.ndim - 2) + [(1, 1)] * 2)
+        return padded[..., 1 + y : n + 1 + y, 1 + x : n + 1 + x]
+
+    def image(p, k):
+        return matrix(p, k, wet, given["drain"], scale, shift)
+
+    found = gradient(model, given, wrt=["k", "b"], ranks=ranks, interpret=True).gradient
+    inverse = np.linalg.pinv(image(np.eye(n * n).reshape(-1, n, n), k).reshape(n * n, -1), 1e-11)
+    p, adjoint = ((inverse @ x.ravel()).reshape(n, n) for x in (scale * given["b"], seen))
+    wanted = [slopes(lambda k: -adjoint * image(p, k), k), scale * adjoint]
+    return np.stack([found["k"], found["b"]]), np.stack(wanted)
+
+
+@pytest.mark.parametrize("ranks", [1, 4, 5])
+@pytest.mark.parametrize("outlet", [0.0, 1.0])
+def test_each_basin_has_its_own_level(gradient, outlet, ranks):
+    found, wanted = lakes(gradient, lambda read: read("closed"), outlet=outlet, ranks=ranks)
+    np.testing.assert_allclose(found, wanted, atol=1e-9 * abs(wanted).max())
+
+
+MISTAKES = {
+    "no word beside a regular basin": (lambda read: False, 1, UNDECLARED),
+    "one basin left out": (lambda read: read("closed") * (read("all") != 2), 1, UNDECLARED),
+    "one word for all": (lambda read: True, 0, "give each its label"),
+    "one word beside a regular basin": (lambda read: True, 1, "give it a label for each row"),
+    "a regular basin": (lambda read: read("all"), 1, "does not leave free"),
+    "one basin in two": (lambda read: read("all") + 4 * (read("k") > 1.5), 0, "not leave free"),
+    "fractions": (lambda read: read("all") / 2, 0, "must be whole numbers"),
+    "another shape": (lambda read: 1, 0, "the basins' labels are"),
+}
+
+
+@pytest.mark.parametrize("name", MISTAKES)
+def test_wrong_labels_fail(gradient, name):
+    singular, outlet, message = MISTAKES[name]
+    with pytest.raises(eb.Error, match=message):
+        lakes(gradient, singular, outlet=outlet)
+
+
+AREAS = np.random.default_rng(2).uniform(1, 2, (24, 24))
+
+
+def test_a_free_level_may_be_scaled_by_areas(gradient):
+    with pytest.raises(eb.RunError, match=UNDECLARED):
+        lakes(gradient, lambda read: False, scale=AREAS)
+
+
+@pytest.mark.parametrize(
+    "case", [{"scale": AREAS, "leak": 0.01}, {"leak": 1e-7}], ids=["scaled", "faint"]
+)
+def test_a_regular_matrix_needs_no_word_whatever_its_rows_add_up_to(gradient, case):
+    found, wanted = lakes(gradient, lambda read: False, **case)
+    np.testing.assert_allclose(found, wanted, atol=1e-6 * abs(wanted).max())
 
 
 def test_a_step_may_send_what_it_makes_of_a_solution(gradient):

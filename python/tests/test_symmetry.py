@@ -23,7 +23,9 @@ def diffusion(gradient, n, degrees, own, *, is_weighted=False, spot=1.0, toleran
 
         b = grid.read(inputs["dye"])
         b = b if own else b - grid.sum(area * b) / grid.sum(area)
-        dye = eb.conjugate_gradient(comm, apply, weight * b, tolerance=tolerance, most=5000)
+        dye = eb.conjugate_gradient(
+            comm, apply, weight * b, singular=not own, tolerance=tolerance, most=5000
+        )
         eb.add_misfit(dye / n**2)
 
     y, x = np.indices((n, n)) / (n - 1)

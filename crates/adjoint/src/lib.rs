@@ -44,6 +44,11 @@ pub enum Error {
     #[error("{site}: a search for the least must be finished in the block that starts it")]
     LooseLeast { site: Arc<str> },
     #[error(
+        "{site}: a fixed point's update cannot make a non-blocking sum, since the model has some that \
+         overlap or stay open across steps. Use `comm.sum` here"
+    )]
+    LooseAtFixedPoint { site: Arc<str> },
+    #[error(
         "{site}: this function has a custom rule, but uses a value that is not among its \
          arguments and may depend on what is differentiated for. Pass that as an argument, or \
          through `stop_gradient` if it should have no derivative"
@@ -123,7 +128,9 @@ pub fn differentiate(
     let channels = Channels::new(&ranks, counts);
     let activities = Activity::of_ranks(&ranks, &channels, wrt, &sums.loose);
     let each = || ranks.par_iter().zip(&activities);
-    if let Some(error) = each().find_map_first(|(r, a)| reverse::check_limits(r, a).err()) {
+    if let Some(error) =
+        each().find_map_first(|(r, a)| reverse::check_limits(r, a, &sums.loose).err())
+    {
         return Err(error);
     }
     // All ranks follow one schedule, so a phase that one of them reverses is reversed by all.

@@ -6,6 +6,7 @@ use ebbtide_ir::{RankCheck, Standing};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::Format;
 use ebbtide_protocol::{Origin, Saved};
+use ebbtide_runtime::Idleness;
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -86,6 +87,24 @@ impl Outcome {
     /// Whether that tells of a comparison which showed less than one with the serial run would.
     pub fn falls_short(&self) -> bool {
         RankCheck::of(&self.origin.notes, self.origin.ranks as usize).standing == Standing::Short
+    }
+
+    /// The line of each loop that made a kink by taking no turn, and how often it did so, in words.
+    pub fn idle_loops(&self) -> impl Iterator<Item = (&str, &str)> {
+        let notes = self.origin.notes.iter();
+        notes.filter_map(|(name, text)| Some((name.strip_prefix(Idleness::NOTE)?, &**text)))
+    }
+
+    /// One for each loop whose body has no part in the gradient, since it never ran.
+    pub fn loop_warnings(&self) -> Vec<String> {
+        let warning = |(site, text)| {
+            format!(
+                "the loop at {} {text}, so the gradient leaves its body out. If it solves an \
+                 equation and began at the answer, use `fixed_point`",
+                crate::printable_line(site)
+            )
+        };
+        self.idle_loops().filter(|&(_, text)| text == Idleness::ALWAYS).map(warning).collect()
     }
 
     /// All but the arrays.
@@ -190,6 +209,10 @@ impl fmt::Display for Outcome {
         }
         if self.kinks > 0 {
             writeln!(f, "kinks       {} points where a derivative is a convention", self.kinks)?;
+        }
+        for (site, text) in self.idle_loops() {
+            let line = format!("the loop at {site} {text}");
+            writeln!(f, "            {}", crate::printable_line(&line))?;
         }
         writeln!(f, "checksum    {}", self.checksum)?;
         writeln!(f, "forward     {:.3} s, {} steps", stats.forward_s, stats.steps)?;

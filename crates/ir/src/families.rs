@@ -42,6 +42,7 @@ macro_rules! result_ops {
             | $crate::Op::Record { .. }
             | $crate::Op::Check { .. }
             | $crate::Op::CountKinks
+            | $crate::Op::FixedPoint { .. }
             | $crate::Op::AssumeEqual(_)
     };
 }

@@ -77,6 +77,7 @@ pub enum Op {
     /// `(condition) -> ()`: fails the job unless every element is true.
     Check { message: Arc<str> },
     /// `(points) -> ()`: counts the elements that are not zero as kinks, where a convention decided.
+    /// `(is_idle, turns) -> ()` does so for a loop that took no turn, and notes its line.
     CountKinks,
 
     /// `(payload, destination, tag, count) -> ticket`: sends the first `count` elements. It never
@@ -145,6 +146,11 @@ pub enum Op {
     Push,
     /// `(stack, index) -> row`.
     Row,
+
+    /// `(signal) -> ()`: says that the `Repeat` whose body holds it takes one turn, from a fixed point
+    /// of that body. Its reverse takes that same turn again, up to `most` times in all, until the
+    /// cotangent of `signal` is zero. That is a scalar of the loop's state.
+    FixedPoint { most: u64 },
 }
 
 impl Op {

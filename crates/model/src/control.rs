@@ -12,14 +12,6 @@ fn types(arrays: &[Traced]) -> Vec<Type> {
     arrays.iter().map(|x| x.ty()).collect()
 }
 
-/// The state within a loop's body. What it starts from is noted, since the loop is not yet built.
-pub(crate) fn enter<S: State>(form: &S, params: &[Traced]) -> S {
-    let pairs = params.iter().zip(flatten(form));
-    let firsts = pairs.filter_map(|(param, first)| param.value().zip(first.value()));
-    trace::with(|recorder| recorder.firsts.extend(firsts));
-    refill(form, params)
-}
-
 /// Traces a loop's body, and gives the first state in the form that the loop carries. `body` gets
 /// that form, and the means to flatten a later state like it. If it completes a request that had no
 /// buffer, the form gains one and the body is traced again.
@@ -82,7 +74,7 @@ pub fn time_loop_until<S: State>(
     let (initial, body) = loop_body(initial, |form, flatten_next| {
         block(&types(&flatten(form)), |params| {
             let n = emit(Op::Step, &[]);
-            let (next, stop) = keeping_site(|| step(enter(form, params), n));
+            let (next, stop) = keeping_site(|| step(refill(form, params), n));
             [vec![!stop], flatten_next(&next)].concat()
         })
     });
@@ -127,7 +119,7 @@ pub fn polling_loop<S: State>(
     let (initial, body) = loop_body(initial, |form, flatten_next| {
         let params = [vec![Type::scalar(DType::Int)], types(&flatten(form))].concat();
         repeating_block(&params, |params| {
-            let next = keeping_site(|| body(enter(form, &params[1..]), params[0]));
+            let next = keeping_site(|| body(refill(form, &params[1..]), params[0]));
             let (more, next) = go_on(refill(form, &flatten_next(&next)), params[0] + 1);
             [vec![more], flatten_next(&next)].concat()
         })

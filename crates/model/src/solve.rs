@@ -1,14 +1,22 @@
-//! Linear systems, differentiated through their equation and not through a solver's iterations.
+//! Equations, differentiated at their solution and not through a solver's iterations.
 
-mod leaks;
+mod basins;
+mod fixed_point;
+mod probe;
+mod regular;
 mod rows;
 mod transpose;
+
+pub use basins::Singular;
+pub use fixed_point::FixedPoint;
 
 use crate::error::ensure;
 use crate::trace::{self, Mark, keeping_site, mark};
 use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
+use basins::Basins;
 use ebbtide_ir::DType;
-use leaks::Suspect;
+use probe::Probe;
+use regular::Regular;
 use rows::Attempt;
 use transpose::Transpose;
 
@@ -25,23 +33,19 @@ pub fn linear_solve(
     solve: impl FnOnce(Traced) -> Traced,
     solve_transposed: impl FnOnce(Traced) -> Traced,
 ) -> Traced {
-    transpose::note_solver(UNKNOWN_TOLERANCE);
-    let solve_transposed = |cotangent, _, _: &[Suspect]| (solve_transposed(cotangent), Vec::new());
-    solve_beside(apply, b, zeros(&[0]), solve, |_| Vec::new(), solve_transposed)
+    probe::note_solver(UNKNOWN_TOLERANCE);
+    solve_beside(apply, b, zeros(&[0]), solve, |cotangent, _| solve_transposed(cotangent))
 }
 
 /// The transposed system is also solved if only `guess` needs a derivative. That derivative is zero
-/// if the system has a solution. If it has none, the result kept a part of the guess that a singular
-/// matrix does not see, and the solver fails the job. It is given the forward solution too,
-/// and gives a cotangent for each of the `suspects` that are found behind that solution's image.
+/// unless the matrix is singular, which the solver then finds out. It is given the forward solution too.
 #[track_caller]
 fn solve_beside(
     apply: impl FnOnce(Traced) -> Traced,
     b: Traced,
     guess: Traced,
     solve: impl FnOnce(Traced) -> Traced,
-    suspects: impl FnOnce(Traced) -> Vec<Suspect>,
-    solve_transposed: impl FnOnce(Traced, Traced, &[Suspect]) -> (Traced, Vec<Traced>),
+    solve_transposed: impl FnOnce(Traced, Traced) -> Traced,
 ) -> Traced {
     let b = b.cast(DType::Float);
     // Inside `custom`, the solver's messages have no adjoints even if they share `apply`'s tags.
@@ -49,14 +53,13 @@ fn solve_beside(
     let image = keeping_site(|| apply(solution));
     let (given, wanted) = (image.ty(), b.ty());
     ensure!(given == wanted, Shape, "the matrix gives {given}, but the right side is {wanted}");
-    let suspects = suspects(image);
     // A change in the residual moves the solution by the inverse of the matrix times that change.
     custom(
-        (solution, b - image, guess, Vec::from_iter(suspects.iter().map(|suspect| suspect.part))),
+        (solution, b - image, guess),
         |(solution, ..)| solution,
         |(solution, ..), _, cotangent| {
-            let (adjoint, leaks) = solve_transposed(cotangent, solution, &suspects);
-            (zeros(&solution.shape()), adjoint, zeros(&guess.shape()), leaks)
+            let adjoint = solve_transposed(cotangent, solution);
+            (zeros(&solution.shape()), adjoint, zeros(&guess.shape()))
         },
     )
 }
@@ -71,7 +74,9 @@ const SLACK: f64 = 100.0;
 const MOST_EXCUSED: f64 = 1e-3;
 /// The norm of what may be left of noise that is smoothed. Any one wave has about 0.3 of it at first.
 const SMOOTHED: f64 = 0.03;
-const FIXED: &str = " If a row only fixes a value, move that to the right side of the others";
+const UNDECLARED: &str = " If it is singular, pass `singular=True`. If a row only fixes a value, \
+    move that to the right side of the others";
+const UNLABELLED: &str = " If it has basins that are not joined, give each its label in `singular`";
 
 /// Conjugate gradients, for a symmetric positive definite matrix whose unknowns are spread over
 /// the ranks. Its sums are exact, so it takes the same iterations for every rank count.
@@ -111,8 +116,7 @@ impl ConjugateGradient {
     }
 
     /// Starts from the best multiple of `guess`, so a poor one does no harm. The solution does not
-    /// depend on it beyond the tolerance, and so its derivative is zero. If a singular matrix makes
-    /// that untrue of the misfit, the gradient fails.
+    /// depend on it beyond the tolerance, and so its derivative is zero.
     #[track_caller]
     pub fn solve_from(
         self,
@@ -122,45 +126,86 @@ impl ConjugateGradient {
         precondition: impl Fn(Traced) -> Traced,
         guess: impl Into<Option<Traced>>,
     ) -> Traced {
-        let (tolerance, guess) = (self.tolerance, guess.into());
-        ensure!(
-            0.0 < tolerance && tolerance < 1.0,
-            Bounds,
-            "tolerance {tolerance} is not in (0, 1)"
-        );
+        self.solve_any(comm, apply, b, precondition, guess.into(), None)
+    }
+
+    /// The same for a matrix that leaves the solution's level free, whatever the inputs are. Each
+    /// basin's mean is taken out of `b` and of the solution, and derivatives are of that equation.
+    /// The other methods give no gradient for such a matrix.
+    #[track_caller]
+    pub fn solve_singular(
+        self,
+        comm: &Comm,
+        apply: impl Fn(Traced) -> Traced,
+        b: Traced,
+        precondition: impl Fn(Traced) -> Traced,
+        guess: impl Into<Option<Traced>>,
+        singular: Singular,
+    ) -> Traced {
+        self.solve_any(comm, apply, b, precondition, guess.into(), Some(singular))
+    }
+
+    #[track_caller]
+    fn solve_any(
+        self,
+        comm: &Comm,
+        apply: impl Fn(Traced) -> Traced,
+        b: Traced,
+        precondition: impl Fn(Traced) -> Traced,
+        guess: Option<Traced>,
+        singular: Option<Singular>,
+    ) -> Traced {
+        let (tolerance, shape) = (self.tolerance, b.shape());
+        state_tolerance(tolerance);
         if let Some(guess) = guess {
             let (given, wanted) = (guess.ty(), b.ty());
             let fits = given.shape == wanted.shape;
             ensure!(fits, Shape, "the guess is {given}, but the right side is {wanted}");
         }
-        transpose::note_solver(tolerance);
-        trace::with(|recorder| recorder.loosest_solve = recorder.loosest_solve.max(tolerance));
+        if let Some(Singular::Basins(labels)) = singular {
+            let (given, wanted) = (labels.ty(), b.ty());
+            let fits = given.shape == wanted.shape;
+            ensure!(fits, Shape, "the basins' labels are {given}, but the right side is {wanted}");
+        }
         let apply = |x| keeping_site(|| apply(x));
         let precondition = |residual| keeping_site(|| precondition(residual));
-        let solve = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
-        let kept = match guess {
-            Some(_) => "keeps a part of the guess",
-            None => "has a part that the method chose",
+        let probe = || Probe::new(comm, &apply, &shape, tolerance);
+        let iterate = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
+        let solve_in = |basins: &Basins, b, guess: Option<Traced>| {
+            let guess = guess.map(|guess| basins.centred(guess.cast(DType::Float)));
+            basins.centred(iterate(basins.balanced(b), guess, UNLABELLED))
         };
-        let hint = format!(
-            " If it is singular, the solution {kept}, which the misfit must not depend on: \
-             take the mean out of the solution, in each basin"
-        );
-        let solve_transposed = |cotangent, forward, suspects: &[Suspect]| {
-            let solve = |b| solve(b, None, &hint);
-            let transpose = Transpose { comm, apply: &apply, forward, tolerance };
-            let smooth = |noise: Traced| {
-                let start = [noise, zeros(&noise.shape()) + 1.0];
-                self.descend(comm, &apply, &precondition, start, SMOOTHED.into(), 0.into()).0
+        let roughly = |b, weigh: &dyn Fn(Traced) -> Traced, target: f64| {
+            self.descend(comm, &apply, &precondition, (b, weigh), target.into(), 0.into()).0
+        };
+        let solve = |b| {
+            let Some(singular) = singular else { return iterate(b, guess, UNDECLARED) };
+            let probe = probe();
+            let basins = Basins::new(comm, singular, &probe);
+            basins.check(&apply, &probe);
+            solve_in(&basins, b, guess)
+        };
+        let solve_transposed = |cotangent, forward| {
+            let (probe, apply) = (&probe(), &apply);
+            let basins = singular.map(|singular| Basins::new(comm, singular, probe));
+            if !matches!(singular, Some(Singular::Everywhere)) {
+                let rows =
+                    basins.iter().fold(probe.is_joined, |rows, basins| rows & !basins.covers());
+                let regular = Regular { comm, apply, probe, rows, most: self.most };
+                regular.check(|ones| roughly(ones, &regular::weigh, regular::ROUGH));
+            }
+            let solve = |b| match &basins {
+                Some(basins) => solve_in(basins, b, None),
+                None => iterate(b, None, UNDECLARED),
             };
-            let (solution, level) = transpose.solve(cotangent, solve, smooth);
-            let leaks = level.cotangents(comm, solution, suspects);
+            let transpose = Transpose { comm, apply, probe, forward };
+            let solution =
+                transpose.solve(cotangent, solve, |noise| roughly(noise, &|x| x, SMOOTHED));
             mark(zeros(&[0]), Mark::ExactRule);
-            (solution, leaks)
+            solution
         };
         let start = guess.map_or_else(|| zeros(&[0]), |guess| guess.cast(DType::Float));
-        let solve = |b| solve(b, guess, FIXED);
-        solve_beside(apply, b, start, solve, leaks::suspects, solve_transposed)
+        solve_beside(apply, b, start, solve, solve_transposed)
     }
 
     /// The usual form of the method. The residual that it carries drifts from the true one, so that
@@ -193,8 +238,14 @@ impl ConjugateGradient {
             },
             |((x, residual, weights), _, error, allowed, done), _| {
                 let was_near = error.le(allowed);
-                let (step, left, done) =
-                    self.descend(comm, apply, precondition, [residual, weights], target, done);
+                let (step, left, done) = self.descend(
+                    comm,
+                    apply,
+                    precondition,
+                    (residual, &|x| weights * x),
+                    target,
+                    done,
+                );
                 let (x, has_ended) = (x + step, left.le(target));
                 let residual = b - apply(x);
                 // Rounding errors lie in the largest rows, so they show the norm of the matrix.
@@ -232,12 +283,12 @@ impl ConjugateGradient {
         comm: &Comm,
         apply: &impl Fn(Traced) -> Traced,
         precondition: &impl Fn(Traced) -> Traced,
-        [residual, weights]: [Traced; 2],
+        (residual, weigh): (Traced, &dyn Fn(Traced) -> Traced),
         target: Traced,
         done: Traced,
     ) -> (Traced, Traced, Traced) {
         let measure = |residual: Traced| {
-            let (descent, weighed) = (precondition(residual), weights * residual);
+            let (descent, weighed) = (precondition(residual), weigh(residual));
             let [error, progress] = dots(comm, [(weighed, weighed), (residual, descent)]);
             (descent, error.sqrt(), progress)
         };
@@ -258,6 +309,14 @@ impl ConjugateGradient {
         );
         (step, error, done)
     }
+}
+
+/// Tells a solver that uses this one, and the comparison of divisions, how exact it is.
+#[track_caller]
+fn state_tolerance(tolerance: f64) {
+    ensure!(0.0 < tolerance && tolerance < 1.0, Bounds, "tolerance {tolerance} is not in (0, 1)");
+    probe::note_solver(tolerance);
+    trace::with(|recorder| recorder.loosest_solve = recorder.loosest_solve.max(tolerance));
 }
 
 /// `x` divided by its size, and that size. A decaying adjoint is soon too small to square.

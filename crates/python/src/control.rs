@@ -3,7 +3,9 @@
 use crate::comm::{Comm, Request};
 use crate::operand::{Export, Handle, Leaf, Operand, carried};
 use crate::site::{Answer, attempt, or_raise, traced};
-use ebbtide_model::{self as model, Carried, ConjugateGradient, DType, Traced};
+use ebbtide_model::{
+    self as model, Carried, ConjugateGradient, DType, FixedPoint, Singular, Traced,
+};
 use pyo3::conversion::FromPyObjectOwned;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
@@ -131,16 +133,37 @@ pub fn linear_solve(py: Python, b: Operand, functions: [Bound<PyAny>; 3]) -> Ans
 }
 
 #[pyfunction]
+pub fn fixed_point(
+    py: Python,
+    comm: &Comm,
+    update: Bound<PyAny>,
+    guess: Vec<Leaf>,
+    limits: (f64, f64, u64),
+) -> Answer {
+    let (tolerance, absolute, most) = limits;
+    let update = |x| carried(call(&update, vec![x]));
+    traced(py, || FixedPoint { tolerance, absolute, most }.solve(&comm.0, update, carried(guess)))
+}
+
+#[pyfunction]
 pub fn conjugate_gradient(
     py: Python,
     comm: &Comm,
     b: Operand,
     functions: [Bound<PyAny>; 2],
-    tolerance: f64,
-    most: u64,
+    limits: (f64, u64),
     guess: Option<Operand>,
+    basins: (bool, Option<Operand>),
 ) -> Answer {
+    let ((tolerance, most), (is_singular, labels)) = (limits, basins);
     let [apply, precondition] = functions.each_ref().map(mapping);
     let method = ConjugateGradient { tolerance, most };
-    traced(py, || method.solve_from(&comm.0, apply, b.get(), precondition, guess.map(|x| x.get())))
+    traced(py, || {
+        let (b, guess) = (b.get(), guess.map(|x| x.get()));
+        if !is_singular {
+            return method.solve_from(&comm.0, apply, b, precondition, guess);
+        }
+        let singular = labels.map_or(Singular::Everywhere, |x| Singular::Basins(x.get()));
+        method.solve_singular(&comm.0, apply, b, precondition, guess, singular)
+    })
 }

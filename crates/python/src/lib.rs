@@ -31,7 +31,7 @@ mod _native {
     use crate::comm::wait_among;
     #[pymodule_export]
     use crate::control::{
-        Moment, conjugate_gradient, custom, gist, interpolate_in_time, linear_solve,
+        Moment, conjugate_gradient, custom, fixed_point, gist, interpolate_in_time, linear_solve,
         same_each_time, tentatively, time_loop, when, while_loop,
     };
     #[pymodule_export]

@@ -260,6 +260,10 @@ impl Outcome {
         self.0.kinks
     }
 
+    fn loop_warnings(&self) -> Vec<String> {
+        self.0.loop_warnings()
+    }
+
     /// As JSON.
     #[getter]
     fn stats(&self) -> String {

@@ -111,6 +111,9 @@ impl Merger {
             misfit.merge(&contribution.misfit);
             reference.merge(&contribution.reference);
             outcome.kinks += contribution.kinks;
+            for (site, idleness) in &contribution.loops {
+                outcome.loops.entry(site.clone()).or_default().merge(*idleness);
+            }
         }
         outcome.misfit = misfit.round();
         outcome.statistics.steps = outcome.statistics.steps.saturating_sub(reference.steps);

@@ -25,11 +25,45 @@ pub struct Outcome {
     pub outputs: BTreeMap<Arc<str>, Tensor>,
     /// The points at which a derivative was a convention.
     pub kinks: u64,
+    /// By source line, the reversed loops that test their state. A saved result has notes instead.
+    #[serde(skip)]
+    pub loops: BTreeMap<Arc<str>, Idleness>,
     pub statistics: Statistics,
     /// What the comparison with the job's reference showed, if that is less than its program's
     /// note promises. A saved result has it in place of that note.
     #[serde(skip)]
     pub rank_check: Option<ebbtide_ir::RankCheck>,
+}
+
+/// Whether a loop has ever been passed over, and whether it has ever run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Idleness {
+    was_idle: bool,
+    has_turned: bool,
+}
+
+impl Idleness {
+    /// The name of a note begins with this, and ends with the loop's line.
+    pub const NOTE: &str = "idle loop at ";
+    pub const ALWAYS: &str = "never took a turn";
+
+    pub(crate) fn note(&mut self, turns: f64) {
+        self.merge(Self { was_idle: turns == 0.0, has_turned: turns > 0.0 });
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.was_idle |= other.was_idle;
+        self.has_turned |= other.has_turned;
+    }
+
+    /// What a result's note says of it, if it made a kink.
+    pub fn text(self) -> Option<&'static str> {
+        self.was_idle.then_some(if self.has_turned {
+            "took no turn at times"
+        } else {
+            Self::ALWAYS
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

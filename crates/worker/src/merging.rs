@@ -36,6 +36,10 @@ impl Merge {
         if let Some(check) = outcome.rank_check.take() {
             check.note_in(&mut origin.notes);
         }
+        for (site, idleness) in &outcome.loops {
+            let name = format!("{}{site}", ebbtide_runtime::Idleness::NOTE);
+            origin.notes.extend(idleness.text().map(|text| (name.into(), text.into())));
+        }
         outcome.statistics.forward_s += earlier.forward_s;
         outcome.statistics.reverse_s += earlier.reverse_s;
         profile.iter_mut().for_each(|profile| profile.merged = ebbtide_runtime::wall_clock());

@@ -1,11 +1,15 @@
 """What ocean codes need beyond NumPy: stencils, interpolation and solves."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
+
+import numpy as np
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.control import State, count_of, like
+from ebbtide.tracing.nest import leaves, rebuild
 from ebbtide.tracing.positions import note_position
 from ebbtide.tracing.request import body_of_its_own
 from ebbtide.tracing.side_effects import call_branch, call_for_all_turns
@@ -72,6 +76,7 @@ def conjugate_gradient(
     *,
     guess: Any = None,
     precondition: Mapping = lambda residual: residual,
+    singular: Any = False,
     tolerance: float = 1e-12,
     most: int = 1000,
 ) -> Array:
@@ -79,8 +84,11 @@ def conjugate_gradient(
 
     `b` holds this rank's own rows. It stops when the true residual's norm is `tolerance` times that
     of `b`, apart from rounding, and fails the job if that takes more than `most` iterations. It
-    starts from the best multiple of `guess`, which has the shape of `b`. A singular matrix keeps a
-    part of that, and the gradient fails if the misfit depends on the part.
+    starts from the best multiple of `guess`, which has the shape of `b`.
+
+    A matrix that leaves the solution's level free, as under a rigid lid, has a gradient only with
+    `singular=True`. For several closed basins, `singular` has the shape of `b` and numbers them
+    from 1, with 0 elsewhere. Each basin's mean is then taken out of `b` and of the solution.
     """
 
     def checked(function: Mapping) -> Mapping:
@@ -90,4 +98,38 @@ def conjugate_gradient(
         return call
 
     functions = checked(apply), checked(precondition)
-    return _native.conjugate_gradient(comm._comm, b, functions, tolerance, most, guess)
+    is_flag = singular is None or isinstance(singular, bool | np.bool_)
+    basins = (bool(singular), None) if is_flag else (True, singular)
+    return _native.conjugate_gradient(comm._comm, b, functions, (tolerance, most), guess, basins)
+
+
+def fixed_point(
+    comm: Comm,
+    update: Callable[[State], State],
+    guess: State,
+    *,
+    tolerance: float = 1e-10,
+    absolute: float = 0.0,
+    most: int = 1000,
+) -> State:
+    """The `x` for which `update(x)` equals `x`, by repeating `update` from `guess`. `x` is an array
+    or a nest of them, and holds this rank's part of the unknowns of `comm`.
+
+    It is differentiated through that equation, so derivatives reach all that `update` uses, and are
+    the same from any guess. For a root of `f`, let `update` be Newton's step.
+
+    It stops when each array's mean change is at most `tolerance` times its mean size, plus
+    `absolute`. The job fails if that, or the adjoint, takes more than `most` turns.
+    """
+
+    def turn(flat: Sequence[Any]) -> list[Any]:
+        return like(guess, update(rebuild(guess, flat)), "the update")
+
+    def checked(flat: Sequence[Any]) -> list[Any]:
+        return call_for_all_turns("update", turn, flat, update, is_sure=True)
+
+    limits = tolerance, absolute, count_of(most, "turns")
+    solution: State = rebuild(
+        guess, _native.fixed_point(comm._comm, checked, leaves(guess), limits)
+    )
+    return solution

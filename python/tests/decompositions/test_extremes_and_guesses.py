@@ -82,14 +82,18 @@ def test_whether_any_rank_has_an_element(forward):
     assert_refused(forward, lambda comm, inputs: model(comm, inputs, eb.MIN))
 
 
-def periodic(keeps_mean):
-    """The matrix is singular, so the solution keeps the mean of the guess."""
+def periodic(keeps_mean, singular):
+    """The solution keeps the mean of the guess, unless the matrix is declared singular."""
 
     def model(comm, inputs):
         grid, f = on_grid(comm, inputs, periodic=True)
         b = eb.asarray(sum(np.cos(np.pi * i / 6) for i in grid.indices()))
         x = eb.conjugate_gradient(
-            comm, lambda p: -grid.interior(laplacian(grid.exchange(p))), b, guess=f + b
+            comm,
+            lambda p: -grid.interior(laplacian(grid.exchange(p))),
+            b,
+            guess=f + b,
+            singular=singular,
         )
         eb.add_misfit((x if keeps_mean else x - grid.sum(x) / 144) ** 2)
 
@@ -98,10 +102,11 @@ def periodic(keeps_mean):
 
 @pytest.mark.parametrize("ranks", [1, 4])
 def test_a_misfit_may_not_depend_on_the_guess(gradient, ranks):
-    with pytest.raises(eb.Error, match=r"keeps a part of the guess.*guesses\.py:\d+"):
-        gradient(periodic(True), INPUTS, wrt="f", ranks=ranks, interpret=True)
-    result = gradient(periodic(False), INPUTS, wrt="f", ranks=ranks, interpret=True)
-    assert not result.gradient["f"].values.any()
+    with pytest.raises(eb.Error, match=r"`singular=True`.*guesses\.py:\d+"):
+        gradient(periodic(True, False), INPUTS, wrt="f", ranks=ranks, interpret=True)
+    for keeps_mean in (False, True):
+        result = gradient(periodic(keeps_mean, True), INPUTS, wrt="f", ranks=ranks, interpret=True)
+        assert not result.gradient["f"].values.any()
 
 
 @pytest.mark.parametrize("pick", [np.argmin, lambda x: np.argmax(x) - 1, lambda x: np.argmax(-x)])

@@ -237,7 +237,7 @@ impl<'a> Flow<'a> {
             }
             Op::Step | Op::Read { .. } | Op::Post { .. } | Op::Choose { .. } | Op::Probe { .. } => {
             }
-            Op::AssumeEqual(_) => {}
+            Op::AssumeEqual(_) | Op::FixedPoint { .. } => {}
             Op::Record { .. } | Op::Check { .. } | Op::AddGradient { .. } | Op::CountKinks => {}
             Op::SendAdjoint | Op::ReceiveAdjoint | Op::ReverseSums { .. } | Op::Fused(_) => {}
             array_ops!() => {

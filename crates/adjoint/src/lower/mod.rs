@@ -69,7 +69,7 @@ fn split(main: Block) -> Vec<Phase> {
     phases
 }
 
-/// Leaves only the forward meaning of `StopGradient`, `AssumeEqual` and `Custom`.
+/// Leaves only the forward meaning of `StopGradient`, `AssumeEqual`, `FixedPoint` and `Custom`.
 fn erase_derivative_marks(block: &mut Block, names: &mut Names, in_custom: bool) {
     let mut insts = Vec::with_capacity(block.insts.len());
     for mut inst in std::mem::take(&mut block.insts) {
@@ -77,7 +77,7 @@ fn erase_derivative_marks(block: &mut Block, names: &mut Names, in_custom: bool)
         inst.site.in_custom = in_custom;
         match &mut inst.op {
             Op::StopGradient => names.bind(&inst.outs, &inst.args),
-            Op::AssumeEqual(_) => {}
+            Op::AssumeEqual(_) | Op::FixedPoint { .. } => {}
             Op::Custom { forward, .. } => {
                 names.bind(&forward.params, &inst.args);
                 erase_derivative_marks(forward, names, true);

@@ -18,6 +18,14 @@ pub struct Carried {
     pub lane: Lane,
 }
 
+/// If a loop's body is at a fixed point, its signal and how often it may be reversed.
+pub fn fixed_point(body: &Block) -> Option<(Value, u64)> {
+    body.insts.iter().find_map(|inst| match inst.op {
+        Op::FixedPoint { most } => Some((inst.args[0], most)),
+        _ => None,
+    })
+}
+
 impl<'a> Reverser<'a> {
     /// Running cotangents pass through the reversed branches, so that one that has nothing to add
     /// hands them on untouched, and the other can add in place.
@@ -58,18 +66,24 @@ impl<'a> Reverser<'a> {
         changed.into_iter().zip(outs).for_each(|(target, out)| self.add_to(target, out.into()));
     }
 
-    /// Runs the turns backwards, each from the state that replay saved for it.
+    /// Runs the turns backwards, each from the state that replay saved for it. The one turn
+    /// at a fixed point is reversed until its signal has no cotangent.
     pub fn repeat(&mut self, inst: &Inst, most: u64, body: &'a Block) {
         let (index, state) = (body.params[0], &body.params[1..]);
         let carried = self.carried(body, &inst.args[1..], state, &inst.outs);
         let (turns, zero, one) = (self.kept.of(index), self.e.int(0), self.e.int(1));
+        self.count_idle(body, turns);
+        let fixed_point = fixed_point(body).and_then(|(signal, most)| {
+            Some((carried.iter().position(|item| item.param == signal)?, most))
+        });
         let mut args = vec![self.e.binary(Binary::Less, zero, turns)];
         args.extend(carried.iter().map(|item| self.after_loop(item)));
 
         self.e.open(Runs::AnyNumber);
         let done = self.e.param(Type::scalar(DType::Int));
         let done = self.e.binary(Binary::Add, done, one);
-        let turn = self.e.binary(Binary::Sub, turns, done);
+        let turn =
+            if fixed_point.is_some() { zero } else { self.e.binary(Binary::Sub, turns, done) };
         let mut results = vec![self.e.binary(Binary::Less, done, turns)];
         self.lazily(|this| {
             let types = state.iter().map(|&value| this.e.tables[value].clone()).collect();
@@ -77,7 +91,11 @@ impl<'a> Reverser<'a> {
             this.primal.bind(&body.params, &[vec![turn], states].concat());
         });
         results.extend(self.at_turn(body, turn, |this| this.turn(body, &carried)));
-        let body = self.e.close(results).into();
+        if let Some((signal, _)) = fixed_point {
+            results[0] = self.e.with_number(Binary::NotEqual, results[1 + signal], 0.0);
+        }
+        let (most, body) =
+            (fixed_point.map_or(most, |(_, most)| most), self.e.close(results).into());
 
         self.e.site = inst.site;
         let outs = self.e.push(Op::Repeat { most, body }, args, None);

@@ -1,19 +1,28 @@
 //! Refuses, with their source line, the few programs that have no reverse.
 
+use super::control::fixed_point;
 use crate::Error;
 use crate::Hoisted;
 use crate::activity::Activity;
-use ebbtide_ir::{Block, MAX_ELEMENTS, Op, Tables, Value};
+use ebbtide_ir::{Block, Context, MAX_ELEMENTS, Op, Tables, Value};
+use rustc_hash::FxHashSet;
 
-pub fn check_limits(rank: &Hoisted, activity: &Activity) -> Result<(), Error> {
+pub fn check_limits(
+    rank: &Hoisted,
+    activity: &Activity,
+    loose: &FxHashSet<Context>,
+) -> Result<(), Error> {
     let tables = &rank.emitter.tables;
-    Place { tables, activity, phase: 0, loops: 0, turns: 1.0 }.block(&rank.main)
+    Place { tables, activity, loose, is_at_fixed_point: false, phase: 0, loops: 0, turns: 1.0 }
+        .block(&rank.main)
 }
 
 #[derive(Clone, Copy)]
 struct Place<'a> {
     tables: &'a Tables,
     activity: &'a Activity<'a>,
+    loose: &'a FxHashSet<Context>,
+    is_at_fixed_point: bool,
     phase: usize,
     /// The reversed inner loops around this place, and the most turns that they take in all.
     loops: usize,
@@ -32,11 +41,18 @@ impl Place<'_> {
                 }
                 Op::Repeat { most, body } if is_active => {
                     let turns = self.turns * (*most).max(1) as f64;
-                    let inside = Self { loops: self.loops + 1, turns, ..self };
+                    let is_at_fixed_point = self.is_at_fixed_point || fixed_point(body).is_some();
+                    let inside = Self { loops: self.loops + 1, turns, is_at_fixed_point, ..self };
                     if !body.params.iter().all(|&state| inside.can_stack(state)) {
                         return Err(Error::LoopTooLong { site: site() });
                     }
                     inside.block(body)?;
+                }
+                // The record answers each such sum only once.
+                Op::StartSum { context, .. }
+                    if is_active && self.is_at_fixed_point && self.loose.contains(context) =>
+                {
+                    return Err(Error::LooseAtFixedPoint { site: site() });
                 }
                 Op::When { .. } => inst.op.blocks().try_for_each(|branch| self.block(branch))?,
                 _ if crate::communicates(inst) && !inst.outs.iter().all(|&v| self.can_stack(v)) => {

@@ -9,6 +9,7 @@ mod cotangents;
 mod delay;
 mod elementwise;
 mod faint;
+mod idle;
 mod infinities;
 mod keep;
 mod kinks;

@@ -3,6 +3,7 @@
 mod case;
 mod control;
 mod edges;
+mod fixed_points;
 mod messages;
 mod random;
 mod rules;

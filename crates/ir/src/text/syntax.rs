@@ -123,6 +123,7 @@ operations! {
     "record" Record { output, shape, selection },
     "check" Check { message },
     "count_kinks" CountKinks,
+    "fixed_point" FixedPoint { most },
     "assume_equal" AssumeEqual(region),
     "send" Send(channel),
     "post" Post { channel, payload },

@@ -13,8 +13,10 @@ impl Rules<'_> for Lowered {
     const MAX_DEPTH: usize = MAX_LOWERED_DEPTH;
 
     fn check(&mut self, inst: &Inst, _: &[(&Op, usize)]) -> Result<(), Problem> {
-        let lowered =
-            !matches!(inst.op, Op::TimeLoop { .. } | Op::Custom { .. } | Op::AssumeEqual(_));
+        let lowered = !matches!(
+            inst.op,
+            Op::TimeLoop { .. } | Op::Custom { .. } | Op::AssumeEqual(_) | Op::FixedPoint { .. }
+        );
         require!(lowered, Malformed, "`{}` cannot be in a sweep", inst.op.name());
         Ok(())
     }

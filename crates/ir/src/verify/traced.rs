@@ -199,6 +199,18 @@ impl<'a> Rules<'a> for Traced<'a> {
                 require!(totals == taken, Shape, "the sum has {totals} totals, not {taken}");
             }
             Op::Step | Op::AddMisfit | Op::Check { .. } | Op::Wait(_) | Op::Choose { .. } => {}
+            Op::FixedPoint { most } => {
+                let is_state = |body: &crate::Block| body.params.contains(&inst.args[0]);
+                if !matches!(within.last(), Some((Op::Repeat { most: 1, body }, _)) if is_state(body))
+                {
+                    return refuse("must mark the state of a loop of one turn");
+                }
+                require!(
+                    (1..=MAX_STEPS).contains(most),
+                    Limit,
+                    "it may take from 1 to {MAX_STEPS} turns"
+                );
+            }
             Op::AssumeEqual(_) => {}
             #[allow(unreachable_patterns, reason = "the family holds the stacks too")]
             Op::When { .. } | Op::Repeat { .. } | Op::Custom { .. } | array_ops!() => {}

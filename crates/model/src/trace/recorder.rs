@@ -31,10 +31,6 @@ pub(crate) struct Recorder {
     pub loosest_solve: f64,
     /// The greatest that the model has stated for the comparison.
     pub rank_tolerance: Option<f64>,
-    /// What each parameter of a loop is in the first turn.
-    pub firsts: rustc_hash::FxHashMap<Value, Value>,
-    /// The values from the first call of each body that is now being called again.
-    pub first_takes: Vec<std::ops::Range<u32>>,
     /// The communicators that `split` has given this rank, each with its size.
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
     /// The values that stand for counts of ties, until the trace is finished.
@@ -71,8 +67,6 @@ impl Recorder {
             checks: Default::default(),
             loosest_solve: 0.0,
             rank_tolerance: None,
-            firsts: Default::default(),
-            first_takes: Vec::new(),
             teams: Vec::new(),
             tie_counts: Default::default(),
             coasts: Vec::new(),

@@ -4,9 +4,8 @@
 
 use super::{block, lock, with};
 use crate::array::Handle;
-use crate::control::enter;
 use crate::error::fail;
-use crate::state::flatten;
+use crate::state::{flatten, refill};
 use crate::{State, Traced};
 use ebbtide_ir::{Block, Inst, Site, Type, Value};
 use std::collections::{BTreeSet, HashMap};
@@ -38,10 +37,7 @@ pub fn same_each_time<G: State, S: State>(
     if let Some(first) = kept {
         let calls = with(|recorder| recorder.rewind_calls(&calls_before));
         let types = Vec::from_iter(arrays.iter().map(|x| x.ty()));
-        let made = first.start..Moment::now().0;
-        with(|recorder| recorder.first_takes.push(made));
-        let second = Take::of(&types, |others| flatten(&again(enter(given, others))));
-        with(|recorder| recorder.first_takes.pop());
+        let second = Take::of(&types, |others| flatten(&again(refill(given, others))));
         with(|recorder| recorder.calls = calls);
         if let Some(site) = first.difference(second) {
             with(|recorder| recorder.builder.use_site(site));

@@ -5,6 +5,7 @@
 //! forcing, which has a [`Table`].
 
 use super::table::Table;
+use crate::Idleness;
 use ebbtide_comm::Disk;
 use ebbtide_ir::{Array, ExactSum};
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub struct Ledger {
     pub misfit: ExactSum,
     pub reference: crate::comparison::Tally,
     pub kinks: u64,
+    /// By source line, the loops that test their state.
+    pub loops: BTreeMap<u32, Idleness>,
     writes: u64,
     open: Vec<Option<Entry>>,
     tables: BTreeMap<usize, Table>,

@@ -251,6 +251,9 @@ impl Machine {
                 Kind::CountKinks => {
                     self.ledger.kinks +=
                         slots[args[0]].iter().filter(|&&x| x != 0.0).count() as u64;
+                    if let Some(&turns) = args.get(1) {
+                        self.ledger.loops.entry(site.line).or_default().note(slots[turns][0]);
+                    }
                 }
             }
             self.follow(kind, args, outs);

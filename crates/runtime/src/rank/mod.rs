@@ -80,6 +80,7 @@ pub struct Contribution {
     pub misfit: ExactSum,
     pub(crate) reference: crate::comparison::Tally,
     pub kinks: u64,
+    pub loops: Vec<(Arc<str>, crate::Idleness)>,
     pub targets: Vec<Target>,
     /// In the order of their last writes.
     pub entries: Vec<Entry>,
@@ -174,9 +175,12 @@ pub async fn run(
     // Rows that come back from disk belong to the job's result.
     match ended.and_then(|()| Ok(unmetered(|| machine.ledger.entries(&*around.disk))?)) {
         Ok(entries) => {
+            let site = |(&line, &idleness)| (machine.tables.sites[line as usize].clone(), idleness);
+            let loops = machine.ledger.loops.iter().map(site).collect();
             let Machine { rank, ledger: Ledger { misfit, reference, kinks, .. }, targets, .. } =
                 machine;
-            contribution = Some(Contribution { rank, misfit, reference, kinks, targets, entries });
+            contribution =
+                Some(Contribution { rank, misfit, reference, kinks, loops, targets, entries });
         }
         Err(Stop::Halted) => {}
         Err(Stop::Fault(error)) => around.scheduler.halt(*error),

@@ -1,0 +1,46 @@
+//! Counts a kink where a loop that tests its own state takes no turn.
+//!
+//! A solver that starts at its answer does that. The loop's derivative is then the identity, which
+//! is true of the program, but is not that of the equation that it solves.
+
+use super::Reverser;
+use ebbtide_ir::elementwise::Writer;
+use ebbtide_ir::{Binary, Block, Op, Value};
+use rustc_hash::FxHashSet;
+
+impl Reverser<'_> {
+    pub fn count_idle(&mut self, body: &Block, turns: Value) {
+        if self.tests_state(body) {
+            let zero = self.e.int(0);
+            let is_idle = self.e.binary(Binary::Equal, turns, zero);
+            self.e.push(Op::CountKinks, vec![is_idle, turns], None);
+        }
+    }
+
+    /// Whether a loop's test rests on an active part of its state, or on a message, which may hold one.
+    fn tests_state(&self, body: &Block) -> bool {
+        let mut needed = FxHashSet::from_iter([body.results[0]]);
+        loop {
+            let count = needed.len();
+            for inst in body.insts.iter().rev() {
+                if inst.outs.iter().any(|out| needed.contains(out)) {
+                    if matches!(inst.op, Op::Wait(_)) && needed.contains(&inst.outs[0]) {
+                        return true;
+                    }
+                    needed.extend(inst.uses());
+                }
+            }
+            for (param, &next) in body.params.iter().zip(&body.results).skip(1) {
+                if needed.contains(param) {
+                    if self.activity.value(*param) {
+                        return true;
+                    }
+                    needed.insert(next);
+                }
+            }
+            if needed.len() == count {
+                return false;
+            }
+        }
+    }
+}

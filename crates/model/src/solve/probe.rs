@@ -1,0 +1,57 @@
+//! What a few products show of a matrix, which is known only by what it does.
+
+use super::noise;
+use crate::{Comm, Traced, select, zeros};
+use std::cell::Cell;
+
+thread_local! {
+    /// The loosest tolerance among the solvers that have been traced since this was last cleared.
+    static LOOSEST: Cell<f64> = const { Cell::new(0.0) };
+}
+
+/// A matrix that is itself applied by a solver is only as exact as that is.
+pub fn note_solver(tolerance: f64) {
+    LOOSEST.set(LOOSEST.get().max(tolerance));
+}
+
+pub struct Probe {
+    pub noise: Traced,
+    pub image: Traced,
+    /// The rows that read other unknowns. The rest are *lone*, as on land or a closed edge.
+    pub is_joined: Traced,
+    /// Two noises on those rows, each with its image.
+    pub joined: [(Traced, Traced); 2],
+    /// The relative error of a product, if a solver applies the matrix. Otherwise zero.
+    pub error: f64,
+}
+
+impl Probe {
+    pub fn new(
+        comm: &Comm,
+        apply: &dyn Fn(Traced) -> Traced,
+        shape: &[usize],
+        tolerance: f64,
+    ) -> Self {
+        let noise = noise(comm, shape);
+        let earlier = LOOSEST.take();
+        let (image, row_sums) = (apply(noise), apply(zeros(shape) + 1.0));
+        let inner = LOOSEST.get();
+        note_solver(earlier);
+        let error = if inner > 0.0 { 10.0 * inner.max(tolerance) } else { 0.0 };
+        let is_joined = !(image - row_sums * noise).abs().le(1e-13 * image.abs());
+        let joined = [noise, another(noise)].map(|noise| {
+            let v = select(is_joined, noise, 0.0);
+            (v, apply(v))
+        });
+        Self { noise, image, is_joined, joined, error }
+    }
+
+    /// Roughly how large each row is. One noise's image may vanish by chance.
+    pub fn sizes(&self) -> Traced {
+        self.joined[0].1.abs() + self.joined[1].1.abs()
+    }
+}
+
+pub fn another(noise: Traced) -> Traced {
+    1.0 + (997.3 * noise) % 1.0
+}
