@@ -2,6 +2,7 @@
 
 use crate::pool::{self, LINE};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::any::Any;
 use std::fmt;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicUsize, Ordering, fence};
@@ -30,6 +31,7 @@ pub struct Array {
 struct Header {
     holders: AtomicUsize,
     bytes: usize,
+    held: Option<Box<dyn Any + Send + Sync>>,
 }
 
 // SAFETY: the count is atomic, and elements are written only through their sole holder.
@@ -60,7 +62,7 @@ impl Array {
         let block = pool::take(bytes);
         // SAFETY: the block is ours, aligned, and has room for the header, slack and elements.
         unsafe {
-            block.cast().write(Header { holders: AtomicUsize::new(1), bytes });
+            block.cast().write(Header { holders: AtomicUsize::new(1), bytes, held: None });
             Self { first: block.add(LINE + slack_bytes(len)).cast(), len }
         }
     }
@@ -88,6 +90,21 @@ impl Array {
     #[inline]
     pub fn scalar(value: f64) -> Self {
         Self::filled(1, value)
+    }
+
+    /// Stands in for a value whose elements lie elsewhere. Its own one element is NaN, so that it
+    /// cannot pass for them.
+    pub fn holding(value: impl Any + Send + Sync) -> Self {
+        let array = Self::scalar(f64::NAN);
+        // SAFETY: nothing else holds it yet.
+        unsafe { (*array.block().cast::<Header>()).held = Some(Box::new(value)) };
+        array
+    }
+
+    /// What it was given by [`Array::holding`].
+    #[inline]
+    pub fn held<T: Any>(&self) -> Option<&T> {
+        self.header()?.held.as_ref()?.downcast_ref()
     }
 
     /// The bytes that an array of `len` elements takes.
@@ -189,12 +206,15 @@ impl Clone for Array {
 impl Drop for Array {
     #[inline]
     fn drop(&mut self) {
-        let Some(&Header { ref holders, bytes }) = self.header() else { return };
+        let Some(&Header { ref holders, bytes, .. }) = self.header() else { return };
         // A sole holder cannot race with anyone, and so is spared the locked instruction.
         if holders.load(Ordering::Relaxed) == 1 || holders.fetch_sub(1, Ordering::Release) == 1 {
             fence(Ordering::Acquire);
             // SAFETY: the block came from `pool::take` with this size, and nothing holds it now.
-            unsafe { pool::give(NonNull::new_unchecked(self.block()), bytes) }
+            unsafe {
+                self.block().cast::<Header>().drop_in_place();
+                pool::give(NonNull::new_unchecked(self.block()), bytes)
+            }
         }
     }
 }
@@ -251,6 +271,16 @@ impl<'de> Deserialize<'de> for Array {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_held_value_lives_as_long_as_any_copy() {
+        let value = std::sync::Arc::new(7);
+        let copy = Array::holding(value.clone()).clone();
+        assert_eq!(copy.held(), Some(&value));
+        drop(copy);
+        assert_eq!(std::sync::Arc::strong_count(&value), 1);
+        assert_eq!(Array::scalar(1.0).held::<i32>(), None);
+    }
 
     #[test]
     fn slack_lies_in_the_arrays_own_block_and_clear_of_its_header() {

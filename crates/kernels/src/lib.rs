@@ -13,6 +13,7 @@ mod frame;
 mod graph;
 mod library;
 mod quick;
+pub mod rows;
 mod schedule;
 mod source;
 mod verdict;

@@ -1,0 +1,35 @@
+//! The cells on which a whole-grid program works.
+
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A grid with a margin round it. A *field* is an array whose last two axes have this shape.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame {
+    pub shape: [usize; 2],
+    /// The grid's halo, or 1 if it has none.
+    pub halo: usize,
+    /// The row-major cells at which the runs of cells near water begin and end, in turn.
+    pub near: Arc<[usize]>,
+}
+
+impl Frame {
+    /// All that leaves the fields is zero, or is discarded, beyond so many halos from the near cells.
+    pub const EXACT_HALOS: usize = 1;
+    /// Those cells depend on none beyond so many halos, in either sweep.
+    pub const COMPUTED_HALOS: usize = 3;
+
+    pub fn cells(&self) -> usize {
+        self.shape[0] * self.shape[1]
+    }
+
+    /// The layers of an array, if it is a field.
+    pub fn layers(&self, shape: &[usize]) -> Option<usize> {
+        shape.strip_suffix(&self.shape).map(|layers| layers.iter().product())
+    }
+
+    pub fn near_runs(&self) -> impl Iterator<Item = Range<usize>> {
+        self.near.as_chunks().0.iter().map(|&[from, to]| from..to)
+    }
+}

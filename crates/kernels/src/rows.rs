@@ -1,0 +1,77 @@
+//! Kernels on a block's fields, as stages that each make part of one row. The caller decides where
+//! rows lie, and in which order the stages of many kernels run.
+
+use crate::frame::Offset;
+use serde::{Deserialize, Serialize};
+
+/// The columns in a group. A row lies as `[x / GROUP, layer, x % GROUP]` on every processor.
+pub const GROUP: usize = 8;
+
+/// Makes at least the columns `from..to`, and writes no group that has none of them. It may read a
+/// group further than its links say.
+///
+/// `rows` has a pointer for each of [`RowStage::rows`], and `numbers` are the call's.
+pub type RowEntry = unsafe extern "C" fn(
+    rows: *const *mut f64,
+    from: isize,
+    to: isize,
+    numbers: *const f64,
+    scratch: *mut f64,
+);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowKernel {
+    /// Gives the interpreter's bits.
+    pub exact: RowForm,
+    /// Each of its outputs has those bits, or is NaN.
+    pub quick: Option<RowForm>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RowForm {
+    /// Each reads only inputs, and what earlier ones write. Each place is written by one.
+    pub stages: Vec<RowStage>,
+    /// The layers of each.
+    pub temporaries: Vec<usize>,
+    /// For each input, whether a NaN in place of its right value could change an output without
+    /// showing there.
+    pub hides: Vec<bool>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RowStage {
+    pub rows: Vec<Row>,
+    pub links: Vec<Link>,
+    /// The elements of working memory that it needs, from the start of a cache line.
+    pub scratch: usize,
+    /// Roughly, its instructions for one group.
+    pub work: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Place {
+    Input(usize),
+    Temporary(usize),
+    Output(usize),
+}
+
+/// What a stage is given. A row's pointer is to where its group 0 would be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Row {
+    /// So many rows on from the one that is made.
+    Read(Place, i32),
+    Write(Place),
+    /// The elements of an input that is no field.
+    Whole(usize),
+    /// Any row with so many layers, whose same columns are prefetched as the stage goes. Any
+    /// address will do.
+    Ahead(usize),
+}
+
+/// A cell that is written depends on a field's cell at this offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    pub written: Place,
+    pub read: Place,
+    pub offset: Offset,
+}
