@@ -90,7 +90,7 @@ impl Simplifier<'_> {
             Op::Const(_) | Op::Unary(_) | Op::Binary(_) | Op::Update { .. } => None,
             Op::Gather { .. } | Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => None,
             Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) => None,
-            stack_ops!() | impure_ops!() => None,
+            stack_ops!() | ebbtide_ir::frame_ops!() | impure_ops!() => None,
         }
     }
 

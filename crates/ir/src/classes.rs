@@ -37,6 +37,8 @@ pub struct ClassedProgram {
     #[serde(rename = "members", default, deserialize_with = "one_for_a_rank")]
     pub ranks: Vec<Member>,
     pub reference: Option<Reference>,
+    #[serde(default)]
+    pub blocks: Blocks,
 }
 
 /// Stops at the limit, since a few deflated bytes can list millions.
@@ -80,11 +82,12 @@ pub struct Member {
 impl ClassedProgram {
     /// Gives every rank a class of its own, which is its program as it was written.
     pub fn apart(program: Program) -> Self {
-        let Program { notes, inputs, shaped_by, default_wrt, coasts, ranks: classes, reference } =
+        let Program { notes, inputs, shaped_by, default_wrt, coasts, ranks, reference, blocks } =
             program;
+        let classes = ranks;
         let member = |class| Member { class, ..Member::default() };
         let ranks = (0..classes.len() as u32).map(member).collect();
-        Self { notes, inputs, shaped_by, default_wrt, coasts, classes, ranks, reference }
+        Self { notes, inputs, shaped_by, default_wrt, coasts, classes, ranks, reference, blocks }
     }
 
     /// A rank's program, as it was traced.

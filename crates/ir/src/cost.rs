@@ -20,7 +20,8 @@ impl Op {
             Self::Select | Self::Window { .. } | Self::Reduce { .. } | Self::Cumsum { .. } => {
                 SIMPLE
             }
-            Self::Gather { .. } => GATHER,
+            Self::Total | Self::Spread { .. } => SIMPLE,
+            Self::Gather { .. } | Self::Sample { .. } => GATHER,
             Self::Tridiagonal { .. } => SOLVE,
             Self::Const(_) | Self::Broadcast | Self::Reshape | Self::Transpose { .. } => 0,
             Self::Slice(_) | Self::Update { .. } | Self::Scatter { .. } => 0,

@@ -22,6 +22,15 @@ macro_rules! array_ops {
             | $crate::Op::Tridiagonal { .. }
             | $crate::Op::StopGradient
             | $crate::stack_ops!()
+            | $crate::frame_ops!()
+    };
+}
+
+/// The array operations by which a whole-grid program leaves its fields, and comes back.
+#[macro_export]
+macro_rules! frame_ops {
+    () => {
+        $crate::Op::Total | $crate::Op::Sample { .. } | $crate::Op::Spread { .. }
     };
 }
 

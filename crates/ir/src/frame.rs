@@ -1,5 +1,6 @@
 //! The cells on which a whole-grid program works.
 
+use crate::RankProgram;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,4 +33,21 @@ impl Frame {
     pub fn near_runs(&self) -> impl Iterator<Item = Range<usize>> {
         self.near.as_chunks().0.iter().map(|&[from, to]| from..to)
     }
+}
+
+/// What all of a job's ranks do, as one program on fields, with no messages.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WholeGrid {
+    pub frame: Frame,
+    pub program: RankProgram,
+}
+
+/// Whether a program runs on blocks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Blocks {
+    #[default]
+    NotAsked,
+    /// The line that stood in the way, and why. The program runs on plain ranks.
+    Obstacle(Arc<str>),
+    Whole(Arc<WholeGrid>),
 }

@@ -33,7 +33,7 @@ pub use builder::{BuildError, Builder, Built, Probed, Received, Request};
 pub use classes::{AsClasses, ClassedProgram, Member};
 pub use eval::{BlockError, EvalError, Part, Prepared, PreparedBlock, Scalars, Strip};
 pub use exact_sum::ExactSum;
-pub use frame::Frame;
+pub use frame::{Blocks, Frame, WholeGrid};
 pub use op::*;
 pub use pool::{DEPOT_BYTES, LINE, Meter, THREAD_CACHE_BYTES, stock_pool, tidy_pool};
 pub use problem::*;

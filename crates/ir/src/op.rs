@@ -151,6 +151,15 @@ pub enum Op {
     /// of that body. Its reverse takes that same turn again, up to `most` times in all, until the
     /// cotangent of `signal` is zero. That is a scalar of the loop's state.
     FixedPoint { most: u64 },
+
+    /// `(x) -> y`, of floats: `x` is taken as equal runs, one for each element of `y`, and each run
+    /// is summed exactly.
+    Total,
+    /// `(x) -> y`: one axis takes the place of the last two, with these row-major cells of them.
+    Sample { cells: Arc<[usize]> },
+    /// `(x) -> y`, of floats: zeros, to which the elements are added in order, where `Sample`
+    /// would read them.
+    Spread { cells: Arc<[usize]> },
 }
 
 impl Op {

@@ -1,6 +1,6 @@
 //! Programs in static single assignment form.
 
-use crate::{Context, Op, Reference, Type};
+use crate::{Blocks, Context, Op, Reference, Type};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -103,4 +103,5 @@ pub struct Program {
     pub ranks: Vec<RankProgram>,
     /// With one, a job gives a result only if the two agree.
     pub reference: Option<Reference>,
+    pub blocks: Blocks,
 }

@@ -15,8 +15,8 @@ pub type Types = SmallVec<[Type; 1]>;
 /// The types of an instruction's outputs.
 ///
 /// Some operations are told their first output's type, in `stated`: `Const`, `Cast`, `Broadcast`,
-/// `Reshape`, `Window`, `Read`, `Wait`, `FinishSum`, `ReceiveAdjoint`, `EmptyStack` and `Row`. The
-/// others ignore it.
+/// `Reshape`, `Window`, `Read`, `Wait`, `FinishSum`, `ReceiveAdjoint`, `EmptyStack`, `Row`, `Total`
+/// and `Spread`. The others ignore it.
 pub fn output_types(
     op: &Op,
     args: &[Value],
@@ -100,6 +100,17 @@ pub fn output_types(
             rhs.with_dtype(Float)
         }
         (Op::StopGradient, [x]) => (*x).clone(),
+        (Op::Total, [x]) => {
+            let totals = stated()?.elements();
+            let even = x.elements().is_multiple_of(totals);
+            require!(even, Shape, "{x} does not divide into {totals} sums of equal length");
+            stated()?.with_dtype(Float)
+        }
+        (Op::Sample { cells }, [x]) => sampled(x, cells)?,
+        (Op::Spread { cells }, [x]) => {
+            let field = stated()?.with_dtype(Float);
+            stores(&field, x, &sampled(&field, cells)?.shape, true)?
+        }
         (Op::EmptyStack, []) => stated()?.clone(),
         (Op::Push, [stack, index, _]) => {
             integers(&[*index], &["a turn"]).map(|()| (*stack).clone())?
@@ -203,7 +214,7 @@ pub fn output_types(
         | (Op::Reshape | Op::Transpose { .. } | Op::Window { .. } | Op::Slice(_), _)
         | (Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } | Op::Reduce { .. }, _)
         | (Op::Cumsum { .. } | Op::Tridiagonal { .. } | Op::StopGradient, _)
-        | (stack_ops!() | impure_ops!(), _) => {
+        | (stack_ops!() | frame_ops!() | impure_ops!(), _) => {
             return malformed(op, "other arguments");
         }
     };
@@ -297,6 +308,14 @@ fn taken(x: &Type, indices: &Type, axis: usize) -> Result<Type, Problem> {
     has_axis(x, axis)?;
     require!(indices.dtype == Int, DType, "indices must be integers, not {}", indices.dtype);
     Ok(Type::new(x.dtype, &[&x.shape[..axis], &indices.shape, &x.shape[axis + 1..]].concat()))
+}
+
+fn sampled(x: &Type, cells: &[usize]) -> Result<Type, Problem> {
+    let [layers @ .., rows, columns] = &*x.shape else {
+        return Err(Problem::Shape(format!("{x} has no rows and columns")));
+    };
+    cells.iter().try_for_each(|&cell| check_index(cell as i128, layers.len(), rows * columns))?;
+    Ok(Type::new(x.dtype, &[layers, &[cells.len()]].concat()))
 }
 
 /// The type of `base` once `part` is written to a place of the given shape.

@@ -17,7 +17,16 @@ fn stored(program: &Program) -> [Vec<u8>; 2] {
 fn written_out(program: &ClassedProgram) -> Program {
     let ClassedProgram { notes, inputs, shaped_by, default_wrt, coasts, .. } = program.clone();
     let ranks = (0..program.ranks.len()).map(|rank| program.rank(rank)).collect();
-    Program { notes, inputs, shaped_by, default_wrt, coasts, ranks, reference: None }
+    Program {
+        notes,
+        inputs,
+        shaped_by,
+        default_wrt,
+        coasts,
+        ranks,
+        reference: None,
+        blocks: program.blocks.clone(),
+    }
 }
 
 #[test]

@@ -188,6 +188,7 @@ impl Graph {
             | Op::Scatter { .. }
             | Op::Fused(_)
             | ebbtide_ir::stack_ops!()
+            | ebbtide_ir::frame_ops!()
             | impure_ops!()) => unreachable!("{other:?} is not fusable"),
         }
     }

@@ -135,6 +135,6 @@ fn passes(op: &Op) -> bool {
         Op::Broadcast | Op::Reshape | Op::Transpose { .. } | Op::Window { .. } => true,
         Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } => true,
         Op::Reduce { kind, .. } => *kind != Reduction::Product,
-        _ => matches!(op, Op::Cumsum { .. }),
+        _ => matches!(op, Op::Cumsum { .. } | ebbtide_ir::frame_ops!()),
     }
 }

@@ -299,7 +299,7 @@ fn differentiable(inst: &Inst, tables: &Tables) -> &'static [usize] {
         Op::Binary(f) if f.definition().derivative.is_none() => &[],
         Op::Unary(_) | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => &[0],
         Op::Window { .. } | Op::Slice(_) | Op::Gather { .. } => &[0],
-        Op::Reduce { .. } | Op::Cumsum { .. } => &[0],
+        Op::Reduce { .. } | Op::Cumsum { .. } | ebbtide_ir::frame_ops!() => &[0],
         Op::Binary(_) | Op::Update { .. } => &[0, 1],
         Op::Select => &[1, 2],
         Op::Scatter { .. } => &[0, 2],

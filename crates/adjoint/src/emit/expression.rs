@@ -31,6 +31,7 @@ impl Expression {
             | Op::Reduce { .. }
             | Op::Cumsum { .. }
             | Op::Tridiagonal { .. }
+            | ebbtide_ir::frame_ops!()
             | Op::StopGradient => self.ty.dtype == DType::Int,
             Op::Fused(_) | result_ops!() | message_ops!() | control_ops!() => {
                 unreachable!("it is no expression")

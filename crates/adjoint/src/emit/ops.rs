@@ -67,7 +67,7 @@ impl Emitter {
         self.reshape(x, shape)
     }
 
-    fn shaped(&mut self, op: Op, x: Value, shape: &[usize]) -> Value {
+    pub fn shaped(&mut self, op: Op, x: Value, shape: &[usize]) -> Value {
         self.expression(op, vec![x], Type::new(self.tables[x].dtype, shape))
     }
 }

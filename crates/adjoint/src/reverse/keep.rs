@@ -23,7 +23,7 @@ pub fn summaries(body: &Block, next: &Recoveries, tables: &Tables) -> FxHashSet<
         }
         needed.extend(inst.uses());
         let is_costly = match inst.op {
-            Op::Reduce { .. } => true,
+            Op::Reduce { .. } | Op::Total | Op::Sample { .. } => true,
             Op::Gather { .. } | Op::Slice(_) => made.contains(&inst.args[0]),
             _ => false,
         };

@@ -107,7 +107,7 @@ fn singular_args(op: &Op) -> &'static [usize] {
         Op::Window { .. } | Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } => &[],
         Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => &[],
         Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) => &[],
-        stack_ops!() | impure_ops!() => &[],
+        stack_ops!() | ebbtide_ir::frame_ops!() | impure_ops!() => &[],
     }
 }
 

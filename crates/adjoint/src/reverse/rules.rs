@@ -80,6 +80,13 @@ impl Reverser<'_> {
                 g.on(self.e.apply(Op::Cumsum { axis, reverse: !reverse }, &[g.value]))
             }
             Op::Tridiagonal { axis, .. } => return self.tridiagonal(args, axis, y, g),
+            Op::Total => g.on(self.over_runs(g.value, &shape)),
+            Op::Sample { ref cells } => {
+                g.on(self.e.shaped(Op::Spread { cells: cells.clone() }, g.value, &shape))
+            }
+            Op::Spread { ref cells } => {
+                g.on(self.e.apply(Op::Sample { cells: cells.clone() }, &[g.value]))
+            }
             Op::Const(_) | Op::StopGradient | Op::Fused(_) | stack_ops!() | impure_ops!() => {
                 unreachable!("`{}` is never active", op.name())
             }
@@ -132,6 +139,25 @@ impl Reverser<'_> {
         }
         let zeros = self.e.full(self.e.floats(part), 0.0);
         g.on(self.e.apply(Op::Scatter { axis, add }, &[g.value, indices, zeros]))
+    }
+
+    /// Gives each element its run's cotangent.
+    fn over_runs(&mut self, g: Value, shape: &[usize]) -> Value {
+        let totals = self.e.tables[g].elements();
+        if let Some(number) = self.e.literal(g) {
+            return self.e.full(Type::new(DType::Float, shape), number);
+        }
+        let is_run = |&axis: &usize| shape[..axis].iter().product::<usize>() == totals;
+        let (narrow, wide) = match (0..=shape.len()).find(is_run) {
+            Some(0) => (Vec::new(), shape.to_vec()),
+            Some(axis) => ([&shape[..axis], &vec![1; shape.len() - axis]].concat(), shape.to_vec()),
+            None => {
+                (vec![totals, 1], vec![totals, shape.iter().product::<usize>() / totals.max(1)])
+            }
+        };
+        let g = self.e.reshape(g, &narrow);
+        let g = self.e.broadcast(g, &wide);
+        self.e.reshape(g, shape)
     }
 
     /// Which indices are not repeated later. `shape` is the array's, from the indexed axis on.

@@ -19,6 +19,7 @@ use crate::*;
 use along::{Along, Systems};
 use assembly::Assembly;
 use loops::Rows;
+use std::sync::Arc;
 use strided::{Nest, View};
 
 /// How a pure instruction can fail.
@@ -79,6 +80,10 @@ enum Work {
         most: usize,
     },
     Row,
+    Total,
+    /// The cells of a layer, and those that are picked.
+    Sample(usize, Arc<[usize]>),
+    Spread(usize, Arc<[usize]>),
 }
 
 impl Prepared {
@@ -93,6 +98,7 @@ impl Prepared {
             let nest = Nest::new(&out.shape, [dense(), from]).with_long_rows();
             Work::Copy { nest, pads: false }
         };
+        let layer = |shape: &[usize]| shape.iter().rev().take(2).product();
         let work = match &inst.op {
             Op::Const(numbers) if numbers.len() < out.elements() => Work::Fill(numbers[0]),
             Op::Const(numbers) => Work::Constant(numbers[..out.elements()].into()),
@@ -141,6 +147,9 @@ impl Prepared {
                 Work::Push { most: room.checked_div(tables[inst.args[2]].elements()).unwrap_or(0) }
             }
             Op::Row => Work::Row,
+            Op::Total => Work::Total,
+            Op::Sample { cells } => Work::Sample(layer(shape(0)), cells.clone()),
+            Op::Spread { cells } => Work::Spread(layer(&out.shape), cells.clone()),
             op @ (Op::Fused(_) | impure_ops!()) => {
                 panic!("`{}` is not a single pure operation", op.name())
             }
@@ -252,9 +261,27 @@ impl Prepared {
             }
             Work::Cumsum { along, reverse } => along.cumsum(out, args[0], *reverse),
             Work::Tridiagonal(systems) => systems.solve(out, std::array::from_fn(|i| &**args[i])),
+            Work::Total => {
+                let run = args[0].len().checked_div(out.len()).unwrap_or(0);
+                for (index, total) in out.iter_mut().enumerate() {
+                    *total = ExactSum::of(&args[0][index * run..][..run]);
+                }
+            }
+            Work::Sample(layer, cells) => {
+                out.iter_mut().zip(places(*layer, cells)).for_each(|(y, at)| *y = args[0][at]);
+            }
+            Work::Spread(layer, cells) => {
+                out.fill(0.0);
+                args[0].iter().zip(places(*layer, cells)).for_each(|(x, at)| out[at] += x);
+            }
         }
         Ok(())
     }
+}
+
+/// Where these cells are in one layer after another.
+fn places(layer: usize, cells: &[usize]) -> impl Iterator<Item = usize> {
+    (0..).map(move |index| index / cells.len() * layer + cells[index % cells.len()])
 }
 
 /// A copy of the box where the window and the array overlap.

@@ -31,6 +31,16 @@ impl Display for Program {
         for (shape, coasts) in &self.coasts {
             writeln!(f, "coasts {shape:?}: {coasts:?}")?;
         }
+        match &self.blocks {
+            Blocks::NotAsked => {}
+            Blocks::Obstacle(reason) => writeln!(f, "obstacle {reason:?}")?,
+            Blocks::Whole(whole) => {
+                let Frame { shape, halo, near } = &whole.frame;
+                write!(f, "\nframe {shape:?} halo {halo} near ")?;
+                Printer::new(f, &whole.program.tables).data(near)?;
+                write!(f, " ").and_then(|()| whole.program.fmt(f))?;
+            }
+        }
         let print = |f: &mut Formatter, ranks: &[RankProgram]| {
             ranks.iter().enumerate().try_for_each(|(index, rank)| {
                 write!(f, "\nrank {index} ")?;
@@ -126,6 +136,16 @@ impl std::str::FromStr for Program {
                 "coasts" => {
                     let shape = Syntax::parse(from)?;
                     program.coasts.insert(shape, from.after(":")?);
+                }
+                "obstacle" => program.blocks = Blocks::Obstacle(Syntax::parse(from)?),
+                "frame" => {
+                    let shape = <Arc<[usize]>>::parse(from)?;
+                    let shape = (*shape).try_into().map_err(|_| from.expected("two extents"))?;
+                    let frame =
+                        Frame { shape, halo: from.after("halo")?, near: from.after("near")? };
+                    let main = Block::parse(from)?;
+                    let whole = RankProgram { main, tables: from.take_tables() };
+                    program.blocks = Blocks::Whole(WholeGrid { frame, program: whole }.into());
                 }
                 "reference" if program.reference.is_none() => {
                     let advice = Syntax::parse(from)?;

@@ -24,6 +24,7 @@ impl ClassedProgram {
         let apart: Vec<_> = self.classes.par_iter().map(|c| keeps_peers_apart(&c.main)).collect();
         let is_sound = |rank: &Member| !rank.has_peers() || apart[rank.class as usize];
         require!(self.ranks.iter().all(is_sound), Malformed, "a class computes with its peers");
+        self.job().verify_blocks(&self.blocks)?;
         self.job().verify_reference(self.reference.as_ref())
     }
 

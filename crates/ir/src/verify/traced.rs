@@ -15,6 +15,7 @@ impl Program {
     pub fn verify(&self) -> Result<(), VerifyError> {
         let job = Job { inputs: &self.inputs, ranks: self.ranks.len() };
         job.verify(&Vec::from_iter(self.ranks.iter().enumerate()))?;
+        job.verify_blocks(&self.blocks)?;
         job.verify_reference(self.reference.as_ref())
     }
 }
@@ -35,6 +36,29 @@ impl<'a> Job<'a> {
             require!(fits, Limit, "a job and its references have at most {MAX_RANKS} ranks");
             Self { ranks: ranks.len(), ..self }.verify(&Vec::from_iter(ranks.iter().enumerate()))
         })
+    }
+
+    pub fn verify_blocks(self, blocks: &'a Blocks) -> Result<(), VerifyError> {
+        let Blocks::Whole(whole) = blocks else { return Ok(()) };
+        let WholeGrid { frame, program } = &**whole;
+        check_size(&frame.shape)?;
+        let has_margin = frame.halo > 0 && frame.shape.iter().all(|&cells| cells > frame.halo);
+        let is_ordered = frame.near.len() % 2 == 0 && frame.near.is_sorted_by(|a, b| a < b);
+        let margin = frame.halo.saturating_mul(Frame::COMPUTED_HALOS);
+        let [rows, columns] = frame.shape;
+        let is_inside = |run: std::ops::Range<usize>| {
+            let (row, column) = (run.start / columns, run.start % columns);
+            let fits = |from: usize, len: usize, extent: usize| {
+                from >= margin && from.saturating_add(len).saturating_add(margin) <= extent
+            };
+            fits(row, 1, rows) && fits(column, run.len(), columns)
+        };
+        let is_framed = has_margin && is_ordered && frame.near_runs().all(is_inside);
+        require!(is_framed, Malformed, "a frame must list its near cells in order, with a margin");
+        let mut is_silent = true;
+        program.main.visit(&mut |inst| is_silent &= !inst.op.communicates());
+        require!(is_silent, Malformed, "a whole-grid program has no messages");
+        Self { ranks: 1, ..self }.verify(&[(0, program)])
     }
 
     /// Checks some of the ranks, of which the first is rank 0.

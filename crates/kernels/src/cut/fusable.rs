@@ -74,7 +74,9 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
         Op::Const(_) | Op::Reshape | Op::Transpose { .. } | Op::Window { .. } => Role::Plain,
         Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } => Role::Plain,
         Op::Reduce { .. } | Op::Cumsum { .. } | Op::Tridiagonal { .. } => Role::Plain,
-        Op::Fused(_) | ebbtide_ir::stack_ops!() | impure_ops!() => Role::Plain,
+        Op::Fused(_) | ebbtide_ir::stack_ops!() | ebbtide_ir::frame_ops!() | impure_ops!() => {
+            Role::Plain
+        }
     }
 }
 

@@ -14,7 +14,7 @@ pub fn why_unfused(inst: &Inst, tables: &Tables) -> Option<&'static str> {
         Op::Const(_) | Op::Reshape | Op::StopGradient | Op::Fused(_) | impure_ops!() => {
             return None;
         }
-        stack_ops!() => return None,
+        stack_ops!() | ebbtide_ir::frame_ops!() => return None,
         _ if !any(|shape| shape.iter().product::<usize>() > 1) => return None,
         Op::Gather { .. } if tables[inst.outs[0]].elements() == 1 => return None,
         Op::Transpose { .. } => "it changes the order of axes, or needs the model's own order",

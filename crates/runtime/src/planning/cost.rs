@@ -112,7 +112,7 @@ pub fn fused_time(block: &Block, tables: &Tables) -> f64 {
 fn operations(inst: &Inst, tables: &Tables) -> f64 {
     let counted = match &inst.op {
         Op::Fused(call) => return call.body.insts.iter().map(|i| operations(i, tables)).sum(),
-        Op::Reduce { .. } => inst.args.first(),
+        Op::Reduce { .. } | Op::Total => inst.args.first(),
         _ => inst.outs.first(),
     };
     counted.map_or(0.0, |&array| inst.op.cost() as f64 * tables[array].elements() as f64)

@@ -403,7 +403,11 @@ impl Rules for Placing<'_> {
                     ..Cells::default()
                 };
             }
-            op @ (control_ops!() | result_ops!() | stack_ops!() | Op::Fused(_)) => {
+            op @ (control_ops!()
+            | result_ops!()
+            | stack_ops!()
+            | ebbtide_ir::frame_ops!()
+            | Op::Fused(_)) => {
                 unreachable!("`{}` makes no traced value by itself", op.name())
             }
         }

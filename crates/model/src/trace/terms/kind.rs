@@ -258,7 +258,11 @@ impl Rules for Sorting<'_> {
                 })
             }
             message_ops!() => return Received,
-            op @ (control_ops!() | result_ops!() | stack_ops!() | Op::Fused(_)) => {
+            op @ (control_ops!()
+            | result_ops!()
+            | stack_ops!()
+            | ebbtide_ir::frame_ops!()
+            | Op::Fused(_)) => {
                 unreachable!("`{}` makes no traced value by itself", op.name())
             }
         };
