@@ -1,0 +1,212 @@
+"""Times how a large cluster forms, replaces a silent leader, and comes back from a power cut.
+
+    failover.py [--nodes N] [--clients N] [--scenes leader power] [--ebbtide COMMAND]
+
+Every node and client is a process on this machine. The three controllers have the first two of the
+cores that the script may use, and the disk. The other nodes share the remaining cores, and keep
+their folders in memory, since their syncs would hold up a disk that they do not really share.
+
+A scene ends when a new job has been saved, and its gradient is checked. The power cut kills the
+processes, and so loses no unsynced write.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import datetime
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import load_model
+import numpy as np
+import psutil
+
+CONTROLLERS = 3
+INSTALLED = Path(sys.executable).with_name("ebbtide")
+# A new leader gives up on the nodes of a thousand that it has not heard after 16 s.
+WATCHED_S = 22
+
+
+class Cluster:
+    def __init__(self, given: argparse.Namespace, folder: Path, elsewhere: Path) -> None:
+        self.elsewhere = elsewhere
+        self.given, self.folder, self.file = given, folder, folder / "cluster.json"
+        network = f"127.{random.randrange(1, 255)}"
+        self.addresses = [f"{network}.{i // 250}.{i % 250 + 1}:7400" for i in range(given.nodes)]
+        cores = sorted(os.sched_getaffinity(0))
+        self.own_cores, self.shared_cores = cores[:2], cores[2:] or cores
+        # The script's own commands stand for a user at another machine.
+        os.sched_setaffinity(0, self.own_cores)
+        self.gate = os.pipe()
+        self.nodes: list[psutil.Popen] = []
+        self.clients: list[psutil.Popen] = []
+        controllers = ",".join(self.addresses[:CONTROLLERS])
+        line = [given.ebbtide, "init", self.file, "--controllers", controllers]
+        subprocess.run(line, check=True, capture_output=True)
+        self.short, self.long = self.problem("short", 16, 10), self.problem("long", 128, 10**7)
+
+    def problem(self, name: str, side: int, steps: int) -> list[Any]:
+        program, inputs = self.folder / f"{name}.program", self.folder / f"{name}.npz"
+        np.savez(inputs, **load_model.make_inputs(side, steps))
+        model = f"{load_model.__file__}:plate"
+        line = [INSTALLED, "trace", model, inputs, "--ranks", "1", "--out", program]
+        subprocess.run(list(map(str, line)), check=True, capture_output=True)
+        return [program, inputs]
+
+    def line(self, *words: object) -> list[str]:
+        return list(map(str, (self.given.ebbtide, *words, "--cluster", self.file)))
+
+    def ask(self, *words: object, patience: float = 30) -> Any:
+        """Gives an empty answer if there is none."""
+        with suppress(subprocess.SubprocessError):
+            line = self.line(*words, "--json")
+            return json.loads(
+                subprocess.check_output(line, stderr=subprocess.DEVNULL, timeout=patience)
+            )
+        return {}
+
+    def spawn(self, cores: list[int], log: str, *words: object) -> psutil.Popen:
+        """The process waits for `release`, or the first would starve the start of the rest."""
+        line = "sh", "-c", 'read go; exec "$@"', "sh", *self.line(*words)
+        with open(self.folder / log, "a") as out:
+            # Linux shares a core by session, and in one a crowd would starve the controllers.
+            process = psutil.Popen(
+                line, stdin=self.gate[0], stdout=out, stderr=out, start_new_session=True
+            )
+        process.cpu_affinity(cores)
+        return process
+
+    def release(self) -> float:
+        gate, self.gate, now = self.gate, os.pipe(), time.monotonic()
+        for end in gate:
+            os.close(end)
+        return now
+
+    def start(self) -> float:
+        for i, address in enumerate(self.addresses):
+            pair = [self.shared_cores[(i + k) % len(self.shared_cores)] for k in (0, 1)]
+            folder = (self.folder if i < CONTROLLERS else self.elsewhere) / str(i)
+            words = "node", "--dir", folder, "--address", address, "--threads", 1
+            cores = self.own_cores if i < CONTROLLERS else pair
+            self.nodes.append(self.spawn(cores, f"{i}.log", *words, "--memory", "1GiB"))
+        return self.release()
+
+    def kill(self) -> None:
+        for process in self.clients + self.nodes:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+        psutil.wait_procs(self.clients + self.nodes)
+        self.nodes, self.clients = [], []
+
+    def events(self, name: str) -> list[Any]:
+        """Those of the first controllers, which are the only ones within a scene's time."""
+        logs = (log.read_text() for log in self.folder.glob(f"[0-{CONTROLLERS - 1}].log"))
+        lines = (line for log in logs for line in log.splitlines())
+        return [json.loads(line) for line in lines if f'"event":"{name}"' in line]
+
+    def until(self, since: float, look: Callable[[float], object]) -> float:
+        """The seconds until `look` holds, which is told how many are left."""
+        while (left := since + self.given.patience - time.monotonic()) > 0:
+            if look(left):
+                return round(time.monotonic() - since, 1)
+            time.sleep(0.2)
+        return float("inf")
+
+    def is_whole(self, left: float) -> bool:
+        machines = self.ask("machines", patience=left).get("machines", [])
+        return sum(machine["up"] for machine in machines) == len(self.nodes)
+
+    def saves_a_job(self, left: float) -> bool:
+        out = self.folder / "result.npz"
+        words = "gradient", *self.short, "--wrt", "kappa", "--fresh", "--out", out
+        if not self.ask(*words, patience=left):
+            return False
+        expected = load_model.answer(load_model.make_inputs(16, 10))["gradient_kappa"]
+        np.testing.assert_allclose(np.load(out)["gradient_kappa"], expected, atol=1e-12)
+        return True
+
+    def cores_used(self) -> dict[str, float]:
+        groups = {"controllers": self.nodes[:CONTROLLERS], "others": self.nodes[CONTROLLERS:]}
+        groups["clients"] = self.clients
+
+        def spent() -> list[float]:
+            return [sum(sum(p.cpu_times()[:2]) for p in group) for group in groups.values()]
+
+        began, before = time.monotonic(), spent()
+        time.sleep(5)
+        seconds = time.monotonic() - began
+        rates = (round((b - a) / seconds, 2) for a, b in zip(before, spent(), strict=True))
+        return dict(zip(groups, rates, strict=True))
+
+
+def tell(scene: str, **figures: object) -> None:
+    print(scene, json.dumps(figures | {"load": round(os.getloadavg()[0])}), flush=True)
+
+
+def boot(cluster: Cluster, scene: str) -> None:
+    joins, downs = (len(cluster.events(name)) for name in ("machine_up", "machine_down"))
+    began = cluster.start()
+    # After a power cut, the ledger lists the nodes' former lives as up.
+    cluster.until(began, lambda _: len(cluster.events("machine_up")) >= joins + len(cluster.nodes))
+    up_s, saved_s = (cluster.until(began, it) for it in (cluster.is_whole, cluster.saves_a_job))
+    given_up = len(cluster.events("machine_down")) - downs
+    tell(scene, up_s=up_s, saved_s=saved_s, given_up=given_up)
+    if saved_s == float("inf"):
+        raise SystemExit("the cluster does not work")
+
+
+def lose_leader(cluster: Cluster) -> None:
+    if cluster.given.clients:
+        job = cluster.ask("submit", *cluster.long, "--wrt", "kappa", "--max-recompute", 9)["job"]
+        for _ in range(cluster.given.clients):
+            cluster.clients.append(cluster.spawn(cluster.shared_cores, "waits.log", "wait", job))
+        cluster.release()
+    time.sleep(5)
+    tell("cores", **cluster.cores_used())
+    (leader,) = (it["address"] for it in cluster.ask("machines")["machines"] if it["leader"])
+    terms, downs = (len(cluster.events(name)) for name in ("leading", "machine_down"))
+    began, date = time.monotonic(), time.time()
+    cluster.nodes[cluster.addresses.index(leader)].suspend()
+    saved_s = cluster.until(began, cluster.saves_a_job)
+    time.sleep(max(0, began + WATCHED_S - time.monotonic()))
+    dates = sorted(datetime.fromisoformat(it["timestamp"]) for it in cluster.events("leading"))
+    elected_s = [round(it.timestamp() - date, 1) for it in dates[terms:]]
+    sound = max(0, len(cluster.events("machine_down")) - downs - 1)
+    waiting = sum(client.poll() is None for client in cluster.clients)
+    tell("leader", elected_s=elected_s, saved_s=saved_s, sound_given_up=sound, waiting=waiting)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    add = parser.add_argument
+    add("--nodes", type=int, default=1000)
+    add("--clients", type=int, default=400, help="how many wait for a job as the leader is lost")
+    add("--scenes", nargs="*", choices=("leader", "power"), default=("leader", "power"))
+    add("--patience", type=float, default=70, help="the seconds after which a scene is given up")
+    add("--elsewhere", default="/dev/shm", help="for the folders of all but the controllers")
+    add("--ebbtide", default=INSTALLED, help="the command")
+    given = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    with TemporaryDirectory() as folder, TemporaryDirectory(dir=given.elsewhere) as elsewhere:
+        cluster = Cluster(given, Path(folder), Path(elsewhere))
+        try:
+            boot(cluster, "forming")
+            if "leader" in given.scenes:
+                lose_leader(cluster)
+            if "power" in given.scenes:
+                cluster.kill()
+                boot(cluster, "power")
+        finally:
+            cluster.kill()
+
+
+if __name__ == "__main__":
+    main()
