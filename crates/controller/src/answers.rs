@@ -4,13 +4,13 @@ use super::ledger::{
     Applied, Boot, Cause, Checkpoint, Command, Epoch, Job, Ledger, Member, Moment, NodeId, Report,
     Seat, Setback, Stamp,
 };
-use super::raft::LogId;
+use super::raft::{LogId, until_leading};
 use super::roster::RosterDelta;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
-use ebbtide_protocol::timeouts::{LINK_INTERVAL, RAFT_HEARTBEAT, ROSTER_CALM};
+use ebbtide_protocol::timeouts::ROSTER_CALM;
 use ebbtide_protocol::{
     Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Users, scaling, wire,
 };
@@ -20,7 +20,7 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 /// How many of the saved jobs a listing shows.
 const SAVED_LISTED: usize = 100;
@@ -381,12 +381,9 @@ impl Controller {
     }
 
     /// Tells whether this controller leads, as soon as it does.
-    pub async fn until_leading(&self) -> Result<bool> {
-        let (raft, asked) = (self.raft()?, Instant::now());
-        while !raft.is_leader() && asked.elapsed() < LINK_INTERVAL {
-            sleep(RAFT_HEARTBEAT).await;
-        }
-        Ok(raft.is_leader() && self.confirm_lead().await.is_ok())
+    pub async fn leads_within(&self, hold: Duration) -> Result<bool> {
+        let elected = timeout(hold, until_leading(self.raft()?)).await;
+        Ok(elected.is_ok() && self.confirm_lead().await.is_ok())
     }
 
     /// Commits a command, once the ledger has the receipt that it is about, or a blame is checked.

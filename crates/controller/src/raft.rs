@@ -12,6 +12,7 @@ use ebbtide_protocol::timeouts::{
 use ebbtide_protocol::{Error, Result, stored, wire};
 use futures::{Stream, TryStreamExt};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::network::v2::RaftNetworkV2;
@@ -95,6 +96,16 @@ pub async fn start(
     let links = Links(environment, log.clone());
     let raft = Raft::new(log.id(), Arc::new(config), links, log, machine).await;
     raft.map_err(Error::unavailable)
+}
+
+/// Its waiters are woken by elections alone, and not by every entry.
+pub async fn until_leading(raft: &Raft) {
+    let mut metrics = raft.server_metrics();
+    while !metrics.borrow_watched().state.is_leader() {
+        if metrics.changed().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
 }
 
 /// The same nodes, some of them at new addresses.

@@ -42,8 +42,8 @@ pub enum Request {
     Whereabouts,
     /// Gives whether the ledger of the node's life has gone on from that one.
     DescendsFrom(Origin),
-    /// Gives whether a controller leads, as soon as it does, or after a while.
-    UntilLeading,
+    /// Gives whether a controller leads, as soon as it does, or after this long.
+    UntilLeading(Duration),
     Fitness(Vec<String>),
     Leader(LeaderRequest),
     HasCompiler,

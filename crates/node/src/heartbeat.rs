@@ -1,31 +1,23 @@
 //! Keeping in touch with the leader, and doing as its ledger says.
 
+use super::Node;
 use super::last_resort::Vigil;
 use super::worker_group::WorkerGroup;
-use super::{Node, Request};
-use ebbtide_controller::{
-    Beat, Controller, Former, LeaderRequest, Role, StoreStatus, Survey, View,
-};
-use ebbtide_protocol::timeouts::{
-    ELECTION_PATIENCE, IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD, RETRY_PAUSES, RETRY_SPREAD,
-};
-use ebbtide_protocol::{Error, Result, scaling};
-use futures::future::select_ok;
-use serde::de::DeserializeOwned;
+use ebbtide_controller::{Beat, Former, LeaderRequest, Role, StoreStatus, View};
+use ebbtide_protocol::backoff::Backoff;
+use ebbtide_protocol::timeouts::{IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD};
+use ebbtide_protocol::{Error, Result};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 impl Node {
     pub(super) async fn beat(self: Arc<Self>) {
         let (mut pause, mut leaving) = (Backoff::default(), self.leaving.subscribe());
         let born = Instant::now();
         loop {
-            let hold = IDLE_HOLD * self.slack();
-            let is_new = self.known.borrow().record.members.is_empty();
-            let slack =
-                if is_new { scaling::newcomers_slack(born.elapsed()) } else { self.slack() };
+            let leader = self.leader().await;
+            let (hold, slack) = (IDLE_HOLD * self.slack(), self.slack_at_age(born.elapsed()));
             let beat = {
                 let known = self.known.borrow();
                 let epochs = known
@@ -66,14 +58,14 @@ impl Node {
             let answer = tokio::select! {
                 biased;
                 _ = leaving.changed() => continue,
-                answer = self.try_leader(LeaderRequest::Beat(beat), patience, slack) => answer,
+                answer = self.try_leader(&leader, LeaderRequest::Beat(beat), patience) => answer,
             };
             match answer {
                 Ok(view) => {
                     self.obey(view, asked);
                     pause = Backoff::default();
                 }
-                Err(_) => self.stand_back(&mut pause, slack).await,
+                Err(_) => self.back_off(&mut pause).await,
             }
         }
     }
@@ -132,106 +124,5 @@ impl Node {
     /// Whether any job is to go on with no client.
     pub async fn has_detached_jobs(&self) -> Result<bool> {
         self.ask_leader(LeaderRequest::AnyDetached).await
-    }
-
-    /// The leader may get the request more than once.
-    pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: LeaderRequest) -> Result<T> {
-        let (ask, slack) = (super::accounts::signed(ask), self.slack());
-        let patience = ELECTION_PATIENCE * slack;
-        let persist = async {
-            let mut pause = Backoff::default();
-            loop {
-                match self.try_leader(ask.clone(), patience, slack).await {
-                    Err(error) if error.is_transient() => self.stand_back(&mut pause, slack).await,
-                    answer => return answer,
-                }
-            }
-        };
-        timeout(patience, persist).await.unwrap_or_else(|_| Err(Error::no_leader()))
-    }
-
-    /// In a crowd, at random, so that those who have failed together do not come back together.
-    async fn stand_back(&self, pause: &mut Backoff, slack: u32) {
-        match slack {
-            1 => pause.wait().await,
-            _ => sleep(RETRY_SPREAD * slack * (self.host.random() % 100) as u32 / 100).await,
-        }
-    }
-
-    async fn try_leader<T: DeserializeOwned>(
-        &self,
-        ask: LeaderRequest,
-        patience: Duration,
-        slack: u32,
-    ) -> Result<T> {
-        let known = self.leader.borrow().clone();
-        let leader = match known {
-            Some(leader) => leader,
-            None => self.find_leader(slack).await?,
-        };
-        self.leader.send_replace(Some(leader.clone()));
-        // The heartbeat is the least patient, and so the first to find a paused leader's successor.
-        let mut latest = self.leader.subscribe();
-        let succeeded = latest.wait_for(|now| now.as_ref().is_some_and(|now| *now != leader));
-        let answer = tokio::select! {
-            biased;
-            answer = self.calls.call(&leader, Request::Leader(ask), patience) => answer,
-            _ = succeeded => return Err(Error::no_leader()),
-        };
-        if answer.as_ref().is_err_and(Error::is_transient) {
-            self.leader.send_replace(None);
-        }
-        answer
-    }
-
-    async fn find_leader(&self, slack: u32) -> Result<String> {
-        if self.shared_disk {
-            // The folder names its controller. An earlier one's address may lead a copy's original.
-            return self.first_to_lead(self.founders.iter().cloned().collect(), slack).await;
-        }
-        let record = self.acquainted_record();
-        let mut usual: BTreeSet<_> =
-            record.controllers.iter().chain(&self.founders).cloned().collect();
-        // A controller may be elected before any heartbeat has told of it.
-        usual.extend(self.controller.iter().flat_map(Controller::voter_addresses));
-        let successors = async {
-            // The controllers may all have been replaced while this node was away.
-            sleep(LEADER_PATIENCE / 10 * slack).await;
-            let survey = Survey::take(&self.calls, record.clone(), slack).await;
-            self.first_to_lead(survey.all_controllers(), slack).await
-        };
-        // In a large cluster, a survey by every node would swamp the election that they wait for.
-        let heard = self.known.borrow().heard;
-        let is_recent =
-            heard.is_some_and(|heard| heard.elapsed() < ELECTION_PATIENCE * (slack - 1));
-        if (self.voters == 1 && record.committed.is_some()) || is_recent {
-            return self.first_to_lead(usual, slack).await;
-        }
-        let searches: [futures::future::BoxFuture<_>; 2] =
-            [Box::pin(self.first_to_lead(usual, slack)), Box::pin(successors)];
-        Ok(select_ok(searches).await?.0)
-    }
-
-    async fn first_to_lead(&self, candidates: BTreeSet<String>, slack: u32) -> Result<String> {
-        let pings = candidates.into_iter().map(|address| {
-            Box::pin(async move {
-                let ping = Request::Leader(LeaderRequest::Ping);
-                let patience = LEADER_PATIENCE / 2 * slack;
-                self.calls.call(&address, ping, patience).await.map(|()| address)
-            })
-        });
-        let pings: Vec<_> = pings.collect();
-        select_ok(pings).await.map(|(leader, _)| leader).map_err(|_| Error::no_leader())
-    }
-}
-
-/// Pauses that grow.
-#[derive(Default)]
-pub(super) struct Backoff(Duration);
-
-impl Backoff {
-    pub async fn wait(&mut self) {
-        self.0 = (self.0 * 3 / 2).clamp(RETRY_PAUSES.0, RETRY_PAUSES.1);
-        sleep(self.0).await;
     }
 }

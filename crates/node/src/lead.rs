@@ -3,7 +3,6 @@
 use super::Node;
 use super::checkpoints::{Manifests, excerpts};
 use super::epoch_error::EpochError;
-use super::heartbeat::Backoff;
 use super::merging::Listing;
 use super::preparation::PreparedJob;
 use super::speeds::Timesheet;
@@ -15,6 +14,7 @@ use ebbtide_controller::ledger::{
     Applied, Cause, Command, DURABLE_COPIES, Member, RESULT_SERIAL, Report, Seat, Setback,
 };
 use ebbtide_controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
+use ebbtide_protocol::backoff::Backoff;
 use ebbtide_protocol::timeouts::{SAVING_PATIENCE, SHEDDING};
 use ebbtide_protocol::{Error, Profile, Result, Spent, Stage};
 use ebbtide_store::{Blob, Group};
@@ -344,7 +344,7 @@ impl Lead {
                 }
                 saved => return Ok(saved?),
             }
-            pause.wait().await;
+            self.node.back_off(&mut pause).await;
         }
     }
 

@@ -23,6 +23,7 @@ mod identity;
 mod inputs;
 mod last_resort;
 mod lead;
+mod leader;
 mod leaving;
 mod life;
 mod merging;
@@ -234,7 +235,7 @@ impl Node {
         chores.spawn(self.clone().beat());
         chores.spawn(self.clone().watch_disk());
         chores.spawn(self.clone().watch_neighbours());
-        chores.spawn(self.clone().watch_controllers());
+        chores.spawn(self.clone().seek_leader());
         chores.spawn(self.clone().keep_revocations());
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
@@ -308,7 +309,9 @@ impl Node {
             Request::CallBack(address) => {
                 self.calls.send_within(&address, Request::Ping, REACH_PATIENCE).await
             }
-            Request::UntilLeading => Ok(wire::encode(&controller()?.until_leading().await?)),
+            Request::UntilLeading(hold) => {
+                Ok(wire::encode(&controller()?.leads_within(hold).await?))
+            }
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
             Request::Build(source, isa) => Ok(wire::encode(&self.build_here(source, isa).await)),

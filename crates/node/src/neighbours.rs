@@ -8,10 +8,7 @@ use super::{Node, Request};
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Boot;
 use ebbtide_protocol::scaling;
-use ebbtide_protocol::timeouts::{
-    HANDSHAKE_PATIENCE, LEADER_PATIENCE, LINK_INTERVAL, PING_INTERVAL,
-};
-use futures::future::{join, join_all};
+use ebbtide_protocol::timeouts::{HANDSHAKE_PATIENCE, LEADER_PATIENCE, PING_INTERVAL};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -53,23 +50,7 @@ impl Node {
         }
     }
 
-    /// Keeps a call open to every controller, which answers when it leads. So a new leader is known
-    /// before a slow heartbeat has failed, and is not met by a handshake from each of its nodes.
-    pub(super) async fn watch_controllers(self: Arc<Self>) {
-        loop {
-            self.until_large().await;
-            let calls = self.record().controllers.into_iter().map(async |address| {
-                let patience = LINK_INTERVAL + HANDSHAKE_PATIENCE;
-                if let Ok(true) = self.calls.call(&address, Request::UntilLeading, patience).await {
-                    self.leader.send_replace(Some(address));
-                }
-            });
-            let calls = Vec::from_iter(calls);
-            join(join_all(calls), sleep(LINK_INTERVAL)).await;
-        }
-    }
-
-    async fn until_large(&self) {
+    pub(super) async fn until_large(&self) {
         let mut known = self.known.subscribe();
         _ = known.wait_for(|known| scaling::slack(known.roster.members.len()) > 1).await;
     }

@@ -2,6 +2,7 @@
 //! formats that are stored, the keys that secure their links, and how long each waits for another.
 
 mod account;
+pub mod backoff;
 pub mod credentials;
 mod error;
 mod history;

@@ -55,8 +55,8 @@ pub const LEADER_PATIENCE: Duration = ms(1500);
 pub const ELECTION_PATIENCE: Duration = secs(6);
 /// They start short, because a cluster of one has its leader within milliseconds.
 pub const RETRY_PAUSES: (Duration, Duration) = (ms(2), ms(200));
-/// In a large cluster, nodes that have failed together come back at random within this.
-pub const RETRY_SPREAD: Duration = ms(500);
+/// How long controllers hold the calls of a node that has no leader, which then asks them again.
+pub const LEADER_SEARCH: Duration = ms(750);
 /// How long a large cluster's controllers hold the calls that ask whether they lead.
 pub const LINK_INTERVAL: Duration = secs(15);
 /// How long a node that has only just started makes a request wait.
