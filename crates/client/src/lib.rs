@@ -2,6 +2,7 @@
 
 mod embedded;
 mod grants;
+mod line;
 mod link;
 mod memo;
 mod pace;
@@ -200,8 +201,9 @@ impl Client {
         let path = format!("/v1/jobs/{}?wait_ms=200", status.job);
         let latest = RefCell::new(status);
         let poll = async {
+            let mut line = None;
             while !latest.borrow().stage.is_final() {
-                latest.replace(self.link.get(&path, FOLLOWING_PATIENCE).await?);
+                latest.replace(self.link.poll(&mut line, &path, FOLLOWING_PATIENCE).await?);
             }
             Ok(latest.borrow().clone())
         };

@@ -1,19 +1,16 @@
 //! HTTP requests to whichever node answers.
 
 use super::embedded::Embedded;
+use super::line::{Line, Nodes};
 use super::pace::{Pace, receive};
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::ErrorBody;
 use ebbtide_protocol::local::Folder;
-use ebbtide_protocol::timeouts::{
-    DIAL_STAGGER, FULL_DISK_PATIENCE, SEARCH_PATIENCE, UPKEEP_INTERVAL,
-};
-use ebbtide_protocol::tls::dial;
-use ebbtide_protocol::{At, Error, Result};
+use ebbtide_protocol::timeouts::{FULL_DISK_PATIENCE, SEARCH_PATIENCE, UPKEEP_INTERVAL};
+use ebbtide_protocol::{Error, Result};
 use futures::future::select_ok;
 use hyper::{Method, Request, Response, header};
-use hyper_util::rt::TokioIo;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::PathBuf;
@@ -50,6 +47,17 @@ impl Link {
         parse(self.request(Method::GET, path, Bytes::new(), patience).await?.body())
     }
 
+    /// The same, for one of many requests on end. They share a `line`, since a handshake costs the
+    /// node several times what the answer does.
+    pub async fn poll<T: DeserializeOwned>(
+        &self,
+        line: &mut Option<Line>,
+        path: &str,
+        patience: Duration,
+    ) -> Result<T> {
+        parse(self.persist(line, Method::GET, path, Bytes::new(), patience, 1).await?.body())
+    }
+
     pub async fn send<T: DeserializeOwned>(
         &self,
         method: Method,
@@ -69,17 +77,18 @@ impl Link {
         body: Bytes,
         patience: Duration,
     ) -> Result<Response<Bytes>> {
-        self.persist(method, path, body, patience, 1).await
+        self.persist(&mut None, method, path, body, patience, 1).await
     }
 
     /// The same, but not before every node has had its turn, since just one may have the answer.
     pub async fn search(&self, path: &str, patience: Duration) -> Result<Response<Bytes>> {
         let nodes = Credentials::read(&self.file).map_or(1, |keys| keys.addresses.len());
-        self.persist(Method::GET, path, Bytes::new(), patience, nodes).await
+        self.persist(&mut None, Method::GET, path, Bytes::new(), patience, nodes).await
     }
 
     async fn persist(
         &self,
+        line: &mut Option<Line>,
         method: Method,
         path: &str,
         body: Bytes,
@@ -90,7 +99,8 @@ impl Link {
         let mut pace = Pace::default();
         for attempt in 0.. {
             let error =
-                match self.attempt(None, &mut pace, method.clone(), path, body.clone()).await {
+                match self.attempt(None, line, &mut pace, method.clone(), path, body.clone()).await
+                {
                     Err(error) if error.is_transient() => error,
                     // Others make room on a shared cluster, and a calibration should outlast that.
                     Err(full @ Error::Full(_))
@@ -132,9 +142,15 @@ impl Link {
         let Ok(credentials) = Credentials::read(&self.file) else { return false };
         let asks = (0..credentials.addresses.len()).map(|index| {
             Box::pin(async move {
-                let mut pace = Pace::default();
-                let ask =
-                    self.attempt(Some(index), &mut pace, Method::GET, "/v1/users", Bytes::new());
+                let (mut line, mut pace) = (None, Pace::default());
+                let ask = self.attempt(
+                    Some(index),
+                    &mut line,
+                    &mut pace,
+                    Method::GET,
+                    "/v1/users",
+                    Bytes::new(),
+                );
                 match ask.await {
                     Err(error) if error.is_transient() => Err(()),
                     _ => Ok(index),
@@ -148,10 +164,12 @@ impl Link {
         true
     }
 
-    /// Asks `only` that one of the addresses, or else the first that can be reached.
+    /// Asks `only` that one of the addresses, or else the first that can be reached. A line is `kept`
+    /// after a success.
     async fn attempt(
         &self,
         only: Option<usize>,
+        kept: &mut Option<Line>,
         pace: &mut Pace,
         method: Method,
         path: &str,
@@ -163,26 +181,23 @@ impl Link {
             credentials => credentials?,
         };
         Folder::check_addresses(&self.file, &credentials)?;
-        let tls = self.tls(&credentials)?;
-        let (addresses, turn) = (&credentials.addresses, only.unwrap_or(self.turn.load(Relaxed)));
-        let dials = (0..only.map_or(addresses.len(), |_| 1)).map(|later| {
-            let (address, tls) = (&addresses[(turn + later) % addresses.len()], &tls);
-            Box::pin(async move {
-                if later > 0 {
-                    sleep(DIAL_STAGGER * later as u32).await;
-                }
-                let connection = dial(tls, address).await.at(format_args!("node {address}"))?;
-                Ok::<_, Error>((later, address, connection))
-            })
-        });
-        let ((later, address, connection), _) = select_ok(dials).await?;
-        self.turn.store(turn + later, Relaxed);
+        let mut nodes = Nodes { tls: self.tls(&credentials)?, addresses: credentials.addresses };
+        let (count, turn) = (nodes.addresses.len(), only.unwrap_or(self.turn.load(Relaxed)));
+        nodes.addresses.rotate_left(turn % count);
+        nodes.addresses.truncate(only.map_or(count, |_| 1));
+        let mut line = match kept.take().filter(|line| line.is_open_to(&nodes.addresses[0])) {
+            Some(line) => line,
+            None => {
+                let (later, line) = nodes.connect().await?;
+                self.turn.store(turn + later, Relaxed);
+                nodes.addresses.rotate_left(later);
+                line
+            }
+        };
 
+        let address = &nodes.addresses[0];
         let broken =
             |why: &dyn std::fmt::Display| Error::Unavailable(format!("node {address}: {why}"));
-        let handshake = hyper::client::conn::http1::handshake(TokioIo::new(connection)).await;
-        let (mut sender, connection) = handshake.map_err(|error| broken(&error))?;
-        let _connection = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(connection));
         let request = Request::builder().method(method).uri(path).header(header::HOST, address);
         let request =
             request.header(header::AUTHORIZATION, format!("Bearer {}", credentials.token));
@@ -192,7 +207,7 @@ impl Link {
         let request = request.map_err(|_| Error::Rejected("the token is malformed".into()))?;
         let response = tokio::select! {
             biased;
-            response = sender.send_request(request) => response,
+            response = line.send(request) => response,
             () = stalled => return Err(broken(&"it does not answer")),
         };
         let (head, body) = response.map_err(|error| broken(&error))?.into_parts();
@@ -200,6 +215,7 @@ impl Link {
         if !head.status.is_success() {
             return Err(parse::<ErrorBody>(&body)?.error);
         }
+        *kept = Some(line);
         Ok(Response::from_parts(head, body))
     }
 }
