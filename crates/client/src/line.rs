@@ -1,6 +1,6 @@
 //! A connection to whichever node answers first.
 
-use ebbtide_protocol::timeouts::DIAL_STAGGER;
+use ebbtide_protocol::timeouts::{DIAL_STAGGER, LIFE_CHECK};
 use ebbtide_protocol::tls::{Connection, dial};
 use ebbtide_protocol::{At, Error, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -49,6 +49,18 @@ impl Nodes {
             shaken.map_err(|error| Error::Unavailable(format!("node {address}: {error}")))?;
         let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
         Ok((index, Line { address, sender, _connection }))
+    }
+
+    /// Returns once the first is silent, and another is not. An answer may take long for good
+    /// reasons, but a node that lives shakes hands within its `head_start`.
+    pub async fn until_silent(&self, head_start: Duration) {
+        while self.addresses.len() > 1 {
+            sleep(LIFE_CHECK).await;
+            if let Ok((1.., _)) = self.first_to_answer(head_start).await {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Each is dialled when the one before has failed, or has had its `head_start`.

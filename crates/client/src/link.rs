@@ -2,13 +2,14 @@
 
 use super::embedded::Embedded;
 use super::line::{Line, Nodes};
-use super::pace::{Pace, receive};
+use super::pace::Pace;
 use bytes::Bytes;
+use ebbtide_protocol::backoff::Backoff;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::ErrorBody;
 use ebbtide_protocol::local::Folder;
 use ebbtide_protocol::timeouts::{FULL_DISK_PATIENCE, SEARCH_PATIENCE, UPKEEP_INTERVAL};
-use ebbtide_protocol::{Error, Result};
+use ebbtide_protocol::{Error, Result, random};
 use futures::future::select_ok;
 use hyper::{Method, Request, Response, header};
 use serde::Serialize;
@@ -20,11 +21,15 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+/// Clients pause for longer than the nodes of a small cluster do, since there may be many.
+const SLACK: u32 = 2;
+
 pub struct Link {
     /// Read at every request: a shared folder's controller moves.
     pub file: PathBuf,
     pub embedded: Option<Embedded>,
-    /// Counts the nodes that have failed, to pass on to the next.
+    /// Counts the nodes that have failed, to pass on to the next. It starts at random, so that
+    /// clients share the nodes.
     turn: AtomicUsize,
     /// With the certificate that it trusts. It resumes TLS sessions, which spares most of a handshake.
     tls: Mutex<Option<(String, TlsConnector)>>,
@@ -37,7 +42,7 @@ impl Link {
         Self {
             file,
             embedded,
-            turn: AtomicUsize::new(0),
+            turn: AtomicUsize::new(usize::from(random() as u16)),
             tls: Mutex::default(),
             last_error: Mutex::default(),
         }
@@ -96,7 +101,7 @@ impl Link {
         least_attempts: usize,
     ) -> Result<Response<Bytes>> {
         let (mut first_failure, start) = (None, Instant::now());
-        let mut pace = Pace::default();
+        let (mut pace, mut pause) = (Pace::default(), Backoff::default());
         for attempt in 0.. {
             let error =
                 match self.attempt(None, line, &mut pace, method.clone(), path, body.clone()).await
@@ -121,7 +126,7 @@ impl Link {
             }
             *self.last_error.lock().unwrap() = Some(error.to_string());
             self.turn.fetch_add(1, Relaxed);
-            sleep(Duration::from_millis(5 << attempt.min(6))).await;
+            pause.wait(SLACK, random()).await;
             self.embedded.as_ref().map_or(Ok(()), Embedded::ensure_node)?;
         }
         unreachable!("attempts do not run out")
@@ -202,7 +207,7 @@ impl Link {
         let request =
             request.header(header::AUTHORIZATION, format!("Bearer {}", credentials.token));
         let request = request.header(header::CONTENT_LENGTH, body.len());
-        let (pieces, stalled) = pace.sending(body);
+        let (pieces, stalled) = pace.sending(body, &nodes);
         let request = request.body(pieces);
         let request = request.map_err(|_| Error::Rejected("the token is malformed".into()))?;
         let response = tokio::select! {
@@ -211,7 +216,7 @@ impl Link {
             () = stalled => return Err(broken(&"it does not answer")),
         };
         let (head, body) = response.map_err(|error| broken(&error))?.into_parts();
-        let body = receive(body).await.map_err(|error| broken(&error))?;
+        let body = pace.receive(body, &nodes).await.map_err(|error| broken(&error))?;
         if !head.status.is_success() {
             return Err(parse::<ErrorBody>(&body)?.error);
         }
@@ -225,3 +230,6 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
         Error::Rejected(format!("cannot read the answer; has the cluster this version? ({error})"))
     })
 }
+
+#[cfg(test)]
+mod tests;

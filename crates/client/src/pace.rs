@@ -1,16 +1,17 @@
 //! Giving up on a transfer only when it has stopped, however slow its link is.
 
+use super::line::Nodes;
 use axum::BoxError;
 use bytes::Bytes;
 use ebbtide_protocol::limits;
-use ebbtide_protocol::timeouts::ANSWER_PATIENCE;
+use ebbtide_protocol::timeouts::{ANSWER_PATIENCE, NODE_SILENCE};
 use futures::stream::{self, StreamExt};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::{Body, Incoming};
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// How fast a node must move a body to or from its store.
 const STORED_BYTES_PER_S: u64 = 2 << 20;
@@ -24,40 +25,51 @@ pub struct Pace {
     doublings: u32,
 }
 
-fn patience(bytes: u64) -> Duration {
-    ANSWER_PATIENCE + Duration::from_secs(bytes / STORED_BYTES_PER_S)
-}
-
 impl Pace {
     /// Gives the body, and a future that ends once none of it has been taken for too long.
-    pub fn sending(&mut self, body: Bytes) -> (axum::body::Body, impl Future<Output = ()>) {
+    pub fn sending(
+        &mut self,
+        body: Bytes,
+        to: &Nodes,
+    ) -> (axum::body::Body, impl Future<Output = ()>) {
         let (len, (taken, mut progress)) = (body.len(), watch::channel(()));
         let pieces = stream::iter((0..len).step_by(PIECE_BYTES)).map(move |start| {
             taken.send_replace(());
             Ok::<_, Infallible>(body.slice(start..len.min(start + PIECE_BYTES)))
         });
         let stalled = async move {
-            let patience = patience(len as u64) * (1 << self.doublings);
             loop {
                 tokio::select! {
                     Ok(()) = progress.changed() => {}
-                    () = sleep(patience) => break,
+                    () = self.until_stalled(len as u64, to) => break,
                 }
             }
-            self.doublings += u32::from(len > PIECE_BYTES && self.doublings < MOST_DOUBLINGS);
         };
         (axum::body::Body::from_stream(pieces), stalled)
     }
-}
 
-pub async fn receive(body: Incoming) -> Result<Bytes, BoxError> {
-    // Only a result may be longer than a frame, and it says how long it is.
-    let len = body.size_hint().lower();
-    let (mut body, mut all) =
-        (Limited::new(body, limits::FRAME_BYTES.max(len) as usize), Vec::new());
-    all.try_reserve_exact(len as usize)?;
-    while let Some(frame) = timeout(patience(len), body.frame()).await? {
-        all.extend_from_slice(&frame?.into_data().unwrap_or_default());
+    pub async fn receive(&mut self, body: Incoming, from: &Nodes) -> Result<Bytes, BoxError> {
+        // Only a result may be longer than a frame, and it says how long it is.
+        let len = body.size_hint().lower();
+        let (mut body, mut all) =
+            (Limited::new(body, limits::FRAME_BYTES.max(len) as usize), Vec::new());
+        all.try_reserve_exact(len as usize)?;
+        loop {
+            let frame = tokio::select! {
+                biased;
+                frame = body.frame() => frame,
+                () = self.until_stalled(len, from) => return Err("its answer has stopped".into()),
+            };
+            let Some(frame) = frame else { return Ok(all.into()) };
+            all.extend_from_slice(&frame?.into_data().unwrap_or_default());
+        }
     }
-    Ok(all.into())
+
+    /// Ends when a body of this length has stood still for too long, or its node is silent.
+    async fn until_stalled(&mut self, len: u64, nodes: &Nodes) {
+        let patience = ANSWER_PATIENCE + Duration::from_secs(len / STORED_BYTES_PER_S);
+        let times = 1 << self.doublings;
+        _ = timeout(patience * times, nodes.until_silent(NODE_SILENCE * times)).await;
+        self.doublings += u32::from(len > PIECE_BYTES as u64 && self.doublings < MOST_DOUBLINGS);
+    }
 }

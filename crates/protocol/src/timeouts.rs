@@ -285,6 +285,10 @@ pub const STATUS_HOLD: Duration = secs(2);
 pub const REFUSED_FORM_READ: Duration = secs(1);
 /// A client dials the next node as well when one has not answered in this time.
 pub const DIAL_STAGGER: Duration = ms(150);
+/// A client that has had no answer for this long checks that its node lives, by a handshake,
+pub const LIFE_CHECK: Duration = secs(1);
+/// and goes to another if that takes this long.
+pub const NODE_SILENCE: Duration = ms(1500);
 /// A node answers a client within this, besides the time for moving data, even with no leader.
 pub const ANSWER_PATIENCE: Duration = secs(20);
 /// How long a cluster may be out of a client's reach: long enough for an election,
@@ -372,6 +376,8 @@ ascending!(UPKEEP_INTERVAL.saturating_mul(2), SHEDDING, SAVING_PATIENCE, time(RO
 // A client that is following its job counts as waiting for it, and gets its answer.
 ascending!(STATUS_HOLD, time(UNATTENDED));
 ascending!(sum(STATUS_HOLD, SEARCH_PATIENCE), ELECTION_PATIENCE);
+// A client has left a silent leader by the time that there is another, and its job is still attended.
+ascending!(sum(LIFE_CHECK, NODE_SILENCE), sum(ELECTION_MAX, ELECTION_MIN), time(UNATTENDED));
 // A client hears what went wrong before it gives up on the node.
 ascending!(sum(JOIN_PATIENCE, ELECTION_PATIENCE), ANSWER_PATIENCE);
 ascending!(sum(ELECTION_PATIENCE, SCREENING_PATIENCE), ANSWER_PATIENCE);
