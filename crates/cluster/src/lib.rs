@@ -7,6 +7,7 @@ mod ballast;
 mod keepsake;
 mod local;
 mod logs;
+mod multiplex;
 mod network;
 mod processes;
 mod signals;
@@ -23,7 +24,7 @@ use bytes::Bytes;
 use ebbtide_controller::Log;
 use ebbtide_controller::ledger::Life;
 use ebbtide_gateway::routes;
-use ebbtide_node::{Declared, Host, Node, ScratchFile, Setup, Unnamed, WorkerLink};
+use ebbtide_node::{Declared, Host, Lane, Node, ScratchFile, Setup, Unnamed, WorkerLink};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME, port_of};
 use ebbtide_protocol::local::{Folder, announce, close_inherited_files};
 use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE};
@@ -423,8 +424,8 @@ impl System {
 
 #[async_trait]
 impl Host for System {
-    async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
-        self.network.call(address, &request).await
+    async fn call(&self, address: &str, lane: Lane, request: Bytes) -> io::Result<Bytes> {
+        self.network.call(address, lane, request).await
     }
 
     async fn until_hung_up(&self, address: &str) -> io::Result<()> {

@@ -1,10 +1,13 @@
 //! A node's port, which speaks TLS to other nodes and to users alike.
 
+use crate::multiplex::{self, Channels};
 use bytes::Bytes;
-use ebbtide_node::Node;
-use ebbtide_protocol::credentials::{Credentials, NODE_PROTOCOL};
-use ebbtide_protocol::timeouts::{ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, TRANSFER_PATIENCE};
-use ebbtide_protocol::tls::{Connection, dial, tuned};
+use ebbtide_node::{Lane, Node};
+use ebbtide_protocol::credentials::{CONTROL_PROTOCOL, Credentials, NODE_PROTOCOL, RAFT_PROTOCOL};
+use ebbtide_protocol::timeouts::{
+    ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, TRANSFER_PATIENCE, UNACKNOWLEDGED,
+};
+use ebbtide_protocol::tls::{Connection, dial, limit_unacknowledged, tuned};
 use ebbtide_protocol::wire::{read_frame, write_frame};
 use ebbtide_protocol::{At, Result, http};
 use std::collections::HashMap;
@@ -18,8 +21,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 const MOST_DIALS: u32 = 4;
 const IDLE_FOR_EACH_PEER: usize = 16;
 
-/// Each request has a connection to itself, so a heartbeat never waits behind a chunk.
+/// A bulk request has a connection to itself, so that a report never waits behind a chunk.
 pub struct Pool {
+    raft: Channels,
+    control: Channels,
     tls: TlsConnector,
     idle: Mutex<HashMap<String, Vec<Connection>>>,
     round_trip: Mutex<Option<Duration>>,
@@ -27,8 +32,14 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(credentials: &Credentials) -> Result<Self> {
-        let tls = credentials.node_tls(&[NODE_PROTOCOL])?.into();
-        Ok(Self { tls, idle: Mutex::default(), round_trip: Mutex::default() })
+        let tls = |protocol| credentials.node_tls(&[protocol]).map(TlsConnector::from);
+        Ok(Self {
+            raft: Channels::new(tls(RAFT_PROTOCOL)?),
+            control: Channels::new(tls(CONTROL_PROTOCOL)?),
+            tls: tls(NODE_PROTOCOL)?,
+            idle: Mutex::default(),
+            round_trip: Mutex::default(),
+        })
     }
 
     /// Nothing is sent, since a process that ends with bytes unread resets its connection.
@@ -43,7 +54,22 @@ impl Pool {
         *self.round_trip.lock().unwrap()
     }
 
-    pub async fn call(&self, address: &str, request: &[u8]) -> io::Result<Bytes> {
+    fn note_round_trip(&self, took: Duration) {
+        let mut least = self.round_trip.lock().unwrap();
+        *least = Some(took.min(least.unwrap_or(Duration::MAX)));
+    }
+
+    pub async fn call(&self, address: &str, lane: Lane, request: Bytes) -> io::Result<Bytes> {
+        let (reply, took) = match lane {
+            Lane::Raft => self.raft.call(address, request).await?,
+            Lane::Control => self.control.call(address, request).await?,
+            Lane::Bulk => return self.call_alone(address, &request).await,
+        };
+        took.inspect(|&took| self.note_round_trip(took));
+        Ok(reply)
+    }
+
+    async fn call_alone(&self, address: &str, request: &[u8]) -> io::Result<Bytes> {
         let idle = self.idle.lock().unwrap().get_mut(address).and_then(Vec::pop);
         if let Some(connection) = idle {
             match self.exchange(address, connection, request).await {
@@ -78,8 +104,7 @@ impl Pool {
         let reply = read_frame(&mut connection).await?;
         let socket = connection.get_ref().0.get_ref();
         if socket.peer_addr().is_ok_and(|peer| !peer.ip().is_loopback()) {
-            let mut least = self.round_trip.lock().unwrap();
-            *least = Some(asked.elapsed().min(least.unwrap_or(Duration::MAX)));
+            self.note_round_trip(asked.elapsed());
         }
         let mut idle = self.idle.lock().unwrap();
         let idle = idle.entry(address.to_owned()).or_default();
@@ -118,15 +143,23 @@ async fn answer(
     routes: axum::Router,
 ) -> io::Result<()> {
     let mut stream = timeout(HANDSHAKE_PATIENCE, tls.accept(tuned(stream)?)).await??;
-    let session = stream.get_ref().1;
-    if session.alpn_protocol() != Some(NODE_PROTOCOL) {
+    let (socket, session) = stream.get_ref();
+    let protocol = session.alpn_protocol().unwrap_or_default();
+    if ![NODE_PROTOCOL, CONTROL_PROTOCOL, RAFT_PROTOCOL].contains(&protocol) {
         // A client that takes no more of an answer would keep its turn, and its memory, for ever.
-        let patience = TRANSFER_PATIENCE.as_millis() as u32;
-        rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), patience)?;
+        limit_unacknowledged(socket.get_ref(), TRANSFER_PATIENCE)?;
         return http::serve(stream, routes).await;
     }
     if session.peer_certificates().is_none() {
         return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    if protocol != NODE_PROTOCOL {
+        limit_unacknowledged(socket.get_ref(), UNACKNOWLEDGED)?;
+        let answer = move |request| {
+            let node = node.clone();
+            async move { node.serve(request).await }
+        };
+        return multiplex::serve(stream, answer).await;
     }
     loop {
         let request = timeout(IDLE_LIMIT, read_frame(&mut stream)).await??;

@@ -3,7 +3,7 @@
 use super::Node;
 use super::identity::{Letter, Reply, are_strangers};
 use super::worker_group::Task;
-use crate::Host;
+use crate::{Host, Lane};
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller as controller;
@@ -55,6 +55,18 @@ pub enum Request {
         turn: Option<u64>,
         task: Task,
     },
+}
+
+impl Request {
+    fn lane(&self) -> Lane {
+        match self {
+            Self::Raft(..) => Lane::Raft,
+            Self::Logged | Self::Build(..) | Self::Shelf(_) | Self::WorkerGroup { .. } => {
+                Lane::Bulk
+            }
+            _ => Lane::Control,
+        }
+    }
 }
 
 /// Reaches any node, this one included.
@@ -117,11 +129,15 @@ impl Calls {
         })
     }
 
+    async fn transmit(&self, letter: &Letter) -> std::io::Result<Bytes> {
+        self.host.call(&letter.to, letter.request.lane(), wire::encode(letter)).await
+    }
+
     async fn post(&self, node: &Node, letter: Letter) -> Result<Reply> {
         if letter.to == self.address {
             return Ok(node.answer(letter).await);
         }
-        let reply = self.host.call(&letter.to, wire::encode(&letter)).await;
+        let reply = self.transmit(&letter).await;
         wire::decode(&reply.at(format_args!("node {}", letter.to))?)?
     }
 }
@@ -181,7 +197,7 @@ impl Environment for Calls {
             }
             _ => false,
         };
-        let reply = tokio::time::timeout(patience, self.host.call(address, wire::encode(&letter)));
+        let reply = tokio::time::timeout(patience, self.transmit(&letter));
         match reply.await {
             Ok(Ok(reply)) if is_stranger(&reply) => Probe::Refused,
             Ok(Ok(_)) => Probe::Answered,

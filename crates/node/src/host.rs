@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 #[async_trait]
 pub trait Host: Send + Sync {
     /// Has the node at `address` [`serve`](crate::Node::serve) a request, perhaps more than once.
-    async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes>;
+    async fn call(&self, address: &str, lane: Lane, request: Bytes) -> io::Result<Bytes>;
     /// Opens a new connection to that node, and returns once it is closed in good order. The end of
     /// a process does that, and a firewall does not. Any other end is an error.
     async fn until_hung_up(&self, address: &str) -> io::Result<()>;
@@ -57,6 +57,16 @@ pub trait Host: Send + Sync {
     /// The time since 1970. Nothing that is promised depends on it.
     fn wall_clock(&self) -> Duration;
     fn random(&self) -> u64;
+}
+
+/// A call waits behind none of another lane.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lane {
+    Raft,
+    /// Small calls, of which many are held, or given up and repeated.
+    Control,
+    /// Those that may move much data.
+    Bulk,
 }
 
 /// Dropping either end ends the worker, and a worker's end closes `events`.

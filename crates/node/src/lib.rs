@@ -45,7 +45,7 @@ mod worker_process;
 
 pub use calls::Request;
 pub use founding::Keepsake;
-pub use host::{Host, ScratchFile, Setup, Unnamed, WorkerLink};
+pub use host::{Host, Lane, ScratchFile, Setup, Unnamed, WorkerLink};
 pub use life::Declared;
 pub use tree::FAN_OUT;
 pub use uploads::check_room;

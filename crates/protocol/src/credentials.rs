@@ -24,6 +24,10 @@ pub const PAST_ALL_DATES: u64 = 1 << 62;
 pub const FILE_NAME: &str = "cluster.json";
 /// Tells a node's connection from a user's, on the same port.
 pub const NODE_PROTOCOL: &[u8] = b"ebbtide-node/1";
+/// The same, for a connection that a node's small calls share,
+pub const CONTROL_PROTOCOL: &[u8] = b"ebbtide-control/1";
+/// and for one that Raft has to itself.
+pub const RAFT_PROTOCOL: &[u8] = b"ebbtide-raft/1";
 
 const FORMAT: u32 = 2;
 const SERVER_NAME: &str = "ebbtide";
@@ -201,7 +205,8 @@ impl Credentials {
     /// For a node's port, where users come with no certificate.
     pub fn node_server_tls(&self) -> Result<Arc<ServerConfig>> {
         let mut config = self.server_tls(true)?;
-        config.alpn_protocols = vec![NODE_PROTOCOL.to_vec(), b"http/1.1".to_vec()];
+        let protocols = [NODE_PROTOCOL, CONTROL_PROTOCOL, RAFT_PROTOCOL, b"http/1.1"];
+        config.alpn_protocols = protocols.map(Vec::from).into();
         Ok(Arc::new(config))
     }
 

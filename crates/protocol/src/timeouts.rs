@@ -275,6 +275,9 @@ pub const BURIALS_KEPT: Duration = hours(2 * 24);
 
 /// For a connection and its TLS handshake, with a node that a thousand others call at once.
 pub const HANDSHAKE_PATIENCE: Duration = secs(10);
+/// A shared connection whose packets get nowhere for this long is replaced. A busy or paused node's
+/// system still takes them, so only a cut does that, after which TCP would pause for as long again.
+pub const UNACKNOWLEDGED: Duration = secs(2);
 /// A connection between nodes that brings no request for this long is closed.
 pub const IDLE_LIMIT: Duration = mins(10);
 /// After a port has failed to accept, most likely for want of file descriptors.

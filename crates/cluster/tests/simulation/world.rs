@@ -6,7 +6,7 @@ use crate::worker::{self, Workers};
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller::Log;
-use ebbtide_node::{Host, Keepsake, Node, ScratchFile, Setup, WorkerLink};
+use ebbtide_node::{Host, Keepsake, Lane, Node, ScratchFile, Setup, WorkerLink};
 use ebbtide_protocol::{Capacity, Vectors, stored};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -144,7 +144,7 @@ struct Surroundings {
 
 #[async_trait]
 impl Host for Surroundings {
-    async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
+    async fn call(&self, address: &str, _: Lane, request: Bytes) -> io::Result<Bytes> {
         *self.network.shared().calls.entry((self.machine, machine_at(address))).or_default() += 1;
         if self.network.shared().deaf == Some(machine_at(address)) {
             return std::future::pending().await;
