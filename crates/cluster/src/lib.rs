@@ -43,6 +43,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use storage::Storage;
 use succession::Hold;
+use tokio::runtime::{Handle, Runtime};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -123,6 +124,12 @@ pub(crate) fn machine() -> Capacity {
         memory_bytes: ebbtide_runtime::spare_memory(),
         vectors: ebbtide_kernels::Isa::best().into(),
     }
+}
+
+fn threads(count: usize) -> Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(count).thread_keep_alive(Duration::from_millis(100)).enable_all();
+    builder.build().at("cannot start threads")
 }
 
 struct Process<'a> {
@@ -218,19 +225,15 @@ impl<'a> Process<'a> {
                     }
                 },
             };
-            let runtime = tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(machine().cores.clamp(2, 8))
-                .thread_keep_alive(Duration::from_millis(100))
-                .enable_all()
-                .build();
-            let runtime = runtime.at("cannot start threads")?;
-            let end = runtime.block_on(self.live(credentials, &mut lock));
+            let (runtime, raft) = (threads(machine().cores.clamp(2, 8))?, threads(1)?);
+            let end = runtime.block_on(self.live(credentials, &mut lock, raft.handle()));
             let end = if self.stop.is_cancelled() { Ok(End::Stop) } else { end };
             self.has_failed.set(matches!(end, Ok(End::Failed(_))));
             if let Ok(End::Stop) = end {
                 // A task that returns from the disk now finds the timers gone, which harms nothing.
                 std::panic::set_hook(Box::new(|_| {}));
             }
+            raft.shutdown_timeout(SHUTDOWN_PATIENCE);
             runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
             match end? {
                 End::Stop => break,
@@ -249,16 +252,21 @@ impl<'a> Process<'a> {
         Ok(())
     }
 
-    async fn live(&self, credentials: Credentials, lock: &mut Option<Hold>) -> Result<End> {
+    async fn live(
+        &self,
+        credentials: Credentials,
+        lock: &mut Option<Hold>,
+        raft: &Handle,
+    ) -> Result<End> {
         let node = tokio::select! {
-            node = self.await_storage(&credentials, lock.as_ref()) => node?,
+            node = self.await_storage(&credentials, lock.as_ref(), raft) => node?,
             () = self.stop.cancelled() => return Ok(End::Stop),
         };
         let Some(node) = node else { return Ok(End::Succession) };
         self.has_lived.set(true);
         let listener = self.listener.try_clone().at(&self.address)?;
         let routes = routes(node.clone(), credentials.clone(), self.folder.part("scratch")?);
-        tokio::spawn(network::accept(listener, &credentials, node.clone(), routes)?);
+        tokio::spawn(network::accept(listener, &credentials, node.clone(), routes, raft.clone())?);
         if let Some(file) = self.keepsake(&credentials) {
             tokio::spawn(file.keep(node.clone()));
         }
@@ -299,12 +307,13 @@ impl<'a> Process<'a> {
         &self,
         credentials: &Credentials,
         hold: Option<&Hold>,
+        raft: &Handle,
     ) -> Result<Option<Arc<Node>>> {
         let is_awaited = self.is_awaited();
         let (start, mut told) = (Instant::now(), None);
         loop {
             let waited = start.elapsed();
-            match self.ballast.lend(|| self.assemble(credentials, hold, waited)) {
+            match self.ballast.lend(|| self.assemble(credentials, hold, waited, raft)) {
                 Err(_) if hold.is_some_and(Hold::is_over) => return Ok(None),
                 Err(error @ Error::Full(_)) if is_awaited => return Err(error),
                 Err(error) if is_awaited && waited >= LOG_PATIENCE => return Err(error),
@@ -328,6 +337,7 @@ impl<'a> Process<'a> {
         credentials: &Credentials,
         hold: Option<&Hold>,
         waited: Duration,
+        raft: &Handle,
     ) -> Result<Arc<Node>> {
         if self.options.cluster.is_some() {
             Storage(&self.folder).enrol(credentials)?;
@@ -343,6 +353,7 @@ impl<'a> Process<'a> {
         };
         let host = System {
             network: network::Pool::new(credentials)?,
+            raft: raft.clone(),
             scratch: settings.scratch.clone(),
             raft_log: self.folder.raft_log(),
             processes: processes::Launcher::new(&settings),
@@ -408,6 +419,7 @@ impl<'a> Process<'a> {
 
 struct System {
     network: network::Pool,
+    raft: Handle,
     processes: processes::Launcher,
     scratch: PathBuf,
     raft_log: PathBuf,
@@ -430,6 +442,10 @@ impl Host for System {
 
     async fn until_hung_up(&self, address: &str) -> io::Result<()> {
         self.network.until_hung_up(address).await
+    }
+
+    fn raft_runtime(&self) -> Handle {
+        self.raft.clone()
     }
 
     fn round_trip(&self) -> Option<Duration> {

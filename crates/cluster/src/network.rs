@@ -12,9 +12,11 @@ use ebbtide_protocol::wire::{read_frame, write_frame};
 use ebbtide_protocol::{At, Result, http};
 use std::collections::HashMap;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -120,6 +122,7 @@ pub fn accept(
     credentials: &Credentials,
     node: Arc<Node>,
     routes: axum::Router,
+    raft: Handle,
 ) -> Result<impl Future<Output = ()> + use<>> {
     let tls = TlsAcceptor::from(credentials.node_server_tls()?);
     listener.set_nonblocking(true).at("the node's port")?;
@@ -128,7 +131,13 @@ pub fn accept(
         loop {
             match listener.accept().await {
                 Ok((stream, _)) => {
-                    tokio::spawn(answer(stream, tls.clone(), node.clone(), routes.clone()));
+                    tokio::spawn(answer(
+                        stream,
+                        tls.clone(),
+                        node.clone(),
+                        routes.clone(),
+                        raft.clone(),
+                    ));
                 }
                 Err(_) => sleep(ACCEPT_RETRY).await,
             }
@@ -141,6 +150,7 @@ async fn answer(
     tls: TlsAcceptor,
     node: Arc<Node>,
     routes: axum::Router,
+    raft: Handle,
 ) -> io::Result<()> {
     let mut stream = timeout(HANDSHAKE_PATIENCE, tls.accept(tuned(stream)?)).await??;
     let (socket, session) = stream.get_ref();
@@ -159,7 +169,16 @@ async fn answer(
             let node = node.clone();
             async move { node.serve(request).await }
         };
-        return multiplex::serve(stream, answer).await;
+        if protocol == CONTROL_PROTOCOL {
+            return multiplex::serve(stream, answer).await;
+        }
+        raft.spawn(async move {
+            // A socket is watched by the runtime that it was made on.
+            let socket = stream.get_mut().0.get_mut();
+            *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+            multiplex::serve(stream, answer).await
+        });
+        return Ok(());
     }
     loop {
         let request = timeout(IDLE_LIMIT, read_frame(&mut stream)).await??;

@@ -9,6 +9,7 @@ use ebbtide_store::{self as store, Blob, Group};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tokio::runtime::Handle;
 
 /// What one controller asks of another node.
 pub enum Request {
@@ -39,6 +40,10 @@ pub trait Environment: Send + Sync {
     fn random(&self) -> u64;
     /// Whether all the nodes see the same disk.
     fn has_shared_disk(&self) -> bool;
+    /// Where Raft's tasks run.
+    fn raft_runtime(&self) -> Handle {
+        Handle::current()
+    }
     async fn request(&self, address: &str, request: Request, patience: Duration) -> Result<Bytes>;
     /// Tells only whether anything answers.
     async fn probe(&self, address: &str, request: Request, patience: Duration) -> Probe;

@@ -93,9 +93,10 @@ pub async fn start(
     if let Some(image) = log.image() {
         machine.restore(&image)?;
     }
-    let links = Links(environment, log.clone());
-    let raft = Raft::new(log.id(), Arc::new(config), links, log, machine).await;
-    raft.map_err(Error::unavailable)
+    let (runtime, links) = (environment.raft_runtime(), Links(environment, log.clone()));
+    // Its tasks go to the runtime that it is made on.
+    let raft = runtime.spawn(Raft::new(log.id(), Arc::new(config), links, log, machine)).await;
+    raft.map_err(Error::unavailable)?.map_err(Error::unavailable)
 }
 
 /// Its waiters are woken by elections alone, and not by every entry.

@@ -173,6 +173,10 @@ impl Environment for Calls {
         self.shared_disk
     }
 
+    fn raft_runtime(&self) -> tokio::runtime::Handle {
+        self.host.raft_runtime()
+    }
+
     async fn request(
         &self,
         address: &str,

@@ -14,6 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 #[async_trait]
@@ -23,6 +24,10 @@ pub trait Host: Send + Sync {
     /// Opens a new connection to that node, and returns once it is closed in good order. The end of
     /// a process does that, and a firewall does not. Any other end is an error.
     async fn until_hung_up(&self, address: &str) -> io::Result<()>;
+    /// Where Raft's tasks run, so that no request to the node can make a vote wait.
+    fn raft_runtime(&self) -> Handle {
+        Handle::current()
+    }
     /// The least time in which another machine has answered this one, if any has.
     fn round_trip(&self) -> Option<Duration> {
         None
