@@ -1,4 +1,7 @@
 //! A node's Raft log, vote and snapshot, kept in redb and mirrored in memory.
+//!
+//! An append returns before its entries are synced, and Raft is told once they are. Every other write
+//! syncs them first, so the disk gets all in Raft's order.
 
 use super::ledger::{Ledger, Life, NodeId};
 use super::raft::{Entry, Image, LogId, Membership, Proposal, Types, Vote, placed};
@@ -55,6 +58,8 @@ pub struct Log {
     memory: Arc<Mutex<Memory>>,
     /// Held while the head is changed.
     heading: Arc<Mutex<()>>,
+    /// Held while appended entries are written.
+    flushing: Arc<Mutex<()>>,
     /// Whether it was made just now, so that its node can have promised nothing.
     pub(crate) is_new: bool,
     /// Whether its node has just been stopped by a failure, which may well come again.
@@ -67,6 +72,10 @@ struct Memory {
     image: Option<Image>,
     /// Whether the disk has only an older snapshot, and so needs all its entries.
     is_image_unsaved: bool,
+    /// The last of the entries, which the disk may lack.
+    unsynced: Vec<Entry>,
+    /// Those who wait to hear that it has them.
+    appenders: Vec<IOFlushed<Types>>,
     /// When each of the latest appends began, and how long it took.
     writes: VecDeque<(Instant, Duration)>,
 }
@@ -93,6 +102,10 @@ pub struct Whole {
 }
 
 impl Memory {
+    fn is_synced(&self) -> bool {
+        self.unsynced.is_empty() && self.appenders.is_empty()
+    }
+
     /// Every list of voters, the latest first.
     fn groups(&self) -> impl Iterator<Item = &Membership> {
         let logged = self.entries.values().rev().filter_map(|entry| match &entry.payload {
@@ -149,6 +162,8 @@ impl Log {
             entries: BTreeMap::new(),
             image: None,
             is_image_unsaved: false,
+            unsynced: Vec::new(),
+            appenders: Vec::new(),
             writes: VecDeque::new(),
         };
         let mut is_new = true;
@@ -170,6 +185,7 @@ impl Log {
             fence: Arc::new(|| Ok(())),
             memory,
             heading: Arc::default(),
+            flushing: Arc::default(),
             is_new,
             has_failed: false,
         })
@@ -181,6 +197,47 @@ impl Log {
     }
 
     fn commit(
+        &self,
+        change: impl FnOnce(&mut Records) -> Result<(), redb::Error>,
+    ) -> io::Result<()> {
+        self.flush()?;
+        self.transact(change)
+    }
+
+    /// Syncs all that has been appended, in one write. What fails stays in line, so that no later
+    /// entry can leave a gap on the disk.
+    fn flush(&self) -> io::Result<()> {
+        if self.memory().is_synced() {
+            return Ok(());
+        }
+        blocking(|| {
+            let _turn = self.flushing.lock().unwrap();
+            let (entries, appenders) = {
+                let mut memory = self.memory();
+                (memory.unsynced.clone(), std::mem::take(&mut memory.appenders))
+            };
+            if entries.is_empty() && appenders.is_empty() {
+                return Ok(());
+            }
+            let began = Instant::now();
+            let done = self.transact(|records| {
+                entries.iter().try_for_each(|entry| insert(records, entry.log_id.index, entry))
+            });
+            if done.is_ok() {
+                let mut memory = self.memory();
+                memory.unsynced.drain(..entries.len());
+                memory.writes.truncate(WRITES_TIMED - 1);
+                memory.writes.push_front((began, began.elapsed()));
+            }
+            for appender in appenders {
+                let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
+                appender.io_completed(done.as_ref().copied().map_err(copy));
+            }
+            done
+        })
+    }
+
+    fn transact(
         &self,
         change: impl FnOnce(&mut Records) -> Result<(), redb::Error>,
     ) -> io::Result<()> {
@@ -457,17 +514,15 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let entries: Vec<_> = entries.into_iter().map(|e| (e.log_id.index, e)).collect();
-        let began = Instant::now();
-        self.commit(|records| {
-            entries.iter().try_for_each(|(index, entry)| insert(records, *index, entry))
-        })?;
-        let mut memory = self.memory();
-        memory.entries.extend(entries);
-        memory.writes.truncate(WRITES_TIMED - 1);
-        memory.writes.push_front((began, began.elapsed()));
-        drop(memory);
-        callback.io_completed(Ok(()));
+        let (entries, mut memory) = (Vec::from_iter(entries), self.memory());
+        memory.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+        memory.unsynced.extend(entries);
+        memory.appenders.push(callback);
+        // Otherwise a flush is about to take them.
+        if memory.appenders.len() == 1 {
+            let log = self.clone();
+            tokio::spawn(async move { log.flush() });
+        }
         Ok(())
     }
 

@@ -1,9 +1,11 @@
 use super::*;
 use crate::ledger::Command;
 use crate::raft::{Machine, Proposal};
+use futures::FutureExt;
 use openraft::StorageError;
 use openraft::storage::RaftLogStorageExt;
 use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::type_config::TypeConfigExt;
 use redb::BackendError;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -119,4 +121,53 @@ async fn a_log_with_entries_keeps_its_ledger() {
     log.blocking_append([entry(1, 0)]).await.unwrap();
     log.bind(8).unwrap();
     assert_eq!(file.copy().log(2).ledger(), Some(7));
+}
+
+/// Gives what Raft is told of the entry.
+async fn begin_append(log: &mut Log, index: u64) -> impl Future<Output = io::Result<()>> + use<> {
+    let (tell, told) = Types::oneshot();
+    log.append([entry(1, index)], IOFlushed::signal(tell)).await.unwrap();
+    async { told.await.unwrap() }
+}
+
+#[tokio::test]
+async fn appends_return_at_once_and_are_acknowledged_by_one_sync() {
+    let file = File::default();
+    let mut log = file.log(1);
+    let mut acknowledgements = Vec::new();
+    for index in 0..20 {
+        acknowledgements.push(Box::pin(begin_append(&mut log, index).await));
+    }
+    assert_eq!(log.try_get_log_entries(..).await.unwrap().len(), 20);
+    assert_eq!(file.copy().log(2).last(), None);
+    assert!(acknowledgements.iter_mut().all(|told| told.now_or_never().is_none()));
+
+    acknowledgements.pop().unwrap().await.unwrap();
+    assert_eq!(file.copy().log(2).last(), Some(log_id(1, 19)));
+    assert_eq!(log.memory().writes.len(), 1);
+}
+
+#[tokio::test]
+async fn no_other_write_overtakes_an_append() {
+    let file = File::default();
+    let mut log = file.log(1);
+    let told = [begin_append(&mut log, 0).await, begin_append(&mut log, 1).await];
+    log.truncate_after(Some(log_id(1, 0))).await.unwrap();
+    futures::future::try_join_all(told).await.unwrap();
+    assert_eq!(file.copy().log(2).last(), Some(log_id(1, 0)));
+}
+
+#[tokio::test]
+async fn a_failed_append_is_not_acknowledged_and_leaves_no_gap() {
+    let is_failing = AtomicBool::new(true);
+    let fence = move || match is_failing.swap(false, Relaxed) {
+        true => Err(io::ErrorKind::StorageFull.into()),
+        false => Ok(()),
+    };
+    let file = File::default();
+    let mut log = file.log(1).fenced(fence);
+    let error = begin_append(&mut log, 0).await.await.unwrap_err();
+    assert!(ebbtide_persist::is_full(&error));
+    begin_append(&mut log, 1).await.await.unwrap();
+    assert_eq!(file.copy().log(2).try_get_log_entries(..).await.unwrap().len(), 2);
 }
