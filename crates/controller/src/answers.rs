@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::ROSTER_CALM;
 use ebbtide_protocol::{
-    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Users, scaling, wire,
+    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Users, wire,
 };
 use ebbtide_runtime::Progress;
 use ebbtide_store::{Backlog, Blob, Group, Hash};
@@ -469,8 +469,7 @@ impl Controller {
             !epochs.into_iter().eq(beat.epochs.keys())
         };
         // In a large cluster, not every change of the members may set off a beat from each of them.
-        let slack = scaling::slack(self.ledger.borrow().members.len());
-        let calm = beat.hold.min(if slack > 1 { ROSTER_CALM } else { Duration::ZERO });
+        let calm = beat.hold.min(if self.slack() > 1 { ROSTER_CALM } else { Duration::ZERO });
         if !calm.is_zero() {
             self.hold(calm, news).await;
         }

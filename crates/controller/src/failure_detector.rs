@@ -28,7 +28,8 @@ pub struct FailureDetector {
     /// Whether there are other controllers, who must have called a node before it is given up on.
     pub needs_opinions: bool,
     opinions: BTreeMap<Boot, Opinion>,
-    members: usize,
+    /// How many members are up.
+    up: usize,
     heard: BTreeMap<Boot, Heard>,
     /// When the leader was first told that each does not answer another node.
     missed: BTreeMap<Boot, Ticks>,
@@ -58,6 +59,8 @@ struct Heard {
     at: Ticks,
     instant: Instant,
     next_by: Ticks,
+    /// The cluster's at that time, which the node keeps until it is answered.
+    slack: u32,
 }
 
 impl FailureDetector {
@@ -67,11 +70,15 @@ impl FailureDetector {
         }
         self.answered.remove(&beat.member.boot);
         let next_by = self.now + beat.hold.div_duration_f32(TICK) as Ticks + LATE;
-        self.heard
-            .insert(beat.member.boot, Heard { at: self.now, instant: Instant::now(), next_by });
+        let heard = Heard { at: self.now, instant: Instant::now(), next_by, slack: self.slack() };
+        self.heard.insert(beat.member.boot, heard);
         self.missed.remove(&beat.member.boot);
         self.closed.remove(&beat.member.boot);
         self.opinions.remove(&beat.member.boot);
+    }
+
+    fn slack(&self) -> u32 {
+        scaling::slack(self.up)
     }
 
     /// Tells whether that is news. The node's heartbeat is then due at once.
@@ -147,14 +154,14 @@ impl FailureDetector {
     /// How long a node has been silent. A large cluster's heartbeats are further apart, so there it
     /// is mostly the node's neighbours who tell.
     pub fn of(&self, boot: Boot) -> Ticks {
-        let ticks = self.now - self.heard.get(&boot).map_or(0, |heard| heard.at);
+        let (at, slack) = self.heard.get(&boot).map_or((0, 1), |heard| (heard.at, heard.slack));
         let missed = self.missed.get(&boot).map_or(0, |told| self.now - told + MISSED);
-        (ticks / Ticks::from(scaling::slack(self.members))).max(missed)
+        ((self.now - at) / Ticks::from(slack.max(self.slack()))).max(missed)
     }
 
     /// A node that others have found silent, and for longer, is not given the full time again.
     pub fn take_down(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Command> {
-        self.members = ledger.members.len();
+        self.up = ledger.up().count();
         let is_accused = |boot| {
             let mut latest = ledger.jobs.values().filter_map(|job| job.setbacks.last());
             latest.any(|s| matches!(s.cause, Cause::Blame { by, on } if on == boot && by != on))
@@ -167,7 +174,7 @@ impl FailureDetector {
             _ => true,
         });
         self.first_loss.take_if(|at| self.now > *at + LOSSES_GATHERED);
-        if member.is_some() && scaling::slack(self.members) > 1 {
+        if member.is_some() && self.slack() > 1 {
             self.first_loss.get_or_insert(self.now);
         }
         member
@@ -180,7 +187,7 @@ impl FailureDetector {
     fn replace(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Boot> {
         let staying = || ledger.up().filter(|member| !leaving.contains(&member.boot));
         let gone = Vec::from_iter(staying().filter(|member| self.is_unanswering(member)));
-        if gone.is_empty() || scaling::slack(self.members) > 1 || self.now < self.wary_until {
+        if gone.is_empty() || self.slack() > 1 || self.now < self.wary_until {
             return None;
         }
         let seated = BTreeSet::from_iter(ledger.epochs().flat_map(|e| &e.seats).map(|s| s.boot));

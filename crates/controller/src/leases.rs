@@ -5,9 +5,11 @@
 //! calls a removal or a revocation done only once each node has heard of it, or has been silent for
 //! a whole lease in which the leader never lacked a majority.
 
-use super::ledger::Era;
+use super::ledger::{Era, Member, Stamp};
 use super::{Controller, Request};
-use ebbtide_protocol::timeouts::{ELECTION_PATIENCE, LEAD_BROKEN, LEASE, PROBE_PATIENCE};
+use ebbtide_protocol::timeouts::{
+    ELECTION_PATIENCE, LEAD_BROKEN, LEASE, PROBE_PATIENCE, SLACK_REMEMBERED,
+};
 use ebbtide_protocol::{Error, Result, scaling};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -42,13 +44,21 @@ impl Leases {
 }
 
 impl Controller {
-    fn slack(&self) -> u32 {
-        scaling::slack(self.ledger.borrow().members.len())
+    pub(super) fn slack(&self) -> u32 {
+        scaling::slack(self.ledger.borrow().up().count())
+    }
+
+    /// The most that a node with a lease may go by. It may not have heard that others have gone.
+    fn slack_of_leases(&self) -> u32 {
+        let ledger = self.ledger.borrow();
+        let lately = ledger.stamp.saturating_sub(SLACK_REMEMBERED.as_micros() as Stamp);
+        let was_up = |member: &&Member| member.down_since.is_none_or(|since| since > lately);
+        scaling::slack(ledger.members.values().filter(was_up).count())
     }
 
     /// A majority has just confirmed the lead, which it was `asked` to.
     pub(super) fn note_lead(&self, asked: Instant) {
-        let slack = self.slack();
+        let (slack, lease) = (self.slack(), LEASE * self.slack_of_leases());
         self.note_leader();
         self.leases.send_modify(|leases| {
             let (since, until) = match leases.steady {
@@ -58,7 +68,7 @@ impl Controller {
                 _ => (Instant::now(), asked),
             };
             leases.steady = Some((since, until));
-            let lapsed = until.checked_sub(LEASE * slack).filter(|&lapsed| lapsed >= since);
+            let lapsed = until.checked_sub(lease).filter(|&lapsed| lapsed >= since);
             leases.lapsed = leases.lapsed.max(lapsed);
         });
     }
@@ -106,7 +116,8 @@ impl Controller {
             !members.iter().chain(leases.holders.keys()).any(|node| leases.may_lack(node, number))
         };
         let mut leases = self.leases.subscribe();
-        let told = timeout(ELECTION_PATIENCE * self.slack(), leases.wait_for(all_have_it)).await;
+        let told =
+            timeout(ELECTION_PATIENCE * self.slack_of_leases(), leases.wait_for(all_have_it)).await;
         told.map(drop)
             .map_err(|_| Error::unavailable("some nodes have yet to hear of the change"))?;
         // One that saw the controllers end may find their ports closed still, by a firewall's doing.

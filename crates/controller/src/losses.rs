@@ -8,7 +8,7 @@ use super::{Controller, Raft};
 use ebbtide_protocol::timeouts::{
     AUDIT_INTERVAL, RESULT_AWAITED, SEARCH_INTERVAL, SEARCH_PATIENCE,
 };
-use ebbtide_protocol::{Error, JobId, scaling};
+use ebbtide_protocol::{Error, JobId};
 use ebbtide_store::{self as store, Blob};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -71,7 +71,7 @@ impl Losses {
 impl Controller {
     /// Looks for a job's result now, and tells what is amiss with it.
     pub(super) async fn look_for(&self, job: JobId, result: Blob) -> Option<Error> {
-        let patience = SEARCH_PATIENCE * scaling::slack(self.ledger.borrow().members.len());
+        let patience = SEARCH_PATIENCE * self.slack();
         _ = timeout(patience, self.search(&[(job, result)])).await;
         self.soft_state.lock().unwrap().losses.of(job, result)
     }

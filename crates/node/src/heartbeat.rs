@@ -86,6 +86,8 @@ impl Node {
             }
             if let Some(delta) = view.roster.take() {
                 known.roster.amend(delta);
+                known.up =
+                    Some(known.roster.members.iter().filter(|m| m.down_since.is_none()).count());
                 let addresses = known.roster.members.iter().map(|member| member.address.clone());
                 known.record.members = addresses.collect();
             }

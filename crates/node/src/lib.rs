@@ -117,6 +117,8 @@ struct Known {
     heard: Option<tokio::time::Instant>,
     vigil: last_resort::Vigil,
     roster: Roster,
+    /// How many of its members are up.
+    up: Option<usize>,
     record: ClusterRecord,
     worker_groups: BTreeMap<Stamp, Arc<WorkerGroup>>,
 }
@@ -335,7 +337,8 @@ impl Node {
     }
 
     fn slack(&self) -> u32 {
-        scaling::slack(self.size())
+        let up = self.known.borrow().up;
+        scaling::slack(up.unwrap_or_else(|| self.size()))
     }
 
     /// The nodes with disks of their own, and whether each is up. Until the leader says, all are.

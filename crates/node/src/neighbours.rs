@@ -52,7 +52,7 @@ impl Node {
 
     pub(super) async fn until_large(&self) {
         let mut known = self.known.subscribe();
-        _ = known.wait_for(|known| scaling::slack(known.roster.members.len()) > 1).await;
+        _ = known.wait_for(|known| known.up.is_some_and(|up| scaling::slack(up) > 1)).await;
     }
 
     /// The next nodes that are up, round the roster, with their addresses.

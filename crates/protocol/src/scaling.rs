@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 /// How many times as long as usual a cluster's nodes leave between their heartbeats, and wait for
-/// the leader, which bounds its work. With more than 1, they watch each other for losses.
+/// the leader, which bounds its work. With more than 1, they watch each other for losses. Only the
+/// nodes that are up count, since the others make no work.
 pub fn slack(nodes: usize) -> u32 {
     nodes.div_ceil(250).max(1) as u32
 }

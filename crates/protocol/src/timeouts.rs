@@ -69,6 +69,8 @@ pub const JOIN_PATIENCE: Duration = secs(6);
 pub const LEASE: Duration = secs(5);
 /// A leader that has had no majority for this long allows for leases having been renewed.
 pub const LEAD_BROKEN: Duration = secs(2);
+/// After machines have gone, the leader allows for leases of the former slack for this long.
+pub const SLACK_REMEMBERED: Duration = mins(2);
 /// Between a node's looks at the controllers, while it has a lease and no leader.
 pub const VIGIL_INTERVAL: Duration = ms(250);
 
