@@ -91,6 +91,14 @@ impl FailureDetector {
         is_news
     }
 
+    /// A node that has yet to find this leader cannot be asked for a heartbeat. So the leader calls
+    /// it, and an answer clears it as a heartbeat would.
+    pub fn reach(&mut self, boot: Boot) {
+        if !self.has_heard(boot) {
+            self.missed.remove(&boot);
+        }
+    }
+
     pub fn is_missed(&self, boot: Boot) -> bool {
         self.missed.contains_key(&boot)
     }
@@ -222,7 +230,8 @@ impl FailureDetector {
     /// Others that a new leader has not heard from may be about to start, as after a power cut.
     fn is_late(&self, member: &Member) -> bool {
         let heard = self.heard.get(&member.boot);
-        self.is_deposed(member) || heard.is_some_and(|heard| self.now > heard.next_by)
+        self.is_deposed(member)
+            || heard.map_or(self.is_missed(member.boot), |heard| self.now > heard.next_by)
     }
 }
 
@@ -282,7 +291,10 @@ impl Controller {
                     .await;
                 let detector = &mut self.soft_state.lock().unwrap().detector;
                 match probe {
-                    Probe::Answered => _ = detector.answered.insert(*boot, detector.now),
+                    Probe::Answered => {
+                        detector.answered.insert(*boot, detector.now);
+                        detector.reach(*boot);
+                    }
                     Probe::Refused => {
                         detector.closed.insert(*boot);
                         self.news.notify_one();
@@ -292,5 +304,30 @@ impl Controller {
             });
             futures::future::join_all(probes).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ebbtide_protocol::{Capacity, Vectors};
+
+    #[test]
+    fn a_new_leader_calls_a_node_that_is_missed_and_keeps_it_if_it_answers() {
+        let (mut ledger, mut detector) = (Ledger::default(), FailureDetector::default());
+        let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Sse2 };
+        for id in 1..=1000 {
+            let address = format!("{id}:1");
+            let member = Member { id, boot: id, address, capacity, down_since: None };
+            ledger.apply(id, Command::Join(member)).unwrap();
+        }
+        let (sound, lost) = (7, 8);
+        assert!(detector.miss(sound) && detector.miss(lost));
+        let called = ledger.up().filter(|member| detector.is_late(member));
+        assert_eq!(Vec::from_iter(called.map(|member| member.boot)), [sound, lost]);
+        detector.reach(sound);
+        detector.now = DOWN;
+        let verdict = detector.take_down(&ledger, &BTreeSet::new());
+        assert!(matches!(verdict, Some(Command::Down(boot)) if boot == lost), "{verdict:?}");
     }
 }

@@ -96,6 +96,9 @@ impl Controller {
                 for (i, member) in suspects.into_iter().enumerate() {
                     let is_cut_off = own.misses(i, &others);
                     detector.note_opinion(member.boot, is_cut_off);
+                    if own.reaches[i] {
+                        detector.reach(member.boot);
+                    }
                     cut_off.extend(
                         (is_cut_off && detector.of(member.boot) >= DOUBTFUL).then_some(member),
                     );
