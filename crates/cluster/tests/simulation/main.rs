@@ -10,6 +10,7 @@
 mod chance;
 mod crowds;
 mod disk;
+mod elections;
 mod faults;
 mod keeping;
 mod operators;
@@ -68,6 +69,7 @@ fn one_seed() {
         let named = scenes::SCENES
             .into_iter()
             .chain(crowds::SCENES)
+            .chain(elections::SCENES)
             .chain(storage::SCENES)
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
@@ -190,6 +192,13 @@ fn the_promises_hold_when_tasks_are_passed_on() {
 fn a_large_cluster_notices_losses_soon_and_blames_no_others() {
     for (scene, _) in crowds::SCENES {
         assert_all_pass(scene, seeds("0..1"));
+    }
+}
+
+#[test]
+fn an_election_costs_the_same_whoever_waits_or_has_gone() {
+    for (scene, _) in elections::SCENES {
+        assert_all_pass(scene, seeds("0..2"));
     }
 }
 
