@@ -5,6 +5,7 @@
 
 use crate::{At, Error, Result};
 use ebbtide_persist::{damaged, unknown};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -127,8 +128,11 @@ pub fn server_name() -> ServerName<'static> {
 
 impl Credentials {
     pub fn generate(addresses: Vec<String>) -> Result<Self> {
-        let made = rcgen::generate_simple_self_signed([SERVER_NAME.into()]).map_err(unusable)?;
-        let (certificate, key) = (made.cert.pem(), Some(made.signing_key.serialize_pem()));
+        // The library's own choice, P-384, makes a handshake several times as costly.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(unusable)?;
+        let names = rcgen::CertificateParams::new([SERVER_NAME.into()]).map_err(unusable)?;
+        let certificate = names.self_signed(&key).map_err(unusable)?.pem();
+        let key = Some(key.serialize_pem());
         let mut this = Self { format: FORMAT, addresses, certificate, token: String::new(), key };
         this.token = this.signed(format!("{ADMIN}:0"))?;
         Ok(this)
@@ -226,7 +230,10 @@ impl Credentials {
     fn client_builder(
         &self,
     ) -> Result<rustls::ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>> {
-        let builder = ClientConfig::builder_with_provider(provider());
+        // A server picks P-384 whenever that is offered, which costs it many times as much.
+        let kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        let provider = CryptoProvider { kx_groups, ..Arc::unwrap_or_clone(provider()) };
+        let builder = ClientConfig::builder_with_provider(provider.into());
         let builder = builder.with_safe_default_protocol_versions().map_err(unusable)?;
         Ok(builder.with_root_certificates(self.roots()?))
     }
@@ -261,7 +268,7 @@ impl Credentials {
 }
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but needs no CMake")]
-fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 

@@ -59,6 +59,15 @@ async fn calls_that_are_given_up_cost_one_handshake_in_all() {
 }
 
 #[tokio::test]
+async fn a_handshake_is_on_the_cheapest_curve() {
+    let (channels, peer) = pair().await;
+    drop(channels.dial(&peer.address));
+    let stream = peer.tls.accept(peer.listener.accept().await.unwrap().0).await.unwrap();
+    let group = stream.get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_eq!(group.name(), tokio_rustls::rustls::NamedGroup::X25519);
+}
+
+#[tokio::test]
 async fn no_call_waits_for_those_that_are_held() {
     const CALLS: usize = 3000;
     let ((channels, peer), all) = (pair().await, Arc::new(Barrier::new(CALLS)));
