@@ -1,7 +1,7 @@
 //! When the leader gives up on a node.
 
 use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
-use super::raft::Raft;
+use super::raft::{Raft, pause_as_leader};
 use super::{Beat, Controller, LeaderRequest, Probe, Request};
 use ebbtide_protocol::scaling;
 use ebbtide_protocol::timeouts::{
@@ -271,7 +271,7 @@ impl Controller {
     /// Tells a node that has died from one that is only silent, and that from one that is late.
     pub(super) async fn probe(&self, raft: &Raft) -> Infallible {
         loop {
-            sleep(TICK).await;
+            pause_as_leader(raft, TICK).await;
             if !raft.is_leader() {
                 continue;
             }

@@ -6,7 +6,7 @@
 
 use super::failure_detector::FailureDetector;
 use super::ledger::{Member, NodeId};
-use super::raft::{Raft, Vote};
+use super::raft::{Raft, Vote, pause_as_leader};
 use super::{Controller, Request};
 use ebbtide_protocol::timeouts::{
     DOUBTFUL, ELECTION_MAX, OPINION_PATIENCE, REACH_PATIENCE, SEARCH_INTERVAL, SLOW_WRITE,
@@ -16,7 +16,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 /// The most nodes that a controller is asked to call at once.
 const SAMPLE: usize = 64;
@@ -71,7 +71,7 @@ impl Controller {
         }
         let mut slow_since = None;
         loop {
-            sleep(TICK).await;
+            pause_as_leader(raft, TICK).await;
             let term = self.log.vote();
             if !raft.is_leader() || self.soft_state.lock().unwrap().term != term {
                 slow_since = None;
@@ -120,7 +120,7 @@ impl Controller {
     /// A node that is down is no suspect, but may be back, and unable to call this leader alone.
     pub(super) async fn step_aside_for_the_absent(&self, raft: &Raft) {
         for round in (0..).take_while(|_| self.voters > 1) {
-            sleep(SEARCH_INTERVAL).await;
+            pause_as_leader(raft, SEARCH_INTERVAL).await;
             let down = {
                 let ledger = self.ledger.borrow();
                 let down =

@@ -26,8 +26,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, io};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 openraft::declare_raft_types!(pub Types: D = Proposal, R = Result<Applied>);
 
@@ -107,6 +109,12 @@ pub async fn until_leading(raft: &Raft) {
             return std::future::pending().await;
         }
     }
+}
+
+/// Between a leader's chores. Most nodes never lead, and so are never woken for them.
+pub async fn pause_as_leader(raft: &Raft, pause: Duration) {
+    until_leading(raft).await;
+    sleep(pause).await;
 }
 
 /// The same nodes, some of them at new addresses.

@@ -379,16 +379,18 @@ impl Controller {
     pub(super) async fn schedule(&self, raft: &Raft) -> Infallible {
         let mut ledger = self.ledger.subscribe();
         let mut ticks = interval(TICK);
-        let mut predecessor = None;
+        let (mut elections, mut predecessor) = (raft.server_metrics(), None);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            let is_leader = elections.borrow_watched().state.is_leader();
             let ticked = tokio::select! {
                 biased;
-                _ = ticks.tick() => true,
+                _ = ticks.tick(), if is_leader => true,
+                _ = elections.changed() => false,
                 _ = ledger.changed() => false,
                 () = self.news.notified() => false,
             };
-            let leader = raft.metrics().borrow_watched().current_leader;
+            let leader = elections.borrow_watched().current_leader;
             predecessor = leader.filter(|&id| id != self.log.id()).or(predecessor);
             if !raft.is_leader() || self.confirm_lead().await.is_err() {
                 continue;

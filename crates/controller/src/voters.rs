@@ -1,14 +1,14 @@
 //! Keeping up the voters: one that is gone, or no longer writes its log, makes way for a spare.
 
 use super::ledger::{Ledger, NodeId};
-use super::raft::Raft;
+use super::raft::{Raft, pause_as_leader};
 use super::schedule::SoftState;
 use super::{Controller, with_quorum};
 use ebbtide_protocol::timeouts::{DOWN, LEARNER_PATIENCE, TICK, Ticks};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
 use std::collections::{BTreeMap, BTreeSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// How other nodes have kept up with the leader's log. One whose disk hangs still sends heartbeats.
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl Controller {
             return;
         }
         loop {
-            sleep(5 * TICK).await;
+            pause_as_leader(raft, 5 * TICK).await;
             if !raft.is_leader() || self.confirm_lead().await.is_err() {
                 continue;
             }

@@ -27,7 +27,7 @@ impl Node {
     pub(super) async fn watch_for_ends(self: Arc<Self>) {
         let mut watched = BTreeMap::<String, (Instant, JoinSet<()>)>::new();
         loop {
-            sleep(VIGIL_INTERVAL).await;
+            sleep(VIGIL_INTERVAL * self.slack()).await;
             let (controllers, turn) = (self.possible_voters(), LEASE * self.slack());
             watched.retain(|address, _| controllers.contains(address));
             for address in controllers.into_iter().filter(|at| *at != self.me.address) {
