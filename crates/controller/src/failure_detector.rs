@@ -168,27 +168,27 @@ impl FailureDetector {
     }
 
     /// A node that others have found silent, and for longer, is not given the full time again.
-    pub fn take_down(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Command> {
+    pub fn take_down(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Vec<Command> {
         self.up = ledger.up().count();
         let is_accused = |boot| {
             let mut latest = ledger.jobs.values().filter_map(|job| job.setbacks.last());
             latest.any(|s| matches!(s.cause, Cause::Blame { by, on } if on == boot && by != on))
         };
-        let member = ledger.up().find(|member| match self.of(member.boot) {
+        let lost = ledger.up().filter(|member| match self.of(member.boot) {
             _ if !self.may_give_up_on(member) => false,
             _ if self.closed.contains(&member.boot) => true,
             ..DOUBTFUL => false,
             DOUBTFUL..=DOWN => self.is_deposed(member) || is_accused(member.boot),
             _ => true,
         });
+        let mut lost = Vec::from_iter(lost.map(|member| member.boot));
         self.first_loss.take_if(|at| self.now > *at + LOSSES_GATHERED);
-        if member.is_some() && self.slack() > 1 {
+        if lost.is_empty() {
+            lost.extend(self.replace(ledger, leaving));
+        } else if self.slack() > 1 {
             self.first_loss.get_or_insert(self.now);
         }
-        member
-            .map(|member| member.boot)
-            .or_else(|| self.replace(ledger, leaving))
-            .map(Command::Down)
+        lost.into_iter().map(Command::Down).collect()
     }
 
     /// A working node that seems gone, if all such have spares. In a large cluster some are always late.
@@ -328,6 +328,6 @@ mod tests {
         detector.reach(sound);
         detector.now = DOWN;
         let verdict = detector.take_down(&ledger, &BTreeSet::new());
-        assert!(matches!(verdict, Some(Command::Down(boot)) if boot == lost), "{verdict:?}");
+        assert!(matches!(verdict[..], [Command::Down(boot)] if boot == lost), "{verdict:?}");
     }
 }

@@ -191,8 +191,12 @@ impl SoftState {
         self.learn(ledger);
         self.forget_the_past(ledger);
         let down = self.detector.take_down(ledger, &self.leaving);
-        let down = down.or_else(|| self.announce_leavers(ledger));
-        if let Some(command) = down.or_else(|| self.rescue(ledger)).or_else(|| self.pardon(ledger))
+        if !down.is_empty() {
+            return down;
+        }
+        let leavers = self.announce_leavers(ledger);
+        if let Some(command) =
+            leavers.or_else(|| self.rescue(ledger)).or_else(|| self.pardon(ledger))
         {
             return vec![command];
         }
