@@ -25,6 +25,8 @@ pub enum Request {
     RaftStatus,
     /// Any node answers it.
     Ping,
+    /// The same, from a neighbour that watches it.
+    Watch,
     /// Is answered once the node has had an answer to a `Ping` at this address.
     CallBack(String),
     Greet(super::founding::Greeting),
@@ -64,6 +66,8 @@ impl Request {
             Self::Logged | Self::Build(..) | Self::Shelf(_) | Self::WorkerGroup { .. } => {
                 Lane::Bulk
             }
+            // Most of an idle node's work. It is neither held nor given up, and costs less alone.
+            Self::Watch => Lane::Bulk,
             _ => Lane::Control,
         }
     }

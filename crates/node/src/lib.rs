@@ -307,7 +307,7 @@ impl Node {
             }
             Request::Whereabouts => Ok(wire::encode(&self.whereabouts())),
             Request::DescendsFrom(origin) => Ok(wire::encode(&self.descends_from(&origin).await)),
-            Request::Ping => Ok(wire::encode(&())),
+            Request::Ping | Request::Watch => Ok(wire::encode(&())),
             Request::CallBack(address) => {
                 self.calls.send_within(&address, Request::Ping, REACH_PATIENCE).await
             }

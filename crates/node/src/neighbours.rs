@@ -34,7 +34,7 @@ impl Node {
                 if ping.is_empty() {
                     let calls = self.calls.clone();
                     ping.spawn(async move {
-                        calls.call::<()>(&address, Request::Ping, HANDSHAKE_PATIENCE).await.is_ok()
+                        calls.call::<()>(&address, Request::Watch, HANDSHAKE_PATIENCE).await.is_ok()
                     });
                 }
             }
