@@ -101,6 +101,8 @@ pub struct Controller {
     news: Notify,
     /// Wakes the heartbeats that are held, when some node has been missed.
     misses: Notify,
+    /// Tells that Raft has been spoken to.
+    calls: Notify,
     /// When this node has lately handed the lead to another.
     handovers: Mutex<Vec<Instant>>,
 }
@@ -130,6 +132,7 @@ impl Controller {
             last_led: Mutex::default(),
             news: Notify::new(),
             misses: Notify::new(),
+            calls: Notify::new(),
             handovers: Mutex::default(),
         }
     }
@@ -227,6 +230,7 @@ impl Controller {
         if to != self.log.id() {
             return Err(Error::unavailable("that controller's log is gone"));
         }
+        self.calls.notify_one();
         if let Message::Vote(request) | Message::PreVote(request) = &message
             && request.last_log_id < *self.floor.lock().unwrap()
         {
@@ -237,6 +241,11 @@ impl Controller {
             self.note_leader();
         }
         raft::receive(self.raft()?, message, |whole| self.offer_log(whole)).await
+    }
+
+    /// Returns once another controller has taken this one for a voter or a learner.
+    pub async fn until_called(&self) {
+        self.calls.notified().await;
     }
 
     /// Returns once Raft no longer uses the log.

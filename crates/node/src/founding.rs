@@ -7,7 +7,7 @@
 use super::revocations::Revoked;
 use super::{Node, Request};
 use ebbtide_controller::ledger::NodeId;
-use ebbtide_controller::{ClusterRecord, Log, Survey};
+use ebbtide_controller::{ClusterRecord, Controller, Log, Survey};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, FOUNDING_GRACE, GREETING_INTERVAL, SURVEY_INTERVAL, SURVEY_PATIENCE,
@@ -106,9 +106,29 @@ impl Node {
         }
     }
 
+    /// A controller that starts again surveys the others and some witnesses, in case its disk is old.
+    /// After a power cut, a large cluster's spares would swamp it with that. So they wait for a leader,
+    /// whose word is newer than any witness's, unless Raft asks for them first.
+    pub(super) async fn run_controller(&self, controller: &Controller) -> Error {
+        let is_spare = controller.log.last().is_none()
+            && !self.record().controllers.contains(&self.me.address);
+        let needs_no_witness = is_spare
+            && self.slack() > 1
+            && tokio::select! {
+                biased;
+                () = self.joined() => true,
+                () = controller.until_called() => false,
+            };
+        let record = || match needs_no_witness {
+            true => ClusterRecord { members: vec![self.me.address.clone()], ..self.record() },
+            false => self.record(),
+        };
+        controller.run(self.founders(&controller.log), record).await
+    }
+
     /// Gives the first voters, with the log bound to a new ledger, once there is known to be no
     /// ledger that this would split. Gives `None` if this node is not the one to found it.
-    pub(super) async fn founders(&self, log: &Log) -> Option<BTreeMap<NodeId, String>> {
+    async fn founders(&self, log: &Log) -> Option<BTreeMap<NodeId, String>> {
         let me = &self.me.address;
         let (start, mut awaited) = (Instant::now(), String::new());
         let voters = loop {

@@ -225,9 +225,7 @@ impl Node {
     pub async fn run(self: &Arc<Self>) -> Error {
         let control = async {
             match (&self.controller, &self.displaced_log) {
-                (Some(controller), _) => {
-                    controller.run(self.founders(&controller.log), || self.record()).await
-                }
+                (Some(controller), _) => self.run_controller(controller).await,
                 (None, Some(log)) => self.start_anew(log).await,
                 (None, None) => std::future::pending().await,
             }
