@@ -10,7 +10,7 @@ use ebbtide_controller::ledger::NodeId;
 use ebbtide_controller::{ClusterRecord, Controller, Log, Survey};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::{
-    ELECTION_PATIENCE, FOUNDING_GRACE, GREETING_INTERVAL, SURVEY_INTERVAL, SURVEY_PATIENCE,
+    FOUNDING_GRACE, GREETING_INTERVAL, GREETING_SILENCE, SURVEY_INTERVAL, SURVEY_PATIENCE,
 };
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,7 @@ impl Node {
             let (record, heard) = (self.record(), self.known.borrow().heard);
             let is_leader = self.leader.borrow().as_ref() == Some(&self.me.address);
             let is_forsaken = match heard {
-                Some(heard) => heard.elapsed() > ELECTION_PATIENCE * self.slack(),
+                Some(heard) => heard.elapsed() > GREETING_SILENCE * self.slack(),
                 None => record.committed.is_some(),
             };
             let is_told = |founder: &&String| match is_leader {

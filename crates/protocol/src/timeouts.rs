@@ -33,6 +33,8 @@ pub const REJOIN_GRACE: Duration = secs(3);
 pub const SURVEY_INTERVAL: Duration = ms(100);
 /// Between the calls that tell a first controller, which may have been wiped, that its cluster exists.
 pub const GREETING_INTERVAL: Duration = ms(500);
+/// They begin when a node has had no answer to a heartbeat for this long, before that has failed.
+pub const GREETING_SILENCE: Duration = ms(1300);
 /// How long a first controller listens for such a call before it founds a cluster.
 pub const FOUNDING_GRACE: Duration = secs(2);
 /// For each node in a survey. The answer needs no disk.
@@ -345,6 +347,8 @@ macro_rules! ascending {
     };
 }
 
+// A controller that is wiped in an instant is greeted before it founds a second cluster.
+ascending!(IDLE_HOLD, GREETING_SILENCE, FOUNDING_GRACE.saturating_sub(GREETING_INTERVAL));
 // A lost heartbeat starts no election, and a request outlasts one.
 ascending!(RAFT_HEARTBEAT.saturating_mul(3), ELECTION_MIN, ELECTION_MAX, ELECTION_PATIENCE);
 // A follower that is slow to sync still counts, and the node that asked hears if none does.
