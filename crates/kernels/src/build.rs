@@ -1,7 +1,7 @@
 //! Builds a [`Source`] with `rustc`, through a cache named by content.
 
 use crate::emit::strips::MOST_ARGUMENTS;
-use crate::source::{Source, Variants};
+use crate::source::{Exports, Source};
 use crate::{Compiler, Error};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -49,7 +49,7 @@ impl Isa {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Binary {
     pub(crate) isa: Isa,
-    pub(crate) kernels: Vec<Variants>,
+    pub(crate) kernels: Vec<Exports>,
     pub(crate) object: Arc<[u8]>,
     /// Its place among the sources that were built together.
     pub(crate) job: usize,
@@ -94,11 +94,12 @@ fn crate_text(jobs: &[&Source], isa: Isa) -> String {
     let (common, math) = (include_str!("target/common.rs"), ebbtide_ir::MATH_SOURCE);
     let (verdict, vectors) = (include_str!("verdict.rs"), isa.prelude());
     let strips = include_str!("target/strips.rs");
+    let rows = include_str!("target/rows.rs");
     let mut text = format!(
         "#![no_std]\n#![allow(warnings)]\nuse prelude::*;\n\
          const MOST_ARGUMENTS: usize = {MOST_ARGUMENTS};\n\
          mod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n\
-         mod strips {{\n{strips}}}\n"
+         mod strips {{\n{strips}}}\nmod rows {{\n{rows}}}\n"
     );
     for (job, source) in jobs.iter().enumerate() {
         text += &format!("mod job{job} {{\n{}}}\n", source.text);

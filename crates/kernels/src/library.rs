@@ -1,6 +1,8 @@
 //! Loads compiled kernels and calls them.
 
 use crate::emit::WIDEST;
+use crate::rows::{RowEntry, RowForm, RowKernel};
+use crate::source::{Exports, Variants};
 use crate::{Binary, Error, Isa, Verdict};
 use ebbtide_ir::{Array, Fused, SLACK};
 use smallvec::SmallVec;
@@ -11,10 +13,19 @@ use std::path::Path;
 /// Takes the arguments then the outputs, scratch memory, and the call's numbers.
 type Entry = unsafe extern "C" fn(*const *mut f64, *mut f64, *const f64) -> Verdict;
 
+type StageFinder = unsafe extern "C" fn(usize) -> RowEntry;
+
+#[derive(Debug)]
+enum Kernel {
+    /// Its quick and guarded forms. It has at least one.
+    Whole([Option<Entry>; 2]),
+    /// The stages of its exact and quick forms.
+    Rows(RowKernel, [Vec<RowEntry>; 2]),
+}
+
 #[derive(Debug, Default)]
 pub struct Library {
-    /// Each kernel's quick and guarded forms. It has at least one.
-    entries: Vec<[Option<Entry>; 2]>,
+    kernels: Vec<Kernel>,
     _loaded: Option<libloading::Library>,
 }
 
@@ -31,24 +42,65 @@ impl Binary {
         file.write_all(&self.object).map_err(failed)?;
         // SAFETY: `Source::build` made this library, and it has no initialisers.
         let loaded = unsafe { libloading::Library::new(file.path()) }?;
-        let entry = |wanted: bool, name: String| {
-            let name = format!("kernels::job{}::{name}", self.job);
-            // SAFETY: every generated function has this signature, and `loaded` outlives `entries`.
-            wanted
-                .then(|| unsafe { loaded.get::<Entry>(name.as_str()) }.map(|symbol| *symbol))
-                .transpose()
+        let kernel = |(index, exports): (usize, &Exports)| {
+            let name = |item: &str| format!("kernels::job{}::kernel{index}::{item}", self.job);
+            // SAFETY: generated functions have these signatures, and `loaded` outlives them.
+            unsafe { Kernel::find(&loaded, name, exports) }
         };
-        let entries = self.kernels.iter().enumerate().map(|(index, variants)| {
-            Ok([
-                entry(variants.quick, format!("kernel{index}::quick"))?,
-                entry(variants.guarded, format!("kernel{index}::guarded"))?,
-            ])
-        });
-        Ok(Library { entries: entries.collect::<Result<_, Error>>()?, _loaded: Some(loaded) })
+        let kernels = self.kernels.iter().enumerate().map(kernel).collect::<Result<_, _>>()?;
+        Ok(Library { kernels, _loaded: Some(loaded) })
+    }
+}
+
+impl Kernel {
+    unsafe fn find(
+        loaded: &libloading::Library,
+        name: impl Fn(&str) -> String,
+        exports: &Exports,
+    ) -> Result<Self, Error> {
+        let entry = |wanted: bool, form: &str| {
+            // SAFETY: the caller vouches for the library.
+            let symbol = wanted.then(|| unsafe { loaded.get::<Entry>(name(form).as_str()) });
+            symbol.transpose().map(|symbol| symbol.map(|symbol| *symbol))
+        };
+        let stages = |item: &str, form: &RowForm| -> Result<Vec<RowEntry>, Error> {
+            // SAFETY: as above, and the form has each of these stages.
+            unsafe {
+                let stage = loaded.get::<StageFinder>(name(item).as_str())?;
+                Ok((0..form.stages.len()).map(|index| stage(index)).collect())
+            }
+        };
+        Ok(match exports {
+            Exports::Whole(Variants { quick, guarded }) => {
+                Self::Whole([entry(*quick, "quick")?, entry(*guarded, "guarded")?])
+            }
+            Exports::Rows(kernel) => {
+                let exact = stages("exact", &kernel.exact)?;
+                let quick = kernel.quick.as_ref().map(|form| stages("quick", form)).transpose()?;
+                let quick = quick.unwrap_or_else(|| exact.clone());
+                Self::Rows(kernel.clone(), [exact, quick])
+            }
+        })
     }
 }
 
 impl Library {
+    /// `None` unless the kernel is on a block's fields.
+    pub fn row_kernel(&self, kernel: u32) -> Option<&RowKernel> {
+        match &self.kernels[kernel as usize] {
+            Kernel::Rows(kernel, _) => Some(kernel),
+            Kernel::Whole(_) => None,
+        }
+    }
+
+    /// It is valid while the library lives. The exact form stands in for a missing quick one.
+    pub fn row_entry(&self, kernel: u32, is_quick: bool, stage: usize) -> RowEntry {
+        let Kernel::Rows(_, entries) = &self.kernels[kernel as usize] else {
+            panic!("kernel {kernel} is not on fields")
+        };
+        entries[usize::from(is_quick)][stage]
+    }
+
     /// Performs a call from the sweeps that this library was made for.
     /// The caller keeps `careful` for the instruction, starting from false: it
     /// saves trying the quick form again where that has already failed.
@@ -73,7 +125,9 @@ impl Library {
         let perform =
             |entry: Entry| unsafe { entry(arrays.as_ptr(), scratch, call.numbers.as_ptr()) };
 
-        let [quick, guarded] = self.entries[call.kernel as usize];
+        let Kernel::Whole([quick, guarded]) = self.kernels[call.kernel as usize] else {
+            panic!("kernel {} runs only on a block", call.kernel)
+        };
         let verdict = quick.filter(|_| !*careful).map(perform);
         let verdict = match (verdict, guarded) {
             (None | Some(Verdict::NotFinite), Some(guarded)) => {

@@ -14,9 +14,9 @@ use ebbtide_ir::elementwise::Nan;
 const DEPTH: usize = 6;
 
 /// `None` if a NaN from an unguarded `Scale` could change an output without showing in it.
-pub fn quick_form(graph: &Graph) -> Option<Graph> {
+pub fn quick_form(graph: &Graph, regions: &Regions) -> Option<Graph> {
     let scaled = graph.scaled();
-    let proof = Proof { nodes: &graph.nodes, support: Regions::of(graph).support };
+    let proof = Proof { nodes: &graph.nodes, support: &regions.support };
     let (mut quick, mut stand_ins) = (graph.clone(), Vec::new());
     for (id, node) in quick.nodes.iter_mut().enumerate() {
         let is_select = node.kind == Kind::Pointwise(Pointwise::Select);
@@ -34,21 +34,35 @@ pub fn quick_form(graph: &Graph) -> Option<Graph> {
     stand_ins.iter().zip(scaled).for_each(|(&stand_in, scaled)| may_be_nan[stand_in] |= scaled);
 
     let is_live = live(&quick);
-    let hides = |node: &Node| match node.kind {
-        Kind::Pointwise(Pointwise::Select) => may_be_nan[node.args[0]],
-        Kind::Pointwise(op) => {
-            op.traits().nan == Nan::MayHide && node.args.iter().any(|&arg| may_be_nan[arg])
-        }
-        _ => false,
-    };
+    let hides = |node: &Node| hidden_by(node).iter().any(|&arg| may_be_nan[arg]);
     let can_hide = quick.checks.iter().any(|&(id, _)| may_be_nan[id])
         || quick.nodes.iter().zip(&is_live).any(|(node, &is_live)| is_live && hides(node));
     (!can_hide).then(|| if quick == *graph { quick } else { only(quick, &is_live) })
 }
 
+/// For each input, whether a NaN in it could change an output without showing there.
+pub fn hiding_inputs(graph: &Graph) -> Vec<bool> {
+    let (is_live, mut hides) = (live(graph), vec![false; graph.nodes.len()]);
+    for (id, node) in graph.nodes.iter().enumerate().rev().filter(|&(id, _)| is_live[id]) {
+        let args = if hides[id] { &node.args } else { hidden_by(node) };
+        args.iter().for_each(|&arg| hides[arg] = true);
+    }
+    hides.truncate(graph.inputs);
+    hides
+}
+
+/// The operands whose NaNs may change a node's value to another number.
+fn hidden_by(node: &Node) -> &[usize] {
+    match node.kind {
+        Kind::Pointwise(Pointwise::Select) => &node.args[..1],
+        Kind::Pointwise(op) if op.traits().nan == Nan::MayHide => &node.args,
+        _ => &[],
+    }
+}
+
 struct Proof<'a> {
     nodes: &'a [Node],
-    support: Vec<Option<Bounds>>,
+    support: &'a [Option<Bounds>],
 }
 
 impl Proof<'_> {

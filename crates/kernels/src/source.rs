@@ -1,10 +1,11 @@
 //! Gathers the kernels of all ranks into one library's source.
 
-use crate::emit::{Code, PARAMETERS, direct, strips};
+use crate::emit::{Code, PARAMETERS, direct, rows, strips};
 use crate::graph::{Graph, Kind};
 use crate::quick::quick_form;
+use crate::rows::RowKernel;
 use crate::schedule::{Storage, regions::Regions, schedule};
-use ebbtide_ir::{Block, Fused, Op, Sweeps};
+use ebbtide_ir::{Block, Fused, Op, Sweeps, Value};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,19 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Source {
     pub(crate) text: String,
-    pub(crate) kernels: Vec<Variants>,
+    pub(crate) kernels: Vec<Exports>,
+}
+
+/// What a library has for one kernel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Exports {
+    Whole(Variants),
+    Rows(RowKernel),
+}
+
+enum Written {
+    Whole(Vec<(Variants, Code)>),
+    Rows(rows::RowCode),
 }
 
 /// Guarding every product against zero times NaN is slow and seldom needed. So a kernel with such
@@ -66,25 +79,43 @@ pub fn fuse(ranks: &mut [Sweeps]) -> Source {
 
 /// The same with other thresholds, so that tests can give small kernels every shape.
 pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
-    let calls: Vec<Vec<(Graph, Vec<f64>)>> = ranks
+    gather(ranks, tuning, None)
+}
+
+/// The same for a block whose fields end in the shape `frame`. Kernels on fields become
+/// [`RowKernel`]s, and no other kernel touches a field.
+pub fn fuse_on(ranks: &mut [Sweeps], frame: [usize; 2]) -> Source {
+    gather(ranks, &Tuning::default(), Some(frame))
+}
+
+/// A graph, and whether it is on a block's fields.
+type Kernel = (Graph, bool);
+
+fn gather(ranks: &mut [Sweeps], tuning: &Tuning, field: Option<[usize; 2]>) -> Source {
+    let calls: Vec<Vec<(Kernel, Vec<f64>)>> = ranks
         .par_iter_mut()
         .map(|sweeps| {
-            crate::cut::cut(sweeps);
+            crate::cut::cut(sweeps, field);
             let calls = fused_in(Sweeps::blocks_mut(&mut sweeps.phases));
-            calls.into_iter().map(|call| Graph::of(&call.body, &sweeps.tables)).collect()
+            let is_field = |&value: &Value| Some(crate::cut::plane(&sweeps.tables, value)) == field;
+            let each = calls.into_iter().map(|call| {
+                let (graph, numbers) = Graph::of(&call.body, &sweeps.tables);
+                ((graph, call.body.results.iter().any(is_field)), numbers)
+            });
+            each.collect()
         })
         .collect();
 
-    let mut kernels: Vec<(&Graph, Calls)> = Vec::new();
-    let mut index_of: FxHashMap<&Graph, usize> = FxHashMap::default();
+    let mut kernels: Vec<(&Kernel, Calls)> = Vec::new();
+    let mut index_of: FxHashMap<&Kernel, usize> = FxHashMap::default();
     let mut fused = Vec::new();
     for (sweeps, calls) in ranks.iter_mut().zip(&calls) {
-        for (call, (graph, numbers)) in
+        for (call, (kernel, numbers)) in
             fused_in(Sweeps::blocks_mut(&mut sweeps.phases)).into_iter().zip(calls)
         {
-            let index = *index_of.entry(graph).or_insert_with(|| {
+            let index = *index_of.entry(kernel).or_insert_with(|| {
                 let numbers = numbers.iter().copied().map(Some).collect();
-                kernels.push((graph, Calls { numbers, frame: [0; 2] }));
+                kernels.push((kernel, Calls { numbers, frame: [0; 2] }));
                 kernels.len() - 1
             });
             let calls = &mut kernels[index].1;
@@ -97,23 +128,43 @@ pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
         }
     }
 
-    let codes: Vec<_> =
-        kernels.par_iter().map(|(graph, calls)| codes(graph, calls, tuning)).collect();
+    let write = |((graph, is_on_fields), calls): &(&Kernel, Calls)| match is_on_fields {
+        true => Written::Rows(rows::emit(graph, &calls.numbers)),
+        false => Written::Whole(codes(graph, calls, tuning)),
+    };
+    let written: Vec<_> = kernels.par_iter().map(write).collect();
     for call in fused {
-        let each = codes[call.kernel as usize].iter().map(|(_, code)| code.scratch(&call.numbers));
-        call.scratch = each.max().unwrap_or(0);
+        if let Written::Whole(codes) = &written[call.kernel as usize] {
+            let each = codes.iter().map(|(_, code)| code.scratch(&call.numbers));
+            call.scratch = each.max().unwrap_or(0);
+        }
     }
 
-    let mut source = Source::default();
-    let shared: BTreeMap<_, _> =
-        codes.iter().flatten().flat_map(|(_, code)| &code.shared).collect();
+    let (mut source, mut shared) = (Source::default(), BTreeMap::new());
+    for (index, written) in written.into_iter().enumerate() {
+        match written {
+            Written::Whole(mut codes) => {
+                codes.iter_mut().for_each(|(_, code)| shared.append(&mut code.shared));
+                source.add_whole(&codes);
+            }
+            Written::Rows(code) => {
+                shared.extend(code.shared);
+                source.text += &format!("mod kernel{index} {{\n{}}}\n", code.text);
+                source.kernels.push(Exports::Rows(code.kernel));
+            }
+        }
+    }
     for (name, text) in shared {
         source.text += &format!("mod {name} {{\n{text}}}\n");
     }
-    for (index, codes) in codes.iter().enumerate() {
-        let mut entries = String::new();
+    source
+}
+
+impl Source {
+    fn add_whole(&mut self, codes: &[(Variants, Code)]) {
+        let (index, mut entries) = (self.kernels.len(), String::new());
         for (nth, (variants, code)) in codes.iter().enumerate() {
-            source.text += &format!("mod code{index}_{nth} {{\nuse crate::*;\n{}}}\n", code.text);
+            self.text += &format!("mod code{index}_{nth} {{\nuse crate::*;\n{}}}\n", code.text);
             for (wanted, name) in [(variants.quick, "quick"), (variants.guarded, "guarded")] {
                 if wanted {
                     entries += &format!(
@@ -125,18 +176,17 @@ pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
                 }
             }
         }
-        source.text += &format!("mod kernel{index} {{\nuse crate::*;\n{entries}}}\n");
-        source.kernels.push(Variants {
+        self.text += &format!("mod kernel{index} {{\nuse crate::*;\n{entries}}}\n");
+        self.kernels.push(Exports::Whole(Variants {
             quick: codes.iter().any(|(variants, _)| variants.quick),
             guarded: codes.iter().any(|(variants, _)| variants.guarded),
-        });
+        }));
     }
-    source
 }
 
 /// One code for both forms, or one for each if their graphs differ.
 fn codes(graph: &Graph, calls: &Calls, tuning: &Tuning) -> Vec<(Variants, Code)> {
-    let (quick, guarded) = (quick_form(graph), graph.scaled().contains(&true));
+    let (quick, guarded) = (quick_form(graph, &Regions::of(graph)), graph.scaled().contains(&true));
     let forms = match &quick {
         Some(quick) if quick != graph => vec![
             (quick, Variants { quick: true, guarded: false }),

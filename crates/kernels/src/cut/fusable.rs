@@ -80,6 +80,20 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
     }
 }
 
+/// The same on a block, whose fields have the plane `frame`. Its kernels on fields have no checks,
+/// and read nothing but fields and profiles.
+pub fn role_on(frame: Plane, inst: &Inst, tables: &Tables) -> Role {
+    let is_field = |value: &Value| plane(tables, *value) == frame;
+    let is_operand = |value: &Value| is_field(value) || plane(tables, *value) == [1, 1];
+    let suits_rows = inst.outs.iter().all(is_field)
+        && inst.args.iter().all(is_operand)
+        && !may_fail(inst, tables);
+    match suits_rows || !inst.args.iter().chain(&inst.outs).any(is_field) {
+        true => role(inst, tables),
+        false => Role::Plain,
+    }
+}
+
 /// The array that an instruction reads anywhere, and so from memory rather than from its frame.
 pub fn table(inst: &Inst) -> Option<Value> {
     matches!(inst.op, Op::Gather { .. }).then(|| inst.args[0])

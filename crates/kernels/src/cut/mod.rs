@@ -6,8 +6,8 @@ mod repeat;
 mod rounds;
 
 use ebbtide_ir::{Block, Fused, Inst, Op, Sweeps, Tables, Value};
-use fusable::{Frames, Plane, Role, may_fail, plane, role};
-pub use fusable::{REACH, table};
+use fusable::{Frames, Plane, Role, may_fail, role, role_on};
+pub use fusable::{REACH, plane, table};
 pub use reasons::why_unfused;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
@@ -16,11 +16,12 @@ use std::sync::Arc;
 type Literals = FxHashMap<Value, f64>;
 
 /// Replaces fusable stretches with [`Op::Fused`] instructions that have only their bodies.
-pub fn cut(sweeps: &mut Sweeps) {
+/// `field` is the plane of a block's fields.
+pub fn cut(sweeps: &mut Sweeps, field: Option<Plane>) {
     let mut literals = Literals::default();
     for phase in 0..sweeps.phases.len() {
         for block in Sweeps::blocks_mut(&mut sweeps.phases[phase..=phase]) {
-            cut_block(block, &mut sweeps.tables, &mut literals);
+            cut_block(block, &mut sweeps.tables, &mut literals, field);
         }
         let phase = &sweeps.phases[phase];
         if phase.steps.is_none() {
@@ -31,16 +32,21 @@ pub fn cut(sweeps: &mut Sweeps) {
     }
 }
 
-fn cut_block(block: &mut Block, tables: &mut Tables, literals: &mut Literals) {
+fn cut_block(
+    block: &mut Block,
+    tables: &mut Tables,
+    literals: &mut Literals,
+    field: Option<Plane>,
+) {
     for inst in &mut block.insts {
         if let Op::Const(elements) = &inst.op
             && let [number] = elements[..]
         {
             literals.insert(inst.outs[0], number);
         }
-        inst.op.blocks_mut().for_each(|nested| cut_block(nested, tables, literals));
+        inst.op.blocks_mut().for_each(|nested| cut_block(nested, tables, literals, field));
     }
-    let mut cutter = Cutter::new(block, tables, literals);
+    let mut cutter = Cutter::new(block, tables, literals, field);
     cutter.settle_roles();
     let groups = cutter.groups();
     let mut insts = cutter.rewrite(groups);
@@ -59,6 +65,7 @@ struct Cutter<'a> {
     insts: &'a [Inst],
     tables: &'a mut Tables,
     literals: &'a Literals,
+    field: Option<Plane>,
     /// Once settled, a `View` is in no group: each kernel that reads it gets a copy.
     roles: Vec<Role>,
     frames: Vec<Plane>,
@@ -70,11 +77,17 @@ struct Cutter<'a> {
 }
 
 impl<'a> Cutter<'a> {
-    fn new(block: &'a Block, tables: &'a mut Tables, literals: &'a Literals) -> Self {
+    fn new(
+        block: &'a Block,
+        tables: &'a mut Tables,
+        literals: &'a Literals,
+        field: Option<Plane>,
+    ) -> Self {
         let insts = &block.insts[..];
-        let role = |inst: &Inst| match table(inst) {
-            Some(table) if literals.contains_key(&table) => Role::Plain,
-            _ => role(inst, tables),
+        let role = |inst: &Inst| match (table(inst), field) {
+            (Some(table), _) if literals.contains_key(&table) => Role::Plain,
+            (_, Some(field)) => role_on(field, inst, tables),
+            (_, None) => role(inst, tables),
         };
         let roles: Vec<Role> = insts.iter().map(role).collect();
         let mut joined = Frames::default();
@@ -98,6 +111,7 @@ impl<'a> Cutter<'a> {
             insts,
             tables,
             literals,
+            field,
             roles,
             frames,
             made_by: outs.collect(),
@@ -125,7 +139,12 @@ impl<'a> Cutter<'a> {
         let mut feeds_kernel = FxHashSet::default();
         for (at, inst) in self.insts.iter().enumerate().rev() {
             let is_exposed = inst.outs.iter().any(|out| self.exposed.contains(out));
+            let is_on_fields = Some(self.frames[at]) == self.field;
             self.roles[at] = match (self.roles[at], &inst.op) {
+                // Outside a kernel, anything but a new name for a field is very slow.
+                (Role::View, Op::Reshape) if is_exposed && !is_computed[at] => Role::Plain,
+                (Role::View, _) if is_on_fields && is_exposed => Role::Work,
+                (Role::Work, _) if is_on_fields => Role::Work,
                 // In place, an update touches one layer; in a kernel it would copy all of them.
                 (Role::Work, Op::Update { .. })
                     if !is_computed[at] && !feeds_kernel.contains(&inst.outs[0]) =>

@@ -24,6 +24,11 @@ pub trait Memory {
     /// The lanes that lie in these cells and in the stage's.
     fn mask(&mut self, cells: Bounds) -> String;
     fn number(&self, index: usize) -> String;
+
+    /// What must come before the pass that has just been written.
+    fn before_pass(&mut self) -> String {
+        String::new()
+    }
 }
 
 pub struct Body<'a, M> {
@@ -94,14 +99,18 @@ impl<'a, M: Memory> Body<'a, M> {
         steps.iter().for_each(|&id| self.step(id));
         let (layers, reverse) =
             (passes.passes[pass].layers, passes.passes[pass].reverse == Some(true));
+        let before = self.memory.before_pass();
         if self.text.contains("= if ") {
             // The guarded form seldom runs, and is not worth compiling three times.
             let head =
                 format!("peeled(!GUARDED, {layers}, {reverse}, #[inline(always)] |k: isize|");
-            self.end_segment([format!("{head} {{\n"), "});\n".into()]);
+            self.end_segment([format!("{before}{head} {{\n"), "});\n".into()]);
         } else {
             let order = if reverse { ".rev()" } else { "" };
-            self.end_segment([format!("for k in (0..{layers}isize){order} {{\n"), "}\n".into()]);
+            self.end_segment([
+                format!("{before}for k in (0..{layers}isize){order} {{\n"),
+                "}\n".into(),
+            ]);
         }
         self.in_scope.clear();
         for id in steps.iter().filter(|&&id| column.steps[id].action == Action::Sum) {

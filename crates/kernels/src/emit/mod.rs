@@ -1,7 +1,8 @@
 //! Writes a scheduled kernel as Rust. Only numbers and our own names reach the text.
 //!
 //! A light kernel works on its arrays where they lie (`direct`). A heavy one copies their rows
-//! into a layout of its own (`strips`). Both take a vector's statements from `body`.
+//! into a layout of its own (`strips`). One on a block's fields is only its stages (`rows`). All take
+//! a vector's statements from `body`.
 
 /// Appends a formatted line.
 macro_rules! line {
@@ -14,6 +15,7 @@ macro_rules! line {
 
 mod body;
 pub mod direct;
+pub mod rows;
 pub mod strips;
 
 use std::collections::BTreeMap;
@@ -37,6 +39,14 @@ impl Code {
     pub fn scratch(&self, numbers: &[f64]) -> usize {
         WIDEST + self.elements + self.lines * numbers[2] as usize
     }
+}
+
+/// An item's place in a list, which gains it if it is new.
+fn position<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter().position(|known| *known == item).unwrap_or_else(|| {
+        list.push(item);
+        list.len() - 1
+    })
 }
 
 /// Each of a call's numbers as an expression. Those that all calls share are built in.

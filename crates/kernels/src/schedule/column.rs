@@ -28,6 +28,12 @@ impl Buffer {
         }
     }
 
+    /// Whether it is an input that is the same in every column.
+    pub fn is_profile(self, graph: &Graph) -> bool {
+        let bounds = graph.nodes[self.node(graph)].bounds;
+        matches!(self, Self::Input(_)) && bounds.is_broadcast(0) && bounds.is_broadcast(1)
+    }
+
     /// The place of an input or an output among a call's arrays.
     pub fn array(self, graph: &Graph) -> usize {
         match self {

@@ -79,6 +79,7 @@ impl Expansion<'_> {
             }
             // Rows are as wide as the frame.
             Storage::Strips => reach.low[1] >= 0 && reach.high[1] >= 0,
+            Storage::Rows => true,
         }
     }
 
@@ -102,11 +103,14 @@ impl Expansion<'_> {
         for (made, &arg) in made.iter_mut().zip(&node.args) {
             *made = self.value(arg, offset)?;
             let support = self.regions.support[arg].filter(|support| !support.contains(read));
-            if let Some(support) = support.filter(|_| !made.is_clean) {
+            if let Some(support) =
+                support.filter(|_| !made.is_clean && self.storage != Storage::Rows)
+            {
                 *made = self.masked(*made, support, offset);
             }
         }
-        let is_clean = self.regions.signless[id] && self.keeps_zeros(id, &mut made, offset);
+        let is_clean = self.storage == Storage::Rows
+            || self.regions.signless[id] && self.keeps_zeros(id, &mut made, offset);
         let is_wild = made.iter().any(|made| made.is_wild) || can_overflow(node.kind);
         let args = made.map(|made| made.step);
         self.copies[id] += 1;

@@ -18,4 +18,6 @@ pub enum Storage {
     Direct,
     /// In rings, to and from which their rows are copied.
     Strips,
+    /// In rows that the caller provides. They have no ends, and outputs can be read again.
+    Rows,
 }

@@ -33,6 +33,14 @@ impl Regions {
         Self { support, computed, signless }
     }
 
+    /// For a frame without edges, where a value is computed everywhere or nowhere.
+    pub fn endless(graph: &Graph) -> Self {
+        let mut regions = Self::of(graph);
+        let all = regions.support.iter_mut().chain(&mut regions.computed);
+        all.flatten().for_each(|cells| *cells = Bounds::EVERYWHERE);
+        regions
+    }
+
     /// Whether rings hold zeros round their cells. Only adjoint products have a use for those.
     pub fn pads_rings(&self) -> bool {
         self.signless.contains(&true)

@@ -57,6 +57,9 @@ pub fn schedule(graph: &Graph, regions: &Regions, storage: Storage) -> Layout {
         let is_sum = node.layers == 1 && node.args.iter().any(|&arg| graph.nodes[arg].layers > 1);
         stored[id] |= storable[id] && is_sum;
     }
+    if storage == Storage::Rows {
+        graph.outputs.iter().for_each(|&id| stored[id] = storable[id]);
+    }
     let best = Layout::new(graph, regions, storage, &stored, usize::MAX).expect("no limit was set");
     let (least, tries) = (cost(&best, storage), EFFORT / count);
     let mut search =

@@ -23,6 +23,20 @@ pub struct Stage {
     pub passes: Passes,
 }
 
+/// A pass with more steps than this keeps the processor busy with one vector.
+const BUSY_PASS: usize = 60;
+
+impl Stage {
+    /// Whether its time would go in a solve's chain of divisions.
+    pub fn waits_for_itself(&self) -> bool {
+        let Self { column, passes, .. } = self;
+        let layered = || column.steps.iter().zip(&passes.place).filter(|(step, _)| step.layers > 1);
+        let steps_in = |pass: &Option<usize>| layered().filter(|(_, place)| *place == pass).count();
+        let mut pivots = layered().filter(|(step, _)| step.action == Action::Pivot);
+        pivots.any(|(_, place)| place.is_some() && steps_in(place) <= BUSY_PASS)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Ring {
     pub stage: usize,
@@ -83,6 +97,12 @@ impl Layout {
             };
             for &(id, buffer) in &roots {
                 let value = stage.value(id, [0, 0])?.step;
+                if storage == Storage::Rows
+                    && buffer == Buffer::Ring(id)
+                    && graph.outputs.contains(&id)
+                {
+                    continue;
+                }
                 stage.column.push(Action::Store(buffer), &[value], graph.nodes[id].layers);
                 if let Buffer::Ring(_) = buffer {
                     let rows = (lead - rows_read[&id][0] + 1) as usize;

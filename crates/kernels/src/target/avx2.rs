@@ -49,3 +49,14 @@ functions! {
     lanes_within(row: bool, from: isize, to: isize) -> M =
         _mm256_andnot_pd(lanes_below(from), lanes_below(if row { to } else { 0 }));
 }
+
+#[inline(always)]
+pub unsafe fn join<const BY: i32>(low: V, high: V) -> V {
+    let middle = _mm256_permute2f128_pd::<0x21>(low, high);
+    match BY % 4 {
+        0 => low,
+        1 => _mm256_shuffle_pd::<0b0101>(low, middle),
+        2 => middle,
+        _ => _mm256_shuffle_pd::<0b0101>(middle, high),
+    }
+}

@@ -47,3 +47,13 @@ functions! {
     lanes_within(row: bool, from: isize, to: isize) -> M =
         lanes_below(if row { to } else { 0 }) & !lanes_below(from);
 }
+
+/// The vector that starts `BY % LANES` lanes into `low`, and goes on into `high`. Given the
+/// intrinsic, the compiler may choose a shuffle that needs a register for its indices.
+#[inline(always)]
+pub unsafe fn join<const BY: i32>(low: V, high: V) -> V {
+    let joined;
+    core::arch::asm!("valignq {}, {}, {}, {}", lateout(zmm_reg) joined, in(zmm_reg) high, in(zmm_reg) low, const BY,
+        options(pure, nomem, nostack, preserves_flags));
+    joined
+}

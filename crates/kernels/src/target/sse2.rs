@@ -43,3 +43,8 @@ lanewise! {
     op_trunc(x) = math::trunc;
     op_round(x) = math::round;
 }
+
+#[inline(always)]
+pub unsafe fn join<const BY: i32>(low: V, high: V) -> V {
+    if BY % 2 == 0 { low } else { _mm_shuffle_pd::<0b01>(low, high) }
+}

@@ -2,11 +2,11 @@
 
 use super::prefetch;
 use super::rings::Rings;
-use super::tasks::is_profile;
 use crate::emit::body::{Body, EACH, Memory, for_each};
+use crate::emit::position;
 use crate::frame::{Bounds, Offset};
 use crate::graph::Graph;
-use crate::schedule::column::{Action, Buffer};
+use crate::schedule::column::Buffer;
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::Stage;
 use std::collections::BTreeSet;
@@ -22,9 +22,6 @@ pub struct StageCode {
     pub slots: usize,
     pub column_elements: usize,
 }
-
-/// A pass with more steps than this keeps the processor busy with one vector.
-const BUSY_PASS: usize = 60;
 
 /// What the stages of a kernel have in common.
 pub struct Context<'a> {
@@ -51,8 +48,11 @@ pub fn emit(context: &Context, stage: &Stage) -> StageCode {
     let (rows, masks, shifts) = Default::default();
     let memory = Strips { context, stage, rows, masks, shifts };
     let body = Body::new(context.graph, stage, memory, &in_pass);
-    let abreast =
-        if waits_for_itself(stage) && stage.passes.passes.len() <= 3 { context.abreast } else { 1 };
+    let abreast = if stage.waits_for_itself() && stage.passes.passes.len() <= 3 {
+        context.abreast
+    } else {
+        1
+    };
 
     let (mut head, kept) = (String::new(), body.column_elements);
     line!(head, "let (ahead{EACH}, columns) = (call.ahead(i, {asked}), call.columns(i));");
@@ -90,14 +90,6 @@ pub fn emit(context: &Context, stage: &Stage) -> StageCode {
     StageCode { text, is_guarded, rows, masks, slots: asked, column_elements: abreast * kept }
 }
 
-/// Whether its time would go in a solve's chain of divisions.
-fn waits_for_itself(Stage { column, passes, .. }: &Stage) -> bool {
-    let layered = || column.steps.iter().zip(&passes.place).filter(|(step, _)| step.layers > 1);
-    let steps_in = |pass: &Option<usize>| layered().filter(|(_, place)| *place == pass).count();
-    let mut pivots = layered().filter(|(step, _)| step.action == Action::Pivot);
-    pivots.any(|(_, place)| place.is_some() && steps_in(place) <= BUSY_PASS)
-}
-
 fn shift_name(layers: usize, by: i32) -> String {
     format!("x{layers}_{by}{EACH}").replace('-', "m")
 }
@@ -126,7 +118,7 @@ impl Strips<'_> {
 
 impl Memory for Strips<'_> {
     fn load(&mut self, buffer: Buffer, offset: Offset, k: &str) -> String {
-        match is_profile(self.context.graph, buffer) {
+        match buffer.is_profile(self.context.graph) {
             true => format!("load_one(at(row{}, {k}))", position(&mut self.rows, buffer)),
             false => format!("load({})", self.address(buffer, offset, k)),
         }
@@ -152,12 +144,4 @@ impl Memory for Strips<'_> {
     fn number(&self, index: usize) -> String {
         self.context.numbers[index].clone()
     }
-}
-
-/// An item's place in a list, which gains it if it is new.
-fn position<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
-    list.iter().position(|known| *known == item).unwrap_or_else(|| {
-        list.push(item);
-        list.len() - 1
-    })
 }

@@ -126,12 +126,7 @@ impl Tasks {
 /// The rings that a stage reads, and where. A number or a profile is read from its array.
 fn reads<'a>(graph: &'a Graph, stage: &'a Stage) -> impl Iterator<Item = (Buffer, [i32; 2])> + 'a {
     stage.column.steps.iter().filter_map(|step| match step.action {
-        Action::Load { buffer, offset, .. } if !is_profile(graph, buffer) => Some((buffer, offset)),
+        Action::Load { buffer, offset, .. } if !buffer.is_profile(graph) => Some((buffer, offset)),
         _ => None,
     })
-}
-
-pub fn is_profile(graph: &Graph, buffer: Buffer) -> bool {
-    let bounds = graph.nodes[buffer.node(graph)].bounds;
-    matches!(buffer, Buffer::Input(_)) && bounds.is_broadcast(0) && bounds.is_broadcast(1)
 }

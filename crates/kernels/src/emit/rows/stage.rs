@@ -1,0 +1,159 @@
+//! One stage's loop along a row. Its text names no row, only their order of use.
+
+use super::Context;
+use crate::emit::body::{Body, EACH, Memory, for_each};
+use crate::emit::position;
+use crate::frame::{Bounds, Offset};
+use crate::rows::{GROUP, Link, Row, RowStage};
+use crate::schedule::column::{Action, Buffer};
+use crate::schedule::stages::Stage;
+use std::collections::BTreeSet;
+
+/// A pass prefetches one row for each of these counts of steps that it reaches.
+const PREFETCHING: [usize; 3] = [12, 30, 60];
+/// The rows without layers that a stage with passes prefetches.
+const FLAT_PREFETCHES: usize = 2;
+
+/// Also gives the inside of a module, whose `run` performs the stage.
+pub fn emit(context: &Context, stage: &Stage) -> (RowStage, String) {
+    let Stage { column, passes, .. } = stage;
+    let placed = || column.steps.iter().zip(&passes.place).filter(|(_, place)| place.is_some());
+    let mut rows = Vec::new();
+    let mut ask = |layers: usize, k: &str| {
+        rows.push(Row::Ahead(layers));
+        format!(
+            "ask(x{EACH}, at(*rows.add({}), locate(x{EACH}, 0, {layers}, {k})));\n",
+            rows.len() - 1
+        )
+    };
+    let in_pass = passes.passes.iter().enumerate().map(|(pass, shape)| {
+        let steps =
+            placed().filter(|(step, place)| step.layers > 1 && **place == Some(pass)).count();
+        PREFETCHING
+            .iter()
+            .filter(|&&least| steps >= least)
+            .map(|_| ask(shape.layers, "k"))
+            .collect()
+    });
+    let in_pass: Vec<String> = in_pass.collect();
+    let flat = if passes.passes.is_empty() { 0 } else { FLAT_PREFETCHES };
+    let flat: String = (0..flat).map(|_| ask(1, "0")).collect();
+
+    let memory = Rows { context, rows, in_pass: BTreeSet::new() };
+    let body = Body::new(context.graph, stage, memory, &in_pass);
+    let abreast = if stage.waits_for_itself() && passes.passes.len() <= 3 { 2 } else { 1 };
+    let kept = body.column_elements;
+
+    let mut text = String::from("use crate::*;\nuse crate::rows::*;\n");
+    let statements = body.text(abreast);
+    let is_guarded = context.is_guarded && statements.contains("::<GUARDED>");
+    line!(text, "const GUARDED: bool = {is_guarded};\n#[inline(never)]");
+    line!(
+        text,
+        "pub unsafe extern \"C\" fn run(rows: *const *mut f64, from: isize, to: isize, numbers: *const f64, scratch: *mut f64) {{"
+    );
+    line!(
+        text,
+        "align_stack();\nlet mut x = if from < to {{ floor(from) }} else {{ to }};\nwhile x < to {{"
+    );
+    for nth in 0..abreast {
+        // At the end of the row, the last vector is made again.
+        let x = if nth == 0 { "x".into() } else { format!("floor(to - 1).min(x + {nth} * LANES)") };
+        line!(text, "let (x_{nth}, kept_{nth}) = ({x}, at(scratch, {}));", nth * kept);
+    }
+    line!(text, "{}{statements}x = index(x + {abreast} * LANES);\n}}}}", for_each(&flat, abreast));
+
+    let work = placed().map(|(step, _)| step.layers).sum();
+    let (rows, links) = (body.memory.rows, links(context, stage));
+    (RowStage { rows, links, scratch: abreast * kept, work }, text)
+}
+
+fn links(context: &Context, Stage { column, .. }: &Stage) -> Vec<Link> {
+    let mut links = Vec::new();
+    for (store, step) in column.steps.iter().enumerate() {
+        let Action::Store(written) = step.action else { continue };
+        let (mut is_needed, mut reads) = (vec![false; store + 1], BTreeSet::new());
+        is_needed[store] = true;
+        for (id, step) in column.steps[..=store].iter().enumerate().rev() {
+            match step.action {
+                _ if !is_needed[id] => {}
+                Action::Load { buffer, offset, .. } if !buffer.is_profile(context.graph) => {
+                    reads.insert((buffer, offset));
+                }
+                _ => step.args().for_each(|arg| is_needed[arg] = true),
+            }
+        }
+        let written = context.place(written);
+        links.extend(reads.into_iter().map(|(read, offset)| Link {
+            written,
+            read: context.place(read),
+            offset,
+        }));
+    }
+    links
+}
+
+struct Rows<'a> {
+    context: &'a Context<'a>,
+    rows: Vec<Row>,
+    /// The rows that the pass under way has used.
+    in_pass: BTreeSet<usize>,
+}
+
+impl Rows<'_> {
+    /// Each pass loads its own pointers, so that no others take up its registers.
+    fn pointer(&mut self, row: Row, k: &str) -> String {
+        let nth = position(&mut self.rows, row);
+        if k.parse::<usize>().is_ok() {
+            return format!("*rows.add({nth})");
+        }
+        self.in_pass.insert(nth);
+        format!("row{nth}")
+    }
+
+    fn address(&mut self, row: Row, buffer: Buffer, by: &str, k: &str) -> String {
+        let layers = self.context.graph.nodes[buffer.node(self.context.graph)].layers;
+        let pointer = self.pointer(row, k);
+        match k.parse::<usize>() {
+            Ok(k) => format!("at({pointer}, locate(x{EACH}, {by}, {layers}, 0) + {})", k * GROUP),
+            Err(_) => format!("at({pointer}, locate(x{EACH}, {by}, {layers}, {k}))"),
+        }
+    }
+}
+
+impl Memory for Rows<'_> {
+    fn load(&mut self, buffer: Buffer, [down, across]: Offset, k: &str) -> String {
+        if let Buffer::Input(index) = buffer
+            && buffer.is_profile(self.context.graph)
+        {
+            return format!("load_one(at({}, {k}))", self.pointer(Row::Whole(index), k));
+        }
+        let row = Row::Read(self.context.place(buffer), down);
+        let low = format!("load({})", self.address(row, buffer, &across.to_string(), k));
+        match across.rem_euclid(GROUP as i32) {
+            0 => low,
+            lanes => {
+                let high = self.address(row, buffer, &format!("{across} + LANES - 1"), k);
+                format!("join::<{lanes}>({low}, load({high}))")
+            }
+        }
+    }
+
+    fn store(&mut self, buffer: Buffer, k: &str, value: &str) -> String {
+        let row = Row::Write(self.context.place(buffer));
+        format!("store({}, {value});", self.address(row, buffer, "0", k))
+    }
+
+    fn mask(&mut self, _: Bounds) -> String {
+        unreachable!("rows have no ends")
+    }
+
+    fn number(&self, index: usize) -> String {
+        self.context.numbers[index].clone()
+    }
+
+    fn before_pass(&mut self) -> String {
+        let used = std::mem::take(&mut self.in_pass);
+        used.iter().map(|nth| format!("let row{nth} = *rows.add({nth});\n")).collect()
+    }
+}
