@@ -8,6 +8,6 @@
 
 **Fix.** A merger begins a new transcript, which waits until the node has heard of the members that came with it. No older one is deleted before that is written.
 
-**Test.** That seed. The three parts of the fix were not tried apart.
+**Test.** That seed, at that time. Of 600 seeds two failed before, and one after, for [another reason](two-votes-on-one-machine.md). The three parts of the fix were not tried apart.
 
 **Cost.** After a merger, users may wait a second longer for a job's acknowledgement.

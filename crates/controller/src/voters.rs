@@ -43,14 +43,15 @@ impl SoftState {
         current: &BTreeSet<NodeId>,
         count: usize,
     ) -> BTreeSet<NodeId> {
-        let lost = |id: &NodeId| match ledger.members.get(id) {
-            Some(member) => self.detector.is_gone_for_good(member),
-            None => self.detector.now > DOWN,
-        };
         let must_relieve = ledger.notices.must_relieve(current, ledger.members.values());
         let should_go = |id: &NodeId| {
             let is_leaving = |boot| must_relieve && self.is_leaving(boot);
             ledger.members.get(id).is_some_and(|m| ledger.is_drained(m) || is_leaving(m.boot))
+        };
+        let lost = |id: &NodeId| match ledger.members.get(id) {
+            Some(member) => self.detector.is_gone_for_good(member),
+            // It may be yet to join, but a spare must take its vote before that of one that works.
+            None => self.detector.now > DOWN || current.iter().any(should_go),
         };
         let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
         let (lost, sound): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|id| lost(id));
