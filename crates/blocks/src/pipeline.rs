@@ -1,0 +1,376 @@
+//! Lays a sweep's stages out as a wavefront. In each turn every stage makes one row, as far ahead of
+//! the others as they need, so a value lives in a ring of a few rows.
+
+use crate::queue::{Kind, Pattern};
+use ebbtide_kernels::Library;
+use ebbtide_kernels::rows::{GROUP, Place, Row, RowEntry, RowForm};
+
+/// The cells that are needed beyond a task's own, before and after them, along y and then x.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Margin(pub [[i32; 2]; 2]);
+
+impl Margin {
+    pub fn cover(&mut self, other: Self, offset: [i32; 2]) {
+        for ((own, [before, after]), by) in self.0.iter_mut().zip(other.0).zip(offset) {
+            *own = [own[0].max(before - by), own[1].max(after + by)];
+        }
+    }
+
+    pub fn groups(self) -> [i32; 2] {
+        self.0[1].map(|cells| (cells as u32).div_ceil(GROUP as u32) as i32)
+    }
+}
+
+/// Where a task's table has the pointer to a row: at `first + (row & mask)`.
+#[derive(Clone, Copy, Default)]
+pub struct Slots {
+    pub first: usize,
+    pub mask: i32,
+}
+
+impl Slots {
+    #[inline(always)]
+    pub fn at(self, row: i32) -> usize {
+        self.first + (row & self.mask) as usize
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Value {
+    pub layers: usize,
+    /// `None` if nothing depends on it.
+    pub margin: Option<Margin>,
+    /// The oldest and the newest row that a turn uses, from the turn's own.
+    pub rows: Option<[i32; 2]>,
+    pub slots: Slots,
+    /// Values with as many layers share their rows' memory.
+    pub class: usize,
+    /// Whether it may hold a NaN in vain.
+    is_suspect: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Action {
+    Stage {
+        node: usize,
+        entry: RowEntry,
+    },
+    Source {
+        node: usize,
+        value: usize,
+    },
+    Sink {
+        node: usize,
+        value: usize,
+    },
+    Store {
+        value: usize,
+    },
+    /// Gives the task up if the value is not finite.
+    Verify {
+        value: usize,
+    },
+}
+
+pub struct Call {
+    pub action: Action,
+    /// In turn `j` it works on row `j + lead`.
+    pub lead: i32,
+    pub margin: Margin,
+    /// A stage's rows, each so many on from its own.
+    pub pointers: Vec<(Slots, i32)>,
+    pub made: Vec<usize>,
+    /// The values whose oldest rows no later call reads.
+    pub freed: Vec<usize>,
+    /// The stored values whose next rows are prefetched after it, and whether its stage has already
+    /// asked for its own columns of each.
+    pub fetches: Vec<(usize, bool)>,
+    rows: Vec<Argument>,
+    links: Vec<(usize, usize, [i32; 2])>,
+    work: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Argument {
+    Row(usize, i32),
+    Whole(usize),
+    Ahead(usize),
+}
+
+impl Call {
+    fn new(action: Action) -> Self {
+        let (lead, margin, pointers, made, freed, fetches, rows, links, work) = Default::default();
+        Self { action, lead, margin, pointers, made, freed, fetches, rows, links, work }
+    }
+
+    fn uses(&self) -> impl Iterator<Item = (usize, i32)> {
+        self.rows.iter().filter_map(|argument| match *argument {
+            Argument::Row(value, dy) => Some((value, self.lead + dy)),
+            Argument::Whole(_) | Argument::Ahead(_) => None,
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct Pipeline {
+    pub values: Vec<Value>,
+    pub calls: Vec<Call>,
+    /// The values that are read where they are stored, and those that have rings.
+    pub stored: Vec<usize>,
+    pub ringed: Vec<usize>,
+    /// The arguments that are no fields, by node and position. Their pointers begin the table.
+    pub wholes: Vec<[usize; 2]>,
+    pub slots: usize,
+    /// The layers of each class of rings.
+    pub classes: Vec<usize>,
+    /// The cells that a task needs of what is stored.
+    pub reach: Margin,
+    /// The groups that a stage may read beyond a task's own.
+    pub overhang: i32,
+    pub scratch: usize,
+    /// Whether it has quick forms, and so may give up.
+    pub is_quick: bool,
+}
+
+impl Pipeline {
+    /// With quick forms if they are wanted, and no NaN of theirs could be hidden.
+    pub fn new(pattern: &Pattern, library: &Library, is_quick: bool) -> Self {
+        let value = |&layers| Value { layers, ..Value::default() };
+        let mut this =
+            Self { values: pattern.layers.iter().map(value).collect(), ..Self::default() };
+        let mut exits = Vec::from_iter(pattern.kept.iter().map(|&value| (value, None)));
+        for (node, asked) in pattern.nodes.iter().enumerate() {
+            match asked.kind {
+                Kind::Kernel(kernel) => {
+                    let forms = library.row_kernel(kernel).expect("a kernel on fields has rows");
+                    let quick = forms.quick.as_ref().filter(|_| is_quick);
+                    let form = quick.unwrap_or(&forms.exact);
+                    let is_suspect =
+                        |arg: &Option<usize>| arg.is_some_and(|x| this.values[x].is_suspect);
+                    if asked
+                        .args
+                        .iter()
+                        .zip(&form.hides)
+                        .any(|(arg, &hides)| hides && is_suspect(arg))
+                    {
+                        return Self::new(pattern, library, false);
+                    }
+                    let is_suspect = quick.is_some() || asked.args.iter().any(is_suspect);
+                    asked.outs.clone().for_each(|out| this.values[out].is_suspect = is_suspect);
+                    let entry = |stage| library.row_entry(kernel, quick.is_some(), stage);
+                    this.add_stages(pattern, node, form, entry);
+                }
+                Kind::Source => {
+                    let value = asked.outs.start;
+                    let mut call = Call::new(Action::Source { node, value });
+                    (call.made, call.work) = (vec![value], pattern.layers[value]);
+                    this.calls.push(call);
+                }
+                Kind::Sink => exits.extend(asked.args[0].map(|value| (value, Some(node)))),
+                Kind::Unwanted => {}
+            }
+        }
+        exits.iter().for_each(|&(value, _)| this.values[value].margin = Some(Margin::default()));
+        this.trace_needs();
+        this.add_exits(&exits);
+        this.lay_rings();
+        this.point();
+        this
+    }
+
+    fn add_stages(
+        &mut self,
+        pattern: &Pattern,
+        node: usize,
+        form: &RowForm,
+        entry: impl Fn(usize) -> RowEntry,
+    ) {
+        let (asked, temporaries) = (&pattern.nodes[node], self.values.len());
+        let temporary = |&layers| Value { layers, ..Value::default() };
+        self.values.extend(form.temporaries.iter().map(temporary));
+        let value = |place| match place {
+            Place::Input(at) => asked.args[at].expect("rows are of fields"),
+            Place::Temporary(at) => temporaries + at,
+            Place::Output(at) => asked.outs.start + at,
+        };
+        for (index, stage) in form.stages.iter().enumerate() {
+            let mut call = Call::new(Action::Stage { node, entry: entry(index) });
+            for &row in &stage.rows {
+                call.rows.push(match row {
+                    Row::Read(place, dy) => Argument::Row(value(place), dy),
+                    Row::Write(place) => {
+                        call.made.push(value(place));
+                        Argument::Row(value(place), 0)
+                    }
+                    Row::Whole(at) => {
+                        self.wholes.push([node, at]);
+                        Argument::Whole(self.wholes.len() - 1)
+                    }
+                    Row::Ahead(layers) => Argument::Ahead(layers),
+                });
+            }
+            let links = stage.links.iter();
+            call.links
+                .extend(links.map(|link| (value(link.written), value(link.read), link.offset)));
+            (call.work, self.scratch) = (stage.work, self.scratch.max(stage.scratch));
+            self.calls.push(call);
+        }
+    }
+
+    /// Walks back from the results. That gives each call its margin and its lead, and drops those
+    /// that nothing needs.
+    fn trace_needs(&mut self) {
+        let Self { values, calls, .. } = self;
+        for mut call in std::mem::take(calls).into_iter().rev() {
+            let margins = Vec::from_iter(call.made.iter().filter_map(|&made| values[made].margin));
+            if margins.is_empty() {
+                continue;
+            }
+            margins.into_iter().for_each(|margin| call.margin.cover(margin, [0, 0]));
+            let newest = call.made.iter().filter_map(|&made| Some(values[made].rows?[1]));
+            call.lead = newest.fold(0, i32::max);
+            for &(written, read, offset) in &call.links {
+                if let Some(margin) = values[written].margin {
+                    values[read].margin.get_or_insert_default().cover(margin, offset);
+                }
+                let mut read = Margin::default();
+                read.cover(call.margin, offset);
+                self.overhang = read.groups().into_iter().fold(self.overhang, i32::max);
+            }
+            self.overhang = call.margin.groups().into_iter().fold(self.overhang, i32::max);
+            let made = call.made.iter().map(|&made| (made, call.lead));
+            for (value, row) in call.uses().chain(made) {
+                let [oldest, newest] = values[value].rows.unwrap_or([row; 2]);
+                values[value].rows = Some([oldest.min(row), newest.max(row)]);
+            }
+            calls.push(call);
+        }
+        calls.reverse();
+        self.overhang += 1;
+    }
+
+    /// A row leaves as soon as it is made, while it is in the nearest cache.
+    fn add_exits(&mut self, exits: &[(usize, Option<usize>)]) {
+        let mut values = Vec::from_iter(exits.iter().map(|&(value, _)| value));
+        values.sort_unstable();
+        values.dedup();
+        for value in values {
+            let maker = self.calls.iter().position(|call| call.made.contains(&value));
+            let [oldest, newest] = self.values[value].rows.unwrap_or_default();
+            let lead = newest.max(0);
+            self.values[value].rows = Some([oldest, lead]);
+            let own = exits.iter().filter(|exit| exit.0 == value);
+            let own = own.map(|exit| {
+                exit.1.map_or(Action::Store { value }, |node| Action::Sink { node, value })
+            });
+            let verify = self.values[value].is_suspect.then_some(Action::Verify { value });
+            self.is_quick |= verify.is_some();
+            let (rows, work) = (vec![Argument::Row(value, 0)], 2 * self.values[value].layers);
+            let call = |action| Call { lead, rows: rows.clone(), work, ..Call::new(action) };
+            let at = maker.map_or(0, |maker| maker + 1);
+            self.calls.splice(at..at, verify.into_iter().chain(own).map(call));
+        }
+    }
+
+    fn lay_rings(&mut self) {
+        let mut is_made = vec![false; self.values.len()];
+        let mut last_user = vec![0; self.values.len()];
+        for (index, call) in self.calls.iter().enumerate() {
+            call.made.iter().for_each(|&made| (is_made[made], last_user[made]) = (true, index));
+            for (value, row) in call.uses() {
+                if self.values[value].rows.is_some_and(|[oldest, _]| oldest == row) {
+                    last_user[value] = index;
+                }
+            }
+        }
+        self.classes = self.values.iter().map(|value| value.layers).collect();
+        self.classes.sort_unstable();
+        self.classes.dedup();
+        // After the wholes come blank rows, one of each class, for what makes only garbage.
+        self.slots = self.wholes.len() + self.classes.len();
+        for (index, value) in self.values.iter_mut().enumerate() {
+            let Some([oldest, newest]) = value.rows else { continue };
+            value.class = self.classes.partition_point(|&layers| layers < value.layers);
+            match (is_made[index], value.margin) {
+                (true, _) => {
+                    self.ringed.push(index);
+                    self.calls[last_user[index]].freed.push(index);
+                }
+                (false, Some(margin)) => {
+                    self.stored.push(index);
+                    self.reach.cover(margin, [0, 0]);
+                }
+                (false, None) => {
+                    value.slots = Slots { first: self.wholes.len() + value.class, mask: 0 };
+                    continue;
+                }
+            }
+            let count = ((newest - oldest + 2) as usize).next_power_of_two();
+            value.slots = Slots { first: self.slots, mask: count as i32 - 1 };
+            self.slots += count;
+        }
+    }
+
+    /// Gives stages their pointers. The next turn's stored rows are dealt evenly to the stages that
+    /// can prefetch as they compute, and the rest are asked for between calls.
+    fn point(&mut self) {
+        let blank = |layers| {
+            let class = self.classes.iter().position(|&x| x == layers).unwrap_or(0);
+            Slots { first: self.wholes.len() + class, mask: 0 }
+        };
+        let mut places = Vec::new();
+        for (index, call) in self.calls.iter_mut().enumerate() {
+            for (at, &argument) in call.rows.iter().enumerate() {
+                call.pointers.push(match argument {
+                    Argument::Row(value, dy) => (self.values[value].slots, dy),
+                    Argument::Whole(first) => (Slots { first, mask: 0 }, 0),
+                    Argument::Ahead(layers) => {
+                        places.push((layers, index, at));
+                        (blank(layers), 0)
+                    }
+                });
+            }
+        }
+        for &layers in &self.classes {
+            let cold = self.stored.iter().filter(|&&value| self.values[value].layers == layers);
+            let cold = Vec::from_iter(cold.copied());
+            let places = Vec::from_iter(places.iter().filter(|place| place.0 == layers));
+            let spacing = places.len().max(cold.len());
+            for (nth, &value) in cold.iter().enumerate() {
+                let Some(&&(_, index, at)) = places.get(nth * spacing / cold.len()) else {
+                    let index = nth * self.calls.len() / cold.len();
+                    self.calls[index].fetches.push((value, false));
+                    continue;
+                };
+                let (Value { slots, rows, .. }, call) =
+                    (&self.values[value], &mut self.calls[index]);
+                call.pointers[at] = (*slots, rows.map_or(0, |rows| rows[1]) + 1 - call.lead);
+                call.fetches.push((value, true));
+            }
+        }
+    }
+
+    /// Roughly, the instructions for one group.
+    pub fn work(&self) -> usize {
+        self.calls.iter().map(|call| call.work).sum()
+    }
+
+    /// For one group, the most lines that are in use at once.
+    pub fn live_lines(&self) -> usize {
+        let lines = |value: &usize, more: i32| {
+            let Value { layers, rows, .. } = self.values[*value];
+            rows.map_or(0, |[oldest, newest]| (newest - oldest + more) as usize * layers)
+        };
+        let layers =
+            |values: &[usize]| values.iter().map(|&x| self.values[x].layers).sum::<usize>();
+        let mut live = self.ringed.iter().map(|value| lines(value, 0)).sum::<usize>()
+            + self.stored.iter().map(|value| lines(value, 2)).sum::<usize>();
+        let mut most = live;
+        for call in &self.calls {
+            live += layers(&call.made);
+            most = most.max(live);
+            live -= layers(&call.freed);
+        }
+        most
+    }
+}

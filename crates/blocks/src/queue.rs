@@ -1,0 +1,142 @@
+//! The work that has been asked for since the last sweep.
+
+use crate::memory::{Buffer, Line, Pool};
+use crate::sinks::Sink;
+use crate::sources::Source;
+use ebbtide_ir::{Array, Fused};
+use rustc_hash::FxHashMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+/// A value on every computed cell. It is stored only if a copy of this outlives its sweep's queue.
+#[derive(Clone)]
+pub struct Field(Arc<Handle>);
+
+struct Handle {
+    layers: usize,
+    /// Its number in the queue, while it has no buffer.
+    queued: usize,
+    buffer: OnceLock<Buffer>,
+}
+
+impl Field {
+    pub fn layers(&self) -> usize {
+        self.0.layers
+    }
+}
+
+pub enum Work {
+    /// With those of its arguments that are no fields.
+    Kernel(Arc<Fused>, Vec<Option<Array>>),
+    Source(Source),
+    Sink(Arc<Sink>),
+}
+
+/// All that decides how a sweep runs. Time loops repeat a few of these.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Pattern {
+    /// By value.
+    pub layers: Vec<usize>,
+    /// Those that are made, and must be stored.
+    pub kept: Vec<usize>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub kind: Kind,
+    pub args: Vec<Option<usize>>,
+    pub outs: Range<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Kernel(u32),
+    Source,
+    Sink,
+    /// A sink whose result nobody holds.
+    Unwanted,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    pattern: Pattern,
+    works: Vec<Work>,
+    fields: Vec<Field>,
+    /// The numbers of the stored fields, by their addresses.
+    stored: FxHashMap<usize, usize>,
+}
+
+/// A queue's work, with memory for its results.
+pub struct Batch {
+    pub pattern: Pattern,
+    pub works: Vec<Work>,
+    /// By value, where it is stored, or null.
+    pub homes: Vec<*mut Line>,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.works.len()
+    }
+
+    pub fn push<'a>(
+        &mut self,
+        work: Work,
+        args: impl IntoIterator<Item = Option<&'a Field>>,
+        layers: &[usize],
+    ) -> Vec<Field> {
+        let args = args.into_iter().map(|arg| arg.map(|field| self.number(field))).collect();
+        let first = self.fields.len();
+        for &layers in layers {
+            let (queued, buffer) = (self.fields.len(), OnceLock::new());
+            self.add(Field(Handle { layers, queued, buffer }.into()));
+        }
+        let kind = match &work {
+            Work::Kernel(call, _) => Kind::Kernel(call.kernel),
+            Work::Source(_) => Kind::Source,
+            Work::Sink(_) => Kind::Sink,
+        };
+        self.pattern.nodes.push(Node { kind, args, outs: first..self.fields.len() });
+        self.works.push(work);
+        self.fields[first..].into()
+    }
+
+    fn add(&mut self, field: Field) {
+        self.pattern.layers.push(field.layers());
+        self.fields.push(field);
+    }
+
+    fn number(&mut self, field: &Field) -> usize {
+        if field.0.buffer.get().is_none() {
+            return field.0.queued;
+        }
+        let next = self.fields.len();
+        let number = *self.stored.entry(Arc::as_ptr(&field.0).addr()).or_insert(next);
+        if number == next {
+            self.add(field.clone());
+        }
+        number
+    }
+
+    /// `size` is the lines of one layer. Inputs are let go only once every result has its buffer.
+    pub fn close(self, pool: &Arc<Pool>, size: usize) -> Batch {
+        let Self { mut pattern, works, fields, .. } = self;
+        let mut homes = Vec::new();
+        for (value, Field(handle)) in fields.iter().enumerate() {
+            if Arc::strong_count(handle) > 1 {
+                handle.buffer.get_or_init(|| {
+                    pattern.kept.push(value);
+                    pool.take(size * handle.layers)
+                });
+            }
+            homes.push(handle.buffer.get().map_or(std::ptr::null_mut(), Buffer::first));
+        }
+        for (node, work) in pattern.nodes.iter_mut().zip(&works) {
+            if matches!(work, Work::Sink(sink) if Arc::strong_count(sink) == 1) {
+                node.kind = Kind::Unwanted;
+            }
+        }
+        Batch { pattern, works, homes }
+    }
+}

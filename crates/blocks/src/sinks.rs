@@ -1,0 +1,188 @@
+//! Takes what leaves the fields from their rows. No result depends on how the rows are divided.
+
+use crate::memory::Line;
+use crate::points::Points;
+use crate::{Cells, Layout};
+use ebbtide_ir::{Array, ExactSum};
+use ebbtide_kernels::rows::GROUP;
+use parking_lot::Mutex;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// An exact sum is cheapest for so many terms at once.
+const TERMS: usize = 1024;
+
+pub enum Sink {
+    Totals(usize, Mutex<Vec<ExactSum>>),
+    Checksum(AtomicU64),
+    /// Counts the elements that are not zero.
+    Count(AtomicU64),
+    Sample(Arc<Points>, Dense),
+    Export(Cells, Dense),
+}
+
+/// An array that tasks fill, each in its own cells.
+pub struct Dense {
+    array: Array,
+    first: *mut f64,
+}
+
+// SAFETY: no two tasks write one element, and the array is read only after all have ended.
+unsafe impl Send for Dense {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Dense {}
+
+impl Dense {
+    pub fn zeros(len: usize) -> Self {
+        let mut array = Array::filled(len, 0.0);
+        Self { first: array.make_mut().as_mut_ptr(), array }
+    }
+
+    #[inline]
+    fn write(&self, at: usize, len: usize, number: f64) {
+        assert!(at < len);
+        // SAFETY: `len` is the array's, and this cell is the calling task's own.
+        unsafe { self.first.add(at).write(number) }
+    }
+}
+
+/// What one task has taken so far. It counts only if the task need not run again.
+#[derive(Default)]
+pub struct Partial {
+    sums: Vec<(ExactSum, Vec<Line>)>,
+    number: u64,
+}
+
+impl Sink {
+    pub fn take(
+        &self,
+        partial: &mut Partial,
+        layout: &Layout,
+        y: i32,
+        x: Range<i32>,
+        row: &[Line],
+    ) {
+        let ([rows, columns], layers) = (layout.shape, row.len() / x.len());
+        let exact = layout.lanes(Cells::Exact, y, x.clone());
+        match self {
+            Self::Totals(totals, _) => {
+                partial.sums.resize_with(*totals, Default::default);
+                for (&lanes, lines) in exact.iter().zip(row.chunks(layers)) {
+                    let runs = lines.chunks(layers / totals);
+                    for ((sum, terms), lines) in partial.sums.iter_mut().zip(runs) {
+                        for line in lines {
+                            terms.push(if lanes == !0 { *line } else { only(lanes, line) });
+                            if terms.len() * GROUP == TERMS {
+                                sum.add_slice(terms.as_flattened());
+                                terms.clear();
+                            }
+                        }
+                    }
+                }
+            }
+            Self::Checksum(_) => {
+                let place = y as usize * layout.groups + x.start as usize;
+                partial.number = partial.number.wrapping_add(checksum(place, exact, row));
+            }
+            Self::Count(_) => partial.number += count(exact, row),
+            Self::Sample(points, samples) => {
+                for [point, group, lane] in points.within(layout, y, x) {
+                    for layer in (0..layers).filter(|_| exact[group] >> lane & 1 == 1) {
+                        let (at, len) = (layer * points.len() + point, layers * points.len());
+                        samples.write(at, len, row[group * layers + layer][lane]);
+                    }
+                }
+            }
+            Self::Export(cells, dense) => {
+                let wanted = layout.lanes(*cells, y, x.clone());
+                for layer in 0..layers {
+                    let first = (layer * rows + y as usize) * columns + x.start as usize * GROUP;
+                    for (group, &lanes) in wanted.iter().enumerate() {
+                        for lane in (0..GROUP).filter(|lane| lanes >> lane & 1 == 1) {
+                            let (at, len) = (first + group * GROUP + lane, layers * rows * columns);
+                            dense.write(at, len, row[group * layers + layer][lane]);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn commit(&self, partial: Partial) {
+        match self {
+            Self::Totals(_, sums) => {
+                for (total, (mut sum, terms)) in partial.sums.into_iter().enumerate() {
+                    sum.add_slice(terms.as_flattened());
+                    sums.lock()[total].merge(&sum);
+                }
+            }
+            Self::Checksum(sum) | Self::Count(sum) => _ = sum.fetch_add(partial.number, Relaxed),
+            Self::Sample(..) | Self::Export(..) => {}
+        }
+    }
+
+    /// Once its sweep has ended. A checksum or a count is the bits of one element.
+    pub fn result(&self) -> Array {
+        match self {
+            Self::Totals(_, sums) => {
+                Vec::from_iter(sums.lock().iter().map(ExactSum::round))[..].into()
+            }
+            Self::Checksum(sum) | Self::Count(sum) => {
+                Array::scalar(f64::from_bits(sum.load(Relaxed)))
+            }
+            Self::Sample(_, dense) | Self::Export(_, dense) => dense.array.clone(),
+        }
+    }
+}
+
+#[inline(always)]
+fn only<T: Copy + Default>(lanes: u8, line: &[T; GROUP]) -> [T; GROUP] {
+    std::array::from_fn(|lane| if lanes >> lane & 1 == 1 { line[lane] } else { T::default() })
+}
+
+/// A sum over columns, in each of which every step is one to one, so that any one changed element
+/// shows. All NaNs count as one, because their bits depend on how a kernel was compiled.
+#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn checksum(place: usize, exact: &[u8], row: &[Line]) -> u64 {
+    let mut sums = [0u64; GROUP];
+    for (group, (&lanes, lines)) in
+        exact.iter().zip(row.chunks(row.len() / exact.len())).enumerate()
+    {
+        let mut hashes: [u64; GROUP] =
+            std::array::from_fn(|lane| ((place + group) * GROUP + lane) as u64);
+        for line in lines {
+            for (hash, x) in hashes.iter_mut().zip(line) {
+                *hash =
+                    hash.wrapping_add(if x.is_nan() { !0 } else { x.to_bits() }).rotate_left(23);
+            }
+        }
+        for (sum, hash) in sums.iter_mut().zip(only(lanes, &hashes)) {
+            *sum = sum.wrapping_add(hash ^ hash >> 29);
+        }
+    }
+    sums.into_iter().fold(0, u64::wrapping_add)
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn count(exact: &[u8], row: &[Line]) -> u64 {
+    let flat = row.as_flattened();
+    if flat.iter().fold(0, |any, x| any | x.to_bits() << 1) == 0 {
+        return 0;
+    }
+    let groups = exact.iter().zip(row.chunks(row.len() / exact.len()));
+    let cells = groups.flat_map(|(&lanes, lines)| lines.iter().flat_map(move |x| only(lanes, x)));
+    cells.filter(|&x| x != 0.0).count() as u64
+}
+
+/// Whether every exact cell of some groups is finite.
+#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub fn is_finite(exact: &[u8], row: &[Line]) -> bool {
+    // The greatest exponent alone carries into the sign.
+    let flagged = |x: &f64| (x.to_bits() & 0x7ff << 52) + (1 << 52);
+    if row.as_flattened().iter().fold(0, |any, x| any | flagged(x)) >> 63 == 0 {
+        return true;
+    }
+    let mut groups = exact.iter().zip(row.chunks(row.len() / exact.len()));
+    groups.all(|(&lanes, lines)| lines.iter().flat_map(|x| only(lanes, x)).all(f64::is_finite))
+}

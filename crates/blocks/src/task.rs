@@ -1,0 +1,252 @@
+//! Takes one tile through one sweep. It reads its margins where they lie, and computes them again.
+
+use crate::memory::{Line, Lines};
+use crate::pipeline::{Action, Call, Margin, Pipeline, Value};
+use crate::queue::Work;
+use crate::sinks::{Partial, is_finite};
+use crate::sweep::Sweep;
+use crate::tiling::Tile;
+use crate::{Cells, Layout};
+use ebbtide_kernels::rows::GROUP;
+use std::arch::x86_64::*;
+use std::ops::Range;
+
+/// A thread's working memory.
+#[derive(Default)]
+pub struct Rings {
+    memory: Option<Lines>,
+    capacity: usize,
+    /// The most lines that a task has used.
+    pub peak: usize,
+}
+
+pub struct Task<'a> {
+    sweep: &'a Sweep,
+    layout: &'a Layout,
+    pipeline: &'a Pipeline,
+    tile: &'a Tile,
+    streams: bool,
+    rings: &'a mut Rings,
+    scratch: *mut Line,
+    /// The lines of working memory that have been handed out.
+    used: usize,
+    /// Pointers to where rows' groups 0 would be.
+    table: Vec<*mut Line>,
+    /// By class. The row that was freed last is used first, since it is still in the cache.
+    spare: Vec<Vec<*mut Line>>,
+    /// By node.
+    partials: Vec<Partial>,
+}
+
+impl<'a> Task<'a> {
+    pub fn new(
+        sweep: &'a Sweep,
+        pipeline: &'a Pipeline,
+        tile: &'a Tile,
+        streams: bool,
+        rings: &'a mut Rings,
+    ) -> Self {
+        let row = |layers: usize| (tile.x.len() + 2 * pipeline.overhang as usize) * layers + 1;
+        let ring = |&value: &usize| {
+            let Value { layers, rows, .. } = pipeline.values[value];
+            rows.map_or(0, |[oldest, newest]| (newest - oldest + 1) as usize * row(layers))
+        };
+        let used = pipeline.scratch.div_ceil(GROUP);
+        let blank: usize = pipeline.classes.iter().map(|&layers| row(layers)).sum();
+        let most = used + blank + pipeline.ringed.iter().map(ring).sum::<usize>();
+        if rings.capacity < most {
+            (rings.memory, rings.capacity) = (Some(Lines::new(most, 0)), most);
+        }
+        let scratch = rings.memory.as_ref().map_or(std::ptr::null_mut(), |memory| memory.first);
+        let mut task = Self {
+            sweep,
+            layout: &sweep.layout,
+            pipeline,
+            tile,
+            streams,
+            rings,
+            scratch,
+            used,
+            table: vec![scratch; pipeline.slots],
+            spare: vec![Vec::new(); pipeline.classes.len()],
+            partials: sweep.works.iter().map(|_| Partial::default()).collect(),
+        };
+        for (slot, &[node, at]) in pipeline.wholes.iter().enumerate() {
+            let Work::Kernel(_, wholes) = &sweep.works[node] else { unreachable!("it has stages") };
+            task.table[slot] =
+                wholes[at].as_ref().expect("it is no field").as_ptr().cast_mut().cast();
+        }
+        for class in 0..pipeline.classes.len() {
+            task.table[pipeline.wholes.len() + class] = task.new_row(class);
+        }
+        task
+    }
+
+    fn new_row(&mut self, class: usize) -> *mut Line {
+        self.spare[class].pop().unwrap_or_else(|| {
+            let (layers, overhang) = (self.pipeline.classes[class], self.pipeline.overhang);
+            let first = self.scratch.wrapping_add(self.used);
+            // An odd length spreads the rows over the sets of the caches.
+            self.used += ((self.tile.x.len() + 2 * overhang as usize) * layers) | 1;
+            assert!(self.used <= self.rings.capacity);
+            first.wrapping_offset((overhang - self.tile.x.start) as isize * layers as isize)
+        })
+    }
+
+    /// The groups of a row that lie within a margin of the tile.
+    #[inline]
+    fn groups(&self, margin: Margin, y: i32) -> Range<i32> {
+        let (Tile { y: rows, x }, [west, east]) = (self.tile, margin.groups());
+        let is_within = rows.start - margin.0[0][0] <= y && y < rows.end + margin.0[0][1];
+        if is_within { self.layout.trimmed(y, x.start - west..x.end + east) } else { 0..0 }
+    }
+
+    /// Gives up if a quick form's result is not finite.
+    pub fn run(mut self) -> bool {
+        let Pipeline { values, calls, stored, ringed, .. } = self.pipeline;
+        let early = calls.iter().map(|call| call.lead + call.margin.0[0][0]).max().unwrap_or(0);
+        // One more turn fetches the first rows.
+        let first = self.tile.y.start - early - 1;
+        for &value in ringed {
+            let (Value { slots, class, .. }, [oldest, newest]) = (&values[value], self.rows(value));
+            for y in first + oldest..first + newest {
+                self.table[slots.at(y)] = self.new_row(*class);
+            }
+        }
+        for &value in stored {
+            let [oldest, newest] = self.rows(value);
+            (first + oldest..=first + newest).for_each(|y| self.find(value, y));
+        }
+        let mut pointers = Vec::new();
+        let is_whole = (first..self.tile.y.end).all(|turn| {
+            stored.iter().for_each(|&value| self.find(value, turn + self.rows(value)[1] + 1));
+            calls.iter().all(|call| self.call(call, turn, &mut pointers))
+        });
+        // SAFETY: every x86-64 processor has SSE. Streamed rows must arrive before others read them.
+        unsafe { _mm_sfence() };
+        self.rings.peak = self.rings.peak.max(self.used);
+        for (work, partial) in self.sweep.works.iter().zip(self.partials).filter(|_| is_whole) {
+            if let Work::Sink(sink) = work {
+                sink.commit(partial);
+            }
+        }
+        is_whole
+    }
+
+    #[inline]
+    fn rows(&self, value: usize) -> [i32; 2] {
+        self.pipeline.values[value].rows.unwrap_or_default()
+    }
+
+    #[inline]
+    fn home(&self, value: usize, y: i32) -> *mut Line {
+        let layers = self.pipeline.values[value].layers as isize;
+        self.sweep.homes[value].wrapping_offset(self.layout.start(y) * layers)
+    }
+
+    #[inline]
+    fn find(&mut self, value: usize, y: i32) {
+        self.table[self.pipeline.values[value].slots.at(y)] = self.home(value, y);
+    }
+
+    /// Some groups of a row, from the pointer to its group 0.
+    #[inline]
+    fn part(&self, value: usize, row: *mut Line, x: &Range<i32>) -> *mut [Line] {
+        let layers = self.pipeline.values[value].layers;
+        let first = row.wrapping_offset(x.start as isize * layers as isize);
+        std::ptr::slice_from_raw_parts_mut(first, x.len() * layers)
+    }
+
+    fn call(&mut self, call: &Call, turn: i32, pointers: &mut Vec<*mut Line>) -> bool {
+        let (values, y) = (&self.pipeline.values, turn + call.lead);
+        for &made in &call.made {
+            self.table[values[made].slots.at(y)] = self.new_row(values[made].class);
+        }
+        let x = self.groups(call.margin, y);
+        if !x.is_empty() && !self.act(call, y, x.clone(), pointers) {
+            return false;
+        }
+        for &(value, is_asked) in &call.fetches {
+            let y = turn + self.rows(value)[1] + 1;
+            let wanted = self.groups(values[value].margin.unwrap_or_default(), y);
+            let asked = if is_asked && !x.is_empty() { x.clone() } else { 0..0 };
+            let before = wanted.start..asked.start.min(wanted.end);
+            for x in [before, asked.end.max(wanted.start)..wanted.end] {
+                let lines = self.part(value, self.table[values[value].slots.at(y)], &x);
+                for line in (0..lines.len()).map(|at| lines.cast::<Line>().wrapping_add(at)) {
+                    // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+                    unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
+                }
+            }
+        }
+        for &freed in &call.freed {
+            let row = self.table[values[freed].slots.at(turn + self.rows(freed)[0])];
+            self.spare[values[freed].class].push(row);
+        }
+        true
+    }
+
+    fn act(&mut self, call: &Call, y: i32, x: Range<i32>, pointers: &mut Vec<*mut Line>) -> bool {
+        let (works, layout) = (&self.sweep.works, self.layout);
+        let row = |value| self.part(value, self.table[self.pipeline.values[value].slots.at(y)], &x);
+        match call.action {
+            Action::Stage { node, entry } => {
+                let Work::Kernel(kernel, _) = &works[node] else { unreachable!("it has stages") };
+                pointers.clear();
+                pointers.extend(call.pointers.iter().map(|(at, dy)| self.table[at.at(y + dy)]));
+                let ([west, east], cells) =
+                    (call.margin.0[1], |x: i32| x as isize * GROUP as isize);
+                let from = cells(x.start).max(cells(self.tile.x.start) - west as isize);
+                let to = cells(x.end).min(cells(self.tile.x.end) + east as isize);
+                let (rows, numbers) = (pointers.as_ptr().cast(), kernel.numbers.as_ptr());
+                // SAFETY: rings have room for the overhang, and stored fields for a row's length,
+                // beyond the groups that are made. The scratch memory is as long as any stage asks.
+                unsafe { entry(rows, from, to, numbers, self.scratch.cast()) }
+            }
+            Action::Source { node, value } => {
+                let Work::Source(source) = &works[node] else { unreachable!("it is a source") };
+                // SAFETY: these groups lie in a ring's row, which only this value has.
+                source.make(layout, y, x.clone(), unsafe { &mut *row(value) });
+            }
+            Action::Sink { node, value } => {
+                let Work::Sink(sink) = &works[node] else { unreachable!("it is a sink") };
+                // SAFETY: these groups are the tile's own, and have been made.
+                let row = unsafe { &*row(value) };
+                sink.take(&mut self.partials[node], layout, y, x, row);
+            }
+            Action::Verify { value } => {
+                // SAFETY: as for a sink.
+                return is_finite(layout.lanes(Cells::Exact, y, x.clone()), unsafe {
+                    &*row(value)
+                });
+            }
+            Action::Store { value } => {
+                // SAFETY: as for a sink. No other task has these groups of the buffer.
+                let (from, to) =
+                    unsafe { (&*row(value), &mut *self.part(value, self.home(value, y), &x)) };
+                if self.streams { stream(from, to) } else { to.copy_from_slice(from) }
+            }
+        }
+        true
+    }
+}
+
+/// Copies lines without reading what they replace.
+fn stream(from: &[Line], to: &mut [Line]) {
+    #[target_feature(enable = "avx512f")]
+    fn widely(from: &[Line], to: &mut [Line]) {
+        for (from, to) in from.iter().zip(to) {
+            // SAFETY: lines are aligned, and the task ends with a fence.
+            unsafe { _mm512_stream_pd(to.as_mut_ptr(), _mm512_load_pd(from.as_ptr())) }
+        }
+    }
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has those instructions.
+        return unsafe { widely(from, to) };
+    }
+    let pairs = from.as_flattened().as_chunks::<2>().0;
+    for (from, to) in pairs.iter().zip(to.as_flattened_mut().as_chunks_mut::<2>().0) {
+        // SAFETY: as above.
+        unsafe { _mm_stream_pd(to.as_mut_ptr(), _mm_load_pd(from.as_ptr())) }
+    }
+}

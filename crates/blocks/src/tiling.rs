@@ -1,0 +1,94 @@
+//! Cuts a block into the tiles of a sweep's tasks. No choice here changes a bit.
+
+use crate::Layout;
+use crate::memory::Line;
+use crate::pipeline::{Margin, Pipeline};
+use std::ops::Range;
+
+/// The thresholds that shape sweeps and tasks.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// The steps of a sweep, forward and in reverse.
+    pub steps: [usize; 2],
+    /// What the rows that a task has in use should take.
+    pub ring_bytes: usize,
+    /// A narrower tile would spend too much on its margins.
+    pub least_groups: usize,
+    /// With fewer, threads would wait for their neighbours in the sweep before.
+    pub tasks_a_thread: f64,
+    /// The instructions that pay for handing a task to another thread.
+    pub least_work: usize,
+    /// Fields that together take more are written past the caches.
+    pub cached_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            steps: crate::SWEEP_STEPS,
+            ring_bytes: 1 << 20,
+            least_groups: 10,
+            tasks_a_thread: 2.0,
+            least_work: 300_000,
+            cached_bytes: 8 << 20,
+        }
+    }
+}
+
+pub struct Tile {
+    pub y: Range<i32>,
+    /// In groups.
+    pub x: Range<i32>,
+}
+
+/// The most rows and groups of a tile.
+pub fn extents(
+    layout: &Layout,
+    pipeline: &Pipeline,
+    threads: usize,
+    tuning: &Tuning,
+) -> [usize; 2] {
+    let fitting = tuning.ring_bytes / (pipeline.live_lines().max(1) * size_of::<Line>());
+    let groups = fitting.max(tuning.least_groups).min(layout.groups);
+    let wanted = if threads == 1 { 1 } else { (threads as f64 * tuning.tasks_a_thread) as usize };
+    let tasks = wanted.min(pipeline.work() * layout.size / tuning.least_work).max(1);
+    let abreast = (layout.size / layout.shape[0]).min(layout.groups).div_ceil(groups).max(1);
+    let overlap = pipeline.reach.0[0].iter().sum::<i32>() as usize;
+    [layout.shape[0].div_ceil(tasks.div_ceil(abreast)).max(overlap), groups]
+}
+
+/// In bands of rows, each cut evenly along its water.
+pub fn tiles(layout: &Layout, [rows, groups]: [usize; 2]) -> Vec<Tile> {
+    let mut tiles = Vec::new();
+    for y in pieces(0..layout.shape[0] as i32, rows) {
+        let water = |x: Range<i32>| {
+            let rows = y.clone().map(|y| layout.trimmed(y, x.clone())).filter(|x| !x.is_empty());
+            rows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+        };
+        let parts = water(0..layout.groups as i32).into_iter().flat_map(|x| pieces(x, groups));
+        tiles.extend(parts.filter_map(water).map(|x| Tile { y: y.clone(), x }));
+    }
+    tiles
+}
+
+fn pieces(whole: Range<i32>, most: usize) -> impl Iterator<Item = Range<i32>> {
+    let count = whole.len().div_ceil(most);
+    let edge = move |nth: usize| whole.start + (whole.len() * nth / count) as i32;
+    (0..count).map(move |nth| edge(nth)..edge(nth + 1))
+}
+
+/// For each tile of one sweep, those of the next that must wait for it: because they read what it
+/// writes, or may write over what it reads. Waits chain, so earlier sweeps are covered too.
+pub fn followers(before: (&[Tile], Margin), after: (&[Tile], Margin)) -> Vec<Vec<u32>> {
+    let reads = |tile: &Tile, reach: Margin, other: &Tile| {
+        let meet = |own: &Range<i32>, [before, after]: [i32; 2], other: &Range<i32>| {
+            own.start - before < other.end && other.start < own.end + after
+        };
+        meet(&tile.y, reach.0[0], &other.y) && meet(&tile.x, reach.groups(), &other.x)
+    };
+    let of = |first: &Tile| {
+        let follows = |next: &Tile| reads(first, before.1, next) || reads(next, after.1, first);
+        (0..).zip(after.0).filter(|(_, next)| follows(next)).map(|(index, _)| index).collect()
+    };
+    before.0.iter().map(of).collect()
+}

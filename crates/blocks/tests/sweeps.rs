@@ -1,0 +1,191 @@
+//! Random stencils on random coasts have the interpreter's bits, however sweeps and tasks are cut.
+
+use ebbtide_blocks::{Block, Cells, Field, Operand, Tuning};
+use ebbtide_ir::*;
+use ebbtide_kernels::{Isa, Source, fuse_on};
+use fastrand::Rng;
+use std::sync::Arc;
+
+const STEPS: usize = 14;
+
+struct Case {
+    frame: Frame,
+    layers: usize,
+    near: Vec<bool>,
+    /// One kernel, from the state, a forcing, weights, the mask and a number.
+    sweeps: Sweeps,
+    source: Source,
+}
+
+impl Case {
+    fn new(rng: &mut Rng) -> Self {
+        let (halo, layers) = (rng.usize(1..=3), rng.usize(1..=4));
+        let margin = Frame::COMPUTED_HALOS * halo;
+        let shape = [rng.usize(1..70), rng.usize(1..150)].map(|cells| cells + 2 * margin);
+        let mut near = vec![false; shape[0] * shape[1]];
+        for _ in 0..rng.usize(1..8) {
+            let [y, x] = shape.map(|extent| {
+                let from = rng.usize(margin..extent - margin);
+                from..=rng.usize(from..extent - margin)
+            });
+            y.for_each(|y| near[y * shape[1]..][x.clone()].fill(true));
+        }
+        let turns = (1..near.len()).filter(|&cell| near[cell] != near[cell - 1]).collect();
+        let mut sweeps = step(rng, [layers, shape[0], shape[1]], halo as isize).unwrap();
+        let source = fuse_on(std::slice::from_mut(&mut sweeps), shape);
+        Self { frame: Frame { shape, halo, near: turns }, layers, near, sweeps, source }
+    }
+
+    fn is_exact(&self, element: usize) -> bool {
+        let ([rows, columns], halo) = (self.frame.shape, self.frame.halo);
+        let round = |at: usize, extent: usize| at.saturating_sub(halo)..(at + halo + 1).min(extent);
+        let (y, x) = (element / columns % rows, element % columns);
+        round(y, rows).any(|y| self.near[y * columns..][round(x, columns)].contains(&true))
+    }
+
+    /// Zeros have no sign after a guarded product.
+    fn exact_cells(&self, dense: &[f64]) -> Vec<f64> {
+        let cell = |(at, x): (usize, &f64)| if self.is_exact(at) { x + 0.0 } else { 0.0 };
+        dense.iter().enumerate().map(cell).collect()
+    }
+}
+
+fn step(rng: &mut Rng, shape: [usize; 3], halo: isize) -> Built<Sweeps> {
+    let (mut b, float) = (Builder::new(), |shape: &[usize]| Type::new(DType::Float, shape));
+    let mask = Type::new(DType::Bool, &shape[1..]);
+    let params = b.open(&[float(&shape), float(&shape), float(&shape[1..]), mask, float(&[])]);
+    let [state, forcing, weights, near, number] = params[..] else { unreachable!() };
+    let (forced, zero) = (b.binary(Binary::Add, state, forcing)?, b.float(0.0));
+    let costly = b.unary(Unary::Tanh, forced)?;
+    let costly = if shape[0] > 1 { b.cumsum(costly, 0, rng.bool())? } else { costly };
+    let water = b.select(near, costly, zero)?;
+    let mut next = b.binary(Binary::Mul, water, number)?;
+    for _ in 0..rng.usize(1..5) {
+        let offset = [0, rng.isize(-halo..=halo), rng.isize(-halo..=halo)];
+        let moved = b.window(water, &offset, &shape)?;
+        let weights = b.window(weights, &offset[1..], &shape[1..])?;
+        let term = b.binary(Binary::Scale, moved, weights)?;
+        next = b.binary(Binary::Add, next, term)?;
+    }
+    let first = b.close(&[next])?;
+    let (initial, finals, lagging) = Default::default();
+    let phase = Phase { steps: Some(1), initial, finals, first, lagging, reverse: None };
+    Ok(Sweeps { tables: b.into_tables(), phases: vec![phase] })
+}
+
+fn random_tuning(rng: &mut Rng) -> Tuning {
+    Tuning {
+        steps: [rng.usize(1..7), rng.usize(1..7)],
+        ring_bytes: 0,
+        least_groups: rng.usize(1..12),
+        tasks_a_thread: rng.f64() * 8.0,
+        least_work: 1,
+        cached_bytes: if rng.bool() { 0 } else { usize::MAX },
+    }
+}
+
+/// Gives the checksum of the last state.
+fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
+    let (mut rng, cells, layers) = (Rng::with_seed(seed), case.frame.cells(), case.layers);
+    let first = &case.sweeps.phases[0].first;
+    let [inst @ Inst { op: Op::Fused(call), .. }] = &first.insts[..] else { panic!("{first:?}") };
+    let interpreted = PreparedBlock::new(first, &case.sweeps.tables);
+    // A NaN on land makes the tasks beside it run again, guarded.
+    let on_land = if rng.bool() { f64::NAN } else { 1.0 };
+    let weights = Vec::from_iter(case.near.iter().map(|&x| if x { rng.f64() } else { on_land }));
+    let near = Vec::from_iter(case.near.iter().map(|&x| f64::from(x)));
+    let fixed = [Array::from(&weights[..]), near[..].into()];
+    let fixed_fields = fixed.clone().map(|dense| block.import(dense));
+    let water = Vec::from_iter((0..cells).filter(|&cell| case.near[cell]));
+    let points: Arc<[usize]> = (0..20).map(|_| water[rng.usize(..water.len())]).collect();
+
+    let profile = Vec::from_iter((0..layers).map(|_| rng.f64()));
+    let mut state = block.fill(profile[..].into());
+    let mut dense =
+        Array::from(&Vec::from_iter((0..layers * cells).map(|at| profile[at / cells]))[..]);
+    let (mut pending, mut snapshots, mut kinks) = (Vec::new(), Vec::<(Field, _)>::new(), 0);
+    for n in 0..STEPS {
+        block.begin_step(n > STEPS / 2);
+        let added = Vec::from_iter((0..layers * points.len()).map(|_| rng.f64()));
+        let mut forcing = vec![0.0; layers * cells];
+        for (at, x) in added.iter().enumerate() {
+            forcing[at / points.len() * cells + points[at % points.len()]] += x;
+        }
+        let number = Array::scalar(rng.f64());
+        let spread = block.spread(points.clone(), added[..].into(), layers);
+        let fields = [state, spread, fixed_fields[0].clone(), fixed_fields[1].clone()];
+        let operand = |arg| match fields.get(first.params.iter().position(|x| x == arg).unwrap()) {
+            Some(field) => Operand::Field(field.clone()),
+            None => Operand::Whole(number.clone()),
+        };
+        state = block.kernel(call, inst.args.iter().map(operand).collect(), &[layers]).remove(0);
+        let args = [&[dense, forcing[..].into()], &fixed[..], &[number]].concat();
+        dense = interpreted.eval(args).unwrap().remove(0);
+
+        let expected = case.exact_cells(&dense);
+        match rng.u8(..7) {
+            0 => pending.push((block.total(&state, 1), vec![ExactSum::of(&expected)])),
+            1 => {
+                let totals = expected.chunks(cells).map(ExactSum::of).collect();
+                pending.push((block.total(&state, layers), totals));
+            }
+            2 => {
+                let samples = expected.chunks(cells).flat_map(|x| points.iter().map(|&at| x[at]));
+                pending.push((block.sample(&state, points.clone()), samples.collect()));
+            }
+            3 => {
+                block.count_kinks(&state);
+                kinks += expected.iter().filter(|&&x| x != 0.0).count() as u64;
+            }
+            4 => snapshots.push((state.clone(), expected)),
+            _ => {}
+        }
+    }
+    let checksum = block.checksum(&fixed_fields[0]);
+    snapshots.push((state, case.exact_cells(&dense)));
+    for (pending, expected) in pending {
+        assert_eq!(block.wait(&pending)[..], expected, "seed {seed}");
+    }
+    for (field, expected) in snapshots {
+        assert!(block.export(&[field], Cells::Exact)[0][..] == expected, "seed {seed}");
+    }
+    assert_eq!(block.take_kinks(), kinks, "seed {seed}");
+    block.wait(&checksum)[0].to_bits()
+}
+
+#[test]
+fn any_sweeps_and_tasks_give_the_interpreters_bits() {
+    let cases = Vec::from_iter((0..24).map(|seed| Case::new(&mut Rng::with_seed(seed))));
+    let (cache, sources) =
+        (tempfile::tempdir().unwrap(), Vec::from_iter(cases.iter().map(|x| &x.source)));
+    let binaries = Source::build_together(&sources, Isa::best(), cache.path()).unwrap();
+    for ((seed, case), binary) in (0..).zip(&cases).zip(binaries) {
+        let (library, mut rng) =
+            (Arc::new(binary.load(cache.path()).unwrap()), Rng::with_seed(seed));
+        let checksum = check(case, &mut Block::new(&case.frame, library.clone(), 1), seed);
+        for threads in [1, 2, 3, 8] {
+            let tuning = random_tuning(&mut rng);
+            let block = &mut Block::tuned(&case.frame, library.clone(), threads, tuning);
+            assert_eq!(check(case, block, seed), checksum, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_checksum_shows_any_flipped_bit_of_an_exact_cell_and_no_other() {
+    let frame = Frame { shape: [7, 20], halo: 1, near: [63, 76].into() };
+    let block = &mut Block::new(&frame, Default::default(), 1);
+    let mut checksum = |dense: &[f64]| {
+        let field = block.import(dense.into());
+        let pending = block.checksum(&field);
+        block.wait(&pending)[0].to_bits()
+    };
+    let dense = Vec::from_iter((0..2 * frame.cells()).map(|at| at as f64 / 1000.0));
+    let sound = checksum(&dense);
+    for at in 0..dense.len() {
+        let mut damaged = dense.clone();
+        damaged[at] = f64::from_bits(dense[at].to_bits() ^ 1 << (at % 64));
+        let is_exact = (2..5).contains(&(at / 20 % 7)) && (2..17).contains(&(at % 20));
+        assert_eq!(checksum(&damaged) != sound, is_exact, "element {at}");
+    }
+}
