@@ -17,6 +17,8 @@ from ebbtide.calibration.logbook import Entry, Logbook
 from ebbtide.calibration.smoothing import Smoother
 from ebbtide.files import Dataset
 
+pytestmark = pytest.mark.slow
+
 SHAPE = (6, 8)
 
 

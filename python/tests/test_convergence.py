@@ -11,6 +11,8 @@ from numpy.testing import assert_allclose
 
 import ebbtide as eb
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def calibrate(cluster, tmp_path):

@@ -12,6 +12,8 @@ from serial import jitted
 
 import ebbtide as eb
 
+pytestmark = pytest.mark.slow
+
 TOLERANCES = dict.fromkeys(["drifters", "flood", "coupled", "channel"], 1e-10) | {
     "groundwater": 1e-8
 }

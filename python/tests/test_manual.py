@@ -13,6 +13,8 @@ from ebbtide.installation import find_command
 from ebbtide.run import Options
 from ebbtide.tracing.array import FUNCTIONS
 
+pytestmark = pytest.mark.slow
+
 DOCS = Path(__file__).parents[2] / "docs"
 
 

@@ -13,6 +13,8 @@ from ebbtide.installation import find_command
 from ebbtide.models import coastal
 from ebbtide.models.coastal_inputs import Case, make_inputs
 
+pytestmark = pytest.mark.slow
+
 # The grid is square, so no shape gives a transposed map away. It lies across the prime meridian.
 DT, START = 60.0, pd.Timestamp("2024-03-31 00:55Z")
 PLAIN = make_inputs(Case(nx=18, ny=18, nz=2, steps=12, gauges=5, observe_every=4)) | {"dt": DT}

@@ -15,6 +15,8 @@ from ebbtide.files import write_whole
 from ebbtide.models.coastal_inputs import Case, make_inputs
 from ebbtide.run import Options
 
+pytestmark = pytest.mark.slow
+
 DEPTH = np.arange(1.0, 13.0).reshape(3, 4)
 COORDS = {"lat": ("lat", [50.0, 49.0, 48.0], {"units": "degrees_north"}), "lon": [1, 2, 3, 4]}
 DATASET = xr.Dataset(

@@ -5,6 +5,8 @@ import pytest
 
 import ebbtide as eb
 
+pytestmark = pytest.mark.slow
+
 
 def layers(cells, thickness, contrast):
     return np.where(np.arange(cells + 1) // thickness % 2, 1 / contrast, 1.0)

@@ -6,6 +6,8 @@ from divided import along_a_rod, assert_refused, rod, share
 
 import ebbtide as eb
 
+pytestmark = pytest.mark.slow
+
 LONG = {"x": np.random.default_rng(0).random(1 << 19), "k": 0.1}
 TOO_LARGE = "not compared with one rank, for which it is too large, but with a run on"
 
