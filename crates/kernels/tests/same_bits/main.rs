@@ -1,10 +1,11 @@
 //! Random stencils, cut and compiled for every vector width, against the plain interpreter.
 
 mod generate;
+mod rows;
 mod steps;
 
 use ebbtide_ir::*;
-use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_with};
+use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_on, fuse_with};
 use fastrand::Rng;
 use generate::{chain, fan, steering, stencil};
 use steps::steps;
@@ -31,46 +32,66 @@ fn arguments(sweeps: &Sweeps, rng: &mut Rng) -> Vec<Array> {
         .collect()
 }
 
-/// The block's results, or `None` if it fails. Adds the kernels that it calls to `calls`.
+/// The block's results, or `None` if it fails.
+fn run_block(
+    block: &Block,
+    tables: &Tables,
+    args: &[Array],
+    mut kernel: impl FnMut(&Inst, &Fused, &[Array]) -> Option<Vec<Array>>,
+) -> Option<Vec<Array>> {
+    let mut held = vec![Array::default(); tables.types.len()];
+    block.params.iter().zip(args).for_each(|(param, arg)| held[param.0 as usize] = arg.clone());
+    for inst in &block.insts {
+        let args: Vec<Array> = inst.args.iter().map(|arg| held[arg.0 as usize].clone()).collect();
+        let outs = if let Op::Fused(call) = &inst.op {
+            kernel(inst, call, &args)?
+        } else {
+            let base = args.first().cloned().unwrap_or_default();
+            vec![Prepared::new(inst, tables).eval(base, &Vec::from_iter(&args)).ok()?]
+        };
+        inst.outs.iter().zip(outs).for_each(|(out, array)| held[out.0 as usize] = array);
+    }
+    Some(block.results.iter().map(|result| held[result.0 as usize].clone()).collect())
+}
+
+/// Adds the kernels that it calls to `calls`.
 fn run_compiled(
     sweeps: &Sweeps,
     library: &Library,
     args: &[Array],
     calls: &mut usize,
 ) -> Option<Vec<Array>> {
-    let block = &sweeps.phases[0].first;
-    let mut held = vec![Array::default(); sweeps.tables.types.len()];
-    block.params.iter().zip(args).for_each(|(param, arg)| held[param.0 as usize] = arg.clone());
-    for inst in &block.insts {
-        let args: Vec<Array> = inst.args.iter().map(|arg| held[arg.0 as usize].clone()).collect();
-        let outs = if let Op::Fused(call) = &inst.op {
-            // Poison shows any cell that a kernel fails to write, or reads before writing.
-            let poison = |&out: &Value| Array::filled(sweeps.tables[out].elements(), 1e300);
-            let mut outs: Vec<Array> = inst.outs.iter().map(poison).collect();
-            let (args, mut scratch) = (Vec::from_iter(&args), vec![f64::NAN; call.scratch]);
-            let verdict = library.run(call, &args, &mut outs, &mut scratch, &mut false);
-            // A NaN only sends a kernel to its guarded form, which finds the scratch memory written.
-            let mut again: Vec<Array> = inst.outs.iter().map(poison).collect();
-            scratch.fill(12345.0);
-            library.run(call, &args, &mut again, &mut scratch, &mut false);
-            let is_same = |(a, b): (&f64, &f64)| a == b || (a.is_nan() && b.is_nan());
-            let all_same =
-                outs.iter().zip(&again).all(|(a, b)| a.iter().zip(b.iter()).all(is_same));
-            assert!(all_same || verdict == Verdict::Failed, "it reads scratch memory unwritten");
-            *calls += 1;
-            if verdict == Verdict::Failed {
-                return None;
-            }
-            let is_finite = outs.iter().all(|out| out.iter().all(|x| x.is_finite()));
-            assert_eq!(verdict == Verdict::Finite, is_finite);
-            outs
-        } else {
-            let base = args.first().cloned().unwrap_or_default();
-            vec![Prepared::new(inst, &sweeps.tables).eval(base, &Vec::from_iter(&args)).ok()?]
-        };
-        inst.outs.iter().zip(outs).for_each(|(out, array)| held[out.0 as usize] = array);
-    }
-    Some(block.results.iter().map(|result| held[result.0 as usize].clone()).collect())
+    run_block(&sweeps.phases[0].first, &sweeps.tables, args, |inst, call, args| {
+        // Poison shows any cell that a kernel fails to write, or reads before writing.
+        let poison = |&out: &Value| Array::filled(sweeps.tables[out].elements(), 1e300);
+        let mut outs: Vec<Array> = inst.outs.iter().map(poison).collect();
+        let (args, mut scratch) = (Vec::from_iter(args), vec![f64::NAN; call.scratch]);
+        let verdict = library.run(call, &args, &mut outs, &mut scratch, &mut false);
+        // A NaN only sends a kernel to its guarded form, which finds the scratch memory written.
+        let mut again: Vec<Array> = inst.outs.iter().map(poison).collect();
+        scratch.fill(12345.0);
+        library.run(call, &args, &mut again, &mut scratch, &mut false);
+        let is_same = |(a, b): (&f64, &f64)| a == b || (a.is_nan() && b.is_nan());
+        let all_same = outs.iter().zip(&again).all(|(a, b)| a.iter().zip(b.iter()).all(is_same));
+        assert!(all_same || verdict == Verdict::Failed, "it reads scratch memory unwritten");
+        *calls += 1;
+        if verdict == Verdict::Failed {
+            return None;
+        }
+        let is_finite = outs.iter().all(|out| out.iter().all(|x| x.is_finite()));
+        assert_eq!(verdict == Verdict::Finite, is_finite);
+        Some(outs)
+    })
+}
+
+fn all_bits(arrays: Option<Vec<Array>>, scaled: bool) -> Option<Vec<Vec<u64>>> {
+    let canonical = |x: f64| match x.is_nan() {
+        true => f64::NAN,
+        false if scaled => x + 0.0,
+        false => x,
+    };
+    let bits = |array: &Array| array.iter().map(|&x| canonical(x).to_bits()).collect();
+    arrays.map(|arrays| arrays.iter().map(bits).collect())
 }
 
 fn isas() -> impl Iterator<Item = Isa> {
@@ -85,12 +106,16 @@ type Sizes = fn(u64) -> Vec<[usize; 2]>;
 const BATCH: usize = 24;
 
 /// `EBBTIDE_SEEDS=24..1000` tries other seeds.
-fn compare(generate: Generator, sizes: Sizes, scaled: bool) {
+fn seeds() -> Vec<u64> {
     let range = std::env::var("EBBTIDE_SEEDS").unwrap_or(format!("0..{BATCH}"));
     let (first, end) = range.split_once("..").expect("EBBTIDE_SEEDS is a range, such as 0..100");
     let seeds = Vec::from_iter(first.parse::<u64>().unwrap()..end.parse().unwrap());
     assert!(!seeds.is_empty());
-    for seeds in seeds.chunks(BATCH) {
+    seeds
+}
+
+fn compare(generate: Generator, sizes: Sizes, scaled: bool) {
+    for seeds in seeds().chunks(BATCH) {
         let direct = Tuning { least_work: 1 << 20, ..Tuning::default() };
         let strips = Tuning { least_work: 0, ..Tuning::default() };
         let (whole, in_blocks) = seeds.split_at(seeds.len() / 2);
@@ -106,18 +131,6 @@ fn compare_batch(generate: Generator, seeds: &[u64], sizes: Sizes, scaled: bool,
     let plain: Vec<_> = cases.iter().map(|&(seed, size)| generate(seed, size, scaled)).collect();
     let mut fused = plain.clone();
     let source = fuse_with(&mut fused, tuning);
-    let bits = |array: &Array| -> Vec<u64> {
-        let canonical = |x: f64| {
-            if x.is_nan() {
-                f64::NAN
-            } else if scaled {
-                x + 0.0
-            } else {
-                x
-            }
-        };
-        array.iter().map(|&x| canonical(x).to_bits()).collect()
-    };
     let dir = tempfile::tempdir().unwrap();
     for isa in isas() {
         let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
@@ -127,11 +140,58 @@ fn compare_batch(generate: Generator, seeds: &[u64], sizes: Sizes, scaled: bool,
             let expected =
                 PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args.clone());
             let found = run_compiled(fused, &library, &args, &mut calls);
-            let all_bits = |arrays: Vec<Array>| Vec::from_iter(arrays.iter().map(bits));
-            let same = expected.ok().map(all_bits) == found.map(all_bits);
+            let same = all_bits(expected.ok(), scaled) == all_bits(found, scaled);
             assert!(same, "seed {seed}, size {size:?}, {isa:?}, {tuning:?}");
         }
         assert!(calls >= cases.len());
+    }
+}
+
+/// Larger than any generator's padded tile, and than twice the reach of its kernels.
+const FRAME: [usize; 2] = [70, 93];
+
+/// Checks each row kernel on the arguments that the interpreter would give it.
+fn compare_rows(generate: impl Fn(u64) -> Sweeps, scaled: bool) {
+    for seeds in seeds().chunks(BATCH) {
+        let plain = Vec::from_iter(seeds.iter().map(|&seed| generate(seed)));
+        let (mut fused, dir) = (plain.clone(), tempfile::tempdir().unwrap());
+        let source = fuse_on(&mut fused, FRAME);
+        for isa in isas() {
+            let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
+            let (mut calls, mut quick_numbers) = (0, 0);
+            for (Sweeps { tables, phases }, (plain, &seed)) in
+                fused.iter().zip(plain.iter().zip(seeds))
+            {
+                let mut rng = Rng::with_seed(seed << 8 | isa as u64);
+                let args = arguments(plain, &mut rng);
+                let found = run_block(&phases[0].first, tables, &args, |inst, fused, args| {
+                    let expected =
+                        PreparedBlock::new(&fused.body, tables).eval(args.to_vec()).ok()?;
+                    let is_field = |&x: &Value| tables[x].shape.ends_with(&FRAME);
+                    let is_on_fields = inst.args.iter().chain(&inst.outs).any(is_field);
+                    assert_eq!(library.row_kernel(fused.kernel).is_some(), is_on_fields);
+                    let library = &library;
+                    let call = rows::Call {
+                        fused,
+                        tables,
+                        library,
+                        args,
+                        expected: &expected,
+                        is_signless: scaled,
+                    };
+                    for _ in 0..if is_on_fields { 4 } else { 0 } {
+                        quick_numbers += call
+                            .check(&mut rng)
+                            .unwrap_or_else(|fault| panic!("seed {seed}, {isa:?}: {fault}"));
+                    }
+                    calls += usize::from(is_on_fields);
+                    Some(expected)
+                });
+                let expected = PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args);
+                assert!(all_bits(expected.ok(), scaled) == all_bits(found, scaled), "seed {seed}");
+            }
+            assert!(calls >= seeds.len() / 2 && (quick_numbers > 0) == scaled);
+        }
     }
 }
 
@@ -171,6 +231,24 @@ fn forward_kernels_have_the_interpreters_bits() {
 fn guarded_products_have_them_up_to_the_sign_of_zero() {
     compare(stencil, few_sizes, true);
     compare(chain, every_width, true);
+}
+
+#[test]
+fn row_stages_have_the_interpreters_bits_from_the_cells_that_they_name() {
+    compare_rows(|seed| stencil(seed, FRAME, false), false);
+    for generate in [steps, chain] {
+        compare_rows(|seed| rows::on_frame(generate(seed, [5, 9], false), FRAME), false);
+    }
+}
+
+#[test]
+fn so_do_those_of_adjoints_and_their_quick_forms_are_right_or_nan() {
+    for generate in [stencil, steering] {
+        compare_rows(|seed| generate(seed, FRAME, true), true);
+    }
+    for generate in [steps, chain, fan] {
+        compare_rows(|seed| rows::on_frame(generate(seed, [5, 9], true), FRAME), true);
+    }
 }
 
 #[test]
