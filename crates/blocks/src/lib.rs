@@ -12,6 +12,7 @@ mod points;
 mod queue;
 mod sinks;
 mod sources;
+mod stored;
 mod sweep;
 mod task;
 mod threads;
@@ -19,6 +20,7 @@ mod tiling;
 
 pub use layout::{Cells, Layout};
 pub use queue::Field;
+pub use stored::Stored;
 pub use tiling::Tuning;
 
 use ebbtide_ir::{Array, Frame, Fused};

@@ -23,6 +23,10 @@ impl Field {
     pub fn layers(&self) -> usize {
         self.0.layers
     }
+
+    pub(crate) fn home(&self) -> *const Line {
+        self.0.buffer.get().expect("its queue has been closed").first()
+    }
 }
 
 pub enum Work {

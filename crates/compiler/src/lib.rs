@@ -10,6 +10,7 @@ mod known;
 mod overlap;
 mod rotate;
 mod simplify;
+mod totals;
 mod unroll;
 mod watch;
 mod windows;
@@ -18,9 +19,10 @@ mod writer;
 pub use fusion::{Call, Fusion, Unfused};
 
 use ebbtide_adjoint as adjoint;
-use ebbtide_ir::{AsClasses, ClassedProgram, Member, Program, Rank, Sweeps, VerifyError};
+use ebbtide_ir::{AsClasses, Blocks, ClassedProgram, Member, Program, Rank, Sweeps, VerifyError};
 use ebbtide_kernels::Source;
 use rayon::prelude::*;
+use std::borrow::Cow;
 use watch::Watch;
 
 /// The passes' names, in their order.
@@ -43,6 +45,8 @@ pub enum Pass {
     Overlap,
     /// Cuts the program into phases, and gives a reverse to those that derivatives flow through.
     Differentiate,
+    /// Makes the adjoint's sums over the cells of a block's fields exact.
+    Totals,
     /// Takes checks, records and misfits out of repeated steps.
     PruneRepeats,
     /// Lets a step go on without the sums that its next state does not need.
@@ -94,7 +98,7 @@ impl CompiledClasses {
 /// Passes take each class for a rank. Those that need only one follow each other on it, while it is
 /// in the cache.
 fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Error> {
-    let program = watch.program;
+    let (program, frame) = (watch.program, frame_of(watch.program));
     let hoisted = program.classes.par_iter().enumerate().map(|(rank, traced)| {
         let mut code = traced.clone();
         unroll::unroll(&mut code);
@@ -132,11 +136,16 @@ fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Erro
         adjoint::differentiate(hoisted, &program.counts(), &program.inputs, wrt, &sums)?;
     watch.all(Pass::Differentiate, &ranks)?;
 
+    if let Some(frame) = frame {
+        ranks.iter_mut().for_each(|sweeps| totals::totals(sweeps, frame));
+    }
+    watch.all(Pass::Totals, &ranks)?;
+
     adjoint::prune_repeats(&mut ranks);
     watch.all(Pass::PruneRepeats, &ranks)?;
 
     ranks.par_iter_mut().enumerate().try_for_each(|(rank, sweeps)| {
-        adjoint::lag(sweeps, &sums);
+        adjoint::lag(sweeps, &sums, frame);
         watch.sweeps(Pass::Lag, rank, sweeps)?;
 
         simplify::simplify(sweeps);
@@ -148,7 +157,10 @@ fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Erro
 
     let mut source = Source::default();
     if fuses {
-        source = ebbtide_kernels::fuse(&mut ranks);
+        source = match frame {
+            Some(frame) => ebbtide_kernels::fuse_on(&mut ranks, frame.shape),
+            None => ebbtide_kernels::fuse(&mut ranks),
+        };
         watch.all(Pass::Fuse, &ranks)?;
     }
 
@@ -156,6 +168,26 @@ fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Erro
     bundle::bundle(&mut ranks, &mut members);
     watch.regrouped(Pass::Bundle, &ranks, &members)?;
     Ok(CompiledClasses { classes: ranks, ranks: members, source })
+}
+
+/// The frame of a program that runs as a block.
+pub fn frame_of(program: &ClassedProgram) -> Option<&ebbtide_ir::Frame> {
+    match &program.blocks {
+        Blocks::Whole(whole) => Some(&whole.frame),
+        Blocks::NotAsked | Blocks::Obstacle(_) => None,
+    }
+}
+
+/// What is compiled of a program. If it has a whole-grid form, that is its only rank.
+pub fn as_compiled(program: &ClassedProgram) -> Cow<'_, ClassedProgram> {
+    let Blocks::Whole(whole) = &program.blocks else { return Cow::Borrowed(program) };
+    Cow::Owned(ClassedProgram::apart(Program {
+        inputs: program.inputs.clone(),
+        default_wrt: program.default_wrt.clone(),
+        ranks: vec![whole.program.clone()],
+        blocks: program.blocks.clone(),
+        ..Program::default()
+    }))
 }
 
 /// Compiles a verified program for the gradient of its misfit with respect to the inputs named in
@@ -168,7 +200,7 @@ pub fn compile_classes(
     fuses: bool,
 ) -> Result<CompiledClasses, Error> {
     let only = (!cfg!(debug_assertions)).then_some(Pass::Bundle);
-    run(&names(wrt), fuses, &Watch::new(program, only, None))
+    run(&names(wrt), fuses, &Watch::new(&as_compiled(program), only, None))
 }
 
 /// The same for every rank by itself, which is what sharing is held against.
@@ -185,6 +217,7 @@ pub fn listings(
     rank: Rank,
 ) -> Result<Vec<(Pass, String)>, Error> {
     let program = program.as_classes();
+    let program = as_compiled(&program);
     let watch = Watch::new(&program, None, Some(rank));
     run(&names(wrt), true, &watch)?;
     Ok(watch.into_listings())

@@ -221,10 +221,14 @@ pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
     plan_within(None, problem, options)
 }
 
-/// `machines` holds the memory of each one of a cluster.
-fn plan_within(machines: Option<&[u64]>, problem: &Problem, options: &Options) -> Result<Plan> {
+/// `machines` holds the memory of each one of a cluster, the largest last.
+fn plan_within(mut machines: Option<&[u64]>, problem: &Problem, options: &Options) -> Result<Plan> {
     let goal = options.gradient_goal();
     problem.check(&goal)?;
+    if ebbtide_compiler::frame_of(&problem.program).is_some() {
+        options.layout(false).for_one_block()?;
+        machines = machines.map(|sizes| &sizes[sizes.len().saturating_sub(1)..]);
+    }
     let machine_bytes = machines.map(|sizes| sizes.iter().sum());
     let networked = machines.is_some_and(|sizes| sizes.len().min(problem.program.ranks.len()) > 1);
     let planning = ebbtide_runtime::Options { machine_bytes, networked, ..options.planning(goal) };

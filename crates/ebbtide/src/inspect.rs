@@ -2,7 +2,7 @@
 
 use crate::profile::text::{main_lines, write_unfused};
 use crate::{Error, Options, Problem, Result};
-use ebbtide_compiler::{Fusion, Pass, compile_classes, listings};
+use ebbtide_compiler::{Fusion, Pass, compile_classes, frame_of, listings};
 use ebbtide_ir::{Block, Rank, Sweeps};
 use ebbtide_runtime::{Local, Plan, prepare};
 use ebbtide_schedule::{Action, Cursor, DiskLevel, Holding, Schedule};
@@ -69,6 +69,10 @@ pub fn inspect_pass(problem: &Problem, options: &Options, rank: u32, pass: &str)
 
 fn check_rank(problem: &Problem, rank: u32) -> Result<()> {
     let ranks = problem.program.ranks.len();
+    if rank > 0 && frame_of(&problem.program).is_some() {
+        let why = "with `--blocks` the ranks have one program, which is shown as that of rank 0";
+        return Err(Error::Input(why.into()));
+    }
     if rank as usize >= ranks {
         return Err(Error::Input(format!(
             "there is no rank {rank}: the model has {ranks}, from 0"

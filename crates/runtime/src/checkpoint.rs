@@ -54,7 +54,7 @@ impl Checkpoint {
     pub fn write(&self, part: Part, out: &mut dyn io::Write) -> io::Result<()> {
         let started = Instant::now();
         let written = self.saved.write(part, &*self.owner.disk, out);
-        self.owner.round.lock().cost += started.elapsed() / self.owner.scheduler.threads() as u32;
+        self.owner.round.lock().cost += started.elapsed() / self.owner.threads;
         self.owner.times.lock().writing_s += started.elapsed().as_secs_f64();
         written
     }
@@ -91,6 +91,8 @@ pub struct Resume {
 pub struct Checkpoints {
     scheduler: Arc<Scheduler>,
     disk: Arc<dyn Disk>,
+    /// Those of the worker, with which the writing shares its cores.
+    threads: u32,
     /// For each rank, one more than the place of the last boundary that it reached.
     reached: Vec<Reached>,
     /// Whether ranks must look at the round before they pass a boundary.
@@ -125,7 +127,12 @@ enum Order {
 }
 
 impl Checkpoints {
-    pub(crate) fn new(scheduler: Arc<Scheduler>, disk: Arc<dyn Disk>, ranks: usize) -> Self {
+    pub(crate) fn new(
+        scheduler: Arc<Scheduler>,
+        disk: Arc<dyn Disk>,
+        ranks: usize,
+        threads: usize,
+    ) -> Self {
         let (order, ready, now, cost) =
             (Order::None, VecDeque::new(), Instant::now(), Duration::ZERO);
         let round = Round { order, coming: 0, unwritten: 0, ready, started: now, ended: now, cost };
@@ -133,6 +140,7 @@ impl Checkpoints {
         Self {
             scheduler,
             disk,
+            threads: threads as u32,
             reached,
             is_open: false.into(),
             round: round.into(),

@@ -138,6 +138,7 @@ pub fn blocks_to_deliver(
     len: usize,
     most: usize,
 ) -> Vec<BTreeMap<Arc<str>, BTreeSet<u64>>> {
+    let program = &*ebbtide_compiler::as_compiled(program);
     let only_reads = |class: &RankProgram| {
         let mut reads = RankProgram::default();
         class.main.visit(&mut |inst| {

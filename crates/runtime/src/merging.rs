@@ -91,7 +91,11 @@ impl Merger {
             let mut symptoms = shares().flat_map(|share| &share.symptoms);
             let origins = shares().flat_map(|share| &share.origins);
             let symptom = symptoms.find(|symptom| symptom.failure == failure);
-            return Err(symptom.map_or(failure, |symptom| symptom.explain(origins)).into());
+            return Err(Error::Model(match symptom {
+                Some(symptom) if plan.block.is_some() => symptom.on_block(),
+                Some(symptom) => symptom.explain(origins),
+                None => failure,
+            }));
         }
         let (mut outcome, mut ranks, mut due) = (Outcome::default(), Vec::new(), BTreeSet::new());
         let mut written = BTreeMap::<_, BTreeSet<_>>::new();
@@ -102,7 +106,7 @@ impl Merger {
             rows.into_iter().for_each(|(name, rows)| written.entry(name).or_default().extend(rows));
         }
         ranks.sort_by_key(|contribution| contribution.rank);
-        if !ranks.iter().map(|contribution| contribution.rank.0).eq(0..plan.ranks) {
+        if !ranks.iter().map(|contribution| contribution.rank.0).eq(0..plan.pieces()) {
             return Err(Error::Machine("the workers' shares do not hold every rank once".into()));
         }
 

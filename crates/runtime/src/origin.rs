@@ -35,6 +35,15 @@ pub struct Origin {
 }
 
 impl Symptom {
+    /// Most of a block's values never leave the cache, so it has no origins to go by.
+    pub fn on_block(&self) -> ModelFailure {
+        let mut failure = self.explain(std::iter::empty());
+        if self.is_non_finite {
+            failure.message += ". Run the job without `--blocks` to learn where that began";
+        }
+        failure
+    }
+
     /// The failure, led back to the likeliest origin if there is one.
     pub fn explain<'a>(&self, origins: impl Iterator<Item = &'a Origin>) -> ModelFailure {
         let doubt = |origin: &Origin| match origin {

@@ -102,7 +102,7 @@ impl Worker {
         let placed =
             (0..).zip(setup.placement.iter()).filter(|(_, worker)| **worker == setup.worker);
         if pieces.is_empty()
-            || setup.placement.len() != plan.ranks as usize
+            || setup.placement.len() != plan.pieces() as usize
             || !placed.map(|(rank, _)| Rank(rank)).eq(pieces.iter().map(|piece| piece.rank))
         {
             return Err(Error::invalid("a worker's pieces are not the ranks that it was given"));
@@ -119,8 +119,9 @@ impl Worker {
             parts_bytes,
             threads,
         } = setup;
-        let threads = threads.clamp(1, pieces.len());
-        let scheduler = Arc::new(Scheduler::new(seats(&pieces, threads), threads));
+        let threads = threads.clamp(1, plan.block.map_or(pieces.len(), |block| block.threads));
+        let lanes = threads.min(pieces.len());
+        let scheduler = Arc::new(Scheduler::new(seats(&pieces, lanes), lanes));
         let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
         let shelves =
@@ -128,7 +129,9 @@ impl Worker {
         let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
-        let stored_bytes = stored.sum::<u64>() as usize;
+        // A block's engine has memory of its own.
+        let stored_bytes =
+            if pieces[0].sizes.frame.is_some() { 0 } else { stored.sum::<u64>() as usize };
         let config = comm::Config {
             window: plan.windows.first,
             reverse_window: plan.windows.reverse,
@@ -145,8 +148,14 @@ impl Worker {
             plan: plan.clone(),
             inputs,
             library,
+            threads,
             counters: pieces.iter().map(|_| Counters::default()).collect(),
-            checkpoints: Arc::new(Checkpoints::new(scheduler.clone(), disk.clone(), pieces.len())),
+            checkpoints: Arc::new(Checkpoints::new(
+                scheduler.clone(),
+                disk.clone(),
+                pieces.len(),
+                threads,
+            )),
             disk,
             scheduler,
             resume: Default::default(),
@@ -243,7 +252,7 @@ impl Worker {
             serve();
             return None;
         }
-        let share = self.tasks.len() as f64 / f64::from(self.around.plan.ranks);
+        let share = self.tasks.len() as f64 / f64::from(self.around.plan.pieces());
         Some(Recorder::new(self.started, share, scheduler.threads()).during(serve))
     }
 
@@ -290,6 +299,7 @@ impl Worker {
             }
             share.statistics.offline_steps = counters.offline_steps.load(Relaxed);
             let bytes = (meter.peak as usize + ending.message_bytes).max(ending.first_pass_bytes);
+            let bytes = (bytes + ending.block_bytes).div_ceil(self.around.plan.ranks_in_piece());
             let peak = &mut share.statistics.peak_rank_bytes;
             *peak = (bytes as u64 + (keeping_share * keeping_bytes as f64) as u64).max(*peak);
             share.contributions.extend(ending.contribution);

@@ -4,7 +4,7 @@ use super::{Chunks, Deal, Dealing, Planned, Portion};
 use bytes::Bytes;
 use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::{Capacity, Layout, Result, limits, wire};
-use ebbtide_runtime::{Graph, PlannedJob, blocks_to_deliver};
+use ebbtide_runtime::{BlockPlan, Graph, PlannedJob, blocks_to_deliver};
 use ebbtide_store::CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,7 @@ pub(super) struct Dealer {
     readers: Readers,
     /// By seat.
     threads: Vec<usize>,
+    block: Option<BlockPlan>,
     ranks_per_process: Option<usize>,
     is_profiled: bool,
 }
@@ -43,6 +44,7 @@ impl Dealer {
             classes: job.pieces.iter().map(|piece| piece.member.class).collect(),
             readers,
             threads: seats.iter().map(|seat| layout.threads.unwrap_or(seat.cores)).collect(),
+            block: job.plan.block,
             ranks_per_process: layout.ranks_per_process,
             is_profiled: layout.profile,
         }
@@ -68,11 +70,12 @@ impl Dealer {
                     .for_each(|(name, some)| chunks.entry(name.clone()).or_default().extend(some));
             }
         }
+        let parts = self.block.map_or(1, |block| block.threads);
         Portion {
             seat,
-            threads: threads.min(ranks.len()),
+            threads: threads.min(parts * ranks.len()),
             work: loads().map(|load| load.work).sum(),
-            longest: loads().map(|load| load.work).fold(0.0, f64::max),
+            longest: loads().map(|load| load.work).fold(0.0, f64::max) / parts as f64,
             bytes: loads().map(|load| load.bytes).sum(),
             pieces: ranks.iter().map(|&rank| (rank, Bytes::new())).collect(),
             classes: ranks.iter().map(|&r| (self.classes[r as usize], Bytes::new())).collect(),

@@ -46,10 +46,23 @@ pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
     Ok(wire::deflate(&binary.map_err(super::ranks::from_kernels)?))
 }
 
-fn planned(summary: &Summary, options: &Options, seats: &[Capacity]) -> Result<PlannedJob> {
+fn planned(
+    summary: &Summary,
+    options: &Options,
+    seats: &[Capacity],
+    threads: Option<usize>,
+) -> Result<PlannedJob> {
+    if summary.block_ranks.is_some() {
+        let Capacity { cores, memory_bytes, .. } = seats[0];
+        let machine_bytes = Some(options.machine_bytes.unwrap_or(u64::MAX).min(memory_bytes));
+        let options = Options { machine_bytes, ..options.clone() };
+        let mut job = summary.plan(&options, threads.unwrap_or(cores))?;
+        job.plan.result.keep_within(memory_bytes)?;
+        return Ok(job);
+    }
     let largest = seats.iter().map(|seat| seat.memory_bytes).max().unwrap_or(0);
     let within = |options: &Options| -> Result<PlannedJob> {
-        let mut job = summary.plan(options)?;
+        let mut job = summary.plan(options, 1)?;
         job.plan.result.keep_within(seats[0].memory_bytes)?;
         Ok(job)
     };
@@ -77,15 +90,22 @@ fn planned(summary: &Summary, options: &Options, seats: &[Capacity]) -> Result<P
 /// Refuses what [`plan`] would on any choice of these seats, of which the first is the largest.
 pub fn screen(summary: &[u8], Room { options, seats }: Room) -> Result<()> {
     let (summary, _): (Summary, Readers) = wire::decode(summary)?;
-    planned(&summary, &options, &seats).map(drop)
+    planned(&summary, &options, &seats, Some(1)).map(drop)
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
     let Planning { summary, room: Room { options, seats }, layout, earlier } = planning;
     let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    let job = planned(&summary, &options, &seats)?;
+    if summary.block_ranks.is_some() {
+        layout.clone().for_one_block()?;
+    }
+    let job = planned(&summary, &options, &seats, layout.threads)?;
     let (ranks, follows_speeds) = match earlier.filter(|deal| fits(deal, &job, &seats)) {
         Some(deal) => (deal.ranks, deal.follows_speeds),
+        // Only a job that did not come from our clients can have been given more than one seat.
+        None if job.plan.block.is_some() => {
+            ((0..seats.len()).map(|seat| Vec::from_iter((seat == 0).then_some(0))).collect(), false)
+        }
         None => {
             let share = |seat: &Capacity| MachineShare {
                 cores: seat.cores,

@@ -1,7 +1,7 @@
 //! Lets a step go on without waiting for the sums that only checks, records and misfits read.
 
 use crate::{Hoisted, Sums};
-use ebbtide_ir::{Block, Context, Group, Inst, Op, Phase, Sweeps, Tables, Value};
+use ebbtide_ir::{Block, Context, Frame, Group, Inst, Op, Phase, Sweeps, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The most elements that a step may leave behind for its lagging block. Whole fields would fill
@@ -59,20 +59,22 @@ fn wild_contexts(Hoisted { emitter, main }: &Hoisted) -> FxHashSet<Context> {
 
 /// Moves what can wait from a time loop's `first` to its `lagging`. A loose sum cannot, since
 /// its adjoint goes by the step in which the record says that it was finished.
-pub fn lag(rank: &mut Sweeps, sums: &Sums) {
-    rank.phases.iter_mut().for_each(|phase| lag_phase(phase, &rank.tables, sums));
+///
+/// A block has the gauges of all its ranks, so it may leave behind anything short of a field.
+pub fn lag(rank: &mut Sweeps, sums: &Sums, frame: Option<&Frame>) {
+    let most = frame.map_or(0, |frame| frame.cells() - 1).max(MOST_DEFERRED);
+    rank.phases.iter_mut().for_each(|phase| lag_phase(phase, &rank.tables, sums, most));
 }
 
-fn lag_phase(phase: &mut Phase, tables: &Tables, Sums { after_choices, loose }: &Sums) {
-    let can_wait = sums_that_can_wait(&phase.first, after_choices, loose);
+fn lag_phase(phase: &mut Phase, tables: &Tables, sums: &Sums, most_deferred: usize) {
+    let can_wait = what_can_wait(&phase.first, &sums.after_choices, &sums.loose);
     if phase.steps.is_none() || can_wait.is_empty() {
         return;
     }
     let (mut late_values, mut lagging) = (FxHashSet::<Value>::default(), Block::default());
     let mut is_late = Vec::new();
-    for inst in &phase.first.insts {
-        let late = inst.outs.first().is_some_and(|out| can_wait.contains(out))
-            || inst.uses().any(|value| late_values.contains(&value));
+    for (at, inst) in phase.first.insts.iter().enumerate() {
+        let late = can_wait.contains(&at) || inst.uses().any(|value| late_values.contains(&value));
         if late {
             late_values.extend(&inst.outs);
             lagging.insts.push(inst.clone());
@@ -84,7 +86,7 @@ fn lag_phase(phase: &mut Phase, tables: &Tables, Sums { after_choices, loose }: 
     }
     let fixed = FxHashSet::from_iter(phase.first.captures());
     lagging.params = lagging.captures().into_iter().filter(|v| !fixed.contains(v)).collect();
-    if lagging.params.iter().map(|&value| tables[value].elements()).sum::<usize>() <= MOST_DEFERRED
+    if lagging.params.iter().map(|&value| tables[value].elements()).sum::<usize>() <= most_deferred
     {
         let mut is_late = is_late.into_iter();
         phase.first.insts.retain(|_| is_late.next() == Some(false));
@@ -111,15 +113,18 @@ fn keeps_order_of_writes(step: &Block, is_late: &[bool]) -> bool {
     keeps_order
 }
 
-/// The totals of the step's own sums that no result and no message needs.
-fn sums_that_can_wait(
+/// The places of the instructions that would wait for the step's own sums, or for what a block takes
+/// from its fields, and that no result and no message needs.
+fn what_can_wait(
     step: &Block,
     after_choices: &FxHashSet<Context>,
     loose: &FxHashSet<Context>,
-) -> FxHashSet<Value> {
+) -> FxHashSet<usize> {
+    let leaves_fields = |inst: &&Inst| matches!(inst.op, Op::Total | Op::Sample { .. });
+    let pending = FxHashSet::from_iter(step.insts.iter().filter(leaves_fields).map(|i| i.outs[0]));
     let mut urgent = FxHashSet::from_iter(step.results.iter().copied());
     let (mut can_wait, mut earliest_to_follow) = (FxHashSet::default(), u8::MAX);
-    for (inst, earliest) in step.insts.iter().zip(earliest_steps(step)).rev() {
+    for (at, (inst, earliest)) in step.insts.iter().zip(earliest_steps(step)).enumerate().rev() {
         let messages_follow = earliest_to_follow <= inst.site.later;
         let is_urgent = inst.outs.iter().any(|out| urgent.contains(out));
         if let Op::FinishSum { context } = inst.op
@@ -127,7 +132,7 @@ fn sums_that_can_wait(
             && !loose.contains(&context)
             && !(messages_follow && after_choices.contains(&context))
         {
-            can_wait.insert(inst.outs[0]);
+            can_wait.insert(at);
         } else if is_urgent || crate::communicates(inst) {
             urgent.extend(inst.uses());
             // A sum that starts early lets its other members send early.
@@ -135,6 +140,8 @@ fn sums_that_can_wait(
             if starts_sum || crate::handles_messages(inst) {
                 earliest_to_follow = earliest_to_follow.min(earliest);
             }
+        } else if !pending.is_empty() && inst.uses().any(|value| pending.contains(&value)) {
+            can_wait.insert(at);
         }
     }
     can_wait

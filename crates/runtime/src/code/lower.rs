@@ -1,6 +1,7 @@
 //! Lowers one block. It is walked backwards, so that the first sight of a value is its last use.
 
 use super::copies::{Chain, Item, arrange};
+use super::fields::lower_on_fields;
 use super::{Code, Instruction, Kind, Message, Operand, Operands, Sizes, Target};
 use ebbtide_comm::Expected;
 use ebbtide_ir::{Array, Block, DType, Inst, Op, Prepared, Scalars, Site, Tables, Type, Value};
@@ -12,6 +13,7 @@ use std::sync::Arc;
 pub struct Frame {
     /// Each slot's first contents: a constant, or nothing.
     pub slots: Vec<Array>,
+    pub field_slots: Vec<usize>,
     pub fixed: FxHashMap<Value, u32>,
     pub targets: Vec<Target>,
     pub watched: Vec<Inst>,
@@ -112,7 +114,11 @@ impl Lowering<'_> {
         for inst in &block.insts {
             match &inst.op {
                 Op::Const(numbers) if numbers.len() == self.tables[inst.outs[0]].elements() => {
-                    self.lasting.insert(inst.outs[0], self.frame.constant(numbers));
+                    let slot = self.frame.constant(numbers);
+                    if self.frame.sizes.layers(self.tables, inst.outs[0]).is_some() {
+                        self.frame.field_slots.push(slot as usize);
+                    }
+                    self.lasting.insert(inst.outs[0], slot);
                     self.frame.constants.insert(inst.outs[0], numbers.clone());
                 }
                 Op::Fused(_) => {}
@@ -122,7 +128,11 @@ impl Lowering<'_> {
     }
 
     fn insts(&mut self, block: &Block) {
-        let mut items = arrange(block, self.tables);
+        // A block has no halos to copy.
+        let mut items = match self.frame.sizes.frame {
+            Some(_) => block.insts.iter().map(Item::Plain).collect(),
+            None => arrange(block, self.tables),
+        };
         items.retain(|item| !matches!(item, Item::Plain(inst) if self.is_hoisted(inst)));
         while let Some(item) = items.pop() {
             let inst = match item {
@@ -135,6 +145,9 @@ impl Lowering<'_> {
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, then, otherwise),
                 Op::Repeat { most, body } => self.repeat(inst, *most, body),
+                _ if let Some(kind) = lower_on_fields(inst, self.tables, &self.frame.sizes) => {
+                    self.emit(kind, &inst.args, &inst.outs, inst.site);
+                }
                 Op::Wait(_) if let Some(receive) = self.receive(items.last(), inst) => {
                     items.pop();
                     self.emit(Kind::Message(receive), &[], &inst.outs, inst.site);
@@ -355,6 +368,7 @@ impl Lowering<'_> {
             Kind::Pure { prepared, .. } if prepared.is_in_place() && first_dies => 0,
             Kind::Copies { blank: None, .. } if first_dies => 0,
             Kind::Kernel { call, .. } => made + Array::footprint(call.scratch) as u64,
+            Kind::Fields(work) => made + work.dense_bytes(),
             _ => made,
         });
         self.code.peak_bytes = self.code.peak_bytes.max(after);

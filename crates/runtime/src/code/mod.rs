@@ -2,10 +2,12 @@
 //! every last use marked. Lowering also finds the most bytes that each block holds.
 
 mod copies;
+mod fields;
 mod lower;
 mod sizes;
 mod timeline;
 
+pub use fields::{FieldWork, check_fields, lower_on_fields};
 pub use lower::peak_bytes;
 pub use sizes::Sizes;
 pub use timeline::{Pass, PhaseCode, RankCode, ReverseCode};
@@ -117,6 +119,8 @@ pub enum Kind {
         outputs: Box<[(usize, usize)]>,
         watched: usize,
     },
+    /// Work for a block's engine.
+    Fields(Box<FieldWork>),
     Step,
 
     /// Assigns the arguments to the outputs, all at once. Arguments beyond them are only dropped.

@@ -4,16 +4,24 @@
 //! the block that the last rank freed, which is still in the cache. So arrays that are nearly as
 //! long as a state array get blocks of its size. The fullest rank, which sets the plan, pays little.
 
-use ebbtide_ir::{Array, Sweeps, Tables, Value};
+use ebbtide_blocks::Layout;
+use ebbtide_ir::{Array, Frame, Sweeps, Tables, Value};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Shorter arrays already share the pool's own sizes.
 const LEAST_LEN: usize = 4096;
 
-/// The lengths that blocks are made for, in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Sizes(Arc<[usize]>);
+pub struct Sizes {
+    /// The lengths that blocks are made for, in order.
+    rooms: Arc<[usize]>,
+    /// If a block's engine holds the fields.
+    pub frame: Option<Frame>,
+    /// What one then takes, by its layers.
+    field_bytes: BTreeMap<usize, u64>,
+}
 
 impl Sizes {
     pub fn new(ranks: &[Sweeps]) -> Self {
@@ -24,18 +32,34 @@ impl Sizes {
         let mut lens: Vec<usize> = states.filter(|&len| len >= LEAST_LEN).collect();
         lens.sort_unstable_by(|a, b| b.cmp(a));
         lens.dedup_by(|len, room| suits(*len, *room));
-        Self(lens.into_iter().rev().collect())
+        Self { rooms: lens.into_iter().rev().collect(), ..Self::default() }
+    }
+
+    pub fn on_block(sweeps: &Sweeps, frame: &Frame) -> Self {
+        let layout = Layout::new(frame);
+        let layers = sweeps.tables.types.iter().filter_map(|ty| frame.layers(&ty.shape));
+        let mut field_bytes = BTreeMap::from_iter(layers.map(|layers| (layers, 0)));
+        field_bytes.iter_mut().for_each(|(&n, bytes)| *bytes = layout.field_bytes(n) as u64);
+        Self { rooms: Arc::default(), frame: Some(frame.clone()), field_bytes }
+    }
+
+    /// The layers of a value that a block's engine holds.
+    pub fn layers(&self, tables: &Tables, value: Value) -> Option<usize> {
+        self.frame.as_ref()?.layers(&tables[value].shape)
     }
 
     /// The elements that an array's block should have room for.
     pub fn room(&self, len: usize) -> usize {
-        let next = self.0.get(self.0.partition_point(|&room| room < len));
+        let next = self.rooms.get(self.rooms.partition_point(|&room| room < len));
         next.copied().filter(|&room| suits(len, room)).unwrap_or(len)
     }
 
     /// The most that a value takes.
     pub fn bytes(&self, tables: &Tables, value: Value) -> u64 {
-        Array::footprint(self.room(tables[value].elements())) as u64
+        match self.layers(tables, value) {
+            Some(layers) => self.field_bytes[&layers],
+            None => Array::footprint(self.room(tables[value].elements())) as u64,
+        }
     }
 }
 

@@ -9,6 +9,8 @@ pub struct RankCode {
     pub phases: Vec<PhaseCode>,
     /// Each slot's first contents: a constant, or nothing.
     pub slots: Vec<Array>,
+    /// The slots whose constants are fields.
+    pub field_slots: Vec<usize>,
     pub targets: Vec<Target>,
     /// The instructions that can make a NaN or an infinity.
     pub watched: Vec<Inst>,
@@ -120,7 +122,7 @@ impl RankCode {
             }
         });
         let phases = phases.collect();
-        let Frame { slots, targets, watched, .. } = frame;
-        Self { phases, slots, targets, watched, fixed: made.len() }
+        let Frame { slots, field_slots, targets, watched, .. } = frame;
+        Self { phases, slots, field_slots, targets, watched, fixed: made.len() }
     }
 }

@@ -30,7 +30,7 @@ const BLOCK_TO_PAYLOAD: f64 = 1.2;
 const BUFFERED_BYTES: f64 = (1 << 20) as f64;
 
 /// Sizes are kept as floats, so that an absurd program saturates and is refused.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
     /// What is charged throughout: the program, the results, the record, a durable checkpoint.
     constant: f64,
@@ -44,7 +44,7 @@ pub struct Account {
     phases: Vec<PhaseAccount>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct PhaseAccount {
     /// Of a time loop.
     state: f64,
@@ -71,7 +71,8 @@ impl Account {
         let mut account = Self {
             constant: lasting(sweeps, &code, sizes)
                 + link_copies(sweeps, sizes)
-                + table_indices(sweeps, inputs),
+                + table_indices(sweeps, inputs)
+                + sizes.frame.as_ref().map_or(0.0, |_| super::block::queue_bytes(sweeps, sizes)),
             incoming: [0.0; 2],
             whole_step: 0.0,
             backlog,
@@ -140,6 +141,11 @@ impl Account {
             account.constant += 1.5 * RECORD_BYTES as f64 + events * EVENT_BYTES as f64;
         }
         account
+    }
+
+    /// The same with so much more held throughout.
+    pub fn with(&self, bytes: f64) -> Self {
+        Self { constant: self.constant + bytes, ..self.clone() }
     }
 
     /// How many snapshots' memory it takes to repeat one of a phase's steps.
@@ -238,7 +244,9 @@ impl Account {
 /// The program with its constants, and the rows of gradients and outputs that are in memory. A
 /// durable checkpoint may hold older copies of those rows.
 fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
-    let constants: usize = code.slots.iter().map(|array| Array::footprint(array.len())).sum();
+    // A constant field is held as it was written, and by the block too.
+    let slots = code.slots.iter().chain(code.field_slots.iter().map(|&slot| &code.slots[slot]));
+    let constants: usize = slots.map(|array| Array::footprint(array.len())).sum();
     let mut total =
         TASK_BYTES + (constants + (sweeps.tables.types.len() + code.slots.len()) * 24) as f64;
     let mut longest_row = None;

@@ -3,12 +3,12 @@
 use super::account::{self, Account};
 use super::cost::StepCosts;
 use super::{Goal, Graph, Output, ResultSize, backlog, gathers, limits, windows};
-use crate::code::Sizes;
+use crate::code::{Sizes, check_fields};
 use crate::{Compared, Error};
 use ebbtide_comm::{Gather, MOST_STEPS};
-use ebbtide_compiler::{CompiledClasses, compile_classes};
+use ebbtide_compiler::{CompiledClasses, as_compiled, compile_classes, frame_of};
 use ebbtide_ir::{
-    Block, ClassedProgram, Group, Inst, Member, Op, Rank, Reference, Run, Sweeps, Type,
+    Block, Blocks, ClassedProgram, Group, Inst, Member, Op, Rank, Reference, Run, Sweeps, Type,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,9 @@ pub struct CompiledJob {
 pub struct Summary {
     pub wrt: Vec<Arc<str>>,
     pub result: ResultSize,
+    /// How many ranks its one piece stands for, if it runs as a block.
+    pub block_ranks: Option<u32>,
+    pub(super) obstacle: Option<Arc<str>>,
     pub(super) compared: Option<Compared>,
     pub(super) inputs: BTreeMap<Arc<str>, Type>,
     pub(super) outputs: BTreeMap<Arc<str>, Output>,
@@ -59,6 +62,12 @@ impl CompiledJob {
     /// `fuses` is [`Options::compiled`](super::Options::compiled).
     pub fn new(program: &ClassedProgram, goal: &Goal, fuses: bool) -> Result<Self, Error> {
         program.verify().map_err(Error::invalid)?;
+        let block_ranks = frame_of(program).map(|_| program.ranks.len() as u32);
+        let obstacle = match &program.blocks {
+            Blocks::Obstacle(obstacle) => Some(obstacle.clone()),
+            Blocks::NotAsked | Blocks::Whole(_) => None,
+        };
+        let program = &*as_compiled(program);
         program.classes.iter().try_for_each(limits::check)?;
         let wrt = wrt(program, goal)?;
         let (inputs, compared) = (program.inputs.clone(), Compared::of(program));
@@ -72,7 +81,13 @@ impl CompiledJob {
         let CompiledClasses { classes, ranks: members, source } = compiled;
         let phases = phases(program, &classes)?;
 
-        let sizes = Sizes::new(&classes);
+        let sizes = match frame_of(program).filter(|_| fuses) {
+            Some(frame) => {
+                check_fields(&classes[0], frame).map_err(Error::Invalid)?;
+                Sizes::on_block(&classes[0], frame)
+            }
+            None => Sizes::new(&classes),
+        };
         let traced = backlog::backlogs(program, &sizes);
         let mut backlogs = vec![traced[0]; classes.len()];
         for (now, before) in members.iter().zip(&program.ranks) {
@@ -85,6 +100,8 @@ impl CompiledJob {
         let summary = Summary {
             wrt,
             result,
+            block_ranks,
+            obstacle,
             compared,
             inputs,
             outputs: outputs(program),

@@ -3,6 +3,8 @@
 
 use super::cost::{fused_time, visit_expected};
 use super::{Goal, Graph, Options};
+use ebbtide_blocks::THREAD_BYTES;
+use ebbtide_compiler::{as_compiled, frame_of};
 use ebbtide_ir::{AsClasses, Block, Op, RankProgram};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -53,6 +55,10 @@ impl Forecast {
     pub fn new(program: &impl AsClasses, options: &Options) -> Option<Self> {
         let program = &*program.as_classes();
         program.verify().ok()?;
+        // A block has a thread for each rank at most, and each has its rings.
+        let threads = frame_of(program).map(|_| program.ranks.len() as f64);
+        let rings = threads.map_or(0.0, |threads| threads * THREAD_BYTES as f64);
+        let program = as_compiled(program);
         let program = &*program.joined();
         let is_gradient = options.goal != Goal::Forward;
         let (work, sweeps) =
@@ -67,8 +73,9 @@ impl Forecast {
         let graph = Graph::new(program).loaded(|rank| (ranks[rank].0, 0));
         Some(Self {
             work_s: 1e-9 * ranks.iter().map(|rank| rank.0).sum::<f64>(),
-            longest_s: 1e-9 * ranks.iter().map(|rank| rank.0).fold(0.0, f64::max),
-            ample_bytes: ranks.iter().map(|rank| rank.1).sum::<f64>() as u64,
+            longest_s: 1e-9 * ranks.iter().map(|rank| rank.0).fold(0.0, f64::max)
+                / threads.unwrap_or(1.0),
+            ample_bytes: (rings + ranks.iter().map(|rank| rank.1).sum::<f64>()) as u64,
             crossings: sweeps * ranks.iter().map(|rank| rank.2).fold(0.0, f64::max),
             sent_bytes: sent_bytes(&graph).map(|bytes| sweeps * bytes).collect(),
         })

@@ -2,6 +2,7 @@
 
 pub(crate) mod account;
 mod backlog;
+mod block;
 mod borders;
 mod bounds;
 mod compiled;
@@ -17,6 +18,7 @@ mod plan;
 pub(crate) mod results;
 mod windows;
 
+pub use block::BlockPlan;
 pub use compiled::{CompiledJob, Summary};
 pub use forecast::{Corrections, Forecast};
 pub use graph::{Graph, Load};
@@ -27,6 +29,7 @@ pub use windows::Windows;
 
 use crate::Error;
 use crate::code::Sizes;
+use account::Account;
 use compiled::PhaseSummary;
 use cost::StepCosts;
 use ebbtide_comm::{Allotment, Gather, Reserve};
@@ -148,7 +151,7 @@ pub fn prepare(program: &impl AsClasses, options: &Options) -> Result<PlannedJob
         }
         let CompiledJob { summary, classes, source } =
             CompiledJob::new(&program, &options.goal, options.compiled)?;
-        match summary.plan(options) {
+        match summary.plan(options, std::thread::available_parallelism().map_or(1, usize::from)) {
             Err(Error::Refused(refusal))
                 if let Some(next) = fallbacks.after(choice, refusal.of_machines) =>
             {
@@ -183,11 +186,24 @@ impl Summary {
 
     /// Chooses the schedules that suit these budgets. The job is given without its code: its
     /// source and its pieces' sweeps are left empty.
-    pub fn plan(&self, options: &Options) -> Result<PlannedJob, Error> {
+    ///
+    /// A block takes memory for its threads, of which its machine offers `most_threads`.
+    pub fn plan(&self, options: &Options, most_threads: usize) -> Result<PlannedJob, Error> {
         options.check()?;
-        let Self { accounts, costs, members, .. } = self;
-        let (narrow, class) =
-            (Windows::narrow(accounts), |rank: usize| members[rank].class as usize);
+        match self.block_ranks {
+            Some(ranks) => self.plan_block(options, ranks, most_threads),
+            None => self.plan_pieces(options, Windows::narrow(&self.accounts), &self.accounts),
+        }
+    }
+
+    fn plan_pieces(
+        &self,
+        options: &Options,
+        narrow: Windows,
+        accounts: &[Account],
+    ) -> Result<PlannedJob, Error> {
+        let Self { costs, members, .. } = self;
+        let class = |rank: usize| members[rank].class as usize;
         let cost =
             |p: usize| (0..members.len()).map(|rank| costs[class(rank)][p]).sum::<StepCosts>();
         let outline = |(p, phase): (usize, &PhaseSummary)| Phase {

@@ -1,7 +1,7 @@
 //! The schedule that all ranks follow, and what it costs.
 
 use super::cost::{DISK_BYTE, StepCosts};
-use super::{Graph, Options, ResultSize, Summary, Windows};
+use super::{BlockPlan, Graph, Options, ResultSize, Summary, Windows};
 use crate::{Boundary, Compared, Error, Inputs, Progress};
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{RankCount, Run, ShapeText, Type};
@@ -20,6 +20,10 @@ const ESTIMATE_ERROR: f64 = 1.25;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub ranks: u32,
+    /// If the ranks run as one block. The bytes of a rank are then its share of the block's.
+    pub block: Option<BlockPlan>,
+    /// What kept them from that, if it was asked for.
+    pub obstacle: Option<Arc<str>>,
     /// The inputs that get gradients. Empty for a plain run.
     pub wrt: Vec<Arc<str>>,
     /// The greatest number of steps of all the time loops, as the model counts them.
@@ -110,6 +114,8 @@ impl Plan {
         let rank_bytes = bytes().max().unwrap_or(0);
         Self {
             ranks: graph.ranks.len() as u32,
+            block: None,
+            obstacle: summary.obstacle.clone(),
             wrt: summary.wrt.clone(),
             steps: loops().map(|phase| phase.steps * phase.stride).sum(),
             snapshots: reversed.map(|schedule| schedule.snapshots).max().unwrap_or(0),
@@ -130,6 +136,15 @@ impl Plan {
             outputs: summary.outputs.clone(),
             phases,
         }
+    }
+
+    /// How many [`Piece`](super::Piece)s the job has. A block is one.
+    pub fn pieces(&self) -> u32 {
+        self.block.map_or(self.ranks, |_| 1)
+    }
+
+    pub(crate) fn ranks_in_piece(&self) -> usize {
+        (self.ranks / self.pieces()) as usize
     }
 
     /// The reverse pass reads them back, which is half of what the disk costs.
@@ -237,12 +252,21 @@ impl fmt::Display for Plan {
         let [fullest, budget, total] =
             [self.rank_bytes, self.budget_bytes, self.total_bytes].map(Size);
         writeln!(f, "ranks       {}", self.compared.as_ref().map_or(ranks, |x| x.job_ranks))?;
+        match (self.block, &self.obstacle) {
+            (Some(BlockPlan { threads: 1 }), _) => writeln!(f, "blocks      one, on 1 thread")?,
+            (Some(BlockPlan { threads }), _) => {
+                writeln!(f, "blocks      one, on up to {threads} threads")?
+            }
+            (None, Some(obstacle)) => writeln!(f, "blocks      none: {obstacle}")?,
+            (None, None) => {}
+        }
         writeln!(f, "steps       {steps}")?;
         if let Some(compared) = &self.compared {
             let count = RankCount(compared.ranks as usize);
             writeln!(f, "compared    with a run on {count}, which these figures include")?;
         }
-        writeln!(f, "memory      {fullest} of {budget} on the fullest rank, {total} in all")?;
+        let whose = self.block.map_or("on the fullest rank", |_| "as each rank's share");
+        writeln!(f, "memory      {fullest} of {budget} {whose}, {total} in all")?;
         let ResultSize { least_bytes, most_bytes, saving_bytes, .. } = self.result;
         write!(f, "result      {}, saved in {} of memory", Size(least_bytes), Size(saving_bytes))?;
         if most_bytes > least_bytes {

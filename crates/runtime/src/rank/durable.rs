@@ -1,12 +1,14 @@
 //! A rank's side of durable checkpoints: saving a boundary, and going on from one.
 
+use super::block;
 use super::link::Crossing;
-use super::saved::{Reader, Saved, SavedPhase, Tally};
+use super::machine::Machine;
+use super::saved::{Reader, Saved, Tally};
 use super::timeline::{Snapshot, Timeline, Trail};
 use super::{Stop, Surroundings};
 use crate::code::PhaseCode;
 use crate::{Boundary, Error, Part, PhasePlan};
-use ebbtide_comm::{Endpoint, Open, items, packed};
+use ebbtide_comm::{Endpoint, Open, items};
 use ebbtide_ir::Array;
 use ebbtide_persist::{Verdict, damaged};
 use std::future::poll_fn;
@@ -41,7 +43,7 @@ impl Timeline {
         if self.is_wanted(boundary).await? {
             // No checkpoint is complete past an unfinished check.
             self.catch_up(phase, 0).await?;
-            self.save(boundary, values, adjoint);
+            self.save(boundary, values, adjoint)?;
         }
         Ok(())
     }
@@ -55,24 +57,33 @@ impl Timeline {
         .await
     }
 
-    pub fn save(&mut self, boundary: Boundary, values: Option<&[Array]>, adjoint: &[Array]) {
-        let phase = |trail: &Trail| SavedPhase { steps: trail.steps, kept: trail.kept.clone() };
+    pub fn save(
+        &mut self,
+        boundary: Boundary,
+        values: Option<&[Array]>,
+        adjoint: &[Array],
+    ) -> Result<(), Stop> {
+        self.settle_block()?;
+        let phase = |trail: &Trail| (trail.kept.clone(), trail.snapshots[0].crossing.clone());
         let tally = Tally {
-            phases: self.trails.iter().map(phase).collect(),
+            steps: self.trails.iter().map(|trail| trail.steps).collect(),
             counts: self.counters().steps.each_ref().map(|count| count.load(Relaxed)),
             ledger: self.machine.ledger.clone(),
         };
         let Durable { fingerprint, fixed, .. } = self.durable;
-        let saved = Saved {
+        let mut saved = Saved {
             fingerprint,
             fixed: self.machine.slots.0[..fixed].into(),
             values: values.map(Vec::from),
             crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),
             adjoint: adjoint.into(),
             tally,
-            starts: self.trails.iter().map(|trail| trail.snapshots[0].crossing.clone()).collect(),
+            phases: self.trails.iter().map(phase).collect(),
             record: self.machine.link.0.save_record(),
         };
+        if let Some(block) = &mut self.machine.block {
+            saved.arrays_mut().for_each(|array| block.store(array));
+        }
         self.durable = Durable {
             fingerprint,
             fixed,
@@ -80,6 +91,7 @@ impl Timeline {
             incomplete: Some(saved.into()),
             lent: None,
         };
+        Ok(())
     }
 
     /// Hands a save over once it is complete, and lets go of one that has been written.
@@ -97,14 +109,19 @@ impl Timeline {
     pub fn resume(&mut self, from: Boundary, plans: &[PhasePlan]) -> Result<Resumed, Stop> {
         let around = self.machine.around.clone();
         let mut resume = || {
-            let fixed = packed::read(&mut self.open(&around, from, Part::Fixed)?)?;
+            let fixed = &mut self.open(&around, from, Part::Fixed)?;
+            let fixed = block::read(fixed, self.machine.block.as_deref_mut())?;
             self.machine.slots.0.iter_mut().zip(fixed).for_each(|(slot, array)| *slot = array);
             let moving = &mut self.open(&around, from, Part::Moving)?;
-            let ((values, crossing), adjoint) =
-                (moving.snapshot(&self.machine.link)?, packed::read(moving)?);
-            let Tally { phases, counts, ledger } = items::take(moving)?;
-            let starts = phases.iter().map(|_| self.machine.link.read_crossing(moving));
-            let starts = starts.collect::<io::Result<Vec<_>>>()?;
+            let Machine { link, block, .. } = &mut self.machine;
+            let (values, crossing) = moving.snapshot(link, block.as_deref_mut())?;
+            let adjoint = block::read(moving, block.as_deref_mut())?;
+            let Tally { steps, counts, ledger } = items::take(moving)?;
+            let trail = |(steps, plan)| {
+                let kept = block::read(moving, block.as_deref_mut())?;
+                Ok(Trail { steps, kept, ..Trail::new(plan, link.read_crossing(moving)?) })
+            };
+            self.trails = steps.into_iter().zip(plans).map(trail).collect::<io::Result<_>>()?;
             let open: &Open = crossing.0.as_ref().ok_or(io::ErrorKind::InvalidData)?;
             self.machine.link.with(|endpoint| endpoint.resume(open, moving))?;
             self.machine.ledger = ledger;
@@ -112,12 +129,6 @@ impl Timeline {
                 self.machine.ledger.close(items::take(moving)?, &*around.disk)?;
             }
             self.counters().steps.iter().zip(counts).for_each(|(count, n)| count.store(n, Relaxed));
-            let trail = |((phase, start), plan): ((SavedPhase, _), &PhasePlan)| Trail {
-                steps: phase.steps,
-                kept: phase.kept,
-                ..Trail::new(plan, start)
-            };
-            self.trails = phases.into_iter().zip(starts).zip(plans).map(trail).collect();
             Ok((values, adjoint))
         };
         resume().map_err(|error| failed_to_resume(from, error))
@@ -137,12 +148,13 @@ impl Timeline {
     }
 
     /// Reads a state that is [`loadable`](Self::loadable), numbered over the whole run.
-    pub fn load(&self, state: u64) -> Result<Snapshot, Stop> {
+    pub fn load(&mut self, state: u64) -> Result<Snapshot, Stop> {
         let boundary = self.stored().find(|at| at.state() == Some(state)).expect("it is stored");
-        let load = || {
+        let around = self.machine.around.clone();
+        let mut load = || {
             let (values, crossing) = self
-                .open(&self.machine.around, boundary, Part::Moving)?
-                .snapshot(&self.machine.link)?;
+                .open(&around, boundary, Part::Moving)?
+                .snapshot(&self.machine.link, self.machine.block.as_deref_mut())?;
             Ok(Snapshot { values: values.ok_or_else(|| damaged("it has no state"))?, crossing })
         };
         load().map_err(|error| failed_to_resume(boundary, error))

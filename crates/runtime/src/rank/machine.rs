@@ -1,5 +1,6 @@
 //! Runs lowered blocks. It can pause at any message, and go on from there.
 
+use super::block::OnBlock;
 use super::ledger::Ledger;
 use super::link::{Link, unmetered};
 use super::watch::Watch;
@@ -82,6 +83,8 @@ pub struct Machine {
     pub times: Times,
     /// An empty buffer for arrays on their way between slots.
     pub staged: Vec<Array>,
+    /// If it runs a whole-grid program on a block.
+    pub block: Option<Box<OnBlock>>,
 }
 
 impl Machine {
@@ -151,6 +154,11 @@ impl Machine {
             let (args, outs, site) = (&code[*args], &code[*outs], *site);
             code.look_ahead(*next);
             let slots = &mut self.slots;
+            if let Some(block) = &mut self.block
+                && !matches!(kind, Kind::Move)
+            {
+                args.iter().for_each(|arg| block.settle(&mut slots.0[arg.slot()]));
+            }
             match kind {
                 Kind::Pure { prepared, watched } => {
                     let base = if prepared.takes_first() {
@@ -193,6 +201,14 @@ impl Machine {
                 }
                 Kind::Kernel { call, outputs, watched } => {
                     self.kernel(call, outputs, *watched, args, outs)?
+                }
+                Kind::Fields(work) => {
+                    let block = self.block.as_mut().expect("only a block has fields");
+                    let given = args.iter().map(|&arg| &slots[arg]);
+                    match block.perform(work, given) {
+                        Ok(mut made) => slots.put_all(outs, &mut made),
+                        Err(it) => return Poll::Ready(Err(self.failure(it.error, it.site))),
+                    }
                 }
                 Kind::Step => slots.put_numbers(outs[0], &[self.step.in_loop.unwrap_or(0) as f64]),
                 // In these two an output may take the slot of an argument, so they clear their own.

@@ -1,6 +1,7 @@
 //! One rank as a resumable task: `timeline` walks the plan, `machine` runs each block, and
 //! `ledger` keeps what the rank adds to the result.
 
+mod block;
 mod checksum;
 mod durable;
 mod ledger;
@@ -14,6 +15,7 @@ mod thinning;
 mod timeline;
 mod watch;
 
+pub use block::STEPS_AHEAD;
 pub use ledger::{Entry, LOG_BYTES};
 pub use saved::Saved;
 pub use shelf::Shelf;
@@ -24,6 +26,7 @@ use crate::code::{RankCode, Target};
 use crate::origin::{Origin, Symptom};
 use crate::scheduler::Scheduler;
 use crate::{Checkpoints, Error, Inputs, Piece, Plan, Resume, SharedCount};
+use block::OnBlock;
 use durable::Durable;
 use ebbtide_comm::{Disk, Endpoint, Pass, Step};
 use ebbtide_ir::{ExactSum, Rank};
@@ -45,6 +48,8 @@ pub struct Surroundings {
     pub plan: Plan,
     pub inputs: Inputs,
     pub library: Arc<Library>,
+    /// Those that work for its ranks, or for its block.
+    pub threads: usize,
     pub disk: Arc<dyn Disk>,
     pub scheduler: Arc<Scheduler>,
     pub counters: Vec<Counters>,
@@ -65,11 +70,13 @@ pub struct Counters {
     /// The repeated steps that used no network.
     pub offline_steps: AtomicU64,
     pub busy_ns: AtomicU64,
+    /// That of a block's other threads.
+    pub helped_ns: AtomicU64,
 }
 
 impl Counters {
     pub fn busy_s(&self) -> f64 {
-        self.busy_ns.load(Relaxed) as f64 * 1e-9
+        (self.busy_ns.load(Relaxed) + self.helped_ns.load(Relaxed)) as f64 * 1e-9
     }
 }
 
@@ -96,6 +103,8 @@ pub struct Ending {
     pub first_pass_bytes: usize,
     /// The most that its messages and their record took after that pass.
     pub message_bytes: usize,
+    /// The most that its block's engine held.
+    pub block_bytes: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -115,6 +124,13 @@ enum Stop {
 impl Stop {
     fn machine(why: String) -> Self {
         Self::Fault(Box::new(Error::Machine(why)))
+    }
+
+    fn drifted(whose: impl std::fmt::Display, step: u64) -> Self {
+        Self::machine(format!(
+            "the state of {whose} before step {step} is not what the first pass made; \
+             this machine's memory may be faulty"
+        ))
     }
 
     fn disk(what: &str, error: &std::io::Error) -> Self {
@@ -138,7 +154,13 @@ pub async fn run(
     around: Arc<Surroundings>,
 ) -> Ending {
     let sweeps = piece.member.sweeps(&piece.sweeps);
-    let RankCode { phases, slots, targets, watched, fixed } = RankCode::new(&sweeps, &piece.sizes);
+    let RankCode { phases, mut slots, field_slots, targets, watched, fixed } =
+        RankCode::new(&sweeps, &piece.sizes);
+    let block = piece.sizes.frame.as_ref().map(|frame| {
+        let mut block = OnBlock::new(frame, &around);
+        field_slots.iter().for_each(|&slot| block.import(&mut slots[slot]));
+        Box::new(block)
+    });
     drop((sweeps.phases, piece.sweeps, piece.member));
     let machine = Machine {
         around: around.clone(),
@@ -154,6 +176,7 @@ pub async fn run(
         watched,
         times: Times::default(),
         staged: Vec::new(),
+        block,
     };
     let durable = Durable { fingerprint: piece.fingerprint, fixed, ..Durable::default() };
     let mut timeline = Timeline {
@@ -166,11 +189,16 @@ pub async fn run(
         first_pass_bytes: 0,
         has_shed: false,
     };
-    let ended = timeline.sweep(&phases, &around.plan.phases).await;
+    let mut ended = timeline.sweep(&phases, &around.plan.phases).await;
+    // A damaged state could pass for a failure of the model, which is never retried.
+    if matches!(ended, Ok(()) | Err(Stop::Model(_))) {
+        ended = timeline.settle_block().and(ended);
+    }
     let (mut machine, first_pass_bytes) = (timeline.machine, timeline.first_pass_bytes);
     if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {
         _ = reply.send(machine.link.with(|endpoint| endpoint.describe_record()));
     }
+    let block_bytes = machine.block.take().map_or(0, |block| block.peak_bytes());
     let (mut contribution, mut symptom) = (None, None);
     // Rows that come back from disk belong to the job's result.
     match ended.and_then(|()| Ok(unmetered(|| machine.ledger.entries(&*around.disk))?)) {
@@ -193,5 +221,13 @@ pub async fn run(
         }
     }
     let (origins, message_bytes) = (machine.watch.origins, machine.link.0.peak_bytes());
-    Ending { contribution, symptom, origins, times: machine.times, first_pass_bytes, message_bytes }
+    Ending {
+        contribution,
+        symptom,
+        origins,
+        times: machine.times,
+        first_pass_bytes,
+        message_bytes,
+        block_bytes,
+    }
 }

@@ -2,14 +2,15 @@
 //!
 //! Each part starts with the build and its rank's fingerprint. The fixed part then has its arrays.
 //! The moving part has all that a snapshot needs first, so that no more need be read for one. The
-//! adjoint state, a [`Tally`], what crossed the start of each phase, the record of messages and the
-//! ledger's rows on disk follow.
+//! adjoint state, a [`Tally`], what each phase kept and what crossed its start, the record of
+//! messages and the ledger's rows on disk follow.
 
+use super::block::{self, OnBlock};
 use super::ledger::Ledger;
 use super::link::{Crossing, Link};
 use crate::{BUILD, Boundary, CheckpointSource, Part};
 use ebbtide_comm::items::{put, take};
-use ebbtide_comm::{Disk, SavedRecord, packed};
+use ebbtide_comm::{Disk, SavedRecord};
 use ebbtide_ir::{Array, Rank};
 use ebbtide_persist::damaged;
 use serde::{Deserialize, Serialize};
@@ -24,38 +25,44 @@ pub struct Saved {
     pub crossing: Crossing,
     pub adjoint: Vec<Array>,
     pub tally: Tally,
-    /// One for each of the tally's phases.
-    pub starts: Vec<Crossing>,
+    /// For each of the tally's phases, what its last step kept, and what crossed its start.
+    pub phases: Vec<(Vec<Array>, Crossing)>,
     pub record: SavedRecord,
 }
 
 /// How far the rank has come, and what it has added up on the way.
 #[derive(Serialize, Deserialize)]
 pub struct Tally {
-    /// The phases up to the one that is under way.
-    pub phases: Vec<SavedPhase>,
+    /// Those of the phases up to the one that is under way.
+    pub steps: Vec<u64>,
     /// The steps that have been run, recomputed and reversed.
     pub counts: [u64; 3],
     pub ledger: Ledger,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct SavedPhase {
-    pub steps: u64,
-    pub kept: Vec<Array>,
-}
-
 impl Saved {
+    pub fn arrays_mut(&mut self) -> impl Iterator<Item = &mut Array> {
+        let kept = self.phases.iter_mut().map(|(kept, _)| kept);
+        [&mut self.fixed, &mut self.adjoint]
+            .into_iter()
+            .chain(&mut self.values)
+            .chain(kept)
+            .flatten()
+    }
+
     pub fn write(&self, part: Part, disk: &dyn Disk, out: &mut dyn io::Write) -> io::Result<()> {
         put(&(BUILD, self.fingerprint), out)?;
         if part == Part::Fixed {
-            return packed::write(&self.fixed, out);
+            return block::write(&self.fixed, out);
         }
         put(&self.values.is_some(), out)?;
         self.crossing.write(out)?;
-        self.values.iter().chain([&self.adjoint]).try_for_each(|each| packed::write(each, out))?;
+        self.values.iter().chain([&self.adjoint]).try_for_each(|each| block::write(each, out))?;
         put(&self.tally, out)?;
-        self.starts.iter().try_for_each(|start| start.write(out))?;
+        for (kept, start) in &self.phases {
+            block::write(kept, out)?;
+            start.write(out)?;
+        }
         self.record.write(out)?;
         self.tally.ledger.spilled(disk, |entry| put(&entry, out))
     }
@@ -83,9 +90,13 @@ impl<'a> Reader<'a> {
     }
 
     /// What a moving part starts with.
-    pub fn snapshot(&mut self, link: &Link) -> io::Result<(Option<Vec<Array>>, Crossing)> {
+    pub fn snapshot(
+        &mut self,
+        link: &Link,
+        block: Option<&mut OnBlock>,
+    ) -> io::Result<(Option<Vec<Array>>, Crossing)> {
         let (has_values, crossing) = (take::<bool>(self)?, link.read_crossing(self)?);
-        Ok((has_values.then(|| packed::read(self)).transpose()?, crossing))
+        Ok((has_values.then(|| block::read(self, block)).transpose()?, crossing))
     }
 
     pub fn has_more(&mut self) -> io::Result<bool> {

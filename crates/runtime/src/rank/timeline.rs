@@ -116,7 +116,10 @@ impl Timeline {
                 self.push(values.clone(), n + 1 < plan.steps);
             }
             if is_stored || n > 0 && self.trail().cursor.wanted() == Some(n + 1) {
-                self.trail().witnesses.push((n, checksum(&values)));
+                match &mut self.machine.block {
+                    Some(block) => block.witness(plan.offset + n, &values),
+                    None => self.trail().witnesses.push((n, checksum(&values))),
+                }
             }
             values.truncate(states);
 
@@ -187,7 +190,7 @@ impl Timeline {
             Some(last) => last,
             None => self.recover(&mut recomputation, steps).await?,
         };
-        self.check_witness(steps, &next)?;
+        self.check_witness(plan, steps, &next)?;
         for n in (0..steps).rev() {
             let saved = (end == Some(n + 1)).then_some(&next[..]);
             self.pass(Boundary::reverse(plan.offset + n), phase, saved, &adjoint).await?;
@@ -204,7 +207,7 @@ impl Timeline {
             next = state;
 
             // The step has just brought the state into the cache.
-            self.check_witness(n, &next)?;
+            self.check_witness(plan, n, &next)?;
             self.end(plan, None).await?;
             self.trail().steps = n;
         }
@@ -212,14 +215,13 @@ impl Timeline {
         Ok(())
     }
 
-    fn check_witness(&mut self, n: u64, state: &[Array]) -> Result<(), Stop> {
+    fn check_witness(&mut self, plan: &PhasePlan, n: u64, state: &[Array]) -> Result<(), Stop> {
+        if let Some(block) = &mut self.machine.block {
+            return block.check_witness(plan.offset, n, state);
+        }
         let witness = self.trail().witnesses.pop_if(|(state, _)| *state == n);
         if witness.is_some_and(|(_, first)| first != checksum(state)) {
-            return Err(Stop::machine(format!(
-                "the state of rank {} before step {n} is not what the first pass made; \
-                 this machine's memory may be faulty",
-                self.machine.rank.0
-            )));
+            return Err(Stop::drifted(format_args!("rank {}", self.machine.rank.0), n));
         }
         Ok(())
     }
@@ -245,6 +247,9 @@ impl Timeline {
         crate::profile::begin_step(step);
         self.machine.around.scheduler.offer_pause(self.task).await;
         self.machine.until(|endpoint| endpoint.begin_step(step)).await?;
+        if let Some(block) = &mut self.machine.block {
+            block.begin_step(step.pass, &self.machine.around.counters[self.task]);
+        }
         self.tend_saves();
         Ok(())
     }
@@ -272,6 +277,15 @@ impl Timeline {
             self.machine.step = step;
             self.machine.call(&phase.lagging, &mut deferred).await?;
         }
+        Ok(())
+    }
+
+    /// Waits for all that a block has queued, and takes in what that shows.
+    pub fn settle_block(&mut self) -> Result<(), Stop> {
+        let Machine { block: Some(block), ledger, around, .. } = &mut self.machine else {
+            return Ok(());
+        };
+        ledger.kinks += block.finish(&around.counters[self.task])?;
         Ok(())
     }
 

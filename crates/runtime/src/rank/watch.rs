@@ -164,7 +164,7 @@ impl Machine {
     #[cold]
     fn investigate(&mut self, number: usize, args: &[Operand], is_new: bool) {
         self.watch.rose_at.get_or_insert(self.watch.origins.len());
-        if self.watch.looks >= MOST_LOOKS {
+        if self.watch.looks >= MOST_LOOKS || self.around.plan.block.is_some() {
             return;
         }
         let old = self.watch.note(number, &self.staged);

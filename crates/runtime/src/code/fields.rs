@@ -1,0 +1,121 @@
+//! Lowers the instructions that touch a block's fields.
+
+use super::{Kind, Sizes};
+use ebbtide_blocks::Cells;
+use ebbtide_ir::{Array, Block, Frame, Fused, Inst, Op, PreparedBlock, Sweeps, Tables, Unary};
+use std::sync::Arc;
+
+#[derive(Debug)]
+pub enum FieldWork {
+    /// With the layers of each output.
+    Kernel(Arc<Fused>, Box<[usize]>),
+    /// One number for each layer.
+    Fill(Array),
+    /// `(x) -> field`, where `profile` broadcasts `x` to one number for each layer.
+    Broadcast {
+        profile: PreparedBlock,
+    },
+    Total {
+        totals: usize,
+    },
+    Sample(Arc<[usize]>),
+    Spread {
+        cells: Arc<[usize]>,
+        layers: usize,
+    },
+    CountKinks,
+    /// What the engine lacks is interpreted, on dense copies of the fields' `cells`.
+    Dense {
+        work: PreparedBlock,
+        cells: Cells,
+        makes_fields: Box<[bool]>,
+        bytes: u64,
+    },
+}
+
+impl FieldWork {
+    /// What it holds for a moment, besides its arguments and outputs.
+    pub fn dense_bytes(&self) -> u64 {
+        if let Self::Dense { bytes, .. } = self { *bytes } else { 0 }
+    }
+}
+
+/// `None` if the instruction is the same on a block as anywhere.
+pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Kind> {
+    sizes.frame.as_ref()?;
+    let layers = |value: &_| sizes.layers(tables, *value);
+    let (from, to) = (inst.args.first().and_then(layers), inst.outs.first().and_then(layers));
+    let keeps_elements = matches!(inst.op, Op::Reshape | Op::StopGradient | Op::Unary(Unary::Cast));
+    // A move waits for nothing.
+    if keeps_elements && from == to && !inst.is_range_checked(tables) {
+        return Some(Kind::Move);
+    }
+    inst.args.iter().chain(&inst.outs).find_map(layers)?;
+    let is_profile = || tables[inst.args[0]].shape.iter().rev().take(2).all(|&len| len == 1);
+    let work = match (&inst.op, to) {
+        (Op::Fused(call), _) if let Some(each) = inst.outs.iter().map(layers).collect() => {
+            FieldWork::Kernel(call.clone(), each)
+        }
+        (Op::Const(number), Some(layers)) => FieldWork::Fill(Array::filled(layers, number[0])),
+        (Op::Broadcast, Some(_)) if is_profile() => {
+            let (x, field) = (&tables[inst.args[0]], &tables[inst.outs[0]]);
+            let shape = [&field.shape[..field.shape.len() - 2], &[1, 1]].concat();
+            let mut own = Tables::default();
+            let args = vec![own.new_value(x.clone())];
+            let outs = vec![own.new_value(ebbtide_ir::Type::new(field.dtype, &shape))];
+            FieldWork::Broadcast { profile: alone(&Inst { args, outs, ..inst.clone() }, &own) }
+        }
+        (Op::Total, None) if from?.is_multiple_of(tables[inst.outs[0]].elements()) => {
+            FieldWork::Total { totals: tables[inst.outs[0]].elements() }
+        }
+        (Op::Sample { cells }, None) => FieldWork::Sample(cells.clone()),
+        (Op::Spread { cells }, Some(layers)) if from.is_none() => {
+            FieldWork::Spread { cells: cells.clone(), layers }
+        }
+        (Op::CountKinks, _) => FieldWork::CountKinks,
+        (op, _) => {
+            // All else only moves cells about, and they may come back to a field.
+            let leaves = matches!(op, Op::Window { .. } | Op::Reduce { .. } | Op::Total);
+            let fields = inst.args.iter().chain(&inst.outs).filter(|value| layers(value).is_some());
+            let copies = fields.map(|&field| Array::footprint(tables[field].elements()) as u64);
+            let inner = op.blocks().map(|body| super::peak_bytes(body, tables));
+            FieldWork::Dense {
+                work: alone(inst, tables),
+                cells: if leaves && to.is_none() { Cells::Exact } else { Cells::Computed },
+                makes_fields: inst.outs.iter().map(|out| layers(out).is_some()).collect(),
+                bytes: copies.chain(inner).sum(),
+            }
+        }
+    };
+    Some(Kind::Fields(work.into()))
+}
+
+fn alone(inst: &Inst, tables: &Tables) -> PreparedBlock {
+    let (params, results) = (inst.args.clone(), inst.outs.clone());
+    PreparedBlock::new(&Block { params, insts: vec![inst.clone()], results }, tables)
+}
+
+/// Refuses sweeps in which a field meets an operation that can be neither queued nor interpreted.
+pub fn check_fields(Sweeps { tables, phases }: &Sweeps, frame: &Frame) -> Result<(), String> {
+    let mut fault = None;
+    for phase in phases {
+        let reverse = phase.reverse.iter().flat_map(|r| [&r.again, &r.start, &r.step]);
+        for block in [&phase.first, &phase.lagging].into_iter().chain(reverse) {
+            block.visit(&mut |Inst { op, args, outs, site }| {
+                let is_field = |value: &_| frame.layers(&tables[*value].shape).is_some();
+                let takes_fields = match op {
+                    Op::When { .. } | Op::Repeat { .. } => true,
+                    Op::CountKinks => args.len() == 1,
+                    _ => op.is_pure(),
+                };
+                if !takes_fields && args.iter().chain(outs).any(is_field) {
+                    fault.get_or_insert((op.name(), site.line));
+                }
+            });
+        }
+    }
+    fault.map_or(Ok(()), |(name, line)| {
+        let line = tables.sites.get(line as usize).map_or("", |line| line);
+        Err(format!("a block cannot perform `{name}` on a field (at {line})"))
+    })
+}

@@ -1,0 +1,120 @@
+//! Hands a whole-grid program's work on fields to a block's engine.
+//!
+//! A field in a slot is a handle, and so is what has been asked of one and is not yet known.
+
+mod stored;
+mod witnesses;
+
+pub use stored::{read, write};
+
+use super::{Counters, Stop, Surroundings};
+use crate::code::FieldWork;
+use ebbtide_blocks::{Block, Cells, Field, Operand, Pending, SWEEP_STEPS};
+use ebbtide_comm::Pass;
+use ebbtide_ir::{Array, BlockError, Frame};
+use std::sync::atomic::Ordering::Relaxed;
+use witnesses::Witnesses;
+
+/// The most steps that are queued or running, forward and in reverse.
+pub const STEPS_AHEAD: [usize; 2] = [3 * SWEEP_STEPS[0], 3 * SWEEP_STEPS[1]];
+
+pub struct OnBlock {
+    engine: Block,
+    /// Those of the frame.
+    cells: usize,
+    witnesses: Witnesses,
+}
+
+impl OnBlock {
+    pub fn new(frame: &Frame, around: &Surroundings) -> Self {
+        let engine = Block::new(frame, around.library.clone(), around.threads);
+        Self { engine, cells: frame.cells(), witnesses: Witnesses::default() }
+    }
+
+    pub fn begin_step(&mut self, pass: Pass, counters: &Counters) {
+        self.engine.begin_step(pass == Pass::Reverse);
+        self.note_time(counters);
+    }
+
+    /// Waits for all work, and gives the kinks since the last call.
+    pub fn finish(&mut self, counters: &Counters) -> Result<u64, Stop> {
+        let kinks = self.engine.take_kinks();
+        self.note_time(counters);
+        self.compare_witnesses(u64::MIN).map(|()| kinks)
+    }
+
+    fn note_time(&self, counters: &Counters) {
+        counters.helped_ns.store(self.engine.busy().as_nanos() as u64, Relaxed);
+    }
+
+    pub fn peak_bytes(&self) -> usize {
+        self.engine.peak_bytes()
+    }
+
+    /// Replaces a dense array of the frame by a field.
+    pub fn import(&mut self, array: &mut Array) {
+        *array = Array::holding(self.engine.import(std::mem::take(array)));
+    }
+
+    /// Replaces what is pending by its numbers.
+    pub fn settle(&mut self, array: &mut Array) {
+        if let Some(pending) = array.held::<Pending>() {
+            *array = self.engine.wait(pending);
+        }
+    }
+
+    /// The arguments are settled.
+    pub fn perform<'a>(
+        &mut self,
+        work: &FieldWork,
+        mut args: impl Iterator<Item = &'a Array>,
+    ) -> Result<Vec<Array>, BlockError> {
+        let engine = &mut self.engine;
+        let mut first = || args.next().expect("it has an argument");
+        let field = |array: &'a Array| array.held::<Field>().expect("its type is a field's");
+        let made = match work {
+            FieldWork::Kernel(call, layers) => {
+                let operand = |arg: &Array| match arg.held::<Field>() {
+                    Some(field) => Operand::Field(field.clone()),
+                    None => Operand::Whole(arg.clone()),
+                };
+                let made = engine.kernel(call, args.map(operand).collect(), layers);
+                return Ok(made.into_iter().map(Array::holding).collect());
+            }
+            FieldWork::Fill(profile) => Array::holding(engine.fill(profile.clone())),
+            FieldWork::Broadcast { profile } => {
+                Array::holding(engine.fill(profile.eval(vec![first().clone()])?.remove(0)))
+            }
+            FieldWork::Total { totals } => Array::holding(engine.total(field(first()), *totals)),
+            FieldWork::Sample(cells) => {
+                Array::holding(engine.sample(field(first()), cells.clone()))
+            }
+            FieldWork::Spread { cells, layers } => {
+                Array::holding(engine.spread(cells.clone(), first().clone(), *layers))
+            }
+            FieldWork::CountKinks => {
+                engine.count_kinks(field(first()));
+                return Ok(Vec::new());
+            }
+            FieldWork::Dense { work, cells, makes_fields, .. } => {
+                let mut args = Vec::from_iter(args.cloned());
+                export(engine, &mut args, *cells);
+                let mut made = work.eval(args)?;
+                let fields = made.iter_mut().zip(makes_fields).filter(|(_, is_field)| **is_field);
+                fields.for_each(|(array, _)| self.import(array));
+                return Ok(made);
+            }
+        };
+        Ok(vec![made])
+    }
+}
+
+/// Replaces the fields among these by dense arrays.
+fn export(engine: &mut Block, arrays: &mut [Array], cells: Cells) {
+    let fields = Vec::from_iter(arrays.iter().filter_map(Array::held::<Field>).cloned());
+    // An export would wait for all that is queued.
+    if !fields.is_empty() {
+        let places = arrays.iter_mut().filter(|array| array.held::<Field>().is_some());
+        places.zip(engine.export(&fields, cells)).for_each(|(place, dense)| *place = dense);
+    }
+}

@@ -1,0 +1,49 @@
+//! Lists of arrays in a checkpoint, some of which may be a block's fields.
+//!
+//! A field is stored as dense layers of the frame, so that it depends on no layout. They are made
+//! one at a time as they are written.
+
+use super::OnBlock;
+use ebbtide_blocks::{Field, Stored};
+use ebbtide_comm::items::{put, take};
+use ebbtide_comm::packed;
+use ebbtide_ir::Array;
+use ebbtide_persist::damaged;
+use std::io::{self, Read, Write};
+
+impl OnBlock {
+    /// Makes an array fit for [`write`], on any thread.
+    pub fn store(&mut self, array: &mut Array) {
+        self.settle(array);
+        if let Some(field) = array.held::<Field>() {
+            *array = Array::holding(self.engine.store(field));
+        }
+    }
+}
+
+pub fn write(arrays: &[Array], out: &mut dyn Write) -> io::Result<()> {
+    let fields = || arrays.iter().enumerate().filter_map(|(at, x)| Some((at, x.held::<Stored>()?)));
+    put(&Vec::from_iter(fields().map(|(at, field)| (at, field.layers()))), out)?;
+    packed::write(arrays, out)?;
+    for (_, field) in fields() {
+        (0..field.layers()).try_for_each(|layer| packed::write(&[field.layer(layer)], out))?;
+    }
+    Ok(())
+}
+
+pub fn read(from: &mut dyn Read, mut block: Option<&mut OnBlock>) -> io::Result<Vec<Array>> {
+    let (fields, mut arrays) = (take::<Vec<(usize, usize)>>(from)?, packed::read(from)?);
+    let wrong = || damaged("a field is not one of this block's");
+    for (at, layers) in fields {
+        let (block, place) = block.as_deref_mut().zip(arrays.get_mut(at)).ok_or_else(wrong)?;
+        *place = Array::scratch(layers * block.cells);
+        for layer in place.make_mut().chunks_mut(block.cells) {
+            let stored = packed::read(from)?.pop().filter(|stored| stored.len() == layer.len());
+            layer.copy_from_slice(&stored.ok_or_else(wrong)?);
+        }
+        block.import(place);
+        // The dense copy goes before the next is made.
+        block.store(&mut place.clone());
+    }
+    Ok(arrays)
+}

@@ -1,0 +1,78 @@
+//! Holds a block's recomputed states against those of the first pass, without stalling its sweeps.
+
+use super::{OnBlock, STEPS_AHEAD};
+use crate::rank::Stop;
+use crate::rank::checksum::checksum;
+use ebbtide_blocks::{Field, Pending};
+use ebbtide_ir::Array;
+use std::collections::VecDeque;
+
+/// The checksum of one of a state's arrays.
+enum Sum {
+    Known(u64),
+    OfField(Pending),
+    /// It is that of these numbers, which another pass may have settled already.
+    OfPending(Pending),
+}
+
+#[derive(Default)]
+pub struct Witnesses {
+    /// Those of the first pass, by the state's number over the whole run.
+    first: Vec<(u64, Vec<Sum>)>,
+    /// In the order of their reversal.
+    due: VecDeque<Comparison>,
+}
+
+struct Comparison {
+    state: u64,
+    in_loop: u64,
+    sums: [Vec<Sum>; 2],
+}
+
+impl OnBlock {
+    pub fn witness(&mut self, state: u64, values: &[Array]) {
+        let sums = self.sums(values);
+        self.witnesses.first.push((state, sums));
+    }
+
+    /// For state `n` of the phase that starts at `offset`. A fault shows some steps later.
+    pub fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) -> Result<(), Stop> {
+        let state = offset + n;
+        // A loop that has stopped early leaves some for states that are never reversed.
+        while self.witnesses.first.pop_if(|(first, _)| *first > state).is_some() {}
+        if let Some((_, first)) = self.witnesses.first.pop_if(|(first, _)| *first == state) {
+            let sums = [first, self.sums(values)];
+            self.witnesses.due.push_back(Comparison { state, in_loop: n, sums });
+        }
+        self.compare_witnesses(state + STEPS_AHEAD[1] as u64)
+    }
+
+    /// Compares those of the states from `least` on.
+    pub(super) fn compare_witnesses(&mut self, least: u64) -> Result<(), Stop> {
+        while let Some(due) = self.witnesses.due.pop_front_if(|due| due.state >= least) {
+            let [first, again] =
+                due.sums.map(|sums| Vec::from_iter(sums.iter().map(|sum| self.number(sum))));
+            if first != again {
+                return Err(Stop::drifted("the block", due.in_loop));
+            }
+        }
+        Ok(())
+    }
+
+    fn sums(&mut self, values: &[Array]) -> Vec<Sum> {
+        let sum = |array: &Array| match (array.held::<Field>(), array.held::<Pending>()) {
+            (Some(field), _) => Sum::OfField(self.engine.checksum(field)),
+            (_, Some(pending)) => Sum::OfPending(pending.clone()),
+            _ => Sum::Known(checksum(std::slice::from_ref(array))),
+        };
+        values.iter().map(sum).collect()
+    }
+
+    fn number(&mut self, sum: &Sum) -> u64 {
+        match sum {
+            Sum::Known(number) => *number,
+            Sum::OfField(pending) => self.engine.wait(pending)[0].to_bits(),
+            Sum::OfPending(pending) => checksum(&[self.engine.wait(pending)]),
+        }
+    }
+}
