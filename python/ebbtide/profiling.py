@@ -32,6 +32,7 @@ def profile(
     inputs: Source,
     *,
     ranks: int | None = None,
+    blocks: bool = False,
     forward: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
@@ -44,7 +45,7 @@ def profile(
     """
     started = time.monotonic()
     parsed, dataset = parse(options, inputs), Dataset(inputs)
-    job = problem(model, dataset, ranks, parsed.wrt)
+    job = problem(model, dataset, ranks, parsed.wrt, blocks)
     loaded = time.monotonic()
     with connected(cluster, dir) as connection:
         earlier = [

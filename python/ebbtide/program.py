@@ -34,6 +34,8 @@ class TracedModel(Summarised):
         self.ranks: int = program.ranks
         #: Whether its answer is proved to be that of one rank, or is compared, or neither.
         self.rank_check: str = program.rank_check
+        #: Whether it runs on blocks, or what keeps it from them. Empty if they were not asked for.
+        self.blocks: str = program.blocks
         #: The shapes of the inputs that ranks read while they run.
         self.inputs: dict[str, tuple[int, ...]] = {
             name: tuple(shape) for name, shape in program.inputs
@@ -61,6 +63,7 @@ class TracedModel(Summarised):
             "model": self.name,
             "ranks": self.ranks,
             "rank check": self.rank_check if self.ranks > 1 else "",
+            "blocks": self.blocks,
             "inputs": read,
             "shaped by": ", ".join(name for name in self.shaped_by if name in self.inputs),
             "without": ", ".join(name for name in self.shaped_by if name not in self.inputs),
@@ -73,15 +76,26 @@ Model = Callable[[Comm, Inputs], Any] | TracedModel | str | os.PathLike[str]
 
 
 def trace(
-    model: Model, inputs: Source, *, ranks: int | None = None, compare: bool = True
+    model: Model,
+    inputs: Source,
+    *,
+    ranks: int | None = None,
+    compare: bool = True,
+    blocks: bool = False,
 ) -> TracedModel:
     """Traces a model once for each rank, so that many jobs can share the work.
 
     `model` is a function, `"coastal"`, `"file.py:function"`, `"package.module:function"`, or the
     path of a saved program. A model that is not proved to give the answer of one rank is compared
     with a run on fewer ranks in every job. `compare=False` saves that run, and its results say so.
+
+    With `blocks=True`, a grid model that is wholly proved runs as one block, on one machine. Any
+    other runs on plain ranks, and `plan` says why.
     """
-    program = traced(model, Dataset(inputs), ranks, wrt=())
+    # `blocks=True` gains one array for the whole grid, with no halos to pack and the same bits on
+    # any rank count. It is not the default because a block has only one machine. It suits a grid
+    # model that fits on one. See journal/blocks.md.
+    program = traced(model, Dataset(inputs), ranks, (), blocks)
     # `compare=False` saves the time and memory that journal/proved-or-compared.md lists. It is not
     # the default because a mistake may act only on some inputs. It suits timing a job, and a model
     # whose answer is known to depend on the ranks by more than the comparison allows.
@@ -93,15 +107,17 @@ def load(path: str | os.PathLike[str]) -> TracedModel:
     return TracedModel(_native.Program.load(path))
 
 
-def traced(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]) -> TracedModel:
+def traced(
+    model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], blocks: bool = False
+) -> TracedModel:
     claim_threads()
     if not isinstance(model, str | os.PathLike):
         with nullcontext() if isinstance(model, TracedModel) else TURN:
-            return _traced(model, dataset, ranks, wrt)
+            return _traced(model, dataset, ranks, wrt, blocks)
     name, wrt = os.fspath(model), [*wrt]
     if ":" not in name:
-        return _traced(_find(name), dataset, ranks, wrt)
-    return afresh(name, lambda: _traced(_find(name), dataset, ranks, wrt), _are_same)
+        return _traced(_find(name), dataset, ranks, wrt, blocks)
+    return afresh(name, lambda: _traced(_find(name), dataset, ranks, wrt, blocks), _are_same)
 
 
 def _are_same(*models: TracedModel) -> bool:
@@ -113,10 +129,13 @@ def _traced(
     dataset: Dataset,
     ranks: int | None,
     wrt: Iterable[str],
+    blocks: bool,
 ) -> TracedModel:
     if isinstance(found, TracedModel):
         if ranks not in (None, found.ranks):
             raise InputError(f"the model was traced for {found.ranks} ranks, not {ranks}")
+        if blocks and not found.blocks:
+            raise InputError("the model was traced without blocks: trace it again with them")
         check_looks(found._program.notes, dataset)
         check_traced_sections(found._program, dataset)
         check_outputs(found._program, dataset)
@@ -128,7 +147,7 @@ def _traced(
     wrt = [*wrt]
 
     def passes(inputs: Dataset) -> Passes:
-        return Passes(found, _name_of(found), inputs, count, wrt)
+        return Passes(found, _name_of(found), inputs, count, wrt, bool(blocks))
 
     program = TracedModel((first := passes(dataset)).program())
     first.check_positions()

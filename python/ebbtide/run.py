@@ -77,6 +77,7 @@ def gradient(
     inputs: Source,
     *,
     ranks: int | None = None,
+    blocks: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     progress: Progress = True,
@@ -87,9 +88,9 @@ def gradient(
     `model` is a function, a `TracedModel`, `"coastal"`, `"file.py:function"`,
     `"package.module:function"` or a program file.
     `inputs` is a dict, an xarray dataset, or an `.npz`, NetCDF or Zarr file. `progress` is shown
-    on standard error, or given to a function about ten times a second.
+    on standard error, or given to a function about ten times a second. `blocks` is as for `trace`.
     """
-    return _run("gradient", model, inputs, ranks, cluster, dir, progress, options)
+    return _run("gradient", model, inputs, ranks, blocks, cluster, dir, progress, options)
 
 
 def forward(
@@ -97,13 +98,14 @@ def forward(
     inputs: Source,
     *,
     ranks: int | None = None,
+    blocks: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     progress: Progress = True,
     **options: Unpack[Options],
 ) -> Result:
     """The misfit and the recorded outputs of a plain run. Arguments are those of `gradient`."""
-    return _run("forward", model, inputs, ranks, cluster, dir, progress, options)
+    return _run("forward", model, inputs, ranks, blocks, cluster, dir, progress, options)
 
 
 def plan(
@@ -111,12 +113,13 @@ def plan(
     inputs: Source,
     *,
     ranks: int | None = None,
+    blocks: bool = False,
     cluster: Cluster | Place | None = None,
     **options: Unpack[Options],
 ) -> Report:
     """The schedule that `gradient` would follow, and its cost. Raises `Refused` if none fits."""
     parsed = _native.Options(**options)
-    job = problem(model, Dataset(inputs), ranks, parsed.wrt)
+    job = problem(model, Dataset(inputs), ranks, parsed.wrt, blocks)
     with nullcontext() if cluster is None else connected(cluster, None) as connection:
         return Report(*_native.plan(job, parsed, connection and connection._client))
 
@@ -126,13 +129,14 @@ def _run(
     model: Model,
     inputs: Source,
     ranks: int | None,
+    blocks: bool,
     cluster: Cluster | Place | None,
     dir: Place | None,
     progress: Progress,
     options: Options,
 ) -> Result:
     parsed, dataset = parse(options, inputs), Dataset(inputs)
-    job = problem(model, dataset, ranks, parsed.wrt)
+    job = problem(model, dataset, ranks, parsed.wrt, blocks)
     with connected(cluster, dir) as connection:
         outcome = getattr(connection._client, goal)(job, parsed, watcher(progress))
     return Result(outcome, dataset)
@@ -159,9 +163,11 @@ def watcher(progress: Progress) -> Any:
     return (lambda *report: progress(Report(*report))) if callable(progress) else bool(progress)
 
 
-def problem(model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str]) -> Any:
+def problem(
+    model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], blocks: bool = False
+) -> Any:
     """The program with the values of the inputs that it needs."""
-    program = traced(model, dataset, ranks, wrt)
+    program = traced(model, dataset, ranks, wrt, blocks)
     present = (name for name in program.shaped_by if name in dataset.names)
     arrays = {name: dataset.flat(name) for name in {*program.inputs, *present}}
     return _native.Problem(program._program, arrays)

@@ -14,6 +14,7 @@ def check_gradient(
     inputs: Source,
     *,
     ranks: int | None = None,
+    blocks: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     progress: Progress = True,
@@ -25,7 +26,7 @@ def check_gradient(
     twenty or more plain runs for each input. Arguments are those of `gradient`.
     """
     parsed, dataset = parse(options, inputs), Dataset(inputs)
-    job = problem(model, dataset, ranks, parsed.wrt)
+    job = problem(model, dataset, ranks, parsed.wrt, blocks)
     try:
         one_rank = problem(model, dataset, 1, parsed.wrt)
     except Exception as error:
@@ -41,11 +42,12 @@ def inspect(
     inputs: Source,
     *,
     ranks: int | None = None,
+    blocks: bool = False,
     rank: int = 0,
     **options: Unpack[Options],
 ) -> Report:
     """One rank's `program` beside its adjoint, its `record` of messages beside their transpose,
     and the `schedule`. Peers may depend on data, so this runs the model on this machine."""
     parsed = parse(options, inputs)
-    job = problem(model, Dataset(inputs), ranks, parsed.wrt)
+    job = problem(model, Dataset(inputs), ranks, parsed.wrt, blocks)
     return Report(*_native.inspect(job, parsed, rank))

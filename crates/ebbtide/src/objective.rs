@@ -29,7 +29,12 @@ impl Objective {
         };
         let program = problem.program.as_ref();
         let ranks = (0..program.ranks.len()).into_par_iter().map(|rank| program.rank(rank));
-        let (instructions, mut comparison) = (ranks.map(hash).collect(), Vec::new());
+        let (mut instructions, mut comparison): (Vec<_>, _) =
+            (ranks.map(hash).collect(), Vec::new());
+        // Blocks give other bits than plain ranks do.
+        if let ebbtide_ir::Blocks::Whole(whole) = &program.blocks {
+            instructions.push(hash(whole.program.clone()));
+        }
         if let Some(reference) = &program.reference {
             comparison = reference.ranks.par_iter().cloned().map(hash).collect();
             comparison.push(Upload::of(&stored::naming(&reference.tolerance)));

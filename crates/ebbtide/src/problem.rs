@@ -35,15 +35,30 @@ impl Problem {
     /// Calls `model` once for each rank.
     pub fn trace(ranks: usize, inputs: Arrays, model: impl Fn(&Comm) + Sync) -> Result<Self> {
         let name = std::any::type_name_of_val(&model);
-        let mut program = ebbtide_model::trace(ranks, Arc::new(inputs.clone()), model)?;
+        let program = ebbtide_model::trace(ranks, Arc::new(inputs.clone()), model)?;
+        Ok(Self::new(program, name, inputs))
+    }
+
+    /// As [`trace`](Self::trace), and asks that the job run on blocks. A plan says whether it will.
+    pub fn trace_for_blocks(
+        ranks: usize,
+        inputs: Arrays,
+        model: impl Fn(&Comm) + Sync,
+    ) -> Result<Self> {
+        let name = std::any::type_name_of_val(&model);
+        let program = ebbtide_model::trace_for_blocks(ranks, Arc::new(inputs.clone()), model)?;
+        Ok(Self::new(program, name, inputs))
+    }
+
+    fn new(mut program: ebbtide_ir::Program, name: &str, inputs: Arrays) -> Self {
         program.notes.insert("model".into(), name.into());
         let tensor = |(name, (ty, values)): (String, (Type, Arc<[f64]>))| {
             (name.into(), Tensor { shape: ty.shape.to_vec(), elements: values.to_vec() })
         };
-        Ok(Self {
+        Self {
             program: Arc::new(program.into()),
             inputs: inputs.0.into_iter().map(tensor).collect(),
-        })
+        }
     }
 
     /// Takes the arrays that the program needs from an `.npz` archive.

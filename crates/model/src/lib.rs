@@ -27,4 +27,6 @@ pub use mesh::Mesh;
 pub use output::*;
 pub use solve::*;
 pub use state::{Carried, State};
-pub use trace::{Moment, attempt, gist, same_each_time, tentatively, trace, trace_serially};
+pub use trace::{
+    Moment, attempt, gist, same_each_time, tentatively, trace, trace_for_blocks, trace_serially,
+};

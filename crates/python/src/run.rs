@@ -86,6 +86,15 @@ impl Program {
         self.0.rank_check().to_string()
     }
 
+    #[getter]
+    fn blocks(&self) -> String {
+        match &self.0.blocks {
+            ebbtide::ir::Blocks::NotAsked => String::new(),
+            ebbtide::ir::Blocks::Obstacle(obstacle) => format!("none: {obstacle}"),
+            ebbtide::ir::Blocks::Whole(_) => "one".into(),
+        }
+    }
+
     /// Whether the model, and not the user, keeps it from being held against one rank.
     #[getter]
     fn falls_short(&self) -> bool {

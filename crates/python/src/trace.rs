@@ -41,13 +41,14 @@ impl model::Dataset for Dataset {
 #[pyfunction]
 pub fn trace(
     ranks: usize,
+    blocks: bool,
     dataset: Bound<PyAny>,
     model: Bound<PyAny>,
     notes: Bound<PyAny>,
 ) -> PyResult<Program> {
     let names = dataset.getattr("names")?.extract()?;
     let dataset = Arc::new(Dataset { arrays: dataset.unbind(), names });
-    let program = model::trace_serially(ranks, dataset, |comm| {
+    let program = model::trace_serially(ranks, blocks, dataset, |comm| {
         let py = model.py();
         match model.call1((Comm(comm.clone()),)) {
             Err(e)

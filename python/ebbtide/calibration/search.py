@@ -41,6 +41,7 @@ def calibrate(
     inputs: Source,
     *,
     ranks: int | None = None,
+    blocks: bool = False,
     bounds: Setting = None,
     scale: Setting = None,
     prior_mean: Setting = None,
@@ -78,7 +79,7 @@ def calibrate(
     stats = Stats()
     with (
         closing(Optimiser()) as optimiser,
-        Objective(model, inputs, ranks, mask, cluster, dir, progress, options) as objective,
+        Objective(model, inputs, ranks, blocks, mask, cluster, dir, progress, options) as objective,
         ExitStack() as stack,
     ):
         controls = Controls(

@@ -31,8 +31,10 @@ class Passes:
         dataset: Dataset,
         ranks: int,
         wrt: Iterable[str],
+        blocks: bool,
     ) -> None:
         self._model, self._name, self._dataset, self._ranks = model, name, dataset, ranks
+        self._blocks = blocks
         self._notes = {"model": name}
         self._watched = WatchedDataset(dataset, self._notes)
         self._watched.widen(wrt)
@@ -113,7 +115,7 @@ class Passes:
             NOTES.set(self._notes)
             LARGE.set(large or LargeArrays(trusts_earlier_ranks=False))
             OWN_PACKAGES.set({package_of(self._model)})
-            return _native.trace(self._ranks, self._dataset, trace_rank, self._notes)
+            return _native.trace(self._ranks, self._blocks, self._dataset, trace_rank, self._notes)
 
         return copy_context().run(trace_ranks)
 

@@ -3,7 +3,7 @@
 use super::{Grid, Point};
 use crate::array::whole;
 use crate::error::{ensure, fail};
-use crate::trace::{Claim, How, Share, Subject, emit_as, hash};
+use crate::trace::{Claim, How, Moment, Share, Subject, emit_as, hash};
 use crate::{Traced, constant, for_loop, record_part, trace};
 use ebbtide_ir::{ANY, DType, Op, Pick, Reduction, Type};
 use std::sync::Arc;
@@ -196,9 +196,12 @@ impl Gauges {
             }
             false => field,
         };
-        let Some(stencils) = &self.stencils else { return self.pick(near(field, 0), |_| [0, 0]) };
-        let field = if padded { near(field, 1) } else { self.grid.exchange(&[field])[0] };
-        let corner = |y: usize, x: usize| self.pick(field, |gauge| stencils[gauge].points[y][x]);
+        let Some(stencils) = &self.stencils else {
+            return self.pick(field, near(field, 0), |_| [0, 0]);
+        };
+        let around = if padded { near(field, 1) } else { self.grid.exchange(&[field])[0] };
+        let corner =
+            |y: usize, x: usize| self.pick(field, around, |gauge| stencils[gauge].points[y][x]);
         let blend = |axis: usize, before: Traced, after: Traced| {
             let weights: Vec<_> = self.own().iter().map(|&g| stencils[g].fractions[axis]).collect();
             before + Traced::from(&weights[..]) * (after - before)
@@ -206,17 +209,25 @@ impl Gauges {
         blend(0, blend(1, corner(0, 0), corner(0, 1)), blend(1, corner(1, 0), corner(1, 1)))
     }
 
-    fn pick(&self, field: Traced, offset: impl Fn(usize) -> [usize; 2]) -> Traced {
-        let (shape, tile) = (field.shape(), self.grid.tile());
+    /// `around` is the field's tile with as much of its halo as the offsets need.
+    fn pick(&self, field: Traced, around: Traced, offset: impl Fn(usize) -> [usize; 2]) -> Traced {
+        let (shape, tile) = (around.shape(), self.grid.tile());
         let (layers, &[rows, columns]) = shape.split_last_chunk().expect("a field has two axes");
         let margin = (rows - tile.y.len()) / 2;
-        let position = |&gauge: &usize| {
-            let ([y, x], [down, along]) = (self.cells[gauge], offset(gauge));
-            (y - tile.y.start + margin + down) * columns + x - tile.x.start + margin + along
+        let cell =
+            |&gauge: &usize| [0, 1].map(|axis| self.cells[gauge][axis] + offset(gauge)[axis]);
+        let cells = Vec::from_iter(self.own().iter().map(cell));
+        let position = |&[y, x]: &[usize; 2]| {
+            (y - tile.y.start + margin) * columns + x - tile.x.start + margin
         };
-        let positions: Vec<_> = self.own().iter().map(position).collect();
-        let cells = field.reshape(&[layers, &[rows * columns]].concat());
-        cells.gather(positions[..].into(), layers.len())
+        let positions: Vec<_> = cells.iter().map(position).collect();
+        let flat = around.reshape(&[layers, &[rows * columns]].concat());
+        let picked = flat.gather(positions[..].into(), layers.len());
+        trace::with(|recorder| {
+            let [picked, field] = [picked, field].map(|x| recorder.value(x));
+            recorder.samples.push((picked, field, cells));
+        });
+        picked
     }
 
     /// A field's values at all the gauges, on rank 0. Other ranks get `None`.
@@ -229,6 +240,14 @@ impl Gauges {
     /// again within the step: its next message could then be taken for a slower rank's.
     #[track_caller]
     pub fn collect_samples(&self, samples: Traced) -> Option<Traced> {
+        let (start, all) = (Moment::now(), self.bring_to_first(samples));
+        let made = start.0..Moment::now().0;
+        trace::with(|recorder| recorder.collections.push(made));
+        all
+    }
+
+    #[track_caller]
+    fn bring_to_first(&self, samples: Traced) -> Option<Traced> {
         let layers = self.layers(samples);
         let room = |gauges: usize| Type::new(samples.dtype(), &[&[gauges], &layers[..]].concat());
         let call = self.grid.comm.collective(format!("collect of {}", room(self.count())));

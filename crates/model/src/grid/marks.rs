@@ -51,6 +51,15 @@ impl Grid {
         self.layout.has_inland
     }
 
+    pub(crate) fn is_periodic(&self) -> bool {
+        self.periodic.contains(&true)
+    }
+
+    /// Whether every tiling covers a cell.
+    pub(crate) fn is_near(&self, y: usize, x: usize) -> bool {
+        self.layout.near_water.as_ref().is_none_or(|near| near[y * self.shape[1] + x])
+    }
+
     /// Whether a constant of the tile's shape marks its wet cells.
     pub(crate) fn is_mask(&self, numbers: &[f64]) -> bool {
         let Tile { y, x } = self.tile();

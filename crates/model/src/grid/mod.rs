@@ -443,7 +443,7 @@ impl Grid {
         (at(tile), at(self.positions(tile)))
     }
 
-    fn is_wet(&self, y: usize, x: usize) -> bool {
+    pub(crate) fn is_wet(&self, y: usize, x: usize) -> bool {
         self.layout.wet.as_ref().is_none_or(|wet| wet[y * self.shape[1] + x])
     }
 

@@ -4,6 +4,7 @@ mod agreement;
 mod coverage;
 mod custom;
 mod gist;
+mod lift;
 mod own;
 mod partitions;
 mod proof;
@@ -73,16 +74,29 @@ pub fn trace(
     dataset: Arc<dyn Dataset>,
     model: impl Fn(&Comm) + Sync,
 ) -> Result<Program, Error> {
-    trace_in_parallel(ranks, dataset, &model)
+    trace_in_parallel(ranks, false, dataset, &model)
+}
+
+/// As [`trace`], and asks that the job run on blocks. The program's `blocks` says whether it will.
+// Gains one array for the whole grid, with no halos to pack and the same bits on any rank count. It is
+// not the default, since a job then runs on one machine. Use it for a grid model that fits on one.
+// See journal/blocks.md.
+pub fn trace_for_blocks(
+    ranks: usize,
+    dataset: Arc<dyn Dataset>,
+    model: impl Fn(&Comm) + Sync,
+) -> Result<Program, Error> {
+    trace_in_parallel(ranks, true, dataset, &model)
 }
 
 /// Not generic, or it would be compiled again for every model, with all of `rayon` that it uses.
 fn trace_in_parallel(
     ranks: usize,
+    for_blocks: bool,
     dataset: Arc<dyn Dataset>,
     model: &(dyn Fn(&Comm) + Sync),
 ) -> Result<Program, Error> {
-    trace_job(ranks, dataset, &mut |job, pending, ranks| {
+    trace_job(ranks, for_blocks, dataset, &mut |job, pending, ranks| {
         let traces: Vec<_> =
             pending.par_iter().map(|&rank| trace_rank(job, rank, ranks, model)).collect();
         traces.into_iter().collect()
@@ -92,10 +106,11 @@ fn trace_in_parallel(
 /// Traces `model` for every rank in turn, on this thread.
 pub fn trace_serially(
     ranks: usize,
+    for_blocks: bool,
     dataset: Arc<dyn Dataset>,
     mut model: impl FnMut(&Comm),
 ) -> Result<Program, Error> {
-    trace_job(ranks, dataset, &mut |job, pending, ranks| {
+    trace_job(ranks, for_blocks, dataset, &mut |job, pending, ranks| {
         pending.iter().map(|&rank| trace_rank(job, rank, ranks, &mut model)).collect()
     })
 }
@@ -116,13 +131,18 @@ fn trace_rank(
 /// Traces the given ranks of a job with so many.
 type Round<'a> = dyn FnMut(&Arc<SharedState>, &[usize], usize) -> Result<Vec<Recorder>, Error> + 'a;
 
-fn trace_job(ranks: usize, dataset: Arc<dyn Dataset>, round: &mut Round) -> Result<Program, Error> {
+fn trace_job(
+    ranks: usize,
+    for_blocks: bool,
+    dataset: Arc<dyn Dataset>,
+    round: &mut Round,
+) -> Result<Program, Error> {
     if !(1..=MAX_RANKS).contains(&ranks) {
         return Err(Error::Job(format!("a job has 1 to {MAX_RANKS} ranks, not {ranks}")));
     }
     let (usage, memos, notices, retraced) = Default::default();
     let job = Arc::new(SharedState { dataset, usage, memos, notices, retraced });
-    trace_with_reference(&job, ranks, round).map_err(|error| match error {
+    trace_with_reference(&job, ranks, for_blocks, round).map_err(|error| match error {
         Error::Interrupted(cause) => Error::Foreign(cause),
         error => error,
     })
@@ -131,10 +151,11 @@ fn trace_job(ranks: usize, dataset: Arc<dyn Dataset>, round: &mut Round) -> Resu
 fn trace_with_reference(
     job: &Arc<SharedState>,
     ranks: usize,
+    for_blocks: bool,
     round: &mut Round,
 ) -> Result<Program, Error> {
     let mut trace = trace_in_rounds(job, ranks, round)?;
-    let hashes = standing::establish(&mut trace, &mut |ranks| {
+    let hashes = standing::establish(&mut trace, for_blocks, &mut |ranks| {
         lock(&job.notices).clear();
         match catch_unwind(AssertUnwindSafe(|| trace_in_rounds(job, ranks, round))) {
             Ok(Err(error @ Error::Interrupted(_))) => Err(error),

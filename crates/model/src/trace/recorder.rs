@@ -25,6 +25,10 @@ pub(crate) struct Recorder {
     pub calls: BTreeMap<Context, Calls>,
     pub marks: Marks,
     pub origins: Origins,
+    /// Each array that gauges have picked from a field, with that field and the grid's cells.
+    pub samples: Vec<(Value, Value, Vec<[usize; 2]>)>,
+    /// The numbers of the values that each collection of samples made.
+    pub collections: Vec<std::ops::Range<u32>>,
     /// The messages of the model's own checks.
     pub checks: rustc_hash::FxHashSet<Arc<str>>,
     /// The greatest tolerance of the library's solvers, or 0.
@@ -64,6 +68,8 @@ impl Recorder {
             calls: BTreeMap::new(),
             marks: Marks::default(),
             origins: Origins::default(),
+            samples: Vec::new(),
+            collections: Vec::new(),
             checks: Default::default(),
             loosest_solve: 0.0,
             rank_tolerance: None,

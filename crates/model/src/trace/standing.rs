@@ -7,7 +7,7 @@ mod fewest;
 mod ties;
 
 use super::terms::{self, Findings, Hashes, OR_OWN};
-use super::{Trace, own, proof};
+use super::{Trace, lift, own, proof};
 use crate::Error;
 use ebbtide_ir::*;
 use fewest::Search;
@@ -21,7 +21,11 @@ const FEW: usize = 4;
 pub(super) type Retrace<'a> = dyn FnMut(usize) -> Result<Result<Trace, String>, Error> + 'a;
 
 /// Makes shared terms count once and ties share alike, and gives the program its reference and its note.
-pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes, Error> {
+pub(super) fn establish(
+    job: &mut Trace,
+    for_blocks: bool,
+    retrace: &mut Retrace,
+) -> Result<Hashes, Error> {
     let (ranks, [own_lines, lines]) = (job.program.ranks.len(), own::lines_of_terms(job));
     let Search { mut fewest, part, obstacle } = match own_lines.len() + lines.len() {
         0 => Search::default(),
@@ -39,6 +43,9 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
     let of_fewest = reference.map(settle).transpose()?.flatten();
     edits.apply(&mut job.program);
+    if for_blocks {
+        job.program.blocks = blocks(job, fewest.as_ref().filter(|_| !lines.is_empty()), retrace)?;
+    }
 
     let check = match (fewest, lines.first()) {
         (Some(fewest), Some(line)) => {
@@ -86,6 +93,15 @@ pub(super) fn establish(job: &mut Trace, retrace: &mut Retrace) -> Result<Hashes
     ties::count(job);
     check.note_in(&mut job.program.notes);
     Ok(hashes)
+}
+
+/// `fewest` has been settled.
+fn blocks(job: &Trace, fewest: Option<&Trace>, retrace: &mut Retrace) -> Result<Blocks, Error> {
+    if let Some(serial) = [job].into_iter().chain(fewest).find(|trace| trace.marks.len() == 1) {
+        return Ok(lift::lift(job, Ok(serial)));
+    }
+    let settled = |mut serial| settle(&mut serial).map(|_| serial).map_err(|e| e.to_string());
+    Ok(lift::lift(job, retrace(1)?.and_then(settled).as_ref()))
 }
 
 /// Makes the reference's shared terms count once, and gives any objection to them. A doubt is none,

@@ -3,20 +3,20 @@
 use super::{Claim, How, Share, Subject};
 use crate::Grid;
 use crate::grid::Origin;
-use crate::trace::Recorder;
 use crate::trace::terms::{Mark, Marks, hash};
+use crate::trace::{Recorder, Trace};
 use ebbtide_ir::*;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Form {
+pub(in crate::trace) struct Form {
     /// Holds for any rank count, and so leaves out the extents that `layout` accounts for.
     pub formula: u64,
     pub layout: Layout,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Layout {
+pub(in crate::trace) enum Layout {
     /// All of an array, which does not vary along its last `flat` axes, of at most two.
     Whole { flat: usize },
     /// The tile with `pad` cells round it, along the last two axes. So many `fresh` ones before and
@@ -37,18 +37,26 @@ impl Layout {
 /// A formula, with the rank's share of its elements unless it has all of them.
 pub(super) type Part = (u64, Option<Share>);
 
-/// Each hash also stands for the loops and branches that it is in.
-#[derive(Default)]
-pub(super) struct Effects {
-    pub terms: Vec<Option<Part>>,
-    /// What it writes to each output.
-    pub records: Vec<(Arc<str>, Option<Part>)>,
-    /// What it gives to exchanges and collectives. Their results have a form on the understanding
-    /// that all ranks give the same.
-    pub calls: Vec<Option<u64>>,
+#[derive(Clone, PartialEq)]
+pub(super) enum Kind {
+    Term,
+    Record(Arc<str>),
+    /// A check, or the test that ends a time loop.
+    Check,
+    /// What a rank gives to an exchange or a collective. Their results have a form on the
+    /// understanding that all ranks give the same.
+    Call,
 }
 
-pub(super) struct Forms<'a> {
+pub(super) struct Effect {
+    pub kind: Kind,
+    /// Its hash also stands for the loops and branches that the effect is in.
+    pub part: Option<Part>,
+    /// With no part, the line at which a form was lost. Otherwise its own.
+    pub site: Site,
+}
+
+pub(in crate::trace) struct Forms<'a> {
     pub tables: &'a Tables,
     pub grid: Option<&'a Grid>,
     marks: &'a Marks,
@@ -56,21 +64,21 @@ pub(super) struct Forms<'a> {
     forms: Vec<Option<Form>>,
     /// By value, the numbers of a constant.
     pub numbers: Vec<Option<&'a [f64]>>,
-    effects: Effects,
+    /// By value, the line at which it, or what it is made from, was first left with no form.
+    losses: Vec<Option<Site>>,
+    pub(super) effects: Vec<Effect>,
 }
 
 impl<'a> Forms<'a> {
-    pub fn effects(
-        RankProgram { tables, main }: &'a RankProgram,
-        marks: &'a Marks,
-        recorder: &'a Recorder,
-        grid: Option<&'a Grid>,
-    ) -> Effects {
-        let (forms, numbers) = (vec![None; tables.types.len()], vec![None; tables.types.len()]);
-        let effects = Effects::default();
-        let mut this = Self { tables, grid, marks, recorder, forms, numbers, effects };
+    pub fn new(trace: &'a Trace, rank: usize, grid: Option<&'a Grid>) -> Self {
+        let RankProgram { tables, main } = &trace.program.ranks[rank];
+        let (marks, recorder, values) =
+            (&trace.marks[rank], &trace.recorders[rank], tables.types.len());
+        let (forms, numbers, losses) = (vec![None; values], vec![None; values], vec![None; values]);
+        let effects = Vec::new();
+        let mut this = Self { tables, grid, marks, recorder, forms, numbers, losses, effects };
         this.block(main, 0);
-        this.effects
+        this
     }
 
     pub fn of(&self, value: Value) -> Option<Form> {
@@ -94,11 +102,14 @@ impl<'a> Forms<'a> {
                 Op::AddMisfit if self.tables[inst.args[0]].elements() > 0 => {
                     let whole = self.whole(inst.args[0]).map(|formula| (formula, None));
                     let part = || self.subtotal(inst.args[0]).map(|(x, share)| (x, Some(share)));
-                    self.effects.terms.push(whole.or_else(part));
+                    self.effect(Kind::Term, whole.or_else(part), &inst.args, inst.site);
                 }
                 Op::Record { output, shape, selection } => {
                     let part = self.recorded(inst.args[0], shape, selection);
-                    self.effects.records.push((output.clone(), part));
+                    self.effect(Kind::Record(output.clone()), part, &inst.args, inst.site);
+                }
+                Op::Check { .. } => {
+                    self.effect(Kind::Check, self.checked(inst.args[0]), &inst.args, inst.site)
                 }
                 op => {
                     if let Op::Const(numbers) = op {
@@ -109,31 +120,35 @@ impl<'a> Forms<'a> {
                     }
                 }
             }
-            inst.outs.iter().for_each(|&out| self.heed_library(out));
+            for &out in &inst.outs {
+                self.heed_library(out, inst.site);
+                self.note_loss(out, &inst.args, inst.site);
+            }
         }
     }
 
     /// Takes the library's word for the arrays that it makes by other instructions on each rank.
-    fn heed_library(&mut self, value: Value) {
+    fn heed_library(&mut self, value: Value, site: Site) {
         if let Some((grid, origin)) = self.recorder.origins.get(&value) {
             let is_ours = self.grid.is_some_and(|ours| ours.is_same(grid));
             let form = self.given_by_grid(grid, origin).filter(|_| is_ours);
             self.set(value, form);
-            if let Origin::Exchange { .. } = origin {
-                self.effects.calls.push(form.map(|form| form.formula));
+            if let Origin::Exchange { field, .. } = *origin {
+                self.call(form.map(|form| form.formula), field, site);
             }
         }
         match self.marks.get(&value) {
             Some(&Mark::Gives { call, given, .. }) => {
                 let part = self.of(given).filter(|x| !matches!(x.layout, Layout::Whole { .. }));
-                self.effects.calls.push(part.map(|part| hash((call, part.formula))));
+                self.call(part.map(|part| hash((call, part.formula))), given, site);
             }
             Some(Mark::Claims(claim)) => {
                 let form = self.claimed(claim);
                 self.set(claim.result, form);
+                self.losses[claim.result.0 as usize] = Some(self.loss(&claim.args, site));
                 // Each rank may have filled its tile with another number.
                 if let Subject::Extreme { .. } = claim.subject {
-                    self.effects.calls.push(form.map(|form| form.formula));
+                    self.call(form.map(|form| form.formula), claim.args[0], site);
                 }
             }
             _ => {}
@@ -196,9 +211,13 @@ impl<'a> Forms<'a> {
     fn when(&mut self, inst: &Inst, ways: [&'a Block; 2], depth: usize) {
         let test = self.whole(inst.args[0]);
         for (way, block) in ways.into_iter().enumerate() {
-            let start = self.effects_so_far();
+            let start = self.effects.len();
             self.block(block, depth);
-            self.enclose(start, test.map(|test| hash((test, way))));
+            self.enclose(
+                start,
+                test.map(|test| hash((test, way))),
+                self.loss(&inst.args, inst.site),
+            );
         }
         for (i, &out) in inst.outs.iter().enumerate() {
             let results = ways.map(|block| block.results[i]);
@@ -208,6 +227,7 @@ impl<'a> Forms<'a> {
                 Some(Form { formula: hash(("when", test?, a?, b?)), layout: layout.settled() })
             };
             self.set(out, form());
+            self.note_loss(out, &[inst.args[0], results[0], results[1]], inst.site);
         }
     }
 
@@ -223,7 +243,7 @@ impl<'a> Forms<'a> {
         let first_layout =
             |&first: &Value| Some(self.as_field(first).or(self.of(first))?.layout.settled());
         let mut layouts = Vec::from_iter(firsts.iter().map(first_layout));
-        let start = self.effects_so_far();
+        let start = self.effects.len();
         // A state's layout must hold for every turn. Each round can only weaken it.
         loop {
             for (i, (&param, layout)) in state.iter().zip(&layouts).enumerate() {
@@ -232,6 +252,7 @@ impl<'a> Forms<'a> {
                     Form { formula, layout }
                 });
                 self.set(param, form);
+                self.note_loss(param, &[firsts[i], body.results[1 + i]], inst.site);
             }
             self.block(body, depth + 1);
             let lasting = |(&param, &next): (&Value, &Value)| {
@@ -243,9 +264,10 @@ impl<'a> Forms<'a> {
             if std::mem::replace(&mut layouts, next) == layouts {
                 break;
             }
-            self.effects.terms.truncate(start[0]);
-            self.effects.calls.truncate(start[1]);
-            self.effects.records.truncate(start[2]);
+            self.effects.truncate(start);
+        }
+        if let Op::TimeLoop { .. } = inst.op {
+            self.effect(Kind::Check, Some((0, None)), &[], inst.site);
         }
 
         let each = |i: usize| {
@@ -257,25 +279,40 @@ impl<'a> Forms<'a> {
         let definition = tests.collect::<Option<Vec<_>>>().map(|tests| {
             hash((inst.op.name(), most, tests, Vec::from_iter((0..state.len()).map(each))))
         });
-        self.enclose(start, definition);
+        let loss = self.loss(&[begins, &body.results[..1]].concat(), inst.site);
+        self.enclose(start, definition, loss);
         for (&out, &param) in inst.outs.iter().zip(state) {
             let last = |(form, of): (Form, u64)| Form { formula: hash((of, form.formula)), ..form };
             self.set(out, self.of(param).zip(definition).map(last));
+            self.note_loss(out, &[param], loss);
         }
     }
 
-    fn effects_so_far(&self) -> [usize; 3] {
-        [self.effects.terms.len(), self.effects.calls.len(), self.effects.records.len()]
+    /// The line to blame for what is made there from these values, if it has no form.
+    fn loss(&self, from: &[Value], site: Site) -> Site {
+        let lost = from.iter().filter(|&&x| self.of(x).is_none());
+        lost.filter_map(|x| self.losses[x.0 as usize]).next().unwrap_or(site)
     }
 
-    fn enclose(&mut self, [terms, calls, records]: [usize; 3], within: Option<u64>) {
-        let records = self.effects.records[records..].iter_mut().map(|(_, part)| part);
-        for part in self.effects.terms[terms..].iter_mut().chain(records) {
+    fn note_loss(&mut self, value: Value, from: &[Value], site: Site) {
+        if self.of(value).is_none() && self.losses[value.0 as usize].is_none() {
+            self.losses[value.0 as usize] = Some(self.loss(from, site));
+        }
+    }
+
+    fn effect(&mut self, kind: Kind, part: Option<Part>, from: &[Value], site: Site) {
+        self.effects.push(Effect { kind, part, site: self.loss(from, site) });
+    }
+
+    fn call(&mut self, formula: Option<u64>, given: Value, site: Site) {
+        self.effect(Kind::Call, formula.map(|formula| (formula, None)), &[given], site);
+    }
+
+    fn enclose(&mut self, start: usize, within: Option<u64>, loss: Site) {
+        for Effect { part, site, .. } in &mut self.effects[start..] {
+            *site = if part.is_some() && within.is_none() { loss } else { *site };
             *part =
                 part.zip(within).map(|((formula, share), within)| (hash((within, formula)), share));
-        }
-        for call in &mut self.effects.calls[calls..] {
-            *call = call.zip(within).map(hash);
         }
     }
 }

@@ -89,7 +89,7 @@ impl Forms<'_> {
     }
 
     /// Stands for the sum of a value's elements on all ranks, if each is on just one.
-    pub(super) fn subtotal(&self, value: Value) -> Option<(u64, Share)> {
+    pub fn subtotal(&self, value: Value) -> Option<(u64, Share)> {
         let Form { formula, layout } = self.of(value)?;
         let share = match layout {
             Subtotal(share) => return Some((formula, share)),
@@ -119,6 +119,20 @@ impl Forms<'_> {
             _ => return None,
         };
         Some((hash((form.formula, self.extents(value, form.layout), shape, layers)), share))
+    }
+
+    /// Stands for a check, if each element that the rank looks at is one that one rank does.
+    pub(super) fn checked(&self, value: Value) -> Option<Part> {
+        let Form { formula, layout } = self.of(value)?;
+        let share = match layout {
+            Whole { .. } => None,
+            Gauges { share, .. } => Some(share),
+            Field { pad, fresh, .. } if fresh == [[pad; 2]; 2] => {
+                Some(Share { own: 1, all: self.grid?.tiles().len() })
+            }
+            Field { .. } | Subtotal(_) => return None,
+        };
+        Some((hash((formula, self.extents(value, layout))), share))
     }
 
     /// Of an instruction with one output and no blocks.
@@ -166,7 +180,7 @@ impl Forms<'_> {
     }
 
     /// Of a choice by the grid's own mask.
-    fn in_water(&self, inst: &Inst) -> Option<Form> {
+    pub fn in_water(&self, inst: &Inst) -> Option<Form> {
         let ([test, wet, dry], grid) = (<[Value; 3]>::try_from(&inst.args[..]).ok()?, self.grid?);
         let mask =
             self.numbers[test.0 as usize].filter(|_| self.shape(test) == grid.tile_shape())?;

@@ -1,0 +1,78 @@
+//! Rewrites the trace of one rank as the whole-grid program, which blocks run.
+//!
+//! That is done only if all that the job's ranks do is proved to be what that rank does. `needs`
+//! finds the instructions that matter, `writer` and `fields` write them again by their forms, and
+//! `frame` has the cells that they then work on.
+
+mod fields;
+mod frame;
+mod needs;
+mod writer;
+
+use super::proof::Effects;
+use super::{Trace, own};
+use crate::Grid;
+use crate::grid::Origin;
+use ebbtide_ir::*;
+use rayon::prelude::*;
+
+/// `serial` is the model on one rank, or how it fails there.
+pub(super) fn lift(job: &Trace, serial: Result<&Trace, &String>) -> Blocks {
+    let whole = match serial {
+        Ok(serial) => whole_grid(job, serial),
+        Err(why) => Err(format!("the model fails on one rank: {why}")),
+    };
+    whole.map_or_else(|why| Blocks::Obstacle(why.into()), |whole| Blocks::Whole(whole.into()))
+}
+
+fn whole_grid(job: &Trace, serial: &Trace) -> Result<WholeGrid, String> {
+    let grid = Grid::first_of(&serial.recorders[0]).ok_or("the model has no fields of a grid")?;
+    if grid.is_periodic() {
+        return Err("the grid is periodic".into());
+    }
+    let strays = |trace| {
+        let trace: &Trace = trace;
+        (0..trace.marks.len()).into_par_iter().find_map_first(|rank| first_stray(trace, rank))
+    };
+    strays(serial).or_else(|| strays(job)).map_or(Ok(()), Err)?;
+    let effects = Effects::of(job, serial).ok_or("the ranks do not all share one grid")?;
+    if let Some((line, what)) = effects.first_unproved() {
+        return Err(format!("{line}: this keeps {what} from being proved the same on any ranks"));
+    }
+    writer::write(serial, grid)
+}
+
+/// The first thing that a rank does of which the proof says nothing.
+fn first_stray(trace: &Trace, rank: usize) -> Option<String> {
+    let (RankProgram { tables, main }, recorder) =
+        (&trace.program.ranks[rank], &trace.recorders[rank]);
+    let exchanges = recorder.origins.values().filter_map(|(_, origin)| match origin {
+        Origin::Exchange { made, .. } => Some(made),
+        Origin::Read { .. } => None,
+    });
+    let calls = Vec::from_iter(exchanges.chain(&recorder.collections));
+    let is_grids = |inst: &Inst| calls.iter().any(|made| made.contains(&inst.outs[0].0));
+    let (mut first, mut last) = (None, None);
+    main.visit(&mut |inst| {
+        // A sum's proof is that of what was given to it just before.
+        let given =
+            std::mem::replace(&mut last, inst.outs.first()).map(|x| trace.marks[rank].get(x));
+        let what = match &inst.op {
+            Op::StartSum { keys: 1.., .. } => "an extreme over the ranks",
+            Op::StartSum { group: Group::All, .. }
+                if matches!(given, Some(Some(super::Mark::Gives { .. }))) =>
+            {
+                return;
+            }
+            Op::FinishSum { .. } => return,
+            op if op.communicates() && !is_grids(inst) => "a message that is not the grid's",
+            Op::AddMisfit if own::is_own(inst, &trace.marks[rank]) => "a rank's own term",
+            Op::Custom { .. } | Op::FixedPoint { .. } => "a solver or a custom rule",
+            _ => return,
+        };
+        first.get_or_insert_with(|| {
+            format!("{}: blocks cannot run {what}", tables.sites[inst.site.line as usize])
+        });
+    });
+    first
+}

@@ -1,0 +1,107 @@
+//! What one rank's results depend on, if each call of the library is taken as one operation.
+
+use crate::grid::Origin;
+use crate::trace::{How, Mark, Subject, Trace};
+use crate::{Input, Traced};
+use ebbtide_ir::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// What the library made a value from, by whichever instructions.
+#[derive(Clone, Copy)]
+pub enum Call<'a> {
+    Read { input: &'a Input, record: Option<Traced>, fill: Option<Traced> },
+    Exchange(Value),
+    Sample(Value, &'a [[usize; 2]]),
+    Collect(Value),
+    Sum(Value),
+}
+
+pub struct Needs<'a> {
+    calls: FxHashMap<Value, Call<'a>>,
+    values: FxHashSet<Value>,
+}
+
+impl<'a> Needs<'a> {
+    pub fn of(trace: &'a Trace) -> Self {
+        let (main, recorder) = (&trace.program.ranks[0].main, &trace.recorders[0]);
+        let (mut calls, mut summed) = (FxHashMap::default(), FxHashMap::default());
+        calls.extend(recorder.origins.iter().map(|(&value, (_, origin))| match *origin {
+            Origin::Read { ref input, record, fill } => (value, Call::Read { input, record, fill }),
+            Origin::Exchange { field, .. } => (value, Call::Exchange(field)),
+        }));
+        calls.extend(recorder.samples.iter().map(|(x, of, cells)| (*x, Call::Sample(*of, cells))));
+        for mark in trace.marks[0].values() {
+            if let Mark::Claims(claim) = mark
+                && let Subject::Gauges { how: How::Collected, .. } = claim.subject
+            {
+                calls.insert(claim.result, Call::Collect(claim.args[0]));
+            }
+        }
+        main.visit(&mut |inst| match inst.op {
+            Op::StartSum { keys: 0, .. } => _ = summed.insert(inst.outs[0], inst.args[0]),
+            Op::FinishSum { .. } => {
+                calls.extend(summed.get(&inst.args[0]).map(|&x| (inst.outs[0], Call::Sum(x))))
+            }
+            _ => {}
+        });
+        // A loop's state may be needed only by a later turn.
+        let (mut needs, mut before) = (Self { calls, values: FxHashSet::default() }, None);
+        while before.replace(needs.values.len()) != Some(needs.values.len()) {
+            needs.follow(main);
+        }
+        needs
+    }
+
+    pub fn call(&self, inst: &Inst) -> Option<Call<'a>> {
+        self.calls.get(inst.outs.first()?).copied()
+    }
+
+    pub fn has(&self, value: Value) -> bool {
+        self.values.contains(&value)
+    }
+
+    pub fn keeps(&self, inst: &Inst) -> bool {
+        matches!(inst.op, result_ops!() | Op::TimeLoop { .. })
+            || inst.outs.iter().any(|&out| self.has(out))
+            || inst.op.blocks().any(|block| block.insts.iter().any(|inst| self.keeps(inst)))
+    }
+
+    /// Those of a list, with one value for each of an instruction's outputs, that are needed.
+    pub fn carried(&self, inst: &Inst, values: &[Value]) -> Vec<Value> {
+        let values = &values[values.len() - inst.outs.len()..];
+        inst.outs.iter().zip(values).filter(|(out, _)| self.has(**out)).map(|(_, &x)| x).collect()
+    }
+
+    fn follow(&mut self, block: &Block) {
+        for inst in block.insts.iter().rev() {
+            if !self.keeps(inst) {
+                continue;
+            }
+            let used = match (self.call(inst), &inst.op) {
+                (Some(Call::Read { record, fill, .. }), _) => {
+                    record.iter().chain(&fill).filter_map(|x| x.value()).collect()
+                }
+                (
+                    Some(Call::Exchange(x) | Call::Sample(x, _) | Call::Collect(x) | Call::Sum(x)),
+                    _,
+                ) => vec![x],
+                (None, Op::When { then, otherwise }) => {
+                    let [a, b] = [then, otherwise].map(|way| self.carried(inst, &way.results));
+                    [a, b, inst.args.clone()].concat()
+                }
+                (None, Op::TimeLoop { body, .. } | Op::Repeat { body, .. }) => {
+                    let turns = body.params.len() - inst.outs.len();
+                    let state = body.params[turns..].iter().zip(&inst.outs);
+                    let outs = state.filter(|(param, _)| self.has(**param)).map(|(_, &out)| out);
+                    let tests = [&inst.args[..turns], &body.results[..1]].concat();
+                    let [firsts, nexts] =
+                        [&inst.args, &body.results].map(|x| self.carried(inst, x));
+                    [outs.collect(), tests, firsts, nexts].concat()
+                }
+                (None, _) => inst.args.clone(),
+            };
+            self.values.extend(used);
+            inst.op.blocks().for_each(|nested| self.follow(nested));
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Writes one rank's instructions again: its loops, its branches, and all that has no field.
+
+use super::frame::{Cells, Framing};
+use super::needs::Needs;
+use crate::Grid;
+use crate::trace::proof::{Forms, Layout};
+use crate::trace::{Sources, Trace};
+use ebbtide_ir::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// How a value of the trace is held in the whole-grid program.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Held {
+    AsWritten,
+    /// With one element along its last two axes, along which it does not vary. It may then meet
+    /// a field, or be widened to whichever shape.
+    Flat,
+    /// On the frame, whether it was a tile or was padded.
+    Field,
+    /// As the sum of its elements, which is all that is known of a subtotal.
+    Sum,
+}
+
+pub struct Writer<'a> {
+    pub b: Builder,
+    pub forms: &'a Forms<'a>,
+    pub needs: &'a Needs<'a>,
+    pub sources: Sources<'a>,
+    pub framing: &'a Framing<'a>,
+    /// One for each kind of [`Cells`].
+    masks: Vec<Value>,
+    values: FxHashMap<Value, (Held, Value)>,
+}
+
+/// The error names the line that it cannot write.
+pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
+    let RankProgram { tables, main } = &serial.program.ranks[0];
+    let (forms, needs) = (&Forms::new(serial, 0, Some(grid)), &Needs::of(serial));
+    let framing = &Framing::new(grid, &tables.types);
+    let (b, masks, values) = Default::default();
+    let mut writer = Writer {
+        b,
+        forms,
+        needs,
+        sources: Sources::new(&serial.program.ranks[0]),
+        framing,
+        masks,
+        values,
+    };
+    let mut written = || {
+        for cells in Cells::ALL {
+            let marks = Vec::from_iter(framing.marks(cells).into_iter().map(f64::from));
+            writer.masks.push(writer.b.constant(&Type::new(DType::Bool, &framing.shape), &marks)?);
+        }
+        writer.insts(main)?;
+        std::mem::take(&mut writer.b).finish()
+    };
+    let mut program = written().map_err(|error| error.to_string())?;
+    let mut used = FxHashSet::<Value>::default();
+    program.main.visit(&mut |inst| used.extend(&inst.args));
+    let is_idle = |x: &Value| writer.masks.contains(x) && !used.contains(x);
+    program.main.insts.retain(|inst| !inst.outs.iter().any(is_idle));
+    Ok(WholeGrid { frame: framing.frame(), program })
+}
+
+impl Writer<'_> {
+    pub fn refuse<T>(&self, what: &str) -> Built<T> {
+        Err(self.b.error(Problem::Malformed(format!("blocks cannot run {what}"))))
+    }
+
+    pub fn mask(&self, cells: Cells) -> Value {
+        self.masks[cells as usize]
+    }
+
+    pub fn held(&self, value: Value) -> (Held, Value) {
+        self.values[&value]
+    }
+
+    fn holding(&self, value: Value) -> Held {
+        match self.forms.of(value).map(|form| form.layout) {
+            Some(Layout::Field { .. }) => Held::Field,
+            Some(Layout::Whole { flat: 2 }) => Held::Flat,
+            _ => Held::AsWritten,
+        }
+    }
+
+    /// The type of one of the trace's values, if it is held so.
+    pub fn ty(&self, value: Value, held: Held) -> Type {
+        let Type { dtype, shape } = &self.forms.tables[value];
+        let (layers, cells) = shape.split_at(shape.len().saturating_sub(2));
+        let cells = match held {
+            Held::AsWritten => cells.to_vec(),
+            Held::Flat => cells.iter().map(|&extent| extent.min(1)).collect(),
+            Held::Field => self.framing.shape.to_vec(),
+            Held::Sum => return Type::scalar(DType::Float),
+        };
+        Type::new(*dtype, &[layers, &cells].concat())
+    }
+
+    /// One of the trace's values, held as it is wanted.
+    pub fn get(&mut self, value: Value, wanted: Held) -> Built<Value> {
+        let ((held, x), ty) = (self.held(value), self.ty(value, wanted));
+        match held {
+            _ if *self.b.type_of(x) == ty && (held == wanted || held == Held::Flat) => Ok(x),
+            Held::Flat if let Some(number) = self.b.known_number(x) => {
+                self.b.constant(&ty, &[number])
+            }
+            Held::Flat => self.b.broadcast(x, &ty.shape),
+            _ => self
+                .refuse("work on a field that is not the same in every cell, such as an extreme"),
+        }
+    }
+
+    fn all(&mut self, values: &[Value], wanted: &[Held]) -> Built<Vec<Value>> {
+        values.iter().zip(wanted).map(|(&value, &held)| self.get(value, held)).collect()
+    }
+
+    pub fn emit(&mut self, op: Op, args: &[Value], ty: &Type) -> Built<Value> {
+        Ok(self.b.infer(op, args, Some(ty))?[0])
+    }
+
+    fn set(&mut self, values: &[Value], held: &[Held], to: &[Value]) {
+        self.values
+            .extend(values.iter().copied().zip(held.iter().copied().zip(to.iter().copied())));
+    }
+
+    fn at(&mut self, inst: &Inst) {
+        self.b.set_site(&self.forms.tables.sites[inst.site.line as usize]);
+    }
+
+    fn insts(&mut self, block: &Block) -> Built<()> {
+        block.insts.iter().filter(|inst| self.needs.keeps(inst)).try_for_each(|inst| {
+            self.at(inst);
+            match &inst.op {
+                Op::When { then, otherwise } => self.when(inst, [then, otherwise]),
+                Op::TimeLoop { body, .. } | Op::Repeat { body, .. } => self.looped(inst, body),
+                result_ops!() => self.effect(inst),
+                _ => {
+                    let (out, (held, made)) = (inst.outs[0], self.made(inst)?);
+                    if *self.b.type_of(made) != self.ty(out, held) {
+                        return self.refuse("this operation, which changes a field's type");
+                    }
+                    self.values.insert(out, (held, made));
+                    Ok(())
+                }
+            }
+        })
+    }
+
+    fn made(&mut self, inst: &Inst) -> Built<(Held, Value)> {
+        let (out, held) = (inst.outs[0], self.holding(inst.outs[0]));
+        let ty = self.ty(out, held);
+        if let Some(call) = self.needs.call(inst) {
+            return self.called(call, out);
+        } else if held == Held::Field {
+            return Ok((held, self.on_field(inst, &ty)?));
+        } else if let Some(sum) = self.subtotal(inst)? {
+            return Ok((Held::Sum, sum));
+        }
+        let made = match &inst.op {
+            op if op.communicates() => return self.refuse("a request that is carried"),
+            Op::Const(numbers) if held == Held::Flat && !numbers.is_empty() => {
+                self.b.constant(&ty, &numbers[..1])?
+            }
+            Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast | Op::StopGradient
+                if held == Held::Flat =>
+            {
+                let args = self.all(&inst.args, &[Held::Flat; 3])?;
+                self.emit(inst.op.clone(), &args, &ty)?
+            }
+            op => {
+                let args = self.all(&inst.args, &[Held::AsWritten; 4])?;
+                self.emit(op.clone(), &args, &ty)?
+            }
+        };
+        Ok((held, made))
+    }
+
+    pub fn effect_as_written(&mut self, inst: &Inst) -> Built<()> {
+        let x = self.get(inst.args[0], Held::AsWritten)?;
+        self.b.infer(inst.op.clone(), &[x], None).map(drop)
+    }
+
+    /// Writes the rest of a nested block that has been opened, and closes it.
+    fn finish(
+        &mut self,
+        of: &Inst,
+        block: &Block,
+        results: &[Value],
+        held: &[Held],
+    ) -> Built<Block> {
+        self.insts(block)?;
+        self.at(of);
+        let results = self.all(results, held)?;
+        self.b.close(&results)
+    }
+
+    fn when(&mut self, inst: &Inst, ways: [&Block; 2]) -> Built<()> {
+        let outs = self.needs.carried(inst, &inst.outs);
+        let held = Vec::from_iter(outs.iter().map(|&out| self.holding(out)));
+        let test = self.get(inst.args[0], Held::AsWritten)?;
+        let mut write = |way: &Block| {
+            self.b.open(&[]);
+            self.finish(inst, way, &self.needs.carried(inst, &way.results), &held)
+        };
+        let (then, otherwise) = (write(ways[0])?, write(ways[1])?);
+        let made = self.b.when(test, then, otherwise)?;
+        self.set(&outs, &held, &made);
+        Ok(())
+    }
+
+    fn looped(&mut self, inst: &Inst, body: &Block) -> Built<()> {
+        // An inner loop has a test before its first state, and a turn before each.
+        let (needs, turns) = (self.needs, body.params.len() - inst.outs.len());
+        let kept =
+            |values: &[Value], before| [&values[..before], &needs.carried(inst, values)].concat();
+        let params = kept(&body.params, turns);
+        let held = Vec::from_iter(params.iter().map(|&param| self.holding(param)));
+        let args = self.all(
+            &kept(&inst.args, turns),
+            &[&[Held::AsWritten][..turns], &held[turns..]].concat(),
+        )?;
+        let types = Vec::from_iter(params.iter().zip(&held).map(|(&x, &held)| self.ty(x, held)));
+        let given = self.b.open(&types);
+        self.set(&params, &held, &given);
+        let results = [&[Held::AsWritten], &held[turns..]].concat();
+        let body = self.finish(inst, body, &kept(&body.results, 1), &results)?.into();
+        let op = match inst.op {
+            Op::TimeLoop { steps, stride, .. } => Op::TimeLoop { steps, stride, body },
+            Op::Repeat { most, .. } => Op::Repeat { most, body },
+            _ => unreachable!("it is a loop"),
+        };
+        let made = self.b.infer(op, &args, None)?.to_vec();
+        self.set(&kept(&inst.outs, 0), &held[turns..], &made);
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! Sets the terms, records, checks and calls of a job's ranks against those of one rank.
+
+use super::Share;
+use super::forms::{Effect, Forms, Kind, Part};
+use crate::Grid;
+use crate::trace::Trace;
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// An effect's part, and its line in the model.
+type Placed<'a> = (Option<Part>, &'a str);
+
+/// The line that stands in the way of a proof.
+type Proved<'a> = Result<(), &'a str>;
+
+/// One rank's.
+struct Listed<'a> {
+    effects: Vec<Effect>,
+    lines: &'a [Arc<str>],
+}
+
+impl<'a> Listed<'a> {
+    fn new(trace: &'a Trace, rank: usize, grid: Option<&'a Grid>) -> Self {
+        let lines = &trace.program.ranks[rank].tables.sites;
+        Self { effects: Forms::new(trace, rank, grid).effects, lines }
+    }
+
+    fn placed(&self, effect: &Effect) -> Placed<'a> {
+        (effect.part, &self.lines[effect.site.line as usize])
+    }
+
+    fn of(&self, kind: &Kind) -> Vec<Placed<'a>> {
+        self.effects.iter().filter(|x| x.kind == *kind).map(|x| self.placed(x)).collect()
+    }
+
+    /// How often it has each formula of a kind, with its share and its first line.
+    fn counts(&self, kind: &Kind) -> Result<FxHashMap<u64, Count<'a>>, &'a str> {
+        let mut counts = FxHashMap::default();
+        for (part, line) in self.of(kind) {
+            let (formula, share) = part.ok_or(line)?;
+            counts.entry(formula).or_insert(Count { times: 0, share, line }).times += 1;
+        }
+        Ok(counts)
+    }
+}
+
+struct Count<'a> {
+    times: usize,
+    share: Option<Share>,
+    line: &'a str,
+}
+
+pub(in crate::trace) struct Effects<'a> {
+    ranks: Vec<Listed<'a>>,
+    serial: Listed<'a>,
+}
+
+impl<'a> Effects<'a> {
+    /// `None` unless `serial` has one rank, and the job's grid is that rank's, divided among all.
+    pub fn of(job: &'a Trace, serial: &'a Trace) -> Option<Self> {
+        let ([alone], [first, ..]) = (&serial.recorders[..], &job.recorders[..]) else {
+            return None;
+        };
+        let (grid, whole) = (Grid::first_of(first), Grid::first_of(alone));
+        let is_like_serial = match (grid, whole) {
+            (Some(grid), Some(whole)) => {
+                grid.is_like(whole) && grid.tiles().len() == job.recorders.len()
+            }
+            (grid, whole) => grid.is_none() && whole.is_none(),
+        };
+        let of_rank = |(rank, recorder)| {
+            let is_ours = |own: &&Grid| grid.is_some_and(|grid| grid.is_same(own));
+            Listed::new(job, rank, Grid::first_of(recorder).filter(is_ours))
+        };
+        is_like_serial.then(|| Self {
+            ranks: job.recorders.par_iter().enumerate().map(of_rank).collect(),
+            serial: Listed::new(serial, 0, whole),
+        })
+    }
+
+    /// The first line that keeps any effect from being proved, and what the effect is.
+    pub fn first_unproved(&self) -> Option<(&'a str, String)> {
+        let formless = [&self.serial].into_iter().chain(&self.ranks).find_map(|rank| {
+            let effect = rank.effects.iter().find(|effect| effect.part.is_none())?;
+            Some((rank.placed(effect).1, effect.kind.clone()))
+        });
+        let (line, kind) = formless
+            .or_else(|| Some((self.calls_as_serial().err()?, Kind::Call)))
+            .or_else(|| Some((self.adds_up().err()?, Kind::Term)))
+            .or_else(|| Some((self.checks_all().err()?, Kind::Check)))
+            .or_else(|| self.unwritten().next().map(|(x, line)| (line, Kind::Record(x.clone()))))?;
+        let what = match kind {
+            Kind::Term => "the misfit".into(),
+            Kind::Record(name) => format!("the output `{name}`"),
+            Kind::Check => "a check or the end of a loop".into(),
+            Kind::Call => "an exchange or a collective".into(),
+        };
+        Some((line, what))
+    }
+
+    pub(super) fn calls_agree(&self) -> bool {
+        let first = self.ranks[0].of(&Kind::Call);
+        self.ranks.iter().all(|rank| are_same(&rank.of(&Kind::Call), &first).is_ok())
+    }
+
+    fn calls_as_serial(&self) -> Proved<'a> {
+        let wanted = self.serial.of(&Kind::Call);
+        self.ranks.iter().try_for_each(|rank| are_same(&rank.of(&Kind::Call), &wanted))
+    }
+
+    /// Whether the ranks add each element of each term as often as one rank does.
+    pub(super) fn adds_up(&self) -> Proved<'a> {
+        let wanted = self.serial.counts(&Kind::Term)?;
+        let mut found = FxHashMap::<u64, (usize, usize)>::default();
+        for rank in &self.ranks {
+            for (formula, Count { times, share, line }) in rank.counts(&Kind::Term)? {
+                let due = wanted.get(&formula).ok_or(line)?.times;
+                let (part, all) = match share {
+                    None => (times, due),
+                    Some(Share { own, all }) => (times == due).then_some((own, all)).ok_or(line)?,
+                };
+                found.entry(formula).or_insert((0, all)).0 += part;
+            }
+        }
+        let is_met = |formula| found.get(formula).is_some_and(|(part, all)| part == all);
+        wanted.iter().try_for_each(|(formula, x)| is_met(formula).then_some(()).ok_or(x.line))
+    }
+
+    /// Whether the ranks check all that one rank does, and nothing else.
+    fn checks_all(&self) -> Proved<'a> {
+        let wanted = self.serial.counts(&Kind::Check)?;
+        let (mut shares, mut met) = (FxHashMap::<u64, usize>::default(), FxHashSet::default());
+        for rank in &self.ranks {
+            for (formula, Count { share, line, .. }) in rank.counts(&Kind::Check)? {
+                wanted.get(&formula).ok_or(line)?;
+                let found = shares.entry(formula).or_default();
+                *found += share.map_or(0, |share| share.own);
+                met.extend(share.is_none_or(|share| share.all == *found).then_some(formula));
+            }
+        }
+        wanted.iter().try_for_each(|(formula, x)| met.contains(formula).then_some(()).ok_or(x.line))
+    }
+
+    /// The outputs that are not proved, each with a line that writes it.
+    pub(super) fn unwritten(&self) -> impl Iterator<Item = (&Arc<str>, &'a str)> {
+        let mut outputs = BTreeMap::new();
+        for rank in self.ranks.iter().chain([&self.serial]) {
+            for effect in &rank.effects {
+                if let Kind::Record(name) = &effect.kind {
+                    outputs.entry(name).or_insert(rank.placed(effect).1);
+                }
+            }
+        }
+        outputs.into_iter().filter(|&(name, _)| !self.is_written(&Kind::Record(name.clone())))
+    }
+
+    /// Whether each rank that writes an output makes one rank's writes, and they leave out no part.
+    fn is_written(&self, output: &Kind) -> bool {
+        let writes =
+            |rank: &Listed| rank.of(output).iter().map(|x| x.0).collect::<Option<Vec<_>>>();
+        let (Some(wanted), Some(mut found)) =
+            (writes(&self.serial), self.ranks.iter().map(writes).collect::<Option<Vec<_>>>())
+        else {
+            return false;
+        };
+        found.retain(|writes| !writes.is_empty());
+        let is_covered = |i: usize| {
+            let own = found.iter().filter_map(|writes| Some(writes[i].1?.own)).sum();
+            found.first().is_some_and(|first| first[i].1.is_none_or(|share| share.all == own))
+        };
+        found.iter().all(|writes| writes.iter().map(|x| x.0).eq(wanted.iter().map(|x| x.0)))
+            && (0..wanted.len()).all(is_covered)
+    }
+}
+
+fn are_same<'a>(a: &[Placed<'a>], b: &[Placed<'a>]) -> Proved<'a> {
+    let alike = a.iter().zip(b).take_while(|(a, b)| a.0 == b.0).count();
+    a.get(alike).or(b.get(alike)).map_or(Ok(()), |&(_, line)| Err(line))
+}
