@@ -6,7 +6,7 @@
 use super::frame::Cells;
 use super::needs::Call;
 use super::writer::{Held, Writer};
-use crate::array::whole;
+use crate::array::{Handle, whole};
 use crate::trace::Source;
 use crate::trace::proof::Layout;
 use crate::{Input, Traced};
@@ -80,9 +80,9 @@ impl Writer<'_> {
         record: Option<Traced>,
         fill: Option<Traced>,
     ) -> Built<Value> {
-        let mut flat = |x: Traced| match (x.value(), x.known()) {
-            (Some(value), _) => self.get(value, Held::Flat),
-            (None, number) => self.b.constant(&Type::scalar(x.dtype()), number.as_slice()),
+        let mut flat = |x: Traced| match x.0 {
+            Handle::Value { value, .. } => self.get(value, Held::Flat),
+            Handle::Number(number, dtype) => self.b.constant(&Type::scalar(dtype), &[number]),
         };
         let fill = fill.filter(|fill| fill.known().is_none_or(|number| number.to_bits() != 0));
         let (record, fill) = (record.map(&mut flat).transpose()?, fill.map(flat).transpose()?);
