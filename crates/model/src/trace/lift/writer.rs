@@ -160,7 +160,8 @@ impl Writer<'_> {
         let made = match &inst.op {
             op if op.communicates() => return self.refuse("a request that is carried"),
             Op::Const(numbers) if held == Held::Flat && !numbers.is_empty() => {
-                self.b.constant(&ty, &numbers[..1])?
+                let layers = numbers.iter().step_by((numbers.len() / ty.elements()).max(1));
+                self.b.constant(&ty, &Vec::from_iter(layers.copied()))?
             }
             Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast | Op::StopGradient
                 if held == Held::Flat =>
