@@ -4,6 +4,7 @@
 
 mod arrange;
 mod axes;
+mod branches;
 mod bundle;
 mod fusion;
 mod known;
@@ -45,7 +46,7 @@ pub enum Pass {
     Overlap,
     /// Cuts the program into phases, and gives a reverse to those that derivatives flow through.
     Differentiate,
-    /// Makes the adjoint's sums over the cells of a block's fields exact.
+    /// Makes the adjoint's sums over a block's fields exact, and keeps its margin from counting kinks.
     Totals,
     /// Takes checks, records and misfits out of repeated steps.
     PruneRepeats,
@@ -145,6 +146,9 @@ fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Erro
     watch.all(Pass::PruneRepeats, &ranks)?;
 
     ranks.par_iter_mut().enumerate().try_for_each(|(rank, sweeps)| {
+        if let Some(frame) = frame {
+            branches::part_branches(sweeps, frame);
+        }
         adjoint::lag(sweeps, &sums, frame);
         watch.sweeps(Pass::Lag, rank, sweeps)?;
 

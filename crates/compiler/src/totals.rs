@@ -1,31 +1,49 @@
-//! Makes the adjoint's sums over a field's cells into `Total`s, which are exact in any order.
+//! Makes what the adjoint adds up over a field's cells the same however a block divides them.
 
-use ebbtide_ir::{Block, DType, Frame, Inst, Op, Reduction, Sweeps, Tables};
+use crate::writer::Writer;
+use ebbtide_ir::{Block, DType, Frame, Op, Reduction, Sweeps, Tables, Value};
 use rustc_hash::FxHashMap;
 
 pub fn totals(Sweeps { tables, phases }: &mut Sweeps, frame: &Frame) {
+    let mut near = vec![0.0; frame.cells()];
+    frame.near_runs().for_each(|run| near[run].fill(1.0));
     for block in Sweeps::blocks_mut(phases) {
-        rewrite(block, tables, frame);
+        let mut writer = Writer::new(tables);
+        let near = writer.constant(DType::Bool, &frame.shape, &near);
+        block.insts.splice(..0, writer.insts);
+        rewrite(block, tables, frame, near);
         ebbtide_adjoint::prune(block);
     }
 }
 
 /// The adjoint undoes a broadcast to a field by a sum down its rows, and then one along the row
-/// that is left.
-fn rewrite(block: &mut Block, tables: &Tables, frame: &Frame) {
-    let mut fields_of_rows = FxHashMap::default();
-    for Inst { op, args, outs, .. } in &mut block.insts {
-        op.blocks_mut().for_each(|nested| rewrite(nested, tables, frame));
-        let Op::Reduce { kind: Reduction::Sum, axis } = *op else { continue };
-        let ty = &tables[args[0]];
-        match ty.shape.len() - axis {
-            2 if frame.layers(&ty.shape).is_some() && ty.dtype == DType::Float => {
-                fields_of_rows.insert(outs[0], args[0]);
+/// that is left. Those become one exact `Total`. Kinks count only in the cells that are `near` water.
+fn rewrite(block: &mut Block, tables: &mut Tables, frame: &Frame, near: Value) {
+    let (mut fields_of_rows, mut writer) = (FxHashMap::default(), Writer::new(tables));
+    for mut inst in std::mem::take(&mut block.insts) {
+        inst.op.blocks_mut().for_each(|nested| rewrite(nested, writer.tables, frame, near));
+        if let Some(&x) = inst.args.first() {
+            let ty = writer.tables[x].clone();
+            let is_field = frame.layers(&ty.shape).is_some();
+            match inst.op {
+                Op::Reduce { kind: Reduction::Sum, axis } => match ty.shape.len() - axis {
+                    2 if is_field && ty.dtype == DType::Float => {
+                        fields_of_rows.insert(inst.outs[0], x);
+                    }
+                    1 if let Some(&field) = fields_of_rows.get(&x) => {
+                        (inst.op, inst.args[0]) = (Op::Total, field);
+                    }
+                    _ => {}
+                },
+                Op::CountKinks if is_field => {
+                    writer.site = inst.site;
+                    let none = writer.constant(ty.dtype, &[], &[0.0]);
+                    inst.args[0] = writer.apply(Op::Select, &[near, x, none]);
+                }
+                _ => {}
             }
-            1 if let Some(&field) = fields_of_rows.get(&args[0]) => {
-                (*op, args[0]) = (Op::Total, field);
-            }
-            _ => {}
         }
+        writer.insts.push(inst);
     }
+    block.insts = writer.insts;
 }

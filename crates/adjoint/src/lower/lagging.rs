@@ -67,7 +67,11 @@ pub fn lag(rank: &mut Sweeps, sums: &Sums, frame: Option<&Frame>) {
 }
 
 fn lag_phase(phase: &mut Phase, tables: &Tables, sums: &Sums, most_deferred: usize) {
-    let can_wait = what_can_wait(&phase.first, &sums.after_choices, &sums.loose);
+    let leaves_fields = |op: &Op| matches!(op, Op::Total | Op::Sample { .. });
+    let makers = phase.first.insts.iter().filter(|inst| crate::contains(inst, &leaves_fields));
+    let made = makers.flat_map(|inst| inst.outs.iter().copied());
+    let pending = made.filter(|&value| tables[value].elements() <= most_deferred).collect();
+    let can_wait = what_can_wait(&phase.first, &pending, sums);
     if phase.steps.is_none() || can_wait.is_empty() {
         return;
     }
@@ -113,15 +117,13 @@ fn keeps_order_of_writes(step: &Block, is_late: &[bool]) -> bool {
     keeps_order
 }
 
-/// The places of the instructions that would wait for the step's own sums, or for what a block takes
-/// from its fields, and that no result and no message needs.
+/// The places of the instructions that would wait for the step's own sums, or for what is `pending`
+/// from a block's fields, and that no result and no message needs.
 fn what_can_wait(
     step: &Block,
-    after_choices: &FxHashSet<Context>,
-    loose: &FxHashSet<Context>,
+    pending: &FxHashSet<Value>,
+    Sums { after_choices, loose }: &Sums,
 ) -> FxHashSet<usize> {
-    let leaves_fields = |inst: &&Inst| matches!(inst.op, Op::Total | Op::Sample { .. });
-    let pending = FxHashSet::from_iter(step.insts.iter().filter(leaves_fields).map(|i| i.outs[0]));
     let mut urgent = FxHashSet::from_iter(step.results.iter().copied());
     let (mut can_wait, mut earliest_to_follow) = (FxHashSet::default(), u8::MAX);
     for (at, (inst, earliest)) in step.insts.iter().zip(earliest_steps(step)).enumerate().rev() {

@@ -14,14 +14,14 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 /// Keeps only the first fixed part of each stage, as a store would.
-struct Shelf {
+pub struct Shelf {
     plan: Plan,
     fixed: Mutex<HashMap<(usize, Rank), Vec<u8>>>,
     moving: Mutex<BTreeMap<Boundary, BTreeMap<Rank, Vec<u8>>>>,
 }
 
 impl Shelf {
-    fn new(plan: &Plan) -> Arc<Self> {
+    pub fn new(plan: &Plan) -> Arc<Self> {
         Arc::new(Self { plan: plan.clone(), fixed: Mutex::default(), moving: Mutex::default() })
     }
 
@@ -44,7 +44,7 @@ impl Shelf {
     }
 
     /// Those that an epoch can begin with.
-    fn complete(&self) -> Vec<Boundary> {
+    pub fn complete(&self) -> Vec<Boundary> {
         self.all().into_iter().filter(|boundary| !boundary.is_repeat()).collect()
     }
 
@@ -52,12 +52,12 @@ impl Shelf {
         let moving = self.moving.lock().unwrap();
         moving
             .iter()
-            .filter(|(_, ranks)| ranks.len() == self.plan.ranks as usize)
+            .filter(|(_, ranks)| ranks.len() == self.plan.pieces() as usize)
             .map(|(b, _)| *b)
             .collect()
     }
 
-    fn resume(self: &Arc<Self>, from: Boundary) -> Resume {
+    pub fn resume(self: &Arc<Self>, from: Boundary) -> Resume {
         let earlier =
             self.complete().into_iter().filter(|b| *b < from && !b.is_reverse()).collect();
         Resume { from, earlier, source: self.clone() }
@@ -101,14 +101,15 @@ impl Case {
     }
 
     /// Runs in a seeded order, and starts checkpoints after this many moves.
-    fn simulate(
+    pub fn simulate(
         &self,
         job: &PlannedJob,
         wait: u64,
         resume: Option<Resume>,
         shelf: &Shelf,
     ) -> Result<Outcome, Error> {
-        let worker = Local::default().workers(job, &self.inputs)?.remove(0);
+        let cache = Some(env!("CARGO_TARGET_TMPDIR").into());
+        let worker = Local { cache, ..Local::default() }.workers(job, &self.inputs)?.remove(0);
         resume.into_iter().for_each(|resume| worker.resume(resume));
         let mut dice = Dice::new(wait, 0);
         for moves in 0.. {

@@ -106,7 +106,7 @@ fn inputs_must_be_the_ones_that_were_traced_for() {
 }
 
 /// Gives ones, until it has been read so many times.
-struct Flaky(AtomicU64, fn(&mut [f64]) -> std::io::Result<()>);
+pub struct Flaky(pub AtomicU64, pub fn(&mut [f64]) -> std::io::Result<()>);
 
 impl Source for Flaky {
     fn read(&self, _: usize, into: &mut [f64]) -> std::io::Result<()> {

@@ -1,6 +1,7 @@
 //! Whole jobs, run in this process.
 
 mod backlog;
+mod blocks;
 mod bounds;
 mod checkpoints;
 mod classes;
@@ -22,7 +23,7 @@ mod shelves;
 mod windows;
 
 use ebbtide_ir::Program;
-use ebbtide_model::{Arrays, Comm, trace};
+use ebbtide_model::{Arrays, Comm, Dataset, trace};
 use ebbtide_runtime::*;
 use std::sync::Arc;
 
@@ -39,6 +40,18 @@ impl Case {
         arrays: &[(&str, &[usize], &[f64])],
         model: impl Fn(&Comm) + Sync,
     ) -> Self {
+        Self::traced(trace, ranks, arrays, model)
+    }
+
+    fn traced<M>(
+        trace: fn(usize, Arc<dyn Dataset>, M) -> Result<Program, ebbtide_model::Error>,
+        ranks: usize,
+        arrays: &[(&str, &[usize], &[f64])],
+        model: M,
+    ) -> Self
+    where
+        M: Fn(&Comm),
+    {
         let dataset = arrays.iter().fold(Arrays::default(), |all, &(n, s, x)| all.with(n, s, x));
         let tensor =
             |shape: &[usize], x: &[f64]| Tensor { shape: shape.into(), elements: x.into() };
