@@ -22,7 +22,8 @@ struct Place {
 #[derive(Default)]
 pub struct Recoveries {
     exact: FxHashMap<Value, Place>,
-    /// Values that are only trimmed. The cells that are cut off are lost, but have no cotangent.
+    /// Values that are only trimmed, and solutions that are only masked. The cells that are cut off
+    /// are lost, but have no cotangent.
     trimmed: FxHashMap<Value, Place>,
 }
 
@@ -68,6 +69,13 @@ impl Recoveries {
                 self.trimmed.insert(value, places[0].clone());
             }
         }
+        for inst in body.insts.iter().filter(|inst| inst.op == Op::Select) {
+            if let Some(place) = self.exact.get(&inst.outs[0])
+                && let Some(solution) = masked_solution(inst, definitions, &uses, tables)
+            {
+                self.trimmed.insert(solution, place.clone());
+            }
+        }
     }
 
     pub fn covers(&self, value: Value) -> bool {
@@ -106,6 +114,25 @@ fn passed_on(value: Value, definitions: &Definitions) -> Option<Value> {
 fn keeps_whole_systems(inst: Option<&&Inst>, trim: &[isize], out: Value, tables: &Tables) -> bool {
     let Some(Inst { op: Op::Tridiagonal { axis, .. }, outs, .. }) = inst else { return true };
     trim[*axis] == 0 && tables[out].shape[*axis] == tables[outs[0]].shape[*axis]
+}
+
+/// The solution that has no other use than to give this selection some whole systems, as on a
+/// block, where an exchange is a mask.
+fn masked_solution<'a>(
+    mut inst: &'a Inst,
+    definitions: &Definitions<'a>,
+    uses: &FxHashMap<Value, usize>,
+    tables: &Tables,
+) -> Option<Value> {
+    let (ty, mut masks) = (&tables[inst.outs[0]], Vec::new());
+    while inst.op == Op::Select && uses[&inst.args[1]] == 1 && tables[inst.args[1]] == *ty {
+        masks.push(&tables[inst.args[0]].shape);
+        inst = definitions.get(&inst.args[1])?;
+    }
+    let Op::Tridiagonal { axis, .. } = inst.op else { return None };
+    let from_end = ty.shape.len() - 1 - axis;
+    let is_whole = masks.iter().all(|mask| mask.iter().rev().nth(from_end).is_none_or(|&n| n == 1));
+    is_whole.then_some(inst.outs[0])
 }
 
 /// An array that was made by a window on a field, and then updated.

@@ -249,3 +249,20 @@ fn the_reverse_grows_no_faster_than_the_model() {
     };
     assert!(size(5000) < 11 * size(500));
 }
+
+#[test]
+fn a_solution_that_is_masked_by_whole_systems_is_read_from_the_next_state() {
+    for (mask, solves) in [(&[5][..], 1), (&[3, 5], 2)] {
+        let signs = Vec::from_iter((0..mask.iter().product()).map(|i: usize| [1.0, -1.0][i % 2]));
+        let case = with("x", &[3, 5], &random(15, 2)).with("mask", mask, &signs).serial(|| {
+            let is_kept = read("mask").gt(0.0);
+            let step =
+                |x: Traced, _| select(is_kept, tridiagonal(-0.1, 2.0 + x * x, -0.1, x, 0), 0.5);
+            add_misfit(time_loop(3, read("x"), step));
+        });
+        let sweeps = case.sweeps().remove(0);
+        let reverse = sweeps.phases.iter().find(|phase| phase.steps.is_some()).unwrap();
+        assert_eq!(count(&reverse.reverse.as_ref().unwrap().step, "tridiagonal"), solves);
+        case.expect_differences();
+    }
+}
