@@ -38,7 +38,7 @@ pub fn run_with(
     run(trace(ranks, Arc::new(data.clone()), model), data, options, local)
 }
 
-fn run(
+pub fn run(
     program: Result<ebbtide_ir::Program, Error>,
     data: &Arrays,
     options: Options,

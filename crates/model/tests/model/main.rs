@@ -1,6 +1,7 @@
 //! Models run through the whole engine in this process, against plain serial code.
 
 mod arrays;
+mod blocks;
 mod collectives;
 mod control;
 mod grid;

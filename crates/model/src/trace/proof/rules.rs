@@ -203,6 +203,7 @@ impl Forms<'_> {
         let ((layers, cells), first) =
             (parted(self.shape(out), divided), self.shape(args[0]).len());
         let is_all = |(span, &len): (&Span, &usize)| *span == Span::from(0..len);
+        let rows = |layers: &[usize]| layers.iter().product::<usize>();
         let (what, layout) = match &inst.op {
             Op::Window { offset } => {
                 let (along_layers, across) = offset.split_at(layers.len());
@@ -215,6 +216,10 @@ impl Forms<'_> {
                 self.shifted(inst, from, &across).map(|(by, to)| (hash((along_layers, by)), to))?
             }
             _ if cells != parted(self.shape(held), divided).1 => return None,
+            // A rank with no gauges can reshape them to anything.
+            Op::Reshape if rows(layers) != rows(parted(self.shape(held), divided).0) => {
+                return None;
+            }
             Op::Unary(_) | Op::Binary(_) | Op::Select => (0, from),
             Op::Broadcast | Op::StopGradient | Op::Reshape => (0, from),
             Op::Transpose { order }
