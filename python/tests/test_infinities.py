@@ -292,3 +292,17 @@ def far_behind_in_the_state(k):
 def test_the_root_of_an_infinity_is_a_kink_however_far_its_cause(gradient, terms, interpret):
     assert run(gradient, terms, interpret=interpret).kinks > 0
     assert run(gradient, terms, k=K + 1, interpret=interpret).kinks == 0
+
+
+def test_a_gap_that_is_only_recorded_is_not_blamed_for_a_later_check(forward):
+    def model(comm, inputs):
+        def step(level, n):
+            eb.record("error", comm.sum(level) - inputs["observed"][n])
+            eb.check(level < 40, "too deep")
+            return level + inputs["rain"][comm.rank]
+
+        eb.add_misfit(eb.time_loop(step, 0.0, 50), own=True)
+
+    inputs = {"rain": np.ones(2), "observed": np.where(np.arange(50) == 15, np.nan, 1)}
+    with pytest.raises(eb.RunError, match=r"too deep \(rank 0, step 40"):
+        forward(model, inputs, ranks=2, interpret=True)

@@ -133,7 +133,8 @@ impl Timeline {
                 return self.catch_up(phase, 0).await.and(Err(stop));
             }
             let stops = values.remove(0)[0] == 0.0 && plan.is_loop;
-            self.machine.watch.end_step(&values);
+            // What waits for a sum, such as a gauge's gap, is no part of the state.
+            self.machine.watch.end_step(&values[..made]);
             if phase.lagging.instructions.is_empty() {
                 values.truncate(made);
             } else {
