@@ -64,7 +64,11 @@ The whole of the file's array is read to learn that it has no flags. For one par
 A flag of 2.54 after `fillna(0)` is the same number as a sum of three valid concentrations. Refusing every computed array would be sound, but would refuse all arithmetic on joined files that have no flags.
 A value outside the range that the array still bears does need the word, joined or not.
 
-**No fix is possible** once the file is no longer named: a mean with a flag in it is a number that valid values give too.
+A saved mean often does show what it is. xarray writes `ice.mean("time")` as floats of up to 2.54, with the range 0 to 100 and the flags 251 to 254 of the bytes, and those were read as values.
+CF gives flags the type of their array, so that file is now refused. A coarsened dataset is packed again, and its mixed cells were taken for flags, as any byte outside the range was. They now are only if the array lists no flags.
+The price is a word for floats whose writer gave integer flags.
+
+Otherwise **no fix is possible** once the file is no longer named: a mean with a flag in it is a number that valid values give too.
 
 **Wrong guess.** `eb.open` first left plain integers to xarray. A test against `netCDF4` showed that cells that were never written then became values. They are now refused there, since an unread array's type cannot depend on its values.
 

@@ -53,6 +53,37 @@ def test_marks_flags_and_bytes_need_none(tmp_path, stored, attrs):
         assert_array_equal(Dataset(source)["v"], [1] + [NAN] * (len(stored) - 1))
 
 
+MEANS = {
+    "unpacked": lambda ice: ice["v"].coarsen(n=2).mean(),
+    "packed_again": lambda ice: ice.coarsen(n=2).mean(),
+    "interpolated": lambda ice: ice.assign_coords(n=range(4)).interp(n=[0.5, 2.5]),
+}
+
+
+@pytest.mark.parametrize("mean", MEANS)
+def test_a_saved_mean_of_listed_flags_is_refused(tmp_path, mean):
+    attrs = {"valid_range": np.uint8([0, 100]), "flag_values": np.uint8([251, 254])}
+    ice = saved(
+        tmp_path / "a.nc",
+        np.uint8([20, 40, 50, 254]),
+        attrs | {"scale_factor": 0.01},
+        _FillValue=255,
+    )
+    MEANS[mean](xr.load_dataset(ice)).to_netcdf(path := tmp_path / "mixed.nc")
+    for source in path, xr.load_dataset(path), 2 * xr.load_dataset(path), eb.open(path):
+        with pytest.raises(eb.InputError, match="flags"):
+            Dataset(source)["v"]
+    MEANS[mean](eb.open(ice)).to_netcdf(path := tmp_path / "right.nc")
+    assert_allclose(Dataset(path)["v"], [0.3, NAN if mean == "interpolated" else 0.5])
+
+
+def test_floats_may_list_integer_flags(tmp_path):
+    attrs = {"valid_range": [0, 9], "flag_values": [1, 2]}
+    assert_array_equal(Dataset(saved(tmp_path / "a.nc", [1.0, 2.0], attrs))["v"], [1, 2])
+    path = saved(tmp_path / "b.nc", [1.0, 251.0], attrs | {"flag_values": [251]})
+    assert_array_equal(Dataset(eb.open(path, valid_range="apply"))["v"], [1, NAN])
+
+
 def test_an_array_with_no_file_may_have_only_marks_outside_its_range():
     def made(values):
         return Dataset({"v": xr.DataArray(values, attrs=LIMITS)})["v"]

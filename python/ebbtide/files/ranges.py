@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, decoded
+from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, check_not_computed, decoded
 from ebbtide.files.versions import is_hdf5, netcdf_store
 
 CELLS_AT_ONCE = 2**24
@@ -52,6 +52,7 @@ def _with_limits(
 
 
 def _flags(stored: Any) -> Iterator[float]:
+    check_not_computed(stored)
     for part in _parts(stored):
         values = part.values
         yield from values[np.isnan(decoded(part, "apply").values) & (values == values)][:1]

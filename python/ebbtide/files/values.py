@@ -29,6 +29,11 @@ ORIGIN = (
     r"(?:(?P<sign>[-+]|(?<=\s)(?=\d\d?:|0+\b))(?P<hours>\d\d??)(?::?(?P<minutes>\d\d))?(?!\d))?"
     r"(?:\s*(?:UTC|GMT))?"
 )
+MIXED = (
+    "it may have been computed from a file whose flags became values. Compute it again from "
+    "`eb.open` of that file. If it was not, give `eb.open` the option "
+    '`valid_range="apply"`, or the command `--valid-range apply`'
+)
 
 
 class UnclearFillError(ValueError):
@@ -45,7 +50,7 @@ def decoded(variable: Any, valid_range: str | None = None, *, is_as_stored: bool
     """An xarray variable, unpacked, and with NaN for all that the CF conventions call missing.
 
     `valid_range` is the user's word on values outside its range. With none, they must be flags or
-    marks. Any byte is a flag, as long as the variable is known to be as its file stores it."""
+    marks. Any byte is a flag, if the variable lists none and is known to be as its file has it."""
     import xarray
 
     if variable.dtype.kind not in "fiu":
@@ -69,8 +74,11 @@ def decoded(variable: Any, valid_range: str | None = None, *, is_as_stored: bool
     if limits and valid_range != "ignore":
         low, high = _valid_ends(limits, stored, coding)
         outside = (values < low) | (values > high)
-        if valid_range is None and not (stored.itemsize == 1 and is_as_stored):
-            _require_flags(values[outside & ~missing], attrs.get("flag_values", []), stored, coding)
+        if valid_range is None:
+            check_not_computed(variable)
+            if stored.itemsize > 1 or not is_as_stored or "flag_values" in attrs:
+                flags = attrs.get("flag_values", [])
+                _require_flags(values[outside & ~missing], flags, stored, coding)
         missing |= outside
     fill = attrs.pop(UNCLEAR_FILL, None)
     if fill is None or coding.get("missing_value") is not None:
@@ -262,6 +270,19 @@ def _valid_ends(attrs: Any, stored: np.dtype[Any], coding: Any) -> tuple[Any, An
     return edges[-1], edges[1]
 
 
+def check_not_computed(variable: Any) -> None:
+    """Flags have the type of the stored numbers. xarray saves a mean of packed ones as floats, with
+    the range and the flags of the integers, which then find nothing."""
+    flags = np.ravel(variable.attrs.get("flag_values", []))
+    stored = np.dtype(variable.encoding.get("dtype", int))
+    if stored.kind == "f" and flags.dtype.kind in "iu":
+        low, high = _valid_ends(variable.attrs, stored, {})
+        if ((flags < low) | (flags > high)).any():
+            raise ValueError(
+                f"it is stored as floats, and its `flag_values` are integers, so {MIXED}"
+            )
+
+
 def _require_flags(outside: Any, stated: Any, stored: np.dtype[Any], coding: Any) -> None:
     """A spike has the same bytes as a value that arithmetic has taken past a stale range."""
     numbers = [x for x in np.ravel(stated) if isinstance(x, np.number)]
@@ -273,14 +294,17 @@ def _require_flags(outside: Any, stated: Any, stored: np.dtype[Any], coding: Any
     for value in np.unique(outside):
         number = (value - offset) / step if (step, offset) != (1, 0) else value
         is_mark = is_a_mark(number if kind.kind == "f" else np.rint(float(number)), kind)
-        if not is_mark and value not in flags:
-            raise ValueError(
-                f"it has values outside its valid range, such as {value:g}. They may be spikes, or "
-                "arithmetic may have left the range behind. Give `eb.open` the option "
-                '`valid_range="apply"` to make them NaN, or `"ignore"` to keep them. On the '
-                "command line that is `--valid-range`. If it is from no file, make them NaN, or "
-                "delete `valid_range`, `valid_min` and `valid_max` from its attributes"
-            )
+        if is_mark or value in flags:
+            continue
+        if flags:
+            raise ValueError(f"{value:g} is outside its valid range and is no flag, so {MIXED}")
+        raise ValueError(
+            f"it has values outside its valid range, such as {value:g}. They may be spikes, or "
+            "arithmetic may have left the range behind. Give `eb.open` the option "
+            '`valid_range="apply"` to make them NaN, or `"ignore"` to keep them. On the '
+            "command line that is `--valid-range`. If it is from no file, make them NaN, or "
+            "delete `valid_range`, `valid_min` and `valid_max` from its attributes"
+        )
 
 
 def holds_times(array: Any) -> bool:
