@@ -131,7 +131,7 @@ def test_what_plan_accepts_for_several_machines_is_not_refused(node):
         k = inputs["k"][own]
         eb.add_misfit(eb.time_loop(step, inputs["x"][own], 30) ** 2)
 
-    for count, size in enumerate([24, 16, 12], 1):
+    for count, size in enumerate([21, 14, 10], 1):
         node(f"n{count}", "127.0.0.1:0", memory=f"{size}MiB", threads=1, dir="desks")
         await_up("desks", count)
     inputs = {"k": np.full(2**17, 0.2), "x": np.linspace(0, 1, 2**17)}

@@ -9,4 +9,5 @@
 **Why it is open.** No fix was tried. The lead also chooses the machines, searches for a leaner budget and falls back on other comparisons, so copying only the allowance could make `plan` refuse jobs that run.
 The fix is for `plan` to ask the cluster, which needs a new request.
 
-**Test.** `test_what_plan_accepts_for_several_machines_is_not_refused` is expected to fail.
+**Test.** `test_what_plan_accepts_for_several_machines_is_not_refused` is expected to fail. Without the third run the job needs only 41.1 MiB, and those
+machines run it. The test now has 21, 14 and 10 MiB. A megabyte more on each, or less on the first two, is refused as well.
