@@ -43,6 +43,21 @@ It compares its first point and the one that it reports. The first alone misses 
 on the way costs iterations, but the reported misfit and gradient are those of one rank. The probes that check convergence are not compared.
 A late mistake now fails at the end. The logbook keeps the gradients, so after `rank_tolerance` only the two comparisons run again.
 
+### Twin experiments
+
+A tester fitted one number in a rod at 280 K on seven ranks, with `allreduce(t.sum())` in each step, five errors of the readings, with and without noise, and three tolerances.
+Nine of the 30 were refused at the end. Only two of those were the bound of 1e-6. The other seven had noise, so their misfit was about 240 and agreed, while their
+gradient had vanished and differed by up to 2.4e-3 of what was left. An error of 0.01 K with the default tolerance was among them.
+
+| Option | Result |
+|---|---|
+| Raise the bound of 1e-6 | Not built. It cannot help the seven, and it lets chaotic models in again. |
+| Allow the gradient 1e-10 of the ranks' parts, in place of 1e-12 | Kept, since it also serves a lone gradient at a fit. It cannot help a misfit, or a field whose terms cancel in time. |
+| **Hold the end to 1e-10 of the start's residuals and gradients** | By itself, all 30 pass. It has no units, and chaos gains nothing, since the start is held to 1e-8. |
+
+The end is first compared as before, so that `rank_check` claims no less than is true. Only if that fails is it run again, with tolerances that are rounded up to a power of ten.
+The cost is that a very steep start can hide a late mistake in the gradient alone. The misfit's tolerance grows only as a root, and a late change of 1e-6 in a coefficient is still found.
+
 ## What each change gains
 
 These are seconds in the sweeps, on four ranks and one thread. The two builds ran side by side on 32 cores at a load of 400 to 750, so the times are rough.

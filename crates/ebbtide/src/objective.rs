@@ -2,7 +2,7 @@
 
 use crate::{Error, Options, Problem, Program, Result};
 use ebbtide_client::{Memo, Traffic};
-use ebbtide_ir::{Block, RankProgram};
+use ebbtide_ir::{Block, RankProgram, Reference};
 use ebbtide_protocol::{Upload, stored};
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -49,6 +49,17 @@ impl Objective {
         if self.given.reference.is_some() && is_wanted != self.is_compared() {
             self.problem.program =
                 if is_wanted { self.given.clone() } else { self.given.uncompared().into() };
+            self.memo.forget_program();
+        }
+    }
+
+    /// Compares the gradients from now on, within these tolerances where the program's own are less.
+    pub fn compare_within(&mut self, misfit: f64, gradient: f64) {
+        let mut program = Program::clone(&self.given);
+        if let Some(Reference { tolerance, .. }) = &mut program.reference {
+            tolerance.misfit = tolerance.misfit.max(misfit);
+            tolerance.gradient = tolerance.gradient.max(gradient);
+            self.problem.program = program.into();
             self.memo.forget_program();
         }
     }

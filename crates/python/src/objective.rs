@@ -24,6 +24,10 @@ impl Objective {
         self.0.set_compared(is_wanted);
     }
 
+    fn compare_within(&mut self, misfit: f64, gradient: f64) {
+        self.0.compare_within(misfit, gradient);
+    }
+
     fn is_compared(&self) -> bool {
         self.0.is_compared()
     }

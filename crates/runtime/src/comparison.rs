@@ -222,7 +222,9 @@ impl Comparison {
             let size = norm(found.iter().copied()).max(norm(wanted));
             let [parts, most] = [&self.parts, &self.tally.input_sizes]
                 .map(|by_input| by_input.get(name).copied().unwrap_or(0.0));
-            let rounding = ROUNDING * (parts + misfit / most.max(1.0)) + noise * size;
+            // At a fit the parts cancel, and each has the rounding of its residuals.
+            let of_parts = INPUT_ROUNDING * parts;
+            let rounding = of_parts + ROUNDING * misfit / most.max(1.0) + noise * size;
             let how =
                 format!("it differs by {:.1e} of its norm between {ours} and {theirs}", gap / size);
             let what = format!("the gradient for `{name}`");

@@ -2,6 +2,7 @@
 
 import json
 import math
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,8 @@ from ebbtide.run import Options
 BUDGET = "memory", "disk", "max_recompute", "machines", "ranks_per_process", "checkpoint_interval"
 #: How a job ends whose messages outgrew its memory.
 LACK_OF_MEMORY = "give the job more memory"
+#: How far rounding may set two divisions apart, as a part of the residuals at the start.
+ROUNDING = 1e-10
 
 
 class Point(NamedTuple):
@@ -30,6 +33,8 @@ class Point(NamedTuple):
     unblocked: Vector
     steepness: float
     provenance: str
+    #: The gradient of the misfit alone, for `values`.
+    slopes: Vector
 
     @property
     def cost(self) -> float:
@@ -61,7 +66,21 @@ class Terrain:
         self._objective._native.set_compared(True)
         if point is self._start or not self._objective._native.is_compared():
             return point
-        return self.visit(point.z, compare=True)
+        try:
+            return self.visit(point.z, compare=True)
+        except RunError:
+            self._objective._native.compare_within(*self._rounding_at(point))
+            with suppress(RunError):
+                return self.visit(point.z, compare=True)
+            raise
+
+    def _rounding_at(self, end: Point) -> tuple[float, float]:
+        """As parts of the misfit and of the gradients there. A fit makes those small, and leaves
+        the model's rounding as it was. A misfit falls as the square of its residuals."""
+        assert self._start
+        first, last = (self._objective._unpack(x.slopes, 0.0) for x in (self._start, end))
+        slopes = (_rounding(_norm(first[name]), _norm(last[name])) for name in first)
+        return _rounding(*(abs(x.misfit) ** 0.5 for x in (self._start, end))), max(slopes)
 
     def visit(self, z: Vector, compare: bool = False) -> Point:
         """Raises `RunError` where the model fails."""
@@ -73,7 +92,17 @@ class Terrain:
         prior, gradient = controls.cost(z, entry.gradient * follows)
         is_blocked = np.where(gradient > 0, z <= controls.lower, z >= controls.upper)
         free = np.where(is_blocked, 0.0, gradient)
-        return Point(z, values, entry.misfit, prior, gradient, free, _norm(free), entry.provenance)
+        return Point(
+            z,
+            values,
+            entry.misfit,
+            prior,
+            gradient,
+            free,
+            _norm(free),
+            entry.provenance,
+            entry.gradient,
+        )
 
     def stride(self, point: Point) -> float:
         """The length of the step downhill that moves the furthest cell by its scale."""
@@ -107,6 +136,12 @@ class Terrain:
         stats.gradients += 1
         stats.failed += bool(entry.failure)
         return entry
+
+
+def _rounding(first: float, last: float) -> float:
+    """As a part of `last`, rounded up to a power of ten."""
+    part = min(ROUNDING * first / last, 1.0) if last else 0.0
+    return float(f"1e{math.ceil(math.log10(part))}") if part else 0.0
 
 
 def _norm(vector: Vector) -> float:

@@ -91,3 +91,45 @@ def test_a_gradient_that_has_vanished_agrees(calibrate, forward, tolerance, nois
     )
     best = calibrate(model, {"x": x, "k": 0.1, "observed": truth + noise * truth.std() * error})
     assert best.fields["k"] == pytest.approx(0.5, abs=0.05)
+
+
+def warm_rod(mistake=0.0):
+    """Its mean is rounded otherwise on each rank count. The mistake begins after the start."""
+
+    def model(comm, inputs):
+        own, k = share(comm, 240), inputs["k"][()]
+        leak = 0.01 + np.where(k > 0.1, mistake * (comm.size > 1), 0.0)
+
+        def step(t, n):
+            return t + k * np.sin(t) + leak * (comm.allreduce(t.sum()) / 240 - t)
+
+        t = eb.time_loop(step, inputs["t"][own], 20)
+        eb.add_misfit(((t - inputs["observed"][own]) / inputs["sigma"]) ** 2)
+
+    return model
+
+
+def twin(sigma, noise):
+    start, error = np.random.default_rng(0).random((2, 240))
+    t = start = 280 + start
+    for _ in range(20):
+        t = t + 0.2 * np.sin(t) + 0.01 * (t.mean() - t)
+    return {"k": 0.1, "t": start, "observed": t + noise * sigma * (error - 0.5), "sigma": sigma}
+
+
+@pytest.mark.parametrize(("sigma", "noise"), [(1e-3, 1), (1e-4, 1), (1e-5, 1), (1e-5, 0)])
+def test_a_twin_experiment_is_held_to_the_rounding_of_its_start(calibrate, sigma, noise):
+    best = calibrate(warm_rod(), twin(sigma, noise), ranks=7)
+    assert best.converged and best.fields["k"] == pytest.approx(0.2, abs=1e-3)
+    assert best.provenance["rank_check"].startswith(COMPARED)
+    assert calibrate(warm_rod(), twin(sigma, noise), ranks=7).stats.computed == 0
+    with pytest.raises(eb.RunError, match="changes with the rank count"):
+        calibrate(warm_rod(mistake=1e-8), twin(sigma, noise), ranks=7)
+
+
+@pytest.mark.parametrize("sigma", [3e-2, 3e-3, 1e-4])
+def test_a_calibration_may_start_from_an_earlier_fit(calibrate, sigma):
+    inputs = twin(sigma, 1)
+    first = calibrate(warm_rod(), inputs, ranks=7, tolerance=1e-8)
+    again = calibrate(warm_rod(), inputs | first.fields, ranks=7)
+    assert again.misfit == pytest.approx(first.misfit)

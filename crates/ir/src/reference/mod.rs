@@ -95,9 +95,13 @@ impl Reference {
     pub fn rank_check(&self, shortfall: Option<&str>) -> RankCheck {
         let RankTolerance { misfit, gradient } = self.tolerance;
         let mut run = format!("a run on {}", RankCount(self.ranks.len()));
-        if self.tolerance != RankTolerance::default() {
-            let of = if misfit == gradient { "" } else { " in the gradient" };
-            run += &format!(", to {gradient:e}{of}");
+        let usual = RankTolerance::default();
+        if self.tolerance != usual {
+            run += &match misfit {
+                _ if misfit == gradient => format!(", to {gradient:e}"),
+                _ if misfit == usual.misfit => format!(", to {gradient:e} in the gradient"),
+                _ => format!(", to {misfit:e} in the misfit and {gradient:e} in the gradient"),
+            };
         }
         let check = match shortfall {
             None => Standing::Shown.saying(format!("compared with {run}")),
