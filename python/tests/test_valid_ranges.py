@@ -71,8 +71,9 @@ def test_a_saved_mean_of_listed_flags_is_refused(tmp_path, mean):
     )
     MEANS[mean](xr.load_dataset(ice)).to_netcdf(path := tmp_path / "mixed.nc")
     for source in path, xr.load_dataset(path), 2 * xr.load_dataset(path), eb.open(path):
-        with pytest.raises(eb.InputError, match="flags"):
+        with pytest.raises(eb.InputError, match="flags") as refusal:
             Dataset(source)["v"]
+        assert str(refusal.value).count("cannot be read") == 1
     MEANS[mean](eb.open(ice)).to_netcdf(path := tmp_path / "right.nc")
     assert_allclose(Dataset(path)["v"], [0.3, NAN if mean == "interpolated" else 0.5])
 

@@ -272,7 +272,8 @@ class Dataset:
         try:
             return read(self.variables[name])
         except Exception as error:
-            raise InputError(f"the input `{name}` cannot be read: {error}") from error
+            start = f"the input `{name}` cannot be read: "  # An array from `eb.open` has said so.
+            raise InputError(start + str(error).removeprefix(start)) from error
         finally:
             self.let_go()
 
