@@ -65,6 +65,9 @@ pub struct NodeOptions {
     /// The interface to listen on [default: all, unless --address is a loopback address]
     #[arg(long, value_name = "IP")]
     pub listen: Option<IpAddr>,
+    /// The rack, room or other group of machines that this one may fail together with
+    #[arg(long, value_name = "NAME", value_parser = parse_zone, requires = "cluster")]
+    pub zone: Option<String>,
     /// The ports that workers may listen on, one for each process [default: any]
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_ports)]
     pub worker_ports: Option<RangeInclusive<u16>>,
@@ -98,6 +101,14 @@ pub struct NodeOptions {
 fn parse_ports(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
     let ends = text.split_once('-').and_then(|(a, b)| Some(a.parse().ok()?..=b.parse().ok()?));
     ends.filter(|ports| !ports.is_empty()).ok_or("expected a range such as 7401-7999")
+}
+
+/// Names that look alike must be alike, or one zone would pass for two.
+pub fn parse_zone(text: &str) -> Result<String, &'static str> {
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+    let is_name = (1..=63).contains(&text.len()) && text.chars().all(is_plain);
+    let expected = "expected 1 to 63 letters, digits, dots, hyphens or underscores";
+    is_name.then(|| text.to_ascii_lowercase()).ok_or(expected)
 }
 
 /// Runs until it is told to stop, by SIGTERM or SIGINT, and has handed over its jobs.
@@ -364,6 +375,7 @@ impl<'a> Process<'a> {
         Node::new(Setup {
             host: Arc::new(host),
             address: self.address.clone(),
+            zone: options.zone.clone(),
             capacity: Capacity {
                 cores: options.threads.map_or(machine.cores, usize::from),
                 memory_bytes: options.memory.map_or(machine.memory_bytes, |size| size.as_u64()),

@@ -25,12 +25,13 @@ pub struct LocalNode {
 }
 
 /// Starts the nodes of the cluster in `dir` that are not running, and returns once all have joined.
-/// They share the machine's memory, and `threads` cores.
+/// They share the machine's memory, and `threads` cores, and are dealt out to the `zones`.
 pub fn up(
     executable: &Path,
     dir: &Path,
     nodes: usize,
     threads: Option<usize>,
+    zones: &[String],
 ) -> Result<Vec<LocalNode>> {
     limits::check("nodes", nodes as u64, MOST_NODES)?;
     let root = Folder::create(dir)?;
@@ -56,11 +57,13 @@ pub fn up(
     let mut starting = Vec::new();
     for (index, place) in places.iter_mut().enumerate() {
         let Some(listener) = place.listener.take() else { continue };
+        let zone = place.zone(zones.iter().cycle().nth(index))?;
         let threads = (cores / nodes + usize::from(index < cores % nodes)).max(1);
         let mut command = Command::new(executable);
         command.arg("node").arg("--cluster").arg(&file);
         command.args(["--threads", &threads.to_string()]);
         command.args(["--memory", &(whole.memory_bytes / nodes as u64).to_string()]);
+        command.args(zone.map(|zone| format!("--zone={zone}")));
         starting.push(start_node(command, &place.folder, listener)?);
     }
     let deadline = Instant::now() + START_PATIENCE;
@@ -154,6 +157,18 @@ impl Place {
             }
         };
         Ok(Self { folder, address, listener })
+    }
+
+    /// The one that is given, or else the one that the node had.
+    fn zone(&self, given: Option<&String>) -> Result<Option<String>> {
+        let note = self.folder.path().with_extension("zone");
+        if let Some(zone) = given {
+            durable::write(&note, zone.as_bytes()).at(note.display())?;
+        }
+        match std::fs::read_to_string(&note) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            read => read.map(Some).at(note.display()),
+        }
     }
 
     fn describe(self) -> Result<LocalNode> {

@@ -38,6 +38,8 @@ pub enum LeaderRequest {
     Commit(Command),
     /// Gives their fates and those of the results removed since the stamp, with the next stamp to ask with.
     Fates(Vec<Group>, Stamp),
+    /// Gives those whose surplus copies may go, unless the roster of that stamp is out of date.
+    MayTrim(Vec<Group>, Stamp),
     /// Gives the fates of the transcripts that this node has, each of which ends at its stamp.
     Transcripts(String, Vec<(Group, Stamp)>),
     /// Gives whether a result that was found by its label has been removed.
@@ -248,6 +250,9 @@ impl Controller {
                 groups.extend(ledger.buried_since(since));
                 wire::encode(&(ledger.fates(&groups), ledger.stamp))
             }
+            LeaderRequest::MayTrim(groups, roster_stamp) => {
+                wire::encode(&self.ledger.borrow().may_trim(&groups, roster_stamp))
+            }
             LeaderRequest::Transcripts(node, held) => {
                 wire::encode(&self.judge_transcripts(&node, &held))
             }
@@ -347,6 +352,7 @@ impl Controller {
                     drain: drain(member),
                     backlog: soft_state.backlog(member),
                     address: member.address.clone(),
+                    zone: member.zone.clone(),
                     capacity: member.capacity,
                     used_cores: busy.get(&member.boot).map_or(0, |used| used.0),
                     used_bytes: busy.get(&member.boot).map_or(0, |used| used.1),

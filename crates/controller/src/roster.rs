@@ -89,7 +89,7 @@ mod tests {
     fn join(id: NodeId, host: u64) -> Command {
         let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Sse2 };
         let address = format!("{host}:1");
-        Command::Join(Member { id, boot: id, address, capacity, down_since: None })
+        Command::Join(Member { id, boot: id, address, capacity, down_since: None, zone: None })
     }
 
     #[test]

@@ -112,6 +112,20 @@ impl SoftState {
         heard.map(|status| status.scratch.free_bytes).max().unwrap_or(0)
     }
 
+    /// Says so if the cluster has zones, and only one of them can take copies.
+    pub fn lone_zone(&self, ledger: &Ledger) -> Option<String> {
+        let is_full = |boot| self.store_status.get(&boot).is_some_and(|status| status.is_full);
+        let able = ledger.up().filter(|m| !ledger.is_drained(m) && !self.is_sick(m.boot));
+        let mut zones = able.filter(|member| !is_full(member.boot)).map(|member| &member.zone);
+        let first = zones.next()?;
+        let is_alone = ledger.members.values().any(|member| member.zone.is_some())
+            && zones.all(|zone| zone == first);
+        let zone =
+            first.as_ref().map_or("the machines with no zone".into(), |it| format!("zone {it}"));
+        is_alone
+            .then(|| format!("only {zone} can take copies, so all may be there until another can"))
+    }
+
     pub fn has_sick(&self, ledger: &Ledger) -> bool {
         ledger.up().any(|member| self.is_sick(member.boot))
     }

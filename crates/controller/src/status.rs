@@ -27,10 +27,11 @@ impl Controller {
     }
 
     fn of_saved(&self, ledger: &Ledger, user: &str, id: JobId, receipt: &Receipt) -> Status {
-        let loss = self.soft_state.lock().unwrap().losses.of(id, receipt.result);
+        let soft_state = self.soft_state.lock().unwrap();
+        let loss = soft_state.losses.of(id, receipt.result);
         let times = times_of(ledger, receipt);
         Status {
-            note: loss.as_ref().map(Error::to_string),
+            note: loss.as_ref().map(Error::to_string).or_else(|| soft_state.lone_zone(ledger)),
             stage: loss.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
             progress: Progress {
                 forward_steps: receipt.steps,

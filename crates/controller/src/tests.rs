@@ -39,7 +39,7 @@ fn spec(ranks: u32) -> Spec {
 
 fn member(boot: Boot, cores: usize, memory_bytes: u64) -> Member {
     let capacity = Capacity { cores, memory_bytes, vectors: Vectors::Avx2 };
-    Member { id: boot, boot, address: boot.to_string(), capacity, down_since: None }
+    Member { id: boot, boot, address: boot.to_string(), capacity, down_since: None, zone: None }
 }
 
 impl Ledger {

@@ -36,7 +36,8 @@ impl Pupils {
 }
 
 impl SoftState {
-    /// The voters that there should be. One that is drained stays only for want of another.
+    /// The voters that there should be, spread over the zones. One that is drained stays only for
+    /// want of another.
     pub(super) fn voters(
         &self,
         ledger: &Ledger,
@@ -58,9 +59,19 @@ impl SoftState {
         let mut able: Vec<_> = sound.into_iter().chain(spares.map(|member| member.id)).collect();
         let is_full_spare =
             |id: &NodeId| !current.contains(id) && self.disks.is_full(ledger.members[id].boot);
-        // Each that has failed gets its next try after all the others.
-        able.sort_by_key(|id| (should_go(id), self.pupils.failed.get(id), is_full_spare(id)));
-        able.into_iter().chain(lost).take(count).collect()
+        // Of two in one zone, it is not the leader that makes way.
+        able.sort_by_key(|id| self.term.is_none_or(|term| term.leader_id.node_id != *id));
+        let zone = |id: &NodeId| ledger.members.get(id).and_then(|member| member.zone.as_ref());
+        let mut chosen = BTreeSet::new();
+        for _ in 0..count {
+            let best = able.iter().filter(|id| !chosen.contains(*id)).min_by_key(|id| {
+                let neighbours = chosen.iter().filter(|other| zone(other) == zone(id)).count();
+                // Each that has failed gets its next try after all the others.
+                (should_go(id), self.pupils.failed.get(id), is_full_spare(id), neighbours)
+            });
+            chosen.extend(best.or(lost.iter().find(|id| !chosen.contains(*id))).copied());
+        }
+        chosen
     }
 }
 

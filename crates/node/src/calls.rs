@@ -269,6 +269,10 @@ impl store::Peers for Calls {
         self.node.upgrade().map_or_else(BTreeSet::new, |node| node.leavers())
     }
 
+    fn zones(&self) -> store::Zones {
+        self.node.upgrade().map(|node| node.zones()).unwrap_or_default()
+    }
+
     async fn hail(&self, address: &str) -> bool {
         self.call::<()>(address, Request::Ping, SHELF_PATIENCE).await.is_ok()
     }

@@ -114,6 +114,7 @@ impl ScratchFile for Unnamed {
 pub struct Setup {
     pub host: Arc<dyn Host>,
     pub address: String,
+    pub zone: Option<String>,
     pub capacity: Capacity,
     /// The addresses of the first controllers. The cluster keeps up their number.
     pub founders: Vec<String>,

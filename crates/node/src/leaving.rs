@@ -1,7 +1,9 @@
 //! Stopping a node: a drain with a deadline, since the machine may be about to be taken away.
 
 use super::Node;
-use ebbtide_protocol::timeouts::{ELECTION_PATIENCE, HANDOVER_LIMIT, LEADING_HOLD, LEAVING_LINGER};
+use ebbtide_protocol::timeouts::{
+    ELECTION_PATIENCE, HANDOVER_LIMIT, IDLE_HOLD, LEADING_HOLD, LEAVING_LINGER,
+};
 use ebbtide_store::Parting;
 use std::collections::BTreeSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -11,7 +13,7 @@ impl Node {
     /// may stop.
     pub async fn leave(&self) {
         let start = Instant::now();
-        let deadline = start + HANDOVER_LIMIT;
+        let (deadline, was_voter) = (start + HANDOVER_LIMIT, self.is_voter());
         self.shelf.give_notice();
         self.leaving.send_replace(true);
         // Until then its shelf stays open, since last checkpoints may have nowhere else to go.
@@ -20,7 +22,7 @@ impl Node {
         }
         if !self.shared_disk {
             let mut parting = Parting::new(self.shelf.clone(), self.store.clone());
-            if timeout_at(deadline, self.part(&mut parting)).await.is_err() {
+            if timeout_at(deadline, self.part(&mut parting, was_voter)).await.is_err() {
                 let chunks = parting.backlog().map(|backlog| backlog.chunks);
                 tracing::warn!(event = "handover_cut_short", chunks);
             }
@@ -32,7 +34,7 @@ impl Node {
     }
 
     /// A cluster that stops as a whole has nobody to hand anything to.
-    async fn part(&self, parting: &mut Parting) {
+    async fn part(&self, parting: &mut Parting, was_voter: bool) {
         while parting.has_heir(&self.record().controllers).await {
             while parting.hand_over().await {}
             if parting.backlog().is_none() && !self.is_needed_as_voter() {
@@ -40,6 +42,14 @@ impl Node {
             }
             sleep(LEADING_HOLD / 4).await;
         }
+        if was_voter && !self.is_voter() {
+            // Idle nodes learn of the new controllers from the old, with their next heartbeat.
+            sleep(2 * IDLE_HOLD * self.slack()).await;
+        }
+    }
+
+    fn is_voter(&self) -> bool {
+        self.known.borrow().view.voters.contains_key(&self.me.id)
     }
 
     fn is_forsaken(&self) -> bool {

@@ -129,6 +129,7 @@ impl Node {
         let Setup {
             host,
             address,
+            zone,
             capacity,
             founders,
             disk,
@@ -192,7 +193,7 @@ impl Node {
                 store: Store::new(Arc::new(calls.clone()), address.clone()),
                 shelf,
                 transcripts,
-                me: Member { id, boot, address, capacity, down_since: None },
+                me: Member { id, boot, address, capacity, down_since: None, zone },
                 known: watch::Sender::new(Known { record, ..Known::default() }),
                 leader: watch::Sender::default(),
                 leaving: watch::Sender::new(false),
@@ -374,7 +375,7 @@ impl Node {
         let drained = self.shelves().into_keys().filter(|node| draining.contains(node)).count();
         let is_large = !self.shared_disk && nodes >= 3;
         let required = if is_large { nodes.saturating_sub(drained) } else { up }.clamp(1, 2);
-        Copies { required, wanted }
+        Copies { required, wanted: wanted + ebbtide_store::extra_copies(nodes) }
     }
 
     fn some_are_down(&self) -> bool {

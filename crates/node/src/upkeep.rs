@@ -2,10 +2,10 @@
 
 use super::Node;
 use ebbtide_controller::LeaderRequest;
-use ebbtide_controller::ledger::Stamp;
+use ebbtide_controller::ledger::{Member, Stamp};
 use ebbtide_protocol::Result;
 use ebbtide_protocol::timeouts::UPKEEP_INTERVAL;
-use ebbtide_store::{Fate, Group, Shelf, Upkeep};
+use ebbtide_store::{Fate, Group, Shelf, Upkeep, Zones, extra_copies};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::time::{Instant, sleep_until};
@@ -22,12 +22,16 @@ pub(super) fn transcripts(shelf: &Shelf, groups: Vec<Group>) -> Vec<(Group, Stam
 impl Node {
     pub(super) async fn keep_shelf(self: Arc<Self>) {
         let mut upkeep = Upkeep::new(self.shelf.clone(), self.store.clone());
-        let (mut members_stamp, mut heard) = (0, 0);
+        let (mut members_stamp, mut heard, mut extra) = (0, 0, 0);
         self.joined().await;
         loop {
             let start = Instant::now();
             let is_full = self.shelf.is_full();
             self.store_status.lock().unwrap().is_full = is_full;
+            let now = extra_copies(self.size());
+            if std::mem::replace(&mut extra, now) != now {
+                upkeep.doubt_fates();
+            }
             let unsure = upkeep.unsure();
             let rest = (UPKEEP_INTERVAL * self.slack()).max(REST_A_LISTING * start.elapsed());
             if let Ok(unsure) = unsure
@@ -51,11 +55,29 @@ impl Node {
                         (upkeep.backlog(), self.store_status.lock().unwrap());
                     (status.tidy_stamp, status.backlog) = (drained, backlog);
                 };
-                if !upkeep.repair(tell).await {
+                if !upkeep.repair(tell).await && !self.trim(&mut upkeep).await {
                     sleep_until(end).await;
                 }
             }
         }
+    }
+
+    /// Tells whether any surplus copy has gone.
+    async fn trim(&self, upkeep: &mut Upkeep) -> bool {
+        let surplus = upkeep.surplus();
+        if surplus.is_empty() {
+            return false;
+        }
+        let ask = LeaderRequest::MayTrim(surplus.clone(), self.known.borrow().roster.stamp);
+        match self.ask_leader(ask).await {
+            Ok(Some(allowed)) => upkeep.trim(&surplus, allowed).await,
+            _ => false,
+        }
+    }
+
+    pub(super) fn zones(&self) -> Zones {
+        let zone = |member: &Member| Some((member.address.clone(), member.zone.clone()?));
+        Zones(self.known.borrow().roster.members.iter().filter_map(zone).collect())
     }
 
     /// The nodes that are to hold nothing. If the operator has drained them all, the controllers

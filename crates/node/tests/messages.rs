@@ -43,7 +43,8 @@ fn running() -> (Ledger, JobId) {
     };
     let Ok(Applied::Submitted(job)) = ledger.apply(0, submit) else { panic!("it was refused") };
     let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Avx2 };
-    let member = Member { id: 1, boot: 1, address: "1".into(), capacity, down_since: None };
+    let member =
+        Member { id: 1, boot: 1, address: "1".into(), capacity, down_since: None, zone: None };
     ledger.apply(0, Command::Join(member)).unwrap();
     let seats = vec![Seat { boot: 1, address: "1".into(), share: capacity, borrowed_cores: 0 }];
     ledger.apply(0, Command::Begin { job, seats, impatient: false, is_shrunk: false }).unwrap();

@@ -16,6 +16,7 @@ pub struct Capacity {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
     pub address: String,
+    pub zone: Option<String>,
     pub capacity: Capacity,
     /// What jobs hold of it.
     pub used_cores: usize,

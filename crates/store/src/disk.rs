@@ -15,7 +15,7 @@ pub trait Disk: Send + Sync {
     fn read(&self, path: &str) -> io::Result<Option<Bytes>>;
     /// The names in a folder, sorted; `""` is the top. A missing folder is empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
-    /// Removes a file or a folder, if it is there.
+    /// Removes a file or a folder, if it is there. A folder goes with its last file.
     fn remove(&self, path: &str) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
 }
@@ -78,8 +78,18 @@ impl Disk for FileDisk {
 
     fn remove(&self, path: &str) -> io::Result<()> {
         let path = self.root.join(path);
-        let removed = if path.is_dir() { remove_folder(&path) } else { fs::remove_file(path) };
-        if_present(removed).map(drop)
+        if path.is_dir() {
+            return if_present(remove_folder(&path)).map(drop);
+        }
+        if_present(fs::remove_file(&path))?;
+        if let Some(folder) = path.parent().filter(|folder| *folder != self.root) {
+            let mut rooted = self.rooted.lock().unwrap();
+            // It fails if the folder has other files, as it may have by now.
+            if fs::remove_dir(folder).is_ok() {
+                rooted.retain(|known| known != folder);
+            }
+        }
+        Ok(())
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -1,8 +1,8 @@
 //! Immutable, checksummed blobs, in chunks that are copied across machines.
 //!
 //! A [`Shelf`] holds one node's chunks on its [`Disk`]. A [`Store`] spreads blobs over the shelves
-//! of its [`Peers`], and [`Upkeep`] cleans, scrubs and repairs. No table says where a chunk is: its
-//! name ranks the nodes, and readers ask in that order. This crate knows nothing of jobs.
+//! of its [`Peers`], and [`Upkeep`] cleans, scrubs, repairs and trims. No table says where a chunk is:
+//! its name ranks the nodes, and readers ask in that order. This crate knows nothing of jobs.
 
 mod blob;
 mod disk;
@@ -13,17 +13,21 @@ mod repair;
 mod replicas;
 mod shelf;
 mod silence;
+mod trimming;
 mod upkeep;
+mod zones;
 
 pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Home, Sealed};
 pub use disk::{Disk, FileDisk, blocking};
 pub use logs::Logs;
 pub use parting::Parting;
+pub use ranking::extra_copies;
 pub use repair::Backlog;
 pub use replicas::{Copies, Peers, Store};
 pub use shelf::{RESERVE_BYTES, Reply, Request, Shelf};
 pub use silence::Watched;
 pub use upkeep::{Fate, Upkeep};
+pub use zones::Zones;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,17 +1,28 @@
 //! Which nodes should hold a chunk.
 
-use crate::{ChunkId, Home};
+use crate::{ChunkId, Home, Zones};
 use std::collections::BTreeMap;
 
 /// A scattered chunk's first node and its neighbours on the ring.
 pub const USUAL_HOLDERS: usize = 3;
 
+/// The copies that a cluster of so many nodes keeps besides the usual three. With them, losing a
+/// random tenth of its nodes at once loses something less than 5% of the time.
+pub fn extra_copies(nodes: usize) -> usize {
+    match nodes {
+        ..64 => 0,
+        64..500 => 1,
+        _ => 2,
+    }
+}
+
 /// The nodes that are up, in the order in which they should hold a chunk.
 ///
 /// The first is its home, or else is drawn by rendezvous hashing, which spreads the load. Neighbours
 /// on a fixed ring follow it. If they were drawn too, any two nodes would between them hold both
-/// copies of some chunk of every large blob.
-pub fn ranked(nodes: BTreeMap<String, bool>, id: ChunkId) -> Vec<String> {
+/// copies of some chunk of every large blob. With zones the whole ring follows, since the nearest
+/// node of another zone may be some way off.
+pub fn ranked(nodes: BTreeMap<String, bool>, zones: &Zones, id: ChunkId) -> Vec<String> {
     let mut ring: Vec<_> = nodes.into_iter().collect();
     ring.sort_by_cached_key(|(node, _)| Home::of(node));
     let mut places: Vec<_> = (0..ring.len()).collect();
@@ -22,9 +33,63 @@ pub fn ranked(nodes: BTreeMap<String, bool>, id: ChunkId) -> Vec<String> {
         places.sort_by_cached_key(|&i| {
             *blake3::keyed_hash(key.as_bytes(), ring[i].0.as_bytes()).as_bytes()
         });
-        let with_neighbours = |first| (first..first + USUAL_HOLDERS).map(|i| i % ring.len());
-        places = places.into_iter().flat_map(with_neighbours).collect();
+        let (runs, run) = match zones.0.is_empty() {
+            true => (ring.len(), USUAL_HOLDERS + extra_copies(ring.len())),
+            false => (1, ring.len()),
+        };
+        let with_neighbours = |first| (first..first + run).map(|i| i % ring.len());
+        places = places.into_iter().take(runs).flat_map(with_neighbours).collect();
     }
     let mut ring: Vec<_> = ring.into_iter().map(|(node, up)| up.then_some(node)).collect();
     places.into_iter().filter_map(|i| ring[i].take()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Group, Hash};
+    use std::collections::BTreeSet;
+
+    /// The sets of nodes that hold the chunks of a well-filled store.
+    fn holders(nodes: usize, zones: usize) -> BTreeSet<Vec<usize>> {
+        let all = BTreeMap::from_iter((0..nodes).map(|node| (node.to_string(), true)));
+        let zoned = (0..nodes).filter(|_| zones > 0);
+        let zones = Zones(zoned.map(|n| (n.to_string(), (n % zones).to_string())).collect());
+        let of = |lease| {
+            let id = ChunkId::label(Group { lease, serial: 0 }, Hash([0; 32]));
+            let ranked = zones.spread(ranked(all.clone(), &zones, id));
+            ranked[..USUAL_HOLDERS + extra_copies(nodes)]
+                .iter()
+                .map(|n| n.parse().unwrap())
+                .collect()
+        };
+        (0..4 * nodes as u64).map(of).collect()
+    }
+
+    #[test]
+    fn a_random_tenth_of_a_cluster_seldom_has_all_the_copies_of_any_chunk() {
+        const TRIALS: usize = 2000;
+        for (nodes, zones) in [(60, 0), (100, 0), (400, 0), (400, 3), (1000, 0)] {
+            let holders = holders(nodes, zones);
+            let is_fatal = |trial: &usize| {
+                let mut lots = Vec::from_iter(0..nodes);
+                lots.sort_by_cached_key(|node| Hash::of(format!("{trial} {node}").as_bytes()));
+                let lost = BTreeSet::from_iter(&lots[..nodes / 10]);
+                holders.iter().any(|set| set.iter().all(|node| lost.contains(node)))
+            };
+            let fatal = (0..TRIALS).filter(is_fatal).count();
+            assert!(fatal < TRIALS / 20, "{fatal} of {TRIALS}, on {nodes} nodes in {zones} zones");
+        }
+    }
+
+    #[test]
+    fn a_zone_of_one_machine_is_not_given_the_whole_store() {
+        let nodes = Vec::from_iter((0..61).map(|node| node.to_string()));
+        let zone =
+            |n: usize| (n.to_string(), ["a", "b", "c"][if n < 60 { n % 2 } else { 2 }].into());
+        let zones = Zones((0..61).map(zone).collect());
+        let from = |first| nodes.iter().cycle().skip(first).take(61).cloned().collect();
+        let held = (0..61).filter(|&first| zones.spread(from(first))[..3].contains(&nodes[60]));
+        assert!((3..20).contains(&held.count()));
+    }
 }

@@ -4,9 +4,11 @@
 //! ago, and it copies the chunks that have the fewest. A change of the nodes makes every count stale
 //! but forgets none, so however often they change, both go on from where they were.
 
+use crate::trimming::Surplus;
 use crate::{
     CHUNK_BYTES, ChunkId, Error, Group, Hash, Reply, Request, Result, Shelf, Store, blocking,
 };
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -27,6 +29,9 @@ const CHUNKS_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: usize = REQUESTS_AT_ONCE * CHUNK_BYTES;
 /// A chunk that is out of place may have copies on this many of the next nodes.
 const FORMER_HOLDERS: usize = 3;
+/// A copy is trimmed only once it has been out of place for so long, since its node may soon be
+/// needed again, as when machines are rebooted in turn.
+const SURPLUS_KEPT: Duration = Duration::from_secs(300);
 /// So many outlive the loss of any one machine.
 pub(crate) const SAFE_COPIES: usize = 2;
 
@@ -73,15 +78,26 @@ struct Standing {
     copies: usize,
     /// Batches since it was last in place. What cannot be copied must not hold up what can.
     tries: u32,
+    /// Since when some of its chunks have belonged on other nodes alone.
+    astray_since: Option<Instant>,
 }
 
 /// A chunk that is not yet on all the nodes that should have it.
 struct Want {
     id: ChunkId,
-    copies: usize,
-    /// How many more copies it should have, and the nodes that lack it, best first.
+    /// How many more copies it should have.
     lacking: usize,
-    takers: Vec<String>,
+    /// The nodes that could have it, best first, and those that do.
+    nodes: Vec<String>,
+    holders: Vec<String>,
+    /// Whether those are all in one zone, though another is up. No stand-in mends that.
+    is_confined: bool,
+}
+
+impl Want {
+    fn is_met(&self) -> bool {
+        self.lacking == 0 && !self.is_confined
+    }
 }
 
 /// What each node has of the groups that it was asked about.
@@ -168,10 +184,35 @@ impl Repair {
         has_copied
     }
 
+    /// Some of the groups of which the shelf has long had copies that belong elsewhere.
+    pub fn surplus(&self) -> Vec<Group> {
+        let is_due = |it: &Standing| it.astray_since.is_some_and(|at| at.elapsed() > SURPLUS_KEPT);
+        let due = self.groups.iter().filter(|(_, standing)| is_due(standing));
+        due.map(|(&group, _)| group).take(GROUPS_COUNTED_AT_ONCE).collect()
+    }
+
+    /// Of the groups that were `due`, trims those that are `allowed`. What stays waits all over
+    /// again, unless there was no time for it. Tells whether any copy has gone.
+    pub async fn trim(&mut self, due: &[Group], allowed: Vec<Group>) -> bool {
+        let (_, surplus) = self.count(allowed).await;
+        let (end, mut rest, mut has_trimmed) = (Instant::now() + TURN, &surplus[..], false);
+        while !rest.is_empty() && (Instant::now() < end || rest.len() == surplus.len()) {
+            let batch;
+            (batch, rest) = rest.split_at(rest.len().min(REQUESTS_AT_ONCE));
+            let trims = batch.iter().map(|copy| copy.trim(&self.shelf, &self.store));
+            has_trimmed |= join_all(Vec::from_iter(trims)).await.contains(&true);
+        }
+        let later = BTreeSet::from_iter(rest.iter().map(|copy| copy.id.group));
+        for group in due.iter().filter(|group| !(has_trimmed && later.contains(group))) {
+            self.standing(*group).astray_since.iter_mut().for_each(|at| *at = Instant::now());
+        }
+        has_trimmed
+    }
+
     /// Gives the groups' chunks one more copy each, and tells whether it made any.
     async fn copy(&mut self, groups: Vec<Group>) -> bool {
-        let mut wants = self.count(groups.clone()).await;
-        wants.sort_by_key(|want| want.copies);
+        let (mut wants, _) = self.count(groups.clone()).await;
+        wants.sort_by_key(|want| want.holders.len());
         let room = Semaphore::new(BYTES_AT_ONCE);
         let sends: Vec<_> = wants.iter_mut().map(|want| self.send(want, &room)).collect();
         let sent: Vec<_> = stream::iter(sends).buffer_unordered(CHUNKS_AT_ONCE).collect().await;
@@ -180,7 +221,7 @@ impl Repair {
         for group in groups {
             self.standing(group).tries += 1;
         }
-        wants.retain(|want| want.lacking > 0);
+        wants.retain(|want| !want.is_met());
         self.note(touched, &wants);
         sent.contains(&true)
     }
@@ -189,23 +230,30 @@ impl Repair {
         let mut held = room.acquire_many(CHUNK_BYTES as u32).await.expect("it is never closed");
         let Ok(Some(sealed)) = self.shelf.get(want.id) else { return false };
         drop(held.split(CHUNK_BYTES.saturating_sub(sealed.payload.len())));
-        for node in &want.takers {
-            if self.ask(node, Request::Put(want.id, sealed.clone())).await.is_ok() {
-                (want.copies, want.lacking) = (want.copies + 1, want.lacking - 1);
+        while let Some(taker) = want.nodes.iter().position(|node| !want.holders.contains(node))
+            && want.lacking > 0
+        {
+            let node = want.nodes.remove(taker);
+            if self.ask(&node, Request::Put(want.id, sealed.clone())).await.is_ok() {
+                want.lacking -= 1;
+                want.holders.push(node);
+                want.is_confined &= !self.store.peers.zones().part(&want.holders);
                 return true;
             }
+            want.nodes = self.without_shunned(std::mem::take(&mut want.nodes));
         }
         // A drain does not wait for a third copy that no node will take. Its holders go on trying.
         // A node that is stopping has no time to wait for a second.
         let enough = if self.shelf.is_shut() { 1 } else { SAFE_COPIES };
-        if (self.shelf.is_shut() || self.shelf.is_closed()) && want.copies >= enough {
-            want.lacking = 0;
+        if (self.shelf.is_shut() || self.shelf.is_closed()) && want.holders.len() >= enough {
+            (want.lacking, want.is_confined) = (0, false);
         }
         false
     }
 
-    /// Asks the nodes that should have the groups' chunks, and gives those that any lacks.
-    async fn count(&mut self, groups: Vec<Group>) -> Vec<Want> {
+    /// Asks the nodes that should have the groups' chunks. Gives those that any lacks, and those
+    /// that all have, if this node is not among them.
+    async fn count(&mut self, groups: Vec<Group>) -> (Vec<Want>, Vec<Surplus>) {
         let (mut listed, mut chunks) = (Vec::new(), Vec::new());
         // A draining node may be switched off at any moment, so it never counts as a copy.
         let draining = self.store.peers.draining();
@@ -223,10 +271,15 @@ impl Repair {
             };
             let wanted = standing.wanted;
             listed.push(group);
+            let first = chunks.len();
             chunks.extend(ids.into_iter().filter(|&id| !self.shelf.is_rotten(id)).map(|id| {
                 let nodes = blocking(|| self.store.keepers(id));
                 (id, wanted.min(nodes.len().max(least)), nodes)
             }));
+            let is_astray =
+                chunks[first..].iter().any(|(_, wanted, it)| self.is_spare(it, *wanted));
+            let since = &mut self.standing(group).astray_since;
+            *since = since.or(Some(Instant::now())).filter(|_| is_astray);
         }
         let mut listings = Listings::new();
         let usual = chunks.iter().map(|(id, wanted, nodes)| (id.group, part(nodes, 0, *wanted)));
@@ -234,27 +287,44 @@ impl Repair {
         let has = |listings: &Listings, node: &String, id: &ChunkId| {
             *node == self.store.me || listings.get(node).is_some_and(|held| held.contains(id))
         };
-        chunks.retain(|(id, wanted, nodes)| {
-            nodes.get(..*wanted).is_none_or(|usual| !usual.iter().all(|n| has(&listings, n, id)))
+        let placed = chunks.extract_if(.., |(id, wanted, nodes)| {
+            nodes.get(..*wanted).is_some_and(|usual| usual.iter().all(|n| has(&listings, n, id)))
         });
+        let spare = placed.filter(|(_, wanted, nodes)| self.is_spare(nodes, *wanted));
+        let surplus =
+            spare.map(|(id, wanted, nodes)| Surplus { id, holders: nodes[..wanted].into() });
+        let surplus = Vec::from_iter(surplus);
 
         // Only now, so that a large cluster in which nothing is amiss calls none but neighbours.
         let next = chunks
             .iter()
             .map(|(id, wanted, nodes)| (id.group, part(nodes, *wanted, FORMER_HOLDERS)));
         self.list(next.collect(), &mut listings).await;
-        let want = |(id, wanted, mut nodes): (ChunkId, usize, Vec<String>)| {
-            let copies = nodes.iter().filter(|node| has(&listings, node, &id)).count();
-            // The next node stands in for one that fails.
-            nodes.retain(|node| !self.is_shunned(node));
-            let in_place = nodes.iter().take(wanted).filter(|node| has(&listings, node, &id));
-            let lacking = wanted - in_place.count();
-            nodes.retain(|node| !has(&listings, node, &id));
-            (lacking > 0).then_some(Want { id, copies, lacking, takers: nodes })
+        let zones = self.store.peers.zones();
+        let want = |(id, wanted, nodes): (ChunkId, usize, Vec<String>)| {
+            let holders = nodes.iter().filter(|node| has(&listings, node, &id)).cloned();
+            let holders = Vec::from_iter(holders);
+            let is_confined = wanted > 1 && zones.part(&nodes) && !zones.part(&holders);
+            let nodes = self.without_shunned(nodes);
+            let lacking =
+                wanted - nodes.iter().take(wanted).filter(|n| holders.contains(*n)).count();
+            Some(Want { id, lacking, nodes, holders, is_confined }).filter(|want| !want.is_met())
         };
         let wants: Vec<_> = chunks.into_iter().filter_map(want).collect();
         self.note(listed, &wants);
-        wants
+        (wants, surplus)
+    }
+
+    /// Whether this node could keep a chunk, but comes after those that should. So one that is
+    /// drained or leaving trims nothing.
+    fn is_spare(&self, keepers: &[String], wanted: usize) -> bool {
+        keepers.iter().skip(wanted).any(|node| *node == self.store.me)
+    }
+
+    /// The next node stands in for one that fails, and is in another zone if it should be.
+    fn without_shunned(&self, mut nodes: Vec<String>) -> Vec<String> {
+        nodes.retain(|node| !self.is_shunned(node));
+        self.store.peers.zones().spread(nodes)
     }
 
     /// One request to each node, however many groups it is asked about.
@@ -296,7 +366,9 @@ impl Repair {
     /// `wants` are all that these groups have.
     fn note(&mut self, groups: impl IntoIterator<Item = Group>, wants: &[Want]) {
         let mut copies = BTreeMap::<_, Vec<_>>::new();
-        wants.iter().for_each(|want| copies.entry(want.id.group).or_default().push(want.copies));
+        wants
+            .iter()
+            .for_each(|want| copies.entry(want.id.group).or_default().push(want.holders.len()));
         for group in groups {
             let (copies, version) = (copies.remove(&group).unwrap_or_default(), self.version);
             let standing = self.standing(group);

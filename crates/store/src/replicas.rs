@@ -3,11 +3,11 @@
 use crate::ranking::{USUAL_HOLDERS, ranked};
 use crate::silence::Watched;
 use crate::{
-    Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Home, Reply, Request, Result, blocking,
+    Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Home, Reply, Request, Result, Zones, blocking,
 };
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::TryFutureExt;
+use futures::future::{TryFutureExt, join_all};
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,6 +31,9 @@ pub trait Peers: Send + Sync {
     fn leaving(&self) -> BTreeSet<String> {
         BTreeSet::new()
     }
+    fn zones(&self) -> Zones {
+        Zones::default()
+    }
     /// How many times as long as usual an answer may take.
     fn slack(&self) -> u32 {
         1
@@ -45,13 +48,22 @@ pub trait Peers: Send + Sync {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Copies {
-    /// Synced before a write returns.
+    /// Synced before a write returns. Two are in two zones, if two can take them.
     pub required: usize,
     /// Started at once, and finished in the background.
     pub wanted: usize,
 }
 
 pub(crate) const ONE: Copies = Copies { required: 1, wanted: 1 };
+
+#[derive(Default)]
+struct Gathered {
+    /// Those that have said yes, and what each has said.
+    nodes: Vec<String>,
+    replies: Vec<Reply>,
+    /// The one that says the most.
+    failure: Option<Error>,
+}
 
 #[derive(Clone)]
 pub struct Store {
@@ -274,17 +286,21 @@ impl Store {
     }
 
     pub(crate) fn ranked(&self, id: ChunkId) -> Vec<String> {
-        let (mut ranked, draining) = (ranked(self.peers.nodes(), id), self.peers.draining());
-        ranked.sort_by_key(|node| draining.contains(node));
+        let (zones, draining) = (self.peers.zones(), self.peers.draining());
+        let ranked = ranked(self.peers.nodes(), &zones, id);
+        let (last, first): (Vec<_>, _) = ranked.into_iter().partition(|n| draining.contains(n));
+        let mut ranked = zones.spread(first);
+        ranked.extend(last);
         ranked
     }
 
     /// The nodes that can be counted on to keep a chunk, best first.
     pub(crate) fn keepers(&self, id: ChunkId) -> Vec<String> {
         let (draining, leaving) = (self.peers.draining(), self.peers.leaving());
-        let mut nodes = ranked(self.peers.nodes(), id);
+        let zones = self.peers.zones();
+        let mut nodes = ranked(self.peers.nodes(), &zones, id);
         nodes.retain(|node| !draining.contains(node) && !leaving.contains(node));
-        nodes
+        zones.spread(nodes)
     }
 
     pub(crate) async fn put_chunk(
@@ -298,18 +314,34 @@ impl Store {
         let request = Request::Put(id, id.seal(payload, hash));
         let (mut takers, leaving) = (self.keepers(id), self.peers.leaving());
         let wanted = copies.wanted.min(takers.len()).max(copies.required);
+        let zones = Some(self.peers.zones()).filter(|it| copies.required > 1 && it.part(&takers));
         if !leaving.is_empty() {
             let (draining, kept) = (self.peers.draining(), BTreeSet::from_iter(takers.clone()));
             let is_left = |node: &String| !kept.contains(node) && !draining.contains(node);
             takers.extend(self.ranked(id).into_iter().filter(is_left));
         }
-        let (made, error) = self.gather(takers, request, Copies { wanted, ..copies }).await;
-        if made.len() >= copies.required {
-            return Ok(());
+        let Gathered { nodes: holders, failure, .. } =
+            self.gather_across(zones.as_ref(), takers, request, Copies { wanted, ..copies }).await;
+        if holders.len() >= copies.required {
+            let Some(zones) = zones.filter(|zones| !zones.part(&holders)) else { return Ok(()) };
+            if self.is_only_zone_with_room(&zones, &holders[0], id).await {
+                return Ok(());
+            }
         }
-        Err(error.unwrap_or_else(|| {
+        Err(failure.unwrap_or_else(|| {
             Error::Unavailable(format!("too few nodes are up to hold {} copies", copies.required))
         }))
+    }
+
+    /// For when no node of another zone has taken a copy. Silent ones are waited for until they
+    /// count as down, but disks that are full or broken may stay so.
+    async fn is_only_zone_with_room(&self, zones: &Zones, holder: &str, id: ChunkId) -> bool {
+        let mut others = self.keepers(id);
+        others.retain(|node| zones.differ(node, holder));
+        let patience = PATIENCE * self.peers.slack();
+        let hails =
+            others.iter().take(USUAL_HOLDERS).map(|n| timeout(patience, self.peers.hail(n)));
+        join_all(Vec::from_iter(hails)).await.into_iter().all(|heard| heard == Ok(true))
     }
 
     /// Gives the payload and its hash.
@@ -359,28 +391,51 @@ impl Store {
         request: Request,
         copies: Copies,
     ) -> (Vec<Reply>, Option<Error>) {
+        let Gathered { replies, failure, .. } =
+            self.gather_across(None, nodes, request, copies).await;
+        (replies, failure)
+    }
+
+    /// With `zones`, it goes on until two of them have said yes.
+    async fn gather_across(
+        &self,
+        zones: Option<&Zones>,
+        mut unasked: Vec<String>,
+        request: Request,
+        copies: Copies,
+    ) -> Gathered {
         // Each is a task, so that the copies that are only wanted go on after this returns.
-        let mut asks = nodes.into_iter().map(|node| {
+        let mut ask_next = |got: &Gathered| {
+            let known = zones.zip(got.nodes.first());
+            let apart = known.and_then(|(it, yes)| unasked.iter().position(|n| it.differ(n, yes)));
+            let any = (got.nodes.len() < copies.required && !unasked.is_empty()).then_some(0);
+            let node = unasked.remove(apart.or(any)?);
             let (peers, request) = (self.peers.clone(), request.clone());
-            tokio::spawn(async move { peers.ask(&node, request).await })
-        });
-        let mut open: FuturesUnordered<_> = asks.by_ref().take(copies.wanted).collect();
-        let (mut replies, mut failure) = (Vec::new(), None);
-        while replies.len() < copies.required {
+            Some(tokio::spawn(async move { (peers.ask(&node, request).await, node) }))
+        };
+        let mut got = Gathered::default();
+        let mut open =
+            FuturesUnordered::from_iter((0..copies.wanted).map_while(|_| ask_next(&got)));
+        while got.nodes.len() < copies.required || zones.is_some_and(|it| !it.part(&got.nodes)) {
             match timeout(PATIENCE * self.peers.slack(), open.next()).await {
-                Ok(None) => break,
-                Err(_) => {}
-                Ok(Some(Ok(Ok(Reply::Missing)))) => open.extend(asks.next()),
-                Ok(Some(Ok(Ok(reply)))) => {
-                    replies.push(reply);
+                Ok(None) | Err(_) => {}
+                Ok(Some(Ok((Ok(Reply::Missing), _)))) => open.extend(ask_next(&got)),
+                Ok(Some(Ok((Ok(reply), node)))) => {
+                    got.nodes.push(node);
+                    got.replies.push(reply);
                     continue;
                 }
-                Ok(Some(Ok(Err(error @ Error::Full(_))))) => _ = failure.get_or_insert(error),
-                Ok(Some(Ok(Err(error)))) => failure = Some(error),
-                Ok(Some(Err(ended))) => failure = Some(Error::Unavailable(ended.to_string())),
+                Ok(Some(Ok((Err(full @ Error::Full(_)), _)))) => {
+                    _ = got.failure.get_or_insert(full)
+                }
+                Ok(Some(Ok((Err(error), _)))) => got.failure = Some(error),
+                Ok(Some(Err(ended))) => got.failure = Some(Error::Unavailable(ended.to_string())),
             }
-            open.extend(asks.next());
+            open.extend(ask_next(&got));
+            if open.is_empty() {
+                break;
+            }
         }
-        (replies, failure)
+        got
     }
 }

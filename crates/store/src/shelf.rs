@@ -25,6 +25,8 @@ pub enum Request {
     Get(ChunkId),
     /// Reads the chunk, but does not send it.
     Check(ChunkId),
+    /// The same, for one who would delete its own copy. A node that is leaving or drained refuses.
+    Confirm(ChunkId),
     List(Vec<Group>),
     /// The same, for one who would count them as copies. A node that is leaving refuses.
     Vouch(Vec<Group>),
@@ -50,6 +52,8 @@ pub struct Shelf {
     damaged: Mutex<BTreeSet<ChunkId>>,
     /// Those whose last read went wrong. Others are not told that the shelf has these.
     flawed: Mutex<BTreeMap<ChunkId, Flaw>>,
+    /// Those that it may be about to trim, and that nobody may count on.
+    disowned: Mutex<BTreeSet<ChunkId>>,
     /// Whether it refuses new chunks, as when it is drained.
     is_closed: AtomicBool,
     /// Whether its node has been told to stop, and whether it has since begun to hand its chunks over.
@@ -74,8 +78,8 @@ pub struct Tally {
 
 impl Shelf {
     pub fn new(disk: Arc<dyn Disk>, place: String) -> Self {
-        let (damaged, flawed, is_closed, is_leaving, is_shut, tally) = Default::default();
-        Self { disk, place, damaged, flawed, is_closed, is_leaving, is_shut, tally }
+        let (damaged, flawed, disowned, is_closed, is_leaving, is_shut, tally) = Default::default();
+        Self { disk, place, damaged, flawed, disowned, is_closed, is_leaving, is_shut, tally }
     }
 
     /// What another node sends may have been damaged on its way.
@@ -92,12 +96,19 @@ impl Shelf {
             Request::Put(id, sealed) => self.take(id, &sealed).map(|()| Some(Reply::Whole))?,
             Request::Get(id) => found(id, self.get(id)?),
             Request::Check(id) => self.get(id)?.map(|_| Reply::Whole),
-            Request::Vouch(_) if self.is_leaving.load(SeqCst) => return Err(self.leaving()),
-            Request::List(groups) | Request::Vouch(groups) => {
-                let chunks = groups.into_iter().map(|group| self.chunks(group));
-                let mut chunks = chunks.collect::<Result<Vec<_>>>()?.concat();
-                let flawed = self.flawed.lock().unwrap();
-                chunks.retain(|id| !flawed.contains_key(id));
+            Request::Confirm(_) | Request::Vouch(_) if self.is_leaving.load(SeqCst) => {
+                return Err(self.leaving());
+            }
+            Request::Confirm(id) => {
+                self.check_keeps(id)?;
+                self.get(id)?.map(|_| Reply::Whole)
+            }
+            Request::List(groups) => Some(Reply::Listing(self.sound_chunks(groups)?)),
+            Request::Vouch(groups) => {
+                // First, or a chunk could be listed, and then trimmed before it is found here.
+                let disowned = self.disowned.lock().unwrap().clone();
+                let mut chunks = self.sound_chunks(groups)?;
+                chunks.retain(|id| !disowned.contains(id));
                 Some(Reply::Listing(chunks))
             }
             Request::Logs => {
@@ -110,6 +121,14 @@ impl Shelf {
             }
         };
         Ok(reply.unwrap_or(Reply::Missing))
+    }
+
+    fn sound_chunks(&self, groups: Vec<Group>) -> Result<Vec<ChunkId>> {
+        let chunks = groups.into_iter().map(|group| self.chunks(group));
+        let mut chunks = chunks.collect::<Result<Vec<_>>>()?.concat();
+        let flawed = self.flawed.lock().unwrap();
+        chunks.retain(|id| !flawed.contains_key(id));
+        Ok(chunks)
     }
 
     /// Whether it would refuse even the smallest chunk.
@@ -144,12 +163,23 @@ impl Shelf {
         Error::Unavailable(format!("{} is being stopped", self.place))
     }
 
-    fn take(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
-        let check = || match self.is_closed() {
-            _ if self.is_shut() => Err(self.leaving()),
-            true => Err(Error::Unavailable(format!("{} is drained", self.place))),
-            false => Ok(()),
+    pub(crate) fn set_disowned(&self, id: ChunkId, is_disowned: bool) {
+        let mut disowned = self.disowned.lock().unwrap();
+        _ = if is_disowned { disowned.insert(id) } else { disowned.remove(&id) };
+    }
+
+    fn check_keeps(&self, id: ChunkId) -> Result<()> {
+        let why = match self.is_closed() {
+            _ if self.is_shut() => return Err(self.leaving()),
+            true => "is drained",
+            false if self.disowned.lock().unwrap().contains(&id) => "is giving that chunk up",
+            false => return Ok(()),
         };
+        Err(Error::Unavailable(format!("{} {why}", self.place)))
+    }
+
+    fn take(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
+        let check = || self.check_keeps(id);
         check()?;
         self.put(id, sealed)?;
         // A drain waits for no write, since one may hang. So a write that it has overtaken does not count.
@@ -243,6 +273,12 @@ impl Shelf {
                     .try_for_each(|id| disk.remove(&id.path())),
             }
         })
+    }
+
+    pub(crate) fn remove_chunk(&self, id: ChunkId) -> Result<()> {
+        self.forget_damaged(id);
+        self.flawed.lock().unwrap().remove(&id);
+        self.with_disk(|disk| disk.remove(&id.path()))
     }
 
     pub(crate) fn note_damaged(&self, id: ChunkId) {

@@ -1,4 +1,4 @@
-//! Keeping one node's shelf in order: clean-up, scrubbing and repair.
+//! Keeping one node's shelf in order: clean-up, scrubbing, repair and trimming.
 
 use crate::repair::{Repair, SAFE_COPIES};
 use crate::{Backlog, ChunkId, Error, Group, Result, Shelf, Store};
@@ -93,6 +93,11 @@ impl Upkeep {
         Ok(groups)
     }
 
+    /// To be called when what lasts is to have another number of copies.
+    pub fn doubt_fates(&mut self) {
+        self.lasting.clear();
+    }
+
     /// Deletes what is dead, takes in what is to be kept, and scrubs for a moment. What fails is
     /// tried again in the next round.
     pub async fn tend(&mut self, fates: &[(Group, Fate)]) -> Result<()> {
@@ -146,6 +151,16 @@ impl Upkeep {
         let has_copied = self.repair.copy_rarest().await;
         tell(self);
         has_counted || has_copied
+    }
+
+    /// Some of the groups of which the shelf may have surplus copies.
+    pub fn surplus(&self) -> Vec<Group> {
+        self.repair.surplus()
+    }
+
+    /// Deletes those copies for a moment, in the `allowed` groups alone. Tells whether any has gone.
+    pub async fn trim(&mut self, surplus: &[Group], allowed: Vec<Group>) -> bool {
+        self.repair.trim(surplus, allowed).await
     }
 
     fn scrub(&mut self) -> Result<()> {

@@ -22,6 +22,8 @@ struct Nodes {
     /// How long each request takes.
     delay: Mutex<Duration>,
     draining: Mutex<BTreeSet<usize>>,
+    /// The zones that the nodes are dealt out to, if there are any.
+    zones: Mutex<usize>,
     /// Whether the network flips a bit of each chunk that is sent, and of each that is fetched.
     garbles: Mutex<(bool, bool)>,
 }
@@ -35,6 +37,12 @@ impl Peers for Nodes {
 
     fn draining(&self) -> BTreeSet<String> {
         self.draining.lock().unwrap().iter().map(usize::to_string).collect()
+    }
+
+    fn zones(&self) -> Zones {
+        let count = *self.zones.lock().unwrap();
+        let zone = |node: usize| Some((node.to_string(), node.checked_rem(count)?.to_string()));
+        Zones((0..self.shelves.len()).filter_map(zone).collect())
     }
 
     async fn hail(&self, node: &str) -> bool {
@@ -71,8 +79,8 @@ impl Nodes {
         let root = tempfile::tempdir().unwrap();
         let disk = |n: usize| Arc::new(FileDisk::open(&root.path().join(n.to_string())).unwrap());
         let shelves = (0..count).map(|n| Arc::new(Shelf::new(disk(n), n.to_string()))).collect();
-        let (down, paused, delay, draining, garbles) = Default::default();
-        Arc::new(Self { root, shelves, down, paused, delay, draining, garbles })
+        let (down, paused, delay, draining, zones, garbles) = Default::default();
+        Arc::new(Self { root, shelves, down, paused, delay, draining, zones, garbles })
     }
 
     fn store(self: &Arc<Self>, node: usize) -> Store {
@@ -470,4 +478,93 @@ async fn a_read_gives_up_on_silent_holders_and_not_on_slow_ones() {
 
     *nodes.delay.lock().unwrap() = 3 * silence;
     assert_eq!(reader.get(other).await.unwrap(), bytes.slice(1..));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_returns_only_once_two_zones_have_it() {
+    let (nodes, two) = (Nodes::new(3), Copies { required: 2, wanted: 3 });
+    *nodes.zones.lock().unwrap() = 2;
+    *nodes.paused.lock().unwrap() = Some(1);
+    let store = nodes.store(0);
+    let write = tokio::time::timeout(Duration::from_secs(20), store.put(GROUP, content(9), two));
+    assert!(write.await.is_err());
+    assert_eq!([0, 1, 2].map(|node| nodes.files(node).len()), [1, 0, 1]);
+    nodes.down.lock().unwrap().insert(1);
+    store.put(GROUP, content(9), two).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_fails_is_stood_in_for_by_one_of_another_zone() {
+    let (nodes, two) = (Nodes::new(8), Copies { required: 2, wanted: 2 });
+    *nodes.zones.lock().unwrap() = 2;
+    for node in [1, 3, 5] {
+        std::fs::write(nodes.root.path().join(format!("{node}/7-1")), "").unwrap();
+    }
+    for writer in [0, 2, 4, 6] {
+        nodes.store(writer).put_here(GROUP, content(writer), two).await.unwrap();
+    }
+    assert_eq!(nodes.files(7).len(), 4);
+}
+
+/// Gives a chunk that all five nodes have, and their upkeep once it has long been so.
+async fn everywhere() -> (Arc<Nodes>, Vec<Upkeep>) {
+    let nodes = Nodes::new(5);
+    nodes.store(0).put(GROUP, content(30), Copies { required: 5, wanted: 5 }).await.unwrap();
+    let mut upkeeps = Vec::from_iter((0..5).map(|node| nodes.upkeep(node)));
+    for upkeep in &mut upkeeps {
+        upkeep.tend(KEPT).await.unwrap();
+        upkeep.repair(|_| {}).await;
+        assert!(upkeep.surplus().is_empty());
+    }
+    tokio::time::sleep(Duration::from_secs(301)).await;
+    (nodes, upkeeps)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_surplus_copy_goes_only_if_it_may_and_the_others_read_whole() {
+    let (nodes, mut upkeeps) = everywhere().await;
+    let (spare, usual): (Vec<_>, Vec<_>) = (0..5).partition(|&n| upkeeps[n].surplus() == [GROUP]);
+    assert_eq!(spare.len(), 2);
+    let upkeep = &mut upkeeps[spare[0]];
+    assert!(!upkeep.trim(&[GROUP], Vec::new()).await);
+    let file = &nodes.files(usual[0])[0];
+    std::fs::write(file, "rot").unwrap();
+    assert!(!upkeep.trim(&[GROUP], vec![GROUP]).await);
+    nodes.repair(usual[0], KEPT).await;
+    assert!(upkeep.trim(&[GROUP], vec![GROUP]).await);
+    assert_eq!(nodes.shelves[spare[0]].groups().unwrap(), []);
+}
+
+/// Each believes that it comes last.
+#[tokio::test(start_paused = true)]
+async fn nodes_that_trim_at_once_do_not_count_on_one_another() {
+    struct Modest(Arc<Nodes>, BTreeMap<String, String>);
+
+    #[async_trait]
+    impl Peers for Modest {
+        fn nodes(&self) -> BTreeMap<String, bool> {
+            self.0.nodes()
+        }
+
+        /// Its answer is late, so that every node has asked before any acts.
+        async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
+            let reply = self.0.ask(&self.1[node], request).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            reply
+        }
+    }
+
+    let (nodes, upkeeps) = everywhere().await;
+    let spare = (0..5).find(|&node| upkeeps[node].surplus() == [GROUP]).unwrap();
+    let trims = (0..5).map(|node| {
+        let names = (0..5).map(|n| (n.to_string(), ((n + node + 5 - spare) % 5).to_string()));
+        let store = Store::new(Arc::new(Modest(nodes.clone(), names.collect())), spare.to_string());
+        let mut upkeep = Upkeep::new(nodes.shelves[node].clone(), store);
+        async move {
+            upkeep.tend(KEPT).await.unwrap();
+            upkeep.trim(&[GROUP], vec![GROUP]).await
+        }
+    });
+    futures::future::join_all(trims).await;
+    assert!((0..5).map(|node| nodes.files(node).len()).sum::<usize>() >= 3);
 }

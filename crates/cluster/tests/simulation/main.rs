@@ -26,6 +26,7 @@ mod upgrade;
 mod users;
 mod worker;
 mod world;
+mod zones;
 
 use rayon::prelude::*;
 use std::ops::Range;
@@ -81,6 +82,7 @@ fn one_seed() {
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
             .chain(stopping::SCENES)
+            .chain(zones::SCENES)
             .chain([(TENANTS, tenants::simulate as fn()), (STORM, faults::simulate)])
             .filter(|(name, _)| *name == scene);
         let [(_, play)] = Vec::from_iter(named)[..] else { panic!("no one scene is `{scene}`") };
@@ -167,6 +169,13 @@ fn no_fault_of_a_machine_holds_a_job_or_fails_it() {
 #[test]
 fn machines_that_are_taken_away_lose_nothing_and_hold_up_no_job() {
     for (scene, _) in stopping::SCENES {
+        assert_all_pass(scene, seeds("0..8"));
+    }
+}
+
+#[test]
+fn copies_are_spread_over_zones_and_surplus_ones_go() {
+    for (scene, _) in zones::SCENES {
         assert_all_pass(scene, seeds("0..8"));
     }
 }

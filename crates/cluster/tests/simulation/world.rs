@@ -219,6 +219,7 @@ impl Host for Surroundings {
 #[derive(Default)]
 pub struct Machine {
     pub disk: Disk,
+    pub zone: Option<String>,
     pub paused: bool,
     /// As when that has no room.
     pub lacks_log: bool,
@@ -288,6 +289,7 @@ impl World {
                 disk: disk.clone(),
             }),
             address: address(machine),
+            zone: self.machines[machine].zone.clone(),
             capacity: CAPACITY,
             founders: self.machines[machine].founders.as_ref().unwrap_or(&self.founders).clone(),
             disk: Arc::new(disk),

@@ -1,7 +1,7 @@
 //! Which groups of blobs the store must keep, and which it may delete.
 
-use super::Ledger;
-use ebbtide_store::{Fate, Group};
+use super::{Ledger, Stamp};
+use ebbtide_store::{Fate, Group, extra_copies};
 use std::collections::BTreeMap;
 
 /// The serial of an epoch's result. Its checkpoints count up from 1.
@@ -15,9 +15,10 @@ impl Ledger {
         let checkpoints = self.jobs.values().flat_map(|job| &job.checkpoints);
         let checkpoints = checkpoints.chain(self.epochs().flat_map(|epoch| &epoch.resume));
         let checkpoints = checkpoints.flat_map(|c| [c.manifest.group, c.fixed]);
-        let copies = ebbtide_protocol::scaling::checkpoint_copies(self.members.len());
+        let extra = extra_copies(self.members.len());
+        let copies = ebbtide_protocol::scaling::checkpoint_copies(self.members.len()) + extra;
         let checkpoints = checkpoints.map(|group| (group, Fate::Kept { copies }));
-        let durable = Fate::Kept { copies: DURABLE_COPIES };
+        let durable = Fate::Kept { copies: DURABLE_COPIES + extra };
         let pins = self.pins.values();
         let pins =
             pins.map(|pin| (pin.group, if pin.loose.is_none() { durable } else { Fate::Open }));
@@ -33,10 +34,22 @@ impl Ledger {
             }
             // Even a result that this ledger does not know: an earlier one may have reported it.
             None if group.serial == RESULT_SERIAL && !is_buried(group) => {
-                Fate::Lasting { copies: DURABLE_COPIES }
+                Fate::Lasting { copies: DURABLE_COPIES + extra }
             }
             None => Fate::Dead,
         };
         groups.iter().map(|&group| (group, fate(group))).collect()
+    }
+
+    /// Those of the groups that need no copies but on their usual holders. A node whose roster is
+    /// out of date gets no verdict, since it does not know which those are.
+    pub fn may_trim(&self, groups: &[Group], roster_stamp: Stamp) -> Option<Vec<Group>> {
+        // The controllers are given copies of pages on purpose, and transcripts are soon replaced.
+        let is_page = |group| self.results.pages.values().any(|page| page.group == group);
+        let allowed = self.fates(groups).into_iter().filter_map(|(group, fate)| {
+            let is_kept = matches!(fate, Fate::Kept { .. } | Fate::Lasting { .. });
+            (is_kept && !group.is_log() && !is_page(group)).then_some(group)
+        });
+        (roster_stamp == self.members_stamp).then(|| allowed.collect())
     }
 }

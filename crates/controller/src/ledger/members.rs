@@ -13,6 +13,8 @@ pub struct Member {
     pub address: String,
     pub capacity: Capacity,
     pub down_since: Option<Stamp>,
+    /// The machines of a zone may all fail together.
+    pub zone: Option<String>,
 }
 
 impl Notices {

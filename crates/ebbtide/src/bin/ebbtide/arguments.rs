@@ -127,6 +127,10 @@ pub enum Command {
         /// The threads of all the nodes together [default: this machine's cores]
         #[arg(long, value_name = "N")]
         threads: Option<NonZeroUsize>,
+        /// The zones to put the nodes in, by turns [default: those that they had]
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+        #[arg(value_parser = ebbtide_cluster::parse_zone)]
+        zones: Vec<String>,
         /// Print the nodes as one JSON object
         #[arg(long)]
         json: bool,

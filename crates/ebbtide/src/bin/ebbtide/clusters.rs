@@ -5,6 +5,7 @@ use crate::output::print;
 use ebbtide::{Backlog, Client, Drain, Error, Machine, Result};
 use ebbtide_schedule::Size;
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
@@ -23,9 +24,11 @@ pub fn up(
     dir: &Path,
     nodes: NonZeroUsize,
     threads: Option<NonZeroUsize>,
+    zones: &[String],
     json: bool,
 ) -> Result<()> {
-    let nodes = ebbtide_cluster::up(&executable()?, dir, nodes.get(), threads.map(usize::from))?;
+    let nodes =
+        ebbtide_cluster::up(&executable()?, dir, nodes.get(), threads.map(usize::from), zones)?;
     let lines = nodes.iter().map(|node| {
         format!("process {} at {}, in {}\n", node.pid, node.address, node.dir.display())
     });
@@ -36,7 +39,15 @@ pub fn up(
 pub fn machines(asking: &Asking) -> Result<()> {
     let machines = connect(asking)?.machines()?;
     let line = |Machine {
-                    address, capacity, up, controller, leader, drain, used_cores, ..
+                    address,
+                    zone,
+                    capacity,
+                    up,
+                    controller,
+                    leader,
+                    drain,
+                    used_cores,
+                    ..
                 }: &Machine| {
         let state = match drain {
             _ if !*up => "down",
@@ -55,10 +66,30 @@ pub fn machines(asking: &Asking) -> Result<()> {
             (capacity.cores, Size(capacity.memory_bytes), capacity.vectors);
         let held =
             if *used_cores > 0 { format!("  jobs hold {used_cores}") } else { String::new() };
-        format!("{address:24} {state:8}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}{held}")
+        let zone = zone.as_ref().map_or(String::new(), |zone| format!("  zone {zone}"));
+        format!(
+            "{address:24} {state:8}  {role:10} {cores:4} cores {memory:>10}  {vectors:?}{zone}{held}"
+        )
     };
-    let text = Vec::from_iter(machines.iter().map(line).chain(repair(&machines))).join("\n");
+    let text =
+        Vec::from_iter(machines.iter().map(line).chain(zones(&machines)).chain(repair(&machines)))
+            .join("\n");
     print(asking.json, text, json!({ "machines": machines }))
+}
+
+/// How many machines are up in each zone, if any has one.
+pub fn zones(machines: &[Machine]) -> Option<String> {
+    let mut zones = BTreeMap::<_, (usize, usize)>::new();
+    for machine in machines {
+        let (up, all) = zones.entry(machine.zone.as_deref()).or_default();
+        (*up, *all) = (*up + usize::from(machine.up), *all + 1);
+    }
+    let counts =
+        zones.iter().map(|(zone, (up, all))| format!("{} {up} of {all}", zone.unwrap_or("(none)")));
+    let is_alone = zones.values().filter(|(up, _)| *up > 0).count() < 2;
+    let warning = if is_alone { "; new results have all their copies in one zone" } else { "" };
+    let line = format!("zones: {} machines up{warning}", Vec::from_iter(counts).join(", "));
+    zones.keys().any(Option::is_some).then_some(line)
 }
 
 /// What these machines have yet to repair, if anything.

@@ -1,7 +1,7 @@
 //! The commands for jobs that outlive their clients.
 
 use crate::arguments::{Asking, JobArgs};
-use crate::clusters::{connect, repair};
+use crate::clusters::{connect, repair, zones};
 use crate::output::{Destination, has_suffix, print, print_outcome};
 use crate::run;
 use ebbtide::files::npz;
@@ -25,7 +25,8 @@ pub fn status(id: Option<JobId>, asking: &Asking) -> Result<()> {
     }
     let jobs = client.jobs()?;
     let text = if jobs.is_empty() { "no jobs".to_owned() } else { table(&jobs) };
-    if let Some(news) = repair(&client.machines()?) {
+    let machines = client.machines()?;
+    for news in zones(&machines).into_iter().chain(repair(&machines)) {
         eprintln!("{news}");
     }
     print(asking.json, text, json!({ "jobs": jobs }))

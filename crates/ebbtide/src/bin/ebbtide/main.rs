@@ -67,7 +67,9 @@ fn dispatch(command: Command) -> Result<()> {
         }
         Command::Cancel { id, asking } => jobs::cancel(id, &asking),
         Command::Verify { id, asking } => jobs::verify(id, &asking),
-        Command::Up { nodes, dir, threads, json } => clusters::up(&dir, nodes, threads, json),
+        Command::Up { nodes, dir, threads, zones, json } => {
+            clusters::up(&dir, nodes, threads, &zones, json)
+        }
         Command::Down { dir } => Ok(ebbtide_cluster::down(&dir)?),
         Command::Machines { asking } => clusters::machines(&asking),
         Command::Init { file, controllers } => {
