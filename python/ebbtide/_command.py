@@ -27,8 +27,8 @@ def as_inputs(path: str) -> File:
     return File(path, {name: word for name, _, word in words})
 
 
-def trace(model: str, inputs: str, ranks: str, *wrt: str) -> bytes:
-    return problem(model, Dataset(as_inputs(inputs)), int(ranks), wrt).to_bytes()
+def trace(model: str, inputs: str, ranks: str, blocks: str, *wrt: str) -> bytes:
+    return problem(model, Dataset(as_inputs(inputs)), int(ranks), wrt, blocks == "true").to_bytes()
 
 
 def save(result: str, inputs: str, out: str) -> None:

@@ -188,6 +188,11 @@ pub struct Model {
     /// The number of logical processes; a saved program knows its own
     #[arg(long, value_name = "N")]
     pub ranks: Option<NonZeroUsize>,
+    // Gains one array for the whole grid, with no halos to pack and the same bits on any rank count.
+    // Off, since a block has only one machine. Use it for a grid that fits on one. See journal/blocks.md.
+    /// Run a grid model as one block, on one machine, if it is wholly proved
+    #[arg(long)]
+    pub blocks: bool,
     #[command(flatten)]
     pub reading: Reading,
 }

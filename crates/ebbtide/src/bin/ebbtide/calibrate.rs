@@ -77,7 +77,12 @@ fn keywords(Calibration { job, out, settings, course }: &Calibration) -> Value {
     json!({
         "options": options,
         "settings": settings,
-        "plain": { "model": model.model, "ranks": model.ranks, "iterations": course.iterations },
+        "plain": {
+            "model": model.model,
+            "ranks": model.ranks,
+            "blocks": model.blocks,
+            "iterations": course.iterations,
+        },
         "floats": {
             "max_recompute": float(options.max_recompute),
             "tolerance": float(course.tolerance),

@@ -91,7 +91,7 @@ fn worker_options(JobArgs { options, asking, .. }: &JobArgs) -> [(&str, bool); 6
 
 pub fn check(job: &JobArgs) -> Result<()> {
     let (client, problem) = connect_and_load(job)?;
-    let serial = Model { ranks: Some(NonZeroUsize::MIN), ..job.model.clone() };
+    let serial = Model { ranks: Some(NonZeroUsize::MIN), blocks: false, ..job.model.clone() };
     let one_rank = || load(&serial, &job.options.wrt);
     let check = ebbtide::watching(|watch| client.check(&problem, one_rank, &job.options, watch))?;
     print(job.asking.json, &check, json!(check))?;
@@ -130,7 +130,7 @@ pub fn require_ranks(Model { model, ranks, .. }: &Model) -> Result<()> {
 /// Inputs in `wrt` are traced as floats, even if their file holds whole numbers.
 pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
     require_ranks(model)?;
-    let Model { model, inputs, ranks, .. } = model;
+    let Model { model, inputs, ranks, blocks, .. } = model;
     inputs.metadata().map_err(Error::io("read", inputs))?;
     let (path, asked) = (Path::new(model), ranks.map(usize::from));
     let ranks = if is_saved_program(model) {
@@ -141,6 +141,9 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
                 "{model} was traced for {traced} ranks, not {asked}"
             )));
         }
+        if *blocks && program.blocks == ebbtide::ir::Blocks::NotAsked {
+            return Err(Error::Input(format!("{model} was traced without --blocks")));
+        }
         if has_suffix(inputs, "npz") {
             return Problem::from_npz(program, inputs);
         }
@@ -148,8 +151,8 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
     } else {
         asked.expect("it was required")
     };
-    let ranks = ranks.to_string();
-    let mut arguments = vec![model.as_ref(), inputs.as_ref(), ranks.as_ref()];
+    let (ranks, blocks) = (ranks.to_string(), blocks.to_string());
+    let mut arguments = vec![model.as_ref(), inputs.as_ref(), ranks.as_ref(), blocks.as_ref()];
     arguments.extend(wrt.iter().map(std::ffi::OsStr::new));
     let traced = python::run("trace", &arguments, &[])?;
     Problem::read(&traced[..]).map_err(Error::io("read the trace of", path))
