@@ -3,7 +3,7 @@
 use crate::faults::{Fault, Storm};
 use crate::scenes::{Scene, runs_on};
 use crate::users::{Plan, work};
-use crate::world::{machine_at, now, tell};
+use crate::world::{now, tell};
 use ebbtide_node::Node;
 use ebbtide_protocol::Change;
 use ebbtide_protocol::timeouts::LEASE;
@@ -104,13 +104,11 @@ fn machines_that_have_gone_stretch_no_time_out() {
     scene.storm.complete("a revocation", async move { user.ask(revoke).await }).unwrap();
     assert!(now() - start > 3 * LEASE);
 
-    // Its neighbours still reach it, so only its heartbeats can tell.
-    let machines = scene.machines();
-    let (controllers, others): (Vec<_>, _) = machines.iter().partition(|it| it.controller);
-    let victim = machine_at(&others.iter().find(|it| it.up).unwrap().address);
-    for controller in controllers {
-        scene.storm.hold(Fault::Cut(victim, machine_at(&controller.address)));
-    }
-    scene.storm.pass(Duration::from_secs(6));
-    assert_eq!(up(&mut scene), LEFT - 2);
+    // Every time-out goes by the same slack as the heartbeats do.
+    let leader = scene.leader();
+    network.shared().calls.clear();
+    scene.storm.pass(Duration::from_secs(10));
+    let calls = std::mem::take(&mut network.shared().calls);
+    let fewest = (3..LEFT).filter_map(|machine| calls.get(&(machine, leader))).min();
+    assert!(fewest >= Some(&9), "a node has called its leader {fewest:?} times in 10 s");
 }
