@@ -46,7 +46,8 @@ Without one of the two changes to handshakes, whether the cluster forms at all i
 | The shared connection | 7.8 s | 4.6 s | |
 | Spares wait to join before they start Raft | 8.2 s | | 29.6 s, and 9 given up |
 
-So with cheap handshakes, neither the search nor the shared connection shows in these times. They stay because they bound the work, where the curves
+So with cheap handshakes, neither the search nor the shared connection shows in these times. In the simulation, the search takes the calls of
+two nodes with 400 clients and no leader from 46,363 in 2 s to 177. They stay because they bound the work, where the curves
 only divide it. A cluster with an older key still pays for P-384 signatures. A thread for Raft and the quick append have **no measured gain**. They
 guard against a busy or slow controller, which these runs no longer have.
 
