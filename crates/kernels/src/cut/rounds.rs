@@ -7,7 +7,7 @@
 
 use super::fusable::{Role, may_fail};
 use super::{Cutter, Group};
-use ebbtide_ir::{Inst, Op, Value};
+use ebbtide_ir::{Inst, Op, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,6 +95,11 @@ impl Cutter<'_> {
         for (at, inst) in self.insts.iter().enumerate() {
             match self.roles[at] {
                 Role::View => {}
+                // In its own order, a scalar or a profile might part a block's step in two.
+                Role::Plain if self.field.is_some() && is_harmless(inst, self.tables) => {
+                    let makers = inst.args.iter().filter_map(|arg| self.made_by.get(arg));
+                    rounds[at] = makers.map(|&maker| rounds[maker]).max().unwrap_or(0);
+                }
                 Role::Plain => {
                     for value in inst.uses() {
                         let made = self.made_by.get(&value).map_or(0, |&maker| rounds[maker]);
@@ -187,6 +192,13 @@ pub fn may_overwrite(inst: &Inst, value: Value) -> bool {
         Op::Update { .. } | Op::Scatter { .. } | Op::Push => inst.args[0] == value,
         _ => inst.op.blocks().next().is_some(),
     }
+}
+
+/// Whether it is arithmetic that can run at any time.
+fn is_harmless(inst: &Inst, tables: &Tables) -> bool {
+    use Op::*;
+    matches!(inst.op, Const(_) | Broadcast | Reshape | Unary(_) | Binary(_) | Select)
+        && !may_fail(inst, tables)
 }
 
 fn waits(op: &Op) -> bool {

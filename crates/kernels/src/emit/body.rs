@@ -15,6 +15,7 @@ pub const EACH: char = '$';
 struct Segment {
     around: [String; 2],
     text: String,
+    pass: Option<usize>,
 }
 
 /// How a stage reaches what it does not compute. Each method gives Rust text.
@@ -73,20 +74,28 @@ impl<'a, M: Memory> Body<'a, M> {
             }
         }
         body.column_elements = busy_until.len() * slot_size;
-        body.end_segment(Default::default());
+        body.end_segment(Default::default(), None);
         body
     }
 
     /// The statements for this many vectors, which go through each pass together.
     pub fn text(&self, abreast: usize) -> String {
-        let each = |Segment { around: [open, close], text }: &Segment| {
-            format!("{open}{}{close}", for_each(text, abreast))
+        self.text_with(abreast, |_| true)
+    }
+
+    /// The same, but they go through some passes one after another.
+    pub fn text_with(&self, abreast: usize, is_together: impl Fn(usize) -> bool) -> String {
+        let each = |Segment { around: [open, close], text, pass }: &Segment| match pass
+            .is_none_or(&is_together)
+        {
+            true => format!("{open}{}{close}", for_each(text, abreast)),
+            false => for_each(&format!("{open}{text}{close}"), abreast),
         };
         self.segments.iter().map(each).collect()
     }
 
-    fn end_segment(&mut self, around: [String; 2]) {
-        self.segments.push(Segment { around, text: std::mem::take(&mut self.text) });
+    fn end_segment(&mut self, around: [String; 2], pass: Option<usize>) {
+        self.segments.push(Segment { around, text: std::mem::take(&mut self.text), pass });
     }
 
     fn pass(&mut self, pass: usize, steps: &[usize], first: &str) {
@@ -94,7 +103,7 @@ impl<'a, M: Memory> Body<'a, M> {
         for id in steps.iter().filter(|&&id| !column.steps[id].is_elementwise()) {
             line!(self.text, "let mut carry{id}{EACH} = splat(0.0);");
         }
-        self.end_segment(Default::default());
+        self.end_segment(Default::default(), None);
         self.text += first;
         steps.iter().for_each(|&id| self.step(id));
         let (layers, reverse) =
@@ -104,13 +113,13 @@ impl<'a, M: Memory> Body<'a, M> {
             // The guarded form seldom runs, and is not worth compiling three times.
             let head =
                 format!("peeled(!GUARDED, {layers}, {reverse}, #[inline(always)] |k: isize|");
-            self.end_segment([format!("{before}{head} {{\n"), "});\n".into()]);
+            self.end_segment([format!("{before}{head} {{\n"), "});\n".into()], Some(pass));
         } else {
             let order = if reverse { ".rev()" } else { "" };
-            self.end_segment([
-                format!("{before}for k in (0..{layers}isize){order} {{\n"),
-                "}\n".into(),
-            ]);
+            self.end_segment(
+                [format!("{before}for k in (0..{layers}isize){order} {{\n"), "}\n".into()],
+                Some(pass),
+            );
         }
         self.in_scope.clear();
         for id in steps.iter().filter(|&&id| column.steps[id].action == Action::Sum) {

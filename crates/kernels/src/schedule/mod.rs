@@ -1,8 +1,10 @@
 //! Decides how a kernel runs: what to store, what to compute again, and in which loops.
 //! No choice here can change a bit of the result.
 
+pub mod anneal;
 pub mod column;
 mod cost;
+pub mod cycles;
 pub mod expansion;
 pub mod passes;
 pub mod regions;

@@ -7,7 +7,7 @@
 use super::Storage;
 use super::cost::cost;
 use super::regions::Regions;
-use super::stages::Layout;
+use super::stages::{Choice, Layout};
 use crate::graph::{Graph, Kind};
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -30,7 +30,7 @@ struct Search<'a> {
     storage: Storage,
     storable: Vec<bool>,
     neighbours: Vec<Vec<usize>>,
-    stored: Vec<bool>,
+    choice: Choice,
     best: Layout,
     least: usize,
     tries: usize,
@@ -57,13 +57,11 @@ pub fn schedule(graph: &Graph, regions: &Regions, storage: Storage) -> Layout {
         let is_sum = node.layers == 1 && node.args.iter().any(|&arg| graph.nodes[arg].layers > 1);
         stored[id] |= storable[id] && is_sum;
     }
-    if storage == Storage::Rows {
-        graph.outputs.iter().for_each(|&id| stored[id] = storable[id]);
-    }
-    let best = Layout::new(graph, regions, storage, &stored, usize::MAX).expect("no limit was set");
+    let choice = Choice { stored, ..Choice::none(count) };
+    let best = Layout::new(graph, regions, storage, &choice, usize::MAX).expect("no limit was set");
     let (least, tries) = (cost(&best, storage), EFFORT / count);
     let mut search =
-        Search { graph, regions, storage, storable, neighbours, stored, best, least, tries };
+        Search { graph, regions, storage, storable, neighbours, choice, best, least, tries };
     search.descend(&classes(graph, &search.neighbours));
     search.descend(&Vec::from_iter((0..count).map(|id| vec![id])));
     search.best
@@ -109,7 +107,7 @@ impl Search<'_> {
             for (_, flips) in BTreeSet::from_iter(gains.filter(|&(cost, _)| cost < self.least)) {
                 // Each was priced alone, and may not pay beside a better one.
                 if let Some(better) = self.trial(&flips).filter(|trial| trial.0 < self.least) {
-                    ((self.least, self.stored, self.best), unchanged) = (better, 0);
+                    ((self.least, self.choice, self.best), unchanged) = (better, 0);
                 }
             }
         }
@@ -120,9 +118,9 @@ impl Search<'_> {
         let those = |test: &dyn Fn(usize) -> bool| {
             Vec::from_iter(group.iter().copied().filter(|&id| test(id)))
         };
-        let held = those(&|id| self.stored[id]);
+        let held = those(&|id| self.choice.stored[id]);
         let repeated =
-            those(&|id| self.storable[id] && !self.stored[id] && self.best.copies[id] > 1);
+            those(&|id| self.storable[id] && !self.choice.stored[id] && self.best.copies[id] > 1);
         let most = held.iter().map(|&id| self.neighbours[id].len()).max().unwrap_or(0);
         let swaps = (0..most).filter_map(|nth| {
             let others = held.iter().filter_map(|&id| self.neighbours[id].get(nth).copied());
@@ -134,11 +132,11 @@ impl Search<'_> {
         moves
     }
 
-    fn trial(&self, flips: &Move) -> Option<(usize, Vec<bool>, Layout)> {
-        let mut stored = self.stored.clone();
-        flips.iter().for_each(|&flip| stored[flip] ^= true);
+    fn trial(&self, flips: &Move) -> Option<(usize, Choice, Layout)> {
+        let mut choice = self.choice.clone();
+        flips.iter().for_each(|&flip| choice.stored[flip] ^= true);
         let layout =
-            Layout::new(self.graph, self.regions, self.storage, &stored, 8 * stored.len())?;
-        Some((cost(&layout, self.storage), stored, layout))
+            Layout::new(self.graph, self.regions, self.storage, &choice, 8 * self.storable.len())?;
+        Some((cost(&layout, self.storage), choice, layout))
     }
 }

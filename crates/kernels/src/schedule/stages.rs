@@ -52,16 +52,30 @@ pub struct Layout {
     pub copies: Vec<u32>,
 }
 
+/// What a search decides, for each node.
+#[derive(Clone)]
+pub struct Choice {
+    pub stored: Vec<bool>,
+    /// Whether it waits for the stage after the first that could store it.
+    pub is_late: Vec<bool>,
+}
+
+impl Choice {
+    pub fn none(nodes: usize) -> Self {
+        Self { stored: vec![false; nodes], is_late: vec![false; nodes] }
+    }
+}
+
 impl Layout {
     /// `None` if the layout would repeat so much work that it is not worth finishing.
     pub fn new(
         graph: &Graph,
         regions: &Regions,
         storage: Storage,
-        stored: &[bool],
+        choice: &Choice,
         most_steps: usize,
     ) -> Option<Self> {
-        let levels = levels(graph, stored);
+        let (levels, stored) = (levels(graph, choice), &choice.stored);
         let mut roots: BTreeMap<usize, Vec<(usize, Buffer)>> = BTreeMap::new();
         let rings = (0..stored.len()).filter(|&id| stored[id]).map(|id| (id, Buffer::Ring(id)));
         let outputs = graph.outputs.iter().enumerate().map(|(at, &id)| (id, Buffer::Output(at)));
@@ -141,7 +155,7 @@ impl Layout {
 /// its own stage has finished the row. Work that needs no pass over the layers gets stages of its
 /// own, the even ones. It often covers more cells or reads further ahead, and would drag the costly
 /// work along.
-fn levels(graph: &Graph, stored: &[bool]) -> Vec<usize> {
+fn levels(graph: &Graph, Choice { stored, is_late }: &Choice) -> Vec<usize> {
     let count = graph.nodes.len();
     let (mut in_place, mut at_offset) = (vec![0; count], vec![0; count]);
     let (mut needs_pass, mut levels) = (vec![false; count], vec![0; count]);
@@ -153,7 +167,9 @@ fn levels(graph: &Graph, stored: &[bool]) -> Vec<usize> {
         let brings_pass = |&arg: &usize| needs_pass[arg] && !stored[arg];
         needs_pass[id] = is_column_wide || node.args.iter().any(brings_pass);
         let is_layered = node.layers > 1 || needs_pass[id];
-        levels[id] = earliest + usize::from((earliest % 2 == 1) != is_layered);
+        levels[id] = earliest
+            + usize::from((earliest % 2 == 1) != is_layered)
+            + 2 * usize::from(is_late[id]);
         (in_place[id], at_offset[id]) = match stored[id] {
             true => (levels[id], levels[id] + 1),
             false => (earliest, latest(&at_offset)),

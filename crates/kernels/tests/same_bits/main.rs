@@ -252,6 +252,22 @@ fn so_do_those_of_adjoints_and_their_quick_forms_are_right_or_nan() {
 }
 
 #[test]
+fn a_step_on_fields_is_one_kernel_wherever_its_scalars_are_made() {
+    let mut b = Builder::new();
+    let types = [&FRAME[..], &[]].map(|shape| Type::new(DType::Float, shape));
+    let [x, number] = b.open(&types)[..] else { unreachable!() };
+    let square = b.binary(Binary::Mul, x, x).unwrap();
+    let sums = b.reduce(Reduction::Sum, square, 0).unwrap();
+    let factor = b.unary(Unary::Exp, number).unwrap();
+    let (scaled, moved) = (b.binary(Binary::Mul, square, factor), b.window(x, &[0, 1], &FRAME));
+    let results = [b.bool(true), sums, scaled.unwrap(), moved.unwrap()];
+    let mut ranks = [sweeps(b, &results)];
+    fuse_on(&mut ranks, FRAME);
+    let names = Vec::from_iter(ranks[0].phases[0].first.insts.iter().map(|inst| inst.op.name()));
+    assert_eq!(names, ["exp", "const", "fused", "reduce"]);
+}
+
+#[test]
 fn rings_that_share_a_stage_are_not_read_before_they_are_written() {
     compare(fan, every_width, true);
 }

@@ -33,7 +33,7 @@ pub fn on_frame(mut sweeps: Sweeps, frame: [usize; 2]) -> Sweeps {
 #[repr(C, align(64))]
 struct Line([f64; GROUP]);
 
-/// A field, with a spare group at both ends of each row.
+/// A field, with a spare group at both ends of each row, and a spare row at both ends of those.
 #[derive(Clone)]
 struct Field {
     layers: usize,
@@ -44,15 +44,15 @@ struct Field {
 impl Field {
     fn poisoned([layers, rows, columns]: [usize; 3]) -> Self {
         let groups = columns.div_ceil(GROUP) + 2;
-        Self { layers, groups, lines: vec![Line([POISON; GROUP]); rows * groups * layers] }
+        Self { layers, groups, lines: vec![Line([POISON; GROUP]); (rows + 2) * groups * layers] }
     }
 
     fn row(&mut self, y: usize) -> *mut f64 {
-        self.lines.as_mut_ptr().wrapping_add((y * self.groups + 1) * self.layers).cast()
+        self.lines.as_mut_ptr().wrapping_add(((y + 1) * self.groups + 1) * self.layers).cast()
     }
 
     fn cell(&mut self, layer: usize, [y, x]: Cell) -> &mut f64 {
-        &mut self.lines[(y * self.groups + 1 + x / GROUP) * self.layers + layer].0[x % GROUP]
+        &mut self.lines[((y + 1) * self.groups + 1 + x / GROUP) * self.layers + layer].0[x % GROUP]
     }
 
     /// Moves these cells out, and leaves poison in all of their groups.
@@ -214,11 +214,12 @@ impl Call<'_> {
             let made = Vec::from_iter((0..rows).filter_map(span));
             let entry = self.library.row_entry(self.fused.kernel, is_quick, index);
             for &(y, [from, to]) in &made {
+                // A stage makes all its rows wherever one is needed, and so may read beyond the frame.
                 let pointer = |row: &Row| match *row {
                     Row::Read(place, down) => fields
                         .get_mut(&place)
                         .unwrap()
-                        .row(y.checked_add_signed(down as isize).unwrap()),
+                        .row(y.saturating_add_signed(down as isize).min(rows - 1)),
                     Row::Write(place) => fields.get_mut(&place).unwrap().row(y),
                     Row::Whole(index) => args[index].as_ptr().cast_mut(),
                     Row::Ahead(_) => std::ptr::null_mut(),
@@ -226,7 +227,7 @@ impl Call<'_> {
                 let pointers = Vec::from_iter(stage.rows.iter().map(pointer));
                 let mut scratch = vec![Line([POISON; GROUP]); stage.scratch.div_ceil(GROUP) + 1];
                 let numbers = self.fused.numbers.as_ptr();
-                // SAFETY: the cells are further from the frame's edges than the kernel reaches.
+                // SAFETY: a spare row is longer than the kernel reaches.
                 unsafe {
                     entry(
                         pointers.as_ptr(),

@@ -7,10 +7,10 @@ use super::number_texts;
 use crate::graph::Graph;
 use crate::quick::{hiding_inputs, quick_form};
 use crate::rows::{Place, RowForm, RowKernel};
+use crate::schedule::anneal::anneal;
 use crate::schedule::column::Buffer;
 use crate::schedule::regions::Regions;
 use crate::schedule::stages::Layout;
-use crate::schedule::{Storage, schedule};
 use std::collections::BTreeMap;
 
 pub struct RowCode {
@@ -47,11 +47,10 @@ pub fn emit(graph: &Graph, numbers: &[Option<f64>]) -> RowCode {
     let numbers = number_texts(numbers);
     let is_guarded = graph.scaled().contains(&true);
     let quick = is_guarded.then(|| quick_form(graph, &Regions::endless(graph))).flatten();
-    let layout = |graph| schedule(graph, &Regions::endless(graph), Storage::Rows);
-    let (exact_layout, own_layout) = rayon::join(
-        || layout(graph),
-        || quick.as_ref().filter(|&quick| quick != graph).map(layout),
-    );
+    let layout = |graph, is_hurried| anneal(graph, &Regions::endless(graph), is_hurried);
+    let own = quick.as_ref().filter(|&quick| quick != graph);
+    let (exact_layout, own_layout) =
+        rayon::join(|| layout(graph, own.is_some()), || own.map(|quick| layout(quick, false)));
 
     let (mut text, mut shared) = (String::from("use crate::rows::RowEntry;\n"), BTreeMap::new());
     let mut form = |name: &str, context: Context| {

@@ -6,6 +6,7 @@ use crate::emit::position;
 use crate::frame::{Bounds, Offset};
 use crate::rows::{GROUP, Link, Row, RowStage};
 use crate::schedule::column::{Action, Buffer};
+use crate::schedule::cycles::{Gait, gait};
 use crate::schedule::stages::Stage;
 use std::collections::BTreeSet;
 
@@ -41,11 +42,13 @@ pub fn emit(context: &Context, stage: &Stage) -> (RowStage, String) {
 
     let memory = Rows { context, rows, in_pass: BTreeSet::new() };
     let body = Body::new(context.graph, stage, memory, &in_pass);
-    let abreast = if stage.waits_for_itself() && passes.passes.len() <= 3 { 2 } else { 1 };
+    let Gait { abreast, together, .. } = gait(stage);
+    // The guarded form seldom runs, and is not worth compiling several times.
+    let abreast = if context.is_guarded { 1 } else { abreast };
     let kept = body.column_elements;
 
     let mut text = String::from("use crate::*;\nuse crate::rows::*;\n");
-    let statements = body.text(abreast);
+    let statements = body.text_with(abreast, |pass| together[pass]);
     let is_guarded = context.is_guarded && statements.contains("::<GUARDED>");
     line!(text, "const GUARDED: bool = {is_guarded};\n#[inline(never)]");
     line!(

@@ -1,0 +1,135 @@
+//! Anneals a row kernel's layout: which values to store, and which to put off to a later stage.
+//!
+//! A block's time goes in a few kernels of one step each, so they are worth a wider search than
+//! `search` makes. Its random numbers are seeded, and no thread's timing changes the result.
+
+use super::Storage;
+use super::cycles::cycles;
+use super::regions::Regions;
+use super::stages::{Choice, Layout};
+use crate::graph::{Graph, Kind};
+use rayon::prelude::*;
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
+
+/// The moves of a thorough search, for each node that does work.
+const MOVES: usize = 12;
+/// The nodes that one chain of moves may lay out in all, which bounds its time for any kernel.
+const EFFORT: usize = 6_000_000;
+/// How many chains run side by side. It is fixed, so that the result is too.
+const CHAINS: u64 = 3;
+/// At first, a move that loses about this many cycles in each layer is accepted.
+const HEAT: f64 = 1.5;
+
+struct Annealing<'a> {
+    graph: &'a Graph,
+    regions: &'a Regions,
+    /// The nodes that do work, which alone are worth storing.
+    workers: Vec<usize>,
+    /// For each of those, the ones that it reads or that read it, through any views.
+    neighbours: Vec<Vec<usize>>,
+    start: Choice,
+}
+
+/// A hurried search suits a form that seldom runs.
+pub fn anneal(graph: &Graph, regions: &Regions, is_hurried: bool) -> Layout {
+    let count = graph.nodes.len();
+    let mut this = Annealing {
+        graph,
+        regions,
+        workers: Vec::new(),
+        neighbours: vec![Vec::new(); count],
+        start: Choice::none(count),
+    };
+    // The search starts by storing the outputs, the sums, and whatever is read at an offset.
+    let mut behind: Vec<Option<usize>> = Vec::new();
+    for (id, node) in graph.nodes.iter().enumerate() {
+        let is_view = matches!(node.kind, Kind::Copy | Kind::Window { down: 0, .. })
+            && !graph.outputs.contains(&id);
+        let source = node.args.first().and_then(|&arg| behind[arg]);
+        if let Some(source) = source.filter(|_| node.offset() != [0, 0]) {
+            this.start.stored[source] = true;
+        }
+        if is_view || node.args.is_empty() || regions.computed[id].is_none() {
+            behind.push(source.filter(|_| is_view));
+            continue;
+        }
+        behind.push(Some(id));
+        this.workers.push(id);
+        for arg in node.args.iter().filter_map(|&arg| behind[arg]) {
+            this.neighbours[arg].push(id);
+            this.neighbours[id].push(arg);
+        }
+        let is_sum = node.layers == 1 && node.args.iter().any(|&arg| graph.nodes[arg].layers > 1);
+        this.start.stored[id] = is_sum || graph.outputs.contains(&id);
+    }
+    let (chains, moves) = if is_hurried { (1, MOVES / 4) } else { (CHAINS, MOVES) };
+    let moves = (moves * this.workers.len()).min(EFFORT / count);
+    let found: Vec<_> = (0..chains).into_par_iter().map(|chain| this.run(chain, moves)).collect();
+    found.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are chains").1
+}
+
+struct Random(u64);
+
+impl Random {
+    fn unit(&mut self) -> f64 {
+        self.0 = self.0.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (self.0 >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    fn pick(&mut self, from: &[usize]) -> Option<usize> {
+        from.get((self.unit() * from.len() as f64) as usize).copied()
+    }
+}
+
+impl Annealing<'_> {
+    fn layout(&self, choice: &Choice, most_steps: usize) -> Option<(f64, Layout)> {
+        let layout = Layout::new(self.graph, self.regions, Storage::Rows, choice, most_steps)?;
+        Some((cycles(&layout), layout))
+    }
+
+    fn run(&self, seed: u64, moves: usize) -> (f64, Layout) {
+        let (mut random, mut choice) = (Random(FxBuildHasher.hash_one(seed)), self.start.clone());
+        let mut best = self.layout(&choice, usize::MAX).expect("no limit was set");
+        let mut now = best.0;
+        for done in 0..moves {
+            let Some((trial, id)) = self.changed(&choice, &mut random) else { continue };
+            let Some((cycles, layout)) = self.layout(&trial, 8 * self.graph.nodes.len()) else {
+                continue;
+            };
+            let cooling = (1.0 - 1.2 * done as f64 / moves as f64).max(0.0).powi(2);
+            let scale = (self.graph.nodes[id].layers as f64).max(3.0);
+            if cycles <= now - HEAT * scale * cooling * (1.0 - random.unit()).ln() {
+                (now, choice) = (cycles, trial);
+                if cycles < best.0 {
+                    best = (cycles, layout);
+                }
+            }
+        }
+        best
+    }
+
+    /// A choice that differs a little, and the node where it does. It stores one more value, puts
+    /// one off or back, or stops storing one, perhaps for another a step or two away.
+    fn changed(&self, choice: &Choice, random: &mut Random) -> Option<(Choice, usize)> {
+        let is_layered = random.unit() < 0.6;
+        let (draw, mut trial) = (random.unit(), choice.clone());
+        let suits = |&id: &usize| {
+            (self.graph.nodes[id].layers > 1) == is_layered && choice.stored[id] == (draw > 0.25)
+        };
+        let id = random.pick(&Vec::from_iter(self.workers.iter().copied().filter(suits)))?;
+        match draw {
+            ..=0.25 => trial.stored[id] = true,
+            _ if draw < 0.4 || self.graph.outputs.contains(&id) => trial.is_late[id] ^= true,
+            _ => {
+                (trial.stored[id], trial.is_late[id]) = (false, false);
+                let mut other = id;
+                for _ in 0..usize::from(draw > 0.55) + usize::from(draw > 0.8) {
+                    other = random.pick(&self.neighbours[other])?;
+                }
+                trial.stored[other] |= other != id;
+            }
+        }
+        Some((trial, id))
+    }
+}
