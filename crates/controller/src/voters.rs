@@ -76,6 +76,14 @@ impl SoftState {
 }
 
 impl Controller {
+    /// Whether a newcomer has been told to stop since it was chosen. One that is told later finds
+    /// itself a learner or a voter, and waits.
+    fn any_leaves(&self, wanted: &BTreeSet<NodeId>, current: &BTreeSet<NodeId>) -> bool {
+        let (ledger, soft_state) = (self.ledger.borrow(), self.soft_state.lock().unwrap());
+        let mut newcomers = wanted.difference(current).filter_map(|id| ledger.members.get(id));
+        newcomers.any(|member| soft_state.is_leaving(member.boot))
+    }
+
     pub(super) async fn replace_voters(&self, raft: &Raft) {
         if self.voters == 1 {
             return;
@@ -118,7 +126,10 @@ impl Controller {
                     }
                 }
                 // A node renews its lease by asking the controllers, so it must know who they may be.
-                if have_learnt && self.tell_all().await.is_ok() {
+                if have_learnt
+                    && self.tell_all().await.is_ok()
+                    && !self.any_leaves(&wanted, &current)
+                {
                     tracing::warn!(event = "replacing_controller");
                     _ = with_quorum(raft.change_membership(wanted, false)).await;
                 }

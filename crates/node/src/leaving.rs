@@ -34,8 +34,9 @@ impl Node {
     }
 
     /// A cluster that stops as a whole has nobody to hand anything to.
-    async fn part(&self, parting: &mut Parting, was_voter: bool) {
+    async fn part(&self, parting: &mut Parting, mut was_voter: bool) {
         while parting.has_heir(&self.record().controllers).await {
+            was_voter |= self.is_voter();
             while parting.hand_over().await {}
             if parting.backlog().is_none() && !self.is_needed_as_voter() {
                 break;
@@ -70,14 +71,18 @@ impl Node {
         let (is_forsaken, known) = (self.is_forsaken(), self.known.borrow());
         let (voters, roster) =
             (BTreeSet::from_iter(known.view.voters.keys().copied()), &known.roster);
-        if is_forsaken || self.voters == 1 || !voters.contains(&self.me.id) {
+        if is_forsaken || self.voters == 1 {
             return false;
         }
         let has_spares = roster.members.iter().any(|member| !voters.contains(&member.id));
-        // Only a roster that lists this node is sure to list those that left before it.
+        // Only a roster that lists this node is sure to list those that left before it, and to come
+        // with any vote that it has just been given.
         let is_stale = has_spares && !roster.notices.leaving.contains(&self.me.boot);
         let is_changing = voters.len() > self.voters;
-        is_stale || is_changing || roster.notices.must_relieve(&voters, roster.members.iter())
+        let must_relieve = || roster.notices.must_relieve(&voters, roster.members.iter());
+        is_stale
+            || known.view.learners.contains(&self.me.address)
+            || (voters.contains(&self.me.id) && (is_changing || must_relieve()))
     }
 
     /// The nodes that have been told to stop.

@@ -7,11 +7,13 @@ use crate::stopping::save_some;
 use crate::users::{Plan, STEPS, User, work};
 use crate::world::{address, machine_at, now};
 use ebbtide_protocol::Change;
+use ebbtide_store::Hash;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 7] = [
+pub const SCENES: [(&str, fn()); 8] = [
+    ("lost arc", a_zone_of_neighbours_on_the_ring_is_destroyed_under_load),
     ("lost zone", one_of_three_zones_is_destroyed_under_load),
     ("zoned storm", the_promises_hold_in_a_storm_over_zones),
     ("lone zone", a_result_is_saved_in_one_zone_only_if_no_other_is_up),
@@ -21,10 +23,21 @@ pub const SCENES: [(&str, fn()); 7] = [
     ("surplus page", the_controllers_keep_their_copies_of_a_page),
 ];
 
-/// Users go on throughout, and check each result's bits and each recovery's checkpoint.
+/// The worst case, in which a ring that knew no zones would keep all of some chunks' copies in one.
+fn a_zone_of_neighbours_on_the_ring_is_destroyed_under_load() {
+    destroy_a_zone(|machine| {
+        let place = |machine| Hash::of(address(machine).as_bytes());
+        (0..12).filter(|&other| place(other) < place(machine)).count() / 4
+    });
+}
+
 fn one_of_three_zones_is_destroyed_under_load() {
     // The first controllers are all in one zone, or else in all three.
-    let zone_of: fn(usize) -> usize = if chance::one_in(2) { |m| m / 4 } else { |m| m % 3 };
+    destroy_a_zone(if chance::one_in(2) { |m| m / 4 } else { |m| m % 3 });
+}
+
+/// Users go on throughout, and check each result's bits and each recovery's checkpoint.
+fn destroy_a_zone(zone_of: fn(usize) -> usize) {
     let (mut storm, user) = zoned(12, 3, zone_of);
     let lost = chance::below(3);
     let user = User { machines: (0..12).filter(|&m| zone_of(m) != lost).collect(), ..user };
