@@ -144,13 +144,14 @@ impl Client {
     }
 
     fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<EncodedJob<'a>> {
+        let job = submission.encode(detached)?;
         if let (Some(machines @ 2..), Some(_)) = (submission.layout.machines, &self.link.embedded) {
             return Err(Error::Refused(format!(
                 "{machines} machines were asked for, and the embedded cluster has one; \
                  `ebbtide up --nodes {machines}` starts more"
             )));
         }
-        submission.encode(detached)
+        Ok(job)
     }
 
     /// An upload's holders may die before its job is taken, and then it is sent again.

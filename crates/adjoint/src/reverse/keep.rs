@@ -38,7 +38,8 @@ pub fn summaries(body: &Block, next: &Recoveries, tables: &Tables) -> FxHashSet<
 }
 
 /// The few cells that a branch picks from a computed field, as gauges do. To find them again, the
-/// reverse step would compute the whole field, even in the steps that skip the branch.
+/// reverse step would compute the whole field, even in the steps that skip the branch. On a block,
+/// all its threads would also wait for any sample or total.
 fn add_samples(
     block: &Block,
     made: &FxHashSet<&Value>,
@@ -50,16 +51,16 @@ fn add_samples(
     let mut computed = FxHashSet::<Value>::default();
     for inst in &block.insts {
         let is_computed = |value| made.contains(value) || computed.contains(value);
+        let few = || {
+            let [field, picked] = [inst.args[0], inst.outs[0]].map(|x| tables[x].elements());
+            (CELLS_FOR_EACH_SAMPLE * picked <= field).then_some(inst.outs[0])
+        };
         match inst.op {
             Op::When { .. } if !is_branch => {
                 inst.op.blocks().for_each(|b| add_samples(b, made, true, tables, samples));
             }
-            Op::Gather { .. } if is_branch && is_computed(&inst.args[0]) => {
-                let [field, picked] = [inst.args[0], inst.outs[0]].map(|x| tables[x].elements());
-                if CELLS_FOR_EACH_SAMPLE * picked <= field {
-                    samples.insert(inst.outs[0]);
-                }
-            }
+            Op::Gather { .. } if is_branch && is_computed(&inst.args[0]) => samples.extend(few()),
+            Op::Sample { .. } | Op::Total => samples.extend(few()),
             _ if is_branch && inst.args.iter().any(is_computed) => computed.extend(&inst.outs),
             _ => {}
         }

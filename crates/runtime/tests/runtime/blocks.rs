@@ -95,6 +95,8 @@ fn no_step_waits_for_a_total_or_a_gauge_that_it_does_not_need() {
         count
     };
     assert_eq!([count(&phase.first), count(&phase.lagging)], [0, 2]);
+    let reverse = phase.reverse.as_ref().unwrap();
+    reverse.step.visit(&mut |inst| assert!(!matches!(inst.op, Op::Sample { .. })));
 }
 
 #[test]
