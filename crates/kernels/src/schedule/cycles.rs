@@ -4,7 +4,7 @@
 use super::column::{Action, Buffer, Column, Layer, Step};
 use super::stages::{Layout, Stage};
 use ebbtide_ir::cost::DIVISION;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 /// Prices in a pass, for each layer. Arithmetic mostly hides behind the loads.
 const OPERATION: f64 = 0.12;
@@ -33,9 +33,6 @@ const AWAITED: f64 = 6.0;
 const PASS: f64 = 3.0;
 const STAGE: f64 = 5.0;
 
-/// A line that stays in use from row to row. With fewer, a block's tiles can be wider.
-const HELD: f64 = 1.2;
-
 /// More would hide little more, and each wastes work at the end of a row.
 const MOST_ABREAST: usize = 3;
 const ROW_END: f64 = 0.03;
@@ -49,25 +46,7 @@ pub struct Gait {
 }
 
 pub fn cycles(layout: &Layout) -> f64 {
-    let stages: f64 = layout.stages.iter().map(|stage| gait(stage).cycles).sum();
-    stages + HELD * held_lines(layout) as f64
-}
-
-/// The lines of layered rows that are between their first use and their last, for one group.
-fn held_lines(layout: &Layout) -> usize {
-    let mut spans = FxHashMap::<Buffer, (usize, [i32; 2])>::default();
-    for Stage { column, lead, .. } in &layout.stages {
-        for step in column.steps.iter().filter(|step| step.layers > 1) {
-            let (buffer, row) = match step.action {
-                Action::Load { buffer, offset: [down, _], .. } => (buffer, lead + down),
-                Action::Store(buffer) => (buffer, *lead),
-                _ => continue,
-            };
-            let (_, [first, last]) = spans.entry(buffer).or_insert((step.layers, [row; 2]));
-            (*first, *last) = (row.min(*first), row.max(*last));
-        }
-    }
-    spans.values().map(|(layers, [first, last])| layers * (last - first + 1) as usize).sum()
+    layout.stages.iter().map(|stage| gait(stage).cycles).sum()
 }
 
 pub fn gait(stage: &Stage) -> Gait {
