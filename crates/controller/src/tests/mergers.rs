@@ -220,3 +220,77 @@ fn a_backup_from_before_an_upgrade_undoes_no_rule() {
     take_in(&mut backup, &lab.ledger);
     assert_eq!((backup.allows("ada", "bob", Access::Read), backup.terms("ada").jobs), (true, 2));
 }
+
+/// A leader leaves a transcript alone if it cannot be taken in.
+fn offer(ours: &mut Ledger, theirs: &Ledger) {
+    if ours.can_take_in(theirs) {
+        take_in(ours, theirs);
+    }
+}
+
+#[test]
+fn a_removal_since_a_return_holds_against_the_first_upgrade() {
+    let (Lab { ledger: mut ours, .. }, _) = with_a_result();
+    start_a_release(&mut ours, 1, 1);
+    let mut theirs = ours.clone();
+    start_a_release(&mut theirs, 2, 1);
+    save(&mut theirs, None, 1);
+    commit(&mut theirs, 2, 0, Command::Mark);
+    start_a_release(&mut ours, 3, 2);
+    let job = save(&mut ours, None, 1);
+    let removal = Change::Remove { job, saved_by: None };
+    ours.apply(0, Command::Change("ada".into(), removal, None)).unwrap();
+    offer(&mut ours, &theirs);
+    assert!(!ours.saved.contains_key(&job), "a removed result is back");
+}
+
+#[test]
+fn a_limit_since_a_return_holds_against_the_first_upgrade() {
+    let (mut lab, _) = with_a_result();
+    lab.allow("ada", Allowance { jobs: Some(1), ..Allowance::default() });
+    start_a_release(&mut lab.ledger, 1, 1);
+    let mut theirs = lab.ledger.clone();
+    start_a_release(&mut theirs, 2, 100);
+    commit(&mut theirs, 2, 0, Command::Mark);
+    start_a_release(&mut lab.ledger, 3, 1);
+    lab.allow("ada", Allowance { jobs: Some(2), ..Allowance::default() });
+    offer(&mut lab.ledger, &theirs);
+    assert_eq!(lab.ledger.terms("ada").jobs, 2, "an older limit is back");
+}
+
+/// The ledger of a release, with a result that is shared with bob and kept for an hour.
+fn with_a_share_and_a_retention() -> (Ledger, JobId) {
+    let (mut lab, id) = with_a_result();
+    lab.change("ada", Change::Share { with: "bob".into(), access: Some(Access::Read) }).unwrap();
+    lab.allow("ada", Allowance { keep_s: Some(HOUR_S), ..Allowance::default() });
+    start_a_release(&mut lab.ledger, 1, 1);
+    (lab.ledger, id)
+}
+
+/// The commands that end both.
+fn liftings() -> [Command; 2] {
+    let unshare = Change::Share { with: "bob".into(), access: None };
+    let lift =
+        Change::Allow { user: Some("ada".into()), allowance: Allowance::default(), reset: true };
+    [Command::Change("ada".into(), unshare, None), Command::Change("admin".into(), lift, None)]
+}
+
+/// Whether bob may read, and whether the result is deleted within two hours.
+fn is_shared_and_deleted(mut ledger: Ledger, id: JobId) -> [bool; 2] {
+    assert!(ledger.saved.contains_key(&id));
+    idle_for_two_hours(&mut ledger);
+    [ledger.allows("ada", "bob", Access::Read), !ledger.saved.contains_key(&id)]
+}
+
+#[test]
+fn an_ended_share_and_retention_stay_so_through_a_second_upgrade() {
+    let (mut ours, id) = with_a_share_and_a_retention();
+    let mut abandoned = ours.clone();
+    start_a_release(&mut abandoned, 2, 100);
+    commit(&mut abandoned, 2, 0, Command::Mark);
+    start_a_release(&mut ours, 3, 1);
+    liftings().into_iter().for_each(|command| _ = ours.apply(0, command).unwrap());
+    assert_eq!(is_shared_and_deleted(ours.clone(), id), [false; 2]);
+    offer(&mut ours, &abandoned);
+    assert_eq!(is_shared_and_deleted(ours, id), [false; 2], "the old rules are back");
+}

@@ -98,13 +98,15 @@ struct Lives {
     folder: TempDir,
     facts: Value,
     is_declared: bool,
+    /// Whether the last controller has a result that the return lacks.
+    has_given_up: bool,
 }
 
 impl Lives {
     fn new() -> Self {
         let (folder, facts) = unpack("0.1.0+282d52d/lives.tar.gz", "0.1.0+282d52d/lives.json");
         let (storm, user) = at_the_addresses_of(&facts);
-        Self { storm, user, folder, facts, is_declared: false }
+        Self { storm, user, folder, facts, is_declared: false, has_given_up: false }
     }
 
     /// The last controller has the life that was given up, which may have been upgraded.
@@ -117,6 +119,7 @@ impl Lives {
             lives.fill_the_log();
             lives.storm.pass(Duration::from_secs(5));
         }
+        lives.has_given_up = life == "given_up";
         lives.storm.world.cut_power(2);
         (0..2).for_each(|machine| lives.load("returned", machine));
         // Only the operator can tell of a return from which the same release has gone on.
@@ -154,6 +157,9 @@ impl Lives {
             self.assert_the_return_stands();
             self.storm.relent();
             self.storm.pass(SETTLING);
+            if self.has_given_up {
+                self.assert_serves("admin", "given_up");
+            }
             self.storm.hold(Fault::Crash(down));
             // A lease would have the results served with no leader.
             self.fill_the_log();
@@ -173,9 +179,13 @@ impl Lives {
     }
 
     fn assert_has(&mut self, result: &str) {
+        self.assert_serves("ada", result);
+    }
+
+    fn assert_serves(&mut self, name: &'static str, result: &str) {
         let (user, job) = (self.user.clone(), self.job(result));
         let checksum = self.facts[result]["checksum"].as_str().unwrap().to_owned();
-        self.storm.complete(result, async move { user.result("ada", job, &checksum).await });
+        self.storm.complete(result, async move { user.result(name, job, &checksum).await });
     }
 
     fn job(&self, result: &str) -> JobId {
