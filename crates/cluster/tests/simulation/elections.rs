@@ -3,7 +3,7 @@
 use crate::faults::{Fault, Storm};
 use crate::scenes::{Scene, runs_on};
 use crate::users::{Plan, work};
-use crate::world::{now, tell};
+use crate::world::{machine_at, now, tell};
 use ebbtide_node::Node;
 use ebbtide_protocol::Change;
 use ebbtide_protocol::timeouts::LEASE;
@@ -109,6 +109,18 @@ fn machines_that_have_gone_stretch_no_time_out() {
     network.shared().calls.clear();
     scene.storm.pass(Duration::from_secs(10));
     let calls = std::mem::take(&mut network.shared().calls);
-    let fewest = (3..LEFT).filter_map(|machine| calls.get(&(machine, leader))).min();
-    assert!(fewest >= Some(&9), "a node has called its leader {fewest:?} times in 10 s");
+    for machine in (3..LEFT).filter(|&machine| machine != leader) {
+        let count = calls.get(&(machine, leader));
+        assert!(count >= Some(&9), "a node has called its leader {count:?} times in 10 s");
+    }
+
+    // A node that is cut off from the controllers is given up as soon as in a small cluster.
+    let machines = scene.machines();
+    let (controllers, others): (Vec<_>, _) = machines.iter().partition(|it| it.controller);
+    let victim = machine_at(&others.iter().find(|it| it.up).unwrap().address);
+    for controller in controllers {
+        scene.storm.hold(Fault::Cut(victim, machine_at(&controller.address)));
+    }
+    scene.storm.pass(Duration::from_secs(6));
+    assert_eq!(up(&mut scene), LEFT - 2);
 }
