@@ -66,7 +66,7 @@ pub enum Action {
     Store {
         value: usize,
     },
-    /// Gives the task up if the value is not finite.
+    /// Gives the task up if the value is not finite on exact cells, and clears its NaNs on others.
     Verify {
         value: usize,
     },

@@ -175,14 +175,18 @@ fn count(exact: &[u8], row: &[Line]) -> u64 {
     cells.filter(|&x| x != 0.0).count() as u64
 }
 
-/// Whether every exact cell of some groups is finite.
+/// Whether every exact cell of some groups is finite. Other NaNs become zeros, which is what any
+/// cotangent is there, since a later sweep could shift them onto exact cells and take them for right.
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-pub fn is_finite(exact: &[u8], row: &[Line]) -> bool {
+pub fn verify(exact: &[u8], row: &mut [Line]) -> bool {
     // The greatest exponent alone carries into the sign.
     let flagged = |x: &f64| (x.to_bits() & 0x7ff << 52) + (1 << 52);
     if row.as_flattened().iter().fold(0, |any, x| any | flagged(x)) >> 63 == 0 {
         return true;
     }
     let mut groups = exact.iter().zip(row.chunks(row.len() / exact.len()));
-    groups.all(|(&lanes, lines)| lines.iter().flat_map(|x| only(lanes, x)).all(f64::is_finite))
+    let is_finite =
+        groups.all(|(&lanes, lines)| lines.iter().flat_map(|x| only(lanes, x)).all(f64::is_finite));
+    row.as_flattened_mut().iter_mut().for_each(|x| *x = if x.is_nan() { 0.0 } else { *x });
+    is_finite
 }

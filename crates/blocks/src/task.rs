@@ -3,7 +3,7 @@
 use crate::memory::{Line, Lines};
 use crate::pipeline::{Action, Call, Margin, Pipeline, Value};
 use crate::queue::Work;
-use crate::sinks::{Partial, is_finite};
+use crate::sinks::{Partial, verify};
 use crate::sweep::Sweep;
 use crate::tiling::Tile;
 use crate::{Cells, Layout};
@@ -215,10 +215,9 @@ impl<'a> Task<'a> {
                 sink.take(&mut self.partials[node], layout, y, x, row);
             }
             Action::Verify { value } => {
-                // SAFETY: as for a sink.
-                return is_finite(layout.lanes(Cells::Exact, y, x.clone()), unsafe {
-                    &*row(value)
-                });
+                // SAFETY: as for a sink. A stage has made the value, so it lies in this task's ring.
+                let row = unsafe { &mut *row(value) };
+                return verify(layout.lanes(Cells::Exact, y, x), row);
             }
             Action::Store { value } => {
                 // SAFETY: as for a sink. No other task has these groups of the buffer.
