@@ -1,0 +1,75 @@
+"""Random grid models have the same bits on any block, and plain ranks' answers to rounding."""
+
+import re
+
+import numpy as np
+import pytest
+from stencil_programs import WRT, Case
+
+import ebbtide as eb
+
+
+def outcome(gradient, model, inputs, **options):
+    """The result, or the check that failed and its step."""
+    try:
+        return gradient(model, inputs, **options)
+    except eb.RunError as error:
+        return re.fullmatch(r"(\w+) is out of range \(.*(step \d+).*", str(error)).groups()
+
+
+def on_block(case, ranks):
+    program = eb.trace(case.model, case.inputs, ranks=ranks, blocks=True)
+    assert program.blocks == "one"
+    return program
+
+
+def least_budget(program, case):
+    options = {"threads": 2, "max_recompute": np.inf, "disk": 0}
+    with pytest.raises(eb.Refused) as refusal:
+        eb.plan(program, case.inputs, wrt=WRT, memory=1, **options)
+    return options | {"memory": re.findall(r"[\d.]+[KM]iB", str(refusal.value))[-1]}
+
+
+def assert_agree(found, wanted, tolerance=0, kinks=True):
+    if isinstance(found, tuple) or isinstance(wanted, tuple):
+        assert found == wanted
+        return
+    assert tolerance or found.checksum == wanted.checksum
+    assert not kinks or found.kinks == wanted.kinks
+    found, wanted = ({"misfit": x.misfit} | x.gradient | x.outputs for x in (found, wanted))
+    assert found.keys() == wanted.keys()
+    for name, x in wanted.items():
+        size = np.max(np.nan_to_num(np.abs(np.asarray(x))), initial=1e-3)
+        np.testing.assert_allclose(found[name], x, rtol=0, atol=tolerance * size, err_msg=name)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_whole_grid_program_gives_what_plain_ranks_do(gradient, seed):
+    case, ranks = Case(seed), 1 + seed % 4
+    plain = outcome(gradient, case.model, case.inputs, wrt=WRT, ranks=ranks, interpret=True)
+    whole = outcome(gradient, on_block(case, ranks), case.inputs, wrt=WRT, interpret=True)
+    # Plain ranks' count of kinks depends on their tiles.
+    assert_agree(whole, plain, tolerance=1e-11, kinks=ranks == 1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("seed", "sizes"), [(2, [5]), (8, [40]), (12, [40]), (6, [250])])
+def test_a_block_has_the_interpreters_bits(gradient, seed, sizes):
+    case = Case(seed, sizes)
+    wanted = outcome(gradient, on_block(case, 1), case.inputs, wrt=WRT, interpret=True)
+    program = on_block(case, 3)
+    for options in [{"threads": 4}, least_budget(program, case) | {"vectors": "sse2"}]:
+        assert_agree(outcome(gradient, program, case.inputs, wrt=WRT, **options), wanted)
+
+
+def test_a_division_by_zero_two_cells_from_the_grid_has_no_effect(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["depth"].shape, halo=1)
+        depth = grid.read_padded(inputs["depth"])
+        around = sum(grid.at(depth, y=y, x=x) for y in (-1, 0, 1) for x in (-1, 0, 1))
+        start = grid.at((depth + 1) * inputs["scale"], x=1)
+        eb.add_misfit(eb.time_loop(lambda x, n: x / around, start, steps=5) ** 2)
+
+    inputs = {"depth": np.ones((6, 9)), "scale": 0.5}
+    result = gradient(model, inputs, wrt="scale", ranks=2, blocks=True)
+    assert np.isclose(result.gradient["scale"], 2 * result.misfit / 0.5, rtol=1e-14, atol=0)
