@@ -110,7 +110,7 @@ def test_a_block_shows_its_progress_stays_in_its_memory_and_can_be_cancelled(clu
     assert before["machines"] == 1
     job.until(lambda status: status["forward_steps"] > before["forward_steps"], "more steps")
     assert peak(cluster) < (3 * 16 + 60) * 2**20
-    assert ask("cancel", job.id, cluster=cluster)["stage"] == "failed"
+    assert ask("cancel", job.id, cluster=cluster)["stage"] == "cancelled"
     eventually(lambda: not workers(cluster), "the worker to end")
 
 

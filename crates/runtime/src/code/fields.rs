@@ -5,10 +5,15 @@ use ebbtide_blocks::Cells;
 use ebbtide_ir::{Array, Block, Frame, Fused, Inst, Op, PreparedBlock, Sweeps, Tables, Unary};
 use std::sync::Arc;
 
+/// The most elements in each array of [`FieldWork::Small`], as a profile may have.
+const SMALL_LEN: usize = 128;
+
 #[derive(Debug)]
 pub enum FieldWork {
     /// With the layers of each output.
     Kernel(Arc<Fused>, Box<[usize]>),
+    /// Arithmetic on a few numbers that cannot fail, and so can be put off while any is pending.
+    Small(Arc<PreparedBlock>),
     /// One number for each layer.
     Fill(Array),
     /// `(x) -> field`, where `profile` broadcasts `x` to one number for each layer.
@@ -33,6 +38,16 @@ pub enum FieldWork {
     },
 }
 
+impl Kind {
+    /// Whether it needs the numbers of its pending arguments.
+    pub fn waits(&self) -> bool {
+        match self {
+            Self::Fields(work) => !matches!(**work, FieldWork::Small(_)),
+            kind => !matches!(kind, Self::Move),
+        }
+    }
+}
+
 impl FieldWork {
     /// What it holds for a moment, besides its arguments and outputs.
     pub fn dense_bytes(&self) -> u64 {
@@ -50,7 +65,18 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
     if keeps_elements && from == to && !inst.is_range_checked(tables) {
         return Some(Kind::Move);
     }
-    inst.args.iter().chain(&inst.outs).find_map(layers)?;
+    if inst.args.iter().chain(&inst.outs).find_map(layers).is_none() {
+        let is_sure = match inst.op {
+            Op::Unary(_) | Op::Binary(_) | Op::Reduce { .. } | Op::Update { .. } => {
+                !inst.is_range_checked(tables)
+            }
+            ref op => matches!(op, Op::Select | Op::Broadcast | Op::Slice(_) | Op::Window { .. }),
+        };
+        let is_small =
+            inst.args.iter().chain(&inst.outs).all(|&x| tables[x].elements() <= SMALL_LEN);
+        let work = || FieldWork::Small(alone(inst, tables).into());
+        return (is_sure && is_small).then(|| Kind::Fields(work().into()));
+    }
     let is_profile = || tables[inst.args[0]].shape.iter().rev().take(2).all(|&len| len == 1);
     let work = match (&inst.op, to) {
         (Op::Fused(call), _) if let Some(each) = inst.outs.iter().map(layers).collect() => {

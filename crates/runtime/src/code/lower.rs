@@ -156,6 +156,7 @@ impl Lowering<'_> {
                     let mut run = vec![inst];
                     while let Some(&Item::Plain(inst)) = items.last()
                         && Scalars::takes(inst, self.tables)
+                        && self.frame.sizes.frame.is_none()
                     {
                         items.pop();
                         run.push(inst);

@@ -2,6 +2,7 @@
 //!
 //! A field in a slot is a handle, and so is what has been asked of one and is not yet known.
 
+mod later;
 mod stored;
 mod witnesses;
 
@@ -9,7 +10,7 @@ pub use stored::{read, write};
 
 use super::{Counters, Stop, Surroundings};
 use crate::code::FieldWork;
-use ebbtide_blocks::{Block, Cells, Field, Operand, Pending, SWEEP_STEPS};
+use ebbtide_blocks::{Block, Cells, Field, Operand, SWEEP_STEPS};
 use ebbtide_comm::Pass;
 use ebbtide_ir::{Array, BlockError, Frame};
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,16 +24,23 @@ pub struct OnBlock {
     /// Those of the frame.
     cells: usize,
     witnesses: Witnesses,
+    backlog: later::Backlog,
 }
 
 impl OnBlock {
     pub fn new(frame: &Frame, around: &Surroundings) -> Self {
         let engine = Block::new(frame, around.library.clone(), around.threads);
-        Self { engine, cells: frame.cells(), witnesses: Witnesses::default() }
+        Self {
+            engine,
+            cells: frame.cells(),
+            witnesses: Witnesses::default(),
+            backlog: Default::default(),
+        }
     }
 
     pub fn begin_step(&mut self, pass: Pass, counters: &Counters) {
         self.engine.begin_step(pass == Pass::Reverse);
+        self.age_backlog(pass == Pass::Reverse);
         self.note_time(counters);
     }
 
@@ -56,14 +64,7 @@ impl OnBlock {
         *array = Array::holding(self.engine.import(std::mem::take(array)));
     }
 
-    /// Replaces what is pending by its numbers.
-    pub fn settle(&mut self, array: &mut Array) {
-        if let Some(pending) = array.held::<Pending>() {
-            *array = self.engine.wait(pending);
-        }
-    }
-
-    /// The arguments are settled.
+    /// The arguments are settled, if the work [`waits`](crate::code::Kind::waits).
     pub fn perform<'a>(
         &mut self,
         work: &FieldWork,
@@ -81,6 +82,7 @@ impl OnBlock {
                 let made = engine.kernel(call, args.map(operand).collect(), layers);
                 return Ok(made.into_iter().map(Array::holding).collect());
             }
+            FieldWork::Small(work) => self.compute(work, args.cloned().collect()),
             FieldWork::Fill(profile) => Array::holding(engine.fill(profile.clone())),
             FieldWork::Broadcast { profile } => {
                 Array::holding(engine.fill(profile.eval(vec![first().clone()])?.remove(0)))

@@ -155,7 +155,7 @@ impl Machine {
             code.look_ahead(*next);
             let slots = &mut self.slots;
             if let Some(block) = &mut self.block
-                && !matches!(kind, Kind::Move)
+                && kind.waits()
             {
                 args.iter().for_each(|arg| block.settle(&mut slots.0[arg.slot()]));
             }

@@ -132,6 +132,7 @@ impl Timeline {
                 // A check of an earlier step may still be waiting to name the cause.
                 return self.catch_up(phase, 0).await.and(Err(stop));
             }
+            self.machine.block.iter_mut().for_each(|block| block.settle(&mut values[0]));
             let stops = values.remove(0)[0] == 0.0 && plan.is_loop;
             // What waits for a sum, such as a gauge's gap, is no part of the state.
             self.machine.watch.end_step(&values[..made]);

@@ -158,3 +158,33 @@ fn a_drifting_recomputation_is_found_before_any_checkpoint_or_result() {
         assert!(reversed.max() <= Some(4));
     }
 }
+
+/// Totals feed the state and end the loop, and an inner loop leaves fields for its reverse.
+#[test]
+fn what_the_engine_cannot_queue_has_the_interpreters_bits_too() {
+    let arrays: [(&str, &[usize], &[f64]); 2] =
+        [("start", &SHAPE, &wave(SHAPE[0] * SHAPE[1], 0.3)), ("gain", &[], &[1e-4])];
+    let case = Case::traced(trace_for_blocks, 3, &arrays, |comm| {
+        let (grid, gain) = (Grid::new(comm, SHAPE, GridOptions::default()), input("gain").read());
+        let smooth = |t: Traced, _| {
+            let padded = grid.exchange(&[t])[0];
+            t + 0.2 * t * (grid.at(padded, 0, 1) + grid.at(padded, -1, 0) - 2.0 * t)
+        };
+        let step = |(t, sum): (Traced, Traced), _| {
+            let t = for_loop(20, t, smooth);
+            let next = sum + gain * comm.sum(t * t);
+            ((t + gain * sum, next), next.gt(1.0))
+        };
+        let start = (grid.read(&input("start")), Traced::from(0.0));
+        let (end, sum) = time_loop_until(40, start, step);
+        add_misfit(end * end * sum);
+    });
+    let expected = case.outcome().unwrap();
+    assert!((5..30).contains(&expected.statistics.steps), "{}", expected.statistics.steps);
+    let case = case.compiled();
+    let job = case.with_snapshots(3);
+    assert!(job.plan.block.is_some(), "{}", job.plan);
+    let outcome = case.run(&job, &on(3)).unwrap();
+    assert_eq!(bits(&outcome), bits(&expected));
+    assert!(outcome.statistics.peak_rank_bytes <= job.plan.rank_bytes);
+}

@@ -1,5 +1,6 @@
 //! Holds a block's recomputed states against those of the first pass, without stalling its sweeps.
 
+use super::later::is_unsettled;
 use super::{OnBlock, STEPS_AHEAD};
 use crate::rank::Stop;
 use crate::rank::checksum::checksum;
@@ -12,7 +13,7 @@ enum Sum {
     Known(u64),
     OfField(Pending),
     /// It is that of these numbers, which another pass may have settled already.
-    OfPending(Pending),
+    OfUnsettled(Array),
 }
 
 #[derive(Default)]
@@ -32,7 +33,15 @@ struct Comparison {
 impl OnBlock {
     pub fn witness(&mut self, state: u64, values: &[Array]) {
         let sums = self.sums(values);
-        self.witnesses.first.push((state, sums));
+        let mut first = std::mem::take(&mut self.witnesses.first);
+        // Those that are ready become numbers, and let go of the arrays that they were taken of.
+        let ready = first.iter_mut().rev().skip_while(|(at, _)| at + STEPS_AHEAD[0] as u64 > state);
+        let is_known = |sum: &Sum| matches!(sum, Sum::Known(_));
+        for (_, sums) in ready.take_while(|(_, sums)| !sums.iter().all(is_known)) {
+            sums.iter_mut().for_each(|sum| *sum = Sum::Known(self.number(sum)));
+        }
+        first.push((state, sums));
+        self.witnesses.first = first;
     }
 
     /// For state `n` of the phase that starts at `offset`. A fault shows some steps later.
@@ -60,10 +69,10 @@ impl OnBlock {
     }
 
     fn sums(&mut self, values: &[Array]) -> Vec<Sum> {
-        let sum = |array: &Array| match (array.held::<Field>(), array.held::<Pending>()) {
-            (Some(field), _) => Sum::OfField(self.engine.checksum(field)),
-            (_, Some(pending)) => Sum::OfPending(pending.clone()),
-            _ => Sum::Known(checksum(std::slice::from_ref(array))),
+        let sum = |array: &Array| match array.held::<Field>() {
+            Some(field) => Sum::OfField(self.engine.checksum(field)),
+            None if is_unsettled(array) => Sum::OfUnsettled(array.clone()),
+            None => Sum::Known(checksum(std::slice::from_ref(array))),
         };
         values.iter().map(sum).collect()
     }
@@ -72,7 +81,11 @@ impl OnBlock {
         match sum {
             Sum::Known(number) => *number,
             Sum::OfField(pending) => self.engine.wait(pending)[0].to_bits(),
-            Sum::OfPending(pending) => checksum(&[self.engine.wait(pending)]),
+            Sum::OfUnsettled(array) => {
+                let mut array = array.clone();
+                self.settle(&mut array);
+                checksum(&[array])
+            }
         }
     }
 }
