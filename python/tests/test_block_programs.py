@@ -73,3 +73,19 @@ def test_a_division_by_zero_two_cells_from_the_grid_has_no_effect(gradient):
     inputs = {"depth": np.ones((6, 9)), "scale": 0.5}
     result = gradient(model, inputs, wrt="scale", ranks=2, blocks=True)
     assert np.isclose(result.gradient["scale"], 2 * result.misfit / 0.5, rtol=1e-14, atol=0)
+
+
+def test_a_model_of_one_layer_may_carry_and_sum_its_interfaces(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["start"].shape[1:], halo=1)
+
+        def step(state, n):
+            x, flux = state
+            eb.add_misfit(grid.sum(flux**2) + grid.sum(x))
+            return x / 2, flux + np.diff(x, axis=0)
+
+        start = grid.read(inputs["start"])
+        eb.time_loop(step, (start, np.diff(start, axis=0)), steps=3)
+
+    result = gradient(model, {"start": np.ones((1, 6, 9))}, wrt="start", ranks=2, blocks=True)
+    assert (result.gradient["start"] == 1.75).all()

@@ -63,6 +63,10 @@ impl Sink {
         x: Range<i32>,
         row: &[Line],
     ) {
+        // The interfaces of one layer are a field of none.
+        if row.is_empty() {
+            return;
+        }
         let ([rows, columns], layers) = (layout.shape, row.len() / x.len());
         let exact = layout.lanes(Cells::Exact, y, x.clone());
         match self {
