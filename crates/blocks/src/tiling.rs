@@ -27,7 +27,7 @@ impl Default for Tuning {
         Self {
             steps: crate::SWEEP_STEPS,
             ring_bytes: 1 << 20,
-            least_groups: 10,
+            least_groups: 12,
             tasks_a_thread: 2.0,
             least_work: 300_000,
             cached_bytes: 8 << 20,
