@@ -1,7 +1,12 @@
 """What must not keep a job waiting, and what it must wait out, on real nodes."""
 
 import io
+import itertools
+import json
 import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +17,7 @@ from cases import FRUGAL, coastal, endless
 from faults import Cluster
 from harness import MODELS, ask, ebbtide, eventually, finish, parsed, start
 from test_page import get
+from test_security import request
 
 import ebbtide as eb
 
@@ -103,6 +109,37 @@ def test_a_leader_with_a_slow_disk_steps_aside(frail, desk):
     eventually(lambda: cluster.leader() is not slow, "another leader")
     logs = "".join((node.dir / "node.log").read_text() for node in cluster.nodes.values())
     assert (logs.count("stepping_aside"), logs.count("machine_down")) == (1, 0)
+
+
+def test_a_busy_leader_that_steps_aside_is_not_given_up(frail):
+    """Its Raft then waits for its disk, and answers nobody."""
+    cluster, faults = frail
+    is_done = threading.Event()
+
+    def change_shares():
+        for access in itertools.cycle(["Read", None]):
+            if is_done.wait(0.05):
+                return
+            change = json.dumps({"Share": {"with": "guest", "access": access}})
+            request(cluster.folder, "POST", "/v1/changes", change)
+
+    def count(event):
+        logs = ((node.dir / "node.log").read_text() for node in cluster.nodes.values())
+        return "".join(logs).count(f'"{event}"')
+
+    with ThreadPoolExecutor(4) as pool:
+        users = [pool.submit(change_shares) for _ in range(4)]
+        try:
+            for _ in range(4):
+                terms = count("leading")
+                (faults / "slow").write_text(f"{cluster.leader().dir}/\n0.35")
+                eventually(lambda terms=terms: count("leading") > terms, "another leader")
+                # A former leader that does not answer is given up after 2 s.
+                time.sleep(3)
+        finally:
+            is_done.set()
+    assert not any(user.exception() for user in users)
+    assert count("stepping_aside") and not count("machine_down")
 
 
 @pytest.mark.parametrize("how", ["killed", "stopped", "drained"])

@@ -3,7 +3,7 @@
 //   full    writes under $DISK give ENOSPC
 //   nosync  syncs of the Raft log give EIO
 //   vmstat  stands for /proc/vmstat, which counts the kills for lack of memory where no control group does
-//   slow    syncs take 0.2 s under the path that it holds
+//   slow    syncs take 0.2 s under the path that it holds, or the seconds on its second line
 // Reading a file that has the sticky bit gives EIO, as a bad sector does.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -82,7 +82,11 @@ static void dawdle(int fd) {
   char path[512], part[512] = {0};
   int file = open(fault(path, "slow"), O_RDONLY | O_CLOEXEC);
   if (file < 0) return;
-  if (syscall(SYS_read, file, part, sizeof part - 1) > 0 && hits("slow", fd, part)) usleep(200000);
+  if (syscall(SYS_read, file, part, sizeof part - 1) > 0) {
+    char *seconds = strchr(part, '\n');
+    if (seconds) *seconds++ = 0;
+    if (hits("slow", fd, part)) usleep(seconds ? 1e6 * atof(seconds) : 200000);
+  }
   close(file);
 }
 

@@ -13,6 +13,8 @@ use tokio::runtime::Handle;
 
 /// What one controller asks of another node.
 pub enum Request {
+    /// Is answered at once by any node, even one whose Raft waits for a slow disk.
+    Ping,
     Raft(NodeId, Message),
     /// Gives a [`RaftStatus`](super::RaftStatus).
     RaftStatus,

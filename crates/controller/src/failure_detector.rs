@@ -2,7 +2,7 @@
 
 use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
 use super::raft::{Raft, pause_as_leader};
-use super::{Beat, Controller, LeaderRequest, Probe, Request};
+use super::{Beat, Controller, Probe, Request};
 use ebbtide_protocol::scaling;
 use ebbtide_protocol::timeouts::{
     BLAME_DOUBTED, DOUBTFUL, DOWN, ELECTION_MIN, LATE, LOSSES_GATHERED, MISSED, PROBE_PATIENCE,
@@ -285,10 +285,7 @@ impl Controller {
                 late.into_iter().take(PROBES_AT_ONCE).cloned().collect()
             };
             let probes = late.iter().map(|Member { address, boot, .. }| async move {
-                let probe = self
-                    .node
-                    .probe(address, Request::Leader(LeaderRequest::Ping), PROBE_PATIENCE)
-                    .await;
+                let probe = self.node.probe(address, Request::Ping, PROBE_PATIENCE).await;
                 let detector = &mut self.soft_state.lock().unwrap().detector;
                 match probe {
                     Probe::Answered => {

@@ -149,6 +149,7 @@ impl Calls {
 impl From<controller::Request> for Request {
     fn from(request: controller::Request) -> Self {
         match request {
+            controller::Request::Ping => Self::Ping,
             controller::Request::Raft(to, message) => Self::Raft(to, message),
             controller::Request::RaftStatus => Self::RaftStatus,
             controller::Request::CallBack(address) => Self::CallBack(address),
