@@ -76,8 +76,8 @@ struct Memory {
     unsynced: Vec<Entry>,
     /// Those who wait to hear that it has them.
     appenders: Vec<IOFlushed<Types>>,
-    /// When each of the latest appends began, and how long it took.
-    writes: VecDeque<(Instant, Duration)>,
+    /// When each of the latest syncs began, how long it took, and how many appends shared it.
+    writes: VecDeque<(Instant, Duration, usize)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -227,7 +227,7 @@ impl Log {
                 let mut memory = self.memory();
                 memory.unsynced.drain(..entries.len());
                 memory.writes.truncate(WRITES_TIMED - 1);
-                memory.writes.push_front((began, began.elapsed()));
+                memory.writes.push_front((began, began.elapsed(), appenders.len()));
             }
             for appender in appenders {
                 let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
@@ -443,8 +443,10 @@ impl Log {
     /// How long an append has taken of late, if there have been enough to tell.
     pub(super) fn write_time(&self) -> Option<Duration> {
         let writes = self.memory().writes.clone();
-        let recent = writes.into_iter().filter(|(at, _)| at.elapsed() < WRITES_REMEMBERED);
-        let mut times = Vec::from_iter(recent.map(|(_, took)| took));
+        let recent = writes.into_iter().filter(|(at, ..)| at.elapsed() < WRITES_REMEMBERED);
+        // A slow disk makes few syncs, so each append counts. One sync alone decides nothing.
+        let appends = recent.flat_map(|(_, took, n)| vec![took; n.min(WRITES_TIMED / 2)]);
+        let mut times = Vec::from_iter(appends.take(WRITES_TIMED));
         times.sort();
         (2 * times.len() > WRITES_TIMED).then(|| times[times.len() / 2])
     }
