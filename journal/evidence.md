@@ -1,4 +1,55 @@
-# Evidence for each promise, at 3106f26
+# Evidence for each promise
+
+## For 0.3.0
+
+A tester who wrote none of the code recorded what users sent and got back while nodes failed, and held the record against the promises. Each node had its own
+network namespace, disk and clock, on one machine of 32 cores. No rule was loosened, and no seed was run twice. **No run showed a wrong answer or a loss.**
+
+| Seed | Commit | Faults came | Median load | Faults | Requests | Answers checked | Violations |
+|---|---|---|---|---|---|---|---|
+| 51001 | 9a33e8d4 | overlapping, on 7 nodes | 219 | 42 | 12,631 | 1,456 | None by the product. The check gave `grant` a wrong option 287 times, so revocations were not judged. |
+| 51002 | 9a33e8d4 | one at a time | 152 | 22 | 18,550 | 1,970 | None by the product. Calibrations used another build's Python by mistake, which gave 77. |
+| 51003 | eb2c7121 | overlapping, on 9 nodes in 3 zones | 290 | 37 | 19,405 | 2,468 | **2**: a refusal that blames the budget |
+| 51004 | eb2c7121 | one at a time, in 3 zones | 314 | 23 | 21,250 | 2,228 | **1**: a slow leader was given up on |
+| 51005 | eb2c7121 | overlapping, on 7 nodes | 291 | 37 | 15,003 | 1,466 | None |
+| 51006 | 9902513a, with the probe's fix | one at a time, of seven kinds | 199 | 10 | 10,146 | 1,095 | None |
+
+- **The refusal stands.** While every disk was full, a job that needs disk for its snapshots was twice refused at once, for its memory budget. The manual promises 45 s of offers and then the name of the cause.
+  The screening plans for the space that is free at that moment, as it did in 0.2.0. A script with three full disks did not reproduce it on either version.
+- **The slow leader** [is fixed](bugs/slow-leader-is-given-up.md). No run followed the second fix in that entry.
+
+| New promise | Evidence |
+|---|---|
+| Nodes that stop together take nothing with them | Three times, three nodes got SIGTERM and their disks were wiped. The longest stop took 23.1 s of the 25, on eb2c7121. |
+| The loss of one of three zones loses nothing | Four times, a zone lost its power and its disks. The votes were spread each time. |
+| Surplus copies go, and no others | 1,525 of 1,628 chunks had four to nine copies. Within six minutes each had three, in two zones or more, and every result was fetched again. |
+| A block resumes with the same bits | 77 gradients had the bits of an unbroken run, 13 of them after a recovery. |
+| A new grant works at once, and a revocation holds | 10,044 requests with such files |
+
+**No rule judged these promises,** so only the repository's tests speak for them.
+
+- New: lives, `--restored` and `--life`; the refusal of another ledger's files; lost inputs; the last drain's wait; a client's 2.5 s; and a block's bits on other ranks.
+- All that is promised of more than 9 nodes, which includes the times of elections, the tree, and four or five copies.
+- Exact derivatives, the counting of terms, the reading of files, and the kernels' bits at each width.
+- The loss of most controllers, kills for memory, short pauses costing nothing, leaving a slow machine, and a client's Ctrl-C.
+- The reverse pass's cost, results that cannot be saved, making way and turns in the queue, quotas, retention, Slurm, TLS, programs as data, secrets in logs, and upgrades.
+
+Of the known bugs' scripts on saved data, access and jobs, 61 of 62 pass on eb2c7121. One needed `own=True`, one the newer format of programs, and those with disks of their own a grant after the start.
+`long_step_never_makes_way` stands, as it did for 0.2.0: on one core, making way would only swap who has more. It passes on two.
+The two scripts on nodes that stop together and on lost inputs pass. Each ran once on that commit.
+
+### Changes to fault tests
+
+| Change since 0.2.0 | As strict as before? |
+|---|---|
+| `own=True`, and `record` on rank 0 alone, in the workloads | Yes. The tracer already left such a record to the first rank. |
+| Nine tests of mergers were deleted, and one was reversed | Three still hold, and are back. The others want two lives to be merged, which [is no longer done](lives.md). |
+| The scenes of two lives no longer asked for the given-up result | No. The operator must now get it. Its owner no longer does, by design, and a return under the same release must be declared. |
+| The scene of departed machines counted heartbeats in place of a cut | No. It now has both. |
+| Grants with the cluster down are refused, and a wiped controller and a copied folder are no longer expected failures | Yes, for the new rules |
+| The test of full disks drains by HTTP | Yes |
+
+## For 0.2.0, at 3106f26
 
 A tester who wrote none of the code made this check, at a load average of 200 to 560. "Own" marks that tester's scripts, which are kept outside the repository,
 and "keeping" is `tests/history/keeping.py`. Names in backticks with counts are rules that judge a record of requests, summed over the eight runs.
