@@ -4,6 +4,8 @@ import fcntl
 import os
 import signal
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
 import psutil
 import pytest
@@ -42,12 +44,21 @@ def test_an_interrupted_run_leaves_no_process_and_no_file(empty_desk, send, numb
     assert list(desk.folder.iterdir()) == [inputs]
 
 
+def children(pid):
+    """psutil goes through all the machine's processes, which can take longer than a command."""
+    found = []
+    for thread in Path(f"/proc/{pid}/task").glob("*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            found += map(int, thread.read_text().split())
+    return found
+
+
 def test_an_embedded_node_that_is_killed_as_it_starts_is_started_again(empty_desk):
     desk = empty_desk
     command = start("status", dir=desk.store)
-    while not (children := psutil.Process(command.pid).children()):
+    while not (started := children(command.pid)):
         assert command.poll() is None
-    children[0].kill()
+    os.kill(started[0], signal.SIGKILL)
     done = finish(command)
     assert done.returncode == 0, done.stderr
 

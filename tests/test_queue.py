@@ -120,8 +120,8 @@ def test_a_revoked_token_is_void_and_a_new_one_is_not(cluster, grant):
     eventually(lambda: "revoked" in ebbtide("status", cluster=old).stderr, "the revocation")
     assert ask("status", job, cluster=grant("fay", "new"))["stage"] == "saved"
     keys = json.loads(old.read_text())
-    user, granted, signature = keys["token"].split(":")
-    old.write_text(json.dumps(keys | {"token": f"{user}:{granted}0:{signature}"}))
+    user, granted, rest = keys["token"].split(":", 2)
+    old.write_text(json.dumps(keys | {"token": f"{user}:{granted}0:{rest}"}))
     assert "not of this cluster" in refusal("status", cluster=old)
     ask("revoke", "admin", cluster=cluster)
     assert ask("machines", cluster=cluster)

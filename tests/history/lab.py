@@ -101,14 +101,14 @@ class Lab:
     def found(self, count, controllers):
         first = ",".join(map(self.address, range(controllers)))
         self.run("init", self.file, controllers=first).check_returncode()
-        for user in ("ada", "eve"):
-            self.command("grant", user, out=self.folder / f"{user}.json").check_returncode()
         for steps in (SHORT, LONG):
             np.savez(file := self.folder / f"{steps}.npz", **inputs(0, steps))
             traced = self.run("trace", f"{MODELS}:counter", file, ranks=RANKS, out=f"{file}.ebb")
             assert traced.returncode == 0, traced.stderr
         self.start(*range(count))
         self.settle()
+        for user in ("ada", "eve"):
+            self.command("grant", user, out=self.folder / f"{user}.json").check_returncode()
         self.command("revoke", "eve").check_returncode()
 
     def start(self, *nodes):
