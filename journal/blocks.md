@@ -71,6 +71,12 @@ With [annealed stages](row-kernels.md), on a third machine, for 400 steps. Every
 Threads were busy for 95 to 98% of the time. Of that, stages had 87%, storing 7%, sinks 1%, the test for NaNs 1%, and the rest went between calls.
 The prototype and the product have not yet run on one machine in turn.
 
+The whole main job then ran once each way, at 11c97230, on an idle machine with 32 Zen 5 cores. A block took 326 s (64 + 251, with 1.15 repeats), and plain ranks 446, so the gain is 1.37.
+Both were within 2.8e-12 of the known answer. In reverse, stages had 85% of the samples, the task's own loop and prefetching 8%, and storing 5%.
+
+I had expected under 200 s from the stages' cycles below. But a forward run took 59 s, which is 6.8 ns of a thread for a cell's step, or about three times what cached rows take on one thread. Margins explain a tenth.
+Whether the rest is two virtual cores on one real one, a lower clock or misses of the second-level cache is not known. Timing one block on 1, 16 and 32 threads would tell, and should come next.
+
 ## The roofline
 
 A Zen 5 core needs at least 464 cycles for a group's forward step and 840 for its adjoint, by their additions. The stages take 1,010 and 2,540 on cached rows. The main job has 2.2e9 such group-steps, each

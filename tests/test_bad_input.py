@@ -6,7 +6,7 @@ import subprocess
 import numpy as np
 import pytest
 from cases import coastal, endless
-from harness import EXECUTABLE, MODELS, PATIENCE_S, ebbtide, words
+from harness import EXECUTABLE, MODELS, PATIENCE_S, ebbtide, eventually, nodes, words
 from manual import skip
 
 
@@ -145,6 +145,7 @@ def test_a_full_disk_under_the_store(desk):
     assert done.returncode in (1, 2)
     assert "No space left" in done.stderr or "full" in done.stderr
     assert not desk.out.exists()
+    eventually(lambda: not nodes(small), "the node's end")
 
 
 def test_a_typing_mistake_is_not_a_refusal():

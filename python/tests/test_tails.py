@@ -308,3 +308,13 @@ def test_a_tiny_number_may_grow_into_a_huge_divisor(gradient):
 
     found = run(gradient, terms, True, p=1e-60).gradient["p"]
     assert found == pytest.approx(-(2.0**-500) / 1e-120, rel=1e-12, abs=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cotangent underflows")
+@pytest.mark.parametrize(
+    "terms",
+    [lambda x: 1 / (1 + np.exp(-np.log(x))), lambda x: np.arctan2(1.0, 1 / x)],
+    ids=["an exponential", "an angle's side"],
+)
+def test_a_slope_may_lie_behind_a_huge_number_that_is_no_quotient_in_a_divisor(gradient, terms):
+    assert run(gradient, terms, True, x=1e-200).gradient["x"] == pytest.approx(1.0)

@@ -444,7 +444,7 @@ impl Log {
     pub(super) fn write_time(&self) -> Option<Duration> {
         let writes = self.memory().writes.clone();
         let recent = writes.into_iter().filter(|(at, ..)| at.elapsed() < WRITES_REMEMBERED);
-        // A slow disk makes few syncs, so each append counts. One sync alone decides nothing.
+        // A slow disk makes few syncs, so each append counts, up to half of those that are timed.
         let appends = recent.flat_map(|(_, took, n)| vec![took; n.min(WRITES_TIMED / 2)]);
         let mut times = Vec::from_iter(appends.take(WRITES_TIMED));
         times.sort();

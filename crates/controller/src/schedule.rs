@@ -404,7 +404,8 @@ impl Controller {
             let ticked = tokio::select! {
                 biased;
                 _ = ticks.tick(), if is_leader => true,
-                _ = elections.changed() => false,
+                // Once Raft has stopped this fails at once, and the loop would never yield.
+                Ok(()) = elections.changed() => false,
                 _ = ledger.changed() => false,
                 () = self.news.notified() => false,
             };
