@@ -53,10 +53,17 @@ gradient had vanished and differed by up to 2.4e-3 of what was left. An error of
 |---|---|
 | Raise the bound of 1e-6 | Not built. It cannot help the seven, and it lets chaotic models in again. |
 | Allow the gradient 1e-10 of the ranks' parts, in place of 1e-12 | Kept, since it also serves a lone gradient at a fit. It cannot help a misfit, or a field whose terms cancel in time. |
-| **Hold the end to 1e-10 of the start's residuals and gradients** | By itself, all 30 pass. It has no units, and chaos gains nothing, since the start is held to 1e-8. |
+| Hold the end to 1e-10 of the start's residuals and gradients | All 30 pass, but it gave wrong answers. It is in 5aa7c6cc. |
+| Compare only beside the end | Not built. It misses a mistake that acts only within the step. |
+| Allow what a nudge of the inputs changes | Not built. It is the third run again, and an end that is chaotic would excuse anything. |
+| **Compare a short step to either side, and hold the end to 1e-8 of the gentler side** | The twins of the tests pass, down to errors of 1e-5 K with and without noise. It takes five gradients where the last took one. |
 
 The end is first compared as before, so that `rank_check` claims no less than is true. Only if that fails is it run again, with tolerances that are rounded up to a power of ten.
-The cost is that a very steep start can hide a late mistake in the gradient alone. The misfit's tolerance grows only as a root, and a late change of 1e-6 in a coefficient is still found.
+
+I first took the start's size as the measure, and thought that only an odd model would abuse it. But any start that is 1e10 times steeper than the end gave a tolerance of 1.
+A model that lost 1e-4 of slope near its least passed from 30 up the side of a `cosh`, and from 1e5 up a quartic. The steps beside the end know nothing of the start's slope.
+They are shortened until the cost is a parabola, so a mistake that still passes moves the least along them by about 1e-7 of the step at most.
+One tolerance serves all the inputs at the end, but the two sides hold each input to its own.
 
 ## What each change gains
 

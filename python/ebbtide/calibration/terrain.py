@@ -18,8 +18,8 @@ from ebbtide.run import Options
 BUDGET = "memory", "disk", "max_recompute", "machines", "ranks_per_process", "checkpoint_interval"
 #: How a job ends whose messages outgrew its memory.
 LACK_OF_MEMORY = "give the job more memory"
-#: How far rounding may set two divisions apart, as a part of the residuals at the start.
-ROUNDING = 1e-10
+#: How far rounding may set two divisions apart, as a part of the residuals beside the end.
+ROUNDING = 1e-8
 
 
 class Point(NamedTuple):
@@ -69,18 +69,38 @@ class Terrain:
         try:
             return self.visit(point.z, compare=True)
         except RunError:
-            self._objective._native.compare_within(*self._rounding_at(point))
             with suppress(RunError):
-                return self.visit(point.z, compare=True)
+                if sides := [x for sign in (1, -1) if (x := self._beside(point, sign))]:
+                    allowed = zip(*(self._rounding_at(point, x) for x in sides), strict=True)
+                    self._objective._native.compare_within(*map(min, allowed))
+                    return self.visit(point.z, compare=True)
             raise
 
-    def _rounding_at(self, end: Point) -> tuple[float, float]:
+    def _beside(self, end: Point, sign: int) -> Point | None:
+        """A compared point that is so near that the cost climbs to it as a parabola does."""
+        controls = self.controls
+        sizes = [
+            np.full(x.size, max((abs(x) / c.scale).max(), 0.1)) / c.gain
+            for c, x in zip(controls.each, controls.split(end.values), strict=True)
+        ]
+        way = sign * np.concatenate(sizes) * np.random.default_rng(0).uniform(0.5, 1, end.z.size)
+        for part in 1e-2, 1e-3, 1e-4, 1e-5:
+            z = np.clip(end.z + part * way, controls.lower, controls.upper)
+            try:
+                near = self.visit(z)
+            except RunError:
+                continue
+            rise = near.cost - end.cost - np.sum(end.gradient * (z - end.z))
+            if abs(np.sum((near.gradient - end.gradient) * (z - end.z))) < 3 * abs(rise):
+                return self.visit(z, compare=True)
+        return None
+
+    def _rounding_at(self, end: Point, near: Point) -> tuple[float, float]:
         """As parts of the misfit and of the gradients there. A fit makes those small, and leaves
         the model's rounding as it was. A misfit falls as the square of its residuals."""
-        assert self._start
-        first, last = (self._objective._unpack(x.slopes, 0.0) for x in (self._start, end))
+        first, last = (self._objective._unpack(x.slopes, 0.0) for x in (near, end))
         slopes = (_rounding(_norm(first[name]), _norm(last[name])) for name in first)
-        return _rounding(*(abs(x.misfit) ** 0.5 for x in (self._start, end))), max(slopes)
+        return _rounding(*(abs(x.misfit) ** 0.5 for x in (near, end))), max(slopes)
 
     def visit(self, z: Vector, compare: bool = False) -> Point:
         """Raises `RunError` where the model fails."""

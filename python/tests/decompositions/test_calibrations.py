@@ -133,3 +133,23 @@ def test_a_calibration_may_start_from_an_earlier_fit(calibrate, sigma):
     first = calibrate(warm_rod(), inputs, ranks=7, tolerance=1e-8)
     again = calibrate(warm_rod(), inputs | first.fields, ranks=7)
     assert again.misfit == pytest.approx(first.misfit)
+
+
+def steep(wall, mistake, within=0.5):
+    """On several ranks it loses a part of its slope near the least, and none of its misfit."""
+
+    def model(comm, inputs):
+        k = inputs["k"][()]
+        lost = np.where(abs(k - 1) < within, mistake * (comm.size > 1), 0.0)
+        eb.add_misfit(wall(k - 1) + (k - 1) ** 2 + 1 + lost * (k - eb.stop_gradient(k)))
+
+    return model
+
+
+@pytest.mark.parametrize("within", [0.5, 1e-3])
+@pytest.mark.parametrize(("wall", "start"), [(np.cosh, 31.0), (lambda x: x**4, 1e5)])
+def test_a_steep_start_hides_no_late_mistake(calibrate, wall, start, within):
+    with pytest.raises(eb.RunError, match="gradient for `k` changes with the rank count"):
+        calibrate(steep(wall, 1e-4, within), {"k": start}, iterations=100)
+    best = calibrate(steep(wall, 0.0), {"k": start}, iterations=100)
+    assert best.converged and best.fields["k"] == pytest.approx(1, abs=1e-3)
