@@ -1,5 +1,8 @@
 //! Which cells a block computes, and where they lie. Rows are ragged, and hold no land at their ends.
 
+use crate::area::{self, mask};
+use crate::margin::Margin;
+use crate::{Area, Division};
 use ebbtide_ir::Frame;
 use ebbtide_kernels::rows::GROUP;
 use std::ops::Range;
@@ -13,8 +16,14 @@ pub enum Cells {
     Computed,
 }
 
-/// Columns are counted in groups, unless they are called cells.
+/// Rows and columns are counted from the corner of the area that the block holds, and columns in
+/// groups, unless they are called cells.
 pub struct Layout {
+    pub(crate) frame: [usize; 2],
+    /// In the frame.
+    pub(crate) held: Area,
+    /// The rest is its halo.
+    pub(crate) own: Area,
     pub(crate) shape: [usize; 2],
     pub(crate) groups: usize,
     /// By [`Cells`], a bit for each cell of each group.
@@ -28,10 +37,18 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// For a block that has the whole frame.
     pub fn new(frame: &Frame) -> Self {
-        let ([rows, columns], groups) = (frame.shape, frame.shape[1].div_ceil(GROUP));
+        Self::of(frame, &Division::undivided(frame), 0)
+    }
+
+    pub fn of(frame: &Frame, division: &Division, block: usize) -> Self {
+        let held = division.held(block);
+        // A block with no cells has one that is never computed.
+        let shape @ [rows, columns] = held.shape().map(|cells| cells.max(1));
+        let groups = columns.div_ceil(GROUP);
         let lanes = [Frame::EXACT_HALOS, Frame::COMPUTED_HALOS]
-            .map(|halos| grown(frame, halos * frame.halo, groups));
+            .map(|halos| grown(frame, halos * frame.halo, &held, [rows, groups]));
         // A stage reads its neighbouring rows wherever it works, however short they are.
         let slack = 2 * columns.div_ceil(GROUP) + 2;
         let (mut nearest, mut starts) = (vec![[0; 2]; rows * groups], Vec::new());
@@ -46,12 +63,36 @@ impl Layout {
             starts.push(size as isize - next.min(end) as isize);
             size += (end - next).max(0) as usize;
         }
-        Self { shape: frame.shape, groups, lanes, nearest, starts, size: size + slack }
+        let own = division.own(block).meet(&held).within(&held);
+        Self {
+            frame: frame.shape,
+            held,
+            own,
+            shape,
+            groups,
+            lanes,
+            nearest,
+            starts,
+            size: size + slack,
+        }
     }
 
     /// The memory that a stored field takes.
     pub fn field_bytes(&self, layers: usize) -> usize {
         crate::memory::footprint(self.size * layers)
+    }
+
+    /// The frame's row and column at which a group begins.
+    #[inline]
+    pub(crate) fn place(&self, y: i32, group: i32) -> [usize; 2] {
+        let Area { rows, columns } = &self.held;
+        [(rows.start + y) as usize, columns.start as usize + group as usize * GROUP]
+    }
+
+    /// Some groups of a row, without those of the halo.
+    #[inline]
+    pub(crate) fn owned(&self, y: i32, x: &Range<i32>) -> Range<i32> {
+        if self.own.rows.contains(&y) { area::meet(x, &self.own.tile().x) } else { 0..0 }
     }
 
     /// Some groups of a row, without those at their ends that are not computed.
@@ -77,19 +118,17 @@ impl Layout {
     }
 }
 
-/// The cells within a distance of the near ones.
-fn grown(frame: &Frame, by: usize, groups: usize) -> Vec<u8> {
-    let [rows, columns] = frame.shape;
-    let mut lanes = vec![0u8; rows * groups];
+/// The cells of an area that lie within a distance of the near ones.
+fn grown(frame: &Frame, by: usize, held: &Area, [rows, groups]: [usize; 2]) -> Vec<u8> {
+    let (mut lanes, width) = (vec![0u8; rows * groups], frame.shape[1]);
     for run in frame.near_runs().filter(|run| !run.is_empty()) {
-        for y in run.start / columns..run.end.div_ceil(columns) {
-            let from = run.start.saturating_sub(y * columns).saturating_sub(by);
-            let to = (run.end - y * columns + by).min(columns);
-            for group in from / GROUP..to.div_ceil(GROUP) {
-                let below = |x: usize| (1u16 << x.saturating_sub(group * GROUP).min(GROUP)) - 1;
-                for y in y.saturating_sub(by)..(y + by + 1).min(rows) {
-                    lanes[y * groups + group] |= (below(to) & !below(from)) as u8;
-                }
+        for y in run.start / width..run.end.div_ceil(width) {
+            let [from, to] = [run.start, run.end].map(|x| x.saturating_sub(y * width).min(width));
+            let near = Area { rows: y as i32..y as i32 + 1, columns: from as i32..to as i32 };
+            let Area { rows, columns } =
+                near.grown(Margin([[by as i32; 2]; 2])).meet(held).within(held);
+            for (y, group) in rows.flat_map(|y| area::groups(&columns).map(move |x| (y, x))) {
+                lanes[y as usize * groups + group as usize] |= mask(area::lanes(group, &columns));
             }
         }
     }

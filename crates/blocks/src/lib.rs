@@ -3,28 +3,46 @@
 //! A [`Block`] only queues what it is asked for. Every few steps the `queue` becomes a `sweep`: its
 //! `pipeline` is a wavefront of the kernels' row stages, which each `task` takes down one tile of its
 //! `tiling`. Only the fields that the caller still holds by then are stored, and the rest never
-//! leave the cache. This crate knows nothing of programs, schedules or messages.
+//! leave the cache. This crate knows nothing of programs or schedules.
+//!
+//! Several blocks share a frame by a [`Division`]. Each is asked for the same work, and does it on
+//! its own cells. They send each other `halos`, and merge their results in `rounds`.
 
+mod area;
+mod board;
+mod division;
+mod halos;
 mod layout;
+mod margin;
 mod memory;
 mod pipeline;
 mod points;
+mod post;
 mod queue;
+mod reach;
+mod rounds;
 mod sinks;
 mod sources;
 mod stored;
 mod sweep;
 mod task;
+mod team;
 mod threads;
 mod tiling;
 
+pub use area::Area;
+pub use division::Division;
 pub use layout::{Cells, Layout};
+pub use post::{Fault, Inbox, Peers, Post};
 pub use queue::Field;
+pub use reach::halo_depth;
 pub use stored::Stored;
 pub use tiling::Tuning;
 
+use board::Followers;
 use ebbtide_ir::{Array, Frame, Fused};
 use ebbtide_kernels::Library;
+use margin::Margin;
 use memory::Pool;
 use points::Points;
 use queue::{Batch, Pattern, Queue, Work};
@@ -35,18 +53,32 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use sweep::{Plan, Sweep};
-use threads::{Followers, Threads};
+use team::Team;
+use threads::Threads;
 
 /// The steps of a sweep, forward and in reverse.
 pub const SWEEP_STEPS: [usize; 2] = [4, 2];
 /// What a thread's rings usually take at most.
 pub const THREAD_BYTES: usize = 4 << 20;
-/// The caller runs no further ahead of the threads.
-const MOST_SWEEPS: u64 = 3;
+/// The sweeps that may be running while the caller queues another.
+const MOST_SWEEPS: u64 = 2;
+/// The sweeps of a round.
+const ROUND_SWEEPS: u64 = 4;
+/// No block is further ahead than this of the last round that has come back. It covers the two
+/// above, the way up and down the tree, and the blocks' unsteady pace.
+const SWEEPS_AHEAD: u64 = 16;
+/// The most steps that are queued or running, forward and in reverse.
+pub const STEPS_QUEUED: [usize; 2] = steps_of(MOST_SWEEPS + 1);
+/// Waiting for a [`Pending`] of so many steps ago holds nothing up.
+pub const STEPS_AHEAD: [usize; 2] = steps_of(SWEEPS_AHEAD);
 /// An inner loop's turns are cut into sweeps too, since margins grow with every kernel.
 const MOST_QUEUED: usize = 96;
 /// Branches on data could make new patterns without end.
 const MOST_PLANS: usize = 256;
+
+const fn steps_of(sweeps: u64) -> [usize; 2] {
+    [sweeps as usize * SWEEP_STEPS[0], sweeps as usize * SWEEP_STEPS[1]]
+}
 
 pub enum Operand {
     Field(Field),
@@ -68,8 +100,8 @@ pub struct Block {
     pool: Arc<Pool>,
     tuning: Tuning,
     queue: Queue,
-    /// How many steps the queue has, and whether they are reversed.
-    steps: (usize, bool),
+    /// Whether its steps are.
+    is_reverse: bool,
     submitted: u64,
     last: Option<Arc<Plan>>,
     plans: FxHashMap<Pattern, Arc<Plan>>,
@@ -78,6 +110,8 @@ pub struct Block {
     /// By the address of their cells.
     points: FxHashMap<usize, Arc<Points>>,
     kinks: (u64, VecDeque<Pending>),
+    /// Unless it is alone.
+    team: Option<Team>,
 }
 
 impl Block {
@@ -88,39 +122,79 @@ impl Block {
 
     /// The same with other thresholds, so that tests can give small grids every shape of sweep.
     pub fn tuned(frame: &Frame, library: Arc<Library>, threads: usize, tuning: Tuning) -> Self {
-        let (threads, layout) = (Threads::new(threads), Layout::new(frame).into());
-        let (pool, queue, steps, submitted, last, plans, followers, points, kinks) =
+        Self::of((Threads::new(threads, None), None), Layout::new(frame), library, tuning)
+    }
+
+    /// One of several. The calling thread then only queues, beside the `threads`, unless there are none.
+    pub fn among(
+        frame: &Frame,
+        library: Arc<Library>,
+        threads: usize,
+        tuning: Tuning,
+        peers: Peers,
+    ) -> Self {
+        if peers.division.blocks() == 1 {
+            return Self::tuned(frame, library, threads, tuning);
+        }
+        let layout = Layout::of(frame, &peers.division, peers.block);
+        let team = Team::new(&peers, &layout, &tuning);
+        Self::of((Threads::new(threads, Some(peers)), Some(team)), layout, library, tuning)
+    }
+
+    fn of(
+        (threads, team): (Threads, Option<Team>),
+        layout: Layout,
+        library: Arc<Library>,
+        tuning: Tuning,
+    ) -> Self {
+        let (pool, queue, is_reverse, submitted, last, plans, followers, points, kinks) =
             Default::default();
         Self {
             threads,
-            layout,
+            layout: layout.into(),
             library,
             pool,
             tuning,
             queue,
-            steps,
+            is_reverse,
             submitted,
             last,
             plans,
             followers,
             points,
             kinks,
+            team,
         }
     }
 
     /// A sweep may end here, so fields that are no longer needed should have been dropped.
-    pub fn begin_step(&mut self, is_reverse: bool) {
-        let (count, was_reverse) = self.steps;
-        if is_reverse != was_reverse || count >= self.tuning.steps[usize::from(is_reverse)] {
+    pub fn begin_step(&mut self, is_reverse: bool) -> Result<(), Fault> {
+        let (steps, reach) = (self.queue.steps(), self.queue.reach as usize);
+        // Ending it within the step would store more fields.
+        let would_pass = |team: &Team| reach * (steps + 1) > team.depth as usize * steps;
+        if is_reverse != self.is_reverse
+            || steps >= self.tuning.steps[usize::from(is_reverse)]
+            || self.team.as_ref().is_some_and(would_pass)
+        {
             self.flush();
+            self.advance(0, 0)?;
         }
-        self.steps = (self.steps.0 + 1, is_reverse);
+        self.is_reverse = is_reverse;
+        self.queue.begin_step();
+        Ok(())
     }
 
-    /// From `[layers, rows, columns]`.
+    /// From `[layers, rows, columns]` of the frame.
     pub fn import(&mut self, dense: Array) -> Field {
-        let layers = dense.len() / self.layout.shape.iter().product::<usize>();
-        self.source(Source::Dense(dense), layers)
+        let frame = Area::whole(self.layout.frame);
+        let layers = dense.len() / frame.cells();
+        self.source(Source::Dense(dense, frame), layers)
+    }
+
+    /// The same from only the area that this block holds.
+    pub fn import_held(&mut self, dense: Array, layers: usize) -> Field {
+        assert_eq!(dense.len(), layers * self.layout.held.cells());
+        self.source(Source::Dense(dense, self.layout.held.clone()), layers)
     }
 
     /// With one number for each layer.
@@ -142,26 +216,26 @@ impl Block {
         args: Vec<Operand>,
         layers: &[usize],
     ) -> Vec<Field> {
-        let cells: usize = self.layout.shape.iter().product();
+        let cells: usize = self.layout.frame.iter().product();
         let length = |arg: &Operand| match arg {
             Operand::Field(field) => field.layers() * cells,
             Operand::Whole(array) => array.len(),
         };
         let lengths = args.iter().map(length).chain(layers.iter().map(|layers| layers * cells));
         assert!(lengths.eq(call.lengths.iter().copied()));
-        if self.queue.len() >= MOST_QUEUED {
-            self.flush();
-        }
         let parted = args.into_iter().map(|arg| match arg {
             Operand::Field(field) => (Some(field), None),
             Operand::Whole(array) => (None, Some(array)),
         });
         let (fields, wholes): (Vec<_>, _) = parted.unzip();
-        self.queue.push(
-            Work::Kernel(call.clone(), wholes),
-            fields.iter().map(Option::as_ref),
-            layers,
-        )
+        let mut reaches = self.reaches(call, &fields, layers.len());
+        let passes = |team: &Team| reaches.iter().any(|reach| reach.widest() > team.depth);
+        if self.queue.len() >= MOST_QUEUED || self.team.as_ref().is_some_and(passes) {
+            self.flush();
+            reaches = self.reaches(call, &fields, layers.len());
+        }
+        let (args, outs) = (fields.iter().map(Option::as_ref), layers.iter().copied().zip(reaches));
+        self.queue.push(Work::Kernel(call.clone(), wholes), args, outs)
     }
 
     /// The exact sums of so many equal runs of layers.
@@ -182,17 +256,20 @@ impl Block {
         self.sink(field, Sink::Checksum(0.into()))
     }
 
-    pub fn wait(&mut self, pending: &Pending) -> Array {
+    /// Every block gets the result for the whole frame.
+    pub fn wait(&mut self, pending: &Pending) -> Result<Array, Fault> {
         if pending.sweep == self.submitted {
             self.flush();
         }
-        self.threads.await_sweeps(pending.sweep + 1);
-        pending.sink.result()
+        if let Some(team) = self.team.as_mut().filter(|team| team.rounds.closed <= pending.sweep) {
+            team.rounds.close(self.submitted, team.digest);
+        }
+        self.advance(pending.sweep + 1, pending.sweep + 1).map(|()| pending.sink.result())
     }
 
-    /// As `[layers, rows, columns]`.
-    pub fn export(&mut self, fields: &[Field], cells: Cells) -> Vec<Array> {
-        let plane: usize = self.layout.shape.iter().product();
+    /// As `[layers, rows, columns]` of the frame.
+    pub fn export(&mut self, fields: &[Field], cells: Cells) -> Result<Vec<Array>, Fault> {
+        let plane: usize = self.layout.frame.iter().product();
         let start = |field: &Field| {
             self.sink(field, Sink::Export(cells, Dense::zeros(field.layers() * plane)))
         };
@@ -202,15 +279,22 @@ impl Block {
 
     /// Counts the exact cells that are not zero.
     pub fn count_kinks(&mut self, field: &Field) {
-        self.add_kinks(self.submitted.saturating_sub(MOST_SWEEPS));
+        // A fault lasts, so the next wait gives it.
+        _ = self.add_kinks(self.submitted.saturating_sub(SWEEPS_AHEAD));
         let pending = self.sink(field, Sink::Count(0.into()));
         self.kinks.1.push_back(pending);
     }
 
     /// Those counted since it was last called.
-    pub fn take_kinks(&mut self) -> u64 {
-        self.add_kinks(u64::MAX);
-        std::mem::take(&mut self.kinks.0)
+    pub fn take_kinks(&mut self) -> Result<u64, Fault> {
+        self.add_kinks(u64::MAX)?;
+        self.advance(0, 0).map(|()| std::mem::take(&mut self.kinks.0))
+    }
+
+    /// Waits until this block has sent all that the others need of it. It may then be dropped.
+    pub fn finish(&mut self) -> Result<(), Fault> {
+        let closed = self.team.as_ref().map_or(0, |team| team.rounds.closed);
+        self.advance(self.submitted, closed)
     }
 
     /// How long the threads other than the caller have worked, together.
@@ -223,10 +307,19 @@ impl Block {
         self.pool.bytes() + self.threads.ring_bytes()
     }
 
-    fn add_kinks(&mut self, before_sweep: u64) {
+    fn add_kinks(&mut self, before_sweep: u64) -> Result<(), Fault> {
         while let Some(pending) = self.kinks.1.pop_front_if(|pending| pending.sweep < before_sweep)
         {
-            self.kinks.0 += self.wait(&pending)[0].to_bits();
+            self.kinks.0 += self.wait(&pending)?[0].to_bits();
+        }
+        Ok(())
+    }
+
+    /// A lone block has no halo to keep within, and so does not count.
+    fn reaches(&mut self, call: &Fused, args: &[Option<Field>], outputs: usize) -> Vec<Margin> {
+        match &mut self.team {
+            Some(team) => team.reaches((&self.library, call.kernel), args, outputs),
+            None => vec![Margin::default(); outputs],
         }
     }
 
@@ -238,37 +331,72 @@ impl Block {
     }
 
     fn source(&mut self, source: Source, layers: usize) -> Field {
-        self.queue.push(Work::Source(source), [], &[layers]).remove(0)
+        self.queue.push(Work::Source(source), [], [(layers, Margin::default())]).remove(0)
     }
 
     fn sink(&mut self, field: &Field, sink: Sink) -> Pending {
         let sink = Arc::new(sink);
-        self.queue.push(Work::Sink(sink.clone()), [Some(field)], &[]);
+        self.queue.push(Work::Sink(sink.clone()), [Some(field)], []);
         Pending { sink, sweep: self.submitted }
     }
 
+    /// Waits until so many sweeps have ended here, and so many have all blocks' results.
+    fn advance(&mut self, ended: u64, merged: u64) -> Result<(), Fault> {
+        loop {
+            let now = self.threads.ended()?;
+            let mut is_over = now >= ended;
+            if let Some(Team { rounds, .. }) = &mut self.team {
+                rounds.advance(now, &self.threads).inspect_err(|&x| self.threads.fail(x))?;
+                is_over &= rounds.merged >= merged;
+            }
+            if is_over {
+                return Ok(());
+            }
+            self.threads.await_news();
+        }
+    }
+
     fn flush(&mut self) {
-        self.steps.0 = 0;
-        if self.queue.len() == 0 {
+        let batch = std::mem::take(&mut self.queue).close(&self.pool, self.layout.size);
+        if batch.works.is_empty() {
             return;
         }
+        let (plan, followers) = self.plan(&batch.pattern);
+        let feeds_reverse = batch.keeps_every_step && !self.is_reverse;
+        let prepare = |team: &mut Team| {
+            team.prepare((&batch, &plan), self.submitted, self.is_reverse, feeds_reverse)
+        };
+        let (surplus, exchange) = self.team.as_mut().map(prepare).unwrap_or_default();
+        let (Batch { works, homes, .. }, layout) = (batch, self.layout.clone());
+        let wanted = layout.own.grown(surplus).meet(&Area::whole(layout.shape));
+        self.threads.submit(Sweep { plan, layout, works, homes, wanted, exchange }, followers);
+        self.submitted += 1;
+        let is_due = |team: &&mut Team| team.rounds.closed + ROUND_SWEEPS <= self.submitted;
+        if let Some(team) = self.team.as_mut().filter(is_due) {
+            team.rounds.close(self.submitted, team.digest);
+        }
+        let [ended, merged] = [MOST_SWEEPS, SWEEPS_AHEAD].map(|x| self.submitted.saturating_sub(x));
+        // A fault lasts, so the next wait gives it.
+        _ = self.advance(ended, merged);
+    }
+
+    /// With the followers of the last sweep's tiles.
+    fn plan(&mut self, pattern: &Pattern) -> (Arc<Plan>, Followers) {
         if self.plans.len() >= MOST_PLANS {
             self.plans.clear();
             self.followers.clear();
         }
-        let Batch { pattern, works, homes } =
-            std::mem::take(&mut self.queue).close(&self.pool, self.layout.size);
-        let plan = self.plans.entry(pattern).or_insert_with_key(|pattern| {
+        let plan = self.plans.get(pattern).cloned().unwrap_or_else(|| {
             let (number, code) = (self.submitted as usize, (&*self.layout, &*self.library));
-            Plan::new(number, pattern, code, self.threads.count(), &self.tuning).into()
+            let borders = self.team.as_ref().map(|team| &*team.borders);
+            let plan =
+                Plan::new(number, pattern, code, self.threads.count(), &self.tuning, borders);
+            self.plans.entry(pattern.clone()).or_insert(plan.into()).clone()
         });
         let last = self.last.replace(plan.clone()).unwrap_or_else(|| plan.clone());
         let followers = self.followers.entry([last.number, plan.number]).or_insert_with(|| {
             tiling::followers((&last.tiles, last.reach), (&plan.tiles, plan.reach)).into()
         });
-        let sweep = Sweep { plan: plan.clone(), layout: self.layout.clone(), works, homes };
-        self.threads.submit(sweep, followers.clone());
-        self.submitted += 1;
-        self.threads.await_sweeps(self.submitted.saturating_sub(MOST_SWEEPS - 1));
+        (plan, followers.clone())
     }
 }

@@ -1,25 +1,10 @@
 //! Lays a sweep's stages out as a wavefront. In each turn every stage makes one row, as far ahead of
 //! the others as they need, so a value lives in a ring of a few rows.
 
+use crate::margin::Margin;
 use crate::queue::{Kind, Pattern};
 use ebbtide_kernels::Library;
-use ebbtide_kernels::rows::{GROUP, Place, Row, RowEntry, RowForm};
-
-/// The cells that are needed beyond a task's own, before and after them, along y and then x.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Margin(pub [[i32; 2]; 2]);
-
-impl Margin {
-    pub fn cover(&mut self, other: Self, offset: [i32; 2]) {
-        for ((own, [before, after]), by) in self.0.iter_mut().zip(other.0).zip(offset) {
-            *own = [own[0].max(before - by), own[1].max(after + by)];
-        }
-    }
-
-    pub fn groups(self) -> [i32; 2] {
-        self.0[1].map(|cells| (cells as u32).div_ceil(GROUP as u32) as i32)
-    }
-}
+use ebbtide_kernels::rows::{Place, Row, RowEntry, RowForm};
 
 /// Where a task's table has the pointer to a row: at `first + (row & mask)`.
 #[derive(Clone, Copy, Default)]

@@ -30,9 +30,9 @@ impl Points {
         y: i32,
         x: Range<i32>,
     ) -> impl Iterator<Item = [usize; 3]> {
-        let columns = layout.shape[1];
-        let [from, to] =
-            [x.start, x.end].map(|x| y as usize * columns + (x as usize * GROUP).min(columns));
+        let columns = layout.frame[1];
+        let [from, to] = [x.start, x.end].map(|x| layout.place(y, x));
+        let [from, to] = [from, to].map(|[y, x]| y * columns + x.min(columns));
         let first = self.order.partition_point(|&point| self.cells[point] < from);
         let cells = self.order[first..].iter().map(|&point| (point, self.cells[point]));
         cells

@@ -1,9 +1,11 @@
 //! The work that has been asked for since the last sweep.
 
+use crate::margin::Margin;
 use crate::memory::{Buffer, Line, Pool};
 use crate::sinks::Sink;
 use crate::sources::Source;
 use ebbtide_ir::{Array, Fused};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -17,11 +19,25 @@ struct Handle {
     /// Its number in the queue, while it has no buffer.
     queued: usize,
     buffer: OnceLock<Buffer>,
+    /// Until then, what one of its cells needs of the sweep's other values.
+    reach: Margin,
+    /// From then on, how far its buffer is right beyond the block's own cells.
+    halo: Mutex<Margin>,
 }
 
 impl Field {
     pub fn layers(&self) -> usize {
         self.0.layers
+    }
+
+    pub(crate) fn reach(&self) -> Margin {
+        if self.0.buffer.get().is_some() { Margin::default() } else { self.0.reach }
+    }
+
+    /// Gives its halo before and after.
+    pub(crate) fn deepen(&self, least: Margin) -> (Margin, Margin) {
+        let halo = &mut *self.0.halo.lock();
+        (std::mem::replace(halo, halo.max(least)), *halo)
     }
 
     pub(crate) fn home(&self) -> *const Line {
@@ -69,6 +85,10 @@ pub struct Queue {
     fields: Vec<Field>,
     /// The numbers of the stored fields, by their addresses.
     stored: FxHashMap<usize, usize>,
+    /// The first value of each step.
+    steps: Vec<usize>,
+    /// The widest of its values'.
+    pub reach: i32,
 }
 
 /// A queue's work, with memory for its results.
@@ -77,6 +97,9 @@ pub struct Batch {
     pub works: Vec<Work>,
     /// By value, where it is stored, or null.
     pub homes: Vec<*mut Line>,
+    pub fields: Vec<Field>,
+    /// Whether it has steps, and something is stored from each.
+    pub keeps_every_step: bool,
 }
 
 impl Queue {
@@ -84,17 +107,27 @@ impl Queue {
         self.works.len()
     }
 
+    pub fn steps(&self) -> usize {
+        self.steps.len()
+    }
+
+    pub fn begin_step(&mut self) {
+        self.steps.push(self.fields.len());
+    }
+
+    /// `outs` are the layers of each output, and its reach.
     pub fn push<'a>(
         &mut self,
         work: Work,
         args: impl IntoIterator<Item = Option<&'a Field>>,
-        layers: &[usize],
+        outs: impl IntoIterator<Item = (usize, Margin)>,
     ) -> Vec<Field> {
         let args = args.into_iter().map(|arg| arg.map(|field| self.number(field))).collect();
         let first = self.fields.len();
-        for &layers in layers {
-            let (queued, buffer) = (self.fields.len(), OnceLock::new());
-            self.add(Field(Handle { layers, queued, buffer }.into()));
+        for (layers, reach) in outs {
+            let (queued, (buffer, halo)) = (self.fields.len(), Default::default());
+            self.reach = self.reach.max(reach.widest());
+            self.add(Field(Handle { layers, queued, buffer, reach, halo }.into()));
         }
         let kind = match &work {
             Work::Kernel(call, _) => Kind::Kernel(call.kernel),
@@ -125,7 +158,7 @@ impl Queue {
 
     /// `size` is the lines of one layer. Inputs are let go only once every result has its buffer.
     pub fn close(self, pool: &Arc<Pool>, size: usize) -> Batch {
-        let Self { mut pattern, works, fields, .. } = self;
+        let Self { mut pattern, works, fields, mut steps, .. } = self;
         let mut homes = Vec::new();
         for (value, Field(handle)) in fields.iter().enumerate() {
             if Arc::strong_count(handle) > 1 {
@@ -141,6 +174,9 @@ impl Queue {
                 node.kind = Kind::Unwanted;
             }
         }
-        Batch { pattern, works, homes }
+        steps.push(fields.len());
+        let keeps = |step: &[usize]| pattern.kept.iter().any(|x| (step[0]..step[1]).contains(x));
+        let keeps_every_step = steps.len() > 1 && steps.windows(2).all(keeps);
+        Batch { pattern, works, homes, fields, keeps_every_step }
     }
 }

@@ -1,11 +1,13 @@
 //! Takes what leaves the fields from their rows. No result depends on how the rows are divided.
 
+use crate::area::{lanes, mask};
 use crate::memory::Line;
 use crate::points::Points;
 use crate::{Cells, Layout};
 use ebbtide_ir::{Array, ExactSum};
 use ebbtide_kernels::rows::GROUP;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -54,6 +56,15 @@ pub struct Partial {
     number: u64,
 }
 
+/// What a sink has taken from the cells of some blocks.
+#[derive(Serialize, Deserialize)]
+pub enum Share {
+    Sums(Vec<ExactSum>),
+    Number(u64),
+    /// Where each begins. All other elements are zeros.
+    Runs(Vec<(usize, Vec<f64>)>),
+}
+
 impl Sink {
     pub fn take(
         &self,
@@ -67,7 +78,8 @@ impl Sink {
         if row.is_empty() {
             return;
         }
-        let ([rows, columns], layers) = (layout.shape, row.len() / x.len());
+        let ([rows, columns], layers) = (layout.frame, row.len() / x.len());
+        let [top, left] = layout.place(y, x.start);
         let exact = layout.lanes(Cells::Exact, y, x.clone());
         match self {
             Self::Totals(totals, _) => {
@@ -86,7 +98,7 @@ impl Sink {
                 }
             }
             Self::Checksum(_) => {
-                let place = y as usize * layout.groups + x.start as usize;
+                let place = top * columns.div_ceil(GROUP) + left / GROUP;
                 partial.number = partial.number.wrapping_add(checksum(place, exact, row));
             }
             Self::Count(_) => partial.number += count(exact, row),
@@ -101,7 +113,7 @@ impl Sink {
             Self::Export(cells, dense) => {
                 let wanted = layout.lanes(*cells, y, x.clone());
                 for layer in 0..layers {
-                    let first = (layer * rows + y as usize) * columns + x.start as usize * GROUP;
+                    let first = (layer * rows + top) * columns + left;
                     for (group, &lanes) in wanted.iter().enumerate() {
                         for lane in (0..GROUP).filter(|lane| lanes >> lane & 1 == 1) {
                             let (at, len) = (first + group * GROUP + lane, layers * rows * columns);
@@ -126,7 +138,54 @@ impl Sink {
         }
     }
 
-    /// Once its sweep has ended. A checksum or a count is the bits of one element.
+    /// Once its sweep has ended, as for the two that follow.
+    pub fn share(&self) -> Share {
+        match self {
+            Self::Totals(_, sums) => Share::Sums(sums.lock().clone()),
+            Self::Checksum(sum) | Self::Count(sum) => Share::Number(sum.load(Relaxed)),
+            Self::Sample(_, dense) | Self::Export(_, dense) => {
+                let (mut runs, mut start, is_zero) = (Vec::new(), 0, |x: &f64| x.to_bits() == 0);
+                for run in dense.array.chunk_by(|a, b| is_zero(a) == is_zero(b)) {
+                    runs.extend((!is_zero(&run[0])).then(|| (start, run.to_vec())));
+                    start += run.len();
+                }
+                Share::Runs(runs)
+            }
+        }
+    }
+
+    /// Adds the share of other blocks, or gives `None` if it is of another sink.
+    pub fn add(&self, share: Share) -> Option<()> {
+        match (self, share) {
+            (Self::Totals(totals, own), Share::Sums(sums)) if *totals == sums.len() => {
+                own.lock().iter_mut().zip(&sums).for_each(|(own, sum)| own.merge(sum));
+            }
+            (Self::Checksum(own) | Self::Count(own), Share::Number(number)) => {
+                own.fetch_add(number, Relaxed);
+            }
+            (Self::Sample(_, dense) | Self::Export(_, dense), Share::Runs(runs)) => {
+                let len = dense.array.len();
+                for (start, run) in runs {
+                    len.checked_sub(start)?.checked_sub(run.len())?;
+                    (start..).zip(run).for_each(|(at, number)| dense.write(at, len, number));
+                }
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// The same for the share of all blocks, which has this one's in it.
+    pub fn set(&self, share: Share) -> Option<()> {
+        match self {
+            Self::Totals(_, own) => own.lock().fill(ExactSum::default()),
+            Self::Checksum(own) | Self::Count(own) => own.store(0, Relaxed),
+            Self::Sample(..) | Self::Export(..) => {}
+        }
+        self.add(share)
+    }
+
+    /// Once it has all blocks' shares. A checksum or a count is the bits of one element.
     pub fn result(&self) -> Array {
         match self {
             Self::Totals(_, sums) => {
@@ -179,18 +238,20 @@ fn count(exact: &[u8], row: &[Line]) -> u64 {
     cells.filter(|&x| x != 0.0).count() as u64
 }
 
-/// Whether every exact cell of some groups is finite. Other NaNs become zeros, which is what any
-/// cotangent is there, since a later sweep could shift them onto exact cells and take them for right.
+/// Whether every exact cell in some `columns` of these groups is finite. Other NaNs become zeros,
+/// which is what any cotangent is there, since a later sweep could shift them onto exact cells and
+/// take them for right.
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-pub fn verify(exact: &[u8], row: &mut [Line]) -> bool {
+pub fn verify(exact: &[u8], columns: Range<i32>, row: &mut [Line]) -> bool {
     // The greatest exponent alone carries into the sign.
     let flagged = |x: &f64| (x.to_bits() & 0x7ff << 52) + (1 << 52);
     if row.as_flattened().iter().fold(0, |any, x| any | flagged(x)) >> 63 == 0 {
         return true;
     }
-    let mut groups = exact.iter().zip(row.chunks(row.len() / exact.len()));
+    let wanted = (0..).zip(exact).map(|(group, exact)| exact & mask(lanes(group, &columns)));
+    let mut groups = wanted.zip(row.chunks(row.len() / exact.len()));
     let is_finite =
-        groups.all(|(&lanes, lines)| lines.iter().flat_map(|x| only(lanes, x)).all(f64::is_finite));
+        groups.all(|(lanes, lines)| lines.iter().flat_map(|x| only(lanes, x)).all(f64::is_finite));
     row.as_flattened_mut().iter_mut().for_each(|x| *x = if x.is_nan() { 0.0 } else { *x });
     is_finite
 }

@@ -1,15 +1,16 @@
 //! Makes the rows of fields that come from dense arrays.
 
-use crate::Layout;
 use crate::memory::Line;
 use crate::points::Points;
+use crate::{Area, Layout};
 use ebbtide_ir::Array;
 use ebbtide_kernels::rows::GROUP;
 use std::ops::Range;
 use std::sync::Arc;
 
 pub enum Source {
-    Dense(Array),
+    /// Over an area of the frame that has all the block's cells.
+    Dense(Array, Area),
     /// One number for each layer.
     Profile(Array),
     /// Zeros, with a row of numbers added at the points of each layer.
@@ -18,11 +19,13 @@ pub enum Source {
 
 impl Source {
     pub fn make(&self, layout: &Layout, y: i32, x: Range<i32>, lines: &mut [Line]) {
-        let ([rows, columns], layers) = (layout.shape, lines.len() / x.len());
+        let layers = lines.len() / x.len();
         match self {
-            Self::Dense(dense) => {
-                for (layer, plane) in dense.chunks(rows * columns).enumerate() {
-                    let row = &plane[y as usize * columns..][x.start as usize * GROUP..columns];
+            Self::Dense(dense, area) => {
+                let ([y, x], columns) = (layout.place(y, x.start), area.columns.len());
+                let (y, x) = (y - area.rows.start as usize, x - area.columns.start as usize);
+                for (layer, plane) in dense.chunks(area.cells()).enumerate() {
+                    let row = &plane[y * columns..][x..columns];
                     let lines = lines[layer..].iter_mut().step_by(layers);
                     for (line, cells) in lines.zip(row.chunks(GROUP)) {
                         *line = cells.try_into().unwrap_or_else(|_| {

@@ -1,7 +1,8 @@
 //! Takes one tile through one sweep. It reads its margins where they lie, and computes them again.
 
+use crate::margin::Margin;
 use crate::memory::{Line, Lines};
-use crate::pipeline::{Action, Call, Margin, Pipeline, Value};
+use crate::pipeline::{Action, Call, Pipeline, Value};
 use crate::queue::Work;
 use crate::sinks::{Partial, verify};
 use crate::sweep::Sweep;
@@ -163,6 +164,7 @@ impl<'a> Task<'a> {
             self.table[values[made].slots.at(y)] = self.new_row(values[made].class);
         }
         let x = self.groups(call.margin, y);
+        let x = if let Action::Sink { .. } = call.action { self.layout.owned(y, &x) } else { x };
         if !x.is_empty() && !self.act(call, y, x.clone(), pointers) {
             return false;
         }
@@ -217,7 +219,9 @@ impl<'a> Task<'a> {
             Action::Verify { value } => {
                 // SAFETY: as for a sink. A stage has made the value, so it lies in this task's ring.
                 let row = unsafe { &mut *row(value) };
-                return verify(layout.lanes(Cells::Exact, y, x), row);
+                let (wanted, first) = (&self.sweep.wanted.columns, x.start * GROUP as i32);
+                let columns = wanted.start - first..wanted.end - first;
+                return verify(layout.lanes(Cells::Exact, y, x), columns, row);
             }
             Action::Store { value } => {
                 // SAFETY: as for a sink. No other task has these groups of the buffer.

@@ -1,15 +1,18 @@
 //! Cuts a block into the tiles of a sweep's tasks. No choice here changes a bit.
 
 use crate::Layout;
+use crate::margin::Margin;
 use crate::memory::Line;
-use crate::pipeline::{Margin, Pipeline};
+use crate::pipeline::Pipeline;
 use std::ops::Range;
 
 /// The thresholds that shape sweeps and tasks.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// The steps of a sweep, forward and in reverse.
+    /// The steps of a sweep, forward and in reverse. All of a job's blocks must agree on these.
     pub steps: [usize; 2],
+    /// The longest side of a patch of halo, in groups. They must agree on this too.
+    pub patch_groups: usize,
     /// What the rows that a task has in use should take.
     pub ring_bytes: usize,
     /// A narrower tile would spend too much on its margins.
@@ -26,6 +29,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             steps: crate::SWEEP_STEPS,
+            patch_groups: 8,
             ring_bytes: 1 << 20,
             least_groups: 12,
             tasks_a_thread: 2.0,
@@ -71,7 +75,7 @@ pub fn tiles(layout: &Layout, [rows, groups]: [usize; 2]) -> Vec<Tile> {
     tiles
 }
 
-fn pieces(whole: Range<i32>, most: usize) -> impl Iterator<Item = Range<i32>> {
+pub fn pieces(whole: Range<i32>, most: usize) -> impl Iterator<Item = Range<i32>> {
     let count = whole.len().div_ceil(most);
     let edge = move |nth: usize| whole.start + (whole.len() * nth / count) as i32;
     (0..count).map(move |nth| edge(nth)..edge(nth + 1))

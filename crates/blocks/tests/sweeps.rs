@@ -1,12 +1,14 @@
-//! Random stencils on random coasts have the interpreter's bits, however sweeps and tasks are cut.
+//! Random stencils on random coasts have the interpreter's bits, however blocks, sweeps and tasks are cut.
 
-use ebbtide_blocks::{Block, Cells, Field, Operand, Tuning};
+use ebbtide_blocks::{
+    Block, Cells, Division, Fault, Field, Inbox, Operand, Peers, Post, Tuning, halo_depth,
+};
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Source, fuse_on};
 use fastrand::Rng;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
-const STEPS: usize = 14;
+const STEPS: usize = 24;
 
 struct Case {
     frame: Frame,
@@ -76,6 +78,7 @@ fn step(rng: &mut Rng, shape: [usize; 3], halo: isize) -> Built<Sweeps> {
 fn random_tuning(rng: &mut Rng) -> Tuning {
     Tuning {
         steps: [rng.usize(1..7), rng.usize(1..7)],
+        patch_groups: rng.usize(1..6),
         ring_bytes: 0,
         least_groups: rng.usize(1..12),
         tasks_a_thread: rng.f64() * 8.0,
@@ -104,8 +107,10 @@ fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
     let mut dense =
         Array::from(&Vec::from_iter((0..layers * cells).map(|at| profile[at / cells]))[..]);
     let (mut pending, mut snapshots, mut kinks) = (Vec::new(), Vec::<(Field, _)>::new(), 0);
+    let keeps_all = rng.bool();
     for n in 0..STEPS {
-        block.begin_step(n > STEPS / 2);
+        // Forward steps after reversed ones compute halos for those, if they all store a state.
+        block.begin_step(n / 5 % 2 == 1).unwrap();
         let added = Vec::from_iter((0..layers * points.len()).map(|_| rng.f64()));
         let mut forcing = vec![0.0; layers * cells];
         for (at, x) in added.iter().enumerate() {
@@ -123,7 +128,7 @@ fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
         dense = interpreted.eval(args).unwrap().remove(0);
 
         let expected = case.exact_cells(&dense);
-        match rng.u8(..7) {
+        match if keeps_all && n % 10 < 5 { 4 } else { rng.u8(..9) } {
             0 => pending.push((block.total(&state, 1), vec![ExactSum::of(&expected)])),
             1 => {
                 let totals = expected.chunks(cells).map(ExactSum::of).collect();
@@ -137,24 +142,70 @@ fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
                 block.count_kinks(&state);
                 kinks += expected.iter().filter(|&&x| x != 0.0).count() as u64;
             }
-            4 => snapshots.push((state.clone(), expected)),
+            4 => snapshots.push((state.clone(), dense.clone())),
+            5 if rng.bool() => {
+                let stored = block.store(&state).unwrap();
+                let own =
+                    (0..layers).flat_map(|layer| stored.layer(layer, Cells::Computed).to_vec());
+                state = block.restore(Vec::from_iter(own)[..].into(), layers).unwrap();
+            }
+            6 if !snapshots.is_empty() => (state, dense) = rng.choice(&snapshots).unwrap().clone(),
             _ => {}
         }
     }
     let checksum = block.checksum(&fixed_fields[0]);
-    snapshots.push((state, case.exact_cells(&dense)));
+    snapshots.push((state, dense));
     for (pending, expected) in pending {
-        assert_eq!(block.wait(&pending)[..], expected, "seed {seed}");
+        assert_eq!(block.wait(&pending).unwrap()[..], expected, "seed {seed}");
     }
-    for (field, expected) in snapshots {
-        assert!(block.export(&[field], Cells::Exact)[0][..] == expected, "seed {seed}");
+    for (field, dense) in snapshots {
+        assert!(
+            block.export(&[field], Cells::Exact).unwrap()[0][..] == case.exact_cells(&dense),
+            "seed {seed}"
+        );
     }
-    assert_eq!(block.take_kinks(), kinks, "seed {seed}");
-    block.wait(&checksum)[0].to_bits()
+    assert_eq!(block.take_kinks(), Ok(kinks), "seed {seed}");
+    block.wait(&checksum).unwrap()[0].to_bits()
+}
+
+struct Sender(usize, mpsc::Sender<(usize, usize, Vec<u8>)>);
+
+impl Post for Sender {
+    fn send(&self, to: usize, message: &[u8]) {
+        self.1.send((self.0, to, message.into())).unwrap();
+    }
+}
+
+/// Runs each block on a thread, and delivers their messages in a random order.
+fn on_blocks<T: Send>(division: &Division, run: impl Fn(Peers) -> T + Sync) -> Vec<T> {
+    let inboxes = &Vec::from_iter((0..division.blocks()).map(|_| Inbox::default()));
+    let (sender, receiver) = mpsc::channel();
+    std::thread::scope(|scope| {
+        let start = |(block, inbox): (usize, &Inbox)| {
+            let (post, run) = (Arc::new(Sender(block, sender.clone())), &run);
+            let peers = Peers { division: division.clone(), block, post, inbox: inbox.clone() };
+            scope.spawn(move || {
+                let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run(peers)));
+                outcome.inspect_err(|_| inboxes.iter().for_each(Inbox::halt))
+            })
+        };
+        let blocks = Vec::from_iter(inboxes.iter().enumerate().map(start));
+        drop(sender);
+        let (mut rng, mut travelling) = (Rng::with_seed(0), Vec::new());
+        while let Ok(first) = receiver.recv() {
+            travelling.push(first);
+            while !travelling.is_empty() {
+                let (from, to, message) = travelling.swap_remove(rng.usize(..travelling.len()));
+                inboxes[to].deliver(from, message);
+                travelling.extend(receiver.try_iter());
+            }
+        }
+        blocks.into_iter().map(|block| block.join().unwrap().unwrap()).collect()
+    })
 }
 
 #[test]
-fn any_sweeps_and_tasks_give_the_interpreters_bits() {
+fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
     let cases = Vec::from_iter((0..24).map(|seed| Case::new(&mut Rng::with_seed(seed))));
     let (cache, sources) =
         (tempfile::tempdir().unwrap(), Vec::from_iter(cases.iter().map(|x| &x.source)));
@@ -168,6 +219,54 @@ fn any_sweeps_and_tasks_give_the_interpreters_bits() {
             let block = &mut Block::tuned(&case.frame, library.clone(), threads, tuning);
             assert_eq!(check(case, block, seed), checksum, "seed {seed}");
         }
+        for blocks in [2, rng.usize(3..8), rng.usize(18..40)] {
+            let weights = Vec::from_iter((0..blocks).map(|_| 0.2 + rng.f64()));
+            let depth = halo_depth(library.row_kernel(0)) * rng.usize(1..=2);
+            let Tuning { steps, patch_groups, .. } = random_tuning(&mut rng);
+            let checksums = on_blocks(&Division::new(&case.frame, &weights, depth), |peers| {
+                let rng = &mut Rng::with_seed(seed + peers.block as u64);
+                let tuning = Tuning { steps, patch_groups, ..random_tuning(rng) };
+                let (library, threads) = (library.clone(), rng.usize(1..4));
+                check(case, &mut Block::among(&case.frame, library, threads, tuning, peers), seed)
+            });
+            assert_eq!(checksums, vec![checksum; blocks], "seed {seed}");
+        }
+    }
+}
+
+fn sea(shape: [usize; 2]) -> Frame {
+    Frame { shape, halo: 1, near: [0, shape[0] * shape[1]].into() }
+}
+
+#[test]
+fn blocks_that_are_asked_for_other_work_give_no_result() {
+    let frame = sea([20, 20]);
+    let inboxes = std::sync::Mutex::new(Vec::new());
+    let totals = on_blocks(&Division::new(&frame, &[1.0; 2], 8), |peers| {
+        inboxes.lock().unwrap().push(peers.inbox.clone());
+        let layers = 1 + peers.block;
+        let block = &mut Block::among(&frame, Default::default(), 1, Tuning::default(), peers);
+        let field = block.fill(Array::filled(layers, 1.0));
+        let total = block.total(&field, 1);
+        let total = block.wait(&total).map(|total| total[0]);
+        inboxes.lock().unwrap().iter().for_each(Inbox::halt);
+        total
+    });
+    assert_eq!(totals, [Err(Fault::Diverged), Err(Fault::Halted)]);
+}
+
+#[test]
+fn blocks_are_compact_and_sized_by_their_weights() {
+    let (frame, mut rng) = (sea([1030, 1030]), Rng::with_seed(0));
+    for blocks in [2, 7, 31, 32, 100] {
+        let weights = Vec::from_iter((0..blocks).map(|_| 1.0 + rng.f64()));
+        let division = Division::new(&frame, &weights, 8);
+        for (block, weight) in weights.iter().enumerate() {
+            let (own, share) = (division.own(block), weight / weights.iter().sum::<f64>());
+            let [rows, columns] = own.shape();
+            assert!(own.cells() as f64 <= 1.07 * share * frame.cells() as f64, "{blocks}: {own:?}");
+            assert!(rows.max(columns) <= 4 * rows.min(columns), "{blocks}: {own:?}");
+        }
     }
 }
 
@@ -178,7 +277,7 @@ fn a_checksum_shows_any_flipped_bit_of_an_exact_cell_and_no_other() {
     let mut checksum = |dense: &[f64]| {
         let field = block.import(dense.into());
         let pending = block.checksum(&field);
-        block.wait(&pending)[0].to_bits()
+        block.wait(&pending).unwrap()[0].to_bits()
     };
     let dense = Vec::from_iter((0..2 * frame.cells()).map(|at| at as f64 / 1000.0));
     let sound = checksum(&dense);

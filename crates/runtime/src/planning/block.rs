@@ -4,8 +4,7 @@ use super::account::worst;
 use super::{Options, PlannedJob, Summary, Windows};
 use crate::Error;
 use crate::code::{Kind, Sizes, lower_on_fields};
-use crate::rank::STEPS_AHEAD;
-use ebbtide_blocks::{SWEEP_STEPS, THREAD_BYTES};
+use ebbtide_blocks::{STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS, THREAD_BYTES};
 use ebbtide_ir::{Array, Block, Inst, Phase, Sweeps, Value};
 use ebbtide_schedule::Refusal;
 use serde::{Deserialize, Serialize};
@@ -74,11 +73,11 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
             let at_once = steps.map_or(1, |steps| steps.min(steps_ahead as u64));
             queued = queued.max(at_once as f64 * worst(block, false, &handed));
         };
-        [first, lagging].into_iter().for_each(|block| note(block, STEPS_AHEAD[0]));
+        [first, lagging].into_iter().for_each(|block| note(block, STEPS_QUEUED[0]));
         inputs = inputs.max(stored(initial));
         let mut saved = finals.clone();
         if let Some(reverse) = reverse {
-            note(&reverse.step, STEPS_AHEAD[1]);
+            note(&reverse.step, STEPS_QUEUED[1]);
             let states = SWEEP_STEPS[1] as f64 * stored(initial);
             inputs = inputs.max(states + stored(&reverse.start.results));
             saved.extend(&reverse.finals);

@@ -10,14 +10,19 @@ pub use stored::{read, write};
 
 use super::{Counters, Stop, Surroundings};
 use crate::code::FieldWork;
-use ebbtide_blocks::{Block, Cells, Field, Operand, SWEEP_STEPS};
+use ebbtide_blocks::{Block, Cells, Fault, Field, Operand, STEPS_AHEAD};
 use ebbtide_comm::Pass;
 use ebbtide_ir::{Array, BlockError, Frame};
 use std::sync::atomic::Ordering::Relaxed;
 use witnesses::Witnesses;
 
-/// The most steps that are queued or running, forward and in reverse.
-pub const STEPS_AHEAD: [usize; 2] = [3 * SWEEP_STEPS[0], 3 * SWEEP_STEPS[1]];
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Model(#[from] BlockError),
+    #[error(transparent)]
+    Engine(#[from] Fault),
+}
 
 pub struct OnBlock {
     engine: Block,
@@ -38,17 +43,19 @@ impl OnBlock {
         }
     }
 
-    pub fn begin_step(&mut self, pass: Pass, counters: &Counters) {
-        self.engine.begin_step(pass == Pass::Reverse);
-        self.age_backlog(pass == Pass::Reverse);
+    pub fn begin_step(&mut self, pass: Pass, counters: &Counters) -> Result<(), Fault> {
         self.note_time(counters);
+        self.engine.begin_step(pass == Pass::Reverse)?;
+        self.age_backlog(pass == Pass::Reverse)
     }
 
     /// Waits for all work, and gives the kinks since the last call.
     pub fn finish(&mut self, counters: &Counters) -> Result<u64, Stop> {
-        let kinks = self.engine.take_kinks();
+        let kinks = self.engine.take_kinks()?;
+        self.compare_witnesses(u64::MIN)?;
+        self.engine.finish()?;
         self.note_time(counters);
-        self.compare_witnesses(u64::MIN).map(|()| kinks)
+        Ok(kinks)
     }
 
     fn note_time(&self, counters: &Counters) {
@@ -69,7 +76,7 @@ impl OnBlock {
         &mut self,
         work: &FieldWork,
         mut args: impl Iterator<Item = &'a Array>,
-    ) -> Result<Vec<Array>, BlockError> {
+    ) -> Result<Vec<Array>, Failure> {
         let engine = &mut self.engine;
         let mut first = || args.next().expect("it has an argument");
         let field = |array: &'a Array| array.held::<Field>().expect("its type is a field's");
@@ -82,7 +89,7 @@ impl OnBlock {
                 let made = engine.kernel(call, args.map(operand).collect(), layers);
                 return Ok(made.into_iter().map(Array::holding).collect());
             }
-            FieldWork::Small(work) => self.compute(work, args.cloned().collect()),
+            FieldWork::Small(work) => self.compute(work, args.cloned().collect())?,
             FieldWork::Fill(profile) => Array::holding(engine.fill(profile.clone())),
             FieldWork::Broadcast { profile } => {
                 Array::holding(engine.fill(profile.eval(vec![first().clone()])?.remove(0)))
@@ -100,7 +107,7 @@ impl OnBlock {
             }
             FieldWork::Dense { work, cells, makes_fields, .. } => {
                 let mut args = Vec::from_iter(args.cloned());
-                export(engine, &mut args, *cells);
+                export(engine, &mut args, *cells)?;
                 let mut made = work.eval(args)?;
                 let fields = made.iter_mut().zip(makes_fields).filter(|(_, is_field)| **is_field);
                 fields.for_each(|(array, _)| self.import(array));
@@ -112,11 +119,12 @@ impl OnBlock {
 }
 
 /// Replaces the fields among these by dense arrays.
-fn export(engine: &mut Block, arrays: &mut [Array], cells: Cells) {
+fn export(engine: &mut Block, arrays: &mut [Array], cells: Cells) -> Result<(), Fault> {
     let fields = Vec::from_iter(arrays.iter().filter_map(Array::held::<Field>).cloned());
     // An export would wait for all that is queued.
     if !fields.is_empty() {
         let places = arrays.iter_mut().filter(|array| array.held::<Field>().is_some());
-        places.zip(engine.export(&fields, cells)).for_each(|(place, dense)| *place = dense);
+        places.zip(engine.export(&fields, cells)?).for_each(|(place, dense)| *place = dense);
     }
+    Ok(())
 }

@@ -82,7 +82,7 @@ impl Timeline {
             record: self.machine.link.0.save_record(),
         };
         if let Some(block) = &mut self.machine.block {
-            saved.arrays_mut().for_each(|array| block.store(array));
+            saved.arrays_mut().try_for_each(|array| block.store(array))?;
         }
         self.durable = Durable {
             fingerprint,

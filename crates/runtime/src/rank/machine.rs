@@ -1,6 +1,6 @@
 //! Runs lowered blocks. It can pause at any message, and go on from there.
 
-use super::block::OnBlock;
+use super::block::{Failure, OnBlock};
 use super::ledger::Ledger;
 use super::link::{Link, unmetered};
 use super::watch::Watch;
@@ -157,7 +157,7 @@ impl Machine {
             if let Some(block) = &mut self.block
                 && kind.waits()
             {
-                args.iter().for_each(|arg| block.settle(&mut slots.0[arg.slot()]));
+                args.iter().try_for_each(|arg| block.settle(&mut slots.0[arg.slot()]))?;
             }
             match kind {
                 Kind::Pure { prepared, watched } => {
@@ -207,7 +207,10 @@ impl Machine {
                     let given = args.iter().map(|&arg| &slots[arg]);
                     match block.perform(work, given) {
                         Ok(mut made) => slots.put_all(outs, &mut made),
-                        Err(it) => return Poll::Ready(Err(self.failure(it.error, it.site))),
+                        Err(Failure::Model(it)) => {
+                            return Poll::Ready(Err(self.failure(it.error, it.site)));
+                        }
+                        Err(Failure::Engine(fault)) => return Poll::Ready(Err(fault.into())),
                     }
                 }
                 Kind::Step => slots.put_numbers(outs[0], &[self.step.in_loop.unwrap_or(0) as f64]),

@@ -15,7 +15,6 @@ mod thinning;
 mod timeline;
 mod watch;
 
-pub use block::STEPS_AHEAD;
 pub use ledger::{Entry, LOG_BYTES};
 pub use saved::Saved;
 pub use shelf::Shelf;
@@ -136,6 +135,15 @@ impl Stop {
     fn disk(what: &str, error: &std::io::Error) -> Self {
         let kind = if ebbtide_persist::is_full(error) { Error::Full } else { Error::Machine };
         Self::Fault(Box::new(kind(format!("{what}: {error}"))))
+    }
+}
+
+impl From<ebbtide_blocks::Fault> for Stop {
+    fn from(fault: ebbtide_blocks::Fault) -> Self {
+        match fault {
+            ebbtide_blocks::Fault::Halted => Self::Halted,
+            ebbtide_blocks::Fault::Diverged => Self::machine(fault.to_string()),
+        }
     }
 }
 

@@ -117,7 +117,7 @@ impl Timeline {
             }
             if is_stored || n > 0 && self.trail().cursor.wanted() == Some(n + 1) {
                 match &mut self.machine.block {
-                    Some(block) => block.witness(plan.offset + n, &values),
+                    Some(block) => block.witness(plan.offset + n, &values)?,
                     None => self.trail().witnesses.push((n, checksum(&values))),
                 }
             }
@@ -132,7 +132,7 @@ impl Timeline {
                 // A check of an earlier step may still be waiting to name the cause.
                 return self.catch_up(phase, 0).await.and(Err(stop));
             }
-            self.machine.block.iter_mut().for_each(|block| block.settle(&mut values[0]));
+            self.machine.block.iter_mut().try_for_each(|block| block.settle(&mut values[0]))?;
             let stops = values.remove(0)[0] == 0.0 && plan.is_loop;
             // What waits for a sum, such as a gauge's gap, is no part of the state.
             self.machine.watch.end_step(&values[..made]);
@@ -250,7 +250,7 @@ impl Timeline {
         self.machine.around.scheduler.offer_pause(self.task).await;
         self.machine.until(|endpoint| endpoint.begin_step(step)).await?;
         if let Some(block) = &mut self.machine.block {
-            block.begin_step(step.pass, &self.machine.around.counters[self.task]);
+            block.begin_step(step.pass, &self.machine.around.counters[self.task])?;
         }
         self.tend_saves();
         Ok(())

@@ -1,7 +1,7 @@
 //! Puts off arithmetic on what is still pending, such as adding a total to a running cotangent.
 
 use super::{OnBlock, STEPS_AHEAD};
-use ebbtide_blocks::Pending;
+use ebbtide_blocks::{Fault, Pending};
 use ebbtide_ir::{Array, PreparedBlock};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -23,7 +23,7 @@ pub struct Backlog {
 }
 
 /// An inner loop could put off more without end.
-const MOST_PUT_OFF: usize = 256;
+const MOST_PUT_OFF: usize = 1024;
 
 pub fn is_unsettled(array: &Array) -> bool {
     array.held::<Pending>().is_some() || array.held::<Later>().is_some()
@@ -31,47 +31,53 @@ pub fn is_unsettled(array: &Array) -> bool {
 
 impl OnBlock {
     /// Replaces what is pending or put off by its numbers.
-    pub fn settle(&mut self, array: &mut Array) {
+    pub fn settle(&mut self, array: &mut Array) -> Result<(), Fault> {
         if let Some(pending) = array.held::<Pending>() {
-            *array = self.engine.wait(pending);
+            *array = self.engine.wait(pending)?;
         } else if let Some(state) = array.clone().held::<Later>() {
             let mut state = state.lock();
             *array = match std::mem::replace(&mut *state, State::Done(Array::default())) {
                 State::Done(known) => known,
                 State::Due(work, mut args) => {
-                    args.iter_mut().for_each(|arg| self.settle(arg));
+                    args.iter_mut().try_for_each(|arg| self.settle(arg))?;
                     work.eval(args).expect("it cannot fail").remove(0)
                 }
             };
             *state = State::Done(array.clone());
         }
+        Ok(())
     }
 
-    pub(super) fn compute(&mut self, work: &Arc<PreparedBlock>, args: Vec<Array>) -> Array {
+    pub(super) fn compute(
+        &mut self,
+        work: &Arc<PreparedBlock>,
+        args: Vec<Array>,
+    ) -> Result<Array, Fault> {
         let waits = args.iter().any(is_unsettled);
         let mut made = Array::holding(Later::new(State::Due(work.clone(), args)));
         if waits {
             self.backlog.work.push_back((self.backlog.steps, made.clone()));
-            self.catch_up(usize::MAX);
+            self.catch_up(usize::MAX)?;
         } else {
-            self.settle(&mut made);
+            self.settle(&mut made)?;
         }
-        made
+        Ok(made)
     }
 
-    pub(super) fn age_backlog(&mut self, is_reverse: bool) {
+    pub(super) fn age_backlog(&mut self, is_reverse: bool) -> Result<(), Fault> {
         self.backlog.steps += 1;
-        self.catch_up(STEPS_AHEAD[usize::from(is_reverse)]);
+        self.catch_up(STEPS_AHEAD[usize::from(is_reverse)])
     }
 
     /// Does the work that was put off more than so many steps ago.
-    fn catch_up(&mut self, behind: usize) {
+    fn catch_up(&mut self, behind: usize) -> Result<(), Fault> {
         while let Backlog { work, steps } = &mut self.backlog
             && let is_full = work.len() > MOST_PUT_OFF
             && let Some((_, mut due)) =
                 work.pop_front_if(|(at, _)| is_full || *steps - *at > behind)
         {
-            self.settle(&mut due);
+            self.settle(&mut due)?;
         }
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //! one at a time as they are written.
 
 use super::OnBlock;
-use ebbtide_blocks::{Field, Stored};
+use ebbtide_blocks::{Cells, Fault, Field, Stored};
 use ebbtide_comm::items::{put, take};
 use ebbtide_comm::packed;
 use ebbtide_ir::Array;
@@ -13,11 +13,12 @@ use std::io::{self, Read, Write};
 
 impl OnBlock {
     /// Makes an array fit for [`write`], on any thread.
-    pub fn store(&mut self, array: &mut Array) {
-        self.settle(array);
+    pub fn store(&mut self, array: &mut Array) -> Result<(), Fault> {
+        self.settle(array)?;
         if let Some(field) = array.held::<Field>() {
-            *array = Array::holding(self.engine.store(field));
+            *array = Array::holding(self.engine.store(field)?);
         }
+        Ok(())
     }
 }
 
@@ -26,7 +27,8 @@ pub fn write(arrays: &[Array], out: &mut dyn Write) -> io::Result<()> {
     put(&Vec::from_iter(fields().map(|(at, field)| (at, field.layers()))), out)?;
     packed::write(arrays, out)?;
     for (_, field) in fields() {
-        (0..field.layers()).try_for_each(|layer| packed::write(&[field.layer(layer)], out))?;
+        (0..field.layers())
+            .try_for_each(|layer| packed::write(&[field.layer(layer, Cells::Computed)], out))?;
     }
     Ok(())
 }
@@ -41,9 +43,8 @@ pub fn read(from: &mut dyn Read, mut block: Option<&mut OnBlock>) -> io::Result<
             let stored = packed::read(from)?.pop().filter(|stored| stored.len() == layer.len());
             layer.copy_from_slice(&stored.ok_or_else(wrong)?);
         }
-        block.import(place);
-        // The dense copy goes before the next is made.
-        block.store(&mut place.clone());
+        let field = block.engine.restore(std::mem::take(place), layers);
+        *place = Array::holding(field.map_err(io::Error::other)?);
     }
     Ok(arrays)
 }

@@ -4,7 +4,7 @@ use super::later::is_unsettled;
 use super::{OnBlock, STEPS_AHEAD};
 use crate::rank::Stop;
 use crate::rank::checksum::checksum;
-use ebbtide_blocks::{Field, Pending};
+use ebbtide_blocks::{Fault, Field, Pending};
 use ebbtide_ir::Array;
 use std::collections::VecDeque;
 
@@ -31,17 +31,20 @@ struct Comparison {
 }
 
 impl OnBlock {
-    pub fn witness(&mut self, state: u64, values: &[Array]) {
+    pub fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {
         let sums = self.sums(values);
         let mut first = std::mem::take(&mut self.witnesses.first);
         // Those that are ready become numbers, and let go of the arrays that they were taken of.
         let ready = first.iter_mut().rev().skip_while(|(at, _)| at + STEPS_AHEAD[0] as u64 > state);
         let is_known = |sum: &Sum| matches!(sum, Sum::Known(_));
         for (_, sums) in ready.take_while(|(_, sums)| !sums.iter().all(is_known)) {
-            sums.iter_mut().for_each(|sum| *sum = Sum::Known(self.number(sum)));
+            for sum in sums {
+                *sum = Sum::Known(self.number(sum)?);
+            }
         }
         first.push((state, sums));
         self.witnesses.first = first;
+        Ok(())
     }
 
     /// For state `n` of the phase that starts at `offset`. A fault shows some steps later.
@@ -59,9 +62,10 @@ impl OnBlock {
     /// Compares those of the states from `least` on.
     pub(super) fn compare_witnesses(&mut self, least: u64) -> Result<(), Stop> {
         while let Some(due) = self.witnesses.due.pop_front_if(|due| due.state >= least) {
-            let [first, again] =
-                due.sums.map(|sums| Vec::from_iter(sums.iter().map(|sum| self.number(sum))));
-            if first != again {
+            let [first, again] = due
+                .sums
+                .map(|sums| sums.iter().map(|sum| self.number(sum)).collect::<Result<Vec<_>, _>>());
+            if first? != again? {
                 return Err(Stop::drifted("the block", due.in_loop));
             }
         }
@@ -77,14 +81,13 @@ impl OnBlock {
         values.iter().map(sum).collect()
     }
 
-    fn number(&mut self, sum: &Sum) -> u64 {
+    fn number(&mut self, sum: &Sum) -> Result<u64, Fault> {
         match sum {
-            Sum::Known(number) => *number,
-            Sum::OfField(pending) => self.engine.wait(pending)[0].to_bits(),
+            Sum::Known(number) => Ok(*number),
+            Sum::OfField(pending) => self.engine.wait(pending).map(|sum| sum[0].to_bits()),
             Sum::OfUnsettled(array) => {
                 let mut array = array.clone();
-                self.settle(&mut array);
-                checksum(&[array])
+                self.settle(&mut array).map(|()| checksum(&[array]))
             }
         }
     }

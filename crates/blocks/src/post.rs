@@ -1,0 +1,79 @@
+//! What passes between blocks. They share nothing else.
+
+use crate::Division;
+use crate::threads::Shared;
+use bytemuck::{Pod, Zeroable};
+use std::sync::Arc;
+
+/// Takes each message to the other block's [`Inbox`], in any order.
+pub trait Post: Send + Sync {
+    /// Any of a block's threads may call this, and the message should leave at once.
+    fn send(&self, to: usize, message: &[u8]);
+
+    /// A block with no threads calls this where it would sleep, so that a simulation can run others.
+    fn idle(&self) {}
+}
+
+/// It holds what comes before its block exists, or before that has reached the sweep.
+#[derive(Clone, Default)]
+pub struct Inbox(pub(crate) Arc<Shared>);
+
+impl Inbox {
+    pub fn deliver(&self, from: usize, message: Vec<u8>) {
+        match message.get(..size_of::<Header>()).map(bytemuck::pod_read_unaligned::<Header>) {
+            Some(Header { sweep, part, .. }) => {
+                self.0.deliver(Label { from, sweep, part }, message)
+            }
+            None => self.0.fail(Fault::Diverged),
+        }
+    }
+
+    /// Ends every wait of its block, now and later.
+    pub fn halt(&self) {
+        self.0.fail(Fault::Halted);
+    }
+}
+
+/// A block's place among others, which must all be asked for the same work in the same order.
+pub struct Peers {
+    pub division: Division,
+    pub block: usize,
+    pub post: Arc<dyn Post>,
+    pub inbox: Inbox,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    #[error("the block was halted")]
+    Halted,
+    #[error("two blocks were not asked for the same work")]
+    Diverged,
+}
+
+/// Tells a message from all others that a block gets.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Label {
+    pub from: usize,
+    pub sweep: u64,
+    pub part: u64,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Header {
+    pub sweep: u64,
+    pub part: u64,
+    /// Of all the sender's sweeps up to this one.
+    pub digest: u64,
+}
+
+impl Header {
+    pub fn bytes(&self) -> &[u8] {
+        bytemuck::bytes_of(self)
+    }
+
+    /// What follows it in a message that should begin with it.
+    pub fn body<'a>(&self, message: &'a [u8]) -> Result<&'a [u8], Fault> {
+        message.strip_prefix(self.bytes()).ok_or(Fault::Diverged)
+    }
+}
