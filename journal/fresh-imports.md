@@ -44,4 +44,6 @@ by hand, or name the model as `package.module:f` after a change of the path. Tho
 Libraries are not imported again, since many cannot be. They are told by their place: the environment, a `site-packages` on the caller's path, or an installer's record.
 
 The old finder also made `importlib.reload` pass over cached bytecode. Without it, a reload is Python's own, and misses an edit that keeps a
-file's size and second. A model that is given by name is then refused, and a function runs as Python has it.
+file's size and second. A model that is given by name is then refused, and a function used to run its old code in silence.
+Now a function is refused while any of the user's modules has cached bytecode that Python would trust, but that its source does not compile to.
+Comparing the function's own code with its file was not built: it would miss an edited constant, and refuse a function that the user has not reloaded on purpose.

@@ -1,11 +1,16 @@
 """Runs a model that is given by name as a new Python would: with fresh imports of the user's
 modules, and leaving none of them behind. See journal/fresh-imports.md."""
 
+import contextlib
 import importlib
+import marshal
+import os
+import struct
 import sys
 import threading
 from collections.abc import Callable, Collection
 from importlib.machinery import ModuleSpec, SourceFileLoader
+from importlib.util import MAGIC_NUMBER, cache_from_source
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, Self, TypeVar
@@ -73,6 +78,24 @@ def run_file(path: Path) -> ModuleType:
 def _compiled(file: str | Path) -> CodeType:
     """Cached bytecode is passed over: it can miss an edit made within the same second."""
     return compile(Path(file).read_bytes(), file, "exec", dont_inherit=True)
+
+
+def refuse_stale_bytecode() -> None:
+    """Python trusts bytecode by its source's size and second, so a reload can miss an edit."""
+    for name, file in loaded().items():
+        if file.endswith(".py") and is_the_users(name, file, sys.path) and _is_stale(file):
+            raise InputError(
+                f"Python's cached bytecode has missed your last edit to {file}, which kept the "
+                f"file's size and its time to the second. Save it again, and reload `{name}`"
+            )
+
+
+def _is_stale(file: str) -> bool:
+    with contextlib.suppress(OSError, SyntaxError):
+        source, cached = os.stat(file), Path(cache_from_source(file)).read_bytes()
+        header = MAGIC_NUMBER + struct.pack("<3I", 0, int(source.st_mtime) % 2**32, source.st_size)
+        return cached.startswith(header) and marshal.loads(cached[len(header) :]) != _compiled(file)
+    return False
 
 
 class _FromSource(SourceFileLoader):

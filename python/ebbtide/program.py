@@ -16,7 +16,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import claim_threads
 from ebbtide.layouts import check_outputs, check_sections, check_traced_sections
-from ebbtide.model_files import TURN, afresh, run_file
+from ebbtide.model_files import TURN, afresh, refuse_stale_bytecode, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.inputs import Inputs
@@ -113,6 +113,8 @@ def traced(
     claim_threads()
     if not isinstance(model, str | os.PathLike):
         with nullcontext() if isinstance(model, TracedModel) else TURN:
+            if not isinstance(model, TracedModel):
+                refuse_stale_bytecode()
             return _traced(model, dataset, ranks, wrt, blocks)
     name, wrt = os.fspath(model), [*wrt]
     if ":" not in name:

@@ -414,6 +414,25 @@ def test_bytecode_of_the_same_size_and_second_is_not_trusted(cases, tmp_path):
     assert run("m.py") == 3
 
 
+def test_a_function_is_refused_after_a_reload_that_missed_an_edit(cases, forward, tmp_path):
+    cases({"physics.py": "from laws import K", "laws.py": "K = 2.0"})
+    os.utime(file := tmp_path / "laws.py", (1e9, 1e9))
+    py_compile.compile(file, invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
+    sys.path.append(str(tmp_path))
+
+    def run():
+        modules = [importlib.reload(importlib.import_module(name)) for name in ("laws", "physics")]
+        return forward(modules[1].f, {}, interpret=True).misfit
+
+    assert run() == 2
+    cases({"laws.py": "K = 3.0"})
+    os.utime(file, (1e9, 1e9 + 0.5))
+    with pytest.raises(eb.InputError, match="Save it again, and reload `laws`"):
+        run()
+    cases({"laws.py": "K = 3.0"})
+    assert run() == 3
+
+
 def test_a_package_may_have_compiled_code(cases, tmp_path):
     model = "import physics._testbuffer\nK = physics._testbuffer.ndarray([1, 2], [2])[1]"
     run = cases({"m.py": model, "physics/__init__.py": ""})
