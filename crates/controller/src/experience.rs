@@ -18,17 +18,17 @@ const MOST_BORROWED: f64 = 3.0;
 
 #[derive(Default)]
 pub struct Experience {
-    /// These count only once their epochs end, so that no job is moved by its own lesson.
-    running: BTreeMap<Stamp, Lesson>,
-    pub lessons: Arc<Lessons>,
+    /// These count only once their epochs end, so that no job is moved by its own timing.
+    running: BTreeMap<Stamp, RunTime>,
+    pub run_times: Arc<RunTimes>,
 }
 
 /// The newest first, and one for each program.
 #[derive(Clone, Default)]
-pub struct Lessons(VecDeque<Lesson>);
+pub struct RunTimes(VecDeque<RunTime>);
 
 #[derive(Clone, Copy)]
-struct Lesson {
+struct RunTime {
     program: Hash,
     at: Ticks,
     work: f64,
@@ -64,34 +64,34 @@ impl Experience {
         let network = network.filter(|ratio| ratio.is_finite());
         if work.is_normal() {
             self.running
-                .insert(epoch.id, Lesson { program: program(spec), at: now, work, network });
+                .insert(epoch.id, RunTime { program: program(spec), at: now, work, network });
         }
     }
 
     pub fn forget_the_past(&mut self, now: Ticks, is_running: impl Fn(&Stamp) -> bool) {
-        let Lessons(ended) = Arc::make_mut(&mut self.lessons);
-        for (_, lesson) in self.running.extract_if(.., |epoch, _| !is_running(epoch)) {
-            let older = ended.iter().position(|older| older.program == lesson.program);
+        let RunTimes(ended) = Arc::make_mut(&mut self.run_times);
+        for (_, run) in self.running.extract_if(.., |epoch, _| !is_running(epoch)) {
+            let older = ended.iter().position(|older| older.program == run.program);
             let older = older.and_then(|place| ended.remove(place));
             // What keeps a job on one machine is not tried again there, so it must grow old.
             ended.push_front(match older {
-                Some(Lesson { at, network: network @ Some(_), .. }) if lesson.network.is_none() => {
-                    Lesson { at, network, ..lesson }
+                Some(RunTime { at, network: network @ Some(_), .. }) if run.network.is_none() => {
+                    RunTime { at, network, ..run }
                 }
-                _ => lesson,
+                _ => run,
             });
         }
         ended.truncate(PROGRAMS_KEPT);
-        ended.retain(|lesson| now - lesson.at < EXPERIENCE_KEPT);
+        ended.retain(|run| now - run.at < EXPERIENCE_KEPT);
     }
 }
 
-impl Lessons {
+impl RunTimes {
     /// Those of the program's last job, or else the median of the other programs'.
     pub fn corrections(&self, spec: &Spec) -> Corrections {
         let (usual, program) = (Corrections::default(), program(spec));
-        let own = self.0.iter().find(|lesson| lesson.program == program);
-        let choose = |of: fn(&Lesson) -> Option<f64>, usual: f64| {
+        let own = self.0.iter().find(|run| run.program == program);
+        let choose = |of: fn(&RunTime) -> Option<f64>, usual: f64| {
             own.and_then(of).unwrap_or_else(|| {
                 let mut all = Vec::from_iter(self.0.iter().filter_map(of));
                 all.sort_by(f64::total_cmp);
@@ -100,8 +100,8 @@ impl Lessons {
             })
         };
         Corrections {
-            work: choose(|lesson| Some(lesson.work), usual.work),
-            network: choose(|lesson| lesson.network, usual.network),
+            work: choose(|run| Some(run.work), usual.work),
+            network: choose(|run| run.network, usual.network),
         }
     }
 }

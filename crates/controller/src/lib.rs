@@ -45,7 +45,7 @@ pub use queue::MoveReason;
 pub use raft::{LogId, Message};
 pub use rejoin::{ClusterRecord, RaftStatus, Survey};
 pub use roster::Roster;
-pub use transcript::Testament;
+pub use transcript::OfflineLedger;
 
 use crate::metrics::METRICS;
 use bytes::Bytes;

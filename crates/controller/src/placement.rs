@@ -1,6 +1,6 @@
 //! Choosing a job's machines, so that no core and no byte of memory is given out twice.
 
-use super::experience::Lessons;
+use super::experience::RunTimes;
 use super::ledger::{Boot, Job, Member, Seat};
 use ebbtide_protocol::{Capacity, Spec};
 use std::cmp::Reverse;
@@ -29,7 +29,7 @@ pub struct Offer<'a> {
     /// Of its cores, where a usual machine has 1.
     pub speed: f64,
     /// The cluster's, and so the same in all offers.
-    pub lessons: Arc<Lessons>,
+    pub run_times: Arc<RunTimes>,
     /// Whether a job has lately found no room on its disk.
     pub is_full: bool,
 }
@@ -276,7 +276,7 @@ fn worthwhile(
     wish: impl Fn(usize) -> Option<u64>,
 ) -> Option<usize> {
     let forecast = spec.forecast.as_ref().filter(|_| spec.layout.machines.is_none())?;
-    let corrections = machines.first()?.0.lessons.corrections(spec);
+    let corrections = machines.first()?.0.run_times.corrections(spec);
     let memory = |count| (0, wish(count).unwrap_or(u64::MAX).min(forecast.ample_bytes));
     let fewest = fewest(machines.iter().map(|(_, whole)| whole), memory)?;
     let cores = machines.iter().scan(0.0, |cores, (offer, whole)| {

@@ -367,7 +367,7 @@ impl SoftState {
             free: member.capacity,
             round_trip: self.round_trips.get(&member.boot).copied(),
             speed: self.speed(member.boot),
-            lessons: self.experience.lessons.clone(),
+            run_times: self.experience.run_times.clone(),
             is_full: self.disks.is_full(member.boot),
         };
         let mut offers: Vec<_> = fit.map(offer).collect();

@@ -97,7 +97,7 @@ fn idle_offer(member: &Member) -> Offer<'_> {
         free: member.capacity,
         round_trip: None,
         speed: 1.0,
-        lessons: Default::default(),
+        run_times: Default::default(),
         is_full: false,
     }
 }

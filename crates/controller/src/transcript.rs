@@ -55,9 +55,9 @@ pub async fn replay(store: &Store, logs: &Logs, group: Group) -> Result<Ledger> 
 }
 
 /// The last word of a ledger whose controllers cannot be asked.
-pub struct Testament(Ledger);
+pub struct OfflineLedger(Ledger);
 
-impl Testament {
+impl OfflineLedger {
     /// The latest of the store's transcripts and of the `logged` ledgers that controllers still have.
     /// None will do that is older than a transcript, since it may lack a removal or a revocation.
     pub async fn find(

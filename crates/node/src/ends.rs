@@ -1,7 +1,7 @@
 //! Seeing controllers' processes end, which tells a port that is closed from one behind a firewall.
 
 use super::Node;
-use ebbtide_protocol::timeouts::{LEASE, VIGIL_INTERVAL};
+use ebbtide_protocol::timeouts::{LEASE, LEASE_RENEWAL};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use tokio::task::JoinSet;
@@ -27,7 +27,7 @@ impl Node {
     pub(super) async fn watch_for_ends(self: Arc<Self>) {
         let mut watched = BTreeMap::<String, (Instant, JoinSet<()>)>::new();
         loop {
-            sleep(VIGIL_INTERVAL * self.slack()).await;
+            sleep(LEASE_RENEWAL * self.slack()).await;
             let (controllers, turn) = (self.possible_voters(), LEASE * self.slack());
             watched.retain(|address, _| controllers.contains(address));
             for address in controllers.into_iter().filter(|at| *at != self.me.address) {

@@ -1,7 +1,7 @@
 //! Keeping in touch with the leader, and doing as its ledger says.
 
 use super::Node;
-use super::last_resort::Vigil;
+use super::last_resort::ReadLease;
 use super::worker_group::WorkerGroup;
 use ebbtide_controller::{Beat, Former, LeaderRequest, Role, StoreStatus, View};
 use ebbtide_protocol::backoff::Backoff;
@@ -114,7 +114,7 @@ impl Node {
                 }
             }
             (known.view, known.heard) = (view, Some(Instant::now()));
-            known.vigil = Vigil::new(asked);
+            known.lease = ReadLease::new(asked);
         });
     }
 

@@ -213,7 +213,7 @@ impl Node {
             match request {
                 Request::Greet(greeting) => self.yield_to(greeting),
                 // It may lead this node's own controllers, which have moved.
-                Request::Led => self.end_vigil(),
+                Request::Led => self.end_lease(),
                 _ if *follows => self.recall_life(*life),
                 _ => {}
             }

@@ -3,25 +3,17 @@
 
 use super::Node;
 use super::caches::Ending;
-use super::epoch_error::EpochError;
-use super::lead::Lead;
-use super::worker_group::Task;
 use crate::ScratchFile;
 use bytes::Bytes;
 use ebbtide_protocol::timeouts::INPUTS_KEPT;
-use ebbtide_protocol::{At, Error, Result, wire};
+use ebbtide_protocol::{At, Error, Result};
 use ebbtide_store::{Blob, CHUNK_BYTES, Hash, blocking};
-use ebbtide_worker::{Portion, paginate, place_of};
-use futures::future::try_join_all;
+use ebbtide_worker::{paginate, place_of};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 use tokio_util::sync::CancellationToken;
-
-/// The lead of many seats hands out an input of this size itself, or they would all call its holders.
-const SMALL_BYTES: u64 = 256 << 10;
-const MANY_SEATS: usize = 4;
 
 /// By [`Delivery::slot`].
 pub type Files = Arc<Mutex<BTreeMap<Hash, Weak<InputCopy>>>>;
@@ -30,12 +22,12 @@ pub type Files = Arc<Mutex<BTreeMap<Hash, Weak<InputCopy>>>>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
     /// The same for this input in every epoch of the job, and in every job of its series.
-    slot: Hash,
-    is_in_series: bool,
-    blob: Blob,
-    chunks: BTreeSet<u64>,
+    pub slot: Hash,
+    pub is_in_series: bool,
+    pub blob: Blob,
+    pub chunks: BTreeSet<u64>,
     /// The blob, if it is small.
-    enclosed: Option<Bytes>,
+    pub enclosed: Option<Bytes>,
 }
 
 pub enum FetchError {
@@ -68,42 +60,6 @@ impl InputCopy {
         blocking(|| self.file.write_at(place_of(start), &paginate(start, chunk)))?;
         self.held.lock().unwrap().insert(index);
         Ok(())
-    }
-}
-
-impl Lead {
-    /// `portions` are by seat and worker.
-    pub async fn deliver_inputs(
-        &self,
-        portions: &[BTreeMap<u32, Portion>],
-    ) -> Result<(), EpochError> {
-        let (blobs, membership) = (&self.allocation.blobs, self.node.membership());
-        let inputs = &self.allocation.spec.inputs;
-        let enclose = blobs[..inputs.len()].iter().map(|&blob| async move {
-            let is_small = blob.len <= SMALL_BYTES && portions.len() >= MANY_SEATS;
-            if is_small { self.node.epochs_store().get(blob).await.map(Some) } else { Ok(None) }
-        });
-        let enclosed = try_join_all(enclose.collect::<Vec<_>>()).await;
-        let enclosed = enclosed.map_err(|error| membership.on_input(error.into()))?;
-        let series =
-            self.allocation.spec.series.as_ref().map(|name| (name, self.allocation.spec.program));
-        let (owner, is_in_series) = (series.ok_or(self.allocation.job), series.is_some());
-        let fetch = |seat: usize| {
-            let each =
-                inputs.iter().zip(blobs).zip(&enclosed).map(|(((name, input), &blob), all)| {
-                    let read =
-                        portions[seat].values().filter_map(|portion| portion.chunks.get(name));
-                    // An input of the wrong shape is the workers' to report.
-                    let exists = |index: &u64| index * (CHUNK_BYTES as u64) < blob.len;
-                    let chunks: BTreeSet<_> = read.flatten().copied().filter(exists).collect();
-                    let enclosed = all.clone().filter(|_| !chunks.is_empty());
-                    let slot = Hash::of(&wire::encode(&(owner, name)));
-                    let delivery = Delivery { slot, is_in_series, blob, chunks, enclosed };
-                    (name.clone(), (input.shape.clone(), delivery))
-                });
-            Task::Fetch(each.collect())
-        };
-        self.ask_all::<()>(fetch).await.map(drop)
     }
 }
 

@@ -7,11 +7,11 @@
 use super::accounts::bearer;
 use super::{Node, Request};
 use ebbtide_controller::ledger::{Ledger, Moment};
-use ebbtide_controller::{Environment, Probe, Testament};
+use ebbtide_controller::{Environment, OfflineLedger, Probe};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{
-    ELECTION_PATIENCE, IDLE_HOLD, LEASE, PING_INTERVAL, PROBE_PATIENCE, SEARCH_PATIENCE, TICK,
-    VIGIL_INTERVAL,
+    ELECTION_PATIENCE, IDLE_HOLD, LEASE, LEASE_RENEWAL, PING_INTERVAL, PROBE_PATIENCE,
+    SEARCH_PATIENCE, TICK,
 };
 use ebbtide_protocol::{Error, JobId, Result};
 use ebbtide_store::Blob;
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// It begins afresh with every view.
 #[derive(Clone, Copy, Default)]
-pub struct Vigil {
+pub struct ReadLease {
     /// When the heartbeat was sent that the view answers.
     asked: Option<Instant>,
     /// When the controllers were last found unable to have a leader, with the lease unbroken.
@@ -32,12 +32,12 @@ pub struct Vigil {
     is_salvaged: bool,
 }
 
-impl Vigil {
+impl ReadLease {
     pub fn new(asked: Instant) -> Self {
         Self { asked: Some(asked), ..Self::default() }
     }
 
-    fn has_lease(&self, slack: u32) -> bool {
+    fn is_valid(&self, slack: u32) -> bool {
         self.asked.max(self.renewed).is_some_and(|since| since.elapsed() < LEASE * slack)
     }
 }
@@ -62,15 +62,15 @@ pub struct Contact {
 }
 
 impl Node {
-    pub(super) async fn keep_vigil(self: Arc<Self>) {
+    pub(super) async fn keep_lease(self: Arc<Self>) {
         loop {
-            join(self.renew_lease(), sleep(VIGIL_INTERVAL * self.slack())).await;
+            join(self.renew_lease(), sleep(LEASE_RENEWAL * self.slack())).await;
         }
     }
 
     async fn renew_lease(&self) {
-        let (began, slack, vigil) = (Instant::now(), self.slack(), self.known.borrow().vigil);
-        if self.is_answered() || !vigil.has_lease(slack) {
+        let (began, slack, lease) = (Instant::now(), self.slack(), self.known.borrow().lease);
+        if self.is_answered() || !lease.is_valid(slack) {
             return;
         }
         let controllers = self.possible_voters();
@@ -78,17 +78,17 @@ impl Node {
         let may_vote = |(at, found): &(&String, &Found)| match found {
             Found::Idle => false,
             // A firewall can make a port look closed too, and one end vouches for no other.
-            Found::Closed => self.ends.seen(at) <= vigil.asked,
+            Found::Closed => self.ends.seen(at) <= lease.asked,
             Found::Led | Found::Silent => true,
         };
         let is_leaderless =
             2 * controllers.iter().zip(&found).filter(may_vote).count() <= self.voters;
         self.known.send_if_modified(|known| {
-            if is_leaderless && known.vigil.asked == vigil.asked && vigil.has_lease(slack) {
-                known.vigil.renewed = Some(began);
+            if is_leaderless && known.lease.asked == lease.asked && lease.is_valid(slack) {
+                known.lease.renewed = Some(began);
             } else if found.contains(&Found::Led) {
                 // They may have come back too soon for their leader to have seen a break.
-                known.vigil.renewed = None;
+                known.lease.renewed = None;
             }
             false
         });
@@ -101,12 +101,12 @@ impl Node {
 
     pub(super) fn has_lease(&self) -> bool {
         let slack = self.slack();
-        self.known.borrow().vigil.has_lease(slack)
+        self.known.borrow().lease.is_valid(slack)
     }
 
     /// A leader that this node does not reach has reached it.
-    pub(super) fn end_vigil(&self) {
-        self.known.send_modify(|known| known.vigil = Vigil::default());
+    pub(super) fn end_lease(&self) {
+        self.known.send_modify(|known| known.lease = ReadLease::default());
     }
 
     async fn look_at(&self, controller: &str) -> Found {
@@ -169,16 +169,16 @@ impl Node {
 
     pub(super) fn begin_salvage(&self) {
         tracing::warn!(event = "salvaging");
-        self.known.send_modify(|known| known.vigil.is_salvaged = true);
+        self.known.send_modify(|known| known.lease.is_salvaged = true);
     }
 
     pub(super) fn is_salvaged(&self) -> bool {
-        self.known.borrow().vigil.is_salvaged
+        self.known.borrow().lease.is_salvaged
     }
 
     /// Whether it has a lease that it has just had to renew.
     fn has_seen_the_end(&self) -> bool {
-        let renewed = self.known.borrow().vigil.renewed;
+        let renewed = self.known.borrow().lease.renewed;
         renewed.is_some_and(|then| then.elapsed() < 2 * PING_INTERVAL * self.slack())
     }
 
@@ -205,21 +205,21 @@ impl Node {
             return None;
         }
         let withdrawn = self.known.borrow().view.withdrawn;
-        let testament = loop {
+        let ledger = loop {
             // This node may have been paused, or be cut off from the leader alone.
-            let testament = Testament::find(&self.store, self.everyone(), self.logged(withdrawn));
-            let (testament, contacts) = join(testament, self.contacts(self.everyone())).await;
+            let ledger = OfflineLedger::find(&self.store, self.everyone(), self.logged(withdrawn));
+            let (ledger, contacts) = join(ledger, self.contacts(self.everyone())).await;
             match contacts.values().any(|contact| contact.is_answered) {
-                false => break testament,
+                false => break ledger,
                 true if Instant::now() < deadline => sleep(PING_INTERVAL).await,
                 true => return None,
             }
         };
         let mut found = None;
-        if let Some(testament) = &testament {
-            bearer().iter().try_for_each(|bearer| testament.check_token(bearer)).ok()?;
-            found = testament.result(&self.store, user, job).await;
-            let is_trusted = self.is_salvaged() || (is_leased && testament.knows(withdrawn));
+        if let Some(ledger) = &ledger {
+            bearer().iter().try_for_each(|bearer| ledger.check_token(bearer)).ok()?;
+            found = ledger.result(&self.store, user, job).await;
+            let is_trusted = self.is_salvaged() || (is_leased && ledger.knows(withdrawn));
             if is_trusted && found.is_some() {
                 return found;
             }
@@ -233,6 +233,6 @@ impl Node {
             return found;
         }
         let labelled = self.store.find(job.label()).await.ok();
-        labelled.filter(|&blob| !testament.is_some_and(|t| t.has_removed(job, blob)))
+        labelled.filter(|&blob| !ledger.is_some_and(|t| t.has_removed(job, blob)))
     }
 }

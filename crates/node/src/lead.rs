@@ -1,19 +1,33 @@
 //! Leading one epoch of a job, from its program to its saved result.
+//!
+//! The lead reaches its own node only through a [`NodeView`], and every seat through `tasks`.
 
-use super::Node;
-use super::checkpoints::{Manifests, excerpts};
-use super::epoch_error::EpochError;
-use super::merging::Listing;
-use super::preparation::PreparedJob;
-use super::speeds::Timesheet;
-use super::tree::SeatError;
-use super::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
-use super::worker_process::WorkerProcess;
+mod balance;
+mod checkpoints;
+mod fallback;
+mod inputs;
+mod merging;
+mod preparation;
+mod speeds;
+mod stragglers;
+mod tasks;
+mod view;
+
+pub use fallback::next_choice;
+pub use preparation::Deals;
+pub use speeds::Rating;
+
+use crate::Node;
+use crate::checkpoints::{Manifests, excerpts};
+use crate::epoch_error::EpochError;
+use crate::merging::Listing;
+use crate::tree::SeatError;
+use crate::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{
-    Applied, Cause, Command, DURABLE_COPIES, Member, RESULT_SERIAL, Report, Seat, Setback,
+    Cause, Command, DURABLE_COPIES, Member, RESULT_SERIAL, Report, Seat, Setback,
 };
-use ebbtide_controller::{Allocation, EpochStatus, LeaderRequest, PROCESS_BYTES};
+use ebbtide_controller::{Allocation, EpochStatus, PROCESS_BYTES};
 use ebbtide_protocol::backoff::Backoff;
 use ebbtide_protocol::timeouts::{SAVING_PATIENCE, SHEDDING};
 use ebbtide_protocol::{Error, Profile, Result, Spent, Stage};
@@ -21,6 +35,8 @@ use ebbtide_store::{Blob, Group};
 use ebbtide_worker::{Merging, Order, Planned, RunConfig};
 use futures::future::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use preparation::PreparedJob;
+use speeds::Timesheet;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
@@ -29,28 +45,29 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use view::NodeView;
 
 /// With the pauses between them, so many attempts outlast the leader's patience with a dead node.
 const REFUSALS_DOUBTED: usize = 6;
 
-pub struct Lead {
-    pub node: Arc<Node>,
-    pub worker_group: Arc<WorkerGroup>,
-    pub allocation: Allocation,
+struct Lead {
+    node: NodeView,
+    worker_group: Arc<WorkerGroup>,
+    allocation: Allocation,
     /// The tasks that have been given out.
-    pub turns: AtomicU64,
+    turns: AtomicU64,
     /// On the wall clock.
     began: Duration,
     born: Instant,
     /// Whether the job has a checkpoint to go on from.
-    pub has_checkpoint: AtomicBool,
+    has_checkpoint: AtomicBool,
     /// That of the compiled job, once it is ready.
-    pub fallen_back: AtomicU32,
+    fallen_back: AtomicU32,
     /// Those of its plan, which has more than the job if its comparison has ranks of its own.
-    pub ranks: AtomicU32,
+    ranks: AtomicU32,
     /// By seat.
-    pub seat_statuses: watch::Sender<Vec<SeatStatus>>,
-    pub timesheet: Mutex<Timesheet>,
+    seat_statuses: watch::Sender<Vec<SeatStatus>>,
+    timesheet: Mutex<Timesheet>,
     /// Each worker's seat, once they are placed.
     seats_of_workers: Mutex<Vec<usize>>,
 }
@@ -74,7 +91,7 @@ impl Node {
             return;
         }
         let lead = Lead {
-            node: self.clone(),
+            node: NodeView::new(self.clone()),
             worker_group: worker_group.clone(),
             seat_statuses: watch::Sender::new(vec![SeatStatus::default(); allocation.seats.len()]),
             turns: AtomicU64::new(0),
@@ -305,7 +322,7 @@ impl Lead {
             earlier,
             profile,
         });
-        let merger = WorkerProcess::start(&*self.node.host, order)?;
+        let merger = self.node.start_worker(order)?;
         let (result, misfit, sweeps) = self.feed(merger, listings).await?;
         self.tell(|status| status.spent.settle(&sweeps, earlier));
         Ok((result, misfit))
@@ -314,7 +331,7 @@ impl Lead {
     /// Waits for as long as it takes for enough nodes to be up, and for a while for room on their disks.
     async fn save(&self, result: Bytes) -> Result<Blob, EpochError> {
         let mut reachable_since = Instant::now();
-        let (store, mut pause, mut full_since) = (&self.node.store, Backoff::default(), None);
+        let (store, mut pause, mut full_since) = (self.node.store(), Backoff::default(), None);
         loop {
             let copies = self.node.copies(DURABLE_COPIES);
             let write = async {
@@ -328,7 +345,10 @@ impl Lead {
                         reachable_since = Instant::now();
                     } else if reachable_since.elapsed() > SAVING_PATIENCE {
                         let reason = format!("cannot save the result: {why}");
-                        return Err(EpochError::setback(Cause::CutOff(self.node.me.boot), reason));
+                        return Err(EpochError::setback(
+                            Cause::CutOff(self.node.me().boot),
+                            reason,
+                        ));
                     }
                     self.tell(|status| status.note = Some(why))
                 }
@@ -349,17 +369,14 @@ impl Lead {
     }
 
     /// Returns once the ledger has the report, or has refused it because the epoch is over.
-    pub async fn report(&self, report: Report) {
-        let ask = LeaderRequest::Commit(Command::Report(
-            self.allocation.job,
-            self.worker_group.epoch,
-            report,
-        ));
-        while self.node.ask_leader::<Applied>(ask.clone()).await.is_err_and(|e| e.is_transient()) {}
+    async fn report(&self, report: Report) {
+        self.node
+            .commit(Command::Report(self.allocation.job, self.worker_group.epoch, report))
+            .await;
     }
 
     /// Names the machines to do without, if the trouble of `seat` is a link's or its own.
-    pub fn blame(&self, seat: usize, failure: EpochError) -> EpochError {
+    fn blame(&self, seat: usize, failure: EpochError) -> EpochError {
         let by = &self.allocation.seats[seat];
         match failure {
             EpochError::Link { peer, reason } => {
@@ -406,13 +423,12 @@ impl Lead {
         // About three minutes' worth, since the other may never come back, or never be chosen.
         const MOST_ATTEMPTS: usize = 60;
         let has_failed = |boot| self.allocation.count(Cause::Unexplained(Some(boot))) > 0;
-        let known = self.node.known.borrow();
         let is_untried = |member: &Member| {
-            !has_failed(member.boot) && (member.down_since.is_none() || !self.node.shared_disk)
+            !has_failed(member.boot) && (member.down_since.is_none() || !self.node.shares_disk())
         };
         has_failed(seat.boot)
             && self.allocation.causes.len() < MOST_ATTEMPTS
-            && known.roster.members.iter().any(is_untried)
+            && self.node.with_roster(|roster| roster.members.iter().any(is_untried))
     }
 
     fn has_other_disks(&self) -> bool {
@@ -422,21 +438,21 @@ impl Lead {
         full.count() + 1 < self.node.shelves_up().min(MOST_TRIED)
     }
 
-    pub fn spans_machines(&self) -> bool {
+    fn spans_machines(&self) -> bool {
         self.allocation.seats.iter().any(|seat| host_of(seat) != host_of(&self.allocation.seats[0]))
     }
 
-    pub fn group(&self, serial: u64) -> Group {
+    fn group(&self, serial: u64) -> Group {
         Group { lease: self.worker_group.epoch, serial }
     }
 
-    pub fn spent(&self) -> Spent {
+    fn spent(&self) -> Spent {
         let mut spent = Spent::default();
         self.tell(|status| spent = status.spent);
         spent
     }
 
-    pub fn tell(&self, change: impl FnOnce(&mut EpochStatus)) {
+    fn tell(&self, change: impl FnOnce(&mut EpochStatus)) {
         if let Some(status) = &mut *self.worker_group.epoch_status.lock().unwrap() {
             status.clock(self.born.elapsed());
             change(status);

@@ -7,7 +7,6 @@
 //! A node reaches the world only through a [`Host`].
 
 mod accounts;
-mod balance;
 mod caches;
 mod calls;
 mod checkpoints;
@@ -29,14 +28,11 @@ mod life;
 mod merging;
 mod moving;
 mod neighbours;
-mod preparation;
 mod readings;
 mod revocations;
 mod rivals;
 mod screening;
 mod service;
-mod speeds;
-mod stragglers;
 mod tree;
 mod upkeep;
 mod uploads;
@@ -100,9 +96,9 @@ pub struct Node {
     store_status: Mutex<StoreStatus>,
     /// Those on the shelf, as last seen. The very first heartbeat tells of them.
     transcripts: Mutex<Vec<(Group, Stamp)>>,
-    deals: preparation::Deals,
+    deals: lead::Deals,
     screening: screening::Screening,
-    rating: speeds::Rating,
+    rating: lead::Rating,
     inputs: inputs::Files,
     caches: caches::Caches,
     revocations: revocations::Revocations,
@@ -115,7 +111,7 @@ struct Known {
     view: View,
     /// When the view came.
     heard: Option<tokio::time::Instant>,
-    vigil: last_resort::Vigil,
+    lease: last_resort::ReadLease,
     roster: Roster,
     /// How many of its members are up.
     up: Option<usize>,
@@ -240,7 +236,7 @@ impl Node {
         chores.spawn(self.clone().keep_revocations());
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
-            chores.spawn(self.clone().keep_vigil());
+            chores.spawn(self.clone().keep_lease());
             chores.spawn(self.clone().watch_for_ends());
             chores.spawn(self.clone().look_for_rivals());
             chores.spawn(self.clone().greet_founders());
@@ -299,7 +295,7 @@ impl Node {
             Request::Revoked => Ok(wire::encode(&self.revocations.all())),
             Request::Contact => Ok(wire::encode(&self.contact())),
             Request::Salvage => Ok(wire::encode(&self.begin_salvage())),
-            Request::Led => Ok(wire::encode(&self.end_vigil())),
+            Request::Led => Ok(wire::encode(&self.end_lease())),
             Request::Logged => {
                 let log = &controller()?.log;
                 ebbtide_store::blocking(|| Ok(wire::encode(&log.replay()?)))

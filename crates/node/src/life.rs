@@ -7,7 +7,7 @@
 use super::moving::{Move, Whereabouts};
 use super::{Node, RECORD_FILE, Request};
 use ebbtide_controller::ledger::{Life, Origin};
-use ebbtide_controller::{Controller, LedgerId, Log, Testament};
+use ebbtide_controller::{Controller, LedgerId, Log, OfflineLedger};
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, REJOIN_GRACE, SEARCH_INTERVAL, SURVEY_INTERVAL,
 };
@@ -168,8 +168,8 @@ impl Node {
 
     /// By the latest transcript of this node's life.
     pub(super) async fn descends_from(&self, origin: &Origin) -> bool {
-        let testament = Testament::find(&self.store, self.everyone(), async { Vec::new() }).await;
-        testament.is_some_and(|testament| testament.descends_from(origin))
+        let ledger = OfflineLedger::find(&self.store, self.everyone(), async { Vec::new() }).await;
+        ledger.is_some_and(|ledger| ledger.descends_from(origin))
     }
 
     /// Leaves the folder as the oldest possible disk of that life. It keeps its id, so that it can

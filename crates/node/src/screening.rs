@@ -3,7 +3,7 @@
 use super::Node;
 use super::compiled::Entries;
 use super::epoch_error::EpochError;
-use super::preparation::next_choice;
+use super::lead::next_choice;
 use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Prospect;

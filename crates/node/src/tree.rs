@@ -5,18 +5,16 @@
 //! than in a small one. The tree is never mended, since the loss of any seat ends the epoch.
 
 use super::epoch_error::EpochError;
-use super::lead::Lead;
 use super::worker_group::Task;
 use super::{Node, Request};
 use bytes::Bytes;
-use ebbtide_controller::ledger::{Boot, Cause, Seat, Stamp};
+use ebbtide_controller::ledger::{Boot, Cause, Stamp};
 use ebbtide_protocol::timeouts::{RELAY_PATIENCE, REPORT_PATIENCE, TASK_PATIENCE};
 use ebbtide_protocol::{Result, wire};
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -27,74 +25,35 @@ pub const FAN_OUT: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Branch {
     /// The number of tasks that must not be done twice.
-    turn: Option<u64>,
-    seats: Vec<Place>,
+    pub turn: Option<u64>,
+    pub seats: Vec<Place>,
     /// One for each seat, or one for all.
-    tasks: Vec<Task>,
+    pub tasks: Vec<Task>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Place {
-    seat: usize,
-    boot: Boot,
-    address: String,
+pub struct Place {
+    pub seat: usize,
+    pub boot: Boot,
+    pub address: String,
 }
 
 /// A failure, and the seat that met with it.
 pub type SeatError = (usize, EpochError);
 
 impl Task {
-    fn is_numbered(&self) -> bool {
+    pub fn is_numbered(&self) -> bool {
         matches!(self, Self::Spawn(_) | Self::Run | Self::Propose | Self::Capture(_))
     }
 
     /// Whether it is large and the same for every seat, and so is sent once to a branch.
-    fn is_common(&self) -> bool {
+    pub fn is_common(&self) -> bool {
         matches!(self, Self::Configure(_))
     }
 
     /// Whether a sound node answers within moments, and may be asked again.
     fn is_prompt(&self) -> bool {
         matches!(self, Self::Report { .. } | Self::Diagnose)
-    }
-}
-
-impl Lead {
-    /// The lead's own seat, and the branches below it.
-    pub fn branches(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        branches(self.allocation.seats.len(), self.node.host.fan_out())
-    }
-
-    pub async fn ask_all<T: DeserializeOwned>(
-        &self,
-        task: impl Fn(usize) -> Task,
-    ) -> Result<Vec<T>, EpochError> {
-        let asks = Vec::from_iter(self.branches().map(|seats| self.ask_branch(seats, &task)));
-        in_order(asks).await.map_err(|(seat, failure)| self.blame(seat, failure))
-    }
-
-    pub async fn ask<T: DeserializeOwned>(&self, seat: usize, task: Task) -> Result<T, EpochError> {
-        let answers = self.ask_branch(seat..seat + 1, |_| task.clone()).await;
-        Ok(answers.map_err(|(seat, failure)| self.blame(seat, failure))?.remove(0))
-    }
-
-    pub async fn ask_branch<T: DeserializeOwned>(
-        &self,
-        seats: Range<usize>,
-        task: impl Fn(usize) -> Task,
-    ) -> Result<Vec<T>, SeatError> {
-        let place = |seat: usize| {
-            let Seat { boot, address, .. } = self.allocation.seats[seat].clone();
-            Place { seat, boot, address }
-        };
-        let (first, mut tasks) = (seats.start, vec![task(seats.start)]);
-        if !tasks[0].is_common() {
-            tasks.extend(seats.clone().skip(1).map(task));
-        }
-        let turn = tasks[0].is_numbered().then(|| self.turns.fetch_add(1, Relaxed) + 1);
-        let branch = Branch { turn, seats: seats.map(place).collect(), tasks };
-        let answers = self.node.call_branch(self.worker_group.epoch, branch).await?;
-        (first..).zip(&answers).map(|(seat, answer)| opened(seat, answer)).collect()
     }
 }
 
@@ -115,7 +74,11 @@ impl Node {
     }
 
     /// Gives each seat's answer, encoded.
-    async fn call_branch(&self, epoch: Stamp, mut branch: Branch) -> Result<Vec<Bytes>, SeatError> {
+    pub(super) async fn call_branch(
+        &self,
+        epoch: Stamp,
+        mut branch: Branch,
+    ) -> Result<Vec<Bytes>, SeatError> {
         let Place { seat, boot, address } = branch.seats[0].clone();
         let (is_prompt, turn) = (branch.tasks[0].is_prompt(), branch.turn);
         // Whoever is nearest to a silent seat gives up first, and so names the right one.
@@ -145,13 +108,13 @@ impl Node {
 }
 
 /// As `()`, it reads only whether the seat has failed.
-fn opened<T: DeserializeOwned>(seat: usize, answer: &[u8]) -> Result<T, SeatError> {
+pub fn opened<T: DeserializeOwned>(seat: usize, answer: &[u8]) -> Result<T, SeatError> {
     let answer = wire::decode(answer).unwrap_or_else(|error| Err(EpochError::from(error)));
     answer.map_err(|failure| (seat, failure))
 }
 
 /// Joins the branches' answers, or gives the first failure without waiting for the rest.
-async fn in_order<T>(
+pub async fn in_order<T>(
     calls: Vec<impl Future<Output = Result<Vec<T>, SeatError>>>,
 ) -> Result<Vec<T>, SeatError> {
     let open = FuturesUnordered::new();
@@ -164,7 +127,7 @@ async fn in_order<T>(
 }
 
 /// The first of so many seats alone, and the rest in at most `fan_out` runs.
-fn branches(seats: usize, fan_out: usize) -> impl Iterator<Item = Range<usize>> {
+pub fn branches(seats: usize, fan_out: usize) -> impl Iterator<Item = Range<usize>> {
     let len = (seats - 1).div_ceil(fan_out).max(1);
     let rest = (1..seats).step_by(len).map(move |first| first..seats.min(first + len));
     std::iter::once(0..1).chain(rest)

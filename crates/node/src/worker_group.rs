@@ -195,7 +195,7 @@ impl WorkerGroup {
                 wire::encode(&Ok::<_, EpochError>(node.relay(self.epoch, branch).await))
             }
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
-            Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.recall(key))),
+            Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.deals.recall(key))),
             Task::Speed => wire::encode(&Ok::<_, EpochError>(node.rating.speed())),
             Task::Rate(speed) => {
                 speed.inspect(|&speed| node.rating.set(speed));
@@ -213,7 +213,7 @@ impl WorkerGroup {
             }
             Task::Run => wire::encode(&self.run(node).await),
             Task::Retain(key, deal) => {
-                node.retain(key, deal);
+                node.deals.retain(key, deal);
                 wire::encode(&Ok::<_, EpochError>(()))
             }
             Task::Propose => wire::encode(&self.propose().await),

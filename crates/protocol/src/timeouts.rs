@@ -74,7 +74,7 @@ pub const LEAD_BROKEN: Duration = secs(2);
 /// After machines have gone, the leader allows for leases of the former slack for this long.
 pub const SLACK_REMEMBERED: Duration = mins(2);
 /// Between a node's looks at the controllers, while it has a lease and no leader.
-pub const VIGIL_INTERVAL: Duration = ms(250);
+pub const LEASE_RENEWAL: Duration = ms(250);
 
 // Giving up on a node.
 

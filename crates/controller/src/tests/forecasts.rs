@@ -33,7 +33,7 @@ fn chosen(experience: &Experience, seated: usize, slow: u64) -> Vec<Boot> {
     let offers = members.iter().map(|member| Offer {
         round_trip: Some(ROUND_TRIP),
         speed: if member.boot < slow { 0.5 } else { 1.0 },
-        lessons: experience.lessons.clone(),
+        run_times: experience.run_times.clone(),
         ..idle_offer(member)
     });
     place(&job, &Vec::from_iter(offers), None).unwrap().seats.iter().map(|seat| seat.boot).collect()
@@ -59,7 +59,7 @@ fn watch(experience: &mut Experience, machines: usize, truth: Corrections) {
 }
 
 #[test]
-fn the_second_job_is_within_a_twentieth_of_the_best_until_the_lesson_is_old() {
+fn the_second_job_is_within_a_twentieth_of_the_best_until_the_timing_is_old() {
     for (work, network) in [(20.0, 0.1), (0.5, 3.0), (0.2, 10.0)] {
         let (truth, mut experience) = (Corrections { work, network }, Experience::default());
         let best = (1..=64).map(|count| seconds(count, truth)).fold(f64::MAX, f64::min);

@@ -1,15 +1,8 @@
 //! Getting a job ready for an epoch's machines.
 
-mod fallback;
-
-pub use fallback::next_choice;
-
-use super::Node;
-use super::compiled::Entries;
-use super::epoch_error::EpochError;
-use super::lead::Lead;
-use super::worker_group::Task;
-use super::worker_process::WorkerProcess;
+use super::Lead;
+use crate::epoch_error::EpochError;
+use crate::worker_group::Task;
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Seat};
 use ebbtide_controller::{Allocation, Roster, overhead_bytes};
@@ -27,7 +20,8 @@ const SEATS_ASKED: usize = 16;
 
 /// The last few that this node has used or been given, by [`Lead::deal_key`]. Ranks that stay where
 /// they were after a recovery still have their inputs and payloads.
-pub type Deals = Mutex<VecDeque<(Hash, Deal)>>;
+#[derive(Default)]
+pub struct Deals(Mutex<VecDeque<(Hash, Deal)>>);
 const DEALS_KEPT: usize = 32;
 
 #[derive(Clone)]
@@ -52,13 +46,13 @@ impl PreparedJob {
     }
 }
 
-impl Node {
-    pub(super) fn recall(&self, key: Hash) -> Option<Deal> {
-        self.deals.lock().unwrap().iter().find(|kept| kept.0 == key).map(|kept| kept.1.clone())
+impl Deals {
+    pub fn recall(&self, key: Hash) -> Option<Deal> {
+        self.0.lock().unwrap().iter().find(|kept| kept.0 == key).map(|kept| kept.1.clone())
     }
 
-    pub(super) fn retain(&self, key: Hash, deal: Deal) {
-        let mut kept = self.deals.lock().unwrap();
+    pub fn retain(&self, key: Hash, deal: Deal) {
+        let mut kept = self.0.lock().unwrap();
         kept.retain(|older| older.0 != key);
         kept.truncate(DEALS_KEPT - 1);
         kept.push_front((key, deal));
@@ -71,7 +65,7 @@ impl Lead {
         self.room_in(&Vec::from_iter(self.allocation.seats.iter().map(|seat| seat.share)))
     }
 
-    fn room_in(&self, shares: &[Capacity]) -> (Vec<Capacity>, u64) {
+    pub fn room_in(&self, shares: &[Capacity]) -> (Vec<Capacity>, u64) {
         let spec = &self.allocation.spec;
         let ranks = u64::from(spec.ranks);
         // A machine takes whole ranks, so each but one may be left with room for almost another.
@@ -100,11 +94,11 @@ impl Lead {
     async fn prepare(&self) -> Result<PreparedJob, EpochError> {
         let mut laps = Laps::default();
         let mut lap = |stage: &str| {
-            laps.0.push((stage.into(), self.node.host.wall_clock().as_secs_f64()));
+            laps.0.push((stage.into(), self.node.host().wall_clock().as_secs_f64()));
         };
         let Allocation { spec, blobs, seats, .. } = &self.allocation;
         let program = blobs[blobs.len() - 1];
-        let mut entries = Entries { node: &self.node, spec, program, fallen_back: 0 };
+        let mut entries = self.node.entries(spec, program);
         let ((compiled, keeping), earlier) =
             futures::try_join!(entries.compiled(), self.earlier_deal())?;
         lap(if keeping.is_none() {
@@ -134,12 +128,12 @@ impl Lead {
         Ok(ready)
     }
 
-    async fn plan(&self, job: &Compiled, earlier: Option<Deal>) -> Result<Planned, EpochError> {
+    pub async fn plan(&self, job: &Compiled, earlier: Option<Deal>) -> Result<Planned, EpochError> {
         self.plan_within(self.room().1 * u64::from(self.allocation.spec.ranks), job, earlier).await
     }
 
     /// `bytes` are for all the ranks together.
-    async fn plan_within(
+    pub async fn plan_within(
         &self,
         bytes: u64,
         job: &Compiled,
@@ -161,7 +155,7 @@ impl Lead {
             let (summary, room) = (job.summary.clone(), Room { options, seats: seats.clone() });
             let (layout, earlier) = (layout.clone(), earlier.clone());
             let order = Order::Plan(Planning { summary, room, layout, earlier });
-            WorkerProcess::start(&*self.node.host, order)?.answer().await
+            self.node.start_worker(order)?.answer().await
         };
         // A job that was accepted waits for room, and any other may have the roomiest disks.
         let hoped = match spec.planned_bytes {
@@ -184,7 +178,7 @@ impl Lead {
                 match plan(with_room).await {
                     Ok(_) => Err(EpochError::Fatal(Error::Full(format!(
                         "the disk of node {} has too little room for the job's snapshots",
-                        self.node.me.address
+                        self.node.me().address
                     )))),
                     Err(EpochError::Fatal(_)) => Err(Error::Job(Refused(refusal)).into()),
                     Err(setback) => Err(setback),
@@ -202,12 +196,12 @@ impl Lead {
 
     /// Has the next epoch that this node leads begin with the same deal.
     pub fn retain(&self, ready: &PreparedJob) {
-        self.node.retain(self.deal_key(), ready.planned.deal(&self.room().0));
+        self.node.deals().retain(self.deal_key(), ready.planned.deal(&self.room().0));
     }
 
     async fn earlier_deal(&self) -> Result<Option<Deal>, EpochError> {
         let key = self.deal_key();
-        let mut deal = self.node.recall(key);
+        let mut deal = self.node.deals().recall(key);
         if self.allocation.recoveries == 0 {
             return Ok(deal.filter(|deal| !deal.is_tight));
         }
@@ -232,10 +226,10 @@ impl Lead {
     }
 
     fn has_all_cores(&self) -> bool {
-        let known = self.node.known.borrow();
-        let wholes: BTreeMap<_, _> =
-            known.roster.members.iter().map(|m| (m.boot, m.capacity.cores)).collect();
-        self.allocation.seats.iter().all(|seat| wholes.get(&seat.boot) == Some(&seat.share.cores))
+        let wholes = self.node.capacities();
+        let is_whole =
+            |seat: &Seat| wholes.get(&seat.boot).is_some_and(|it| it.cores == seat.share.cores);
+        self.allocation.seats.iter().all(is_whole)
     }
 
     /// Rows that have outgrown a part of a machine are given all of it before the job is refused.
@@ -244,30 +238,27 @@ impl Lead {
         if !self.is_cramped(0) {
             return failure;
         }
-        let known = self.node.known.borrow();
-        let largest = known.roster.members.iter().map(|member| member.capacity.memory_bytes).max();
+        let largest = self.node.capacities().values().map(|whole| whole.memory_bytes).max();
         // This is a guess, so it must not have the job wait for a drain to be undone.
-        let Roster { members, notices, .. } = &known.roster;
-        let in_service = members
-            .iter()
-            .filter(|m| m.down_since.is_none() && !notices.drained.contains_key(&m.address));
-        let least_bytes = (largest.unwrap_or(0) * self.allocation.seats.len() as u64)
-            .min(in_service.map(|member| member.capacity.memory_bytes).sum());
+        let in_service = self.node.with_roster(|Roster { members, notices, .. }| {
+            let up = members.iter().filter(|member| member.down_since.is_none());
+            let serving = up.filter(|member| !notices.drained.contains_key(&member.address));
+            serving.map(|member| member.capacity.memory_bytes).sum()
+        });
+        let least_bytes =
+            (largest.unwrap_or(0) * self.allocation.seats.len() as u64).min(in_service);
         let reason = format!("waiting for more memory: {why}");
         EpochError::setback(Cause::Shortage { least_bytes }, reason)
     }
 
     /// Whether the job may be given more memory later: when machines return, or other jobs end.
     fn is_cramped(&self, least_bytes: u64) -> bool {
-        let known = self.node.known.borrow();
-        if least_bytes
-            > known.roster.members.iter().map(|member| member.capacity.memory_bytes).sum()
-        {
+        let wholes = self.node.capacities();
+        if least_bytes > wholes.values().map(|whole| whole.memory_bytes).sum() {
             return false;
         }
         let is_shared = |seat: &Seat| {
-            let member = known.roster.members.iter().find(|member| member.boot == seat.boot);
-            member.is_some_and(|member| seat.share.memory_bytes < member.capacity.memory_bytes)
+            wholes.get(&seat.boot).is_some_and(|whole| seat.share.memory_bytes < whole.memory_bytes)
         };
         self.allocation.is_shrunk || self.allocation.seats.iter().any(is_shared)
     }

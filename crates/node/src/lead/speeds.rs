@@ -3,9 +3,9 @@
 //! The lead compares the time for which each machine's ranks have run with their planned work. Only
 //! the ratios mean anything to another program, so a node is rated against the others.
 
-use super::epoch_error::EpochError;
-use super::lead::Lead;
-use super::worker_group::{SeatStatus, Task};
+use super::Lead;
+use crate::epoch_error::EpochError;
+use crate::worker_group::{SeatStatus, Task};
 use ebbtide_protocol::timeouts::{SPEED_INTERVAL, SPEED_KEPT, SPEEDS_AVERAGED, SPEEDS_WATCHED};
 use ebbtide_runtime::Progress;
 use ebbtide_worker::Planned;

@@ -1,9 +1,9 @@
 //! Finding that a job which runs should move to other machines.
 
-use super::epoch_error::EpochError;
-use super::lead::Lead;
+use super::Lead;
 use super::preparation::PreparedJob;
-use super::worker_group::{SeatStatus, slowest};
+use crate::epoch_error::EpochError;
+use crate::worker_group::{SeatStatus, slowest};
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
 use ebbtide_protocol::timeouts::{STEP_AWAITED, STRAGGLER_WINDOW};

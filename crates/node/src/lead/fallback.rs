@@ -2,10 +2,9 @@
 //!
 //! The choice changes no bit of the result, so it is no part of the job's id.
 
+use super::Lead;
 use crate::compiled::Entries;
 use crate::epoch_error::EpochError;
-use crate::lead::Lead;
-use crate::worker_process::WorkerProcess;
 use ebbtide_controller::ledger::Cause;
 use ebbtide_protocol::Error;
 use ebbtide_runtime::Error::Refused;
@@ -80,11 +79,7 @@ impl Lead {
     /// Fails if the machines that are up would have no room for the job, though it had them to itself.
     async fn screen_alone(&self, job: &Compiled) -> Result<(), EpochError> {
         let spec = &self.allocation.spec;
-        let mut wholes = {
-            let known = self.node.known.borrow();
-            let up = known.roster.members.iter().filter(|member| member.down_since.is_none());
-            Vec::from_iter(up.map(|member| member.capacity))
-        };
+        let mut wholes = self.node.machines_up();
         wholes.sort_by_key(|whole| Reverse(whole.memory_bytes));
         wholes.truncate(spec.layout.machines.unwrap_or(usize::MAX).min(spec.ranks as usize));
         if wholes.is_empty() {
@@ -95,6 +90,6 @@ impl Lead {
         let machine_bytes = Some(spec.options.machine_bytes.unwrap_or(all).min(all));
         let room = Room { options: Options { machine_bytes, ..spec.options.clone() }, seats };
         let order = Order::Screen(job.summary.clone(), room);
-        WorkerProcess::start(&*self.node.host, order)?.answer().await.map(drop)
+        self.node.start_worker(order)?.answer().await.map(drop)
     }
 }

@@ -2,12 +2,11 @@
 //!
 //! Ranks go in lock step, so a job is as slow as the machine that takes longest over its share.
 
-use super::epoch_error::EpochError;
-use super::lead::Lead;
+use super::Lead;
 use super::preparation::PreparedJob;
 use super::speeds::{Stretch, Workload};
-use super::worker_group::slowest;
-use super::worker_process::WorkerProcess;
+use crate::epoch_error::EpochError;
+use crate::worker_group::slowest;
 use ebbtide_protocol::Capacity;
 use ebbtide_protocol::timeouts::{REPORT_INTERVAL, RESTART, SPEEDS_WATCHED};
 use ebbtide_runtime::{Goal, MachineShare, Progress};
@@ -85,15 +84,7 @@ impl Lead {
     /// Tells whether it has retained a deal that gives a straggler no ranks. That keeps its seat,
     /// but a spare in its seat is better still.
     pub async fn relieve(&self, ready: &PreparedJob, seat: usize, slowness: f64) -> bool {
-        let up = self
-            .node
-            .known
-            .borrow()
-            .roster
-            .members
-            .iter()
-            .filter(|it| it.down_since.is_none())
-            .count();
+        let up = self.node.machines_up().len();
         if !self.spans_machines() || up > self.allocation.seats.len() {
             return false;
         }
@@ -140,7 +131,7 @@ impl Lead {
     ) -> Result<Option<PreparedJob>, EpochError> {
         let machines = shares(&self.room().0, speeds);
         let order = Order::Deal(Dealing { dealer: ready.planned.dealer.clone(), machines });
-        let dealt = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
+        let dealt = self.node.start_worker(order)?.answer().await?;
         let Event::Dealt(workers) = dealt else { return Err(EpochError::out_of_turn()) };
         Ok(workers.map(|workers| ready.redealt(workers)))
     }

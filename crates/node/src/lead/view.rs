@@ -1,0 +1,107 @@
+//! All that a lead may know and use of its own node.
+
+use super::Deals;
+use crate::compiled::Entries;
+use crate::epoch_error::{EpochError, MembershipSnapshot};
+use crate::tree::{Branch, SeatError};
+use crate::worker_process::WorkerProcess;
+use crate::{Host, Node};
+use bytes::Bytes;
+use ebbtide_controller::ledger::{Applied, Boot, Command, Member, Stamp};
+use ebbtide_controller::{LeaderRequest, Roster};
+use ebbtide_protocol::backoff::Backoff;
+use ebbtide_protocol::{Capacity, Spec};
+use ebbtide_store::{Blob, Copies, Store};
+use ebbtide_worker::Order;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub struct NodeView(Arc<Node>);
+
+impl NodeView {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self(node)
+    }
+
+    pub fn host(&self) -> &dyn Host {
+        &*self.0.host
+    }
+
+    pub fn me(&self) -> &Member {
+        &self.0.me
+    }
+
+    pub fn start_worker(&self, first: Order) -> Result<WorkerProcess, EpochError> {
+        WorkerProcess::start(self.host(), first)
+    }
+
+    pub fn deals(&self) -> &Deals {
+        &self.0.deals
+    }
+
+    pub fn slack(&self) -> u32 {
+        self.0.slack()
+    }
+
+    pub async fn back_off(&self, pause: &mut Backoff) {
+        self.0.back_off(pause).await;
+    }
+
+    /// Returns once the ledger has the command, or has refused it.
+    pub async fn commit(&self, command: Command) {
+        let ask = LeaderRequest::Commit(command);
+        while self.0.ask_leader::<Applied>(ask.clone()).await.is_err_and(|e| e.is_transient()) {}
+    }
+
+    pub async fn call_branch(&self, epoch: Stamp, branch: Branch) -> Result<Vec<Bytes>, SeatError> {
+        self.0.call_branch(epoch, branch).await
+    }
+
+    pub fn membership(&self) -> MembershipSnapshot<'_> {
+        self.0.membership()
+    }
+
+    pub fn with_roster<T>(&self, look: impl FnOnce(&Roster) -> T) -> T {
+        look(&self.0.known.borrow().roster)
+    }
+
+    /// Of all the members, up or down.
+    pub fn capacities(&self) -> BTreeMap<Boot, Capacity> {
+        self.with_roster(|roster| roster.members.iter().map(|it| (it.boot, it.capacity)).collect())
+    }
+
+    pub fn machines_up(&self) -> Vec<Capacity> {
+        self.with_roster(|roster| {
+            let up = roster.members.iter().filter(|member| member.down_since.is_none());
+            up.map(|member| member.capacity).collect()
+        })
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub fn epochs_store(&self) -> Store {
+        self.0.epochs_store()
+    }
+
+    pub fn entries<'a>(&'a self, spec: &'a Spec, program: Blob) -> Entries<'a> {
+        Entries { node: &self.0, spec, program, fallen_back: 0 }
+    }
+
+    pub fn copies(&self, wanted: usize) -> Copies {
+        self.0.copies(wanted)
+    }
+
+    pub fn checkpoint_copies(&self) -> Copies {
+        self.0.checkpoint_copies()
+    }
+
+    pub fn shelves_up(&self) -> usize {
+        self.0.shelves_up()
+    }
+
+    pub fn shares_disk(&self) -> bool {
+        self.0.shared_disk
+    }
+}
