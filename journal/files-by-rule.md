@@ -38,7 +38,19 @@ checks before the job starts. That costs one more start of Python if a NetCDF or
 The last was chosen. NumPy's functions are allowed by a list, so a new one needs the word until it is added. The tracer notes the first line that can tell the ends apart, and the check comes after the
 trace, when it is known which inputs were read. Transposed maps count as flipped, since the digests had guarded square ones. A series that only has its time moved first does not count.
 
-The word is a promise, and nothing checks it. So a model that has it and also uses `ds.h.values` is wrong, where the digests refused that one array. They missed its square.
+At first nothing checked the word. So a model that had it and also used `ds.h.values` was wrong, where the digests had refused that one array, though not its square.
+
+| Check of the word | Why or why not |
+|---|---|
+| Refuse every plain array | It refuses `np.cos(np.asarray(inputs["lat"]))`, which is the right way, and the coastal model. |
+| Trace again with sorted inputs, and compare | What was made outside the model is the same in both traces, so they always agree. |
+| **Refuse the arrays that the model holds before it is traced**, if they may lie along a reordered axis | Chosen. What it computes from `inputs` is in the right order already. The walk over closures and globals exists, to find side effects. |
+
+It wrongly refuses a plain array that was made from a sorted copy, or whose length is a reordered axis's by chance. Sorting the inputs settles both.
+**No check is possible** of a row number or a spacing: `row = 4` is the same integer whichever end it was counted from. That part is a declaration, and the manual says so.
+
+A gauge table's title is the same kind of limit. `Water level under surface` counts down, and one more word in the list would find it, but not the next wording or language. The only sound rule is to ask for `positive` with
+every table that has a title or a note, which is nearly all that agencies publish. It was not taken, and the manual tells users to check the sign.
 
 ## Values outside a valid range
 

@@ -66,6 +66,47 @@ def test_what_may_be_from_the_files_own_order_needs_the_word(forward, use):
         assert forward(rising(model_of(SEA)), stored, interpret=True).misfit == right
 
 
+@pytest.mark.parametrize("use", OUTSIDE)
+def test_the_word_does_not_cover_a_dataset_in_the_files_order(use):
+    for ds in SOUTHWARDS, SEA.transpose():
+        model = rising(
+            lambda c, i, ds=ds: eb.add_misfit(OUTSIDE[use](eb.Grid(c, (6, 6)), i["h"], ds))
+        )
+        with pytest.raises(eb.InputError, match=r"uses `.*`, which was made outside it"):
+            eb.trace(model, ds)
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        north,
+        lambda ds: ds.h.values**2,
+        lambda ds: np.cos(ds.lat.values)[:, None],
+        lambda ds: ds.h.values.tolist(),
+    ],
+)
+def test_nor_a_plain_array_that_may_be_from_it(forward, make):
+    def model_of(weight):
+        return rising(lambda _, inputs: eb.add_misfit(inputs["h"] * np.array(weight)))
+
+    with pytest.raises(eb.InputError, match=r"uses `weight`.* along `lat`"):
+        eb.trace(model_of(make(SOUTHWARDS)), SOUTHWARDS)
+    ds = SOUTHWARDS.sortby("lat")
+    found = forward(model_of(make(ds)), ds, interpret=True).misfit
+    assert found == pytest.approx((SEA.h.values * make(SEA)).sum())
+
+
+def test_arrays_from_the_inputs_and_those_of_other_lengths_pass(forward):
+    layers, even = np.array([1.0, 2, 3]), np.ones((6, 6))
+
+    def model(comm, inputs):
+        weight = np.cos(np.asarray(inputs["lat"]))[:, None] * even
+        eb.add_misfit(inputs["h"] * weight * layers[:, None, None])
+
+    found = forward(rising(model), SOUTHWARDS, interpret=True).misfit
+    assert found == pytest.approx(6 * float((SEA.h * np.cos(SEA.lat)).sum()))
+
+
 def test_a_mask_that_is_even_on_each_rank_needs_it_too():
     def model(comm, inputs):
         grid = eb.Grid(comm, (6, 6))

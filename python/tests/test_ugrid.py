@@ -54,7 +54,7 @@ def test_a_row_is_an_element_however_the_model_sees_the_table(dims):
     def model(comm, inputs):
         eb.axes_rise()
         mesh = eb.Mesh(comm, 5, inputs["faces"])
-        assert (len(mesh.elements), len(mesh.has_corners())) == faces.shape
+        assert (len(mesh.elements), len(mesh.has_corners())) == (4, 3)
 
     unused = ("time", *dims[::-1]), np.zeros((2, 3, 4))
     eb.trace(model, xr.Dataset({"faces": (dims, faces), "flux": unused}))

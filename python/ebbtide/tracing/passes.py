@@ -14,6 +14,7 @@ from ebbtide.files import Dataset
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, is_stateless, package_of
 from ebbtide.tracing.control import NOTES
+from ebbtide.tracing.held_arrays import check_held_arrays
 from ebbtide.tracing.in_place import undoing_writes
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import TRACING, WatchedDataset
@@ -56,7 +57,9 @@ class Passes:
     def check_positions(self) -> None:
         """Refuses a model that may be written for the order in which its inputs are stored."""
         seen = self._watched
-        if seen.first_position and AXES_RISE not in self._notes:
+        if seen.first_position and AXES_RISE in self._notes:
+            copy_context().run(self._check_held_arrays)
+        elif seen.first_position:
             for name in sorted(filter(seen.reordered, seen.read_names)):
                 raise InputError(
                     f"{seen.first_position}, which may be meant for the order in which `{name}` is "
@@ -65,6 +68,11 @@ class Passes:
                     "that layout, call `eb.axes_rise()` in it. If any are made from the file, "
                     "`sortby` and `transpose` the dataset first"
                 )
+
+    def _check_held_arrays(self) -> None:
+        LARGE.set(LargeArrays(trusts_earlier_ranks=False))
+        OWN_PACKAGES.set({package_of(self._model)})
+        check_held_arrays(self._name, self._model, self._watched)
 
     def _check_copies(self) -> None:
         """A change may be taken back before anything looks, so every copy is checked. The careful

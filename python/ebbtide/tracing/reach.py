@@ -223,7 +223,11 @@ class Reach:
         return id(new) not in self._nodes or isinstance(new, tuple | np.generic)
 
     def _opaque(self) -> Iterator[tuple[str, Any]]:
-        """An installed library is trusted with its own handles and connections."""
+        return (each for each in self.named() if self._nodes[id(each[1])][1][0] is OPAQUE)
+
+    def named(self, is_whole: Callable[[Any], bool] = lambda _: False) -> Iterator[tuple[str, Any]]:
+        """The objects with their names, but not the parts of one that `is_whole`. An installed
+        library is trusted with its own."""
         own = OWN_PACKAGES.get()
         queue, seen = collections.deque(self._roots.items()), set()
         while queue:
@@ -231,9 +235,8 @@ class Reach:
             if id(value) not in self._nodes or id(value) in seen:
                 continue
             seen.add(id(value))
-            mark, members = self._nodes[id(value)][1]
-            if mark is OPAQUE:
-                yield name.removesuffix(INSIDE), value
+            yield name.removesuffix(INSIDE), value
+            members = {} if is_whole(value) else self._nodes[id(value)][1][1]
             is_code = isinstance(value, types.FunctionType | types.ModuleType | type)
             if not is_code or package_of(value) in own or not is_installed(value):
                 queue += ((_name(name, value, key), member) for key, member in members.items())
