@@ -19,12 +19,16 @@ checks before the job starts. That costs one more start of Python if a NetCDF or
 
 | Option | Why not |
 |---|---|
-| Watch the file with inotify, which sees `netCDF4` too | It does not say who opened the file, so a look at last week's result would fail a calibration. It was not built. |
+| Watch Python's own `open` with an audit hook | It came first, and missed `netCDF4`, which opens files in C. An earlier result that a model read with it was replaced. |
+| Watch with fanotify, which says who opened the file | Without privileges it needs Linux 5.13, and hides the ids of a model's child processes. |
 | List a result's arrays in its provenance, so that one with additions is spared | Earlier releases' results have no list, so they could never be replaced. |
 
-**Left.** An earlier result that the model opens with `netCDF4` itself is replaced, and so is a result that a user has added to.
+The kernel now tells, through inotify, whether the output is opened while the model is imported and traced. That was first turned down because it does not say who opened the file, so a look at
+last week's result would fail a calibration. But a model reads files only while it is traced, which takes seconds, and a wrong refusal then costs only a second try.
 
-**Wrong guess.** Raising from the audit hook seemed enough. xarray catches that while it chooses an engine, and reports that it has none. The refusal is now kept, and raised again.
+**Left.** A result that a user has added to is replaced.
+
+**Wrong guess.** Raising from the audit hook seemed enough. xarray catches that while it chooses an engine, and reports that it has none.
 
 ## Flipped axes
 

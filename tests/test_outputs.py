@@ -89,6 +89,26 @@ def test_an_earlier_result_is_replaced_unless_the_model_reads_it(folder, store, 
     assert "which the job reads" in ebbtide(*job).stderr
 
 
+@pytest.mark.parametrize("command", ["gradient", "calibrate"])
+@pytest.mark.parametrize(
+    "reading",
+    [
+        '__import__("netCDF4").Dataset("a.nc")["gradient_h"][:].filled()',
+        'len(__import__("subprocess").check_output(["cat", "link.nc"]))',
+    ],
+)
+def test_an_earlier_result_is_spared_whatever_the_model_reads_it_with(
+    folder, store, command, reading
+):
+    job = [*JOB.split(), "--interpret", "--dir", store, "--out", "a.nc"]
+    assert ebbtide("gradient", *job).returncode == 0
+    before = (folder / "a.nc").read_bytes()
+    (folder / "link.nc").symlink_to("a.nc")
+    (folder / "model.py").write_text(MODEL.replace('np.load("weights.npz")["w"]', reading))
+    assert "which the job reads" in ebbtide(command, *job).stderr
+    assert (folder / "a.nc").read_bytes() == before
+
+
 def test_python_does_not_save_over_the_inputs(folder, store):
     def model(comm, inputs):
         eb.add_misfit(inputs["h"] ** 2)

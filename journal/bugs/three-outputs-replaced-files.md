@@ -19,4 +19,4 @@ global attributes in `__dict__`, so a second run gave a misfit of 0 for 12. Grou
 **Open.** A file that `netCDF4` or another compiled library opens is not seen, since it raises no audit event, and any stand-in for the class changes what a model sees.
 `test_a_file_that_a_model_reads_with_netcdf4_is_not_replaced` is expected to fail. Watching the file through the kernel was not tried.
 
-**Since then.** [A rule](../files-by-rule.md) has replaced the guesses described here.
+**Since then.** [A rule](../files-by-rule.md) has replaced the guesses described here, and watches the file through the kernel.

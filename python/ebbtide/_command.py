@@ -16,7 +16,7 @@ from ebbtide.calibration.command import calibrate
 from ebbtide.errors import Error, InputError, Refused
 from ebbtide.files import Dataset, write_whole
 from ebbtide.files.reading import File
-from ebbtide.files.sparing import check_place_of_result, guarding
+from ebbtide.files.sparing import OUTPUTS, check_place_of_result
 from ebbtide.results import fetched
 from ebbtide.run import problem
 
@@ -88,13 +88,11 @@ def main() -> int:
     tasks["calibrate"] = lambda keywords: calibrate(keywords, as_inputs)
     tasks["check-place"] = lambda out: check_place_of_result(Path(out))
     task, *arguments = sys.argv[1:]
-    outputs = json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]"))
+    OUTPUTS.extend(map(os.path.abspath, json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]"))))
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
         try:
-            with guarding(outputs):
-                reply = tasks[task](*arguments)
-            answer.write(reply or b"")
+            answer.write(tasks[task](*arguments) or b"")
         except (Exception, SystemExit) as error:
             answer.write(explain(error).encode(errors="replace"))
             return 2 if isinstance(error, Refused) else 1

@@ -14,6 +14,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
+from ebbtide.files.sparing import guarding
 from ebbtide.forks import claim_threads
 from ebbtide.layouts import check_outputs, check_sections, check_traced_sections
 from ebbtide.model_files import TURN, afresh, refuse_stale_bytecode, run_file
@@ -107,6 +108,7 @@ def load(path: str | os.PathLike[str]) -> TracedModel:
     return TracedModel(_native.Program.load(path))
 
 
+@guarding()
 def traced(
     model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], blocks: bool = False
 ) -> TracedModel:

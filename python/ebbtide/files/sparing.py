@@ -1,22 +1,21 @@
 """An output replaces only an empty file, or an earlier one of its kind that is not being read."""
 
 import os
-import sys
-import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import product
 from pathlib import Path
 from typing import Any
 from zipfile import ZipFile
 
 from ebbtide.errors import InputError
+from ebbtide.files.openings import watching
 from ebbtide.files.reading import format_of, one_at_a_time
 from ebbtide.files.versions import open_netcdf
 from ebbtide.files.writing import save_arrays
 
-#: Set while a file is opened only to see what it is. Zarr reads in other threads.
-_LOOKING = threading.Event()
+#: The files that the command will write, if this process is one of its tasks.
+OUTPUTS: list[str] = []
 
 
 @one_at_a_time()
@@ -37,12 +36,7 @@ def check_place(path: Path, kind: str, marks: set[str]) -> None:
     """`marks` are the arrays and attributes that every output of this `kind` has."""
     if not path.exists() or not (any(path.iterdir()) if path.is_dir() else path.stat().st_size):
         return
-    _LOOKING.set()
-    try:
-        is_earlier = marks <= _names_in(path)
-    finally:
-        _LOOKING.clear()
-    if not is_earlier:
+    if not marks <= _names_in(path):
         raise InputError(
             f"cannot write {path}: it would overwrite a file that is not {kind}. Choose another "
             "name, or remove the file first"
@@ -50,26 +44,19 @@ def check_place(path: Path, kind: str, marks: set[str]) -> None:
 
 
 @contextmanager
-def guarding(outputs: list[str]) -> Iterator[None]:
+def guarding() -> Iterator[None]:
     """Refuses a model that opens, as a file of its own, what the command is about to replace."""
-    refusals: list[InputError] = []
-
-    def watch(event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "open" and isinstance(arguments[0], str | bytes | os.PathLike):
-            path = os.fsdecode(arguments[0])
-            if os.path.isfile(path) and not _LOOKING.is_set():
-                for refusal in _clashes([path], existing):
-                    refusals.append(refusal)
-                    raise refusal
-
-    if existing := [os.path.abspath(out) for out in outputs if os.path.exists(out)]:
-        sys.addaudithook(watch)
-    try:
+    with ExitStack() as stack:
+        watches = {
+            out: stack.enter_context(watching(out)) for out in filter(os.path.exists, OUTPUTS)
+        }
         yield
-    finally:
-        existing.clear()
-        if refusals:  # xarray turns it into a warning, and then blames its engines.
-            raise refusals[0]
+        for out, was_opened in watches.items():
+            if was_opened():
+                raise InputError(
+                    f"cannot write {out}: it would overwrite a file which the job reads, or which "
+                    "another program opened while the model was traced"
+                )
 
 
 def _clashes(sources: Iterable[str], outputs: Iterable[Any]) -> Iterator[InputError]:
