@@ -37,7 +37,35 @@ that of its eighth power, since only the greatest row matters. A preconditioner 
 
 **What it costs.** A declared solve has five more products and two sums for each basin in each of three or four passes, forward and in reverse. Many basins are slow. That was not timed.
 
-**Left open.** A null vector that adds up to zero is not looked for. Under `singular`, the slope for an input that would make the matrix regular is that of the equation without its means.
+## Null vectors that add up to zero
+
+A field of ones has no part in a chequerboard, so the test above passed a ring with positive neighbours, and a wide stencil under `singular=True`. Seven such cases each gave a slope for a leak of zero.
+
+| Option | Outcome |
+|---|---|
+| Start the adjoint from noise | Not built. The null part stays in the solution, where nothing tells it from the rest. |
+| Solve for noise in every adjoint | It must remove six digits, which costs a third of a gradient, as the last two rows below show. |
+| **Solve for noise only where a slope could be wrong** | Chosen. |
+
+Only a derivative of the matrix can be wrong, so the test is the rule of the matrix's product, and a constant matrix pays nothing. If no entry off the diagonal is positive, every null vector has one sign
+in each joined group, and the flood is enough. Sixteen products of sparse noise look for such an entry. Under `singular` the solve always runs, since one label may cover several groups.
+
+These count the calls of kernels in a gradient through three solves on 96 x 96 cells, to 1e-8.
+
+| Matrix | Before | After | |
+|---|---|---|---|
+| A storage term | 2,646 | 2,694 | +1.8% |
+| Fixed on all sides | 6,522 | 6,570 | +0.7% |
+| Positive neighbours, with no derivative | 2,664 | 2,664 | 0 |
+| Positive neighbours, with a derivative | 2,664 | 3,606 | +35% |
+| Declared singular, with a derivative | 5,476 | 7,558 | +38% |
+
+The fourth is regular, and misses the aim of 5%. No cheaper proof was found for a matrix that is known only by its products.
+
+Both tests use noise, so they can miss. By calculation, a matrix with just one positive pair passes the first about once in a hundred, and a null vector passes the second three times in ten thousand.
+The noise differs between ranks, since a wave that changes sign between equal tiles has no part in one that does not.
+
+**Left open.** Under `singular`, the slope for an input that would make the matrix regular is that of the equation without its means.
 A job in which that input has moved fails the check.
 
 **Tests.** `python/tests/test_projection.py`.

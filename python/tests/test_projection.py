@@ -374,3 +374,65 @@ def test_a_step_may_send_what_it_makes_of_a_solution(gradient):
     given = {"k": 0.7, "b": AREA.reshape(2, 4)}
     found = gradient(model, given, wrt="k", ranks=2, interpret=True).gradient["k"]
     assert float(found) == pytest.approx(2 * 0.7 * AREA.sum())
+
+
+def chain_slope(gradient, matrix, leak, ranks, singular=False):
+    """The slope for an uneven leak that Ebbtide finds, and that by differences. The right side and
+    the misfit have no part in any null vector, so both solves converge."""
+    size = len(matrix)
+    area, b, seen = np.random.default_rng(3).uniform(1, 2, (3, size))
+    b, seen = matrix @ b, matrix @ seen
+
+    def model(comm, inputs):
+        own = slice(size * comm.rank // comm.size, size * (comm.rank + 1) // comm.size)
+
+        def apply(p):
+            whole = comm.allgather(p).reshape(-1)
+            return inputs["matrix"][own] @ whole + inputs["leak"][...] * area[own] * p
+
+        p = eb.conjugate_gradient(comm, apply, inputs["b"][own], singular=singular)
+        eb.add_misfit(seen[own] * p)
+
+    def plain(leak):
+        return seen @ np.linalg.solve(matrix + np.diag(leak * area), b)
+
+    given = {"matrix": matrix, "b": b, "leak": leak}
+    found = gradient(model, given, wrt="leak", ranks=ranks, interpret=True).gradient["leak"]
+    return float(found), pytest.approx((plain(leak + 1e-5) - plain(leak - 1e-5)) / 2e-5, rel=1e-4)
+
+
+def ring(weight, reach=1, size=12):
+    one = np.eye(size)
+    return 2 * one + weight * (np.roll(one, reach, 0) + np.roll(one, -reach, 0))
+
+
+def chain_with_one_sign_changed():
+    differences = np.diff(np.eye(12), axis=0) * np.repeat([1, -1], 6)
+    return differences.T @ differences
+
+
+PATTERNS = {
+    "a chequerboard": (ring(1), False),
+    "two halves": (chain_with_one_sign_changed(), False),
+    "a chequerboard beside a free level": (ring(-1, reach=2), True),
+}
+
+
+@pytest.mark.parametrize("ranks", [1, 4])
+@pytest.mark.parametrize("name", PATTERNS)
+def test_a_null_vector_that_adds_up_to_zero_gets_no_wrong_slope(gradient, name, ranks):
+    matrix, singular = PATTERNS[name]
+    with pytest.raises(eb.RunError, match="seems to leave a pattern free"):
+        chain_slope(gradient, matrix, 0.0, ranks, singular)
+
+
+def test_a_null_vector_may_change_its_sign_between_equal_tiles(gradient):
+    with pytest.raises(eb.RunError, match="seems to leave a pattern free"):
+        chain_slope(gradient, ring(1, size=34), 0.0, 2)
+
+
+@pytest.mark.parametrize("ranks", [1, 4])
+@pytest.mark.parametrize("name", PATTERNS)
+def test_a_small_leak_damps_a_free_pattern(gradient, name, ranks):
+    found, wanted = chain_slope(gradient, PATTERNS[name][0], 1e-3, ranks)
+    assert found == wanted

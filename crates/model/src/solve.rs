@@ -6,6 +6,7 @@ mod probe;
 mod regular;
 mod rows;
 mod transpose;
+mod waves;
 
 pub use basins::Singular;
 pub use fixed_point::FixedPoint;
@@ -19,6 +20,7 @@ use probe::Probe;
 use regular::Regular;
 use rows::Attempt;
 use transpose::Transpose;
+use waves::Waves;
 
 /// What a model's own solver is taken to reach.
 const UNKNOWN_TOLERANCE: f64 = 1e-8;
@@ -205,7 +207,20 @@ impl ConjugateGradient {
             solution
         };
         let start = guess.map_or_else(|| zeros(&[0]), |guess| guess.cast(DType::Float));
-        solve_beside(apply, b, start, solve, solve_transposed)
+        // The image has a cotangent only if the matrix has a derivative, and only that can be wrong.
+        let check_waves = |_, _, cotangent| {
+            let probe = &probe();
+            let basins = singular.map(|singular| Basins::new(comm, singular, probe));
+            Waves { comm, apply: &apply, probe, basins }.check(|b, left| roughly(b, &|x| x, left));
+            cotangent
+        };
+        solve_beside(
+            |x| custom(apply(x), |image| image, check_waves),
+            b,
+            start,
+            solve,
+            solve_transposed,
+        )
     }
 
     /// The usual form of the method. The residual that it carries drifts from the true one, so that
