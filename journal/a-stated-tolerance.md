@@ -89,3 +89,9 @@ let through mistakes that 0.2.0 refused. `compare=False` gives its old bits. An 
 In both, the mistake is defined by a serial run that cannot be made. The program on N ranks is also the right program of some other model, so nothing in it or in its
 answers marks it as wrong, and its gradient is the true derivative of what was written. To refuse all such jobs would refuse every model with halos by hand that is too large for
 one rank. So they warn, and the manual lists this among its limits.
+
+## The allowance at a fit is gone
+
+The bound of 1e-6 was itself a wrong answer. The chaotic model with swapped halos, with its misfit times 1e-8 or 1e-30, passed with only a note. A perfect fit and a chaotic model both have a misfit that a rounding of the
+inputs undoes, so no rule without units can pass one and refuse the other. Both are now refused, and the message names `comm.sum`, with which a right model has the same bits on any ranks.
+What is left allows only for terms and parts that cancel, and scales with the misfit. The cost falls on a twin experiment at its truth that uses a rounded sum.

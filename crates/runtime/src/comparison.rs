@@ -11,17 +11,11 @@ use std::sync::Arc;
 
 /// What is left of numbers that cancel, relative to those numbers.
 const ROUNDING: f64 = 1e-12;
-/// What is left of a misfit whose terms cancel, if they are of ordinary size.
-const RESIDUE: f64 = 1e-14;
-/// A run's rounding may act as a change of its inputs by this part of them.
-const INPUT_ROUNDING: f64 = 1e-10;
-/// A misfit that a change of its inputs by this part could undo is a close fit, or else chaotic.
-const CLOSE_FIT: f64 = 1e-4;
-/// Only its size tells the two apart.
-const NEAR_ZERO: f64 = 1e-6;
-const IF_RIGHT: &str = "A right model differs too if it makes the rounding of a sum grow, or takes a tied \
-    extreme in stages or by hand. Use `comm.sum`, `grid.max` or one `allreduce(x.max(), MAX)` there, or state \
-    how far the two may be apart with `rank_tolerance`";
+/// What is left of the ranks' parts of a gradient where they cancel, relative to those parts.
+const PART_ROUNDING: f64 = 1e-10;
+const IF_RIGHT: &str = "A right model differs too if it makes the rounding of a sum grow, fits so well that \
+    only such rounding is left, or takes a tied extreme in stages or by hand. Use `comm.sum`, `grid.max` or one \
+    `allreduce(x.max(), MAX)` there, or state how far the two may be apart with `rank_tolerance`";
 
 /// The part of a plan that is the reference's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,8 +65,6 @@ pub struct Tally {
     pub steps: u64,
     /// The sum of the magnitudes of the misfits' terms, which may cancel.
     pub terms: f64,
-    /// The norm of each input times its gradient, cell by cell: how far it can move the misfit.
-    leverage: f64,
     /// The greatest magnitude in each input that has a gradient.
     input_sizes: BTreeMap<Arc<str>, f64>,
     /// The first. It ends nothing, since a right model may lack the room to run on fewer ranks.
@@ -82,10 +74,8 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Takes some cells of an input, and a part of the gradient there.
-    pub fn note_gradient(&mut self, input: &str, cells: &[f64], gradient: &[f64]) {
-        let moves = cells.iter().zip(gradient).map(|(x, slope)| x * slope);
-        self.leverage = self.leverage.hypot(norm(moves.filter(|x| x.is_finite())));
+    /// Takes some cells of an input that has a gradient.
+    pub fn note_input(&mut self, input: &str, cells: &[f64]) {
         let most = cells.iter().filter(|x| x.is_finite()).fold(0.0, |most, x| x.abs().max(most));
         self.note_size(input, most);
     }
@@ -99,7 +89,6 @@ impl Tally {
         self.misfits.iter_mut().zip(&other.misfits).for_each(|(sum, more)| sum.merge(more));
         self.steps = self.steps.max(other.steps);
         self.terms += other.terms;
-        self.leverage = self.leverage.hypot(other.leverage);
         other.input_sizes.iter().for_each(|(name, &most)| self.note_size(name, most));
         self.is_serial_void |= other.is_serial_void;
         self.failed_check = self.failed_check.take().or_else(|| other.failed_check.clone());
@@ -120,7 +109,7 @@ pub(crate) struct Comparison {
 #[derive(Clone, Copy, PartialEq)]
 enum Agreement {
     WithinTolerance,
-    /// Nothing else is left of them, as at a perfect fit.
+    /// Nothing else is left of them, since their terms cancel.
     WithinRounding,
 }
 
@@ -192,17 +181,12 @@ impl Comparison {
             Ok(())
         };
 
-        let Tally { leverage, terms, .. } = self.tally;
         let [reference, own, serial] = self.tally.misfits.each_ref().map(ExactSum::round);
         let (found, wanted) = (job.misfit, reference + own);
         let misfit = found.abs().max(wanted.abs());
-        let is_fit = misfit <= NEAR_ZERO && (leverage == 0.0 || misfit <= CLOSE_FIT * leverage);
-        // A misfit of squares is rounded as its residuals are, which are about its root.
-        let [of_fit, floor] = match is_fit {
-            true => [INPUT_ROUNDING * leverage + ROUNDING * misfit.sqrt(), RESIDUE],
-            false => [0.0; 2],
-        };
-        let rounding = ROUNDING * terms + of_fit + floor;
+        // A close fit gets no allowance. A tiny change of the inputs undoes a chaotic misfit too, and
+        // only their units could tell the two apart.
+        let rounding = ROUNDING * self.tally.terms;
         let of_serial = self.has_serial().then_some((serial + own, &RankCount(1)));
         for (wanted, theirs) in [(wanted, &theirs)].into_iter().chain(of_serial) {
             let gap = (found - wanted).abs();
@@ -212,7 +196,6 @@ impl Comparison {
             );
             weigh("the misfit", how, [gap, misfit, tolerance.misfit, rounding])?;
         }
-        let noise = if found == wanted { 0.0 } else { 10.0 * of_fit / misfit };
 
         for (name, Tensor { elements: found, .. }) in &job.gradients {
             let [reference, own] = [Run::Reference, Run::OwnTerms]
@@ -223,8 +206,8 @@ impl Comparison {
             let [parts, most] = [&self.parts, &self.tally.input_sizes]
                 .map(|by_input| by_input.get(name).copied().unwrap_or(0.0));
             // At a fit the parts cancel, and each has the rounding of its residuals.
-            let of_parts = INPUT_ROUNDING * parts;
-            let rounding = of_parts + ROUNDING * misfit / most.max(1.0) + noise * size;
+            let of_parts = PART_ROUNDING * parts;
+            let rounding = of_parts + ROUNDING * misfit / most.max(1.0);
             let how =
                 format!("it differs by {:.1e} of its norm between {ours} and {theirs}", gap / size);
             let what = format!("the gradient for `{name}`");

@@ -130,12 +130,12 @@ def within(tolerance, model):
     return tolerant
 
 
-def chaotic(steps, swaps_ends=False):
+def chaotic(steps, swaps_ends=False, unit=1.0):
     def model(comm, inputs):
         x = inputs["x"][share(comm)]
         start = comm.allreduce(np.cumsum(x)[-1]) - 1 + 0.3
-        eb.add_misfit(eb.time_loop(lambda y, n: 4 * y * (1 - y), start, steps))
-        eb.add_misfit(1e-4 * along_a_rod(comm, np.cos(1e16 * x), 0.1, swaps_ends) ** 2)
+        eb.add_misfit(unit * eb.time_loop(lambda y, n: 4 * y * (1 - y), start, steps))
+        eb.add_misfit(unit * 1e-4 * along_a_rod(comm, np.cos(1e16 * x), 0.1, swaps_ends) ** 2)
 
     return model
 
@@ -182,9 +182,11 @@ def test_rounding_that_grows_a_little_excuses_no_mistake(forward):
 
 
 @pytest.mark.parametrize("steps", [30, 200])
-def test_a_mistake_is_found_beside_rounding_that_has_grown(forward, gradient, steps):
-    assert_refused(forward, chaotic(steps, swaps_ends=True), inputs=UNEVEN)
-    assert_refused(gradient, chaotic(steps, swaps_ends=True), inputs=UNEVEN, wrt="x")
+@pytest.mark.parametrize("unit", [1e30, 1.0, 1e-8, 1e-30])
+def test_a_mistake_is_found_beside_rounding_that_has_grown(forward, gradient, steps, unit):
+    model = chaotic(steps, swaps_ends=True, unit=unit)
+    assert_refused(forward, model, inputs=UNEVEN)
+    assert_refused(gradient, model, inputs=UNEVEN, wrt="x")
 
 
 def solving(tolerance, leak=1.0):

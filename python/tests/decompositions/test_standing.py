@@ -267,15 +267,16 @@ def test_sums_at_gauges_are_those_of_one_rank_for_any_step_number(forward, numbe
     assert_one_misfit(forward, model, inputs=inputs)
 
 
-def test_a_perfect_fit_is_not_refused_for_its_rounding(gradient):
-    def model(comm, inputs):
-        total = comm.allreduce(inputs["x"][share(comm)].sum())
-        eb.add_misfit((total - inputs["observed"]) ** 2)
+def test_a_perfect_fit_needs_an_exact_sum(gradient):
+    def fitting(total):
+        return lambda comm, inputs: eb.add_misfit((total(comm, inputs["x"][share(comm)]) - 1) ** 2)
 
-    x = np.array([1.0] + 23 * [2.0**-53])
-    result = gradient(model, {"x": x, "observed": 1.0}, wrt="x", ranks=4, interpret=True)
-    assert 0 < result.misfit < 1e-28
-    assert result.rank_check.startswith(COMPARED) and result.rank_check.endswith("to rounding")
+    inputs = {"x": np.array([1.0] + 23 * [2.0**-53])}
+    rounded = fitting(lambda comm, x: comm.allreduce(x.sum()))
+    assert_refused(gradient, rounded, inputs=inputs, wrt="x", saying="fits so well.*comm.sum")
+    exact = fitting(lambda comm, x: comm.sum(x))
+    result = gradient(exact, inputs, wrt="x", ranks=4, interpret=True)
+    assert 0 < result.misfit < 1e-28 and result.rank_check == COMPARED
 
 
 def served(comm, inputs):

@@ -281,14 +281,14 @@ def test_shares_of_one_element_hide_no_mean_or_length(forward):
         assert_refused(forward, model, 24, make_inputs(SMALL))
 
 
-def test_rounding_is_no_difference_where_terms_cancel(forward):
+def test_a_single_term_that_is_only_rounding_has_no_size_to_go_by(forward):
     def model(comm, inputs):
         x = rows(comm, inputs["x"])
         comm.send((traded(comm, x)[2:] * 0.1).sum() - (x * 0.1).sum(), 0)
         if comm.rank == 0:
             eb.add_misfit(sum(comm.recv((), rank) for rank in range(comm.size)))
 
-    assert forward(model, make_inputs(SMALL), ranks=4).misfit == pytest.approx(0, abs=1e-14)
+    assert_refused(forward, model, inputs=make_inputs(SMALL), saying="only such rounding is left")
 
 
 @pytest.mark.parametrize("x", [np.zeros(24), np.ones(24)])

@@ -375,7 +375,7 @@ impl Machine {
             let record =
                 self.record(self.around.plan.original(name), args.get(1).copied(), site)?;
             if self.around.plan.compared.is_some() {
-                self.note_gradient(target, record, args[0])?;
+                self.note_input(target, record, args[0])?;
             }
             record
         } else {
@@ -394,9 +394,9 @@ impl Machine {
         }
     }
 
-    /// Sets a part of a gradient beside its input, a few rows at a time, since no plan has room for
-    /// all of them.
-    fn note_gradient(
+    /// Notes the input where a part of its gradient lies, a few rows at a time, since no plan has room
+    /// for all of them.
+    fn note_input(
         &mut self,
         target: usize,
         record: Option<u64>,
@@ -416,7 +416,7 @@ impl Machine {
             self.around.inputs[name]
                 .read(record, &picks, cells)
                 .map_err(|it| unreadable(name, it))?;
-            self.ledger.reference.note_gradient(name, cells, slopes);
+            self.ledger.reference.note_input(name, cells);
         }
         Ok(())
     }
