@@ -16,6 +16,17 @@ has to be lowered, as in `1 / (1 + K / x / y)`, which the first plan had missed.
 **What it costs.** The coastal model's reverse gains 12 products on two-dimensional fields, which is under 0.1% of its arithmetic at 96 x 64 x 16 cells. That is a count, and it was not timed.
 A limiter such as `r / (1 + r)` was right above 1e150, since its two lost terms cancel. It now fails there, and needs a guard.
 
-**Left open.** A number that only an exponential makes huge is not marked, so `1 / (1 + exp(-log(x)))` still loses its slope below 1e-154. Nor is a side of `arctan2`, or a diagonal of `tridiagonal`.
+**Exponentials.** `1 / (1 + exp(-log(x)))` still lost its slope below 1e-154, and so did a huge side of `arctan2` and a huge diagonal of `tridiagonal`.
+
+| Option | Outcome |
+|---|---|
+| Mark every divisor that an exponential makes huge | Not built. Every saturated sigmoid would fail. |
+| **Let an exponential carry a faint cotangent, as a quotient does** | Chosen. The slope is then right, also in a sigmoid's tail, wherever the exponent came from. |
+| **Where it cannot, mark the divisor if the exponent follows a logarithm and the quotient is below 1e-80** | Chosen. Such an exponential may be a quotient in disguise. `e / (1 + e)` is near 1, and so passes. |
+
+A power whose exponent is data counts as both, and as a divisor, which the report had missed. Sides and diagonals are marked as divisors are.
+
+**The limit.** A cotangent is a float, and no rule short of a wider exponent keeps every one from underflowing. What is left needs a factor of about 1e150 in the model itself, such as
+a sigmoid of width 1e-200 whose exponential is also used elsewhere.
 
 **Tests.** `python/tests/test_tails.py`.

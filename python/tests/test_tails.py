@@ -69,6 +69,12 @@ BEHIND_HUGE = {
     "of neighbours": (lambda x: 1 / np.roll(1 / x, 1), 1),
     "a continued fraction": (lambda x: 1 / (1 / x + 2 / (1 / (1 / x + 1 / x))), 0.2),
     "an angle": (lambda x: np.arctan(1e20 / x), -1e-20),
+    "an exponential": (lambda x: 1 / (1e-20 + np.exp(-np.log(x))), 1),
+    "a power of ten": (lambda x: 1 / (1e-20 + 10 ** -np.log10(x)), 1),
+    "an exponent in the state": (
+        lambda x: eb.time_loop(lambda z, n: 1 / (1e-20 + np.exp(-z)), np.log(x), 1),
+        1,
+    ),
     "in a loop": (lambda x: eb.time_loop(lambda c, n: 1 / (0.5 / c), x, 2), 4),
 }
 
@@ -180,6 +186,11 @@ def unchanged(x):
     return x
 
 
+def disguised(x):
+    ratio = np.exp(-np.log(2 * x))
+    return monod(ratio) + np.exp(-ratio)
+
+
 # No faint cotangent can be carried along these. Each is `monod(0.5 / x)` for a small `x`.
 DEAD_ENDS = {
     "used twice": used_twice,
@@ -187,6 +198,10 @@ DEAD_ENDS = {
     "divided again": lambda x: monod(0.5 / x / (1 + x)),
     "by a power": lambda x: used_twice(x, lambda r: (1 + r) ** -1.0),
     "by an angle": lambda x: used_twice(x, lambda r: -np.arctan(r)),
+    "by an angle's side": lambda x: np.arctan2(1.0, 0.5 / x),
+    "by a diagonal": lambda x: eb.tridiagonal(0.0, 0.5 / x[None], 0.0, np.ones((1, *x.shape))),
+    "by a power from data": lambda x: (1 + 0.5 / x) ** eb.stop_gradient(0 * x - 1),
+    "an exponential that is used twice": disguised,
     "from loop to loop": from_loop_to_loop,
     "beside another in a branch": beside_another_in_a_branch,
     "by a rule": lambda x: monod(unchanged(0.5 / x)),
@@ -211,12 +226,19 @@ def test_a_guard_keeps_a_divisor_small_enough(gradient):
     np.testing.assert_allclose(found, 2, rtol=1e-13)
 
 
-def test_the_tail_of_a_sigmoid_is_no_huge_quotient(gradient):
+@pytest.mark.parametrize("width", [1.0, 1e-200])
+def test_the_tail_of_a_sigmoid_has_its_slope(gradient, width):
     def terms(x, width):
         return 1 / (1 + np.exp(x / width))
 
-    found = run(gradient, terms, False, x=np.array([0, 400.0, 800]), width=1.0).gradient["x"]
-    np.testing.assert_allclose(found, [-0.25, 0, 0], atol=1e-170)
+    found = run(gradient, terms, False, x=width * np.array([0, 400, 800]), width=width).gradient
+    np.testing.assert_allclose(width * found["x"], [-0.25, -np.exp(-400), 0], rtol=1e-12)
+
+
+@pytest.mark.parametrize("sigmoid", [monod, lambda e: 1 - e / (1 + e)])
+def test_a_sigmoid_of_a_logarithm_may_saturate(gradient, sigmoid):
+    found = run(gradient, lambda x: sigmoid(np.exp(100 * np.log(x))), False, x=np.exp([0, 4, 7]))
+    np.testing.assert_allclose(found.gradient["x"], [-25, 0, 0], atol=1e-14)
 
 
 @pytest.mark.parametrize("interpret", [True, False])
@@ -308,13 +330,3 @@ def test_a_tiny_number_may_grow_into_a_huge_divisor(gradient):
 
     found = run(gradient, terms, True, p=1e-60).gradient["p"]
     assert found == pytest.approx(-(2.0**-500) / 1e-120, rel=1e-12, abs=0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cotangent underflows")
-@pytest.mark.parametrize(
-    "terms",
-    [lambda x: 1 / (1 + np.exp(-np.log(x))), lambda x: np.arctan2(1.0, 1 / x)],
-    ids=["an exponential", "an angle's side"],
-)
-def test_a_slope_may_lie_behind_a_huge_number_that_is_no_quotient_in_a_divisor(gradient, terms):
-    assert run(gradient, terms, True, x=1e-200).gradient["x"] == pytest.approx(1.0)

@@ -1,8 +1,8 @@
 //! Finds the values, messages and sums that may have a faint cotangent beside their plain one.
 //!
-//! Those come after a quotient, and their every use leads to a divisor. In `r / (1 + r)` two faint
-//! terms cancel, so one of them alone cannot be saved. Whatever else a quotient can make huge is found
-//! too, since a slope may be lost there.
+//! Those come after a quotient or an exponential, and their every use leads to a divisor. In
+//! `r / (1 + r)` two faint terms cancel, so one of them alone cannot be saved. Whatever else may be
+//! huge with a huge slope behind it is found too, since that slope may be lost.
 
 use super::{Activity, Flow};
 use crate::Hoisted;
@@ -16,6 +16,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 #[derive(Default)]
 struct Paths {
     quotients: Vec<Value>,
+    exponentials: Vec<Value>,
+    /// Those of them that may be a quotient in disguise, as `exp(-log(x))` is.
+    powers: Vec<Value>,
     /// The edges that it can go back along.
     passable: Vec<(Node, Node)>,
     /// What has a use that is neither such an edge nor a divisor.
@@ -27,6 +30,7 @@ struct Paths {
 pub(super) struct Found {
     pub carriers: Vec<Graph>,
     pub after_quotients: Vec<Graph>,
+    pub after_powers: Vec<Graph>,
 }
 
 pub(super) fn find(
@@ -47,22 +51,28 @@ pub(super) fn find(
     Graph::search_together(&mut open);
     let downstream = |(paths, open): (&Paths, Graph)| {
         let mut graph = Graph::default();
-        let closed = paths.quotients.iter().filter(|&&quotient| !open.reached(quotient));
-        closed.for_each(|&quotient| graph.link(Node::Source, quotient));
+        let sources = paths.quotients.iter().chain(&paths.exponentials);
+        sources.filter(|&&x| !open.reached(x)).for_each(|&x| graph.link(Node::Source, x));
         paths.passable.iter().for_each(|&(from, to)| graph.link(from, to));
         graph
     };
     let mut carriers: Vec<_> = paths.par_iter().zip(open).map(downstream).collect();
     Graph::search_together(&mut carriers);
+    let after_quotients = after(&paths, |paths| &paths.quotients);
+    Found { carriers, after_quotients, after_powers: after(&paths, |paths| &paths.powers) }
+}
+
+/// What these values can make huge.
+fn after(paths: &[Paths], sources: fn(&Paths) -> &Vec<Value>) -> Vec<Graph> {
     let onward = |paths: &Paths| {
         let mut graph = Graph::default();
-        paths.quotients.iter().for_each(|&quotient| graph.link(Node::Source, quotient));
+        sources(paths).iter().for_each(|&source| graph.link(Node::Source, source));
         paths.onward.iter().for_each(|&(from, to)| graph.link(from, to));
         graph
     };
-    let mut after_quotients: Vec<_> = paths.par_iter().map(onward).collect();
-    Graph::search_together(&mut after_quotients);
-    Found { carriers, after_quotients }
+    let mut graphs: Vec<_> = paths.par_iter().map(onward).collect();
+    Graph::search_together(&mut graphs);
+    graphs
 }
 
 impl Activity<'_> {
@@ -72,6 +82,12 @@ impl Activity<'_> {
             if inst.op.is_pure() && self.value(inst.outs[0]) {
                 makers.insert(Node::Value(inst.outs[0]), inst);
                 paths.quotients.extend(self.divisor(inst, e).map(|_| inst.outs[0]));
+                if let Some(exponent) = exponent(inst, e) {
+                    let has_base = inst.args.len() == 2 && self.value(inst.args[0]);
+                    let is_power = has_base || self.follows_logarithm(exponent);
+                    paths.exponentials.push(inst.outs[0]);
+                    paths.powers.extend(is_power.then_some(inst.outs[0]));
+                }
             }
         });
         paths.open.extend(flow.misfits.iter().map(|&misfit| Node::Value(misfit)));
@@ -118,7 +134,16 @@ impl Activity<'_> {
     }
 }
 
-/// What an exponential makes huge has no large slope behind it, as in the tail of a sigmoid.
+/// The exponent of an exponential, or of a power if it is no literal.
+fn exponent(inst: &Inst, e: &Emitter) -> Option<Value> {
+    match inst.op {
+        Op::Unary(Exp | Expm1) => Some(inst.args[0]),
+        Op::Binary(Pow) => Some(inst.args[1]).filter(|&x| e.literal(x).is_none()),
+        _ => None,
+    }
+}
+
+/// A huge exponent gives zero or an infinity.
 fn may_stay_huge(inst: &Inst, from: Node) -> bool {
     match inst.op {
         Op::Unary(_) => passes(&inst.op),

@@ -33,6 +33,7 @@ pub struct Activity<'a> {
     after_logarithms: Graph,
     carriers: Graph,
     after_quotients: Graph,
+    after_powers: Graph,
     channels: &'a Channels,
     /// Whether any rank has a custom rule, which may do anything with a cotangent.
     pub has_rules: bool,
@@ -57,21 +58,22 @@ impl<'a> Activity<'a> {
         let each = active.into_iter().zip(after_poles).zip(after_logarithms);
         let mut activities =
             Vec::from_iter(each.map(|((active, after_poles), after_logarithms)| {
-                let (carriers, after_quotients) = Default::default();
+                let (carriers, after_quotients, after_powers) = Default::default();
                 Self {
                     active,
                     after_poles,
                     after_logarithms,
                     carriers,
                     after_quotients,
+                    after_powers,
                     channels,
                     has_rules,
                 }
             }));
         let found = carriers::find(ranks, &flows, &activities, loose);
-        let found = found.carriers.into_iter().zip(found.after_quotients);
+        let found = found.carriers.into_iter().zip(found.after_quotients).zip(found.after_powers);
         for (own, found) in activities.iter_mut().zip(found) {
-            (own.carriers, own.after_quotients) = found;
+            ((own.carriers, own.after_quotients), own.after_powers) = found;
         }
         activities
     }
@@ -90,9 +92,14 @@ impl<'a> Activity<'a> {
         self.after_logarithms.reached(value)
     }
 
-    /// Whether a quotient may make a value huge, and yet it can have no faint cotangent.
-    pub fn loses_faint(&self, value: Value) -> bool {
-        self.after_quotients.reached(value) && !self.is_carrier(value)
+    /// Whether a quotient may make a value huge.
+    pub fn follows_quotient(&self, value: Value) -> bool {
+        self.after_quotients.reached(value)
+    }
+
+    /// Whether a value may be huge with a huge slope behind it, by a quotient or a power.
+    pub fn may_be_huge(&self, value: Value) -> bool {
+        self.follows_quotient(value) || self.after_powers.reached(value)
     }
 
     /// Whether a value may have a faint cotangent.

@@ -2,7 +2,8 @@
 //!
 //! In `1 / (1 + K / x)` at `x = 1e-200`, the sum's cotangent is 1e-400 on its way to a slope of
 //! `1 / K`. Where a divisor is that huge, its cotangent travels apart from the others and multiplied
-//! by a power of two, as far as the quotients that made it huge. Other cells are not touched.
+//! by a power of two, as far as the quotients or exponentials that made it huge.
+//! Other cells are not touched.
 //!
 //! Branches and loops carry it as a second cotangent. A message has room for only one number for
 //! each cell, so the two are packed into that.
@@ -12,7 +13,7 @@
 use super::Reverser;
 use super::roots::may_be_root;
 use ebbtide_ir::elementwise::{Scaled, Writer};
-use ebbtide_ir::{Binary::*, Inst, Unary::*, Value};
+use ebbtide_ir::{Binary::*, Inst, Op, Unary::*, Value};
 
 /// A divisor is huge above this, if its quotient is below the reciprocal.
 const HUGE: f64 = 1e80;
@@ -79,7 +80,7 @@ impl Reverser<'_> {
 
     /// Notes a faint cotangent for a value that cannot carry it.
     fn lose(&mut self, value: Value, faint: Scaled) {
-        if self.activity.loses_faint(value) {
+        if self.activity.may_be_huge(value) && !self.activity.is_carrier(value) {
             self.cotangents.lost.push((value, faint.value));
         }
     }
@@ -93,8 +94,32 @@ impl Reverser<'_> {
         }
     }
 
+    /// NaN where an argument is so huge that its cotangent is lost, or infinite, and zero elsewhere.
+    pub fn nan_if_lost(&mut self, inst: &Inst, at: usize) -> Value {
+        let (activity, arg, x) = (self.activity, inst.args[at], self.primal.of(inst.args[at]));
+        let is_flattened = activity.flattened(inst, self.e) == Some(at);
+        let is_quotient = matches!((&inst.op, at), (Op::Binary(Div), 1) | (Op::Binary(Pow), 0));
+        let can_lose = match inst.op {
+            _ if is_flattened => !activity.is_carrier(arg),
+            Op::Binary(Atan2) | Op::Tridiagonal { .. } => true,
+            _ => is_quotient,
+        };
+        if !can_lose || !activity.may_be_huge(arg) {
+            return self.e.binary(Sub, x, x);
+        }
+        let marks = self.nan_if_too_huge(arg);
+        if !is_quotient || is_flattened && activity.follows_quotient(arg) {
+            return marks;
+        }
+        // Nothing is lost in the sigmoid `e / (1 + e)`, or if a power turns out to be positive.
+        let result = self.e.unary(Abs, self.primal.of(inst.outs[0]));
+        let is_tiny = self.e.with_number(Less, result, 1.0 / HUGE);
+        let if_infinite = self.e.binary(Sub, x, x);
+        self.e.select(is_tiny, marks, if_infinite)
+    }
+
     /// Zero in the other cells.
-    pub fn nan_if_too_huge(&mut self, value: Value) -> Value {
+    fn nan_if_too_huge(&mut self, value: Value) -> Value {
         let scaled = self.e.with_number(Mul, self.primal.of(value), TOO_HUGE);
         self.e.binary(Sub, scaled, scaled)
     }

@@ -248,12 +248,7 @@ impl<'a> Reverser<'a> {
 
     /// Gives NaN to the infinite cells of an argument, where they count.
     fn spoil(&mut self, inst: &Inst, at: usize, g: Scaled, kinks: &mut Kinks<'a>) {
-        let (arg, x) = (inst.args[at], self.primal.of(inst.args[at]));
-        let is_divisor = self.activity.flattened(inst, self.e) == Some(at);
-        let zero_or_nan = match is_divisor && self.activity.loses_faint(arg) {
-            true => self.nan_if_too_huge(arg),
-            false => self.e.binary(Sub, x, x),
-        };
+        let zero_or_nan = self.nan_if_lost(inst, at);
         let term = if let Op::Tridiagonal { axis, .. } = inst.op {
             let squares = self.e.binary(Scale, g.value, g.value);
             let column = self.e.reduce(Reduction::Sum, squares, axis);

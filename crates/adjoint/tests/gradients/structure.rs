@@ -187,7 +187,7 @@ fn a_positive_argument_needs_no_count_of_kinks() {
 
 #[test]
 fn a_total_is_kept_only_if_repeated_steps_find_it_anyway() {
-    let feeds_back = reverse_of(|u| u / u.exp().sum());
+    let feeds_back = reverse_of(|u| u / u.cos().sum());
     assert_eq!((feeds_back.kept, count(&feeds_back.step, "reduce")), (1, 1));
     let only_scored = reverse_of(|u| {
         add_misfit(u.sum().pow(2));
