@@ -6,9 +6,13 @@
 use crate::area::{groups, lanes, meet};
 use crate::margin::Margin;
 use crate::post::{Header, Label, Post};
+use crate::strips::{Histories, Route};
 use crate::sweep::Sweep;
 use crate::tiling::{Tile, pieces};
 use crate::{Area, Cells, Division, Fault, Layout};
+use ebbtide_ir::Array;
+use ebbtide_kernels::rows::GROUP;
+use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,6 +24,8 @@ pub struct Patch {
     area: Area,
     /// The receiver's own cells, from which depths are counted.
     receiver: Area,
+    /// Its tasks follow one another, through the tiles between them.
+    histories: Mutex<Histories>,
 }
 
 pub struct Borders {
@@ -45,12 +51,13 @@ impl Borders {
                 let (shared, receiver) = (shared.within(held), division.own(to).within(held));
                 let Tile { y, x } = shared.tile();
                 let across = |y: Range<i32>| pieces(x.clone(), groups).map(move |x| (y.clone(), x));
-                let tiles = pieces(y, groups * ebbtide_kernels::rows::GROUP).flat_map(across);
+                let tiles = pieces(y, groups * GROUP).flat_map(across);
                 for (part, (y, x)) in (0..).zip(tiles) {
                     if y.clone().any(|y| !layout.trimmed(y, x.clone()).is_empty()) {
                         let area = Area::from(&Tile { y, x }).meet(&shared);
                         let (is_sent, receiver) = (from == block, receiver.clone());
-                        patches.push(Patch { peer, part, is_sent, area, receiver });
+                        let histories = Mutex::default();
+                        patches.push(Patch { peer, part, is_sent, area, receiver, histories });
                     }
                 }
             }
@@ -73,9 +80,9 @@ impl Borders {
 #[derive(Hash)]
 pub struct Need {
     pub value: usize,
-    pub layers: usize,
-    pub has: Margin,
-    pub wants: Margin,
+    pub route: Route,
+    /// Whether it comes as many steps after the route's last strip as that did after its own.
+    pub follows: bool,
 }
 
 /// What a sweep's tasks need from other blocks.
@@ -95,65 +102,80 @@ impl Exchange {
 
     fn crosses(&self, patch: &Patch) -> bool {
         let cells = |depth| patch.receiver.grown(depth).meet(&patch.area).cells();
-        self.needs.iter().any(|need| cells(need.wants) > cells(need.has))
+        self.needs.iter().any(|Need { route, .. }| cells(route.wants) > cells(route.has))
     }
 
     /// Sends a patch, or takes in the message that it has waited for.
     pub fn cross(&self, sweep: &Sweep, patch: usize, got: Option<Vec<u8>>) -> Result<(), Fault> {
         let patch = &self.borders.patches[patch];
         let header = Header { sweep: self.sweep, part: patch.part, digest: self.digest };
+        let histories = &mut *patch.histories.lock();
+        histories.forget(|route| {
+            let is_followed = self.needs.iter().any(|need| need.follows && need.route == *route);
+            route.is_reverse == self.needs[0].route.is_reverse && !is_followed
+        });
+        let strips = self.needs.iter().map(|need| (need.route, Strip::new(sweep, patch, need)));
+        let strips = strips.filter(|(_, strip)| strip.len() > 0);
         if let Some(message) = got {
-            let mut rest = Some(header.body(&message)?);
-            self.visit(sweep, patch, |cells| {
-                let Some((own, others)) = rest.and_then(|rest| rest.split_at_checked(cells.len()))
-                else {
-                    return rest = None;
-                };
+            let mut rest = header.body(&message)?;
+            for (route, strip) in strips {
+                let dense = histories.read(route, strip.len(), &mut rest).ok_or(Fault::Diverged)?;
                 // SAFETY: the tasks that wrote these cells have ended, and their readers wait.
-                unsafe { &mut *cells }.copy_from_slice(own);
-                rest = Some(others);
-            });
-            return rest.filter(|rest| rest.is_empty()).map(drop).ok_or(Fault::Diverged);
-        }
-        if patch.is_sent && self.crosses(patch) {
-            let layers: usize = self.needs.iter().map(|need| need.layers).sum();
-            let mut message = Vec::with_capacity(layers * patch.area.cells() * size_of::<f64>());
-            message.extend_from_slice(header.bytes());
-            // SAFETY: the tasks that wrote these cells have ended, and their next writers wait.
-            self.visit(sweep, patch, |cells| message.extend_from_slice(unsafe { &*cells }));
-            self.borders.post.send(patch.peer, &message);
+                strip.visit(|at, cell| unsafe { cell.write(dense[at]) });
+            }
+        } else if patch.is_sent && self.crosses(patch) {
+            let (post, mut message) = (&self.borders.post, header.bytes().to_vec());
+            for (route, strip) in strips {
+                let mut dense = Array::scratch(strip.len());
+                let elements = dense.make_mut();
+                // SAFETY: the tasks that wrote these cells have ended, and their next writers wait.
+                strip.visit(|at, cell| elements[at] = unsafe { cell.read() });
+                histories.write(route, dense, !post.is_near(patch.peer), &mut message);
+            }
+            post.send(patch.peer, &message);
         }
         Ok(())
     }
+}
 
-    /// Gives the bytes of a message where they lie, in the same order on both blocks.
-    fn visit(&self, sweep: &Sweep, patch: &Patch, mut visit: impl FnMut(*mut [u8])) {
-        for &Need { value, layers, has, wants } in &self.needs {
-            let (has, wants) = (patch.receiver.grown(has), patch.receiver.grown(wants));
-            let Area { rows, columns } = wants.meet(&patch.area);
-            for y in rows {
-                let gap = if has.rows.contains(&y) { has.columns.clone() } else { 0..0 };
-                for side in [i32::MIN..gap.start, gap.end..i32::MAX].map(|x| meet(&x, &columns)) {
-                    let computed = sweep.layout.lanes(Cells::Computed, y, groups(&side));
-                    for (group, _) in groups(&side).zip(computed).filter(|(_, lanes)| **lanes != 0)
-                    {
-                        let first = (sweep.layout.start(y) + group as isize) * layers as isize;
-                        let (lines, lanes) =
-                            (sweep.homes[value].wrapping_offset(first), lanes(group, &side));
-                        let mut run = |layer: usize, cells: usize| {
-                            let first =
-                                lines.wrapping_add(layer).cast::<f64>().wrapping_add(lanes.start);
-                            visit(std::ptr::slice_from_raw_parts_mut(
-                                first.cast(),
-                                cells * size_of::<f64>(),
-                            ));
-                        };
-                        match lanes.len() {
-                            ebbtide_kernels::rows::GROUP => run(0, layers * lanes.len()),
-                            cells => (0..layers).for_each(|layer| run(layer, cells)),
-                        }
-                    }
+/// The cells of one field that cross in a patch, in the same order on both blocks.
+struct Strip {
+    /// Where each lies in the first layer.
+    cells: Vec<*mut f64>,
+    layers: usize,
+}
+
+impl Strip {
+    fn new(Sweep { layout, homes, .. }: &Sweep, patch: &Patch, need: &Need) -> Self {
+        let Route { layers, has, wants, .. } = need.route;
+        let (has, mut cells) = (patch.receiver.grown(has), Vec::new());
+        let Area { rows, columns } = patch.receiver.grown(wants).meet(&patch.area);
+        for y in rows {
+            let gap = if has.rows.contains(&y) { has.columns.clone() } else { 0..0 };
+            for side in [i32::MIN..gap.start, gap.end..i32::MAX].map(|x| meet(&x, &columns)) {
+                let computed = layout.lanes(Cells::Computed, y, groups(&side));
+                for (group, computed) in groups(&side).zip(computed) {
+                    let first = (layout.start(y) + group as isize) * layers as isize;
+                    let line = homes[need.value].wrapping_offset(first).cast::<f64>();
+                    let lanes = lanes(group, &side).filter(|lane| computed >> lane & 1 == 1);
+                    cells.extend(lanes.map(|lane| line.wrapping_add(lane)));
                 }
+            }
+        }
+        Self { cells, layers }
+    }
+
+    fn len(&self) -> usize {
+        self.layers * self.cells.len()
+    }
+
+    /// Gives each element's place in `[layers, cells]`, and in the field.
+    #[inline]
+    fn visit(&self, mut visit: impl FnMut(usize, *mut f64)) {
+        for (first, cells) in (0..).step_by(GROUP).zip(self.cells.chunks(GROUP)) {
+            for layer in 0..self.layers {
+                let places = (layer * self.cells.len() + first..).zip(cells);
+                places.for_each(|(at, cell)| visit(at, cell.wrapping_add(layer * GROUP)));
             }
         }
     }

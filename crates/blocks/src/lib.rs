@@ -24,6 +24,7 @@ mod rounds;
 mod sinks;
 mod sources;
 mod stored;
+mod strips;
 mod sweep;
 mod task;
 mod team;

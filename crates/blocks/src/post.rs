@@ -10,6 +10,11 @@ pub trait Post: Send + Sync {
     /// Any of a block's threads may call this, and the message should leave at once.
     fn send(&self, to: usize, message: &[u8]);
 
+    /// Whether bytes reach that block so cheaply that packing them would only cost time.
+    fn is_near(&self, _to: usize) -> bool {
+        false
+    }
+
     /// A block with no threads calls this where it would sleep, so that a simulation can run others.
     fn idle(&self) {}
 }

@@ -23,6 +23,8 @@ struct Handle {
     reach: Margin,
     /// From then on, how far its buffer is right beyond the block's own cells.
     halo: Mutex<Margin>,
+    /// The one that made it.
+    sweep: OnceLock<u64>,
 }
 
 impl Field {
@@ -32,6 +34,10 @@ impl Field {
 
     pub(crate) fn reach(&self) -> Margin {
         if self.0.buffer.get().is_some() { Margin::default() } else { self.0.reach }
+    }
+
+    pub(crate) fn sweep(&self) -> &OnceLock<u64> {
+        &self.0.sweep
     }
 
     /// Gives its halo before and after.
@@ -98,6 +104,7 @@ pub struct Batch {
     /// By value, where it is stored, or null.
     pub homes: Vec<*mut Line>,
     pub fields: Vec<Field>,
+    pub steps: usize,
     /// Whether it has steps, and something is stored from each.
     pub keeps_every_step: bool,
 }
@@ -125,9 +132,9 @@ impl Queue {
         let args = args.into_iter().map(|arg| arg.map(|field| self.number(field))).collect();
         let first = self.fields.len();
         for (layers, reach) in outs {
-            let (queued, (buffer, halo)) = (self.fields.len(), Default::default());
+            let (queued, (buffer, halo, sweep)) = (self.fields.len(), Default::default());
             self.reach = self.reach.max(reach.widest());
-            self.add(Field(Handle { layers, queued, buffer, reach, halo }.into()));
+            self.add(Field(Handle { layers, queued, buffer, reach, halo, sweep }.into()));
         }
         let kind = match &work {
             Work::Kernel(call, _) => Kind::Kernel(call.kernel),
@@ -177,6 +184,6 @@ impl Queue {
         steps.push(fields.len());
         let keeps = |step: &[usize]| pattern.kept.iter().any(|x| (step[0]..step[1]).contains(x));
         let keeps_every_step = steps.len() > 1 && steps.windows(2).all(keeps);
-        Batch { pattern, works, homes, fields, keeps_every_step }
+        Batch { pattern, works, homes, fields, steps: steps.len() - 1, keeps_every_step }
     }
 }

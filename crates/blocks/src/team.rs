@@ -6,6 +6,7 @@ use crate::margin::Margin;
 use crate::queue::{Batch, Kind, Work};
 use crate::reach::Reach;
 use crate::rounds::Rounds;
+use crate::strips::Route;
 use crate::sweep::Plan;
 use crate::{Field, Layout, Peers, Tuning};
 use ebbtide_kernels::Library;
@@ -22,6 +23,8 @@ pub struct Team {
     pub digest: u64,
     /// What reversed sweeps have needed of stored fields.
     reverse_reach: Margin,
+    /// Forward and in reverse, the last sweep, with its steps and those of the one before it.
+    last: [(u64, [usize; 2]); 2],
     /// By kernel and output.
     reaches: FxHashMap<u32, FxHashMap<usize, Reach>>,
 }
@@ -35,6 +38,7 @@ impl Team {
             depth: peers.division.depth,
             digest: FxBuildHasher.hash_one((&peers.division, tuning.patch_groups)),
             reverse_reach: Margin::default(),
+            last: Default::default(),
             reaches: FxHashMap::default(),
         }
     }
@@ -70,13 +74,25 @@ impl Team {
         assert!(plan.span.widest() <= self.depth, "a sweep reaches beyond the halo");
         let wanted = if feeds_reverse { self.reverse_reach } else { Margin::default() };
         let surplus = wanted.zip(plan.span, |wanted, span| wanted.min(self.depth - span));
-        let need = |&(value, margin): &(usize, Margin)| {
+        let last = &mut self.last[usize::from(is_reverse)];
+        let (before, steps) = std::mem::replace(last, (sweep, [batch.steps, last.1[0]]));
+        let mut needs = Vec::<Need>::new();
+        for &(value, margin) in &plan.inputs {
             let field = &batch.fields[value];
             let (has, wants) = field.deepen(margin + surplus);
-            (has != wants).then(|| Need { value, layers: field.layers(), has, wants })
-        };
-        let needs = Vec::from_iter(plan.inputs.iter().filter_map(need));
-        batch.pattern.kept.iter().for_each(|&value| _ = batch.fields[value].deepen(surplus));
+            let first = Route { is_reverse, layers: field.layers(), has, wants, nth: 0 };
+            let nth = needs.iter().filter(|need| Route { nth: 0, ..need.route } == first).count();
+            let follows = field.sweep().get() == Some(&before) && steps[0] == steps[1];
+            needs.extend((has != wants).then_some(Need {
+                value,
+                route: Route { nth, ..first },
+                follows,
+            }));
+        }
+        for field in batch.pattern.kept.iter().map(|&value| &batch.fields[value]) {
+            field.deepen(surplus);
+            field.sweep().get_or_init(|| sweep);
+        }
         for (node, work) in batch.pattern.nodes.iter().zip(&batch.works) {
             if let (Kind::Sink, Work::Sink(sink)) = (node.kind, work) {
                 self.rounds.open.push(sink.clone());

@@ -174,6 +174,10 @@ impl Post for Sender {
     fn send(&self, to: usize, message: &[u8]) {
         self.1.send((self.0, to, message.into())).unwrap();
     }
+
+    fn is_near(&self, to: usize) -> bool {
+        (self.0 + to).is_multiple_of(3)
+    }
 }
 
 /// Runs each block on a thread, and delivers their messages in a random order.

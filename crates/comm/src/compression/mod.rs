@@ -3,15 +3,13 @@
 //! A simulation sends much the same strip on every step. Both ends of a link keep the last few
 //! payloads of each route, and extrapolate them alike, so only the bits that they get wrong travel.
 
-mod bits;
-mod history;
 pub mod packed;
 mod transcript;
 
 use crate::message::{Header, Kind};
+pub(crate) use ebbtide_compression::DEPTH;
+use ebbtide_compression::{History, Recipe};
 use ebbtide_ir::{Array, Context, Rank};
-pub(crate) use history::DEPTH;
-use history::{History, Recipe};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 pub(crate) use transcript::{Original, Transcript};
@@ -88,14 +86,7 @@ impl Compressor {
 
     pub fn pack(&mut self, route: Route, packing: Packing, payload: &[f64], bytes: &mut Vec<u8>) {
         let history = self.histories.get_mut(&route).expect("the packing was chosen here");
-        let mut array = Array::from(payload);
-        let words = bytemuck::cast_slice_mut(array.make_mut());
-        history.advance(packing.recipe, words, |word, predicted| {
-            let element = *word;
-            *word = bits::difference(element, predicted);
-            element
-        });
-        bits::pack(words, bytes);
+        history.pack(packing.recipe, payload.into(), bytes);
     }
 
     /// `None` if the bytes are not what the other end could have packed.
@@ -107,7 +98,7 @@ impl Compressor {
 
     fn history(&mut self, route: Route, len: usize) -> Option<&mut History> {
         let size = |len: usize| DEPTH * len * size_of::<f64>();
-        let held = self.histories.get(&route).map_or(0, |history| size(history.len()));
+        let held = self.histories.get(&route).map_or(0, |history| size(history.elements()));
         let bytes = self.bytes - held + size(len);
         (len >= LEAST_ELEMENTS && bytes <= self.most_bytes).then(|| {
             self.bytes = bytes;

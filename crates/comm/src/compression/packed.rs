@@ -1,9 +1,8 @@
 //! Arrays that are stored for a while, packed as a payload with no past is: by their layers alone.
 //! Only the same build can read them.
 
-use super::bits;
-use super::history::{History, Recipe};
 use crate::items::{put, take, take_bytes};
+use ebbtide_compression::{History, Recipe};
 use ebbtide_ir::Array;
 use ebbtide_persist::damaged;
 use serde::{Deserialize, Serialize, Serializer};
@@ -46,11 +45,7 @@ fn write_one(array: &Array, out: &mut dyn Write) -> io::Result<()> {
     }
     let (mut history, mut bytes) = (History::default(), Vec::new());
     let recipe = history.resized(len).recipe_for(array);
-    let mut words = bytemuck::cast_slice(array).to_vec();
-    history.advance(recipe, &mut words, |word, predicted| {
-        std::mem::replace(word, bits::difference(*word, predicted))
-    });
-    bits::pack(&words, &mut bytes);
+    history.pack(recipe, array[..].into(), &mut bytes);
     put(&Stored::Packed { len, recipe, bytes: &bytes }, out)
 }
 

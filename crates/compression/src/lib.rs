@@ -3,7 +3,8 @@
 //! A polynomial through an element's last few values gives a guess. Another, through what the guess
 //! missed by in the layers above, corrects it, since the layers of a field tend to change together.
 
-use super::bits;
+mod bits;
+
 use ebbtide_ir::Array;
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,7 @@ pub struct Recipe {
     above: usize,
 }
 
+/// Both ends of a route keep one, and take in the same payloads.
 #[derive(Default)]
 pub struct History {
     len: usize,
@@ -48,7 +50,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn len(&self) -> usize {
+    pub fn elements(&self) -> usize {
         self.len
     }
 
@@ -83,6 +85,14 @@ impl History {
         Recipe { order: self.recipe.order.min(self.past.len()), ..self.recipe }
     }
 
+    pub fn pack(&mut self, recipe: Recipe, mut payload: Array, bytes: &mut Vec<u8>) {
+        let words = bytemuck::cast_slice_mut(payload.make_mut());
+        self.advance(recipe, words, |word, predicted| {
+            std::mem::replace(word, bits::difference(*word, predicted))
+        });
+        bits::pack(words, bytes);
+    }
+
     /// The next payload, unless its recipe or its bytes are damaged.
     pub fn unpack(&mut self, len: usize, recipe: Recipe, bytes: &[u8]) -> Option<Array> {
         if !self.resized(len).can_follow(recipe) {
@@ -106,12 +116,7 @@ impl History {
     /// Takes in the next payload. `code` is given each word with the bits that are predicted for
     /// it, and returns the element's own.
     #[inline]
-    pub fn advance(
-        &mut self,
-        recipe: Recipe,
-        words: &mut [u64],
-        code: impl Fn(&mut u64, u64) -> u64,
-    ) {
+    fn advance(&mut self, recipe: Recipe, words: &mut [u64], code: impl Fn(&mut u64, u64) -> u64) {
         let mut guesses = Array::scratch(self.len);
         guess(guesses.make_mut(), recipe.order, &self.past);
         let oldest = if self.past.len() == DEPTH { self.past.pop_back() } else { None };
