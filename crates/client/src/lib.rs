@@ -5,6 +5,7 @@ mod grants;
 mod line;
 mod link;
 mod memo;
+mod operator;
 mod pace;
 mod proxy;
 mod submission;

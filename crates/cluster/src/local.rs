@@ -8,7 +8,7 @@ use ebbtide_protocol::{At, Error, Result, limits, random};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -39,9 +39,12 @@ pub fn up(
         return Err(Error::Rejected(format!("{root} is the folder of a single node")));
     }
     root.check_maker(FILE_NAME)?;
-    let mut places =
-        (0..nodes).map(|index| Place::new(&root, index)).collect::<Result<Vec<_>>>()?;
     let file = root.path().join(FILE_NAME);
+    // The file may be all that there is, if it has come from a backup.
+    let named = if file.exists() { Credentials::read(&file)?.addresses } else { Vec::new() };
+    let is_local = |at: &&String| at.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
+    let place = |index| Place::new(&root, index, named.get(index).filter(is_local));
+    let mut places = (0..nodes).map(place).collect::<Result<Vec<_>>>()?;
     if !file.exists() {
         let controllers = [5, 3, 1].into_iter().find(|&count| count <= nodes).unwrap_or(0);
         let addresses = places[..controllers].iter().map(|place| place.address.clone());
@@ -129,7 +132,7 @@ struct Place {
 }
 
 impl Place {
-    fn new(root: &Folder, index: usize) -> Result<Self> {
+    fn new(root: &Folder, index: usize, named: Option<&String>) -> Result<Self> {
         let path = root.of_node(index);
         root.check_maker(&path.file_name().unwrap_or_default().to_string_lossy())?;
         let folder = Folder::for_node(&path, false)?;
@@ -137,6 +140,9 @@ impl Place {
         wait_while(STOP_PATIENCE, || folder.holder_id().is_some_and(is_killed));
         // Beside the node's folder, so that the node keeps its address if it loses its disk.
         let note = folder.path().with_extension("address");
+        if let Some(address) = named.filter(|_| !note.exists()) {
+            durable::write(&note, address.as_bytes()).at(note.display())?;
+        }
         let (address, listener) = match std::fs::read_to_string(&note) {
             Ok(address) if folder.is_taken() => (address, None),
             Ok(address) => {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::ROSTER_CALM;
 use ebbtide_protocol::{
-    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Users, wire,
+    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Upload, Users, wire,
 };
 use ebbtide_runtime::Progress;
 use ebbtide_store::{Backlog, Blob, Group, Hash};
@@ -79,6 +79,12 @@ pub enum LeaderRequest {
     Users {
         user: String,
     },
+    /// Gives all of it, for a backup.
+    Ledger,
+    /// Gives the receipts on a page of the archive.
+    Page(Blob),
+    /// Gives the blob under which a backup's result is to come back.
+    Place(JobId, Upload),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -374,6 +380,9 @@ impl Controller {
             LeaderRequest::DashboardQuery { user, query } => {
                 wire::encode(&self.query(&user, query).await?.to_string())
             }
+            LeaderRequest::Ledger => wire::encode(&*self.ledger.borrow()),
+            LeaderRequest::Page(page) => wire::encode(&self.read_page(page).await?),
+            LeaderRequest::Place(job, result) => wire::encode(&self.place_for(job, result).await?),
             LeaderRequest::Users { user } => {
                 let ledger = self.ledger.borrow();
                 wire::encode(&Users { removing: self.is_removing(&ledger), ..ledger.users(&user) })
@@ -398,6 +407,9 @@ impl Controller {
             Command::Submit { user, spec, searched, owned, .. } => {
                 *searched = self.search_for(user, spec).await?;
                 *owned = self.search_for_owned(user, spec).await;
+            }
+            Command::Restore { job, searched, .. } => {
+                *searched = self.search_to_restore(*job).await?.1
             }
             Command::Reserve(user, _) => {
                 let stranded = {
@@ -430,10 +442,13 @@ impl Controller {
             _ => {}
         }
         let is_decision = matches!(command, Command::Change(..) | Command::Cancel(..));
+        let is_restore = matches!(command, Command::Restore { .. } | Command::RestoreRights(_));
         let is_withdrawal = command.is_withdrawal();
         let applied = self.commit_for(by, command).await?;
         if let Applied::Submitted(job) = applied {
             self.attend(job);
+            self.all_transcribed().await?;
+        } else if is_restore {
             self.all_transcribed().await?;
         } else if is_decision {
             // These must work with too few nodes up to hold the copies.

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod admission;
+mod backup;
 mod calendar;
 mod checkpoints;
 mod claim;
@@ -24,6 +25,7 @@ mod uploads;
 
 pub use accounts::Notices;
 pub use admission::{Predecessor, Prospect};
+pub use backup::{Catalogue, Rights};
 pub use claim::{Claim, Owners};
 pub use command::{Applied, Command, Report};
 pub use epochs::{Epoch, Seat};
@@ -139,6 +141,11 @@ impl Ledger {
             Command::Mark => {}
             Command::BeginLife(life) => self.begin_life(life),
             Command::TakeIn(merged) => self.take_in(*merged)?,
+            Command::RestoreRights(rights) => self.restore_rights(rights),
+            Command::Await(job, result) => self.await_result(job, result),
+            Command::Restore { job, receipt, searched, request } => {
+                self.once(job, Some(request), |ledger| ledger.restore(job, *receipt, searched))?
+            }
         }
         Ok(Applied::Done)
     }
@@ -160,6 +167,9 @@ impl Ledger {
         for pin in self.pins.values_mut() {
             pin.holds.retain(|_, hold| hold.is_used || within(hold.asked, UPLOADS_KEPT));
         }
+        let awaited = &mut self.results.awaited;
+        let abandoned = awaited.extract_if(.., |_, it| !within(it.group.lease, STOPPED_JOBS_KEPT));
+        Vec::from_iter(abandoned).into_iter().for_each(|(_, it)| self.bury(it.group.lease));
         self.forget_absent_members();
     }
 }

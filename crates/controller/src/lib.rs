@@ -22,6 +22,7 @@ mod placement;
 mod queue;
 mod raft;
 mod rejoin;
+mod restoring;
 mod roster;
 mod schedule;
 mod scribe;
@@ -72,6 +73,8 @@ ebbtide_protocol::stored_roots! {
     "ledger": Ledger,
     "page of the archive": ledger::Page,
     "memento": ClusterRecord,
+    "catalogue of a backup": ledger::Catalogue,
+    "rights of a backup": ledger::Rights,
     "piece of a transcript": transcript::Piece,
 }
 

@@ -3,6 +3,7 @@
 use crate::objective::Objective;
 use crate::progress::Pace;
 use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, Result, Verified};
+use ebbtide_backup as backup;
 use ebbtide_client::{Memo, Submission};
 use ebbtide_protocol::Saved;
 use ebbtide_runtime::Goal;
@@ -84,6 +85,16 @@ impl Client {
     /// Voids all the files that the user has been granted so far.
     pub fn revoke(&self, user: &str) -> Result<()> {
         Ok(self.0.revoke(user)?)
+    }
+
+    /// For the operator: brings a folder up to date with the cluster's results, rights and keys.
+    pub fn back_up(&self, folder: &Path, watch: backup::Watch) -> Result<backup::Report> {
+        Ok(backup::back_up(&self.0, folder, watch)?)
+    }
+
+    /// For the operator: gives the cluster what it lacks of such a folder.
+    pub fn restore(&self, folder: &Path, watch: backup::Watch) -> Result<backup::Report> {
+        Ok(backup::restore(&self.0, folder, watch)?)
     }
 
     /// Gives up a saved result, which is deleted once it has no owner.

@@ -1,5 +1,6 @@
 //! The HTTP interface, which `docs/http.md` describes.
 
+mod backups;
 mod converter;
 mod forms;
 mod map;
@@ -74,6 +75,7 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .route("/v1/changes", post(change))
         .route("/v1/salvage", post(salvage))
         .merge(results::routes())
+        .merge(backups::routes())
         .merge(page::routes())
         .merge(monitoring::routes())
         .layer(Extension(Arc::new(Converter::default())))

@@ -7,6 +7,7 @@
 //! A node reaches the world only through a [`Host`].
 
 mod accounts;
+mod backups;
 mod caches;
 mod calls;
 mod checkpoints;

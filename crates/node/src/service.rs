@@ -146,7 +146,7 @@ impl Node {
     }
 
     /// Only the leader calls a result lost. This node may not have heard of its holders yet.
-    async fn why_unread(&self, user: &str, job: JobId, error: Error) -> Error {
+    pub(super) async fn why_unread(&self, user: &str, job: JobId, error: Error) -> Error {
         let is_unfound = error.is_transient() || matches!(error, Error::Lost(_));
         match self.status(user, job, Duration::ZERO).await {
             Ok(Status { stage: Stage::Failed(lost), .. }) => lost,

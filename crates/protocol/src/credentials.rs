@@ -189,6 +189,12 @@ impl Credentials {
         is_ours.then(|| (Bearer { user: user.into(), granted }, issuer))
     }
 
+    /// The same for all nodes' files of one cluster, whatever addresses they name.
+    pub fn fingerprint(&self) -> Result<ebbtide_store::Hash> {
+        let signature = self.signature(&format!("{}{}", self.certificate, self.token))?;
+        Ok(ebbtide_store::Hash::of(signature.as_bytes()))
+    }
+
     /// `number` must be above the user's revocation.
     pub fn token(&self, user: &str, number: NonZeroU64, issuer: Issuer) -> Result<String> {
         self.signed(format!("{user}:{number}:{:016x}", issuer.0))

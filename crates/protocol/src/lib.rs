@@ -11,6 +11,7 @@ mod job;
 pub mod limits;
 pub mod local;
 mod machine;
+mod part;
 mod result;
 pub mod scaling;
 pub mod sealed;
@@ -25,6 +26,7 @@ pub use error::{At, Error, Result, abridge, abridge_failure};
 pub use history::{Attempt, Reached, Spent};
 pub use job::{InputSpec, JobId, Layout, Names, Spec, Stage, Status, Times, Upload, Vectors};
 pub use machine::{Capacity, Drain, Machine};
+pub use part::{PART_BYTES, Part};
 pub use result::{Laps, Origin, Profile, Saved, Verified};
 
 pub fn random() -> u64 {

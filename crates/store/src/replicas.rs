@@ -116,8 +116,19 @@ impl Store {
         read: impl Fn(std::ops::Range<usize>) -> Result<Bytes, E>,
         copies: Copies,
     ) -> Result<(), E> {
+        self.put_chunks(blob, 0..blob.chunks().count() as u64, read, copies).await
+    }
+
+    /// The same for some of its chunks.
+    pub async fn put_chunks<E: From<Error>>(
+        &self,
+        blob: Blob,
+        indices: std::ops::Range<u64>,
+        read: impl Fn(std::ops::Range<usize>) -> Result<Bytes, E>,
+        copies: Copies,
+    ) -> Result<(), E> {
         let (read, len) = (&read, blob.len as usize);
-        let writes = blob.chunks().map(|id| async move {
+        let writes = indices.map(|index| blob.chunk(index)).map(|id| async move {
             let start = id.index as usize * CHUNK_BYTES;
             let payload = read(start..len.min(start + CHUNK_BYTES))?;
             let hash = (payload.len() == len).then_some(blob.hash);

@@ -20,7 +20,7 @@ pub struct Account {
     pub cleared: Stamp,
     /// How its latest calibrations have ended, by their series.
     #[serde(default)]
-    conclusions: BTreeMap<String, Conclusion>,
+    pub(super) conclusions: BTreeMap<String, Conclusion>,
 }
 
 const CONCLUSIONS_KEPT: usize = 500;

@@ -20,6 +20,15 @@ impl Calendar {
         stamp.saturating_add_signed(self.offset(stamp))
     }
 
+    /// The stamp that the ledger had on a date.
+    pub(super) fn stamp(&self, date: u64) -> Stamp {
+        let has_begun = |&(from, offset): &(Stamp, i64)| from.saturating_add_signed(offset) <= date;
+        let begun = self.0.iter().rposition(has_begun);
+        let stamp = date.saturating_sub_signed(begun.map_or(0, |at| self.0[at].1));
+        let next = self.0.get(begun.map_or(0, |at| at + 1));
+        next.map_or(stamp, |&(from, _)| stamp.min(from.saturating_sub(1)))
+    }
+
     pub fn seconds(&self, stamp: Stamp) -> f64 {
         std::time::Duration::from_micros(self.date(stamp)).as_secs_f64()
     }

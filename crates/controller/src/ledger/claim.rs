@@ -40,6 +40,8 @@ pub struct Claim {
     pub(super) kept_from: Option<Duration>,
     /// The number of the token with which an unfinished job was submitted.
     pub(super) token: Option<u64>,
+    /// When it came back from a backup. Its age counts from then.
+    restored: Option<Stamp>,
 }
 
 impl Claim {
@@ -58,6 +60,7 @@ impl Claim {
             era: Era::default(),
             kept_from: None,
             token: None,
+            restored: None,
         }
     }
 
@@ -108,8 +111,18 @@ impl Claim {
         self.is_withdrawn.then(|| self.withdrawn_at.unwrap_or(self.asked))
     }
 
+    /// When it entered this ledger.
     pub(super) fn moment(&self) -> Moment {
-        Moment { era: self.era, stamp: self.asked }
+        Moment { era: self.era, stamp: self.restored.unwrap_or(self.asked) }
+    }
+
+    pub(super) fn restore(&mut self, now: Moment) {
+        (self.era, self.restored, self.kept_from) = (now.era, Some(now.stamp), None);
+    }
+
+    pub(super) fn restamp(&mut self, new: impl Fn(Stamp) -> Stamp) {
+        let stamps = self.entered.values_mut().chain(&mut self.withdrawn_at);
+        stamps.chain(&mut self.started).chain([&mut self.asked]).for_each(|at| *at = new(*at));
     }
 
     pub fn all_series(&self) -> impl Iterator<Item = &String> {

@@ -75,6 +75,17 @@ pub enum Command {
     CarryDrain(String),
     /// These nodes have been told to stop.
     Leave(BTreeSet<Boot>),
+    /// These three bring a backup back.
+    RestoreRights(super::Rights),
+    /// Gives a result a group, in which its bytes may then be stored.
+    Await(JobId, Upload),
+    Restore {
+        job: JobId,
+        receipt: Box<super::Receipt>,
+        /// The page of the archive in which the leader did not find the job.
+        searched: Option<Blob>,
+        request: u64,
+    },
 }
 
 impl Command {

@@ -24,7 +24,8 @@ impl Ledger {
             pins.map(|pin| (pin.group, if pin.loose.is_none() { durable } else { Fate::Open }));
         // After a merger, two pages with the same bytes may be in two groups, of which one is pinned.
         let pages = self.results.pages.values().map(|page| (page.group, durable));
-        let known: BTreeMap<_, _> = checkpoints.chain(pins).chain(pages).collect();
+        let awaited = self.results.awaited.values().map(|result| (result.group, Fate::Open));
+        let known: BTreeMap<_, _> = checkpoints.chain(pins).chain(pages).chain(awaited).collect();
         let is_buried = |group: Group| self.results.buried.contains_key(&group.lease);
         let fate = |group: Group| match known.get(&group) {
             Some(&fate) => fate,

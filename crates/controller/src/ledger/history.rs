@@ -85,6 +85,8 @@ impl Bearing {
             Command::Report(.., Report::Checkpoint(..) | Report::Failed(_))
             | Command::Stop(..)
             | Command::Recall(..)
+            | Command::RestoreRights(_)
+            | Command::Restore { .. }
             | Command::TakeIn(_) => Self::Change(None),
             _ => Self::None,
         }
@@ -94,7 +96,9 @@ impl Bearing {
 impl Command {
     /// Whether it may take a result away, or somebody's access to one.
     pub(crate) fn is_withdrawal(&self) -> bool {
-        let Self::Change(_, change, _) = self else { return matches!(self, Self::TakeIn(_)) };
+        let Self::Change(_, change, _) = self else {
+            return matches!(self, Self::TakeIn(_) | Self::RestoreRights(_));
+        };
         match change {
             Change::Remove { .. } | Change::RemoveOlder { .. } => true,
             Change::Revoke { .. } | Change::Void { .. } => true,
@@ -135,7 +139,7 @@ impl Ledger {
         })
     }
 
-    pub(super) fn last_change(&self) -> Moment {
+    pub fn last_change(&self) -> Moment {
         match self.history.era {
             RELEASED => Moment { era: RELEASED, stamp: self.stamp },
             _ => self.history.changed,

@@ -151,7 +151,7 @@ impl<'a> Merger<'a> {
     fn note_news(&mut self, owners: &Owners) {
         let ahead = std::cmp::max_by_key(self.ours, self.theirs, |ledger| ledger.stamp);
         let news = owners.values().filter(|claim| !ahead.knows(claim.moment()));
-        self.first_news = news.map(Claim::asked).fold(self.first_news, Stamp::min);
+        self.first_news = news.map(|claim| claim.moment().stamp).fold(self.first_news, Stamp::min);
     }
 
     pub fn finish(mut self) -> Merged {

@@ -66,6 +66,9 @@ pub struct Results {
     /// Whether the users' charges leave out the results of some page.
     #[serde(default)]
     pub lacks_pages: bool,
+    /// Those that are on their way back from a backup.
+    #[serde(default)]
+    pub(super) awaited: BTreeMap<JobId, Blob>,
 }
 
 /// What is to move from the ledger to one page: receipts, and with `None` their removal.
@@ -142,7 +145,7 @@ impl Ledger {
         let age = claim.kept_from.map(|from| self.results.lived.saturating_sub(from));
         let keep = self.terms(user).keep_s.map(Duration::from_secs);
         keep.zip(age).is_some_and(|(keep, age)| age >= keep)
-            || self.accounts.get(user).is_some_and(|account| claim.asked < account.cleared)
+            || self.accounts.get(user).is_some_and(|it| claim.moment().stamp < it.cleared)
     }
 
     pub fn may_have_lapsed(&self) -> bool {
@@ -178,6 +181,16 @@ impl Ledger {
         self.results.erased.remove(&id);
         self.results.by_identity.insert(receipt.identity, id);
         self.saved.insert(id, receipt);
+    }
+
+    /// Undoes that, for a receipt that is about to be saved anew.
+    pub(super) fn unsave(&mut self, id: JobId) -> Option<Receipt> {
+        let receipt = self.saved.get(&id)?.clone();
+        receipt.owners.keys().for_each(|user| self.refund(user, receipt.result));
+        self.unlist(id);
+        self.results.count = self.results.count.saturating_sub(1);
+        self.results.bytes = self.results.bytes.saturating_sub(receipt.result.len);
+        Some(receipt)
     }
 
     pub(super) fn claim_result(&mut self, id: JobId, user: String, claim: Claim) -> Result<()> {
@@ -277,24 +290,26 @@ impl Ledger {
         account.result_bytes += result.len;
     }
 
+    fn refund(&mut self, user: &str, result: Blob) {
+        let account = self.account(user);
+        // A merger cannot count the receipts on a page that was lost at the time.
+        account.results = account.results.saturating_sub(1);
+        account.result_bytes = account.result_bytes.saturating_sub(result.len);
+    }
+
     /// The one way in which a result goes: with its last claim.
     fn release(&mut self, id: JobId, goes: impl Fn(&Self, &str, &Claim) -> bool) {
         let Some(receipt) = self.saved.get(&id) else { return };
         let leaving = receipt.owners.iter().filter(|(user, claim)| goes(self, user, claim));
         let (leaving, result) = (Vec::from_iter(leaving.map(|(u, _)| u.clone())), receipt.result);
         for user in leaving {
-            let account = self.account(&user);
-            // A merger cannot count the receipts on a page that was lost at the time.
-            account.results = account.results.saturating_sub(1);
-            account.result_bytes = account.result_bytes.saturating_sub(result.len);
+            self.refund(&user, result);
             let receipt = self.saved.get_mut(&id).expect("it has had an owner until now");
             receipt.owners.remove(&user);
             receipt.touched = self.stamp;
         }
         if self.saved[&id].owners.is_empty() {
-            self.unlist(id);
-            self.results.count = self.results.count.saturating_sub(1);
-            self.results.bytes = self.results.bytes.saturating_sub(result.len);
+            self.unsave(id);
             self.results.erased.insert(id, self.stamp);
             self.bury(result.group.lease);
         }

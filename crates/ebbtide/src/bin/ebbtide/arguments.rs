@@ -171,6 +171,8 @@ pub enum Command {
     },
     #[command(flatten)]
     Accounts(crate::accounts::Command),
+    #[command(flatten)]
+    Backups(crate::backups::Command),
     /// Run one machine of a real cluster
     Node(ebbtide_cluster::NodeOptions),
     #[command(hide = true, subcommand)]

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod arguments;
+mod backups;
 mod calibrate;
 mod clusters;
 mod demo;
@@ -77,6 +78,7 @@ fn dispatch(command: Command) -> Result<()> {
         }
         Command::Grant { user, cluster, out } => accounts::grant(&cluster, &user, &out),
         Command::Accounts(command) => accounts::dispatch(command),
+        Command::Backups(command) => backups::dispatch(command),
         Command::Node(options) => {
             // A heap for each thread would keep what each epoch's large messages have freed there.
             // SAFETY: it only changes which heap a thread allocates from.

@@ -1,0 +1,127 @@
+//! A backup's folder: a file for each result, named by its hash, the cluster's keys, and a catalogue.
+//!
+//! The catalogue is replaced in one step, after all that it lists has been synced, and before
+//! anything is deleted. So an interrupted backup leaves the one before it whole.
+
+use ebbtide_controller::ledger::Catalogue;
+use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
+use ebbtide_protocol::local::durable;
+use ebbtide_protocol::{At, Error, PART_BYTES, Result, stored};
+use ebbtide_store::Hash;
+use std::collections::BTreeSet;
+use std::fmt;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+/// It marks the folder as a backup's, and is what gets locked.
+const MARK: &str = "ebbtide-backup";
+const CATALOGUE: &str = "catalogue";
+const RESULTS: &str = "results";
+/// Is there from the start of a backup until its catalogue is written.
+const UNFINISHED: &str = "unfinished";
+
+pub struct Folder {
+    path: PathBuf,
+    _lock: Option<File>,
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.path.display().fmt(f)
+    }
+}
+
+impl Folder {
+    pub fn to_write(path: &Path) -> Result<Self> {
+        let name = path.display();
+        durable::create_folder(path).at(&name)?;
+        // A disk's top folder has this from the start.
+        let mut entries = path.read_dir().at(&name)?.flatten();
+        if entries.any(|entry| entry.file_name() != "lost+found") && !path.join(MARK).exists() {
+            return Err(Error::Rejected(format!("{name} is neither empty nor a backup")));
+        }
+        let lock = File::options().create(true).append(true).open(path.join(MARK)).at(&name)?;
+        check_lock(path, lock.try_lock())?;
+        Ok(Self { path: path.into(), _lock: Some(lock) })
+    }
+
+    /// It may be on a disk that cannot be written.
+    pub fn to_read(path: &Path) -> Result<Self> {
+        path.read_dir().at(path.display())?;
+        let lock = File::open(path.join(MARK)).ok();
+        lock.iter().try_for_each(|lock| check_lock(path, lock.try_lock_shared()))?;
+        Ok(Self { path: path.into(), _lock: lock })
+    }
+
+    pub fn catalogue(&self) -> io::Result<Catalogue> {
+        stored::unseal(&fs::read(self.path.join(CATALOGUE))?)
+    }
+
+    pub fn keys(&self) -> Result<Hash> {
+        Credentials::read(&self.path)?.fingerprint()
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.path.join(UNFINISHED).exists()
+    }
+
+    pub fn result(&self, hash: Hash) -> PathBuf {
+        self.path.join(RESULTS).join(hash.to_string())
+    }
+
+    pub fn results(&self) -> Result<BTreeSet<Hash>> {
+        let files = match self.path.join(RESULTS).read_dir() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeSet::new()),
+            files => files.at(self)?,
+        };
+        Ok(files.filter_map(|file| file.ok()?.file_name().to_str()?.parse().ok()).collect())
+    }
+
+    pub fn begin(&self) -> Result<()> {
+        for part in [UNFINISHED, RESULTS] {
+            durable::create_folder(&self.path.join(part)).at(self)?;
+        }
+        let mut staged = self.path.join(UNFINISHED).read_dir().at(self)?;
+        staged.try_for_each(|file| fs::remove_file(file?.path())).at(self)
+    }
+
+    /// A file that is to become a result's.
+    pub fn stage(&self) -> Result<NamedTempFile> {
+        NamedTempFile::new_in(self.path.join(UNFINISHED)).at(self)
+    }
+
+    pub fn finish(&self, catalogue: &Catalogue, keys: &Credentials) -> Result<()> {
+        File::open(self.path.join(RESULTS)).and_then(|names| names.sync_all()).at(self)?;
+        keys.write(&self.path.join(FILE_NAME))?;
+        durable::write(&self.path.join(CATALOGUE), &stored::seal(catalogue)).at(self)?;
+        fs::remove_dir_all(self.path.join(UNFINISHED)).at(self)?;
+        let listed = catalogue.receipts.values().map(|receipt| receipt.result.hash).collect();
+        let stale = &self.results()? - &listed;
+        stale.into_iter().try_for_each(|hash| fs::remove_file(self.result(hash))).at(self)
+    }
+}
+
+fn check_lock(path: &Path, locked: Result<(), TryLockError>) -> Result<()> {
+    match locked {
+        Err(TryLockError::WouldBlock) => Err(Error::Rejected(format!(
+            "another `backup` or `restore` is using {}",
+            path.display()
+        ))),
+        locked => locked.at(format_args!("cannot lock {}", path.display())),
+    }
+}
+
+/// Reads a result's file, and gives the hashes of its parts if it is whole.
+pub fn verify(file: &Path, hash: Hash) -> io::Result<Vec<Hash>> {
+    let (file, mut whole) = (File::open(file)?, blake3::Hasher::new());
+    let (mut part, mut parts) = (Vec::new(), Vec::new());
+    while (&file).take(PART_BYTES).read_to_end(&mut part)? > 0 {
+        whole.update(&part);
+        parts.push(Hash::of(&part));
+        part.clear();
+    }
+    let is_whole = Hash(whole.finalize().into()) == hash;
+    is_whole.then_some(parts).ok_or_else(|| ebbtide_persist::damaged("its checksum is wrong"))
+}

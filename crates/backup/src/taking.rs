@@ -1,0 +1,152 @@
+//! Bringing a folder up to date with a cluster.
+
+use crate::folder::{Folder, verify};
+use crate::{AT_ONCE, Report, Transfer, Watch, aside};
+use ebbtide_client::Client;
+use ebbtide_controller::ledger::{Catalogue, Ledger, Page, Receipt};
+use ebbtide_persist::Verdict;
+use ebbtide_protocol::timeouts::CLIENT_PATIENCE;
+use ebbtide_protocol::{At, Error, JobId, Part, Result, stored};
+use ebbtide_store::{Blob, Hash};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use hyper::Method;
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+const PARTS_AHEAD: usize = 2;
+
+pub fn back_up(client: &Client, path: &Path, watch: Watch) -> Result<Report> {
+    Transfer::run(client, watch, async |transfer| transfer.back_up(path).await)
+}
+
+impl Transfer<'_> {
+    async fn back_up(&self, path: &Path) -> Result<()> {
+        let date_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let ledger =
+            self.client.request(Method::GET, "/v1/backup/ledger", "".into(), CLIENT_PATIENCE);
+        let ledger: Ledger = stored::unseal(&ledger.await?).at("the cluster's ledger")?;
+        let credentials = self.client.credentials()?;
+        let (keys, folder) = (credentials.fingerprint()?, Folder::to_write(path)?);
+        let earlier = match folder.catalogue() {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) if Verdict::of(&error) == Verdict::Damaged => None,
+            read => Some(read.at(format_args!("the catalogue in {folder}"))?),
+        };
+        if earlier.as_ref().map(|it| it.keys).or(folder.keys().ok()).is_some_and(|it| it != keys) {
+            let why = format!("{folder} has the backup of another cluster: give a new folder");
+            return Err(Error::Rejected(why));
+        }
+        let is_sequel = earlier.as_ref().is_none_or(|earlier| ledger.knows(earlier.moment));
+        let earlier = earlier.map(|earlier| earlier.receipts).unwrap_or_default();
+
+        let listed = self.receipts(&ledger, &earlier).await?;
+        // A nightly backup must not empty the folder when the cluster has been reinstalled.
+        let dropped = earlier.keys().filter(|job| !listed.contains_key(job)).count();
+        if dropped > 0 && !is_sequel {
+            return Err(Error::Rejected(format!(
+                "{folder} has {dropped} results that this cluster may never have had, as after a \
+                 reinstallation: restore them, or give a new folder"
+            )));
+        }
+        folder.begin()?;
+        self.report.borrow_mut().date = date_s;
+        self.report.borrow_mut().listed = listed.len();
+        let copies = stream::iter(listed).map(async |(job, receipt)| {
+            let spare = earlier.get(&job).map(|earlier| earlier.result);
+            let result = self.keep(&folder, job, receipt.result, spare).await?;
+            Ok::<_, Error>(result.map(|result| (job, receipt.with_result(result))))
+        });
+        let kept: Vec<Option<(JobId, Receipt)>> =
+            copies.buffer_unordered(AT_ONCE).try_collect().await?;
+        let catalogue = Catalogue {
+            date_s,
+            moment: ledger.last_change(),
+            keys,
+            rights: ledger.rights(),
+            receipts: kept.into_iter().flatten().collect(),
+            losses: self.report.borrow().faults.clone(),
+        };
+        folder.finish(&catalogue, &credentials)
+    }
+
+    /// Pages that are replaced meanwhile are kept for an hour. The earlier backup stands in for a lost one.
+    async fn receipts(&self, ledger: &Ledger, earlier: &Page) -> Result<Page> {
+        let pages = stream::iter(&ledger.results.pages);
+        let pages = pages.map(async |(&n, page)| (n, self.post("/v1/backup/page", page).await));
+        let mut pages = pages.buffer_unordered(AT_ONCE);
+        let (mut filed, mut lost) = (Page::new(), BTreeSet::new());
+        while let Some((number, page)) = pages.next().await {
+            match page {
+                Err(Error::Lost(_)) => {
+                    lost.insert(number);
+                    self.report.borrow_mut().faults.push(format!(
+                        "the cluster has lost the list of older jobs whose ids end in {number:02x}"
+                    ));
+                }
+                page => filed.extend(stored::unseal::<Page, _>(&page?).at("the archive")?),
+            }
+        }
+        let mut receipts = ledger.receipts(filed);
+        let is_unknown = |job: JobId| lost.contains(&job.page()) && ledger.page_for(job).is_some();
+        let unknown = earlier.iter().filter(|(job, _)| is_unknown(**job));
+        receipts.extend(unknown.map(|(&job, receipt)| (job, receipt.clone())));
+        Ok(receipts)
+    }
+
+    /// Gives the blob that the folder has for the job. `spare` is the one that it had before.
+    async fn keep(
+        &self,
+        folder: &Folder,
+        job: JobId,
+        result: Blob,
+        spare: Option<Blob>,
+    ) -> Result<Option<Blob>> {
+        let has = async |Blob { hash, .. }| {
+            let file = folder.result(hash);
+            aside(move || verify(&file, hash).is_ok()).await
+        };
+        let kept = |blob: Blob, is_copied| {
+            self.report.borrow_mut().count(blob.len, is_copied);
+            Ok(Some(blob))
+        };
+        if has(result).await {
+            return kept(result, false);
+        }
+        match self.fetch(folder, job, result).await {
+            Ok(()) => return kept(result, true),
+            Err(error) if error == Error::no_job(job) => self.report.borrow_mut().removed.push(job),
+            Err(Error::Lost(_)) => match spare {
+                Some(spare) if has(spare).await => return kept(spare, false),
+                _ => {
+                    let fault = format!("the cluster has lost the result of job {job}");
+                    self.report.borrow_mut().faults.push(fault);
+                }
+            },
+            Err(error) => return Err(error),
+        }
+        Ok(None)
+    }
+
+    async fn fetch(&self, folder: &Folder, job: JobId, result: Blob) -> Result<()> {
+        let (mut file, mut hasher) = (folder.stage()?, blake3::Hasher::new());
+        let parts = stream::iter(Part::all(job, result));
+        let parts = parts.map(async |part| self.ask(Method::GET, &part.path(), "").await);
+        let mut parts = parts.buffered(PARTS_AHEAD);
+        while let Some(part) = parts.try_next().await? {
+            self.report.borrow_mut().copied_bytes += part.len() as u64;
+            let write = move || {
+                hasher.update(&part);
+                file.write_all(&part).map(|()| (file, hasher))
+            };
+            (file, hasher) = aside(write).await.at(folder)?;
+        }
+        if Hash(hasher.finalize().into()) != result.hash {
+            return Err(Error::Unavailable(format!("the result of job {job} arrived damaged")));
+        }
+        let name = folder.result(result.hash);
+        let keep = move || file.as_file().sync_data().and_then(|()| Ok(file.persist(name)?));
+        aside(keep).await.map(drop).at(folder)
+    }
+}
