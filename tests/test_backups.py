@@ -104,7 +104,9 @@ def test_results_series_and_rights_come_back_as_they_were():
         paths = ["users", "jobs", "listing", "series", "series/jobs?owner=ada&name=spring"]
         paths += [f"jobs/{job}{part}" for job in jobs for part in ("", "/history", "/result")]
         callers = {"ada": ada, "bob": bob, "eve": eve, "zoe": zoe, "admin": operator(cluster)}
-        return {(n, path): c.ask("GET", f"/v1/{path}") for n, c in callers.items() for path in paths}
+        return {
+            (n, path): c.ask("GET", f"/v1/{path}") for n, c in callers.items() for path in paths
+        }
 
     before = seen(old)
     codes = [before[name, f"jobs/{jobs[2]}/result"][0] for name in ("ada", "bob", "eve", "zoe")]
@@ -206,7 +208,9 @@ def test_interrupted_commands_are_noticed_and_go_on_where_they_were():
     old.ask("backup", "backup")
 
     new = reinstalled(old, 1)
-    process = caught(start("restore", "backup", cluster="new"), lambda: len(results_stored(new)) > 9)
+    process = caught(
+        start("restore", "backup", cluster="new"), lambda: len(results_stored(new)) > 9
+    )
     process.kill()
     finish(process)
     assert 0 < new.ask("restore", "backup")["copied"] < 40
@@ -294,9 +298,12 @@ def test_both_outlive_a_node_while_results_come_and_go(victim, number):
         with eb.Cluster(ada.file) as cluster:
             while not done.is_set():
                 inputs = {"x": np.full(3, float(count := count + 1))}
-                job = eb.gradient(squares, inputs, wrt=["x"], interpret=True, cluster=cluster).job
+                job = eb.submit(
+                    squares, inputs, wrt=["x"], interpret=True, fresh=True, cluster=cluster
+                )
+                assert job.result(progress=False).misfit == 3 * count**2
                 if count % 2:
-                    ask("remove", job, cluster=ada.file)
+                    ask("remove", job.id, cluster=ada.file)
         return count
 
     def despite_a_loss(command, cluster, moment, meanwhile=lambda: None):

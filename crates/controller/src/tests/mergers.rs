@@ -294,3 +294,38 @@ fn an_ended_share_and_retention_stay_so_through_a_second_upgrade() {
     offer(&mut ours, &abandoned);
     assert_eq!(is_shared_and_deleted(ours, id), [false; 2], "the old rules are back");
 }
+
+fn await_result(ledger: &mut Ledger, job: JobId, Blob { hash, len, .. }: Blob) -> Blob {
+    commit(ledger, 1, 1, Command::Await(job, Upload { hash, len }));
+    ledger.awaited(job).unwrap()
+}
+
+#[test]
+fn a_restored_result_outlasts_a_merger_with_a_ledger_that_had_removed_it() {
+    let (Lab { ledger: mut ours, .. }, job) = with_a_result();
+    let receipt = ours.receipts(Page::new()).remove(&job).unwrap();
+    idle_for_two_hours(&mut ours);
+    remove_older_than_an_hour(&mut ours);
+    assert!(ours.saved.is_empty());
+    let mut theirs = ours.clone();
+    save(&mut theirs, Some(2), 2);
+    let place = await_result(&mut ours, job, receipt.result);
+    let receipt = receipt.with_result(place).into();
+    commit(&mut ours, 1, 1, Command::Restore { job, receipt, searched: None, request: 1 });
+    take_in(&mut ours, &theirs);
+    idle_for_two_hours(&mut ours);
+    assert_eq!(ours.result_of(job), Some(place));
+    assert!(!ours.has_removed(job, place));
+}
+
+#[test]
+fn the_bytes_of_an_abandoned_restore_are_deleted_after_a_week() {
+    let (Lab { ledger: old, .. }, job) = with_a_result();
+    let mut new = Ledger::default();
+    let place = await_result(&mut new, job, old.saved[&job].result);
+    let fates = [6, 2].map(|days| {
+        commit(&mut new, 1, days * 24 * HOUR_S, Command::Expire(EXPIRY_INTERVAL));
+        new.fates(&[place.group])[0].1
+    });
+    assert_eq!(fates, [ebbtide_store::Fate::Open, ebbtide_store::Fate::Dead]);
+}
