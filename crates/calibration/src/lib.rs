@@ -1,0 +1,24 @@
+//! The search for the inputs with the least cost, which is a model's misfit and a prior's term.
+//!
+//! A [`Search`] asks for a point, and is told the misfit and its gradient there. It has no input or
+//! output, and can be serialised between any two calls. [`Controls`] turn its variables into the
+//! values that the model sees.
+//!
+//! Sums over cells are exact, and nothing calls an elementary function but the square root. So the
+//! bits depend on no build, processor or thread count, nor on how a vector is cut up.
+
+mod confirmation;
+mod controls;
+mod curvature;
+mod levels;
+mod line;
+mod probes;
+mod search;
+mod smoothing;
+mod terrain;
+pub mod vector;
+
+pub use controls::{Control, Controls, Invalid, Settings};
+pub use search::{End, Limits, Search, Step};
+pub use smoothing::Smoother;
+pub use terrain::{Comparison, Failure, Point};

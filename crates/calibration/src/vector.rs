@@ -1,0 +1,119 @@
+//! The little linear algebra that a search needs, with the same bits everywhere.
+
+use ebbtide_ir::ExactSum;
+use rayon::prelude::*;
+
+pub type Vector = Vec<f64>;
+
+pub fn each<T>(count: usize, element: impl FnMut(usize) -> T) -> Vec<T> {
+    (0..count).map(element).collect()
+}
+
+pub(crate) fn exact_sum(count: usize, term: impl Fn(usize) -> f64 + Sync) -> ExactSum {
+    const PIECE: usize = 1 << 14;
+    let of_piece = |piece: usize| {
+        let terms = Vec::from_iter((piece * PIECE..count.min((piece + 1) * PIECE)).map(&term));
+        let mut sum = ExactSum::default();
+        sum.add_slice(&terms);
+        sum
+    };
+    if count <= PIECE {
+        return of_piece(0);
+    }
+    let pieces = (0..count.div_ceil(PIECE)).into_par_iter().with_min_len(8).map(of_piece);
+    pieces.reduce(ExactSum::default, |mut sum, more| {
+        sum.merge(&more);
+        sum
+    })
+}
+
+pub fn sum(count: usize, term: impl Fn(usize) -> f64 + Sync) -> f64 {
+    exact_sum(count, term).round()
+}
+
+pub fn dot(a: &[f64], b: &[f64]) -> f64 {
+    sum(a.len(), |i| a[i] * b[i])
+}
+
+/// Scaled, since the squares could overflow or vanish.
+pub fn norm(vector: &[f64]) -> f64 {
+    let most = most(vector).max(f64::MIN_POSITIVE);
+    most * sum(vector.len(), |i| (vector[i] / most) * (vector[i] / most)).sqrt()
+}
+
+/// The greatest magnitude.
+pub fn most(vector: &[f64]) -> f64 {
+    vector.iter().fold(0.0, |most, x| x.abs().max(most))
+}
+
+pub fn times(factor: f64, vector: &[f64]) -> Vector {
+    vector.iter().map(|x| factor * x).collect()
+}
+
+/// With a greatest magnitude of one.
+pub(crate) fn normalised(vector: &[f64]) -> Vector {
+    let most = most(vector);
+    vector.iter().map(|x| x / most).collect()
+}
+
+/// With zeros in the other cells.
+pub(crate) fn only(vector: &[f64], is_kept: impl Fn(usize) -> bool) -> Vector {
+    each(vector.len(), |i| if is_kept(i) { vector[i] } else { 0.0 })
+}
+
+pub(crate) fn is_zero(vector: &[f64]) -> bool {
+    vector.iter().all(|&x| x == 0.0)
+}
+
+pub(crate) fn is_finite(vector: &[f64]) -> bool {
+    vector.iter().all(|x| x.is_finite())
+}
+
+/// Adds each row times its weight.
+pub(crate) fn blend(mut onto: Vector, weights: &[f64], rows: &[Vector]) -> Vector {
+    for (weight, row) in weights.iter().zip(rows) {
+        onto.iter_mut().zip(row).for_each(|(sum, x)| *sum += weight * x);
+    }
+    onto
+}
+
+/// A number from a half to one that has no pattern from cell to cell. It is SplitMix64's.
+pub(crate) fn uneven(cell: usize) -> f64 {
+    let mut bits = (cell as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    f64::from_bits(0.5f64.to_bits() | bits >> 12)
+}
+
+/// By Gauss and Jordan, with full pivoting. Unknowns are zero if their pivots are no more than
+/// `negligible`, as a part of the greatest entry.
+pub(crate) fn solve(entry: impl Fn(usize, usize) -> f64, right: &[f64], negligible: f64) -> Vector {
+    let size = right.len();
+    let mut table =
+        each(size, |i| each(size + 1, |j| if j < size { entry(i, j) } else { right[i] }));
+    let least = negligible * most(&each(size, |i| most(&table[i][..size])));
+    let (mut rows, mut columns, mut pivots) = (each(size, |i| i), each(size, |j| j), Vec::new());
+    loop {
+        let (mut greatest, mut pivot) = (least, None);
+        for &row in &rows {
+            for &column in &columns {
+                if table[row][column].abs() > greatest {
+                    (greatest, pivot) = (table[row][column].abs(), Some((row, column)));
+                }
+            }
+        }
+        let Some((row, column)) = pivot else { break };
+        let unit = each(size + 1, |j| table[row][j] / table[row][column]);
+        for other in &mut table {
+            let factor = other[column];
+            other.iter_mut().zip(&unit).for_each(|(x, unit)| *x -= factor * unit);
+        }
+        table[row] = unit;
+        rows.retain(|&open| open != row);
+        columns.retain(|&open| open != column);
+        pivots.push((row, column));
+    }
+    let mut solution = vec![0.0; size];
+    pivots.into_iter().for_each(|(row, column)| solution[column] = table[row][size]);
+    solution
+}
