@@ -1,4 +1,4 @@
-"""Jobs whose ranks run as one block, through the installed command."""
+"""Jobs whose ranks run as blocks, through the installed command."""
 
 from signal import SIGKILL, SIGSTOP
 
@@ -50,7 +50,7 @@ def test_no_bit_depends_on_the_ranks_the_threads_the_budget_or_the_kernels(desk)
         for options in (
             {"ranks": 1},
             {"ranks": 7, "threads": 3},
-            {"ranks": 64, "memory": "600KiB", "max_recompute": 9},
+            {"ranks": 64, "memory": "500KiB", "max_recompute": 9},
             {"ranks": 7, "interpret": True},
         )
     )
@@ -69,19 +69,28 @@ def test_a_plan_and_a_refusal_speak_of_one_ranks_share(desk):
     given, least, _ = sizes(desk.failure(inputs, status=2, memory="1KiB", **job))[:3]
     assert in_bytes(given) == 1024
     plan = ask("plan", "coastal", inputs, memory=least, **job)
-    assert (plan["ranks"], plan["block"]) == (9, {"threads": 1})
+    assert (plan["ranks"], plan["block"]["count"]) == (9, 1)
     assert 0.9 * in_bytes(least) < plan["total_bytes"] / 9 <= plan["rank_bytes"] <= in_bytes(least)
     assert "blocks      one" in ebbtide("plan", "coastal", inputs, **job).stdout
     run = desk.gradient(inputs, memory=least, **job)
     assert in_bytes(least) / 3 < run.report["peak_rank_bytes"] <= plan["rank_bytes"]
 
 
-@pytest.mark.parametrize("option", [{"machines": 2}, {"ranks_per_process": 1}], ids=str)
-def test_a_block_cannot_be_divided(desk, option):
-    inputs, job = desk.save(coastal()), {"ranks": 4, "blocks": True, **option}
-    name = "--" + next(iter(option)).replace("_", "-")
-    assert f"cannot be used with `{name}`" in desk.failure(inputs, **job)
-    assert f"cannot be used with `{name}`" in ebbtide("plan", "coastal", inputs, **job).stderr
+def test_no_bit_depends_on_the_machines_or_the_processes(cluster, desk):
+    inputs = desk.save(CASES["large tiles"]() | {"final_fields": True, "gauge_series": True})
+    job = {"ranks": 24, "blocks": True}
+    alone = desk.gradient(inputs, **job)
+    for options in (
+        {"machines": 2, "threads": 1},
+        {"machines": 3, "delays": 1},
+        {"machines": 2, "ranks_per_process": 1},
+    ):
+        run = desk.gradient(inputs, cluster=cluster, fresh=True, **job, **options)
+        assert (run.checksum, run.bits()) == (alone.checksum, alone.bits())
+        assert run.report["kinks"] == alone.report["kinks"]
+        plan = ask("plan", "coastal", inputs, cluster=cluster, **job, **options)
+        blocks = 24 if "ranks_per_process" in options else options["machines"]
+        assert plan["block"]["count"] == blocks
 
 
 def test_a_block_is_inspected_and_profiled(desk):
@@ -103,7 +112,7 @@ def test_a_failure_has_the_step_and_the_line_that_it_has_on_plain_ranks(desk):
 
 
 def test_a_block_shows_its_progress_stays_in_its_memory_and_can_be_cancelled(cluster, desk):
-    options = {"ranks": 3, "blocks": True, "memory": "16MiB", "max_recompute": 100}
+    options = {"ranks": 3, "blocks": True, "memory": "16MiB", "max_recompute": 100, "machines": 1}
     job = ask("submit", "coastal", desk.save(endless()), cluster=cluster, **options)["job"]
     job = Job(job, cluster=cluster)
     before = job.checkpointed("forward")
@@ -119,7 +128,8 @@ def test_a_block_that_loses_workers_and_machines_gives_the_same_bits(
 ):
     cluster = own_cluster
     unbroken = shared_desk.start("gradient", "coastal", lasting, **LASTING)
-    job = Job(cluster.ask("submit", "coastal", lasting, **LASTING)["job"], cluster=cluster.folder)
+    job = cluster.ask("submit", "coastal", lasting, machines=1, **LASTING)["job"]
+    job = Job(job, cluster=cluster.folder)
     for sweep, number in [("forward", SIGKILL), ("reverse", SIGSTOP)]:
         before = job.checkpointed(sweep)
         send(workers(cluster.folder), SIGKILL)

@@ -9,7 +9,7 @@ use ebbtide_kernels::rows::GROUP;
 const BORDER_CELLS: f64 = 6.0;
 
 /// Every block makes the same one from the same arguments. No choice here changes a bit.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, PartialEq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Division {
     frame: Area,
     pub(crate) depth: i32,

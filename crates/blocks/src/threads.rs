@@ -203,5 +203,7 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.shared.fail(Fault::Halted);
         self.others.drain(..).for_each(|thread| _ = thread.join());
+        // Unfinished sweeps hold the post, which may hold the inbox.
+        let _board = std::mem::take(&mut self.shared.state.lock().board);
     }
 }

@@ -1,7 +1,7 @@
 //! A job as its user holds it, and as it travels.
 
 use crate::Memo;
-use ebbtide_ir::{Blocks, ClassedProgram};
+use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::{Error, InputSpec, Layout, Names, Result, Spec, limits, random};
 use ebbtide_runtime::{Options, Tensor};
 use ebbtide_store::Hash;
@@ -33,10 +33,6 @@ impl<'a> Submission<'a> {
         if options.max_recompute.is_nan() {
             return Err(Error::Rejected("max_recompute must be a number".into()));
         }
-        let layout = match program.blocks {
-            Blocks::Whole(_) => layout.clone().for_one_block()?,
-            Blocks::NotAsked | Blocks::Obstacle(_) => layout.clone(),
-        };
         let lend = |(name, input): (&&str, &&'a Tensor)| {
             let bytes: &[u8] = bytemuck::cast_slice(&input.elements);
             let what = format!("bytes in input {name:?}");
@@ -61,7 +57,7 @@ impl<'a> Submission<'a> {
                 max_recompute: options.max_recompute.min(f64::MAX),
                 ..options.clone()
             },
-            layout,
+            layout: layout.clone(),
             forecast,
             fresh: fresh.then(random),
             detached,

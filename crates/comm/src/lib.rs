@@ -7,6 +7,7 @@
 //! [`Volume`].
 
 mod compression;
+mod direct;
 mod endpoint;
 mod error;
 mod exchange;
@@ -22,11 +23,12 @@ pub mod testing;
 mod volume;
 
 pub use compression::packed;
+pub use direct::Direct;
 pub use endpoint::{
     Crowding, Endpoint, Expected, Found, Gather, Open, Outgoing, Overflow, Received, Reserve, Step,
 };
 pub use error::*;
-pub use exchange::{Config, Exchange, Host, Transport, Worker};
+pub use exchange::{Config, Exchange, Host, Receiver, Transport, Worker};
 pub use kept::{Keeper, Keeping, Repeats};
 pub use message::{MOST_ELEMENTS, MOST_STEPS, MOST_TOTALS, Pass, Ticket};
 pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits, SavedRecord};

@@ -1,7 +1,7 @@
 //! Ways to disturb a run, for tests only.
 
 use crate::exchange::scramble;
-use crate::{Exchange, Transport, Volume, Worker, tcp};
+use crate::{Transport, Volume, Worker, tcp};
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 const MOST_DELAY_MICROSECONDS: u64 = 400;
 
-/// What [`Exchange::disturb`] does to a worker's ranks.
+/// What [`Exchange::disturb`](crate::Exchange::disturb) does to a worker's ranks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Disturbance {
     /// A seed for making ranks dawdle and give way at random, which reorders messages even within
@@ -72,7 +72,7 @@ impl Transport for Delayed {
 pub struct Loopback(Medium);
 
 enum Medium {
-    Memory(Sender<((Worker, Worker), Vec<u8>)>, Arc<[OnceLock<Weak<Exchange>>]>),
+    Memory(Sender<((Worker, Worker), Vec<u8>)>, Arc<[OnceLock<Weak<dyn crate::Receiver>>]>),
     Sockets(Vec<Arc<tcp::Network>>, Option<u64>),
 }
 
@@ -87,7 +87,8 @@ impl Loopback {
             return Arc::new(Self(Medium::Sockets(networks, delays)));
         }
         let (sender, receiver) = channel();
-        let exchanges: Arc<[OnceLock<Weak<Exchange>>]> = vec![OnceLock::new(); workers].into();
+        let exchanges: Arc<[OnceLock<Weak<dyn crate::Receiver>>]> =
+            vec![OnceLock::new(); workers].into();
         let shared = exchanges.clone();
         let pass_on = move |(from, to): (Worker, Worker), bytes: Vec<u8>| {
             shared[to.0 as usize].wait().upgrade().map(|to| to.receive(from, &bytes));
@@ -104,14 +105,14 @@ impl Loopback {
         }
     }
 
-    /// Every worker's exchange must be started.
-    pub fn start(&self, exchange: &Arc<Exchange>) {
-        let worker = exchange.config.worker.0 as usize;
+    /// Every worker must be started.
+    pub fn start(&self, worker: Worker, receiver: Arc<dyn crate::Receiver>) {
+        let worker = worker.0 as usize;
         match &self.0 {
             Medium::Memory(_, exchanges) => {
-                exchanges[worker].set(Arc::downgrade(exchange)).expect("a worker starts once");
+                exchanges[worker].set(Arc::downgrade(&receiver)).expect("a worker starts once");
             }
-            Medium::Sockets(networks, _) => networks[worker].start(exchange),
+            Medium::Sockets(networks, _) => networks[worker].start(receiver),
         }
     }
 }

@@ -5,8 +5,8 @@ use crate::progress::Pace;
 use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, Result, Verified};
 use ebbtide_backup as backup;
 use ebbtide_client::{Memo, Submission};
-use ebbtide_protocol::Saved;
-use ebbtide_runtime::Goal;
+use ebbtide_protocol::{Capacity, Saved};
+use ebbtide_runtime::{Goal, MachineShare, Machines};
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Instant;
@@ -63,8 +63,8 @@ impl Client {
     /// The schedule that a gradient would follow on this cluster if it were idle, or the refusal.
     pub fn plan(&self, problem: &Problem, options: &Options) -> Result<Plan> {
         let up = self.machines()?.into_iter().filter(|m| m.up && m.drain.is_none());
-        let mut sizes: Vec<u64> = up.map(|machine| machine.capacity.memory_bytes).collect();
-        sizes.sort();
+        let mut sizes = Vec::from_iter(up.map(|machine| machine.capacity));
+        sizes.sort_by_key(|size| size.memory_bytes);
         sizes.truncate(options.machines.unwrap_or(usize::MAX));
         plan_within(Some(&sizes), problem, options)
     }
@@ -232,22 +232,33 @@ pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
     plan_within(None, problem, options)
 }
 
-/// `machines` holds the memory of each one of a cluster, the largest last.
-fn plan_within(mut machines: Option<&[u64]>, problem: &Problem, options: &Options) -> Result<Plan> {
+/// `machines` are those of a cluster, the largest last.
+fn plan_within(
+    machines: Option<&[Capacity]>,
+    problem: &Problem,
+    options: &Options,
+) -> Result<Plan> {
     let goal = options.gradient_goal();
     problem.check(&goal)?;
-    if ebbtide_compiler::frame_of(&problem.program).is_some() {
-        options.layout(false).for_one_block()?;
-        machines = machines.map(|sizes| &sizes[sizes.len().saturating_sub(1)..]);
-    }
+    let share =
+        |it: &Capacity| MachineShare { cores: it.cores, bytes: it.memory_bytes, speed: 1.0 };
+    let for_blocks = Machines {
+        shares: machines
+            .map_or(Machines::this_one().shares, |all| all.iter().rev().map(share).collect()),
+        ranks_per_block: options.ranks_per_process,
+    };
+    let prepare =
+        |planning: &_| ebbtide_runtime::prepare_on(&*problem.program, planning, &for_blocks);
+    let sizes = machines.map(|all| Vec::from_iter(all.iter().map(|it| it.memory_bytes)));
+    let machines = sizes.as_deref();
     let machine_bytes = machines.map(|sizes| sizes.iter().sum());
     let networked = machines.is_some_and(|sizes| sizes.len().min(problem.program.ranks.len()) > 1);
     let planning = ebbtide_runtime::Options { machine_bytes, networked, ..options.planning(goal) };
-    let mut plan = ebbtide_runtime::prepare(&*problem.program, &planning)?.plan;
+    let mut plan = prepare(&planning)?.plan;
     let largest = machines.and_then(|sizes| sizes.iter().copied().max());
     if largest.is_some_and(|largest| plan.rank_bytes > largest) {
         let planning = ebbtide_runtime::Options { rank_bytes: largest, ..planning };
-        plan = ebbtide_runtime::prepare(&*problem.program, &planning)?.plan;
+        plan = prepare(&planning)?.plan;
     }
     plan.result.check_memory(largest.unwrap_or_else(ebbtide_runtime::spare_memory))?;
     Ok(plan)

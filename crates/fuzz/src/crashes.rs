@@ -42,7 +42,7 @@ impl Durable {
         self.0.retain(|_, shares| shares.len() == ranks && rng.u8(..4) > 0);
         let from = self.0.keys().copied().rfind(|boundary| !boundary.is_repeat())?;
         let earlier = self.0.keys().copied().filter(|&boundary| boundary != from).collect();
-        Some(Resume { from, earlier, source: Arc::new(self.clone()) })
+        Some(Resume { writers: Default::default(), from, earlier, source: Arc::new(self.clone()) })
     }
 }
 

@@ -70,6 +70,13 @@ impl Source {
         self.kernels.len()
     }
 
+    pub fn row_kernels(&self) -> impl Iterator<Item = &crate::rows::RowKernel> {
+        self.kernels.iter().filter_map(|kernel| match kernel {
+            Exports::Rows(kernel) => Some(kernel),
+            Exports::Whole(_) => None,
+        })
+    }
+
     pub fn build(&self, isa: Isa, cache: &Path) -> Result<Binary, Error> {
         Ok(Self::build_together(&[self], isa, cache)?.remove(0))
     }

@@ -5,9 +5,9 @@ use super::epoch_error::EpochError;
 use super::worker_group::{BLOBS_AT_ONCE, WorkerGroup};
 use bytes::Bytes;
 use ebbtide_protocol::{Error, Reached, Result, scaling};
-use ebbtide_runtime::{Boundary, Part};
+use ebbtide_runtime::{Area, Boundary, Part, Rank, writers_for};
 use ebbtide_store::{Blob, Copies, Group};
-use ebbtide_worker::{Event, Need, Order};
+use ebbtide_worker::{Event, Need, Order, Portion};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,6 +30,9 @@ pub struct Manifest {
     /// Which division the job is compared with, as in its compilation. No other fits the checkpoint.
     #[serde(default)]
     pub fallen_back: u32,
+    /// If its ranks are blocks, their areas.
+    #[serde(default)]
+    pub areas: Vec<Area>,
 }
 
 /// A manifest that could not be read is no trouble until a rank needs its checkpoint.
@@ -131,13 +134,31 @@ pub fn latest(proposals: Vec<Option<Boundary>>) -> Option<Boundary> {
     proposals.into_iter().try_fold(Boundary(0), |latest, proposal| Some(latest.max(proposal?)))
 }
 
-/// Cuts the manifests down to some ranks.
-pub fn excerpts(manifests: &Manifests, ranks: impl Iterator<Item = u32> + Clone) -> Manifests {
-    let of = |all: &Pieces| ranks.clone().filter_map(|r| Some((r, all.get(&r)?.clone()))).collect();
-    let excerpt = |whole: &Manifest| Manifest {
-        fixed: of(&whole.fixed),
-        moving: of(&whole.moving),
-        ..*whole
+impl Manifest {
+    /// Those whose parts a worker reads.
+    fn writers(&self, portion: &Portion) -> Vec<Rank> {
+        let ranks = portion.pieces.keys().map(|&rank| Rank(rank));
+        match &portion.area {
+            Some(own) => ranks.flat_map(|block| writers_for(&self.areas, block, own)).collect(),
+            None => ranks.collect(),
+        }
+    }
+}
+
+/// As in a block's [`Assignment`](ebbtide_worker::Assignment).
+pub fn writers(manifests: &Manifests, portion: &Portion) -> BTreeMap<Boundary, Vec<Rank>> {
+    let each = manifests.iter().filter(|_| portion.area.is_some());
+    each.filter_map(|(&at, read)| Some((at, read.as_ref().ok()?.writers(portion)))).collect()
+}
+
+/// Cuts the manifests down to what some workers read.
+pub fn excerpts(manifests: &Manifests, portions: &BTreeMap<u32, Portion>) -> Manifests {
+    let excerpt = |whole: &Manifest| {
+        let ranks = Vec::from_iter(portions.values().flat_map(|portion| whole.writers(portion)));
+        let of = |all: &Pieces| {
+            ranks.iter().filter_map(|r| Some((r.0, all.get(&r.0)?.clone()))).collect()
+        };
+        Manifest { fixed: of(&whole.fixed), moving: of(&whole.moving), areas: Vec::new(), ..*whole }
     };
     let each = manifests.iter();
     each.map(|(&at, read)| (at, read.as_ref().map(excerpt).map_err(EpochError::clone))).collect()

@@ -18,7 +18,7 @@ pub use preparation::Deals;
 pub use speeds::Rating;
 
 use crate::Node;
-use crate::checkpoints::{Manifests, excerpts};
+use crate::checkpoints::{Manifests, excerpts, writers};
 use crate::epoch_error::EpochError;
 use crate::merging::Listing;
 use crate::tree::SeatError;
@@ -63,8 +63,6 @@ struct Lead {
     has_checkpoint: AtomicBool,
     /// That of the compiled job, once it is ready.
     fallen_back: AtomicU32,
-    /// Those of its plan, which has more than the job if its comparison has ranks of its own.
-    ranks: AtomicU32,
     /// By seat.
     seat_statuses: watch::Sender<Vec<SeatStatus>>,
     timesheet: Mutex<Timesheet>,
@@ -100,7 +98,6 @@ impl Node {
             has_checkpoint: (!allocation.resume.is_empty()).into(),
             fallen_back: AtomicU32::new(0),
             timesheet: Mutex::default(),
-            ranks: AtomicU32::default(),
             seats_of_workers: Mutex::default(),
             allocation,
         };
@@ -140,9 +137,8 @@ impl Lead {
 
     async fn attempt(&self) -> Result<Report, EpochError> {
         let compute = async {
-            let (ready, resume, speeds) =
-                futures::try_join!(self.prepare_in_time(), self.manifests(), self.recall_speeds())?;
-            let ready = self.deal_at_start(ready, &speeds).await?;
+            let (ready, resume) = futures::try_join!(self.prepare_in_time(), self.manifests())?;
+            let ready = self.deal_at_start(ready).await?;
             self.allocation
                 .spec
                 .check_shaping(&ready.compiled.shaped_by)
@@ -192,7 +188,6 @@ impl Lead {
         let Allocation { job, spec, seats, .. } = &self.allocation;
         let mut placement =
             vec![0; planned.workers.iter().map(|portion| portion.pieces.len()).sum()];
-        self.ranks.store(placement.len() as u32, Relaxed);
         let mut portions = vec![BTreeMap::new(); seats.len()];
         for (worker, portion) in (0..).zip(&planned.workers) {
             portion.pieces.keys().for_each(|&rank| placement[rank as usize] = worker);
@@ -223,9 +218,9 @@ impl Lead {
         let configs = BTreeMap::from_iter(configs);
         let start = |seat: usize| {
             let (vectors, portions) = (seats[seat].share.vectors, portions[seat].clone());
-            let ranks = portions.values().flat_map(|portion| portion.pieces.keys().copied());
-            let (resume, impatient) = (excerpts(resume, ranks), self.allocation.impatient);
-            Task::Start(Box::new(Start { vectors, portions, resume, impatient }))
+            let writers = portions.values().map(|portion| writers(resume, portion)).collect();
+            let (resume, impatient) = (excerpts(resume, &portions), self.allocation.impatient);
+            Task::Start(Box::new(Start { vectors, portions, resume, writers, impatient }))
         };
         self.tell(|status| {
             status.steps = planned.steps;

@@ -14,7 +14,7 @@ use ebbtide_controller::ledger::{Cause, Stamp};
 use ebbtide_controller::{EpochStatus, MoveReason};
 use ebbtide_protocol::timeouts::{LINK_CAUSE_AWAITED, NEWS_PATIENCE, REPORT_INTERVAL};
 use ebbtide_protocol::{Error, Result, Vectors, wire};
-use ebbtide_runtime::{ParcelId, Progress};
+use ebbtide_runtime::{Boundary, ParcelId, Progress, Rank};
 use ebbtide_store::Hash;
 use ebbtide_worker::{Arrays, Assignment, Deal, Event, Order, Portion, Pulse, RunConfig};
 use futures::future::try_join_all;
@@ -77,6 +77,8 @@ pub struct Start {
     /// By worker.
     pub portions: BTreeMap<u32, Portion>,
     pub resume: Manifests,
+    /// In the order of the workers, as in their [`Assignment`]s.
+    pub writers: Vec<BTreeMap<Boundary, Vec<Rank>>>,
     /// Whether to stop hoping that the checkpoint's holders will come back.
     pub impatient: bool,
 }
@@ -303,7 +305,7 @@ impl WorkerGroup {
 
     async fn run(&self, node: &Node) -> Result<(), EpochError> {
         let start = self.start.lock().unwrap().take().ok_or_else(EpochError::out_of_turn)?;
-        let Start { vectors, portions, resume, impatient } = *start;
+        let Start { vectors, portions, resume, writers, impatient } = *start;
         let config = std::mem::take(&mut *self.configs.lock().unwrap()).remove(&vectors);
         let config = config.ok_or_else(EpochError::out_of_turn)?;
         self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume, impatient));
@@ -316,9 +318,12 @@ impl WorkerGroup {
         let count = self.count.get_or_init(|| count).path();
         let ranks = portions.values().map(|portion| portion.pieces.keys().copied().collect());
         let caches = node.caches.lend(node, (config.job, self.epoch), ranks, self.ending());
-        for ((handle, cache), (worker, portion)) in handles.iter().zip(caches).zip(portions) {
+        let workers = portions.into_iter().zip(writers);
+        for ((handle, cache), ((worker, portion), writers)) in
+            handles.iter().zip(caches).zip(workers)
+        {
             let (config, inputs, count) = (config.clone(), inputs.clone(), count.clone());
-            let assignment = Assignment { config, worker, portion, inputs, cache, count };
+            let assignment = Assignment { config, worker, portion, writers, inputs, cache, count };
             handle.order(Order::Run(Box::new(assignment)));
         }
         Ok(())

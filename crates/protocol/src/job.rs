@@ -138,21 +138,6 @@ pub struct Layout {
     pub profile: bool,
 }
 
-impl Layout {
-    /// The layout of a job whose ranks run as one block.
-    pub fn for_one_block(self) -> Result<Self> {
-        let option = match self {
-            Self { machines: Some(2..), .. } => "`--machines` above 1",
-            Self { ranks_per_process: Some(_), .. } => "`--ranks-per-process`",
-            _ => return Ok(Self { machines: self.machines.or(Some(1)), ..self }),
-        };
-        Err(Error::Rejected(format!(
-            "`--blocks` runs all the ranks in one process on one machine, so it cannot be used with \
-             {option}: leave one of them out"
-        )))
-    }
-}
-
 /// Names bytes that a client has uploaded, or is about to.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Upload {

@@ -13,11 +13,12 @@ pub use boundary::Boundary;
 use crate::CheckpointTimes;
 use crate::rank::Saved;
 use crate::scheduler::Scheduler;
+use ebbtide_blocks::Area;
 use ebbtide_comm::Disk;
 use ebbtide_ir::Rank;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -72,7 +73,7 @@ impl Drop for Checkpoint {
 
 /// Where a new epoch's ranks find what an earlier one wrote. It is read from their own threads.
 pub trait CheckpointSource: Send + Sync {
-    /// A part comes in pieces of any size, numbered from 0, and ends with an empty one.
+    /// A part comes in pieces of one size, numbered from 0. The last may be shorter, and the rest are empty.
     /// Only an error that shows [damage](ebbtide_persist::Verdict) condemns the checkpoint.
     fn read(&self, boundary: Boundary, rank: Rank, part: Part, piece: u32) -> io::Result<Vec<u8>>;
 }
@@ -84,7 +85,18 @@ pub struct Resume {
     /// Other checkpoints. The reverse pass reads those that hold a [state](Boundary::state) as it
     /// comes to them, instead of recomputing from the start.
     pub earlier: Vec<Boundary>,
+    /// For each checkpoint of a job on blocks, the [`writers_for`] this worker's.
+    pub writers: BTreeMap<Boundary, Vec<Rank>>,
     pub source: Arc<dyn CheckpointSource>,
+}
+
+/// Which of the blocks that wrote a checkpoint, with these `areas`, a block must read. Only the
+/// first of each division has the results so far.
+pub fn writers_for(areas: &[Area], block: Rank, own: &Area) -> Vec<Rank> {
+    let is_needed = |&(n, area): &(u32, &Area)| {
+        !area.meet(own).is_empty() || n == 0 && (block == Rank(0) || own.is_empty())
+    };
+    (0..).zip(areas).filter(is_needed).map(|(n, _)| Rank(n)).collect()
 }
 
 /// One worker's side of taking checkpoints.

@@ -7,6 +7,7 @@
 mod checkpoint;
 mod code;
 mod comparison;
+mod coroutine;
 mod deployment;
 mod error;
 mod inputs;
@@ -23,6 +24,8 @@ mod worker;
 pub use checkpoint::*;
 pub use comparison::Compared;
 pub use deployment::*;
+pub use ebbtide_blocks::Area;
+pub use ebbtide_ir::Rank;
 pub use ebbtide_schedule::{Refusal, Size};
 pub use error::*;
 pub use inputs::*;

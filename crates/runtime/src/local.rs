@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 pub struct Local {
     /// Threads for each worker. With `None`, the cores are shared out.
     pub threads: Option<usize>,
-    /// Simulated workers, between which messages travel as bytes. Zero means one.
+    /// Simulated workers, between which messages travel as bytes. Zero means one. Blocks have one each.
     pub workers: usize,
     // Gains coverage of the real links; what that finds was not measured. Off, since simulated
     // links need no ports. Turn it on in tests of the transport. See journal/random-programs.md.
@@ -93,9 +93,13 @@ impl Local {
     /// The job's workers, joined by a network of their own.
     pub fn workers(&self, job: &PlannedJob, inputs: &Inputs) -> Result<Vec<Worker>, Error> {
         job.plan.check_inputs(inputs)?;
-        let count = self.workers.clamp(1, job.pieces.len());
+        let pieces = job.pieces.len();
+        let count = job.plan.block.map_or(self.workers.clamp(1, pieces), |_| pieces);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let parts = job.graph.partition(&vec![1.0; count]);
+        let parts = match job.plan.block {
+            Some(_) => (0..count).collect(),
+            None => job.graph.partition(&vec![1.0; count]),
+        };
         let placement: Arc<[comm::Worker]> =
             parts.iter().map(|&part| comm::Worker(part as u32)).collect();
         let library = self.library(job).map_err(|error| Error::Machine(error.to_string()))?;
@@ -117,17 +121,17 @@ impl Local {
                 parts_bytes: parts_bytes.clone(),
                 threads: self.threads.unwrap_or(cores / count),
             };
-            let worker = Worker::new(
+            let ranks = Worker::new(
                 &job.plan,
                 own.map(|(piece, _)| piece.clone()).collect(),
                 inputs,
                 setup,
             )?;
-            worker
+            ranks
                 .exchange()
                 .disturb(Disturbance { delays: self.delays, arrival_order: self.arrival_order });
-            network.iter().for_each(|network| network.start(worker.exchange()));
-            Ok(worker)
+            network.iter().for_each(|network| network.start(worker, ranks.receiver()));
+            Ok(ranks)
         });
         workers.collect()
     }

@@ -6,6 +6,7 @@
 //! one, then spins, then sleeps.
 
 use crate::{Error, ModelFailure};
+use ebbtide_blocks::Inbox;
 use ebbtide_comm::{Exchange, Halt, Host};
 use ebbtide_ir::Rank;
 use parking_lot::{Condvar, Mutex};
@@ -68,6 +69,8 @@ pub struct Scheduler {
     halt: OnceLock<Error>,
     /// Whether ranks pause before every step, for a simulation to act in between.
     pub is_stepwise: AtomicBool,
+    /// A block among others waits there, and not here.
+    pub inbox: Inbox,
 }
 
 impl Scheduler {
@@ -82,6 +85,7 @@ impl Scheduler {
             finished: Default::default(),
             halt: OnceLock::new(),
             is_stepwise: false.into(),
+            inbox: Inbox::default(),
             seats,
         };
         scheduler.wake_all();
@@ -95,6 +99,7 @@ impl Scheduler {
     /// Stops every rank. Only the first reason counts.
     pub fn halt(&self, why: Error) {
         if self.halt.set(why).is_ok() {
+            self.inbox.halt();
             self.wake_all();
         }
     }
@@ -120,8 +125,12 @@ impl Scheduler {
         self.is_finished()
     }
 
+    pub fn is_stepwise(&self) -> bool {
+        self.is_stepwise.load(Relaxed)
+    }
+
     pub async fn offer_pause(&self, task: usize) {
-        if self.is_stepwise.load(Relaxed) {
+        if self.is_stepwise() {
             self.pause(task, WOKEN).await;
         }
     }

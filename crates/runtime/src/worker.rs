@@ -1,12 +1,14 @@
 //! Running one worker's share of the ranks.
 
+use crate::coroutine::Coroutine;
 use crate::planning::account::RECORD_BYTES;
 use crate::profile::{self, Place, Recorder, WorkerProfile};
-use crate::rank::{self, Counters, Ending, Shelf, Surroundings};
+use crate::rank::{self, Counters, Ending, Links, Shelf, Surroundings};
 use crate::scheduler::{Scheduler, Seat};
 use crate::{Checkpoints, Error, Graph, Inputs, Load, Piece, Plan, Resume, Share};
 use ebbtide_comm::{
-    self as comm, Allotment, Disk, Exchange, Keeper, Keeping, RecordLimits, Transport, Volume,
+    self as comm, Allotment, Disk, Exchange, Keeper, Keeping, Receiver, RecordLimits, Transport,
+    Volume,
 };
 use ebbtide_ir::{Meter, Rank};
 use ebbtide_kernels::Library;
@@ -86,6 +88,8 @@ struct Task {
     ending: Option<Ending>,
     meter: Meter,
     keeping_bytes: usize,
+    /// How many ranks' memory it has. That is 1 unless it is a block.
+    ranks: f64,
     place: Place,
 }
 
@@ -122,6 +126,14 @@ impl Worker {
         let threads = threads.clamp(1, plan.block.map_or(pieces.len(), |block| block.threads));
         let lanes = threads.min(pieces.len());
         let scheduler = Arc::new(Scheduler::new(seats(&pieces, lanes), lanes));
+        // Blocks keep in step through their halos, so each takes its turns alone.
+        let (links, transport, placement) = match transport {
+            Some(transport) if plan.block.is_some() => {
+                let links = Links::new(transport, scheduler.clone(), worker, plan.pieces());
+                (Some(links), None, [worker].into())
+            }
+            transport => (None, transport, placement),
+        };
         let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
         let shelves =
@@ -158,23 +170,29 @@ impl Worker {
             )),
             disk,
             scheduler,
+            links,
             resume: Default::default(),
             inspected: Default::default(),
             parts_bytes,
         });
         let mut shelved = 0;
         let tasks = pieces.into_iter().enumerate().map(|(task, piece)| {
-            let (rank, mut endpoint) = (
-                piece.rank,
-                exchange.endpoint(piece.rank, &piece.sweeps.tables.sites, piece.reserve),
-            );
+            let (rank, sites) = (piece.rank, &piece.sweeps.tables.sites);
+            let mut endpoint = exchange.endpoint(piece.rank_in_exchange(), sites, piece.reserve);
             endpoint.bound(&piece.sweeps.tables.bounds);
             endpoint.expect_gathers(&piece.gathers);
             keeper.iter().for_each(|keeper| endpoint.keep(keeper.clone()));
             let keeping_bytes = piece.keeping_bytes;
+            let ranks =
+                plan.block.map_or(1.0, |_| piece.load.bytes as f64 / plan.rank_bytes as f64);
             let shelf = Shelf::new(&around.plan, &piece, shelves.clone(), shelved);
             shelved = shelf.end;
-            let future = Box::pin(rank::run(task, piece, endpoint, shelf, around.clone()));
+            let around = around.clone();
+            let future = Box::pin(async move {
+                let would_block = around.links.is_some() && around.scheduler.is_stepwise();
+                let run = || rank::run(task, piece, endpoint, shelf, around);
+                if would_block { Coroutine::new(run()).await } else { run().await }
+            });
             let place = Place { rank: rank.0, ..Place::default() };
             Mutex::new(Task {
                 rank,
@@ -182,6 +200,7 @@ impl Worker {
                 ending: None,
                 meter: Meter::default(),
                 keeping_bytes,
+                ranks,
                 place,
             })
         });
@@ -215,6 +234,10 @@ impl Worker {
     }
 
     /// Where the transport delivers what other workers send.
+    pub fn receiver(&self) -> Arc<dyn Receiver> {
+        self.around.links.as_ref().map_or(self.exchange.clone(), |links| links.receiver())
+    }
+
     pub fn exchange(&self) -> &Arc<Exchange> {
         &self.exchange
     }
@@ -290,7 +313,8 @@ impl Worker {
         let mut turned = self.started;
         let keeping_share = self.keeper.as_ref().map_or(0.0, |keeper| keeper.peak_share());
         for (task, counters) in self.tasks.into_iter().zip(&self.around.counters) {
-            let Task { rank, ending: Some(ending), meter, keeping_bytes, .. } = task.into_inner()
+            let Task { rank, ending: Some(ending), meter, keeping_bytes, ranks, .. } =
+                task.into_inner()
             else {
                 continue;
             };
@@ -299,7 +323,7 @@ impl Worker {
             }
             share.statistics.offline_steps = counters.offline_steps.load(Relaxed);
             let bytes = (meter.peak as usize + ending.message_bytes).max(ending.first_pass_bytes);
-            let bytes = (bytes + ending.block_bytes).div_ceil(self.around.plan.ranks_in_piece());
+            let bytes = ((bytes + ending.block_bytes) as f64 / ranks).round();
             let peak = &mut share.statistics.peak_rank_bytes;
             *peak = (bytes as u64 + (keeping_share * keeping_bytes as f64) as u64).max(*peak);
             share.contributions.extend(ending.contribution);
@@ -331,7 +355,10 @@ impl Worker {
         let poll = || task.future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
         let polled = profile::turn(&mut task.place, || catch_unwind(AssertUnwindSafe(poll)));
         task.meter = outer.install();
-        busy_ns.store(busy_ns.load(Relaxed) + started.elapsed().as_nanos() as u64, Relaxed);
+        // Among several blocks, this thread only queues work and waits for it.
+        if self.around.links.is_none() {
+            busy_ns.store(busy_ns.load(Relaxed) + started.elapsed().as_nanos() as u64, Relaxed);
+        }
         match polled {
             Ok(polled) => polled.map(|ending| task.ending = Some(ending)),
             // The other ranks would wait for this one for ever.
@@ -349,6 +376,12 @@ impl Worker {
                 Poll::Ready(())
             }
         }
+    }
+}
+
+impl Piece {
+    fn rank_in_exchange(&self) -> Rank {
+        self.sizes.frame.as_ref().map_or(self.rank, |_| Rank(0))
     }
 }
 
@@ -391,7 +424,7 @@ fn seats(pieces: &[Piece], threads: usize) -> Vec<Seat> {
     let graph = Graph { ranks: pieces.iter().map(inner).collect() };
     let homes = graph.partition(&vec![1.0; threads]);
     let seat = |((piece, inner), home): ((&Piece, &Load), usize)| Seat {
-        rank: piece.rank,
+        rank: piece.rank_in_exchange(),
         home,
         feeds_other_workers: inner.edges.len() < piece.load.edges.len(),
     };

@@ -4,7 +4,7 @@ use super::{Chunks, Deal, Dealing, Planned, Portion};
 use bytes::Bytes;
 use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::{Capacity, Layout, Result, limits, wire};
-use ebbtide_runtime::{BlockPlan, Graph, PlannedJob, blocks_to_deliver};
+use ebbtide_runtime::{BlockSeat, Graph, PlannedJob, blocks_to_deliver};
 use ebbtide_store::CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +31,6 @@ pub(super) struct Dealer {
     readers: Readers,
     /// By seat.
     threads: Vec<usize>,
-    block: Option<BlockPlan>,
     ranks_per_process: Option<usize>,
     is_profiled: bool,
 }
@@ -44,7 +43,6 @@ impl Dealer {
             classes: job.pieces.iter().map(|piece| piece.member.class).collect(),
             readers,
             threads: seats.iter().map(|seat| layout.threads.unwrap_or(seat.cores)).collect(),
-            block: job.plan.block,
             ranks_per_process: layout.ranks_per_process,
             is_profiled: layout.profile,
         }
@@ -61,6 +59,20 @@ impl Dealer {
         portions
     }
 
+    /// One for each block. They all run the program of the first.
+    pub fn block_portions(&self, job: &PlannedJob) -> Vec<Portion> {
+        let portion = |(block, seat): (usize, &BlockSeat)| Portion {
+            threads: seat.threads,
+            work: self.graph.ranks[block].work,
+            longest: 0.0,
+            bytes: self.graph.ranks[block].bytes,
+            pieces: [(block as u32, Bytes::new())].into(),
+            area: job.area(block),
+            ..self.portion(seat.machine, 1, &[0])
+        };
+        job.block_seats.iter().enumerate().map(portion).collect()
+    }
+
     fn portion(&self, seat: usize, threads: usize, ranks: &[u32]) -> Portion {
         let loads = || ranks.iter().map(|&rank| &self.graph.ranks[rank as usize]);
         let mut chunks = Chunks::new();
@@ -70,15 +82,15 @@ impl Dealer {
                     .for_each(|(name, some)| chunks.entry(name.clone()).or_default().extend(some));
             }
         }
-        let parts = self.block.map_or(1, |block| block.threads);
         Portion {
             seat,
-            threads: threads.min(parts * ranks.len()),
+            threads: threads.min(ranks.len()),
             work: loads().map(|load| load.work).sum(),
-            longest: loads().map(|load| load.work).fold(0.0, f64::max) / parts as f64,
+            longest: loads().map(|load| load.work).fold(0.0, f64::max),
             bytes: loads().map(|load| load.bytes).sum(),
             pieces: ranks.iter().map(|&rank| (rank, Bytes::new())).collect(),
             classes: ranks.iter().map(|&r| (self.classes[r as usize], Bytes::new())).collect(),
+            area: None,
             chunks,
             is_profiled: self.is_profiled,
         }

@@ -14,7 +14,7 @@ pub use input_file::{InputFile, paginate, place_of};
 pub use merging::{Merge, send_result};
 pub use prepare::{build, compile, plan, screen};
 pub use protocol::*;
-pub use ranks::{Resources, set_up_ranks};
+pub use ranks::{Resources, load, set_up_ranks};
 pub use saver::Saver;
 
 use bytes::Bytes;

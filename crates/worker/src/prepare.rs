@@ -7,8 +7,8 @@ use bytes::Bytes;
 use ebbtide_ir::ClassedProgram;
 use ebbtide_kernels::Source;
 use ebbtide_protocol::sealed::PROGRAM;
-use ebbtide_protocol::{Capacity, Error, Result, Vectors, wire};
-use ebbtide_runtime::{CompiledJob, MachineShare, Options, PlannedJob, Summary};
+use ebbtide_protocol::{Capacity, Error, Layout, Result, Vectors, wire};
+use ebbtide_runtime::{CompiledJob, MachineShare, Machines, Options, PlannedJob, Summary};
 use rayon::prelude::*;
 use std::path::Path;
 
@@ -46,27 +46,32 @@ pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
     Ok(wire::deflate(&binary.map_err(super::ranks::from_kernels)?))
 }
 
+fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout) -> Machines {
+    let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
+        cores: layout.threads.unwrap_or(seat.cores),
+        bytes: seat.memory_bytes,
+        speed,
+    };
+    let shares = seats.iter().zip(speeds).map(share).collect();
+    Machines { shares, ranks_per_block: layout.ranks_per_process }
+}
+
 fn planned(
     summary: &Summary,
     options: &Options,
     seats: &[Capacity],
-    threads: Option<usize>,
+    machines: &Machines,
 ) -> Result<PlannedJob> {
-    if summary.block_ranks.is_some() {
-        let Capacity { cores, memory_bytes, .. } = seats[0];
-        let machine_bytes = Some(options.machine_bytes.unwrap_or(u64::MAX).min(memory_bytes));
-        let options = Options { machine_bytes, ..options.clone() };
-        let mut job = summary.plan(&options, threads.unwrap_or(cores))?;
-        job.plan.result.keep_within(memory_bytes)?;
-        return Ok(job);
-    }
     let largest = seats.iter().map(|seat| seat.memory_bytes).max().unwrap_or(0);
     let within = |options: &Options| -> Result<PlannedJob> {
-        let mut job = summary.plan(options, 1)?;
+        let mut job = summary.plan(options, machines)?;
         job.plan.result.keep_within(seats[0].memory_bytes)?;
         Ok(job)
     };
     let mut job = within(options)?;
+    if job.plan.block.is_some() {
+        return Ok(job);
+    }
     // Schedules count each phase's ranks together, but a machine keeps room for each rank's fullest
     // phase. Those differ in a job that is compared, which may then fit only in a smaller budget.
     let all = seats.iter().fold(0, |all, seat| seat.memory_bytes.saturating_add(all));
@@ -90,33 +95,30 @@ fn planned(
 /// Refuses what [`plan`] would on any choice of these seats, of which the first is the largest.
 pub fn screen(summary: &[u8], Room { options, seats }: Room) -> Result<()> {
     let (summary, _): (Summary, Readers) = wire::decode(summary)?;
-    planned(&summary, &options, &seats, Some(1)).map(drop)
+    let machines = machines(&seats, &vec![1.0; seats.len()], &Layout::default());
+    planned(&summary, &options, &seats, &machines).map(drop)
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
-    let Planning { summary, room: Room { options, seats }, layout, earlier } = planning;
+    let Planning { summary, room: Room { options, seats }, layout, earlier, speeds } = planning;
     let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    if summary.block_ranks.is_some() {
-        layout.clone().for_one_block()?;
-    }
-    let job = planned(&summary, &options, &seats, layout.threads)?;
-    let (ranks, follows_speeds) = match earlier.filter(|deal| fits(deal, &job, &seats)) {
-        Some(deal) => (deal.ranks, deal.follows_speeds),
-        // Only a job that did not come from our clients can have been given more than one seat.
-        None if job.plan.block.is_some() => {
-            ((0..seats.len()).map(|seat| Vec::from_iter((seat == 0).then_some(0))).collect(), false)
-        }
+    let job = planned(&summary, &options, &seats, &machines(&seats, &speeds, &layout))?;
+    let (dealer, is_plain) =
+        (Dealer::new(readers, &job, &layout, &seats), job.plan.block.is_none());
+    let earlier = earlier.filter(|deal| is_plain && fits(deal, &job, &seats));
+    let (mut workers, follows_speeds) = match earlier {
+        Some(deal) => (dealer.portions(&deal.ranks), deal.follows_speeds),
+        None if !is_plain => (dealer.block_portions(&job), true),
         None => {
             let share = |seat: &Capacity| MachineShare {
                 cores: seat.cores,
                 bytes: seat.memory_bytes,
                 speed: 1.0,
             };
-            (job.graph.deal(&Vec::from_iter(seats.iter().map(share)))?, false)
+            let ranks = job.graph.deal(&Vec::from_iter(seats.iter().map(share)))?;
+            (dealer.portions(&ranks), false)
         }
     };
-    let dealer = Dealer::new(readers, &job, &layout, &seats);
-    let mut workers = dealer.portions(&ranks);
     give_pieces(&mut workers, |rank| wire::encode(&job.pieces[rank as usize]));
     Ok(Planned {
         plan: wire::encode(&job.plan),
@@ -125,7 +127,7 @@ pub fn plan(planning: Planning) -> Result<Planned> {
         rank_bytes: job.plan.rank_bytes,
         workers,
         follows_speeds,
-        dealer: wire::encode(&dealer),
+        dealer: is_plain.then(|| wire::encode(&dealer)),
     })
 }
 

@@ -2,8 +2,11 @@
 //! as plain bytes: only workers decode them, so no job can bring a node down.
 
 use bytes::Bytes;
+use ebbtide_ir::Rank;
 use ebbtide_protocol::{Capacity, Error, JobId, Layout, Profile, Reached, Spent, Vectors};
-use ebbtide_runtime::{Boundary, Goal, Lines, MachineShare, Options, ParcelId, Part, Progress};
+use ebbtide_runtime::{
+    Area, Boundary, Goal, Lines, MachineShare, Options, ParcelId, Part, Progress,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -145,6 +148,8 @@ pub struct Planning {
     pub layout: Layout,
     /// It stands if there is still room for it.
     pub earlier: Option<Deal>,
+    /// By seat, the speeds by which blocks are sized.
+    pub speeds: Vec<f64>,
 }
 
 /// Where a job's ranks have been.
@@ -177,8 +182,8 @@ pub struct Planned {
     pub workers: Vec<Portion>,
     /// Whether the ranks have been dealt by measured speeds.
     pub follows_speeds: bool,
-    /// What a worker needs to deal the ranks out anew.
-    pub dealer: Bytes,
+    /// What a worker needs to deal the ranks out anew. Blocks have none, and are planned anew.
+    pub dealer: Option<Bytes>,
 }
 
 /// One worker's portion of a job.
@@ -193,6 +198,8 @@ pub struct Portion {
     /// The most that its ranks will hold.
     pub bytes: u64,
     pub pieces: BTreeMap<u32, Bytes>,
+    /// If its one piece is a block.
+    pub area: Option<Area>,
     /// Those of its ranks. The lead fills them in from [`Compiled::classes`].
     pub classes: BTreeMap<u32, Bytes>,
     /// Those that its ranks read.
@@ -221,6 +228,8 @@ pub struct Assignment {
     pub config: RunConfig,
     pub worker: u32,
     pub portion: Portion,
+    /// As in [`Resume`](ebbtide_runtime::Resume).
+    pub writers: BTreeMap<Boundary, Vec<Rank>>,
     /// Each input's shape, and the file that holds its elements.
     pub inputs: Arrays<PathBuf>,
     /// The file for kept payloads. With `None`, the worker does without the disk where it can.

@@ -18,6 +18,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -38,7 +39,7 @@ pub struct Resources {
 }
 
 pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Worker, Saver)> {
-    let Assignment { config, worker, portion, .. } = assignment;
+    let Assignment { config, worker, portion, writers, .. } = assignment;
     let Resources {
         inputs,
         transport,
@@ -71,7 +72,7 @@ pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Wor
         ranks.profile(worker);
     }
     if let Some((&from, earlier)) = config.resume.split_last() {
-        ranks.resume(Resume { from, earlier: earlier.into(), source: checkpoints });
+        ranks.resume(Resume { from, earlier: earlier.into(), writers, source: checkpoints });
     }
     let saver = Saver::new(ranks.checkpoints(), plan, count);
     Ok((ranks, saver))
@@ -95,7 +96,7 @@ pub(super) fn run(
     let listener = listen(settings, index)?;
     link.send(&Event::Listening(listener.local_addr().at("a worker's port")?.port()));
     let Ok(Order::Run(assignment)) = orders.recv() else { return Err(out_of_turn()) };
-    let Assignment { config, worker, portion, inputs, cache, count } = &*assignment;
+    let Assignment { config, worker, portion, inputs, cache, count, .. } = &*assignment;
     make_room_to_decode(portion);
     let threads = rayon::ThreadPoolBuilder::new().num_threads(portion.threads);
     threads.build_global().map_err(Error::unavailable)?;
@@ -116,7 +117,6 @@ pub(super) fn run(
         let source = Arc::new(InputFile(File::open(path).at(path.display())?));
         Ok((name.clone(), Input { shape: shape.clone(), source }))
     });
-    let kernels: Binary = wire::inflate(&config.kernels)?;
     let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
     let shelves = cache.as_ref().and_then(|_| tempfile::tempfile_in(&settings.scratch).ok());
     let resources = Resources {
@@ -129,13 +129,13 @@ pub(super) fn run(
         payloads: cache.map(|file| Arc::new(file) as _),
         snapshots: shelves.map(|file| Arc::new(file) as _),
         parts_bytes: Arc::new(MappedCount::open(count).at(count.display())?),
-        library: Arc::new(kernels.load(&settings.scratch).map_err(from_kernels)?),
+        library: load(&config.kernels, &settings.scratch)?,
         checkpoints: link.clone(),
     };
     let (ranks, mut saver) = set_up_ranks(*assignment, resources)?;
-    let (exchange, checkpoints) = (ranks.exchange().clone(), ranks.checkpoints());
-    exchange.disturb(Disturbance { delays, arrival_order: false });
-    network.start(&exchange);
+    let (receiver, checkpoints) = (ranks.receiver(), ranks.checkpoints());
+    ranks.exchange().disturb(Disturbance { delays, arrival_order: false });
+    network.start(receiver.clone());
     let finished = &AtomicBool::new(false);
     // The saver never returns, so the network stays up for the workers that are not done.
     std::thread::scope(|scope| {
@@ -173,6 +173,10 @@ fn make_room_to_decode(portion: &Portion) {
             libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
         }
     }
+}
+
+pub fn load(kernels: &[u8], scratch: &Path) -> Result<Arc<Library>> {
+    Ok(wire::inflate::<Binary>(kernels)?.load(scratch).map_err(from_kernels)?.into())
 }
 
 pub fn from_kernels(error: ebbtide_kernels::Error) -> Error {

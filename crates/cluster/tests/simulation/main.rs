@@ -1,12 +1,13 @@
 //! A seeded simulation of whole clusters under faults.
 //!
 //! The controllers, the store, the nodes and the runtime are the real ones. Simulated are the clock,
-//! the network, the disks and the processes. TLS, HTTP and compiled kernels take no part.
+//! the network, the disks and the processes. TLS and HTTP take no part, and only blocks have compiled kernels.
 //!
 //! `EBBTIDE_SEEDS=0..10000 cargo test --release -p ebbtide-cluster --test simulation` runs more, and
 //! `EBBTIDE_SEED=7 cargo test ... -- --ignored --nocapture` tells the story of one, or with
 //! `EBBTIDE_SCENE=pause` that of a scene.
 
+mod blocks;
 mod chance;
 mod crowds;
 mod disk;
@@ -69,6 +70,7 @@ fn one_seed() {
         let scene = std::env::var(SCENE).unwrap_or(STORM.into());
         let named = scenes::SCENES
             .into_iter()
+            .chain(blocks::SCENES)
             .chain(crowds::SCENES)
             .chain(elections::SCENES)
             .chain(storage::SCENES)
@@ -95,6 +97,13 @@ fn one_seed() {
 #[test]
 fn the_promises_hold() {
     assert_all_pass(STORM, seeds("0..200"));
+}
+
+#[test]
+fn the_promises_hold_on_blocks() {
+    for ((scene, _), all) in blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4"]) {
+        assert_all_pass(scene, seeds(all));
+    }
 }
 
 #[test]
@@ -242,13 +251,13 @@ fn a_releases_drain_outlasts_two_starts_at_a_new_address() {
 
 #[test]
 fn a_seed_tells_the_same_story_every_time() {
-    let story = |seed| {
-        let output = String::from_utf8(run(STORM, seed).stdout).unwrap();
+    let story = |scene, seed| {
+        let output = String::from_utf8(run(scene, seed).stdout).unwrap();
         output.lines().filter(|line| line.starts_with('[')).map(String::from).collect::<Vec<_>>()
     };
-    for seed in 0..4 {
-        let first = story(seed);
+    for (scene, seed) in (0..4).flat_map(|seed| [(STORM, seed), (blocks::SCENES[0].0, seed)]) {
+        let first = story(scene, seed);
         assert!(first.len() > 10);
-        assert_eq!(first, story(seed));
+        assert_eq!(first, story(scene, seed));
     }
 }

@@ -1,10 +1,10 @@
 //! Jobs on four machines whose speeds differ, and drift.
 
-use crate::chance;
 use crate::faults::Storm;
-use crate::users::{User, work_of};
+use crate::users::{Plan, User, Work, work_of};
 use crate::worker::REPEAT_S;
 use crate::world::{now, tell};
+use crate::{blocks, chance};
 use ebbtide_model::{Arrays, Index, add_own_misfit, input, time_loop, trace};
 use ebbtide_protocol::timeouts::SPEED_KEPT;
 use ebbtide_protocol::{Stage, Status};
@@ -30,7 +30,7 @@ pub const SCENES: [(&str, fn()); 8] = [
     ("gale", nor_do_faults_among_machines_that_crawl),
 ];
 
-fn a_slow_machine_costs_one_move_and_the_next_job_none() {
+pub fn a_slow_machine_costs_one_move_and_the_next_job_none() {
     let mut lab = Lab::new();
     let usual = lab.run(|_, _| {});
     lab.slow_down(Some(chance::below(MACHINES)));
@@ -123,7 +123,7 @@ fn speeds_that_swing_cause_few_moves() {
     assert!(run.wait_s < 2.2 * usual.wait_s, "staying would take twice as long");
 }
 
-fn moves_and_faults_change_no_bit() {
+pub fn moves_and_faults_change_no_bit() {
     let mut lab = Lab::new();
     for _ in 0..2 {
         lab.run(|lab, _| lab.shake(|| 0.5 + chance::below(100) as f64 / 100.0));
@@ -180,24 +180,8 @@ impl Lab {
 
     /// Runs a gradient and checks its bits. `meddle` is called again and again until it is saved.
     fn run(&mut self, mut meddle: impl FnMut(&mut Self, &Status)) -> Run {
-        let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
-        let program =
-            trace(RANKS, Arc::new(Arrays::default().with("x", &[RANKS], &x[..])), |comm| {
-                let x = input("x").read_part(&[Index::At(comm.rank() as isize)]);
-                add_own_misfit(time_loop(STEPS, x, |u, _| {
-                    comm.send(u, (comm.rank() + 1) % RANKS, 0);
-                    let behind = comm.irecv(&u.ty(), (comm.rank() + RANKS - 1) % RANKS, 0);
-                    u + 0.01 * x * (u * behind.wait().data).sin()
-                }));
-            });
-        let options = Options {
-            goal: Goal::Gradient { wrt: vec!["x".into()] },
-            machine_bytes: Some(1 << 30),
-            free_disk_bytes: Some(1 << 40),
-            compiled: false,
-            ..Options::default()
-        };
-        let mut work = work_of(&program.unwrap(), x, options);
+        let mut work =
+            if blocks::ARE_USED.get() { blocks::work(Plan::Wait, RANKS, STEPS) } else { ring() };
         work.spec.layout.ranks_per_process = None;
         let (checksum, user) = (work.expected.clone().unwrap(), self.user.clone());
         let (start, job) =
@@ -227,4 +211,24 @@ impl Lab {
         tell(format_args!("{run:?}"));
         run
     }
+}
+
+fn ring() -> Work {
+    let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
+    let program = trace(RANKS, Arc::new(Arrays::default().with("x", &[RANKS], &x[..])), |comm| {
+        let x = input("x").read_part(&[Index::At(comm.rank() as isize)]);
+        add_own_misfit(time_loop(STEPS, x, |u, _| {
+            comm.send(u, (comm.rank() + 1) % RANKS, 0);
+            let behind = comm.irecv(&u.ty(), (comm.rank() + RANKS - 1) % RANKS, 0);
+            u + 0.01 * x * (u * behind.wait().data).sin()
+        }));
+    });
+    let options = Options {
+        goal: Goal::Gradient { wrt: vec!["x".into()] },
+        machine_bytes: Some(1 << 30),
+        free_disk_bytes: Some(1 << 40),
+        compiled: false,
+        ..Options::default()
+    };
+    work_of(&program.unwrap(), x, options)
 }

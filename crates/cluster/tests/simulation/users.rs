@@ -1,8 +1,8 @@
 //! Users, who check everything that they are told against the promises.
 
-use crate::chance;
 use crate::disk::Disk;
 use crate::world::{Network, now, tell};
+use crate::{blocks, chance};
 use bytes::Bytes;
 use ebbtide_ir::{AsClasses, Program};
 use ebbtide_model::{
@@ -68,6 +68,9 @@ impl Work {
 
 /// All jobs have the same program, so that only their inputs tell their results apart.
 pub fn work(plan: Plan, steps: u64) -> Work {
+    if blocks::ARE_USED.get() {
+        return blocks::work(plan, RANKS, steps);
+    }
     let needs_disk = IS_CRAMPED.get() && chance::one_in(3);
     let steps = if needs_disk { 3 * steps } else { steps };
     let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
@@ -119,7 +122,7 @@ pub fn work(plan: Plan, steps: u64) -> Work {
 
 /// The program has one input, named `x`.
 pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
-    let shape = vec![x.len()];
+    let shape = program.inputs["x"].shape.to_vec();
     let uploads = [
         Bytes::from(ebbtide_protocol::sealed::PROGRAM.encode(&program.as_classes())),
         x.iter().flat_map(|x| x.to_le_bytes()).collect(),

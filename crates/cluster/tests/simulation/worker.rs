@@ -23,6 +23,9 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 const TURN: Duration = Duration::from_millis(100);
+const KERNELS: &str = env!("CARGO_TARGET_TMPDIR");
+/// A block with so many cells takes as long as a rank.
+const RANK_CELLS: f64 = 60.0;
 const MOVES_A_RANK_A_TURN: usize = 2;
 /// What a whole job takes a rank at a speed of 1, and what each step that it repeats adds.
 const RANK_S: f64 = 150.0;
@@ -240,7 +243,7 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
             network.shared().workers.preparations += 1;
             worker::compile(order).map(|job| Event::Compiled(noted(&network, job)))
         }
-        Order::Build(source, isa) => worker::build(&source, isa, Path::new(""))
+        Order::Build(source, isa) => worker::build(&source, isa, Path::new(KERNELS))
             .map(|code| Event::Built(noted(&network, code))),
         Order::Plan(order) => {
             worker::plan(Planning { room: with_disk(order.room), ..order }).map(Event::Planned)
@@ -293,6 +296,8 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     line.events.send(Event::Listening(port.1)).await.ok()?;
     let Order::Run(assignment) = line.next_order().await? else { panic!("an order out of turn") };
     let (me, count) = (assignment.worker, assignment.portion.pieces.len());
+    let size =
+        assignment.portion.area.as_ref().map_or(count as f64, |it| it.cells() as f64 / RANK_CELLS);
     let Portion { threads, bytes, .. } = assignment.portion;
     port.with(|me| me.load = Some(Load { epoch: assignment.config.epoch, threads, bytes }));
     network.shared().workers.check_that_all_fit(machine);
@@ -308,11 +313,11 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         payloads: cache.clone().map(|cache| cache as _),
         snapshots: snapshots.clone().map(|volume| volume as _),
         parts_bytes: Arc::new(std::sync::atomic::AtomicU64::new(0)),
-        library: Arc::default(),
+        library: worker::load(&assignment.config.kernels, Path::new(KERNELS)).unwrap(),
         checkpoints: Arc::new(line.fetch(&assignment).await?),
     };
     let (ranks, mut saver) = worker::set_up_ranks(*assignment, resources).unwrap();
-    let (exchange, mut ranks) = (ranks.exchange().clone(), Some(ranks));
+    let (receiver, mut ranks) = (ranks.receiver(), Some(ranks));
     let (mut pulse, mut rested, mut events) = (Pulse::default(), 0, Vec::new());
     // The time that its threads have yet to spend on what the ranks have done.
     let mut owed_s = 0.0;
@@ -342,9 +347,9 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         cache.iter().chain(&snapshots).for_each(|volume| trouble(volume));
         for peer in &mut peers {
             match peer.listen(&network, machine, me) {
-                Ok(bytes) => assert_eq!(exchange.receive(peer.worker, &bytes), bytes.len()),
+                Ok(bytes) => assert_eq!(receiver.receive(peer.worker, &bytes), bytes.len()),
                 Err(cause) => {
-                    exchange.fault(Fault::Link { peer: peer.worker, cause: cause.into() })
+                    receiver.fault(Fault::Link { peer: peer.worker, cause: cause.into() })
                 }
             }
         }
@@ -359,14 +364,14 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             owed_s = (owed_s - paid_s).max(0.0);
             let moves = if owed_s < paid_s { MOVES_A_RANK_A_TURN * count } else { 0 };
             (0..moves).for_each(|_| _ = running.step(chance::any()));
-            exchange.nudge();
+            receiver.nudge();
             let (before, now) = (pulse.progress, running.progress());
             let seconds =
                 |at: Progress| RANK_S * at.fraction + REPEAT_S * at.recomputed_steps as f64;
             // A resumed job starts with a leap.
             let done_s = if before.fraction > 0.0 { seconds(now) - seconds(before) } else { 0.0 };
             let speed = network.shared().workers.speeds.get(machine).copied();
-            let worked_s = speed.map_or(0.0, |speed| done_s.max(0.0) * count as f64 / speed);
+            let worked_s = speed.map_or(0.0, |speed| done_s.max(0.0) * size / speed);
             owed_s += worked_s;
             pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }
@@ -403,7 +408,8 @@ impl Line {
             .map(|at| (at, Part::Moving))
             .chain(resume.last().map(|at| (at, Part::Fixed)))
         {
-            for &rank in assignment.portion.pieces.keys() {
+            let own = Vec::from_iter(assignment.portion.pieces.keys().copied().map(Rank));
+            for &Rank(rank) in assignment.writers.get(&boundary).unwrap_or(&own) {
                 self.events
                     .send(Event::Need(Need { boundary, rank, part, piece: 0 }))
                     .await

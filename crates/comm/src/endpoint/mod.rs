@@ -21,7 +21,7 @@ use crate::message::{Kind, Message};
 use crate::queue::Queue;
 use crate::record::Record;
 use crate::testing::{Dice, Disturbance};
-use crate::{Awaited, Config, Error, Fault, Halt, Misuse, Pass, Place};
+use crate::{Awaited, Config, Error, Fault, Halt, Misuse, Pass, Place, Receiver};
 use calls::{ordinal_of, step_of};
 use ebbtide_ir::{Context, Rank, Site};
 use kept::Kept;

@@ -3,8 +3,8 @@
 use super::open::Queues;
 use super::{Endpoint, Open};
 use crate::items::{put, take};
-use crate::lock;
 use crate::queue::Queue;
+use crate::{Receiver, lock};
 use std::io::{self, Read, Write};
 
 /// The messages of a capture that wait on the worker's disk. They stay there while this lasts.

@@ -48,7 +48,18 @@ pub trait Host: Send + Sync {
     }
 }
 
-/// Ordered streams of bytes to the other workers, which pass them to [`Exchange::receive`].
+/// Where a transport delivers what other workers send.
+pub trait Receiver: Send + Sync {
+    /// Takes the whole frames at the front of a worker's stream, and returns their length.
+    fn receive(&self, from: Worker, bytes: &[u8]) -> usize;
+    /// Stops this worker, unless it has stopped already.
+    fn fault(&self, fault: Fault);
+    fn has_halted(&self) -> bool;
+    /// Called now and then.
+    fn nudge(&self) {}
+}
+
+/// Ordered streams of bytes to the other workers' [`Receiver`]s.
 pub trait Transport: Send + Sync {
     /// Lets `write` append to the stream for a worker. It never waits for the network.
     fn queue(&self, to: Worker, write: &mut dyn FnMut(&mut Vec<u8>));
@@ -180,21 +191,6 @@ impl Exchange {
         self.settled.load(SeqCst)
     }
 
-    /// Takes the whole frames at the front of a worker's stream, and returns their length.
-    pub fn receive(&self, from: Worker, bytes: &[u8]) -> usize {
-        let mut rest = bytes;
-        if let Err(cause) = self.receive_frames(from, &mut rest) {
-            self.fault(Fault::Link { peer: from, cause });
-            return bytes.len();
-        }
-        bytes.len() - rest.len()
-    }
-
-    /// Stops this worker, unless it has stopped already.
-    pub fn fault(&self, fault: Fault) {
-        self.halt(Halt::Fault(fault));
-    }
-
     fn receive_frames(&self, from: Worker, bytes: &mut &[u8]) -> Result<(), String> {
         let link = &self.unpackers[from.0 as usize];
         let frames = std::iter::from_fn(|| Frame::decode(bytes, &mut lock(link)).transpose());
@@ -306,10 +302,6 @@ impl Exchange {
         self.transport.iter().for_each(|transport| transport.flush());
     }
 
-    pub(crate) fn has_halted(&self) -> bool {
-        self.halted.load(SeqCst)
-    }
-
     fn halt(&self, halt: Halt) {
         if !self.halted.swap(true, SeqCst) {
             self.host.halt(halt);
@@ -329,5 +321,28 @@ impl Exchange {
             Some(ahead) if ahead < self.tallies.len() as u64 => Ok(self.tally(turn)),
             _ => Err(format!("a frame is for turn {turn}, which is not under way")),
         }
+    }
+}
+
+impl Receiver for Exchange {
+    fn receive(&self, from: Worker, bytes: &[u8]) -> usize {
+        let mut rest = bytes;
+        if let Err(cause) = self.receive_frames(from, &mut rest) {
+            self.fault(Fault::Link { peer: from, cause });
+            return bytes.len();
+        }
+        bytes.len() - rest.len()
+    }
+
+    fn fault(&self, fault: Fault) {
+        self.halt(Halt::Fault(fault));
+    }
+
+    fn has_halted(&self) -> bool {
+        self.halted.load(SeqCst)
+    }
+
+    fn nudge(&self) {
+        Exchange::nudge(self);
     }
 }

@@ -13,7 +13,7 @@
 mod switchboard;
 mod wire;
 
-use crate::{Exchange, Transport, Worker, lock};
+use crate::{Receiver, Transport, Worker, lock};
 use rustls::pki_types::ServerName;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -59,7 +59,7 @@ struct Shared {
     /// What was unsent when it was last counted, and all that has been queued since.
     most_unsent: AtomicUsize,
     to_dial: Mutex<Vec<Worker>>,
-    exchange: OnceLock<Weak<Exchange>>,
+    receiver: OnceLock<Weak<dyn Receiver>>,
     waker: mio::Waker,
     is_dropped: AtomicBool,
 }
@@ -85,7 +85,7 @@ impl Network {
             has_unwritten: AtomicBool::new(false),
             most_unsent: AtomicUsize::new(0),
             to_dial: Mutex::default(),
-            exchange: OnceLock::new(),
+            receiver: OnceLock::new(),
             waker: mio::Waker::new(poll.registry(), switchboard::WAKER)?,
             is_dropped: AtomicBool::new(false),
         });
@@ -94,8 +94,8 @@ impl Network {
         Ok(Arc::new(Self(shared)))
     }
 
-    pub fn start(&self, exchange: &Arc<Exchange>) {
-        self.0.exchange.set(Arc::downgrade(exchange)).expect("a network serves one exchange");
+    pub fn start(&self, receiver: Arc<dyn Receiver>) {
+        self.0.receiver.set(Arc::downgrade(&receiver)).expect("a network has one receiver");
         self.0.wake();
     }
 }
@@ -132,8 +132,8 @@ impl Transport for Network {
     }
 
     fn await_room(&self) {
-        let Shared { links, most_unsent, exchange, .. } = &*self.0;
-        let is_running = || exchange.get().and_then(Weak::upgrade).is_some_and(|e| !e.has_halted());
+        let Shared { links, most_unsent, receiver, .. } = &*self.0;
+        let is_running = || receiver.get().and_then(Weak::upgrade).is_some_and(|e| !e.has_halted());
         while most_unsent.load(SeqCst) > UNSENT_BYTES && is_running() {
             self.flush();
             let unsent = links.iter().map(Link::unsent_bytes).sum();

@@ -7,7 +7,7 @@
 use super::wire::{BATCH_BYTES, Wire, empty};
 use super::{Config, Shared};
 use crate::frame::{PING, PROTOCOL_VERSION};
-use crate::{Exchange, Fault, Worker, lock};
+use crate::{Fault, Receiver, Worker, lock};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use rustls::{ClientConnection, ServerConnection};
@@ -38,7 +38,7 @@ pub(super) struct Switchboard {
     calls: BTreeMap<Token, Call>,
     next_token: usize,
     buffer: Box<[u8]>,
-    /// The first fault, if the exchange has yet to hear of it.
+    /// The first fault, if the receiver has yet to hear of it.
     fault: Option<Fault>,
     ticks: u32,
 }
@@ -102,16 +102,16 @@ impl Switchboard {
                 next_tick = Instant::now() + TICK;
             }
             if self.fault.is_some()
-                && let Some(exchange) = self.exchange()
+                && let Some(receiver) = self.receiver()
                 && let Some(fault) = self.fault.take()
             {
-                exchange.fault(fault);
+                receiver.fault(fault);
             }
         }
     }
 
-    fn exchange(&self) -> Option<Arc<Exchange>> {
-        self.shared.exchange.get().and_then(Weak::upgrade)
+    fn receiver(&self) -> Option<Arc<dyn Receiver>> {
+        self.shared.receiver.get().and_then(Weak::upgrade)
     }
 
     /// Dials the workers that have something queued, and hands over what came before the start.
@@ -246,11 +246,11 @@ impl Switchboard {
 
     fn hand_over(&mut self, token: Token) {
         let call = self.calls.get_mut(&token).expect("the call is being served");
-        if let (Stage::Open(peer), Some(exchange)) = (call.stage, self.shared.exchange.get())
+        if let (Stage::Open(peer), Some(receiver)) = (call.stage, self.shared.receiver.get())
             && !call.received.is_empty()
         {
             let all = call.received.len();
-            let taken = exchange.upgrade().map_or(all, |alive| alive.receive(peer, &call.received));
+            let taken = receiver.upgrade().map_or(all, |alive| alive.receive(peer, &call.received));
             call.received.drain(..taken);
             if taken == all {
                 empty(&mut call.received);
@@ -288,8 +288,8 @@ impl Switchboard {
         self.accept();
         // The threads that promised to write may be held up, as by a slow disk.
         self.shared.write(|_| true);
-        if let Some(exchange) = self.exchange() {
-            exchange.nudge();
+        if let Some(receiver) = self.receiver() {
+            receiver.nudge();
         }
     }
 

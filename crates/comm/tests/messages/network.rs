@@ -72,7 +72,7 @@ fn run<T: Send>(
         };
         let exchange = Exchange::new(config, alarm.clone(), Some(transport));
         exchange.disturb(Disturbance { delays, arrival_order: false });
-        network.start(&exchange);
+        network.start(exchange.clone());
         exchange
     });
     let (exchanges, alarm, program) = (&exchanges.collect::<Vec<_>>(), &alarm, &program);
@@ -302,7 +302,7 @@ fn a_sender_waits_for_a_worker_that_reads_nothing_until_the_link_has_failed() {
     let network = Network::new(sockets.swap_remove(0)).unwrap();
     let alarm = Arc::new(Alarm { ranks: Vec::new(), halt: Mutex::default() });
     let exchange = Exchange::new(apart(2), alarm.clone(), Some(network.clone()));
-    network.start(&exchange);
+    network.start(exchange.clone());
     let (mut rank, sent) = (Rank::new(&exchange, 0, reserve(100_000)), std::cell::Cell::new(0));
     let flood = first_pass(&mut rank, async |rank| {
         while sent.get() < 64 && alarm.halt.lock().unwrap().is_none() {

@@ -3,7 +3,7 @@
 use crate::rank::{Rank, reserve};
 use ebbtide_comm::testing::{Dice, Disturbance};
 use ebbtide_comm::{
-    Config, Disk, Exchange, Halt, Host, Pass, RecordLimits, Reserve, Transport, Worker,
+    Config, Disk, Exchange, Halt, Host, Pass, Receiver, RecordLimits, Reserve, Transport, Worker,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;

@@ -30,11 +30,11 @@ const REPEATING: f64 = 0.7;
 const WATCHED_OF_COST: f64 = 0.2;
 
 impl Lead {
-    pub async fn deal_at_start(
-        &self,
-        ready: PreparedJob,
-        speeds: &[f64],
-    ) -> Result<PreparedJob, EpochError> {
+    pub async fn deal_at_start(&self, ready: PreparedJob) -> Result<PreparedJob, EpochError> {
+        if ready.planned.dealer.is_none() {
+            return Ok(ready);
+        }
+        let speeds = &self.rated_speeds();
         let worth =
             if self.allocation.resume.is_empty() { WORTH_A_DEAL } else { WORTH_THE_PAYLOADS };
         let (seats, old) = (&self.room().0, self.workloads(&ready.planned));
@@ -88,7 +88,7 @@ impl Lead {
         if !self.spans_machines() || up > self.allocation.seats.len() {
             return false;
         }
-        let mut speeds = self.timesheet.lock().unwrap().rated.clone();
+        let mut speeds = self.rated_speeds();
         speeds[seat] = 1.0 / slowness;
         let Ok(Some(new)) = self.deal(ready, &speeds).await else { return false };
         let is_relieved = self.workloads(&new.planned)[seat].work == 0.0
@@ -129,8 +129,11 @@ impl Lead {
         ready: &PreparedJob,
         speeds: &[f64],
     ) -> Result<Option<PreparedJob>, EpochError> {
-        let machines = shares(&self.room().0, speeds);
-        let order = Order::Deal(Dealing { dealer: ready.planned.dealer.clone(), machines });
+        let Some(dealer) = ready.planned.dealer.clone() else {
+            let planned = self.plan_within(self.usual_bytes(), &ready.compiled, None, speeds);
+            return Ok(Some(PreparedJob { planned: planned.await?.into(), ..ready.clone() }));
+        };
+        let order = Order::Deal(Dealing { dealer, machines: shares(&self.room().0, speeds) });
         let dealt = self.node.start_worker(order)?.answer().await?;
         let Event::Dealt(workers) = dealt else { return Err(EpochError::out_of_turn()) };
         Ok(workers.map(|workers| ready.redealt(workers)))

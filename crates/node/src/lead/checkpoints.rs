@@ -12,6 +12,7 @@ use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART};
 use ebbtide_protocol::{Error, Result, Spent, stored};
 use ebbtide_runtime::{BUILD, Boundary};
 use ebbtide_store::Group;
+use ebbtide_worker::Portion;
 use futures::future::join_all;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
@@ -84,7 +85,7 @@ impl Lead {
             {
                 return EpochError::setback(Cause::Redealt, why);
             }
-            let spoilt = match self.checkpoint(number, &mut fixed, ending.is_some()).await {
+            let spoilt = match self.checkpoint(ready, number, &mut fixed, ending.is_some()).await {
                 Ok(taken) => taken.map(|latest| took = [took[1], latest]).err(),
                 Err(failure) => return failure,
             };
@@ -108,6 +109,7 @@ impl Lead {
     /// not the epoch.
     async fn checkpoint(
         &self,
+        ready: &PreparedJob,
         number: u64,
         fixed: &mut Option<Fixed>,
         is_last: bool,
@@ -128,7 +130,9 @@ impl Lead {
             let mut captured = captured.into_iter().collect::<Result<Vec<_>>>()?;
             captured.sort_by_key(|worker_group| worker_group.took);
             let took = captured[captured.len() / 2].took;
-            self.commit(capture, spent, captured, fixed).await.map(|()| took)
+            self.commit(&ready.planned.workers, capture, spent, captured, fixed)
+                .await
+                .map(|()| took)
         }
         .await)
     }
@@ -145,6 +149,7 @@ impl Lead {
 
     async fn commit(
         &self,
+        workers: &[Portion],
         capture: Capture,
         spent: Spent,
         captured: Vec<Captured>,
@@ -156,7 +161,8 @@ impl Lead {
             return Ok(());
         }
         let fallen_back = self.fallen_back.load(Relaxed);
-        let mut manifest = Manifest { build: BUILD, fallen_back, ..Manifest::default() };
+        let areas = workers.iter().filter_map(|portion| portion.area.clone()).collect();
+        let mut manifest = Manifest { build: BUILD, fallen_back, areas, ..Manifest::default() };
         for Captured { written, .. } in captured {
             manifest.fixed.extend(written.fixed);
             manifest.moving.extend(written.moving);
@@ -164,7 +170,7 @@ impl Lead {
         let shared = stored.as_ref().filter(|stored| stored.stage == reached.stage);
         let fixed = shared.map_or(capture.fixed, |shared| shared.group);
         manifest.fixed = shared.map_or(manifest.fixed, |shared| shared.pieces.clone());
-        let ranks = self.ranks.load(Relaxed) as usize;
+        let ranks = workers.iter().map(|portion| portion.pieces.len()).sum::<usize>();
         assert!(
             manifest.fixed.len() == ranks && manifest.moving.len() == ranks,
             "a rank is missing"

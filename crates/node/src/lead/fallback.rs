@@ -63,7 +63,8 @@ impl Lead {
                 // The usual plan leaves a rank's room on each machine, which the ranks may need.
                 Err(failure) if lacks_room(&failure) => {
                     let all = self.room().0.iter().map(|seat| seat.memory_bytes).sum();
-                    break self.plan_within(all, &job, None).await.map_err(|_| failure)?;
+                    let speeds = self.rated_speeds();
+                    break self.plan_within(all, &job, None, &speeds).await.map_err(|_| failure)?;
                 }
                 planned => break planned?,
             };

@@ -99,8 +99,8 @@ impl Lead {
         let Allocation { spec, blobs, seats, .. } = &self.allocation;
         let program = blobs[blobs.len() - 1];
         let mut entries = self.node.entries(spec, program);
-        let ((compiled, keeping), earlier) =
-            futures::try_join!(entries.compiled(), self.earlier_deal())?;
+        let ((compiled, keeping), earlier, ()) =
+            futures::try_join!(entries.compiled(), self.earlier_deal(), self.recall_speeds())?;
         lap(if keeping.is_none() {
             "fetching the compiled job"
         } else {
@@ -129,7 +129,11 @@ impl Lead {
     }
 
     pub async fn plan(&self, job: &Compiled, earlier: Option<Deal>) -> Result<Planned, EpochError> {
-        self.plan_within(self.room().1 * u64::from(self.allocation.spec.ranks), job, earlier).await
+        self.plan_within(self.usual_bytes(), job, earlier, &self.rated_speeds()).await
+    }
+
+    pub fn usual_bytes(&self) -> u64 {
+        self.room().1 * u64::from(self.allocation.spec.ranks)
     }
 
     /// `bytes` are for all the ranks together.
@@ -138,6 +142,7 @@ impl Lead {
         bytes: u64,
         job: &Compiled,
         earlier: Option<Deal>,
+        speeds: &[f64],
     ) -> Result<Planned, EpochError> {
         let spec = &self.allocation.spec;
         let (seats, _) = self.room();
@@ -154,7 +159,8 @@ impl Lead {
         let plan = async |options| {
             let (summary, room) = (job.summary.clone(), Room { options, seats: seats.clone() });
             let (layout, earlier) = (layout.clone(), earlier.clone());
-            let order = Order::Plan(Planning { summary, room, layout, earlier });
+            let order =
+                Order::Plan(Planning { summary, room, layout, earlier, speeds: speeds.into() });
             self.node.start_worker(order)?.answer().await
         };
         // A job that was accepted waits for room, and any other may have the roomiest disks.

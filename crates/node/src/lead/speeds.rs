@@ -159,13 +159,17 @@ impl Lead {
     }
 
     /// Nodes on one machine share its cores, so what they show of their speeds is noise.
-    pub async fn recall_speeds(&self) -> Result<Vec<f64>, EpochError> {
+    pub async fn recall_speeds(&self) -> Result<(), EpochError> {
         let speeds = match self.spans_machines() {
             true => self.ask_all(|_| Task::Speed).await?,
             false => vec![1.0; self.allocation.seats.len()],
         };
-        self.timesheet.lock().unwrap().rated.clone_from(&speeds);
-        Ok(speeds)
+        self.timesheet.lock().unwrap().rated = speeds;
+        Ok(())
+    }
+
+    pub fn rated_speeds(&self) -> Vec<f64> {
+        self.timesheet.lock().unwrap().rated.clone()
     }
 
     /// A short job changes the ratings little.

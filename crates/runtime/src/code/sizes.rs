@@ -43,6 +43,17 @@ impl Sizes {
         Self { rooms: Arc::default(), frame: Some(frame.clone()), field_bytes }
     }
 
+    /// The same, if a block's fields took no memory.
+    pub fn without_fields(&self) -> Self {
+        Self { field_bytes: self.field_bytes.keys().map(|&n| (n, 0)).collect(), ..self.clone() }
+    }
+
+    /// The greatest part of these bytes that any field takes in one of several blocks.
+    pub fn share_of(&self, block: &Layout) -> f64 {
+        let each = self.field_bytes.iter();
+        each.map(|(&n, &whole)| block.field_bytes(n) as f64 / whole as f64).fold(0.0, f64::max)
+    }
+
     /// The layers of a value that a block's engine holds.
     pub fn layers(&self, tables: &Tables, value: Value) -> Option<usize> {
         self.frame.as_ref()?.layers(&tables[value].shape)

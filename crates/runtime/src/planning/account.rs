@@ -143,9 +143,23 @@ impl Account {
         account
     }
 
-    /// The same with so much more held throughout.
-    pub fn with(&self, bytes: f64) -> Self {
-        Self { constant: self.constant + bytes, ..self.clone() }
+    /// That of `blocks` which each hold the `rest`, and together hold a `share` of every field.
+    /// Each figure is the greatest of some sums, so it is no more than this line between its ends.
+    pub fn divided(&self, rest: &Self, blocks: f64, share: f64) -> Self {
+        let mix = |whole: f64, rest: f64| blocks * rest + (share * (whole - rest)).ceil();
+        let phase = |(whole, rest): (&PhaseAccount, &PhaseAccount)| PhaseAccount {
+            state: mix(whole.state, rest.state),
+            first: mix(whole.first, rest.first),
+            deferred: mix(whole.deferred, rest.deferred),
+            reverse: mix(whole.reverse, rest.reverse),
+            snapshot: mix(whole.snapshot, rest.snapshot),
+            again: mix(whole.again, rest.again),
+        };
+        Self {
+            constant: mix(self.constant, rest.constant),
+            phases: self.phases.iter().zip(&rest.phases).map(phase).collect(),
+            ..self.clone()
+        }
     }
 
     /// How many snapshots' memory it takes to repeat one of a phase's steps.

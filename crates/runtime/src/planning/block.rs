@@ -1,12 +1,13 @@
-//! Planning a job whose ranks run as one block. That is one piece, with all their budgets.
+//! The schedule that all of a job's blocks follow, and the memory that each takes for it.
 
-use super::account::worst;
-use super::{Options, PlannedJob, Summary, Windows};
+use super::account::{Account, worst};
+use super::division::Divided;
+use super::{Load, Options, Piece, PlannedJob, Summary, Windows};
 use crate::Error;
 use crate::code::{Kind, Sizes, lower_on_fields};
-use ebbtide_blocks::{STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS, THREAD_BYTES};
-use ebbtide_ir::{Array, Block, Inst, Phase, Sweeps, Value};
-use ebbtide_schedule::Refusal;
+use ebbtide_blocks::{Area, STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS};
+use ebbtide_ir::{Array, Block, Inst, Phase, Rank, Sweeps, Value};
+use ebbtide_schedule::peak_bytes;
 use serde::{Deserialize, Serialize};
 
 /// What leaves the fields is wanted only once its sweep has ended, so that no thread waits for it.
@@ -14,37 +15,69 @@ const WINDOWS: Windows = Windows { lag: STEPS_AHEAD[0] as u32, first: 2, reverse
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlockPlan {
-    /// The most that it has memory for.
+    pub count: u32,
+    /// The most that any has.
     pub threads: usize,
 }
 
+impl std::fmt::Display for BlockPlan {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.count {
+            1 => write!(f, "one, on ")?,
+            count => write!(f, "{count}, each on ")?,
+        }
+        match self.threads {
+            1 => write!(f, "1 thread"),
+            threads => write!(f, "up to {threads} threads"),
+        }
+    }
+}
+
 impl Summary {
-    /// A budget that is too small for all the threads gets fewer.
-    pub(super) fn plan_block(
+    /// The schedule is that of one piece with the memory of all the blocks, and a `pooled` budget.
+    pub(super) fn plan_divided(
         &self,
-        options: &Options,
+        pooled: &Options,
         ranks: u32,
-        most_threads: usize,
+        Divided { seats, division, field_shares }: &Divided,
     ) -> Result<PlannedJob, Error> {
-        let count = u64::from(ranks);
-        let rank_bytes = options.rank_bytes.map(|bytes| bytes.saturating_mul(count));
-        let pooled =
-            Options { rank_bytes, disk_bytes: Some(0), networked: false, ..options.clone() };
-        let has_engine = self.sizes.frame.is_some();
-        let mut threads = if has_engine { most_threads.clamp(1, ranks as usize) } else { 1 };
-        let mut job = loop {
-            let rings = if has_engine { threads * THREAD_BYTES } else { 0 };
-            match self.plan_pieces(&pooled, WINDOWS, &[self.accounts[0].with(rings as f64)]) {
-                Err(Error::Refused(_)) if threads > 1 => threads /= 2,
-                Err(Error::Refused(refusal)) => return Err(for_a_rank(refusal, count).into()),
-                planned => break planned?,
-            }
-        };
-        let plan = &mut job.plan;
-        (plan.ranks, plan.block) = (ranks, Some(BlockPlan { threads }));
-        plan.rank_bytes = plan.rank_bytes.div_ceil(count);
-        plan.budget_bytes = options.rank_bytes.unwrap_or(plan.rank_bytes);
-        Ok(job)
+        let pooled = Options { disk_bytes: Some(0), networked: false, ..pooled.clone() };
+        let together = self.account_of(seats.len(), field_shares.iter().sum());
+        let mut job = self.plan_pieces(&pooled, WINDOWS, &[together])?;
+
+        let schedules = Vec::from_iter(job.plan.phases.iter().map(|phase| phase.schedule));
+        let (whole, weight) = (job.pieces.remove(0), seats.iter().map(|it| it.weight).sum::<f64>());
+        for (block, (seat, &share)) in (0..).zip(seats.iter().zip(field_shares)) {
+            let needs = self.account_of(1, share).needs(WINDOWS, false);
+            let work = whole.load.work * seat.weight / weight;
+            let load = Load { work, bytes: peak_bytes(&needs, &schedules), edges: Vec::new() };
+            let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();
+            job.pieces.push(Piece { rank: Rank(block), load, snapshot_bytes, ..whole.clone() });
+        }
+        job.graph.ranks = job.pieces.iter().map(|piece| piece.load.clone()).collect();
+        let (plan, threads) =
+            (&mut job.plan, seats.iter().map(|it| it.threads).fold(1, usize::max));
+        (plan.ranks, plan.division) = (ranks, division.clone());
+        plan.block = Some(BlockPlan { count: seats.len() as u32, threads });
+        plan.total_bytes = job.graph.ranks.iter().map(|load| load.bytes).sum();
+        plan.rank_bytes = plan.total_bytes.div_ceil(ranks.into());
+        Ok(PlannedJob { block_seats: seats.clone(), ..job })
+    }
+
+    /// For so many blocks, whose fields together take this `share` of what undivided ones would.
+    fn account_of(&self, blocks: usize, share: f64) -> Account {
+        match &self.without_fields {
+            Some(rest) => self.accounts[0].divided(rest, blocks as f64, share),
+            None => self.accounts[0].clone(),
+        }
+    }
+}
+
+impl PlannedJob {
+    /// A block's own cells of the frame, unless the job is interpreted.
+    pub fn area(&self, block: usize) -> Option<Area> {
+        let whole = || Some(Area::whole(self.pieces[block].sizes.frame.as_ref()?.shape));
+        self.plan.division.as_ref().map(|division| division.own(block)).or_else(whole)
     }
 }
 
@@ -86,14 +119,4 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
         passing = saved.iter().filter(is_field).map(dense).fold(passing, f64::max);
     }
     inputs + queued + passing
-}
-
-fn for_a_rank(refusal: Refusal, ranks: u64) -> Refusal {
-    let share = |bytes: u64| if refusal.of_machines { bytes } else { bytes.div_ceil(ranks) };
-    Refusal {
-        given_bytes: share(refusal.given_bytes),
-        least_bytes: share(refusal.least_bytes),
-        least_at_all_bytes: share(refusal.least_at_all_bytes),
-        ..refusal
-    }
 }

@@ -29,7 +29,7 @@ pub struct CompiledJob {
 pub struct Summary {
     pub wrt: Vec<Arc<str>>,
     pub result: ResultSize,
-    /// How many ranks its one piece stands for, if it runs as a block.
+    /// How many ranks its one class stands for, if it runs on blocks.
     pub block_ranks: Option<u32>,
     pub(super) obstacle: Option<Arc<str>>,
     pub(super) compared: Option<Compared>,
@@ -38,6 +38,9 @@ pub struct Summary {
     pub(super) phases: Vec<PhaseSummary>,
     pub(super) sums_lag: bool,
     pub(super) sizes: Sizes,
+    /// What each block holds, however few its cells.
+    pub(super) without_fields: Option<Account>,
+    pub(super) halo_depth: usize,
     /// By class.
     pub(super) accounts: Vec<Account>,
     pub(super) costs: Vec<Vec<StepCosts>>,
@@ -97,6 +100,9 @@ impl CompiledJob {
             Account::new(&as_if_alone(sweeps, &teams), &program.inputs, &sizes, backlog)
         };
         let accounts: Vec<_> = classes.par_iter().zip(backlogs).map(account).collect();
+        let without_fields = sizes.frame.as_ref().map(|_| {
+            Account::new(&classes[0], &program.inputs, &sizes.without_fields(), traced[0])
+        });
         let summary = Summary {
             wrt,
             result,
@@ -108,6 +114,8 @@ impl CompiledJob {
             phases,
             sums_lag: windows::sums_lag(&classes),
             sizes,
+            without_fields,
+            halo_depth: ebbtide_blocks::halo_depth(source.row_kernels()),
             accounts,
             costs: classes.par_iter().map(StepCosts::of_phases).collect(),
             hashes: classes.par_iter().map(|c| hash(&(&c.phases, &c.tables.types))).collect(),

@@ -3,9 +3,9 @@
 
 use super::cost::{fused_time, visit_expected};
 use super::{Goal, Graph, Options};
-use ebbtide_blocks::THREAD_BYTES;
+use ebbtide_blocks::{SWEEP_STEPS, THREAD_BYTES};
 use ebbtide_compiler::{as_compiled, frame_of};
-use ebbtide_ir::{AsClasses, Block, Op, RankProgram};
+use ebbtide_ir::{AsClasses, Block, Frame, Op, RankProgram};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -21,6 +21,8 @@ const BYTES_A_ROUND_TRIP: f64 = 4.0 * 400e3;
 const ROUND_TRIPS_OUTSIDE: f64 = 100.0;
 /// Every step waits for its slowest machine, so each doubling adds this part to the network's time.
 const STRAGGLING: f64 = 0.15;
+/// How deep the halo is that a block usually sends.
+const HALO_CELLS: f64 = 5.0;
 
 /// What a whole job asks of its machines and their network.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,7 +58,8 @@ impl Forecast {
         let program = &*program.as_classes();
         program.verify().ok()?;
         // A block has a thread for each rank at most, and each has its rings.
-        let threads = frame_of(program).map(|_| program.ranks.len() as f64);
+        let frame = frame_of(program).filter(|_| options.compiled);
+        let threads = frame.map(|_| program.ranks.len() as f64);
         let rings = threads.map_or(0.0, |threads| threads * THREAD_BYTES as f64);
         let program = as_compiled(program);
         let program = &*program.joined();
@@ -71,13 +74,20 @@ impl Forecast {
         let classes: Vec<_> = program.classes.par_iter().map(each).collect();
         let ranks = Vec::from_iter(program.ranks.iter().map(|rank| classes[rank.class as usize]));
         let graph = Graph::new(program).loaded(|rank| (ranks[rank].0, 0));
+        let (crossings, sent_bytes) = match frame.zip(threads) {
+            Some((frame, most)) => halos(&program.classes[0], frame, most as usize, is_gradient),
+            None => (
+                sweeps * ranks.iter().map(|rank| rank.2).fold(0.0, f64::max),
+                sent_bytes(&graph).map(|bytes| sweeps * bytes).collect(),
+            ),
+        };
         Some(Self {
             work_s: 1e-9 * ranks.iter().map(|rank| rank.0).sum::<f64>(),
             longest_s: 1e-9 * ranks.iter().map(|rank| rank.0).fold(0.0, f64::max)
                 / threads.unwrap_or(1.0),
             ample_bytes: (rings + ranks.iter().map(|rank| rank.1).sum::<f64>()) as u64,
-            crossings: sweeps * ranks.iter().map(|rank| rank.2).fold(0.0, f64::max),
-            sent_bytes: sent_bytes(&graph).map(|bytes| sweeps * bytes).collect(),
+            crossings,
+            sent_bytes,
         })
         .filter(|this| {
             (this.work_s + this.crossings + this.sent_bytes.iter().sum::<f64>()).is_finite()
@@ -120,6 +130,24 @@ fn sent_bytes(graph: &Graph) -> impl Iterator<Item = f64> {
         }
         sent.into_iter().fold(0.0, f64::max)
     })
+}
+
+/// The crossings and the sent bytes of up to `most` blocks. Each of their sweeps exchanges the state's
+/// halo once, and a reversed one the adjoint's too.
+fn halos(whole: &RankProgram, frame: &Frame, most: usize, is_gradient: bool) -> (f64, Vec<f64>) {
+    let [forward, reverse] = SWEEP_STEPS.map(|steps| 1.0 / steps as f64);
+    let [sweeps, states] =
+        [1.0, 2.0].map(|n| if is_gradient { 2.0 * forward + n * reverse } else { forward });
+    let layer_steps = |inst: &ebbtide_ir::Inst| {
+        let layers = inst.outs.iter().filter_map(|&out| frame.layers(&whole.tables[out].shape));
+        steps(inst) * layers.sum::<usize>() as f64
+    };
+    let of_border =
+        8.0 * HALO_CELLS * states * whole.main.insts.iter().map(layer_steps).sum::<f64>();
+    let cells = frame.near_runs().map(|run| run.len()).sum::<usize>() as f64;
+    let border = |blocks: f64| 4.0 * (1.0 - 1.0 / blocks) * (cells / blocks).sqrt();
+    let sent = (1..=most.ilog2()).map(|halvings| of_border * border((1u64 << halvings) as f64));
+    (sweeps * whole.main.insts.iter().map(steps).sum::<f64>(), sent.collect())
 }
 
 /// A sum goes up a tree and down again. One that is taken once in a step is supposed to lag.

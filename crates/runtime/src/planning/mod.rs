@@ -7,6 +7,7 @@ mod borders;
 mod bounds;
 mod compiled;
 mod cost;
+mod division;
 mod forecast;
 mod gathers;
 mod graph;
@@ -20,6 +21,7 @@ mod windows;
 
 pub use block::BlockPlan;
 pub use compiled::{CompiledJob, Summary};
+pub use division::{BlockSeat, Machines};
 pub use forecast::{Corrections, Forecast};
 pub use graph::{Graph, Load};
 pub use machine::{free_disk, spare_memory};
@@ -115,6 +117,8 @@ pub struct PlannedJob {
     pub graph: Graph,
     /// By rank, how far its backlog of messages may grow beyond its account.
     pub spare_bytes: Vec<u64>,
+    /// One for each piece, if those are blocks.
+    pub block_seats: Vec<BlockSeat>,
     /// The kernels, to be built for each kind of processor. Empty if the job is interpreted.
     pub source: ebbtide_kernels::Source,
 }
@@ -141,6 +145,14 @@ pub struct Piece {
 }
 
 pub fn prepare(program: &impl AsClasses, options: &Options) -> Result<PlannedJob, Error> {
+    prepare_on(program, options, &Machines::this_one())
+}
+
+pub fn prepare_on(
+    program: &impl AsClasses,
+    options: &Options,
+    machines: &Machines,
+) -> Result<PlannedJob, Error> {
     options.check()?;
     let (whole, is_gradient) = (program.as_classes(), options.goal != Goal::Forward);
     let (fallbacks, mut choice) = (whole.fallbacks(is_gradient), 0);
@@ -151,7 +163,7 @@ pub fn prepare(program: &impl AsClasses, options: &Options) -> Result<PlannedJob
         }
         let CompiledJob { summary, classes, source } =
             CompiledJob::new(&program, &options.goal, options.compiled)?;
-        match summary.plan(options, std::thread::available_parallelism().map_or(1, usize::from)) {
+        match summary.plan(options, machines) {
             Err(Error::Refused(refusal))
                 if let Some(next) = fallbacks.after(choice, refusal.of_machines) =>
             {
@@ -186,12 +198,10 @@ impl Summary {
 
     /// Chooses the schedules that suit these budgets. The job is given without its code: its
     /// source and its pieces' sweeps are left empty.
-    ///
-    /// A block takes memory for its threads, of which its machine offers `most_threads`.
-    pub fn plan(&self, options: &Options, most_threads: usize) -> Result<PlannedJob, Error> {
+    pub fn plan(&self, options: &Options, machines: &Machines) -> Result<PlannedJob, Error> {
         options.check()?;
         match self.block_ranks {
-            Some(ranks) => self.plan_block(options, ranks, most_threads),
+            Some(ranks) => self.plan_blocks(options, ranks, machines),
             None => self.plan_pieces(options, Windows::narrow(&self.accounts), &self.accounts),
         }
     }
@@ -284,7 +294,14 @@ impl Summary {
         };
         let pieces = graph.ranks.iter().enumerate().map(piece).collect();
         let spare_bytes = graph.ranks.iter().map(spare).collect();
-        Ok(PlannedJob { plan, pieces, graph, spare_bytes, source: Default::default() })
+        Ok(PlannedJob {
+            plan,
+            pieces,
+            graph,
+            spare_bytes,
+            block_seats: Vec::new(),
+            source: Default::default(),
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 use super::cost::{DISK_BYTE, StepCosts};
 use super::{BlockPlan, Graph, Options, ResultSize, Summary, Windows};
 use crate::{Boundary, Compared, Error, Inputs, Progress};
+use ebbtide_blocks::Division;
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{RankCount, Run, ShapeText, Type};
 use ebbtide_schedule::{Schedule, Size};
@@ -20,8 +21,10 @@ const ESTIMATE_ERROR: f64 = 1.25;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub ranks: u32,
-    /// If the ranks run as one block. The bytes of a rank are then its share of the block's.
+    /// If the ranks run as blocks. The bytes of a rank are then its share of them all.
     pub block: Option<BlockPlan>,
+    /// If there are several.
+    pub(crate) division: Option<Division>,
     /// What kept them from that, if it was asked for.
     pub obstacle: Option<Arc<str>>,
     /// The inputs that get gradients. Empty for a plain run.
@@ -115,6 +118,7 @@ impl Plan {
         Self {
             ranks: graph.ranks.len() as u32,
             block: None,
+            division: None,
             obstacle: summary.obstacle.clone(),
             wrt: summary.wrt.clone(),
             steps: loops().map(|phase| phase.steps * phase.stride).sum(),
@@ -140,11 +144,7 @@ impl Plan {
 
     /// How many [`Piece`](super::Piece)s the job has. A block is one.
     pub fn pieces(&self) -> u32 {
-        self.block.map_or(self.ranks, |_| 1)
-    }
-
-    pub(crate) fn ranks_in_piece(&self) -> usize {
-        (self.ranks / self.pieces()) as usize
+        self.block.map_or(self.ranks, |block| block.count)
     }
 
     /// The reverse pass reads them back, which is half of what the disk costs.
@@ -253,10 +253,7 @@ impl fmt::Display for Plan {
             [self.rank_bytes, self.budget_bytes, self.total_bytes].map(Size);
         writeln!(f, "ranks       {}", self.compared.as_ref().map_or(ranks, |x| x.job_ranks))?;
         match (self.block, &self.obstacle) {
-            (Some(BlockPlan { threads: 1 }), _) => writeln!(f, "blocks      one, on 1 thread")?,
-            (Some(BlockPlan { threads }), _) => {
-                writeln!(f, "blocks      one, on up to {threads} threads")?
-            }
+            (Some(block), _) => writeln!(f, "blocks      {block}")?,
             (None, Some(obstacle)) => writeln!(f, "blocks      none: {obstacle}")?,
             (None, None) => {}
         }

@@ -3,16 +3,20 @@
 //! A field in a slot is a handle, and so is what has been asked of one and is not yet known.
 
 mod later;
+mod links;
+mod shards;
 mod stored;
 mod witnesses;
 
+pub use links::Links;
+pub use shards::{Shards, write_shard};
 pub use stored::{read, write};
 
 use super::{Counters, Stop, Surroundings};
 use crate::code::FieldWork;
-use ebbtide_blocks::{Block, Cells, Fault, Field, Operand, STEPS_AHEAD};
+use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, STEPS_AHEAD, Tuning};
 use ebbtide_comm::Pass;
-use ebbtide_ir::{Array, BlockError, Frame};
+use ebbtide_ir::{Array, BlockError, Frame, Rank};
 use std::sync::atomic::Ordering::Relaxed;
 use witnesses::Witnesses;
 
@@ -26,21 +30,25 @@ pub enum Failure {
 
 pub struct OnBlock {
     engine: Block,
-    /// Those of the frame.
-    cells: usize,
+    /// Its cells of the frame.
+    own: Area,
     witnesses: Witnesses,
     backlog: later::Backlog,
 }
 
 impl OnBlock {
-    pub fn new(frame: &Frame, around: &Surroundings) -> Self {
-        let engine = Block::new(frame, around.library.clone(), around.threads);
-        Self {
-            engine,
-            cells: frame.cells(),
-            witnesses: Witnesses::default(),
-            backlog: Default::default(),
-        }
+    pub fn new(frame: &Frame, Rank(block): Rank, around: &Surroundings) -> Self {
+        let Surroundings { plan, library, scheduler, .. } = around;
+        let (engine, own) = match plan.division.clone().zip(around.links.clone()) {
+            Some((division, post)) => {
+                let (block, inbox) = (block as usize, scheduler.inbox.clone());
+                let threads = if scheduler.is_stepwise() { 0 } else { around.threads };
+                let (own, peers) = (division.own(block), Peers { division, block, post, inbox });
+                (Block::among(frame, library.clone(), threads, Tuning::default(), peers), own)
+            }
+            None => (Block::new(frame, library.clone(), around.threads), Area::whole(frame.shape)),
+        };
+        Self { engine, own, witnesses: Witnesses::default(), backlog: Default::default() }
     }
 
     pub fn begin_step(&mut self, pass: Pass, counters: &Counters) -> Result<(), Fault> {

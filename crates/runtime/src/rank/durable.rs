@@ -1,6 +1,7 @@
 //! A rank's side of durable checkpoints: saving a boundary, and going on from one.
 
 use super::block;
+use super::ledger::Ledger;
 use super::link::Crossing;
 use super::machine::Machine;
 use super::saved::{Reader, Saved, Tally};
@@ -124,8 +125,9 @@ impl Timeline {
             self.trails = steps.into_iter().zip(plans).map(trail).collect::<io::Result<_>>()?;
             let open: &Open = crossing.0.as_ref().ok_or(io::ErrorKind::InvalidData)?;
             self.machine.link.with(|endpoint| endpoint.resume(open, moving))?;
-            self.machine.ledger = ledger;
-            while moving.has_more()? {
+            let keeps_results = self.machine.keeps_results();
+            self.machine.ledger = if keeps_results { ledger } else { Ledger::default() };
+            while keeps_results && moving.has_more()? {
                 self.machine.ledger.close(items::take(moving)?, &*around.disk)?;
             }
             self.counters().steps.iter().zip(counts).for_each(|(count, n)| count.store(n, Relaxed));
@@ -167,7 +169,9 @@ impl Timeline {
         part: Part,
     ) -> io::Result<Reader<'a>> {
         let resume = around.resume.get().expect("only a resumed job reads checkpoints");
-        Reader::open(&*resume.source, (at, self.machine.rank, part), self.durable.fingerprint)
+        let own = std::slice::from_ref(&self.machine.rank);
+        let writers = resume.writers.get(&at).map_or(own, Vec::as_slice);
+        Reader::open(&*resume.source, (at, writers, part), self.durable.fingerprint)
     }
 }
 

@@ -139,6 +139,11 @@ impl Machine {
         .await
     }
 
+    /// All blocks come to the same results, so only the first's count.
+    pub fn keeps_results(&self) -> bool {
+        self.around.plan.block.is_none() || self.rank == Rank(0)
+    }
+
     pub fn heed_halt(&self) -> Result<(), Stop> {
         if self.around.scheduler.is_halted() { Err(Stop::Halted) } else { Ok(()) }
     }
@@ -381,6 +386,9 @@ impl Machine {
         } else {
             self.step.in_loop.map(|_| self.step.number << u8::BITS | u64::from(site.later))
         };
+        if !self.keeps_results() {
+            return Ok(());
+        }
         let elements = self.slots.fetch(args[0]);
         self.ledger.write((target, row), elements, is_gradient, &*self.around.disk)?;
         match std::mem::take(&mut self.ledger.newly_spilled) {
@@ -441,7 +449,8 @@ impl Machine {
     pub fn place(&self, message: String, site: Site) -> ModelFailure {
         let step = self.step.in_loop.map(|step| step + u64::from(site.later));
         let site = self.tables.sites.get(site.line as usize).map(ToString::to_string);
-        ModelFailure { message, rank: self.rank, step, site }
+        let rank = self.around.plan.block.map_or(self.rank, |_| Rank(0));
+        ModelFailure { message, rank, step, site }
     }
 
     /// The boundary before the running step.

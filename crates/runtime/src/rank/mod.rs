@@ -15,6 +15,7 @@ mod thinning;
 mod timeline;
 mod watch;
 
+pub use block::Links;
 pub use ledger::{Entry, LOG_BYTES};
 pub use saved::Saved;
 pub use shelf::Shelf;
@@ -51,6 +52,8 @@ pub struct Surroundings {
     pub threads: usize,
     pub disk: Arc<dyn Disk>,
     pub scheduler: Arc<Scheduler>,
+    /// If it is one of several blocks.
+    pub links: Option<Arc<Links>>,
     pub counters: Vec<Counters>,
     pub checkpoints: Arc<Checkpoints>,
     pub resume: OnceLock<Resume>,
@@ -165,7 +168,7 @@ pub async fn run(
     let RankCode { phases, mut slots, field_slots, targets, watched, fixed } =
         RankCode::new(&sweeps, &piece.sizes);
     let block = piece.sizes.frame.as_ref().map(|frame| {
-        let mut block = OnBlock::new(frame, &around);
+        let mut block = OnBlock::new(frame, piece.rank, &around);
         field_slots.iter().for_each(|&slot| block.import(&mut slots[slot]));
         Box::new(block)
     });
@@ -208,6 +211,9 @@ pub async fn run(
     }
     let block_bytes = machine.block.take().map_or(0, |block| block.peak_bytes());
     let (mut contribution, mut symptom) = (None, None);
+    if !machine.keeps_results() {
+        machine.ledger = Ledger::default();
+    }
     // Rows that come back from disk belong to the job's result.
     match ended.and_then(|()| Ok(unmetered(|| machine.ledger.entries(&*around.disk))?)) {
         Ok(entries) => {

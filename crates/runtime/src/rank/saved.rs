@@ -1,11 +1,12 @@
 //! What a rank holds at a boundary, and its stored form, which is written and read as a stream.
 //!
-//! Each part starts with the build and its rank's fingerprint. The fixed part then has its arrays.
+//! Each part starts with the build, its rank's fingerprint and a block's shard of the fields. The
+//! fixed part then has its arrays.
 //! The moving part has all that a snapshot needs first, so that no more need be read for one. The
 //! adjoint state, a [`Tally`], what each phase kept and what crossed its start, the record of
 //! messages and the ledger's rows on disk follow.
 
-use super::block::{self, OnBlock};
+use super::block::{self, OnBlock, Shards};
 use super::ledger::Ledger;
 use super::link::{Crossing, Link};
 use crate::{BUILD, Boundary, CheckpointSource, Part};
@@ -14,7 +15,8 @@ use ebbtide_comm::{Disk, SavedRecord};
 use ebbtide_ir::{Array, Rank};
 use ebbtide_persist::damaged;
 use serde::{Deserialize, Serialize};
-use std::io::{self, BufRead, Cursor, Read};
+use std::io::{self, Read};
+use std::rc::Rc;
 
 pub struct Saved {
     /// Of the rank's program: no other may resume from this.
@@ -53,8 +55,11 @@ impl Saved {
     pub fn write(&self, part: Part, disk: &dyn Disk, out: &mut dyn io::Write) -> io::Result<()> {
         put(&(BUILD, self.fingerprint), out)?;
         if part == Part::Fixed {
+            block::write_shard(self.fixed.iter(), out)?;
             return block::write(&self.fixed, out);
         }
+        let kept = self.phases.iter().map(|(kept, _)| kept);
+        block::write_shard(self.values.iter().chain([&self.adjoint]).chain(kept).flatten(), out)?;
         put(&self.values.is_some(), out)?;
         self.crossing.write(out)?;
         self.values.iter().chain([&self.adjoint]).try_for_each(|each| block::write(each, out))?;
@@ -69,24 +74,44 @@ impl Saved {
 }
 
 /// One stored part, of which it holds one piece.
+#[derive(Clone)]
 pub struct Reader<'a> {
     source: &'a dyn CheckpointSource,
     of: (Boundary, Rank, Part),
-    piece: Cursor<Vec<u8>>,
-    next: u32,
+    /// With its number.
+    piece: (u32, Rc<Vec<u8>>),
+    /// Those of each piece but the last.
+    piece_bytes: usize,
+    offset: usize,
+    /// Where a block's fields are.
+    pub shards: Shards<'a>,
 }
 
 impl<'a> Reader<'a> {
+    /// All blocks hold the same, apart from their fields, so that is read from the first of the `writers`.
     pub fn open(
         source: &'a dyn CheckpointSource,
-        of: (Boundary, Rank, Part),
+        (boundary, writers, part): (Boundary, &[Rank], Part),
         fingerprint: [u8; 32],
     ) -> io::Result<Self> {
-        let mut reader = Self { source, of, piece: Cursor::default(), next: 0 };
-        if take::<(u64, [u8; 32])>(&mut reader)? != (BUILD, fingerprint) {
-            return Err(damaged("it was written by another program or another build"));
+        let (mut first, mut shards) = (None, Shards::default());
+        for &rank in writers {
+            let piece = source.read(boundary, rank, part, 0)?;
+            let mut reader = Self {
+                source,
+                of: (boundary, rank, part),
+                piece_bytes: piece.len().max(1),
+                piece: (0, piece.into()),
+                offset: 0,
+                shards: Shards::default(),
+            };
+            if take::<(u64, [u8; 32])>(&mut reader)? != (BUILD, fingerprint) {
+                return Err(damaged("it was written by another program or another build"));
+            }
+            shards.add(&mut reader)?;
+            first.get_or_insert(reader);
         }
-        Ok(reader)
+        Ok(Self { shards, ..first.ok_or_else(|| damaged("it has no part for this block"))? })
     }
 
     /// What a moving part starts with.
@@ -99,20 +124,29 @@ impl<'a> Reader<'a> {
         Ok((has_values.then(|| block::read(self, block)).transpose()?, crossing))
     }
 
+    /// Whole pieces that it passes over are never fetched.
+    pub fn skip(&mut self, bytes: usize) {
+        self.offset += bytes;
+    }
+
     pub fn has_more(&mut self) -> io::Result<bool> {
-        if self.piece.fill_buf()?.is_empty() {
-            let (boundary, rank, part) = self.of;
-            self.piece = Cursor::default();
-            self.piece = Cursor::new(self.source.read(boundary, rank, part, self.next)?);
-            self.next += 1;
+        Ok(!self.rest_of_piece()?.is_empty())
+    }
+
+    fn rest_of_piece(&mut self) -> io::Result<&[u8]> {
+        let ((boundary, rank, part), number) = (self.of, (self.offset / self.piece_bytes) as u32);
+        if self.piece.0 != number {
+            self.piece.1 = Rc::default();
+            self.piece = (number, self.source.read(boundary, rank, part, number)?.into());
         }
-        Ok(!self.piece.get_ref().is_empty())
+        Ok(self.piece.1.get(self.offset % self.piece_bytes..).unwrap_or_default())
     }
 }
 
 impl Read for Reader<'_> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.has_more()?;
-        self.piece.read(bytes)
+        let count = self.rest_of_piece()?.read(bytes)?;
+        self.skip(count);
+        Ok(count)
     }
 }

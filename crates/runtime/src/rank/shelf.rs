@@ -156,8 +156,12 @@ impl Timeline {
             let allotment = self.shelf.allotment.as_ref().filter(|room| !room.has_given_way());
             let has_room = allotment.is_some_and(|room| self.shelf.end <= room.most_bytes());
             let lost = allotment.map_or(u64::MAX, |_| shelved.lost);
-            let lacks = (0..GROUPS).map(|group| lost >> group & 1 == 1);
-            let lacks = lacks.chain([self.shelf.has_failed || !has_room]);
+            let mut lacks =
+                u128::from(self.shelf.has_failed || !has_room) << GROUPS | u128::from(lost);
+            if let Some(links) = &self.machine.around.links {
+                lacks = links.any(lacks).await.ok_or(Stop::Halted)?;
+            }
+            let lacks = (0..=GROUPS).map(|bit| lacks >> bit & 1 == 1);
             let share: Vec<f64> = lacks.map(f64::from).collect();
             let mut hold = |totals: Array| {
                 let all_have = totals[..GROUPS].iter().map(|&lacking| u64::from(lacking == 0.0));

@@ -13,7 +13,7 @@ const SHAPE: [usize; 2] = [45, 70];
 
 /// Two layers of nonlinear diffusion, with streamed forcing, a number and a map to differentiate
 /// for, a kink, a total and gauges that can lag, and a field that is recorded.
-fn sea(ranks: usize, steps: u64, most_heat: f64) -> Case {
+pub fn sea(ranks: usize, steps: u64, most_heat: f64) -> Case {
     let (cells, records) = (SHAPE[0] * SHAPE[1], steps as usize / 3 + 1);
     let mut start = wave(2 * cells, 0.3);
     start[100] = 0.0;
@@ -47,7 +47,7 @@ fn sea(ranks: usize, steps: u64, most_heat: f64) -> Case {
     })
 }
 
-fn block(ranks: usize, steps: u64) -> Case {
+pub fn block(ranks: usize, steps: u64) -> Case {
     sea(ranks, steps, f64::MAX).compiled()
 }
 

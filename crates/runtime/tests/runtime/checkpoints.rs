@@ -16,17 +16,28 @@ use std::time::{Duration, Instant};
 /// Keeps only the first fixed part of each stage, as a store would.
 pub struct Shelf {
     plan: Plan,
+    /// If blocks write to it.
+    areas: Vec<Area>,
     fixed: Mutex<HashMap<(usize, Rank), Vec<u8>>>,
     moving: Mutex<BTreeMap<Boundary, BTreeMap<Rank, Vec<u8>>>>,
 }
 
 impl Shelf {
     pub fn new(plan: &Plan) -> Arc<Self> {
-        Arc::new(Self { plan: plan.clone(), fixed: Mutex::default(), moving: Mutex::default() })
+        Self::with_areas(plan, Vec::new())
+    }
+
+    pub fn for_blocks(job: &PlannedJob) -> Arc<Self> {
+        Self::with_areas(&job.plan, (0..job.pieces.len()).filter_map(|n| job.area(n)).collect())
+    }
+
+    fn with_areas(plan: &Plan, areas: Vec<Area>) -> Arc<Self> {
+        let (fixed, moving) = Default::default();
+        Arc::new(Self { plan: plan.clone(), areas, fixed, moving })
     }
 
     /// Stores what is ready, and asks for the next checkpoint if the last is done.
-    fn tend(&self, workers: &[Arc<Checkpoints>]) {
+    pub fn tend(&self, workers: &[Arc<Checkpoints>]) {
         for checkpoint in workers.iter().flat_map(|w| std::iter::from_fn(|| w.take(Duration::ZERO)))
         {
             let [fixed, moving] = [Part::Fixed, Part::Moving].map(|part| {
@@ -60,7 +71,18 @@ impl Shelf {
     pub fn resume(self: &Arc<Self>, from: Boundary) -> Resume {
         let earlier =
             self.complete().into_iter().filter(|b| *b < from && !b.is_reverse()).collect();
-        Resume { from, earlier, source: self.clone() }
+        Resume { from, earlier, writers: BTreeMap::new(), source: self.clone() }
+    }
+
+    pub fn resume_block(
+        self: &Arc<Self>,
+        from: Boundary,
+        job: &PlannedJob,
+        block: usize,
+    ) -> Resume {
+        let writers = writers_for(&self.areas, Rank(block as u32), &job.area(block).unwrap());
+        let writers = self.all().into_iter().map(|at| (at, writers.clone())).collect();
+        Resume { writers, ..self.resume(from) }
     }
 }
 

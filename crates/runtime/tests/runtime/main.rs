@@ -5,6 +5,7 @@ mod blocks;
 mod bounds;
 mod checkpoints;
 mod classes;
+mod divisions;
 mod failures;
 mod forecast;
 mod gathers;

@@ -1,15 +1,15 @@
 //! Lists of arrays in a checkpoint, some of which may be a block's fields.
 //!
-//! A field is stored as dense layers of the frame, so that it depends on no layout. They are made
-//! one at a time as they are written.
+//! A list has only the places of its fields. Their cells are in [`shards`](super::shards).
 
 use super::OnBlock;
-use ebbtide_blocks::{Cells, Fault, Field, Stored};
+use crate::rank::saved::Reader;
+use ebbtide_blocks::{Fault, Field, Stored};
 use ebbtide_comm::items::{put, take};
 use ebbtide_comm::packed;
 use ebbtide_ir::Array;
 use ebbtide_persist::damaged;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 
 impl OnBlock {
     /// Makes an array fit for [`write`], on any thread.
@@ -25,25 +25,15 @@ impl OnBlock {
 pub fn write(arrays: &[Array], out: &mut dyn Write) -> io::Result<()> {
     let fields = || arrays.iter().enumerate().filter_map(|(at, x)| Some((at, x.held::<Stored>()?)));
     put(&Vec::from_iter(fields().map(|(at, field)| (at, field.layers()))), out)?;
-    packed::write(arrays, out)?;
-    for (_, field) in fields() {
-        (0..field.layers())
-            .try_for_each(|layer| packed::write(&[field.layer(layer, Cells::Computed)], out))?;
-    }
-    Ok(())
+    packed::write(arrays, out)
 }
 
-pub fn read(from: &mut dyn Read, mut block: Option<&mut OnBlock>) -> io::Result<Vec<Array>> {
+pub fn read(from: &mut Reader, mut block: Option<&mut OnBlock>) -> io::Result<Vec<Array>> {
     let (fields, mut arrays) = (take::<Vec<(usize, usize)>>(from)?, packed::read(from)?);
     let wrong = || damaged("a field is not one of this block's");
     for (at, layers) in fields {
         let (block, place) = block.as_deref_mut().zip(arrays.get_mut(at)).ok_or_else(wrong)?;
-        *place = Array::scratch(layers * block.cells);
-        for layer in place.make_mut().chunks_mut(block.cells) {
-            let stored = packed::read(from)?.pop().filter(|stored| stored.len() == layer.len());
-            layer.copy_from_slice(&stored.ok_or_else(wrong)?);
-        }
-        let field = block.engine.restore(std::mem::take(place), layers);
+        let field = block.engine.restore(from.shards.next(&block.own, layers)?, layers);
         *place = Array::holding(field.map_err(io::Error::other)?);
     }
     Ok(arrays)

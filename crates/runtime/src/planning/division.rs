@@ -1,0 +1,185 @@
+//! Dividing a job into blocks for its machines. The blocks share the budgets of all its ranks.
+
+use super::{Options, PlannedJob, Summary};
+use crate::{Error, MachineShare};
+use ebbtide_blocks::{Division, Layout};
+use ebbtide_schedule::Refusal;
+use serde::{Deserialize, Serialize};
+
+/// What a job's blocks may use. Plain ranks are dealt out after they are planned.
+#[derive(Clone, Debug)]
+pub struct Machines {
+    /// Those that are left out are the last.
+    pub shares: Vec<MachineShare>,
+    /// With `None`, one block for each machine.
+    pub ranks_per_block: Option<usize>,
+}
+
+impl Machines {
+    /// So many like machines, whose memory only the job's options limit.
+    pub fn alike(count: usize, cores: usize) -> Self {
+        let shares = vec![MachineShare { cores, bytes: u64::MAX, speed: 1.0 }; count];
+        Self { shares, ranks_per_block: None }
+    }
+
+    pub fn this_one() -> Self {
+        Self::alike(1, std::thread::available_parallelism().map_or(1, usize::from))
+    }
+}
+
+/// Where a block runs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BlockSeat {
+    pub machine: usize,
+    pub threads: usize,
+    /// Its part of the work, in any unit.
+    pub(super) weight: f64,
+}
+
+/// One way to divide a job.
+pub(super) struct Divided {
+    pub seats: Vec<BlockSeat>,
+    /// `None` for one block.
+    pub division: Option<Division>,
+    /// By block, the most that a field takes there, as a part of what it takes undivided.
+    pub field_shares: Vec<f64>,
+}
+
+impl Summary {
+    /// Prefers blocks that end together, then blocks that fit the machines' memory, and then fewer,
+    /// whose halos take less of the budget.
+    pub(super) fn plan_blocks(
+        &self,
+        options: &Options,
+        ranks: u32,
+        Machines { shares, ranks_per_block }: &Machines,
+    ) -> Result<PlannedJob, Error> {
+        // The interpreter has only whole arrays.
+        let most = self.sizes.frame.as_ref().map_or(1, |_| ranks as usize);
+        let blocks = ranks_per_block.map(|each| most.div_ceil(each));
+        let on = |machines: &[MachineShare]| {
+            let by = |weight: fn(&MachineShare) -> f64| {
+                let divided = self.divide(seats(machines, weight, blocks, most));
+                self.plan_within(options, ranks, &divided, machines)
+            };
+            match by(MachineShare::power) {
+                Err(Error::Refused(refusal)) if refusal.of_machines && machines.len() > 1 => {
+                    by(|machine| machine.bytes.max(1) as f64)
+                }
+                planned => planned,
+            }
+        };
+        let mut count = shares.len().min(most);
+        let mut planned = on(&shares[..count]);
+        while lacks_budget(&planned) && blocks.is_none() && count > 1 {
+            count -= count.div_ceil(4);
+            match on(&shares[..count]) {
+                Err(Error::Refused(refusal)) if refusal.of_machines => break,
+                fewer => planned = fewer,
+            }
+        }
+        planned
+    }
+
+    fn divide(&self, seats: Vec<BlockSeat>) -> Divided {
+        let Some(frame) = self.sizes.frame.as_ref().filter(|_| seats.len() > 1) else {
+            return Divided { seats, division: None, field_shares: vec![1.0] };
+        };
+        let weights = Vec::from_iter(seats.iter().map(|seat| seat.weight));
+        let division = Division::new(frame, &weights, self.halo_depth);
+        let share = |block| self.sizes.share_of(&Layout::of(frame, &division, block));
+        let field_shares = (0..seats.len()).map(share).collect();
+        Divided { seats, division: Some(division), field_shares }
+    }
+
+    /// A schedule is chosen for all the blocks together, but each has a fullest moment of its own, and
+    /// must fit its own machine. So a plan that is too large is made again with less.
+    fn plan_within(
+        &self,
+        options: &Options,
+        ranks: u32,
+        divided: &Divided,
+        machines: &[MachineShare],
+    ) -> Result<PlannedJob, Error> {
+        let budget = options.rank_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
+        let all = machines.iter().fold(0, |all, machine| machine.bytes.saturating_add(all));
+        let all = options.machine_bytes.unwrap_or_else(super::spare_memory).min(all);
+        // By how much the budget, and the machines' memory, are taken to be less than they are.
+        let mut margins = [1.0; 2];
+        loop {
+            let less = |bytes: u64, margin: f64| bytes.min((bytes as f64 / margin) as u64);
+            let rank_bytes = budget.map(|bytes| less(bytes, margins[0]));
+            let machine_bytes = Some(less(all, margins[1]));
+            let pooled = Options { rank_bytes, machine_bytes, ..options.clone() };
+            let mut job = match self.plan_divided(&pooled, ranks, divided) {
+                Err(Error::Refused(refusal)) => {
+                    let (given_bytes, margin, among) = match refusal.of_machines {
+                        true => (all, margins[1], 1),
+                        false => (options.rank_bytes.unwrap_or(0), margins[0], ranks.into()),
+                    };
+                    let more = |bytes: u64| ((bytes as f64 * margin).ceil() as u64).div_ceil(among);
+                    let [least_bytes, least_at_all_bytes] =
+                        [refusal.least_bytes, refusal.least_at_all_bytes].map(more);
+                    return Err(Refusal {
+                        given_bytes,
+                        least_bytes,
+                        least_at_all_bytes,
+                        ..refusal
+                    }
+                    .into());
+                }
+                planned => planned?,
+            };
+            let mut held = vec![0; machines.len()];
+            let blocks = divided.seats.iter().zip(&job.graph.ranks);
+            blocks.for_each(|(seat, load)| held[seat.machine] += load.bytes);
+            let (total, part) = (job.plan.total_bytes, |of: u64, all: u64| of as f64 / all as f64);
+            let fullest =
+                held.iter().zip(machines).map(|(&held, machine)| part(held, machine.bytes));
+            let parts =
+                [part(total, budget.unwrap_or(total)), fullest.fold(part(total, all), f64::max)];
+            if parts.iter().all(|&part| part <= 1.0) {
+                job.plan.budget_bytes = options.rank_bytes.unwrap_or(job.plan.rank_bytes);
+                return Ok(job);
+            }
+            for (margin, part) in margins.iter_mut().zip(parts).filter(|(_, part)| *part > 1.0) {
+                *margin *= part.max(1.01);
+            }
+        }
+    }
+}
+
+/// A given number of `blocks` are alike, so that they take the same budget on any machines.
+fn seats(
+    machines: &[MachineShare],
+    weight: fn(&MachineShare) -> f64,
+    blocks: Option<usize>,
+    ranks: usize,
+) -> Vec<BlockSeat> {
+    let Some(blocks) = blocks else {
+        let seat = |(machine, share): (usize, &MachineShare)| BlockSeat {
+            machine,
+            threads: share.cores.clamp(1, ranks),
+            weight: weight(share),
+        };
+        return machines.iter().enumerate().map(seat).collect();
+    };
+    let mut counts = vec![0usize; machines.len()];
+    for _ in 0..blocks {
+        let with_one_more =
+            |&machine: &usize| (counts[machine] + 1) as f64 / weight(&machines[machine]);
+        let soonest =
+            (0..machines.len()).min_by(|a, b| with_one_more(a).total_cmp(&with_one_more(b)));
+        counts[soonest.expect("there is a machine")] += 1;
+    }
+    let of_machine = |(machine, count): (usize, usize)| {
+        let threads =
+            machines[machine].cores.div_ceil(count.max(1)).clamp(1, ranks.div_ceil(blocks));
+        vec![BlockSeat { machine, threads, weight: 1.0 }; count]
+    };
+    counts.into_iter().enumerate().flat_map(of_machine).collect()
+}
+
+fn lacks_budget(planned: &Result<PlannedJob, Error>) -> bool {
+    matches!(planned, Err(Error::Refused(refusal)) if !refusal.of_machines)
+}

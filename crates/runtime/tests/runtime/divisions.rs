@@ -1,0 +1,116 @@
+//! Jobs on several blocks.
+
+use crate::blocks::{block, sea};
+use crate::checkpoints::Shelf;
+use crate::*;
+use ebbtide_comm::testing::Dice;
+use ebbtide_runtime::Error;
+
+fn machines(speeds: &[f64]) -> Machines {
+    let share = |&speed| MachineShare { cores: 2, bytes: u64::MAX, speed };
+    Machines { shares: speeds.iter().map(share).collect(), ranks_per_block: None }
+}
+
+impl Case {
+    fn divided(&self, machines: &Machines, rank_bytes: Option<u64>) -> Result<PlannedJob, Error> {
+        prepare_on(&self.program, &Options { rank_bytes, ..self.options.clone() }, machines)
+    }
+
+    /// With so little memory that steps are repeated.
+    fn lean(&self, machines: &Machines) -> PlannedJob {
+        let mut job = self.divided(machines, None).unwrap();
+        while job.plan.snapshots > 5 {
+            job = self.divided(machines, Some(job.plan.rank_bytes * 99 / 100)).unwrap();
+        }
+        assert!(job.plan.recomputed_steps > 0);
+        job
+    }
+
+    /// Moves the blocks in a seeded order, with checkpoints one after another.
+    fn in_turns(
+        &self,
+        job: &PlannedJob,
+        from: Option<(&Arc<Shelf>, Boundary)>,
+    ) -> (Outcome, Arc<Shelf>) {
+        let local = Local { cache: Some(env!("CARGO_TARGET_TMPDIR").into()), ..Local::default() };
+        let (workers, shelf) = (local.workers(job, &self.inputs).unwrap(), Shelf::for_blocks(job));
+        for (block, worker) in workers.iter().enumerate() {
+            from.inspect(|(earlier, at)| worker.resume(earlier.resume_block(*at, job, block)));
+        }
+        let (handles, mut dice) =
+            (Vec::from_iter(workers.iter().map(Worker::checkpoints)), Dice::new(1, 0));
+        while !workers.iter().all(Worker::is_finished) {
+            shelf.tend(&handles);
+            workers[dice.below(workers.len() as u64) as usize].step(0);
+        }
+        let shares = workers.into_iter().map(|worker| worker.finish().unwrap()).collect();
+        (merge(&job.plan, shares).unwrap(), shelf)
+    }
+}
+
+#[test]
+fn any_division_has_the_interpreters_bits_and_keeps_to_its_plan() {
+    let (case, expected) = (block(20, 30), sea(1, 30, f64::MAX).outcome().unwrap());
+    let one_each = Machines { ranks_per_block: Some(1), ..machines(&[1.0, 2.0]) };
+    for (machines, blocks, sockets) in [
+        (machines(&[1.0, 1.0]), 2, true),
+        (machines(&[1.0, 1e-6, 3.0, 0.5]), 4, false),
+        (one_each, 20, true),
+    ] {
+        let job = case.lean(&machines);
+        assert_eq!(job.pieces.len(), blocks);
+        let local = Local { sockets, delays: Some(1).filter(|_| blocks < 20), ..Local::default() };
+        let outcome = case.run(&job, &local).unwrap();
+        assert_eq!(bits(&outcome), bits(&expected));
+        assert!(outcome.statistics.peak_rank_bytes <= job.plan.rank_bytes);
+        assert!(job.plan.rank_bytes <= job.plan.budget_bytes);
+    }
+}
+
+#[test]
+fn all_blocks_fail_as_one_does() {
+    let heat = sea(1, 30, f64::MAX).outcome().unwrap().outputs["heat"].elements[16];
+    let case = sea(3, 30, heat).compiled();
+    let failed = case.run(&case.divided(&machines(&[1.0; 3]), None).unwrap(), &Local::default());
+    assert!(matches!(failed, Err(Error::Model(it)) if it == case.failure(&Local::default())));
+}
+
+#[test]
+fn any_division_resumes_from_any_others_checkpoints() {
+    let case = block(7, 14);
+    let speeds = [&[1.0][..], &[1.0, 2.0, 1.0], &[1e-6, 1.0, 1.0, 3.0, 1.0], &[1.0, 1e-6, 1.0]];
+    let (jobs, expected) = (speeds.map(|it| case.lean(&machines(it))), case.outcome().unwrap());
+    for writer in &jobs {
+        let shelf = case.in_turns(writer, None).1;
+        let boundaries = shelf.complete();
+        assert!(
+            [false, true].iter().all(|&way| boundaries.iter().any(|at| at.is_reverse() == way))
+        );
+        for (from, reader) in boundaries.into_iter().zip(jobs.iter().cycle()) {
+            let outcome = case.in_turns(reader, Some((&shelf, from))).0;
+            assert_eq!(bits(&outcome), bits(&expected), "from {from:?}");
+            assert!(outcome.statistics.peak_rank_bytes <= reader.plan.rank_bytes, "from {from:?}");
+        }
+    }
+}
+
+#[test]
+fn blocks_follow_speed_as_far_as_memory_and_the_budget_allow() {
+    let (case, mut machines) = (block(8, 30), machines(&[1.0, 3.0]));
+    let cells = |job: &PlannedJob| [0, 1].map(|block| job.area(block).unwrap().cells());
+    let job = case.divided(&machines, None).unwrap();
+    assert!(cells(&job)[1] > 2 * cells(&job)[0]);
+
+    let Err(Error::Refused(least)) = case.divided(&machines, Some(1000)) else {
+        panic!("too little")
+    };
+    assert_eq!(case.divided(&machines, Some(least.least_bytes)).unwrap().pieces.len(), 1);
+
+    machines.shares.iter_mut().for_each(|machine| machine.bytes = 1000);
+    let Err(Error::Refused(least)) = case.divided(&machines, None) else { panic!("too little") };
+    let each = least.least_bytes * 51 / 100;
+    machines.shares.iter_mut().for_each(|machine| machine.bytes = each);
+    let job = case.divided(&machines, None).unwrap();
+    assert!(least.of_machines && 2 * cells(&job)[1] < 3 * cells(&job)[0]);
+    assert!(job.graph.ranks.iter().all(|load| load.bytes <= each));
+}

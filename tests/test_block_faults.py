@@ -1,0 +1,47 @@
+"""A job on several blocks is divided anew after every fault, and keeps the bits of one block."""
+
+from signal import SIGKILL, SIGSTOP
+
+import pytest
+from cases import coastal
+from faults import Cluster, Job, send
+from harness import ebbtide
+
+# With one thread and few snapshots, each sweep is long enough for several checkpoints.
+JOB = {"blocks": True, "ranks": 6, "memory": "5MiB", "max_recompute": 6, "threads": 1}
+
+
+@pytest.fixture(scope="module")
+def inputs(shared_desk):
+    return shared_desk.save(coastal(nx=64, ny=48, steps=150_000, gauges=4, observe_every=50))
+
+
+@pytest.fixture(scope="module")
+def unbroken(shared_desk, inputs):
+    return shared_desk.gradient(inputs, **JOB).checksum
+
+
+@pytest.fixture
+def three(tmp_path):
+    yield Cluster(tmp_path / "cluster", 3)
+    ebbtide("down", dir=tmp_path / "cluster")
+
+
+def submit(cluster, inputs):
+    job = cluster.ask("submit", "coastal", inputs, machines=3, **JOB)["job"]
+    return Job(job, cluster=cluster.folder)
+
+
+@pytest.mark.parametrize("number", [SIGKILL, SIGSTOP], ids=["killed", "paused"])
+def test_blocks_resume_on_fewer_machines_and_on_more(three, inputs, unbroken, number):
+    job = submit(three, inputs)
+    for sweep, victim in [("forward", 0), ("reverse", 1)]:
+        before = job.checkpointed(sweep)
+        lost = before["nodes"][victim]
+        with three.without(three.nodes[lost], number):
+            assert job.resumed(before, without=lost)["machines"] == 2
+            before = job.checkpointed(sweep)
+        send(three.nodes[before["nodes"][0]].workers(), SIGKILL)
+        assert job.resumed(before)["machines"] == 3
+        assert all(node.workers() for node in three.nodes.values())
+    assert job.checksum() == unbroken
