@@ -448,7 +448,8 @@ impl Log {
         let appends = recent.flat_map(|(_, took, n)| vec![took; n.min(WRITES_TIMED / 2)]);
         let mut times = Vec::from_iter(appends.take(WRITES_TIMED));
         times.sort();
-        (2 * times.len() > WRITES_TIMED).then(|| times[times.len() / 2])
+        // Those that a quiet log lacks count as quick, or one sync could be the median.
+        times.into_iter().nth_back(WRITES_TIMED / 2)
     }
 
     pub(super) fn image(&self) -> Option<Image> {

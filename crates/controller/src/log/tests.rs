@@ -171,3 +171,17 @@ async fn a_failed_append_is_not_acknowledged_and_leaves_no_gap() {
     begin_append(&mut log, 1).await.await.unwrap();
     assert_eq!(file.copy().log(2).try_get_log_entries(..).await.unwrap().len(), 2);
 }
+
+#[test]
+fn one_slow_sync_makes_no_disk_slow_however_quiet_the_log() {
+    let (quick, slow) = (Duration::from_millis(1), Duration::from_secs(1));
+    for others in 1..WRITES_TIMED {
+        let log = File::default().log(1);
+        let sync = |took, appends| log.memory().writes.push_front((Instant::now(), took, appends));
+        (0..others).for_each(|_| sync(quick, 1));
+        sync(slow, 20);
+        assert_eq!(log.write_time(), Some(quick));
+        sync(slow, 1);
+        assert_eq!(log.write_time(), Some(slow));
+    }
+}
