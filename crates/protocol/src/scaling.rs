@@ -15,8 +15,8 @@ pub fn newcomers_slack(waited: Duration) -> u32 {
     (waited.as_secs() / 2).clamp(1, 8) as u32
 }
 
-/// Two have been synced when a checkpoint counts. A large cluster loses machines by the rack, and
-/// of ten among a hundred, two are more often neighbours than not.
+/// Two have been synced when a checkpoint counts. Once a tenth of the nodes is two or more, two
+/// of a random tenth are too often neighbours.
 pub fn checkpoint_copies(nodes: usize) -> usize {
-    if nodes < 64 { 2 } else { 3 }
+    if nodes < 20 { 2 } else { 3 }
 }

@@ -20,8 +20,8 @@ pub fn extra_copies(nodes: usize) -> usize {
 ///
 /// The first is its home, or else is drawn by rendezvous hashing, which spreads the load. Neighbours
 /// on a fixed ring follow it. If they were drawn too, any two nodes would between them hold both
-/// copies of some chunk of every large blob. With zones the whole ring follows, since the nearest
-/// node of another zone may be some way off.
+/// copies of some chunk of every large blob. With zones its [partners](Zones::partners) follow it, and
+/// then the whole ring.
 pub fn ranked(nodes: BTreeMap<String, bool>, zones: &Zones, id: ChunkId) -> Vec<String> {
     let mut ring: Vec<_> = nodes.into_iter().collect();
     ring.sort_by_cached_key(|(node, _)| Home::of(node));
@@ -39,6 +39,9 @@ pub fn ranked(nodes: BTreeMap<String, bool>, zones: &Zones, id: ChunkId) -> Vec<
         };
         let with_neighbours = |first| (first..first + run).map(|i| i % ring.len());
         places = places.into_iter().take(runs).flat_map(with_neighbours).collect();
+    }
+    if let Some(&first) = places.first().filter(|_| !zones.0.is_empty()) {
+        places.splice(1..1, zones.partners(ring.iter().map(|(node, _)| node), first));
     }
     let mut ring: Vec<_> = ring.into_iter().map(|(node, up)| up.then_some(node)).collect();
     places.into_iter().filter_map(|i| ring[i].take()).collect()
@@ -83,12 +86,29 @@ mod tests {
     }
 
     #[test]
+    fn zones_leave_the_store_even_and_every_chunk_in_several() {
+        for (nodes, zones) in [(12, 3), (30, 2), (30, 3), (60, 3), (61, 3), (60, 10), (300, 3)] {
+            let (holders, mut loads) = (holders(nodes, zones), vec![0; nodes]);
+            holders.iter().flatten().for_each(|&node| loads[node] += 1);
+            let (most, mean) = (loads.into_iter().max(), USUAL_HOLDERS + extra_copies(nodes));
+            assert!(most <= Some(3 * mean / 2), "{most:?}, on {nodes} nodes in {zones} zones");
+            let spread =
+                |set: &Vec<usize>| BTreeSet::from_iter(set.iter().map(|n| n % zones)).len();
+            assert!(holders.iter().all(|set| spread(set) >= zones.min(USUAL_HOLDERS)));
+        }
+    }
+
+    #[test]
     fn a_zone_of_one_machine_is_not_given_the_whole_store() {
         let nodes = Vec::from_iter((0..61).map(|node| node.to_string()));
         let zone =
             |n: usize| (n.to_string(), ["a", "b", "c"][if n < 60 { n % 2 } else { 2 }].into());
         let zones = Zones((0..61).map(zone).collect());
-        let from = |first| nodes.iter().cycle().skip(first).take(61).cloned().collect();
+        let all = BTreeMap::from_iter(nodes.iter().map(|node| (node.clone(), true)));
+        let from = |first: usize| {
+            let id = ChunkId::label(Group { lease: 0, serial: 0 }, Hash([0; 32]));
+            ranked(all.clone(), &zones, ChunkId { home: Some(Home::of(&nodes[first])), ..id })
+        };
         let held = (0..61).filter(|&first| zones.spread(from(first))[..3].contains(&nodes[60]));
         assert!((3..20).contains(&held.count()));
     }
