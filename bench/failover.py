@@ -1,6 +1,13 @@
-"""Times how a large cluster forms, replaces a silent leader, and comes back from a power cut.
+"""Times how a large cluster forms, and how it gets over each of these scenes.
 
-    failover.py [--nodes N] [--clients N] [--scenes leader power] [--ebbtide COMMAND]
+    failover.py [--nodes N] [--zones N] [--scenes leader power] [--ebbtide COMMAND]
+
+    leader   The leader goes silent while clients wait. Only `power` can follow it.
+    power    Every node is killed, and all start together.
+    crowd    Thousands of callers ask the controllers for more than they can answer.
+    wide     A job runs on all the nodes, beside a stream of small ones. See `outages.py`.
+    tenth    The same, and a random tenth of the nodes go silent.
+    zone     The same, and the leader's zone goes silent.
 
 Every node and client is a process on this machine. The three controllers have the first two of the
 cores that the script may use, and the disk. The other nodes share the remaining cores, and keep
@@ -18,6 +25,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import datetime
@@ -27,12 +35,14 @@ from typing import Any
 
 import load_model
 import numpy as np
+import outages
 import psutil
 
 CONTROLLERS = 3
 INSTALLED = Path(sys.executable).with_name("ebbtide")
 # A new leader gives up on the nodes of a thousand that it has not heard after 16 s.
 WATCHED_S = 22
+CALLERS_A_PROCESS = 1000
 
 
 class Cluster:
@@ -94,7 +104,8 @@ class Cluster:
         for i, address in enumerate(self.addresses):
             pair = [self.shared_cores[(i + k) % len(self.shared_cores)] for k in (0, 1)]
             folder = (self.folder if i < CONTROLLERS else self.elsewhere) / str(i)
-            words = "node", "--dir", folder, "--address", address, "--threads", 1
+            words = ["node", "--dir", folder, "--address", address, "--threads", 1]
+            words += ["--zone", i % self.given.zones] if self.given.zones else []
             cores = self.own_cores if i < CONTROLLERS else pair
             self.nodes.append(self.spawn(cores, f"{i}.log", *words, "--memory", "1GiB"))
         return self.release()
@@ -106,11 +117,12 @@ class Cluster:
         psutil.wait_procs(self.clients + self.nodes)
         self.nodes, self.clients = [], []
 
-    def events(self, name: str) -> list[Any]:
-        """Those of the first controllers, which are the only ones within a scene's time."""
-        logs = (log.read_text() for log in self.folder.glob(f"[0-{CONTROLLERS - 1}].log"))
+    def events(self, name: str, nodes: str = f"[0-{CONTROLLERS - 1}]") -> list[Any]:
+        """In order. The first controllers are the only ones within a short scene's time."""
+        logs = (log.read_text() for log in self.folder.glob(f"{nodes}.log"))
         lines = (line for log in logs for line in log.splitlines())
-        return [json.loads(line) for line in lines if f'"event":"{name}"' in line]
+        events = (json.loads(line) for line in lines if f'"event":"{name}"' in line)
+        return sorted(events, key=lambda event: event["timestamp"])
 
     def until(self, since: float, look: Callable[[float], object]) -> float:
         """The seconds until `look` holds, which is told how many are left."""
@@ -184,26 +196,84 @@ def lose_leader(cluster: Cluster) -> None:
     tell("leader", elected_s=elected_s, saved_s=saved_s, sound_given_up=sound, waiting=waiting)
 
 
+def crowd(cluster: Cluster) -> None:
+    terms, downs = (len(cluster.events(name)) for name in ("leading", "machine_down"))
+    line = [sys.executable, str(Path(__file__).with_name("crowd.py")), str(cluster.file)]
+    line += [f"--callers={CALLERS_A_PROCESS}", f"--seconds={WATCHED_S}"]
+    crowds = []
+    for i in range(cluster.given.callers // CALLERS_A_PROCESS):
+        words = line + ["--reconnect"] * (i % 2)
+        crowds.append(psutil.Popen(words, stdout=subprocess.PIPE, start_new_session=True))
+        crowds[-1].cpu_affinity(cluster.shared_cores)
+    answers = sum((Counter(json.loads(it.communicate()[0])) for it in crowds), Counter[str]())
+    after_s = cluster.until(time.monotonic(), cluster.saves_a_job)
+    elections = len(cluster.events("leading")) - terms
+    given_up = len(cluster.events("machine_down")) - downs
+    tell("crowd", answers=answers, elections=elections, given_up=given_up, saved_after_s=after_s)
+
+
+def run_wide(cluster: Cluster, scene: str) -> None:
+    cluster.until(time.monotonic(), cluster.is_whole)
+    machines, silent = cluster.ask("machines")["machines"], []
+    if scene == "tenth":
+        silent = random.sample(machines, len(machines) // 10)
+    elif scene == "zone":
+        (zone,) = (it["zone"] for it in machines if it["leader"])
+        silent = [it for it in machines if it["zone"] == zone]
+
+    def send(number: int) -> None:
+        for machine in silent:
+            os.killpg(cluster.nodes[cluster.addresses.index(machine["address"])].pid, number)
+
+    def note(news: object) -> None:
+        print(f"{time.monotonic() - began:.1f}", json.dumps(news), file=sys.stderr)
+
+    began, downs = time.monotonic(), len(cluster.events("machine_down", "*"))
+    watch = outages.Watch(cluster.given.ebbtide, cluster.file, cluster.folder, note)
+    figures = watch.run(len(machines), lambda: send(signal.SIGSTOP))
+    given_up = {event["machine"] for event in cluster.events("machine_down", "*")[downs:]}
+    tell(scene, **figures, sound_given_up=len(given_up - {it["address"] for it in silent}))
+    send(signal.SIGCONT)
+
+
+def play(cluster: Cluster, scene: str) -> None:
+    if scene == "leader":
+        lose_leader(cluster)
+    elif scene == "power":
+        cluster.kill()
+        boot(cluster, scene)
+    elif scene == "crowd":
+        crowd(cluster)
+    else:
+        run_wide(cluster, scene)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
     add = parser.add_argument
     add("--nodes", type=int, default=1000)
     add("--clients", type=int, default=400, help="how many wait for a job as the leader is lost")
-    add("--scenes", nargs="*", choices=("leader", "power"), default=("leader", "power"))
+    add("--zones", type=int, default=0)
+    add("--callers", type=int, default=8000, help="in the crowd")
+    add("--steps", type=int, default=1000, help="of the wide job")
+    wide = "wide", "tenth", "zone"
+    scenes = "leader", "power", "crowd", *wide
+    add("--scenes", nargs="*", choices=scenes, default=scenes[:2])
     add("--patience", type=float, default=70, help="the seconds after which a scene is given up")
     add("--elsewhere", default="/dev/shm", help="for the folders of all but the controllers")
     add("--ebbtide", default=INSTALLED, help="the command")
     given = parser.parse_args()
+    if "zone" in given.scenes and given.zones < 3:
+        parser.error("the scene `zone` needs three zones or more")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with TemporaryDirectory() as folder, TemporaryDirectory(dir=given.elsewhere) as elsewhere:
+        if set(wide) & set(given.scenes):
+            outages.prepare(Path(folder), given.nodes, given.steps)
         cluster = Cluster(given, Path(folder), Path(elsewhere))
         try:
             boot(cluster, "forming")
-            if "leader" in given.scenes:
-                lose_leader(cluster)
-            if "power" in given.scenes:
-                cluster.kill()
-                boot(cluster, "power")
+            for scene in given.scenes:
+                play(cluster, scene)
         finally:
             cluster.kill()
 

@@ -171,8 +171,13 @@ class Run:
                 return
         if wish.kind == "impossible":
             raise RuntimeError(f"an impossible budget was queued as job {job}")
-        record.status = status = Watcher(file).ended(job)
+        if wish.kind == "burst":
+            Watcher(file).ended(job)
+        else:
+            # The command leaves a silent node sooner than the script's own connection does.
+            ebbtide("wait", job, "--cluster", file)
         record.answered = self.now()
+        record.status = status = Watcher(file).ended(job)
         with closing(Watcher(file)) as watcher:
             record.attempts = watcher.get(f"/v1/jobs/{job}/history")["attempts"]
         report = ask("result", job, "--out", desk / "out.npz", "--cluster", file)
@@ -217,6 +222,8 @@ def judge(records: list[Record], most_at_once: int) -> None:
             worst = np.percentile(queued, 99)
             outcome = "met" if worst < TARGET_S else "MISSED"
             print(f"{whose} worst 1% in the queue: {worst:.2f} s. Under {TARGET_S} s: {outcome}.")
+    if light := [r.unstarted() for r in records if r.wish.kind in TARGETS["Light users'"]]:
+        print(f"Light users' worst 1% to the first start: {np.percentile(light, 99):.2f} s.")
     if most_at_once < CROWD:
         print(f"The target is for {CROWD} jobs at once, which this run did not reach.")
 
@@ -257,7 +264,7 @@ def fleet(cluster: Path) -> tuple[set[str], str]:
     return {machine["address"] for machine in machines if machine["up"]}, leader
 
 
-def strike(cluster: Path, processes: dict[str, int], command: str | None) -> None:
+def strike(cluster: Path, processes: dict[str, int], command: str | None, number: int) -> None:
     """The machine is one that runs a job, and no controller if there is such a one."""
     machines = ask("machines", "--cluster", cluster)["machines"]
     busy = {node for job in ask("status", "--cluster", cluster)["jobs"] for node in job["nodes"]}
@@ -268,7 +275,7 @@ def strike(cluster: Path, processes: dict[str, int], command: str | None) -> Non
         subprocess.run(["sh", "-c", command, "sh", machine, leader], check=True)
     else:
         for address in (machine, leader):
-            os.kill(processes[address], signal.SIGKILL)
+            os.kill(processes[address], number)
 
 
 def parse() -> argparse.Namespace:
@@ -287,6 +294,7 @@ def parse() -> argparse.Namespace:
     option("--seed", type=int, default=0)
     option("--programs", type=Path, help="a folder that keeps the traced programs")
     option("--kill", action="store_true", help="a machine and the leader, at the peak")
+    option("--silently", action="store_true", help="with --kill: pause them, so no port closes")
     option("--kill-with", metavar="COMMAND", help="the same on --cluster: it gets them as $1 $2")
     option("--start-at", type=float, help="a Unix time, so that faults can be set for the peak")
     option("--record", type=Path, help="a file for what each job's user saw, as JSON")
@@ -322,7 +330,8 @@ def main() -> None:
             def at_peak() -> None:
                 if options.kill or options.kill_with:
                     time.sleep(options.seconds / 2)
-                    strike(cluster, processes, options.kill_with)
+                    number = signal.SIGSTOP if options.silently else signal.SIGKILL
+                    strike(cluster, processes, options.kill_with, number)
 
             print(f"The peak is at {time.time() + options.seconds / 2:.0f}, Unix time.", flush=True)
             tasks = [pool.submit(at_peak)]
