@@ -2,7 +2,7 @@
 
 use crate::multiplex::{self, Channels};
 use bytes::Bytes;
-use ebbtide_node::{Lane, Node};
+use ebbtide_node::{Lane, Node, Turnstile};
 use ebbtide_protocol::credentials::{CONTROL_PROTOCOL, Credentials, NODE_PROTOCOL, RAFT_PROTOCOL};
 use ebbtide_protocol::timeouts::{
     ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, TRANSFER_PATIENCE, UNACKNOWLEDGED,
@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 const MOST_DIALS: u32 = 4;
 const IDLE_FOR_EACH_PEER: usize = 16;
@@ -124,7 +125,7 @@ pub fn accept(
     routes: axum::Router,
     raft: Handle,
 ) -> Result<impl Future<Output = ()> + use<>> {
-    let tls = TlsAcceptor::from(credentials.node_server_tls()?);
+    let tls = (credentials.node_server_tls()?, Arc::new(Turnstile::default()));
     listener.set_nonblocking(true).at("the node's port")?;
     let listener = TcpListener::from_std(listener).at("the node's port")?;
     Ok(async move {
@@ -145,17 +146,28 @@ pub fn accept(
     })
 }
 
+fn is_a_nodes(protocol: &[u8]) -> bool {
+    [NODE_PROTOCOL, CONTROL_PROTOCOL, RAFT_PROTOCOL].contains(&protocol)
+}
+
 async fn answer(
     stream: TcpStream,
-    tls: TlsAcceptor,
+    (tls, handshakes): (Arc<ServerConfig>, Arc<Turnstile>),
     node: Arc<Node>,
     routes: axum::Router,
     raft: Handle,
 ) -> io::Result<()> {
-    let mut stream = timeout(HANDSHAKE_PATIENCE, tls.accept(tuned(stream)?)).await??;
+    let handshake = async {
+        let start = LazyConfigAcceptor::new(Default::default(), tuned(stream)?).await?;
+        if !start.client_hello().alpn().into_iter().flatten().any(is_a_nodes) {
+            handshakes.pass().await;
+        }
+        start.into_stream(tls).await
+    };
+    let mut stream = timeout(HANDSHAKE_PATIENCE, handshake).await??;
     let (socket, session) = stream.get_ref();
     let protocol = session.alpn_protocol().unwrap_or_default();
-    if ![NODE_PROTOCOL, CONTROL_PROTOCOL, RAFT_PROTOCOL].contains(&protocol) {
+    if !is_a_nodes(protocol) {
         // A client that takes no more of an answer would keep its turn, and its memory, for ever.
         limit_unacknowledged(socket.get_ref(), TRANSFER_PATIENCE)?;
         return http::serve(stream, routes).await;

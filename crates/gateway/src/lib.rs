@@ -20,7 +20,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use converter::Converter;
-use ebbtide_node::Node;
+use ebbtide_node::{Node, Turnstile};
 use ebbtide_protocol::credentials::{Credentials, check_grantee};
 use ebbtide_protocol::http::HEADERS;
 use ebbtide_protocol::{Change, Error, JobId, Result, Spec, Status, Upload, limits};
@@ -81,9 +81,15 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .layer(Extension(Arc::new(Converter::default())))
         .layer(Extension(Arc::new(Transfers::new(scratch))))
         .layer(middleware::from_fn_with_state((keys, node.clone()), admit))
+        .layer(middleware::map_request_with_state(Arc::default(), await_turn))
         .layer(middleware::map_response(finish))
         .layer(middleware::from_fn(monitoring::observe))
         .with_state(node)
+}
+
+async fn await_turn(turnstile: State<Arc<Turnstile>>, request: Request) -> Request {
+    turnstile.pass().await;
+    request
 }
 
 async fn admit(

@@ -35,6 +35,7 @@ mod rivals;
 mod screening;
 mod service;
 mod tree;
+mod turnstile;
 mod upkeep;
 mod uploads;
 mod worker_group;
@@ -45,6 +46,7 @@ pub use founding::Keepsake;
 pub use host::{Host, Lane, ScratchFile, Setup, Unnamed, WorkerLink};
 pub use life::Declared;
 pub use tree::FAN_OUT;
+pub use turnstile::Turnstile;
 pub use uploads::check_room;
 
 use bytes::Bytes;
@@ -104,6 +106,8 @@ pub struct Node {
     caches: caches::Caches,
     revocations: revocations::Revocations,
     ends: ends::Ends,
+    /// For what users ask of it as the leader, through any node.
+    turnstile: Turnstile,
 }
 
 /// What this node has heard from the leader.
@@ -202,6 +206,7 @@ impl Node {
                 caches: Default::default(),
                 revocations,
                 ends: Default::default(),
+                turnstile: Default::default(),
                 host,
                 founders,
                 voters,
