@@ -12,6 +12,7 @@ from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
 from ebbtide.files.opening import open as open
 from ebbtide.gauges import read_gauges, with_gauges
 from ebbtide.jobs import Job, list_jobs, submit
+from ebbtide.linearization import Linearization, linearize
 from ebbtide.profiling import Profile, profile
 from ebbtide.program import TracedModel, load, trace
 from ebbtide.results import Result
@@ -22,12 +23,15 @@ from ebbtide.tracing.array import Array, asarray, full, ones, zeros
 from ebbtide.tracing.comm import ANY_SOURCE, ANY_TAG, MAX, MIN, PROC_NULL, PROD, SUM, Comm
 from ebbtide.tracing.control import (
     add_misfit,
+    add_residuals,
     check,
+    compare_outputs,
     custom_gradient,
     for_loop,
     label_output,
     rank_tolerance,
     record,
+    record_adjoint,
     stop_gradient,
     time_loop,
     when,
@@ -70,6 +74,7 @@ __all__ = [
     "InputError",
     "Inputs",
     "Job",
+    "Linearization",
     "Mesh",
     "Objective",
     "Profile",
@@ -83,12 +88,14 @@ __all__ = [
     "TraceError",
     "TracedModel",
     "add_misfit",
+    "add_residuals",
     "asarray",
     "axes_rise",
     "bilinear",
     "calibrate",
     "check",
     "check_gradient",
+    "compare_outputs",
     "conjugate_gradient",
     "custom_gradient",
     "default_wrt",
@@ -101,6 +108,7 @@ __all__ = [
     "interpolate_in_time",
     "label_output",
     "linear_solve",
+    "linearize",
     "list_jobs",
     "load",
     "ones",
@@ -109,6 +117,7 @@ __all__ = [
     "rank_tolerance",
     "read_gauges",
     "record",
+    "record_adjoint",
     "shift",
     "stop_gradient",
     "submit",

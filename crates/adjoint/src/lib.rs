@@ -101,12 +101,16 @@ impl Sums {
     }
 }
 
-fn check_input(inputs: &BTreeMap<Arc<str>, Type>, name: &str) -> Result<(), Error> {
+/// Refuses to differentiate for what is no input of real numbers.
+pub fn check_input(inputs: &BTreeMap<Arc<str>, Type>, name: &str) -> Result<(), Error> {
     match inputs.get(name).map(|ty| ty.dtype) {
         Some(DType::Float) => Ok(()),
         Some(dtype) => Err(Error::NotReal { name: name.into(), dtype }),
         None => {
-            let known = Vec::from_iter(inputs.keys().cloned()).join(", ");
+            let known = Vec::from_iter(
+                inputs.keys().filter(|name| ebbtide_ir::adjoint_output(name).is_none()).cloned(),
+            )
+            .join(", ");
             Err(Error::UnknownInput { name: name.into(), known })
         }
     }

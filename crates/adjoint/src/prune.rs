@@ -78,7 +78,7 @@ impl Needs {
                     self.graph.link(Node::Source, this);
                 }
             }
-            Op::Custom { forward, reverse } => {
+            Op::Custom { forward, reverse, .. } => {
                 [&inst.args, &forward.results, &reverse.results]
                     .into_iter()
                     .for_each(|values| self.all(this, values));

@@ -26,6 +26,7 @@ pub mod convert;
 mod error;
 pub mod files;
 mod inspect;
+mod linearization;
 mod meter;
 mod objective;
 mod options;
@@ -47,6 +48,7 @@ pub use ebbtide_protocol::{
 pub use ebbtide_runtime::{Plan, Tensor};
 pub use error::{Error, Result};
 pub use inspect::{Inspection, inspect, inspect_pass};
+pub use linearization::{Linearization, Product};
 pub use meter::watching;
 pub use objective::Objective;
 pub use options::{Options, parse_size};

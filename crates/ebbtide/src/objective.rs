@@ -99,7 +99,8 @@ impl Objective {
     pub fn fingerprint(&self) -> String {
         let Problem { program, inputs } = &self.problem;
         let hash = |(name, _): (&Arc<str>, _)| self.memo.input(name, &inputs[name]);
-        let values: Vec<_> = program.inputs.par_iter().map(hash).collect();
+        let values: Vec<_> =
+            Vec::from_iter(program.given_inputs()).into_par_iter().map(hash).collect();
         let version = ebbtide_runtime::NUMERICS_VERSION;
         // A gradient that was not compared must not stand in for one that is to be.
         let comparison = self.comparison.iter().filter(|_| self.is_compared());

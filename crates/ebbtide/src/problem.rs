@@ -64,7 +64,7 @@ impl Problem {
     /// Takes the arrays that the program needs from an `.npz` archive.
     pub fn from_npz(program: Program, path: &Path) -> Result<Self> {
         npz::check_looks(path, &program.notes)?;
-        let names = program.inputs.keys().chain(program.shaped_by.keys());
+        let names = program.given_inputs().map(|(name, _)| name).chain(program.shaped_by.keys());
         let suits = |name: &str, shape: &[usize]| {
             program.inputs.get(name).map_or(Ok(()), |ty| check_shape(name, shape, ty))
         };
@@ -121,7 +121,7 @@ impl Problem {
             None => Err(Error::Input(format!("the input `{name}` is missing"))),
             Some((name, input)) => check_shape(name, &input.shape, ty).map(|()| (&**name, input)),
         };
-        self.program.inputs.iter().map(checked).collect()
+        self.program.given_inputs().map(checked).collect()
     }
 
     /// Makes sure that the inputs suit the program.

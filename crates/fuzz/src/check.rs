@@ -30,6 +30,8 @@ pub struct Tally {
     pub refused: u64,
     /// In the programs whose compiled run was compared.
     pub kernels: u64,
+    /// Those whose Hessian product was confirmed by differences.
+    pub smooth: u64,
 }
 
 impl std::iter::Sum for Tally {
@@ -44,11 +46,12 @@ impl std::iter::Sum for Tally {
             with_bundles: a.with_bundles + b.with_bundles,
             refused: a.refused + b.refused,
             kernels: a.kernels + b.kernels,
+            smooth: a.smooth + b.smooth,
         })
     }
 }
 
-type Checked<T> = Result<T, String>;
+pub(crate) type Checked<T> = Result<T, String>;
 
 /// No kernels, and no limit on memory or on repeated steps.
 pub(crate) fn plain_options() -> Options {
@@ -60,7 +63,7 @@ pub(crate) fn plain_options() -> Options {
     }
 }
 
-fn calm() -> Local {
+pub(crate) fn calm() -> Local {
     Local { threads: Some(1), ..Local::default() }
 }
 
@@ -68,11 +71,11 @@ fn inputs(case: &Case) -> Inputs {
     case.inputs.iter().map(|(name, x)| (name.clone(), x.clone().into())).collect()
 }
 
-fn plan(case: &Case, options: &Options) -> Checked<PlannedJob> {
+pub(crate) fn plan(case: &Case, options: &Options) -> Checked<PlannedJob> {
     prepare(&case.program, options).map_err(|e| format!("plan: {e}"))
 }
 
-fn run(what: &str, case: &Case, job: &PlannedJob, local: &Local) -> Checked<Outcome> {
+pub(crate) fn run(what: &str, case: &Case, job: &PlannedJob, local: &Local) -> Checked<Outcome> {
     let owned = (local.clone(), job.clone(), inputs(case));
     let outcome = unless_hung(move || owned.0.run(&owned.1, &owned.2));
     let outcome = outcome.map_err(|e| format!("{what}: {e}, with {local:?}"))?;
@@ -81,7 +84,7 @@ fn run(what: &str, case: &Case, job: &PlannedJob, local: &Local) -> Checked<Outc
     Ok(outcome)
 }
 
-fn forward_options() -> Options {
+pub(crate) fn forward_options() -> Options {
     Options { goal: Goal::Forward, ..plain_options() }
 }
 
@@ -264,7 +267,7 @@ fn agrees_with_tape(case: &Case, outcome: &Outcome) -> Checked<()> {
     Ok(())
 }
 
-fn same_bits(wanted: &Outcome, found: &Outcome, has_gradient: bool) -> Checked<()> {
+pub(crate) fn same_bits(wanted: &Outcome, found: &Outcome, has_gradient: bool) -> Checked<()> {
     let arrays = |outcome: &Outcome| {
         let gradients = outcome.gradients.clone().into_iter().filter(|_| has_gradient);
         Vec::from_iter(outcome.outputs.clone().into_iter().chain(gradients))
@@ -285,6 +288,6 @@ fn same_numbers(name: &str, found: &[f64], wanted: &[f64]) -> Checked<()> {
     })
 }
 
-fn ensure(holds: bool, why: impl FnOnce() -> String) -> Checked<()> {
+pub(crate) fn ensure(holds: bool, why: impl FnOnce() -> String) -> Checked<()> {
     if holds { Ok(()) } else { Err(why()) }
 }

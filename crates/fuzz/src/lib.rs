@@ -5,8 +5,10 @@ mod check;
 mod compile;
 mod crashes;
 mod generate;
+mod products;
 mod reference;
 
 pub use check::{Tally, check, check_gradient};
 pub use compile::{Compiled, batches, compile};
 pub use generate::{Case, Trap, generate};
+pub use products::check_products;

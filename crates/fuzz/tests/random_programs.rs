@@ -1,6 +1,8 @@
 //! `EBBTIDE_SEEDS=first..end` runs other programs than the usual ones.
 
-use ebbtide_fuzz::{Compiled, Tally, Trap, batches, check, check_gradient, compile};
+use ebbtide_fuzz::{
+    Compiled, Tally, Trap, batches, check, check_gradient, check_products, compile,
+};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
@@ -81,6 +83,15 @@ fn a_hidden_slope_is_given_or_refused() {
         let Tally { programs, refused, .. } = against_the_tape(seeds(0..150), Some(trap));
         assert!(programs < 150 || refused.min(programs - refused) * 20 >= programs);
     }
+}
+
+#[test]
+fn products() {
+    let check = |seed, _| check_products(seed);
+    let tally = check_all(batches(seeds(0..400), 1), cores().min(8), false, check);
+    let answered = tally.programs - tally.refused;
+    assert!(tally.programs < 400 || tally.nonzero_gradients * 4 >= tally.programs * 3);
+    assert!(tally.programs < 400 || tally.smooth * 4 >= answered * 3);
 }
 
 /// One of its derivatives has 74,880 terms.

@@ -130,7 +130,12 @@ pub enum Op {
     TimeLoop { steps: u64, stride: u32, body: Box<Block> },
     /// `(x...) -> y...` by `forward`, which is not differentiated. `reverse` maps
     /// `(x..., y..., cotangents of y...)` to the cotangents of `x...`. Both may communicate.
-    Custom { forward: Box<Block>, reverse: Box<Block> },
+    Custom {
+        forward: Box<Block>,
+        reverse: Box<Block>,
+        #[serde(default)]
+        role: Role,
+    },
     /// `(x...) -> y...`: pure instructions that one compiled kernel performs.
     Fused(Arc<Fused>),
 
@@ -208,7 +213,7 @@ pub enum Binary {
     Sub,
     Mul,
     Div,
-    /// The adjoint's product: `a * b`, except that zero times anything is zero. The sign of a zero
+    /// The product of derivatives: `a * b`, except that zero times anything is zero. The sign of a zero
     /// that comes from it is not defined, and never reaches a saved gradient.
     Scale,
     /// `a` if `a < b` or `a` is NaN, otherwise `b`.
@@ -235,6 +240,26 @@ pub enum Reduction {
     Product,
     Min,
     Max,
+}
+
+/// What an [`Op::Custom`] is there for. A gradient treats all alike, but only the library's have tangents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(EnumString, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+#[serde(rename = "CustomRole")]
+pub enum Role {
+    /// A function with a rule of the model's own.
+    #[default]
+    Model,
+    /// Iterations, with no arguments. A linear solver's first instruction copies its right side. Its
+    /// result goes through `StopGradient`, and the instructions from there on make the residual.
+    Solver,
+    /// `(solution, residual, guess) -> solution`, whose rule solves for the transpose.
+    Solution,
+    /// Gives its one argument back. Its rule does so too, and tests a matrix.
+    Test,
+    /// Gives a fixed point's state back. Its rule takes a term of a series, and says if that has ended.
+    Series,
 }
 
 /// A private space of messages, as an MPI communicator has. Every rank that takes part in a

@@ -197,7 +197,7 @@ pub fn output_types(
             require!(fits, Limit, "a time loop's stride is 1 to {}", crate::MAX_STRIDE);
             return looped(*steps, owned(state), &of(&body.params), &of(&body.results));
         }
-        (Op::Custom { forward, reverse }, x) => {
+        (Op::Custom { forward, reverse, .. }, x) => {
             let (x, y) = (owned(x), of(&forward.results));
             same_types(&x, &of(&forward.params), "a custom function must take its arguments'")?;
             let given = [&x[..], &y, &y].concat();

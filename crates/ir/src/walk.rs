@@ -10,7 +10,7 @@ impl Op {
     #[inline]
     pub fn blocks(&self) -> impl Iterator<Item = &Block> {
         let blocks: [Option<&Block>; 2] = match self {
-            Self::When { then: a, otherwise: b } | Self::Custom { forward: a, reverse: b } => {
+            Self::When { then: a, otherwise: b } | Self::Custom { forward: a, reverse: b, .. } => {
                 [Some(a), Some(b)]
             }
             Self::Repeat { body, .. } | Self::TimeLoop { body, .. } => [Some(body), None],
@@ -25,7 +25,7 @@ impl Op {
     #[inline]
     pub fn blocks_mut(&mut self) -> impl Iterator<Item = &mut Block> {
         let blocks: [Option<&mut Block>; 2] = match self {
-            Self::When { then: a, otherwise: b } | Self::Custom { forward: a, reverse: b } => {
+            Self::When { then: a, otherwise: b } | Self::Custom { forward: a, reverse: b, .. } => {
                 [Some(a), Some(b)]
             }
             Self::Repeat { body, .. } | Self::TimeLoop { body, .. } => [Some(body), None],

@@ -119,7 +119,6 @@ fn what_only_passes_may_make() {
         add_gradient(v0) input="x" selection=[0:4, 0:3] ; error: cannot be in a traced program
         count_kinks(v3) ; error: cannot be in a traced program
         fused kernel=0 scratch=0 numbers=[] lengths=[] {} ; error: cannot be in a traced program
-        v9: float[4] = scale(v1, v1) ; error: only for custom rules
         "#,
     );
 }

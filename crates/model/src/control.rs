@@ -6,7 +6,7 @@ use crate::state::{
 };
 use crate::trace::{self, block, continue_block, emit, emit_all, keeping_site};
 use crate::{Request, State, Traced};
-use ebbtide_ir::{Block, DType, Op, Type};
+use ebbtide_ir::{Block, DType, Op, Role, Type};
 
 fn types(arrays: &[Traced]) -> Vec<Type> {
     arrays.iter().map(|x| x.ty()).collect()
@@ -74,7 +74,9 @@ pub fn time_loop_until<S: State>(
     let (initial, body) = loop_body(initial, |form, flatten_next| {
         block(&types(&flatten(form)), |params| {
             let n = emit(Op::Step, &[]);
+            trace::with(|recorder| recorder.step = Some((n, steps)));
             let (next, stop) = keeping_site(|| step(refill(form, params), n));
+            trace::with(|recorder| recorder.step = None);
             [vec![!stop], flatten_next(&next)].concat()
         })
     });
@@ -192,6 +194,16 @@ pub fn custom<X: State, Y: State>(
     forward: impl FnOnce(X) -> Y,
     reverse: impl FnOnce(X, Y, Y) -> X,
 ) -> Y {
+    custom_as(Role::Model, x, forward, reverse)
+}
+
+#[track_caller]
+pub(crate) fn custom_as<X: State, Y: State>(
+    role: Role,
+    x: X,
+    forward: impl FnOnce(X) -> Y,
+    reverse: impl FnOnce(X, Y, Y) -> X,
+) -> Y {
     let args = flatten(&x);
     let (x_types, mut y) = (types(&args), None);
     let forward = block(&x_types, |params| flatten(y.insert(forward(refill(&x, params)))));
@@ -205,6 +217,10 @@ pub fn custom<X: State, Y: State>(
     });
     refill(
         &y,
-        &emit_all(Op::Custom { forward: forward.into(), reverse: reverse.into() }, &args, None),
+        &emit_all(
+            Op::Custom { forward: forward.into(), reverse: reverse.into(), role },
+            &args,
+            None,
+        ),
     )
 }

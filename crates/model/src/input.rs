@@ -135,6 +135,14 @@ pub fn default_wrt(names: &[impl AsRef<str>]) {
 }
 
 impl Input {
+    /// An input that the engine supplies. Its type is the one that it was first given.
+    #[track_caller]
+    pub(crate) fn never_stored(name: Arc<str>, ty: Type) -> Self {
+        let job = trace::with(|recorder| recorder.job.clone());
+        let ty = job.usage().types.entry(name.clone()).or_default().get_or_insert(ty).clone();
+        Self { name, ty }
+    }
+
     pub fn name(&self) -> &str {
         &self.name
     }

@@ -4,6 +4,7 @@
 //! handles: using one computes nothing, but adds an instruction to the rank's program. A mistake
 //! ends the trace with an [`Error`] that names the model's own line.
 
+mod adjoint_fields;
 mod array;
 mod comm;
 mod control;
@@ -16,6 +17,7 @@ mod solve;
 mod state;
 mod trace;
 
+pub use adjoint_fields::{record_adjoint, record_adjoint_part};
 pub use array::*;
 pub use comm::*;
 pub use control::*;

@@ -4,7 +4,7 @@ use crate::array::whole;
 use crate::error::{ensure, reject};
 use crate::trace::{self, Mark, emit_as, emit_effect};
 use crate::{Comm, Traced};
-use ebbtide_ir::{Op, Pick, check_output_name};
+use ebbtide_ir::{AS_RESIDUALS, DType, Op, Pick, check_output_name};
 
 /// Adds every element to the job's misfit. The ranks' terms add up to what one rank would add, or
 /// the job fails. So a global sum or a prior that all ranks add counts once. If one rank cannot run the
@@ -24,12 +24,7 @@ pub fn add_own_misfit(x: impl Into<Traced>) {
     // journal/proved-or-compared.md.
     let term = trace::mark(emit_as(Op::Reshape, &[x], &x.ty()), Mark::Own);
     // The comparison knows such terms by their site, and a helper's line may add others too.
-    trace::keeping_site(|| {
-        trace::with(|recorder| {
-            recorder.builder.set_site(&format!("{}, as its own", recorder.site()))
-        });
-        add_misfit(term);
-    });
+    trace::at_site_with(", as its own", || add_misfit(term));
 }
 
 /// Adds a term once for a team whose ranks all call this. The model is refused unless they make the
@@ -43,6 +38,29 @@ pub fn add_shared_misfit(x: impl Into<Traced>, team: &Comm) {
     if team.rank() == 0 {
         add_misfit(term);
     }
+}
+
+/// Adds half the sum of the squares to the misfit. Unlike [`add_misfit`], it keeps the residuals
+/// themselves, which Gauss-Newton products and error bars need.
+#[track_caller]
+pub fn add_residuals(residuals: impl Into<Traced>) {
+    add_residuals_by(residuals, add_misfit);
+}
+
+/// The same, where `add` is such as [`add_own_misfit`]. It must add the terms as they are.
+#[track_caller]
+pub fn add_residuals_by(residuals: impl Into<Traced>, add: impl FnOnce(Traced)) {
+    let residuals = residuals.into().cast(DType::Float);
+    trace::at_site_with(AS_RESIDUALS, || add(0.5 * (residuals * residuals)));
+}
+
+/// Has the job compared with a run on fewer ranks unless all its outputs are proved, and not only its
+/// misfit. A product with an output's Jacobian needs that.
+// Off, since it may cost a gradient a second run that shows nothing of the misfit. Turn it on in a
+// model that is traced for `jvp` or `vjp`. See journal/products.md.
+#[track_caller]
+pub fn compare_outputs() {
+    trace::with(|recorder| recorder.compares_outputs = true);
 }
 
 /// States how far the misfit and each gradient may be from those of the run that the job is compared

@@ -12,10 +12,10 @@ pub use basins::Singular;
 pub use fixed_point::FixedPoint;
 
 use crate::error::ensure;
-use crate::trace::{self, Mark, keeping_site, mark};
-use crate::{Comm, Traced, custom, index, insist, select, stack, while_loop, zeros};
+use crate::trace::{self, Mark, emit_as, keeping_site, mark};
+use crate::{Comm, Traced, custom_as, index, insist, select, stack, while_loop, zeros};
 use basins::Basins;
-use ebbtide_ir::DType;
+use ebbtide_ir::{DType, Op, Role};
 use probe::Probe;
 use regular::Regular;
 use rows::Attempt;
@@ -49,14 +49,18 @@ fn solve_beside(
     solve: impl FnOnce(Traced) -> Traced,
     solve_transposed: impl FnOnce(Traced, Traced) -> Traced,
 ) -> Traced {
-    let b = b.cast(DType::Float);
+    // A tangent's solve replaces this copy, and leaves any other use of `b` alone.
+    let copy = |x: Traced| emit_as(Op::Reshape, &[x], &x.ty());
+    let b = copy(b.cast(DType::Float));
     // Inside `custom`, the solver's messages have no adjoints even if they share `apply`'s tags.
-    let solution = keeping_site(|| custom((), |()| solve(b), |(), _, _| ())).stop_gradient();
+    let solution = keeping_site(|| custom_as(Role::Solver, (), |()| solve(copy(b)), |(), _, _| ()))
+        .stop_gradient();
     let image = keeping_site(|| apply(solution));
     let (given, wanted) = (image.ty(), b.ty());
     ensure!(given == wanted, Shape, "the matrix gives {given}, but the right side is {wanted}");
     // A change in the residual moves the solution by the inverse of the matrix times that change.
-    custom(
+    custom_as(
+        Role::Solution,
         (solution, b - image, guess),
         |(solution, ..)| solution,
         |(solution, ..), _, cotangent| {
@@ -190,12 +194,6 @@ impl ConjugateGradient {
         let solve_transposed = |cotangent, forward| {
             let (probe, apply) = (&probe(), &apply);
             let basins = singular.map(|singular| Basins::new(comm, singular, probe));
-            if !matches!(singular, Some(Singular::Everywhere)) {
-                let rows =
-                    basins.iter().fold(probe.is_joined, |rows, basins| rows & !basins.covers());
-                let regular = Regular { comm, apply, probe, rows, most: self.most };
-                regular.check(|ones| roughly(ones, &regular::weigh, regular::ROUGH));
-            }
             let solve = |b| match &basins {
                 Some(basins) => solve_in(basins, b, None),
                 None => iterate(b, None, UNDECLARED),
@@ -214,13 +212,25 @@ impl ConjugateGradient {
             Waves { comm, apply: &apply, probe, basins }.check(|b, left| roughly(b, &|x| x, left));
             cotangent
         };
-        solve_beside(
-            |x| custom(apply(x), |image| image, check_waves),
+        let check_levels = |_, _, cotangent| {
+            let probe = &probe();
+            let basins = singular.map(|singular| Basins::new(comm, singular, probe));
+            let rows = basins.iter().fold(probe.is_joined, |rows, basins| rows & !basins.covers());
+            let regular = Regular { comm, apply: &apply, probe, rows, most: self.most };
+            regular.check(|ones| roughly(ones, &regular::weigh, regular::ROUGH));
+            cotangent
+        };
+        let x = solve_beside(
+            |x| custom_as(Role::Test, apply(x), |image| image, check_waves),
             b,
             start,
             solve,
             solve_transposed,
-        )
+        );
+        match singular {
+            Some(Singular::Everywhere) => x,
+            _ => custom_as(Role::Test, x, |x| x, check_levels),
+        }
     }
 
     /// The usual form of the method. The residual that it carries drifts from the true one, so that

@@ -106,6 +106,10 @@ impl Grid {
         })?
     }
 
+    fn record_adjoint(&self, py: Python, name: &str, field: Operand, every: u64) -> Answer {
+        traced(py, || self.0.record_adjoint(name, field.get(), every))
+    }
+
     fn record(&self, py: Python, name: &str, field: Operand) -> Answer {
         traced(py, || self.0.record(name, field.get()))
     }

@@ -13,6 +13,7 @@ mod mesh;
 mod objective;
 mod operand;
 mod options;
+mod products;
 mod profile;
 mod run;
 mod site;
@@ -48,6 +49,8 @@ mod _native {
     use crate::objective::Objective;
     #[pymodule_export]
     use crate::options::Options;
+    #[pymodule_export]
+    use crate::products::{Linearization, add_residuals, compare_outputs, record_adjoint};
     #[pymodule_export]
     use crate::profile::Profile;
     #[pymodule_export]

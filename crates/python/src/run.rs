@@ -44,7 +44,7 @@ impl Program {
 
     #[getter]
     fn inputs(&self) -> Vec<(&str, &[usize])> {
-        self.0.inputs.iter().map(|(name, ty)| (&**name, &*ty.shape)).collect()
+        self.0.given_inputs().map(|(name, ty)| (&**name, &*ty.shape)).collect()
     }
 
     /// The shape of each output, without the rows that a time loop adds.

@@ -130,7 +130,7 @@ impl Comparison {
                 let mut text = agreed.to_string();
                 let others = Vec::from_iter(job.outputs.keys().filter(differs).cloned());
                 if !others.is_empty() {
-                    text += &format!(", which has other numbers for {}", outputs_text(&others));
+                    text += &format!("{}{}", RankCheck::DIFFERING, outputs_text(&others));
                 }
                 if self.has_serial() {
                     text += ". Only its misfit was compared with one rank";

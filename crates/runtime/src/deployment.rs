@@ -166,7 +166,7 @@ pub fn blocks_to_deliver(
                 .insts
                 .extend(only_reads(&program.rank_of(*run, rank - team.start)).main.insts);
         }
-        let inputs = program.inputs.iter().filter(|(_, ty)| ty.elements() <= most);
+        let inputs = program.given_inputs().filter(|(_, ty)| ty.elements() <= most);
         inputs.map(|(name, ty)| (name.clone(), blocks_read(&reads, name, &ty.shape, len))).collect()
     };
     (0..program.joined_ranks()).into_par_iter().map(of_rank).collect()

@@ -97,6 +97,24 @@ pub trait Source: Send + Sync {
     fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()>;
 }
 
+/// A job's inputs, with those whose gradients are adjoint fields.
+pub(crate) fn with_zeros(given: &Inputs, types: &BTreeMap<Arc<str>, ebbtide_ir::Type>) -> Inputs {
+    struct Zeros;
+    impl Source for Zeros {
+        fn read(&self, _: usize, into: &mut [f64]) -> io::Result<()> {
+            into.fill(-0.0);
+            Ok(())
+        }
+    }
+    let fields = types.iter().filter(|(name, _)| ebbtide_ir::adjoint_output(name).is_some());
+    let zeros = |shape: &[usize]| Input { shape: shape.to_vec(), source: Arc::new(Zeros) };
+    given
+        .clone()
+        .into_iter()
+        .chain(fields.map(|(name, ty)| (name.clone(), zeros(&ty.shape))))
+        .collect()
+}
+
 impl Source for Vec<f64> {
     fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()> {
         let run = self.get(start..start + into.len()).ok_or(io::ErrorKind::UnexpectedEof)?;

@@ -204,6 +204,12 @@ impl Merger {
         if let Some(comparison) = &self.comparison {
             comparison.conclude(&mut self.outcome)?;
         }
+        for (name, array) in std::mem::take(&mut self.outcome.gradients) {
+            match ebbtide_ir::adjoint_output(&name) {
+                Some(field) => self.outcome.outputs.insert(field.into(), array),
+                None => self.outcome.gradients.insert(name, array),
+            };
+        }
         let outputs = self.outcome.outputs.values_mut().flat_map(|output| &mut output.elements);
         outputs.filter(|x| x.is_nan()).for_each(|x| *x = f64::NAN);
         Ok(self.outcome)

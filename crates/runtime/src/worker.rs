@@ -155,7 +155,7 @@ impl Worker {
             worker,
         };
         let exchange = Exchange::new(config, scheduler.clone(), transport);
-        let inputs = inputs.clone();
+        let inputs = crate::inputs::with_zeros(inputs, &plan.inputs);
         let around = Arc::new(Surroundings {
             plan: plan.clone(),
             inputs,

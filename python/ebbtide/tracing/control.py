@@ -8,7 +8,8 @@ requests.
 import json
 import math
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
 from enum import Enum
 from functools import wraps
@@ -31,6 +32,7 @@ from ebbtide.tracing.watched import watched
 State = TypeVar("State")
 NOTES: ContextVar[dict[str, str]] = ContextVar("what the model being traced says of itself")
 IS_IN_A_STEP = ContextVar("whether a time loop's step is being traced", default=False)
+COMPARES_OUTPUTS = ContextVar("whether outputs must be proved or compared", default=False)
 
 
 def time_loop(
@@ -218,12 +220,38 @@ def add_misfit(x: Any, *, own: bool = False, shared: Comm | None = None) -> None
     # journal/proved-or-compared.md.
     if shared is None:
         _native.add_misfit(x, own)
-    elif not isinstance(shared, Comm):
-        refuse(f"`shared` takes the communicator whose ranks hold the term, not {shared!r}")
-    elif own:
-        refuse("a term is either each rank's `own` or `shared`, not both")
     else:
-        _native.add_shared_misfit(x, shared._comm)
+        _native.add_shared_misfit(x, _team(shared, own))
+
+
+def add_residuals(residuals: Any, *, own: bool = False, shared: Comm | None = None) -> None:
+    """Adds half the sum of their squares to the misfit. Gauss-Newton products and error bars need
+    the residuals themselves, each divided by its standard error. See also `add_misfit`."""
+    _native.add_residuals(residuals, own, None if shared is None else _team(shared, own))
+
+
+def _team(shared: Comm, own: bool) -> Any:
+    if not isinstance(shared, Comm):
+        refuse(f"`shared` takes the communicator whose ranks hold the term, not {shared!r}")
+    if own:
+        refuse("a term is either each rank's `own` or `shared`, not both")
+    return shared._comm
+
+
+def compare_outputs() -> None:
+    """Has the job compared with a run on fewer ranks unless all its outputs are proved. `jvp` and
+    `vjp` need that of a program that is traced beforehand."""
+    _native.compare_outputs()
+
+
+@contextmanager
+def comparing_outputs() -> Iterator[None]:
+    """Models that are traced meanwhile call `compare_outputs` as they record."""
+    token = COMPARES_OUTPUTS.set(True)
+    try:
+        yield
+    finally:
+        COMPARES_OUTPUTS.reset(token)
 
 
 def rank_tolerance(tolerance: float) -> None:
@@ -250,15 +278,7 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
         note_no_map(name)
     if shape is None:
         return _native.record(name, x)
-    shape, picks = as_shape(shape), [*at] if isinstance(at, tuple) else [at]
-    gap = next((i for i, pick in enumerate(picks) if pick is ...), len(picks))
-    picks[gap : gap + 1] = []
-    if len(picks) > len(shape):
-        refuse(f"`at` has {len(picks)} indices, which is too many for shape {shape}")
-    if any(pick is None or pick is ... for pick in picks):
-        refuse("`at` takes a slice, a list or an index for each axis, and `...` once")
-    picks[gap:gap] = [slice(None)] * (len(shape) - len(picks))
-    picked = [np.arange(n)[pick] for n, pick in zip(shape, picks, strict=True)]
+    picked = _picked(shape := as_shape(shape), at)
     place = [each.ravel().tolist() for each in picked]
     room = tuple(map(len, place))
     kept = [axis for axis, each in enumerate(picked) if each.ndim]
@@ -273,8 +293,38 @@ def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
     return _native.record_part(name, x, shape, place)
 
 
+def record_adjoint(name: str, x: Any, *, every: int = 1, shape: Any = None, at: Any = ()) -> Array:
+    """Gives `x` back. A gradient then has the output `adjoint_NAME`: the misfit's derivative for a
+    change of what this gives. In a time loop it has a row for steps 0, `every`, and so on.
+
+    `shape` and `at` are as for `record`, but parts that overlap add up.
+    """
+    note_rows(f"adjoint_{name}")
+    if len(asarray(x).shape if shape is None else as_shape(shape)) == 1:
+        note_no_map(f"adjoint_{name}")
+    part = None
+    if shape is not None:
+        part = as_shape(shape), [each.ravel().tolist() for each in _picked(as_shape(shape), at)]
+    return _native.record_adjoint(name, x, count_of(every, "steps between rows"), part)
+
+
+def _picked(shape: tuple[int, ...], at: Any) -> list[Any]:
+    """The indices along each axis."""
+    picks = [*at] if isinstance(at, tuple) else [at]
+    gap = next((i for i, pick in enumerate(picks) if pick is ...), len(picks))
+    picks[gap : gap + 1] = []
+    if len(picks) > len(shape):
+        refuse(f"`at` has {len(picks)} indices, which is too many for shape {shape}")
+    if any(pick is None or pick is ... for pick in picks):
+        refuse("`at` takes a slice, a list or an index for each axis, and `...` once")
+    picks[gap:gap] = [slice(None)] * (len(shape) - len(picks))
+    return [np.arange(n)[pick] for n, pick in zip(shape, picks, strict=True)]
+
+
 def note_rows(name: str) -> None:
-    """A time loop may take as many steps as an input has layers."""
+    """Goes with every record. A time loop may take as many steps as an input has layers."""
+    if COMPARES_OUTPUTS.get():
+        compare_outputs()
     if IS_IN_A_STEP.get():
         NOTES.get()[f"rows in {name}"] = ""
 

@@ -152,6 +152,11 @@ class Grid:
         note_rows(name)
         self._grid.record(name, field)
 
+    def record_adjoint(self, name: str, field: Any, *, every: int = 1) -> Array:
+        """`eb.record_adjoint` for a field. A cell's copies in halos change with it."""
+        note_rows(f"adjoint_{name}")
+        return self._grid.record_adjoint(name, field, count_of(every, "steps between rows"))
+
     def gauges(self, y: Any, x: Any) -> "Gauges":
         """Gauges on the cells with these rows and columns, which shape the program."""
         y, x = _positions(y, x)

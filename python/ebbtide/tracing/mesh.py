@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.comm import Comm
-from ebbtide.tracing.control import note_rows
+from ebbtide.tracing.control import count_of, note_rows
 from ebbtide.tracing.inputs import Input, native_input
 from ebbtide.tracing.looks import TRACING
 
@@ -110,6 +110,11 @@ class Mesh:
         """Writes this rank's nodes of a global output."""
         note_rows(name)
         self._mesh.record(name, field)
+
+    def record_adjoint(self, name: str, field: Any, *, every: int = 1) -> Array:
+        """`eb.record_adjoint` for a field. A node's ghosts change with it."""
+        note_rows(f"adjoint_{name}")
+        return self._mesh.record_adjoint(name, field, count_of(every, "steps between rows"))
 
 
 def _from_ugrid(elements: Input) -> Any:

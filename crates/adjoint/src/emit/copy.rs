@@ -37,7 +37,8 @@ impl Emitter {
                 then: self.nested(then, Runs::AtMostOnce, &[], names, types),
                 otherwise: self.nested(otherwise, Runs::AtMostOnce, &[], names, types),
             },
-            Op::Custom { forward, reverse } => Op::Custom {
+            Op::Custom { forward, reverse, role } => Op::Custom {
+                role: *role,
                 forward: self.nested(forward, Runs::AtMostOnce, &[], names, types),
                 reverse: self.nested(reverse, Runs::AtMostOnce, &[], names, types),
             },

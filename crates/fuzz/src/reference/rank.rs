@@ -167,7 +167,7 @@ impl Process<'_> {
             }
             // The generated rules are elementwise, so a cotangent of ones gives their slopes. What a
             // function closes over has its true slope.
-            Op::Custom { forward, reverse } => {
+            Op::Custom { forward, reverse, .. } => {
                 let mut given = Vec::from_iter(state.iter().map(constant));
                 let y = self.block(forward, given.clone()).await.remove(0);
                 given.extend([constant(&y), vec![1.0.into(); y.len()]]);

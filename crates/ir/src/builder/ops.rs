@@ -289,7 +289,10 @@ impl Builder {
     /// `reverse` maps `(x..., y..., cotangents of y...)` to the cotangents of `x...`. A cotangent
     /// has the type of its value; those of integers and booleans mean nothing.
     pub fn custom(&mut self, x: &[Value], forward: Block, reverse: Block) -> Built<Vec<Value>> {
-        self.values(Op::Custom { forward: forward.into(), reverse: reverse.into() }, x)
+        self.values(
+            Op::Custom { forward: forward.into(), reverse: reverse.into(), role: Role::Model },
+            x,
+        )
     }
 
     fn values(&mut self, op: Op, args: &[Value]) -> Built<Vec<Value>> {

@@ -36,6 +36,28 @@ impl Standing {
 }
 
 impl RankCheck {
+    pub const NO_MISFIT: &str = "nothing to compare, since the model has no misfit";
+    pub const ONLY_OWN: &str =
+        "not compared, since the model says that its terms are each rank's own";
+    /// These come before a list of outputs.
+    pub const UNPROVED: &str = ", but for ";
+    pub const DIFFERING: &str = ", which has other numbers for ";
+
+    /// Whether an output is left unchecked only because the misfit needs no comparison.
+    pub fn passes_over(&self, output: &str) -> bool {
+        [Self::NO_MISFIT, Self::ONLY_OWN].contains(&&*self.text)
+            || self.lists(Self::UNPROVED, output)
+    }
+
+    /// Whether the reference wrote an output differently.
+    pub fn differs_in(&self, output: &str) -> bool {
+        self.lists(Self::DIFFERING, output)
+    }
+
+    fn lists(&self, heading: &str, output: &str) -> bool {
+        self.text.split_once(heading).is_some_and(|(_, list)| list.contains(&format!("`{output}`")))
+    }
+
     /// That of a program on so many ranks, or of its result.
     pub fn of(notes: &Notes, ranks: usize) -> Self {
         let text = Self::text_of(notes, ranks);

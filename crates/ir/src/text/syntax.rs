@@ -65,8 +65,8 @@ impl Syntax for Inst {
     }
 }
 
-/// Each field of an operation is written ` name=value`, or ` value` if it has no name. A count in
-/// square brackets is left out when it is zero.
+/// Each field of an operation is written ` name=value`, or ` value` if it has no name. One in
+/// square brackets is left out when it has its default.
 macro_rules! operations {
     ($($name:literal $op:ident $(($only:ident))? $({$($field:ident),+ $([$count:ident])?})?,)+) => {
         fn print_fields(op: &Op, to: &mut Printer) -> Result {
@@ -75,7 +75,7 @@ macro_rules! operations {
                 $(Op::$op $(($only))? $({$($field),+ $(, $count)?})? => {
                     $(write!(to, " ").and_then(|()| $only.print(to))?;)?
                     $($(write!(to, " {}=", stringify!($field)).and_then(|()| $field.print(to))?;)+
-                    $(if *$count != 0 {
+                    $(if !is_default($count) {
                         write!(to, " {}={}", stringify!($count), $count)?;
                     })?)?
                 })+
@@ -88,7 +88,7 @@ macro_rules! operations {
                 $($name => {
                     $(let $only = Syntax::parse(from)?;)?
                     $($(let $field = from.expect(stringify!($field)).and_then(|()| from.after("="))?;)+
-                    $(let $count = if from.take(stringify!($count)) { from.after("=")? } else { 0 };)?)?
+                    $(let $count = if from.take(stringify!($count)) { from.after("=")? } else { Default::default() };)?)?
                     Ok(Op::$op $(($only))? $({$($field),+ $(, $count)?})?)
                 })+
                 _ => (name.parse().map(Op::Unary).or_else(|_| name.parse().map(Op::Binary)))
@@ -96,6 +96,10 @@ macro_rules! operations {
             }
         }
     };
+}
+
+fn is_default<T: Default + PartialEq>(field: &T) -> bool {
+    *field == T::default()
 }
 
 operations! {
@@ -141,7 +145,7 @@ operations! {
     "when" When { then, otherwise },
     "repeat" Repeat { most, body },
     "time_loop" TimeLoop { steps, stride, body },
-    "custom" Custom { forward, reverse },
+    "custom" Custom { forward, reverse [role] },
     "fused" Fused(fused),
 }
 
@@ -167,6 +171,7 @@ words! {
     u32: "{}", "a count";
     u64: "{}", "a count";
     bool: "{}", "`true` or `false`";
+    Role: "{}", "the role of a custom function";
     Reduction: "{}", "`sum`, `product`, `min` or `max`";
 }
 

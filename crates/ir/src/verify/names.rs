@@ -1,7 +1,7 @@
 //! The names that go into a result's file, which someone else may unpack.
 
 use crate::problem::require;
-use crate::{ClassedProgram, Op, Problem};
+use crate::{ClassedProgram, Op, Problem, adjoint_output};
 
 pub fn check_output_name(name: &str) -> Result<(), Problem> {
     let plain = !name.is_empty() && !name.contains(|c: char| c == '/' || c.is_control());
@@ -14,7 +14,13 @@ pub fn check_output_name(name: &str) -> Result<(), Problem> {
 impl ClassedProgram {
     /// For a program whose result will be saved.
     pub fn verify_names(&self) -> Result<(), Problem> {
-        for name in self.inputs.keys() {
+        let fields = Vec::from_iter(self.inputs.keys().filter_map(|name| adjoint_output(name)));
+        fields.iter().try_for_each(|name| check_output_name(name))?;
+        let check = |output: &str| {
+            require!(!fields.contains(&output), Malformed, "`{output}` names an adjoint field too");
+            check_output_name(output)
+        };
+        for (name, _) in self.given_inputs() {
             // An `.npz` of inputs may have folders, and a gradient is named after its input.
             let leaves = name.split(['/', '\\']).any(|part| part == "..");
             let plain = !leaves && !name.contains(char::is_control);
@@ -24,7 +30,7 @@ impl ClassedProgram {
         for class in &self.classes {
             class.main.visit(&mut |inst| {
                 if let (Op::Record { output, .. }, Ok(())) = (&inst.op, &verdict) {
-                    verdict = check_output_name(output);
+                    verdict = check(output);
                 }
             });
         }

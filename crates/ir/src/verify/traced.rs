@@ -173,9 +173,6 @@ impl<'a> Rules<'a> for Traced<'a> {
             | Op::ReverseSums { .. }
             | stack_ops!()
             | Op::Fused(_) => return refuse("cannot be in a traced program"),
-            Op::Binary(Binary::Scale) | Op::Tridiagonal { scaled: true, .. } if !in_rule() => {
-                return refuse("is only for custom rules");
-            }
             Op::AddMisfit | Op::Record { .. } if in_rule() => {
                 return refuse("cannot be in a custom rule, which runs only in reverse");
             }

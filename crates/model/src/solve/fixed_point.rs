@@ -9,8 +9,8 @@ use super::state_tolerance;
 use crate::error::ensure;
 use crate::state::{flatten, flatten_carried, refill};
 use crate::trace::{emit_effect, keeping_site};
-use crate::{Comm, DType, State, Traced, custom, for_loop, insist, select, while_loop};
-use ebbtide_ir::Op;
+use crate::{Comm, DType, State, Traced, custom_as, for_loop, insist, select, while_loop};
+use ebbtide_ir::{Op, Role};
 
 /// Repeats an update until it changes nothing. Its sums are exact, so it takes the same turns for
 /// every rank count.
@@ -47,8 +47,9 @@ impl FixedPoint {
         let form = refill(&guess, &start);
         let update =
             |x: &[Traced]| flatten_carried(&form, &keeping_site(|| update(refill(&form, x))));
-        let found =
-            keeping_site(|| custom((), |()| self.iterate(comm, &update, start), |(), _, _| ()));
+        let found = keeping_site(|| {
+            custom_as(Role::Solver, (), |()| self.iterate(comm, &update, start), |(), _, _| ())
+        });
         let found = Vec::from_iter(found.into_iter().map(Traced::stop_gradient));
 
         let zero = Traced::from(0.0);
@@ -95,7 +96,7 @@ impl FixedPoint {
     fn watch(self, comm: &Comm, state: (Progress, Vec<Traced>)) -> (Progress, Vec<Traced>) {
         let Self { tolerance, most, .. } = self;
         let failure = format!(
-            "the adjoint of the fixed point did not converge to {tolerance:e} in {most} turns. The \
+            "the tangent or the adjoint of the fixed point did not converge to {tolerance:e} in {most} turns. The \
              update must have finite slopes at the solution, and shrink errors there: damp it, use \
              Newton's step, or raise `most`"
         );
@@ -110,7 +111,7 @@ impl FixedPoint {
             });
             (progress, term)
         };
-        custom(state, |state| state, rule)
+        custom_as(Role::Series, state, |state| state, rule)
     }
 }
 

@@ -14,7 +14,7 @@ fn refusal(rank: &RankProgram, site: Site, problem: &str) -> Error {
 fn customs(rank: &RankProgram) -> Vec<(&Inst, &Block, &Block)> {
     let mut found = Vec::new();
     rank.main.visit(&mut |inst| match &inst.op {
-        Op::Custom { forward, reverse } if !inst.args.is_empty() => {
+        Op::Custom { forward, reverse, .. } if !inst.args.is_empty() => {
             found.push((inst, &**forward, &**reverse));
         }
         _ => {}

@@ -19,7 +19,8 @@ pub use gist::gist;
 pub(crate) use proof::{Claim, How, Share, Subject};
 pub use recorder::attempt;
 pub(crate) use recorder::{
-    Recorder, block, continue_block, emit, emit_all, emit_as, emit_effect, keeping_site, mark, with,
+    Recorder, at_site_with, block, continue_block, emit, emit_all, emit_as, emit_effect,
+    keeping_site, mark, with,
 };
 pub use retrace::{Moment, same_each_time, tentatively};
 pub(crate) use sources::{Source, Sources};
@@ -200,6 +201,7 @@ fn trace_in_rounds(
         program.ranks.push(rank.map_err(|error| Error::Job(error.to_string()))?);
         marks.push(std::mem::take(&mut trace.marks));
     }
+    program.ranks.par_iter().try_for_each(crate::adjoint_fields::check_names)?;
     Ok(Trace { program, marks, recorders: traces })
 }
 

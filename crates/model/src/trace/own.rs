@@ -7,21 +7,28 @@ use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// The lines that add such terms, and then the other lines that add any, in the program's order.
+/// The lines that add such terms, and then the other lines that add any, in the program's order. A
+/// record counts as a term if the model compares its outputs.
 pub(super) fn lines_of_terms(trace: &Trace) -> [Vec<Arc<str>>; 2] {
     let (mut own, mut others, mut seen) = (BTreeSet::new(), Vec::new(), FxHashSet::default());
+    let has_outputs = compares_outputs(trace);
     for (RankProgram { tables, main }, marks) in trace.program.ranks.iter().zip(&trace.marks) {
         main.visit(&mut |inst| {
             let line = &tables.sites[inst.site.line as usize];
             match inst.op {
                 Op::AddMisfit if is_own(inst, marks) => _ = own.insert(line.clone()),
                 Op::AddMisfit if seen.insert(line) => others.push(line.clone()),
+                Op::Record { .. } if has_outputs && seen.insert(line) => others.push(line.clone()),
                 _ => {}
             }
         });
     }
     others.retain(|line| !own.contains(line));
     [own.into_iter().collect(), others]
+}
+
+pub(super) fn compares_outputs(trace: &Trace) -> bool {
+    trace.recorders.iter().any(|rank| rank.compares_outputs)
 }
 
 pub(super) fn is_own(term: &Inst, marks: &Marks) -> bool {

@@ -35,6 +35,9 @@ pub(crate) struct Recorder {
     pub loosest_solve: f64,
     /// The greatest that the model has stated for the comparison.
     pub rank_tolerance: Option<f64>,
+    pub compares_outputs: bool,
+    /// In a time loop, the number of the step, and how many it takes.
+    pub step: Option<(Traced, u64)>,
     /// The communicators that `split` has given this rank, each with its size.
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
     /// The values that stand for counts of ties, until the trace is finished.
@@ -73,6 +76,8 @@ impl Recorder {
             checks: Default::default(),
             loosest_solve: 0.0,
             rank_tolerance: None,
+            compares_outputs: false,
+            step: None,
             teams: Vec::new(),
             tie_counts: Default::default(),
             coasts: Vec::new(),
@@ -271,4 +276,17 @@ pub(crate) fn keeping_site<T>(callback: impl FnOnce() -> T) -> T {
         recorder.caller = caller;
     });
     result
+}
+
+/// Puts all that `write` adds at the caller's line, with these words after it.
+#[track_caller]
+pub(crate) fn at_site_with(words: &str, write: impl FnOnce()) {
+    keeping_site(|| {
+        let was_foreign = with(|recorder| {
+            recorder.builder.set_site(&format!("{}{words}", recorder.site()));
+            std::mem::replace(&mut recorder.foreign_sites, true)
+        });
+        write();
+        with(|recorder| recorder.foreign_sites = was_foreign);
+    });
 }

@@ -37,8 +37,15 @@ pub fn same_each_time<G: State, S: State>(
     if let Some(first) = kept {
         let calls = with(|recorder| recorder.rewind_calls(&calls_before));
         let types = Vec::from_iter(arrays.iter().map(|x| x.ty()));
-        let second = Take::of(&types, |others| flatten(&again(refill(given, others))));
-        with(|recorder| recorder.calls = calls);
+        let step = with(|recorder| recorder.step);
+        let second = Take::of(&types, |others| {
+            // The step's number has a stand-in too.
+            let place = |n: crate::Traced| arrays.iter().position(|x| x.value() == n.value());
+            let other = step.map(|(n, steps)| (place(n).map_or(n, |i| others[i]), steps));
+            with(|recorder| recorder.step = other);
+            flatten(&again(refill(given, others)))
+        });
+        with(|recorder| (recorder.calls, recorder.step) = (calls, step));
         if let Some(site) = first.difference(second) {
             with(|recorder| recorder.builder.use_site(site));
             fail!(

@@ -50,10 +50,12 @@ pub(super) fn establish(
     let check = match (fewest, lines.first()) {
         (Some(fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
-            if let Some(outputs) = proof::prove(job, &fewest) {
+            if let Some(outputs) = proof::prove(job, &fewest)
+                && (outputs.is_empty() || !own::compares_outputs(job))
+            {
                 reference.but_for_own(Standing::Shown.saying(match outputs.is_empty() {
                     true => PROVED.into(),
-                    false => format!("{PROVED}, but for {}", outputs_text(&outputs)),
+                    false => format!("{PROVED}{}{}", RankCheck::UNPROVED, outputs_text(&outputs)),
                 }))
             } else if let Some(objection) = of_fewest {
                 return Err(refusal(objection));
@@ -77,11 +79,8 @@ pub(super) fn establish(
         }
         _ if let Some(objection) = objection => return Err(refusal(objection)),
         _ if ranks == 1 => return Ok(hashes),
-        (_, None) if own_lines.is_empty() => {
-            Standing::Waived.saying("nothing to compare, since the model has no misfit")
-        }
-        (_, None) => Standing::Waived
-            .saying("not compared, since the model says that its terms are each rank's own"),
+        (_, None) if own_lines.is_empty() => Standing::Waived.saying(RankCheck::NO_MISFIT),
+        (_, None) => Standing::Waived.saying(RankCheck::ONLY_OWN),
         _ if !own_lines.is_empty() => Standing::Waived.saying(
             "not compared, since fewer ranks cannot do the terms that are not each rank's own",
         ),

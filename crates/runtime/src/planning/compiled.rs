@@ -215,12 +215,13 @@ fn wrt(program: &ClassedProgram, goal: &Goal) -> Result<Vec<Arc<str>>, Error> {
         Goal::Gradient { wrt } => wrt.clone(),
     };
     if wrt.is_empty() {
-        let read: Vec<&str> = program.inputs.keys().map(|name| &**name).collect();
+        let read: Vec<&str> = program.given_inputs().map(|(name, _)| &**name).collect();
         return Err(Error::Invalid(format!(
             "name the inputs to differentiate for with `wrt`, since the model has no default; it reads: {}",
             read.join(", ")
         )));
     }
+    wrt.extend(program.adjoint_inputs().cloned());
     wrt.sort();
     wrt.dedup();
     Ok(wrt)

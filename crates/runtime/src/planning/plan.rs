@@ -156,6 +156,7 @@ impl Plan {
     /// Refuses inputs that are missing, or not of the shapes that the model was traced for.
     pub fn check_inputs(&self, inputs: &Inputs) -> Result<(), Error> {
         self.inputs.iter().try_for_each(|(name, ty)| match inputs.get(name) {
+            None if ebbtide_ir::adjoint_output(name).is_some() => Ok(()),
             None => Err(Error::Invalid(format!("the input `{name}` is missing"))),
             Some(input) if input.shape != *ty.shape => Err(Error::Invalid(format!(
                 "the input `{name}` has shape {}, but the model was traced for {}",
@@ -273,7 +274,8 @@ impl fmt::Display for Plan {
             return Ok(());
         }
         let each = recomputed_steps as f64 / steps.max(1) as f64;
-        writeln!(f, "\ngradient    {}", self.wrt.join(", "))?;
+        let names = self.wrt.iter().map(|name| ebbtide_ir::adjoint_output(name).unwrap_or(name));
+        writeln!(f, "\ngradient    {}", Vec::from_iter(names).join(", "))?;
         writeln!(f, "snapshots   {}", self.snapshots)?;
         if self.disk_snapshots > 0 {
             let (count, size) = (self.disk_snapshots, Size(self.disk_snapshot_bytes));

@@ -4,7 +4,7 @@ use super::edit::Edits;
 use super::parts::Effects;
 use super::survey::Survey;
 use crate::Error;
-use ebbtide_ir::Op;
+use ebbtide_ir::{Op, adjoint_output};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Refuses a whole output that several ranks write on one occasion, unless they hold one value.
@@ -22,6 +22,7 @@ pub(super) fn check(ranks: &[Survey], effects: &[Effects]) -> Result<(), Error> 
             if seen.insert(key)
                 && firsts.insert(key, own).is_some_and(|x| own.is_none() || own != x)
             {
+                let output = adjoint_output(output).unwrap_or(output);
                 return Err(Error::Job(format!(
                     "{}: several ranks write all of `{output}`, and nothing shows that they hold one value. Record a \
                      total such as `comm.sum(x)`, give each rank its part with `shape` and `at`, or record it only \
@@ -39,7 +40,10 @@ pub(super) fn leave_to_first(ranks: &[Survey], effects: &[Effects], edits: &mut 
     let mut firsts = FxHashMap::default();
     for (rank, edits) in edits.iter_mut().enumerate() {
         for (place, (inst, term)) in effects[rank].records.iter().enumerate() {
-            if let (Op::Record { output, selection, .. }, Some(rows)) =
+            if matches!(&inst.op, Op::Record { output, .. } if adjoint_output(output).is_some()) {
+                // It was there only to be checked.
+                edits.records.insert(place);
+            } else if let (Op::Record { output, selection, .. }, Some(rows)) =
                 (&inst.op, ranks[rank].rows_written(term))
             {
                 let first = *firsts.entry((output, selection, rows)).or_insert(rank);

@@ -1,0 +1,158 @@
+//! Products with a model's Jacobian and Hessian at one point. Each is an ordinary job.
+
+use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Tensors, Watch};
+use ebbtide_ir::{DType, RankCheck, ShapeText, Type};
+use ebbtide_products::{Purpose, Weighted, direction_of, tangent, weighted, weights_of};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+/// What a vector is multiplied by.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Product {
+    /// The Jacobian of these results, or of `misfit` and every output. The outcome holds their
+    /// tangents in place of their values.
+    Jvp(Option<Vec<Arc<str>>>),
+    /// Its transpose. The vector holds weights for some of the outputs, or for `misfit`, and the
+    /// outcome has the gradient of their weighted sum.
+    Vjp,
+    /// `J' J`, where `J` is the Jacobian of the residuals. The outcome's gradient is the product.
+    GaussNewton,
+    /// The misfit's Hessian. The outcome's gradient is the product.
+    Hvp,
+}
+
+/// A product, and the names in its vector.
+type Question = (Product, Vec<Arc<str>>);
+
+/// A model at one value of its inputs. Threads may share it, and their products run side by side.
+pub struct Linearization {
+    problem: Problem,
+    options: Options,
+    /// Each has only the inputs that are neither the model's nor the vector's.
+    rewritten: Mutex<BTreeMap<Question, Problem>>,
+}
+
+impl Linearization {
+    pub fn new(problem: Problem, options: Options) -> Result<Self> {
+        problem.check(&options.gradient_goal())?;
+        let linearization = Self { problem, options, rewritten: Mutex::default() };
+        if linearization.wrt().is_empty() {
+            let why = "name the inputs that may change with `wrt`, since the model has no default";
+            return Err(Error::Input(why.into()));
+        }
+        for name in linearization.wrt() {
+            ebbtide_products::check_input(&linearization.problem.program.inputs, &name)
+                .map_err(ebbtide_products::Error::from)?;
+        }
+        Ok(linearization)
+    }
+
+    pub fn wrt(&self) -> Vec<Arc<str>> {
+        self.problem.wrt(&self.options.gradient_goal()).to_vec()
+    }
+
+    /// Whether `jvp` and `vjp` refuse some output, until the model calls [`compare_outputs`](crate::compare_outputs).
+    pub fn has_unchecked_outputs(&self) -> bool {
+        !ebbtide_products::unchecked_outputs(&self.problem.program).is_empty()
+    }
+
+    /// The same model, at other values of some inputs.
+    pub fn at(&self, values: Tensors) -> Result<Self> {
+        let mut problem = self.problem.clone();
+        problem.inputs.extend(values);
+        let mut known = self.rewritten.lock().expect("no rewrite panics").clone();
+        known.retain(|(product, _), _| *product != Product::Vjp);
+        Ok(Self { rewritten: known.into(), ..Self::new(problem, self.options.clone())? })
+    }
+
+    /// The misfit and the outputs themselves.
+    pub fn forward(&self, client: &Client, watch: Watch) -> Result<Outcome> {
+        client.forward(&self.problem, &self.options, watch)
+    }
+
+    /// What `vector` leaves out is zero.
+    pub fn multiply(
+        &self,
+        client: &Client,
+        product: &Product,
+        vector: Tensors,
+        watch: Watch,
+    ) -> Result<Outcome> {
+        let mut problem =
+            self.rewritten(client, (product.clone(), vector.keys().cloned().collect()), watch)?;
+        for (name, array) in vector {
+            let input =
+                if *product == Product::Vjp { weights_of(&name) } else { direction_of(&name) };
+            let wanted = &problem.program.inputs[&input].shape;
+            if array.shape != **wanted {
+                let [given, wanted] = [&array.shape[..], wanted].map(ShapeText);
+                return Err(Error::Input(format!("{input} must have shape {wanted}, not {given}")));
+            }
+            problem.inputs.insert(input, array);
+        }
+        problem.inputs.extend(self.problem.inputs.clone());
+        match product {
+            Product::Jvp(_) => agreed(client.forward(&problem, &self.options, watch)?),
+            _ => client.gradient(&problem, &self.options, watch),
+        }
+    }
+
+    fn rewritten(&self, client: &Client, question: Question, watch: Watch) -> Result<Problem> {
+        let mut known = self.rewritten.lock().expect("no rewrite panics");
+        if let Some(problem) = known.get(&question) {
+            return Ok(problem.clone());
+        }
+        let problem = match &question {
+            (_, names) if names.is_empty() => {
+                return Err(Error::Input("the vector is empty".into()));
+            }
+            (Product::Vjp, results) => self.weighted(client, results, watch)?,
+            (Product::Jvp(results), along) => {
+                self.tangent(along, Purpose::Jacobian(results.clone()))?
+            }
+            (Product::GaussNewton, along) => self.tangent(along, Purpose::GaussNewton)?,
+            (Product::Hvp, along) => self.tangent(along, Purpose::Hessian)?,
+        };
+        Ok(known.entry(question).or_insert(problem).clone())
+    }
+
+    fn tangent(&self, along: &[Arc<str>], purpose: Purpose) -> Result<Problem> {
+        let wrt = self.wrt();
+        if let Some(name) = along.iter().find(|name| !wrt.contains(name)) {
+            let wrt = wrt.join(", ");
+            return Err(Error::Input(format!("`{name}` is not among the inputs of `wrt`: {wrt}")));
+        }
+        let program = tangent(&self.problem.program, along, &purpose)?.into();
+        Ok(Problem { program, inputs: Default::default() })
+    }
+
+    fn weighted(&self, client: &Client, results: &[Arc<str>], watch: Watch) -> Result<Problem> {
+        let Weighted { program, tables } = weighted(&self.problem.program, results, |survey| {
+            let survey = Problem { program: survey.into(), inputs: self.problem.inputs.clone() };
+            let outputs = client.forward(&survey, &self.options, watch)?.outputs.into_iter();
+            let array = |x: Tensor| (Type::new(DType::Float, &x.shape), x.elements);
+            Ok::<_, Error>(outputs.map(|(name, x)| (name, array(x))).collect())
+        })?;
+        let tensor = |(ty, elements): (Type, _)| Tensor { shape: ty.shape.to_vec(), elements };
+        let inputs = tables.into_iter().map(|(name, x)| (name, tensor(x))).collect();
+        Ok(Problem { program: program.into(), inputs })
+    }
+}
+
+/// A job only names an output that its reference writes differently. Here that is the answer itself.
+fn agreed(tangents: Outcome) -> Result<Outcome> {
+    let check = RankCheck::of(&tangents.origin.notes, tangents.origin.ranks as usize);
+    match tangents.outputs.keys().find(|name| check.differs_in(name)) {
+        None => Ok(tangents),
+        Some(name) => Err(Error::Model(format!(
+            "the tangent of `{name}` changes with the rank count. Look for a forgotten exchange, or a \
+             number that depends on the rank. If it is meant to change, name the others in `outputs`"
+        ))),
+    }
+}
+
+impl From<ebbtide_products::Error> for Error {
+    fn from(error: ebbtide_products::Error) -> Self {
+        Self::Input(error.to_string())
+    }
+}

@@ -1,0 +1,166 @@
+//! Holds a random program's tangents and Hessian products against its gradients, which the tape checks.
+
+use crate::check::{Checked, calm, ensure, forward_options, plain_options, plan, run, same_bits};
+use crate::{Case, Tally, generate};
+use ebbtide_ir::{AsClasses, Block, ClassedProgram, DType, Inst, Op, Program, Type};
+use ebbtide_products::{Error, MISFIT, Purpose, direction_of, tangent, weighted, weights_of};
+use ebbtide_runtime::{Local, Options, Outcome, Tensor};
+use fastrand::Rng;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+type Vector = BTreeMap<Arc<str>, Tensor>;
+
+/// How far two inner products may be apart, as a part of their terms' magnitudes.
+const TOLERANCE: f64 = 1e-12;
+/// A second derivative's terms may cancel within one element, where they cannot be seen.
+const SYMMETRY: f64 = 1e-10;
+
+pub fn check_products(seed: u64) -> Checked<Tally> {
+    let (mut case, mut rng) = (generate(seed, None), Rng::with_seed(!seed));
+    let mut tally = Tally { programs: 1, ..Tally::default() };
+    // Half of all programs have a custom rule, and would show only a refusal.
+    if !seed.is_multiple_of(8) {
+        case.program.ranks.iter_mut().for_each(|rank| drop_rules(&mut rank.main));
+    }
+    let wrt = case.inputs.iter().filter(|(name, _)| case.program.default_wrt.contains(name));
+    let wrt = Vector::from_iter(wrt.map(|(name, x)| (name.clone(), x.clone())));
+    let [u, v] = [(); 2].map(|()| random_like(&wrt, &mut rng));
+    let mut checks = || {
+        tally.nonzero_gradients = transposes_agree(&case, &v, &mut rng)?.into();
+        // With `stop_gradient`, a gradient is that of no function, and has no symmetric derivative.
+        case.program.ranks.iter_mut().for_each(|rank| let_gradients_flow(&mut rank.main));
+        tally.smooth = hessian_agrees(&case, [&u, &v])?.into();
+        Ok(())
+    };
+    match checks() {
+        Err(Stop::Refused) => Ok(Tally { refused: 1, ..tally }),
+        Err(Stop::Failed(why)) => Err(why),
+        Ok(()) => Ok(tally),
+    }
+}
+
+enum Stop {
+    /// Rightly, for a custom rule or an infinite slope.
+    Refused,
+    Failed(String),
+}
+
+impl From<String> for Stop {
+    fn from(why: String) -> Self {
+        if why.contains("is not finite") { Self::Refused } else { Self::Failed(why) }
+    }
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::CustomRule(_) | Error::HiddenRecord { .. } => Self::Refused,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+/// `w . J v` must equal `J' w . v`. Gives whether that is more than `0 = 0`.
+fn transposes_agree(case: &Case, v: &Vector, rng: &mut Rng) -> Result<bool, Stop> {
+    let jvp = along(case, v, Purpose::Jacobian(None))?;
+    let tangents = outcome("jvp", &jvp, &forward_options())?;
+    let stormy = Local { threads: Some(3), workers: 3, delays: Some(rng.u64(..)), ..calm() };
+    let again = run("delayed jvp", &jvp, &plan(&jvp, &forward_options())?, &stormy)?;
+    same_bits(&tangents, &again, false)?;
+
+    let Outcome { outputs: mut tangents, misfit, .. } = tangents;
+    tangents.insert(MISFIT.into(), Tensor { shape: Vec::new(), elements: vec![misfit] });
+    let (w, names) = (random_like(&tangents, rng), Vec::from_iter(tangents.keys().cloned()));
+    let found = weighted(&case.program.as_classes(), &names, |survey| {
+        let outputs = outcome("survey", &variant(case, &survey, []), &forward_options())?.outputs;
+        let array = |x: Tensor| (Type::new(DType::Float, &x.shape), x.elements);
+        Ok::<_, Stop>(outputs.into_iter().map(|(name, x)| (name, array(x))).collect())
+    })?;
+    let tensor = |(ty, elements): (Type, _)| Tensor { shape: ty.shape.to_vec(), elements };
+    let tables = found.tables.into_iter().map(|(name, x)| (name, tensor(x)));
+    let weights = w.iter().map(|(name, x)| (weights_of(name), x.clone()));
+    let vjp = variant(case, &found.program, tables.chain(weights));
+    let gradients = outcome("vjp", &vjp, &plain_options())?.gradients;
+    let sides = [dot(&w, &tangents), dot(&gradients, v)];
+    ensure(are_close(sides, TOLERANCE), || format!("jvp and vjp give {sides:?}"))?;
+    Ok(sides[0][0] != 0.0)
+}
+
+/// It must be symmetric. Gives whether differences of gradients confirm it, which a kink may prevent.
+fn hessian_agrees(case: &Case, [u, v]: [&Vector; 2]) -> Result<bool, Stop> {
+    let times =
+        |x| Ok::<_, Stop>(outcome("hvp", &along(case, x, Purpose::Hessian)?, &plain_options())?);
+    let sides = [dot(u, &times(v)?.gradients), dot(v, &times(u)?.gradients)];
+    let slope = |step: f64| {
+        let mut moved = variant(case, &case.program.as_classes(), []);
+        for (name, direction) in v {
+            let elements = moved.inputs.get_mut(name).expect("it is an input").elements.iter_mut();
+            elements.zip(&direction.elements).for_each(|(x, change)| *x += step * change);
+        }
+        Ok::<_, Stop>(dot(u, &outcome("moved", &moved, &plain_options())?.gradients))
+    };
+    let ([above, size], [below, _]) = (slope(1e-7)?, slope(-1e-7)?);
+    let sides = sides.map(|[value, terms]| [value, terms + size]);
+    ensure(are_close(sides, SYMMETRY), || format!("the Hessian is not symmetric: {sides:?}"))?;
+    Ok(are_close([sides[0], [(above - below) / 2e-7, 0.0]], 1e-7))
+}
+
+fn along(case: &Case, direction: &Vector, purpose: Purpose) -> Result<Case, Stop> {
+    let program = tangent(&case.program.as_classes(), &case.program.default_wrt, &purpose)?;
+    Ok(variant(case, &program, direction.iter().map(|(name, x)| (direction_of(name), x.clone()))))
+}
+
+fn variant(
+    case: &Case,
+    new: &ClassedProgram,
+    more: impl IntoIterator<Item = (Arc<str>, Tensor)>,
+) -> Case {
+    let ranks = (0..new.ranks.len()).map(|rank| new.rank(rank)).collect();
+    let program = Program { ranks, inputs: new.inputs.clone(), ..case.program.clone() };
+    Case { program, inputs: case.inputs.clone().into_iter().chain(more).collect() }
+}
+
+fn outcome(what: &str, case: &Case, options: &Options) -> Checked<Outcome> {
+    run(what, case, &plan(case, options).map_err(|why| format!("{what}: {why}"))?, &calm())
+}
+
+fn drop_rules(block: &mut Block) {
+    for mut inst in std::mem::take(&mut block.insts) {
+        inst.op.blocks_mut().for_each(drop_rules);
+        let Inst { op: Op::Custom { forward, .. }, args, outs, site } = inst else {
+            block.insts.push(inst);
+            continue;
+        };
+        let copy = |(from, to)| Inst { op: Op::Reshape, args: vec![from], outs: vec![to], site };
+        block.insts.extend(args.into_iter().zip(forward.params).map(copy));
+        block.insts.extend(forward.insts);
+        block.insts.extend(forward.results.into_iter().zip(outs).map(copy));
+    }
+}
+
+fn let_gradients_flow(block: &mut Block) {
+    for inst in &mut block.insts {
+        if inst.op == Op::StopGradient {
+            inst.op = Op::Reshape;
+        }
+        inst.op.blocks_mut().for_each(let_gradients_flow);
+    }
+}
+
+fn random_like(vector: &Vector, rng: &mut Rng) -> Vector {
+    let mut vector = vector.clone();
+    vector.values_mut().flat_map(|x| &mut x.elements).for_each(|x| *x = rng.f64() - 0.5);
+    vector
+}
+
+/// An inner product that leaves out the gaps, and the sum of its terms' magnitudes.
+fn dot(a: &Vector, b: &Vector) -> [f64; 2] {
+    let pairs = a.iter().flat_map(|(name, a)| a.elements.iter().zip(&b[name].elements));
+    let terms = pairs.map(|(a, b)| a * b).filter(|term| !term.is_nan());
+    terms.fold([0.0; 2], |[sum, size], term| [sum + term, size + term.abs()])
+}
+
+fn are_close([[a, a_terms], [b, b_terms]]: [[f64; 2]; 2], tolerance: f64) -> bool {
+    (a - b).abs() <= tolerance * (a_terms + b_terms)
+}

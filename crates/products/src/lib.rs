@@ -1,0 +1,51 @@
+//! Products with a model's Jacobian and Hessian, each as another program.
+//!
+//! A forward run or a gradient of that program gives the product. So schedules, checkpoints,
+//! recovery and the comparison with one rank cover it, and know nothing of it.
+
+mod coverage;
+mod tangent;
+mod unfolded;
+mod weights;
+mod writer;
+
+pub use coverage::unchecked_outputs;
+pub use ebbtide_adjoint::check_input;
+pub use tangent::{Purpose, direction_of, tangent};
+pub use weights::{Arrays, Weighted, weighted, weights_of};
+
+use std::sync::Arc;
+
+/// The name of the misfit among the outputs.
+pub const MISFIT: &str = "misfit";
+
+/// Why a program has no such product.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Input(#[from] ebbtide_adjoint::Error),
+    #[error("the model records no output `{name}`. It gives: {known}")]
+    UnknownOutput { name: Arc<str>, known: String },
+    #[error(
+        "nothing shows that the output `{0}` is that of one rank. Give the model as a function and \
+         not as a traced program, or call `compare_outputs()` in it"
+    )]
+    Unchecked(Arc<str>),
+    #[error(
+        "{0}: this function has a custom rule, which gives it no tangent. If it is one of the \
+         library's solvers, trace the model again with this version"
+    )]
+    CustomRule(Arc<str>),
+    #[error("{0}: this solver does not use the right side that it is given, so it has no tangent")]
+    DeafSolver(Arc<str>),
+    #[error(
+        "{site}: `{name}` is recorded inside a solver or a function with a custom rule, where it \
+         has no derivative. Record that function's result"
+    )]
+    HiddenRecord { site: Arc<str>, name: Arc<str> },
+    #[error(
+        "{0}: this term of the misfit is no residual, so the Gauss-Newton matrix would leave it out. \
+         Write `add_residuals(r)` in place of `add_misfit(0.5 * r**2)`"
+    )]
+    NoResidual(Arc<str>),
+}

@@ -1,0 +1,188 @@
+"""Products with a model's Jacobian and Hessian, at one value of its inputs."""
+
+import math
+from collections.abc import Iterable, Mapping
+from contextlib import ExitStack
+from functools import cached_property
+from typing import Any, Unpack
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide import _native
+from ebbtide.calibration.settings import spread
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset, Source
+from ebbtide.files.labels import label_of_output
+from ebbtide.program import Model, TracedModel, traced
+from ebbtide.results import Result
+from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+from ebbtide.summaries import Summarised, labelled_lines
+from ebbtide.tracing.control import comparing_outputs
+
+
+class Product(dict[str, Any]):
+    """Arrays by name. `result` is that of the job which made them, with its `stats` and any adjoint
+    fields."""
+
+    def __init__(self, arrays: Mapping[str, Any], result: Result) -> None:
+        super().__init__(arrays)
+        self.result = result
+
+
+class Linearization(Summarised):
+    """Each product takes a dict by name, in which what is left out is zero, and is one job.
+    Products that several threads ask for run side by side."""
+
+    def __init__(
+        self,
+        model: Model,
+        inputs: Source,
+        ranks: int | None,
+        blocks: bool,
+        cluster: Cluster | Place | None,
+        dir: Place | None,
+        progress: Progress,
+        options: Options,
+    ) -> None:
+        self._options, self._dataset = parse(options, inputs), Dataset(inputs)
+
+        def trace() -> TracedModel:
+            return traced(model, self._dataset, ranks, self._options.wrt, blocks)
+
+        def linearized(program: TracedModel) -> Any:
+            return _native.Linearization(problem(program, self._dataset, None, ()), self._options)
+
+        self._program = trace()
+        self.wrt: list[str] = list(dict.fromkeys(self._options.wrt or self._program.default_wrt))
+        # Products of the misfit alone are spared a comparison that only an output needs.
+        self._of_misfit = self._of_outputs = linearized(self._program)
+        if self._of_misfit.has_unchecked_outputs():
+            with comparing_outputs():
+                self._of_outputs = linearized(trace())
+        self._watcher, self._stack = watcher(progress), ExitStack()
+        self._cluster = self._stack.enter_context(connected(cluster, dir))
+
+    @cached_property
+    def result(self) -> Result:
+        """The misfit and the outputs themselves, from a forward run."""
+        return Result(self._of_misfit.forward(self._cluster._client, self._watcher), self._dataset)
+
+    def jvp(self, direction: Mapping[str, Any], *, outputs: Iterable[str] | None = None) -> Product:
+        """The tangents of `"misfit"` and of each recorded output, or of those named in `outputs`,
+        as the inputs of `wrt` change in this direction."""
+        names = [outputs] if isinstance(outputs, str) else None if outputs is None else [*outputs]
+        result = self._multiply(self._of_outputs, "jvp", self._direction(direction), names)
+        misfit = {"misfit": result.misfit} if names is None or "misfit" in names else {}
+        return Product(misfit | result.outputs, result)
+
+    def vjp(self, weights: Mapping[str, Any]) -> Product:
+        """The gradient of a weighted sum of the outputs and `"misfit"`. A cell in which an output
+        is NaN, as on land, has no weight."""
+        _require_mapping(weights)
+        vector = {}
+        for name, given in weights.items():
+            if not np.ndim(given) and name in self._program._program.outputs:
+                given = np.full(self.result.outputs[name].shape, given, float)
+            vector[name] = arranged_weights(name, given, self._program, self._dataset)
+        linearized = self._of_misfit if [*vector] == ["misfit"] else self._of_outputs
+        return _gradient(self._multiply(linearized, "vjp", vector))
+
+    def gauss_newton(self, direction: Mapping[str, Any]) -> Product:
+        """`J.T @ J @ direction`, where `J` is the Jacobian of all that `add_residuals` is given."""
+        return _gradient(
+            self._multiply(self._of_misfit, "gauss_newton", self._direction(direction))
+        )
+
+    def hvp(self, direction: Mapping[str, Any]) -> Product:
+        """The misfit's exact Hessian times a direction."""
+        return _gradient(self._multiply(self._of_misfit, "hvp", self._direction(direction)))
+
+    def close(self) -> None:
+        """Ends the cluster connection, unless it is the caller's."""
+        self._stack.close()
+
+    def __enter__(self) -> "Linearization":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        wrt = ", ".join(f"{name} {list(self._program.inputs[name])}" for name in self.wrt)
+        return labelled_lines({"model": self._program.name, "wrt": wrt})
+
+    def _direction(self, direction: Mapping[str, Any]) -> dict[str, NDArray[Any]]:
+        _require_mapping(direction)
+        for name in direction.keys() - self.wrt:
+            raise InputError(f"`{name}` is not among the inputs of `wrt`: {', '.join(self.wrt)}")
+        return {name: spread("direction", x, name, self._dataset) for name, x in direction.items()}
+
+    def _multiply(
+        self,
+        linearized: Any,
+        product: str,
+        vector: Mapping[str, NDArray[Any]],
+        outputs: list[str] | None = None,
+    ) -> Result:
+        client = self._cluster._client
+        outcome = linearized.multiply(client, product, outputs, flat(vector), self._watcher)
+        return Result(outcome, self._dataset)
+
+
+def flat(arrays: Mapping[str, Any]) -> dict[str, Any]:
+    """As the native library takes them."""
+    return {k: ("float64", np.shape(x), np.asarray(x, float).ravel()) for k, x in arrays.items()}
+
+
+def arranged_weights(name: str, given: Any, program: TracedModel, dataset: Dataset) -> NDArray[Any]:
+    """From the layout in which a result has an output, to the model's."""
+    row, notes = program._program.outputs.get(name), program._program.notes
+    if row is None or not np.size(given):
+        return np.asarray(given, float)
+    rows = [np.size(given) // max(math.prod(row), 1)] * (np.ndim(given) > len(row))
+    shape = (*rows, *row)
+    label = label_of_output(dataset.labels(), program.inputs, notes, name, shape)
+    places = label.restore(np.arange(math.prod(shape)).reshape(shape))
+    try:
+        if hasattr(given, "coords") and {*given.dims} == {*places.dims}:
+            shared = given.indexes.keys() & places.indexes.keys()
+            moved = [dim for dim in shared if not given.indexes[dim].equals(places.indexes[dim])]
+            given = given.transpose(*places.dims).sel({dim: places[dim].values for dim in moved})
+        elif hasattr(given, "coords") and label.is_rearranged:
+            raise ValueError(f"their axes are {given.dims}, and not {places.dims}")
+        if np.shape(given) != places.shape:
+            raise ValueError(f"their shape is {np.shape(given)}, and not {places.shape}")
+        weights = np.empty(shape)
+        weights.flat[places.values.ravel()] = np.asarray(given, float).ravel()
+    except (KeyError, TypeError, ValueError) as error:
+        raise InputError(f"the weights do not fit the output `{name}`: {error}") from error
+    return weights
+
+
+def _require_mapping(vector: Any) -> None:
+    if not isinstance(vector, Mapping):
+        raise InputError(f"a product takes a dict of arrays by name, not {type(vector).__name__}")
+
+
+def _gradient(result: Result) -> Product:
+    """The misfit's own gradient has other units."""
+    for array in result.gradient.values():
+        array.attrs.clear()
+    return Product(result.gradient, result)
+
+
+def linearize(
+    model: Model,
+    inputs: Source,
+    *,
+    ranks: int | None = None,
+    blocks: bool = False,
+    cluster: Cluster | Place | None = None,
+    dir: Place | None = None,
+    progress: Progress = True,
+    **options: Unpack[Options],
+) -> Linearization:
+    """The model at these inputs, for products with its Jacobian and its Hessian. It is traced here,
+    once. Arguments are those of `gradient`."""
+    return Linearization(model, inputs, ranks, blocks, cluster, dir, progress, options)
