@@ -5,6 +5,7 @@ traces it once for each rank, and runs it forward and in reverse.
 """
 
 from ebbtide import _native
+from ebbtide import jax as jax
 from ebbtide.calibration.objective import Objective, value_and_gradient
 from ebbtide.calibration.result import Calibration
 from ebbtide.calibration.search import calibrate

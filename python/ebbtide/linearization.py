@@ -1,5 +1,6 @@
 """Products with a model's Jacobian and Hessian, at one value of its inputs."""
 
+import copy
 import math
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
@@ -67,6 +68,20 @@ class Linearization(Summarised):
     def result(self) -> Result:
         """The misfit and the outputs themselves, from a forward run."""
         return Result(self._of_misfit.forward(self._cluster._client, self._watcher), self._dataset)
+
+    def at(self, values: Mapping[str, Any]) -> "Linearization":
+        """The same model at other values of some inputs, with no new trace. It shares this one's
+        connection."""
+        _require_mapping(values)
+        for name in values.keys() - self._program.inputs:
+            raise InputError(f"the model reads no input `{name}`")
+        arrays = flat({name: spread("value", x, name, self._dataset) for name, x in values.items()})
+        moved = copy.copy(self)
+        vars(moved).pop("result", None)
+        moved._of_misfit = moved._of_outputs = self._of_misfit.at(arrays)
+        if self._of_outputs is not self._of_misfit:
+            moved._of_outputs = self._of_outputs.at(arrays)
+        return moved
 
     def jvp(self, direction: Mapping[str, Any], *, outputs: Iterable[str] | None = None) -> Product:
         """The tangents of `"misfit"` and of each recorded output, or of those named in `outputs`,

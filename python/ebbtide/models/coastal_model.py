@@ -108,7 +108,7 @@ class Records:
                 for row, (name, sigma) in enumerate(SIGMAS.items()):
                     observed = self.inputs["observed_" + name][record]
                     error = np.where(np.isnan(observed), 0.0, modelled[row] - observed)
-                    eb.add_misfit(0.5 / sigma**2 * error**2)
+                    eb.add_residuals(error / sigma)
 
         eb.when(n % every == every - 1, compare)
         return sums
@@ -131,7 +131,7 @@ class Table:
         def compare(error: Any) -> None:
             for name in self.names:
                 off = error(name, sums=sums[name]) if sums else error(name, field(name))
-                eb.add_misfit(0.5 / error.sigma(name, SIGMAS[name]) ** 2 * off**2)
+                eb.add_residuals(off / error.sigma(name, SIGMAS[name]))
 
         sums = {name: self.readings.add_up(n, x, field(name)) for name, x in sums.items()}
         self.readings.when_due(n, compare)

@@ -60,7 +60,7 @@ def tides(comm: eb.Comm, inputs: eb.Inputs) -> None:
         readings.gauges.record("level", readings.gauges.sample(level))
 
         def compare(error: Any) -> None:
-            eb.add_misfit(0.5 * (error("eta", level) / error.sigma("eta", GAUGE_ERROR)) ** 2)
+            eb.add_residuals(error("eta", level) / error.sigma("eta", GAUGE_ERROR))
 
         readings.when_due(n, compare)
         return eta, u, v
