@@ -5,11 +5,14 @@ python bench/products.py --size 128 96 8 --steps 400 --ranks 16 --jax
 """
 
 import argparse
+import importlib
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 
 import numpy as np
 
@@ -17,26 +20,28 @@ import ebbtide as eb
 from ebbtide.models.coastal_inputs import Case, make_inputs
 
 WRT = "depth", "log_drag", "log_mix"
+Arrays = dict[str, Any]
+Times = dict[str, float]
 
 
-def sweeps_s(run):
+def sweeps_s(run: Callable[[], eb.Result]) -> tuple[eb.Result, float]:
     """Of a second run, which finds its kernels compiled."""
     run()
     result = run()
     return result, result.stats.forward_s + result.stats.reverse_s
 
 
-def along(gradient, direction):
-    return sum(np.vdot(gradient[name], direction[name]) for name in WRT)
+def along(gradient: Arrays, direction: Arrays) -> float:
+    return sum(float(np.vdot(gradient[name], direction[name])) for name in WRT)
 
 
-def of_ebbtide(inputs, direction, options):
+def of_ebbtide(inputs: Arrays, direction: Arrays, options: Any) -> tuple[Times, float]:
     with tempfile.TemporaryDirectory() as folder, eb.Cluster(dir=folder) as cluster:
         program = eb.trace("coastal", inputs, ranks=options.ranks, blocks=not options.plain_ranks)
-        same = {"cluster": cluster, "fresh": True, "progress": False}
+        same: Any = {"cluster": cluster, "fresh": True, "progress": False}
         same |= {"memory": options.memory, "threads": options.threads}
         lin = eb.linearize(program, inputs, **same)
-        runs = {
+        runs: dict[str, Any] = {
             "forward": lambda: eb.forward(program, inputs, **same),
             "gradient": lambda: eb.gradient(program, inputs, **same),
             "jvp": lambda: lin.jvp(direction).result,
@@ -49,19 +54,19 @@ def of_ebbtide(inputs, direction, options):
     return {name: x[1] for name, x in found.items()}, along(found["hvp"][0].gradient, direction)
 
 
-def of_jax(inputs, direction):
+def of_jax(inputs: Arrays, direction: Arrays) -> tuple[Times, float]:
     sys.path.append(str(Path(__file__).parents[1] / "tests"))
     import jax
-    import oracle
 
+    oracle = importlib.import_module("oracle")
     dx = oracle.DOMAIN_LENGTH / max(inputs["depth"].shape)
     sizes = {name: int(inputs[name]) for name in ("nz", "observe_every")}
     case = SimpleNamespace(dx=dx, dt=0.02 * dx, **sizes)
 
-    def misfit(fixed):
+    def misfit(fixed: Arrays) -> Any:
         return lambda x: oracle.misfit(x, case, fixed)[0]
 
-    runs = {
+    runs: dict[str, Any] = {
         "forward": lambda fixed, x, v: misfit(fixed)(x),
         "gradient": lambda fixed, x, v: jax.grad(misfit(fixed))(x),
         "jvp": lambda fixed, x, v: jax.jvp(misfit(fixed), [x], [v])[1],
@@ -75,14 +80,14 @@ def of_jax(inputs, direction):
     return times, along(found, direction)
 
 
-def show(who, times):
+def show(who: str, times: Times) -> None:
     bases = {"gradient": "forward", "jvp": "forward", "gauss_newton": "gradient", "hvp": "gradient"}
     for name, seconds in times.items():
         ratio = f", {seconds / times[bases[name]]:.2f} of a {bases[name]}" if name in bases else ""
         print(f"{who:8}{name:13}{seconds:8.3f} s{ratio}", flush=True)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", type=int, nargs=3, default=[128, 96, 8], metavar=("X", "Y", "Z"))
     parser.add_argument("--steps", type=int, default=400)
@@ -92,7 +97,8 @@ def main():
     parser.add_argument("--plain-ranks", action="store_true")
     parser.add_argument("--jax", action="store_true")
     options = parser.parse_args()
-    inputs, rng = make_inputs(Case(*options.size, options.steps)), np.random.default_rng(0)
+    nx, ny, nz = options.size
+    inputs, rng = make_inputs(Case(nx, ny, nz, options.steps)), np.random.default_rng(0)
     direction = {name: rng.normal(size=inputs[name].shape) for name in WRT}
     times, curvature = of_ebbtide(inputs, direction, options)
     show("Ebbtide", times)

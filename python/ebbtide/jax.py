@@ -152,6 +152,7 @@ def _refuse(*_: Any, **names: Any) -> Any:
 
 
 def function(model: Model, inputs: Source, **options: Any) -> Function:
-    """The model as a function of its inputs, for `jit`, `vmap`, `grad` and `jvp`. It runs once here,
-    to find the shapes of its outputs. Arguments are those of `gradient`."""
-    return Function(linearize(model, inputs, **{"progress": False} | options))
+    """The model as a function of its inputs, for `jit`, `vmap`, `grad` and `jvp`. It runs once
+    here, to find the shapes of its outputs. Arguments are those of `gradient`."""
+    options.setdefault("progress", False)
+    return Function(linearize(model, inputs, **options))
