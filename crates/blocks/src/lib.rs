@@ -10,6 +10,7 @@
 
 mod area;
 mod board;
+mod collect;
 mod division;
 mod halos;
 mod layout;
@@ -192,10 +193,15 @@ impl Block {
         self.source(Source::Dense(dense, frame), layers)
     }
 
-    /// The same from only the area that this block holds.
-    pub fn import_held(&mut self, dense: Array, layers: usize) -> Field {
-        assert_eq!(dense.len(), layers * self.layout.held.cells());
-        self.source(Source::Dense(dense, self.layout.held.clone()), layers)
+    /// The same from an area of the frame. It is zero elsewhere.
+    pub fn import_area(&mut self, dense: Array, area: Area, layers: usize) -> Field {
+        assert_eq!(dense.len(), layers * area.cells());
+        self.source(Source::Dense(dense, area), layers)
+    }
+
+    /// The only cells of the frame that it needs of what is imported.
+    pub fn held(&self) -> &Area {
+        &self.layout.held
     }
 
     /// With one number for each layer.

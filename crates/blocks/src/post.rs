@@ -40,6 +40,7 @@ impl Inbox {
 }
 
 /// A block's place among others, which must all be asked for the same work in the same order.
+#[derive(Clone)]
 pub struct Peers {
     pub division: Division,
     pub block: usize,
@@ -54,6 +55,10 @@ pub enum Fault {
     #[error("two blocks were not asked for the same work")]
     Diverged,
 }
+
+/// The parts of a sweep's messages that are for the caller's thread. All others are patches.
+pub const ROUND: u64 = u64::MAX;
+pub const COLLECTED: u64 = u64::MAX - 1;
 
 /// Tells a message from all others that a block gets.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -3,7 +3,7 @@
 //! The sinks of a few sweeps make a round. Each block sends one message up a tree, and takes its
 //! children's in any order. The root's result comes back down.
 
-use crate::post::{Header, Label, Post};
+use crate::post::{Header, Label, Post, ROUND};
 use crate::sinks::{Share, Sink};
 use crate::threads::Threads;
 use crate::{Fault, Peers};
@@ -13,8 +13,6 @@ use std::sync::Arc;
 
 /// A thousand blocks are then three levels deep.
 const CHILDREN: usize = 16;
-/// No patch has this number.
-pub const PART: u64 = u64::MAX;
 
 struct Round {
     /// It has the sweeps before the one that this names.
@@ -53,7 +51,7 @@ impl Rounds {
     pub fn close(&mut self, sweeps: u64, digest: u64) {
         self.closed = sweeps;
         self.running.push_back(Round {
-            header: Header { sweep: sweeps, part: PART, digest },
+            header: Header { sweep: sweeps, part: ROUND, digest },
             sinks: std::mem::take(&mut self.open),
             unheard: Some(self.children.clone().collect()),
         });

@@ -1,5 +1,6 @@
 //! Makes the rows of fields that come from dense arrays.
 
+use crate::area::lanes;
 use crate::memory::Line;
 use crate::points::Points;
 use crate::{Area, Layout};
@@ -9,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub enum Source {
-    /// Over an area of the frame that has all the block's cells.
+    /// Over an area of the frame, with zeros beyond it.
     Dense(Array, Area),
     /// One number for each layer.
     Profile(Array),
@@ -22,15 +23,16 @@ impl Source {
         let layers = lines.len() / x.len();
         match self {
             Self::Dense(dense, area) => {
-                let ([y, x], columns) = (layout.place(y, x.start), area.columns.len());
-                let (y, x) = (y - area.rows.start as usize, x - area.columns.start as usize);
-                for (layer, plane) in dense.chunks(area.cells()).enumerate() {
-                    let row = &plane[y * columns..][x..columns];
-                    let lines = lines[layer..].iter_mut().step_by(layers);
-                    for (line, cells) in lines.zip(row.chunks(GROUP)) {
-                        *line = cells.try_into().unwrap_or_else(|_| {
-                            std::array::from_fn(|lane| cells.get(lane).copied().unwrap_or(0.0))
-                        });
+                lines.fill([0.0; GROUP]);
+                let Area { rows, columns } = area.within(&layout.held);
+                for (group, lines) in x.zip(lines.chunks_mut(layers.max(1))) {
+                    let lanes = lanes(group, &columns);
+                    if rows.contains(&y) && !lanes.is_empty() {
+                        let column = group * GROUP as i32 + lanes.start as i32 - columns.start;
+                        let first = (y - rows.start) as usize * columns.len() + column as usize;
+                        for (line, plane) in lines.iter_mut().zip(dense.chunks(area.cells())) {
+                            line[lanes.clone()].copy_from_slice(&plane[first..][..lanes.len()]);
+                        }
                     }
                 }
             }

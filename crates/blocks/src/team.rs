@@ -15,6 +15,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 pub struct Team {
+    pub peers: Peers,
     pub borders: Arc<Borders>,
     pub rounds: Rounds,
     /// Of the halo.
@@ -33,6 +34,7 @@ impl Team {
     pub fn new(peers: &Peers, layout: &Layout, tuning: &Tuning) -> Self {
         let place = (&peers.division, peers.block);
         Self {
+            peers: peers.clone(),
             borders: Borders::new(place, layout, peers.post.clone(), tuning.patch_groups).into(),
             rounds: Rounds::new(peers),
             depth: peers.division.depth,

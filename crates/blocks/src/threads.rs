@@ -2,7 +2,7 @@
 
 use crate::board::{Board, Followers, Part};
 use crate::memory::Line;
-use crate::post::Label;
+use crate::post::{COLLECTED, Label, ROUND};
 use crate::sweep::Sweep;
 use crate::task::Rings;
 use crate::{Fault, Inbox, Peers, Post};
@@ -44,7 +44,7 @@ impl Shared {
         let state = &mut *self.state.lock();
         if state.board.deliver(label, message) {
             self.pass_on(state);
-        } else if label.part == crate::rounds::PART {
+        } else if matches!(label.part, ROUND | COLLECTED) {
             self.tell(state);
         }
     }

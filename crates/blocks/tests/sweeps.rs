@@ -159,6 +159,8 @@ fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
         assert_eq!(block.wait(&pending).unwrap()[..], expected, "seed {seed}");
     }
     for (field, dense) in snapshots {
+        let collected = block.collect(&field, Cells::Exact).unwrap();
+        assert!(collected.is_none_or(|x| x[..] == case.exact_cells(&dense)), "seed {seed}");
         assert!(
             block.export(&[field], Cells::Exact).unwrap()[0][..] == case.exact_cells(&dense),
             "seed {seed}"

@@ -2,7 +2,9 @@
 
 use super::{Kind, Sizes};
 use ebbtide_blocks::Cells;
-use ebbtide_ir::{Array, Block, Frame, Fused, Inst, Op, PreparedBlock, Sweeps, Tables, Unary};
+use ebbtide_ir::{
+    Array, Block, Frame, Fused, Inst, Op, PreparedBlock, Selection, Sweeps, Tables, Unary,
+};
 use std::sync::Arc;
 
 /// The most elements in each array of [`FieldWork::Small`], as a profile may have.
@@ -14,6 +16,13 @@ pub enum FieldWork {
     Kernel(Arc<Fused>, Box<[usize]>),
     /// Arithmetic on a few numbers that cannot fail, and so can be put off while any is pending.
     Small(Arc<PreparedBlock>),
+    /// `corner` is the place in the selection of the frame's corner.
+    Read {
+        input: Arc<str>,
+        selection: Selection,
+        corner: [isize; 2],
+        layers: usize,
+    },
     /// One number for each layer.
     Fill(Array),
     /// `(x) -> field`, where `profile` broadcasts `x` to one number for each layer.
@@ -33,6 +42,8 @@ pub enum FieldWork {
     Dense {
         work: PreparedBlock,
         cells: Cells,
+        /// Whether only the first block does it.
+        is_result: bool,
         makes_fields: Box<[bool]>,
         bytes: u64,
     },
@@ -61,11 +72,13 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
     let layers = |value: &_| sizes.layers(tables, *value);
     let (from, to) = (inst.args.first().and_then(layers), inst.outs.first().and_then(layers));
     let keeps_elements = matches!(inst.op, Op::Reshape | Op::StopGradient | Op::Unary(Unary::Cast));
+    let is_placed = inst.args.first().is_some_and(|x| sizes.edges.placed.contains_key(x));
     // A move waits for nothing.
-    if keeps_elements && from == to && !inst.is_range_checked(tables) {
+    if is_placed || keeps_elements && from == to && !inst.is_range_checked(tables) {
         return Some(Kind::Move);
     }
-    if inst.args.iter().chain(&inst.outs).find_map(layers).is_none() {
+    let is_result = inst.outs.first().is_some_and(|out| sizes.edges.results.contains(out));
+    if !is_result && inst.args.iter().chain(&inst.outs).find_map(layers).is_none() {
         let is_sure = match inst.op {
             Op::Unary(_) | Op::Binary(_) | Op::Reduce { .. } | Op::Update { .. } => {
                 !inst.is_range_checked(tables)
@@ -82,6 +95,12 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
         (Op::Fused(call), _) if let Some(each) = inst.outs.iter().map(layers).collect() => {
             FieldWork::Kernel(call.clone(), each)
         }
+        (Op::Read { input, selection }, Some(layers)) => FieldWork::Read {
+            input: input.clone(),
+            selection: selection.clone(),
+            corner: sizes.edges.placed[&inst.outs[0]],
+            layers,
+        },
         (Op::Const(number), Some(layers)) => FieldWork::Fill(Array::filled(layers, number[0])),
         (Op::Broadcast, Some(_)) if is_profile() => {
             let (x, field) = (&tables[inst.args[0]], &tables[inst.outs[0]]);
@@ -106,10 +125,11 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
             let copies = fields.map(|&field| Array::footprint(tables[field].elements()) as u64);
             let inner = op.blocks().map(|body| super::peak_bytes(body, tables));
             FieldWork::Dense {
+                is_result,
                 work: alone(inst, tables),
                 cells: if leaves && to.is_none() { Cells::Exact } else { Cells::Computed },
                 makes_fields: inst.outs.iter().map(|out| layers(out).is_some()).collect(),
-                bytes: copies.chain(inner).sum(),
+                bytes: if is_result && sizes.lacks_results { 0 } else { copies.chain(inner).sum() },
             }
         }
     };

@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub struct Frame {
     /// Each slot's first contents: a constant, or nothing.
     pub slots: Vec<Array>,
-    pub field_slots: Vec<usize>,
+    pub field_slots: Vec<(usize, Arc<[f64]>)>,
     pub fixed: FxHashMap<Value, u32>,
     pub targets: Vec<Target>,
     pub watched: Vec<Inst>,
@@ -55,6 +55,19 @@ impl Frame {
     fn watch(&mut self, inst: &Inst) -> usize {
         self.watched.push(inst.clone());
         self.watched.len() - 1
+    }
+
+    /// Each block fills the slot with its own part.
+    fn field(&mut self, numbers: &Arc<[f64]>) -> u32 {
+        let same = |other: &[f64]| {
+            bytemuck::cast_slice::<_, u8>(other) == bytemuck::cast_slice::<_, u8>(numbers)
+        };
+        let known = self.field_slots.iter().find(|(_, other)| same(other)).map(|&(slot, _)| slot);
+        known.unwrap_or_else(|| {
+            self.field_slots.push((self.slots.len(), numbers.clone()));
+            self.slots.push(Array::default());
+            self.slots.len() - 1
+        }) as u32
     }
 
     fn constant(&mut self, numbers: &[f64]) -> u32 {
@@ -114,10 +127,11 @@ impl Lowering<'_> {
         for inst in &block.insts {
             match &inst.op {
                 Op::Const(numbers) if numbers.len() == self.tables[inst.outs[0]].elements() => {
-                    let slot = self.frame.constant(numbers);
-                    if self.frame.sizes.layers(self.tables, inst.outs[0]).is_some() {
-                        self.frame.field_slots.push(slot as usize);
-                    }
+                    let slot = if self.frame.sizes.layers(self.tables, inst.outs[0]).is_some() {
+                        self.frame.field(numbers)
+                    } else {
+                        self.frame.constant(numbers)
+                    };
                     self.lasting.insert(inst.outs[0], slot);
                     self.frame.constants.insert(inst.outs[0], numbers.clone());
                 }

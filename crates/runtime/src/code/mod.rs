@@ -2,13 +2,16 @@
 //! every last use marked. Lowering also finds the most bytes that each block holds.
 
 mod copies;
+mod edges;
 mod fields;
 mod lower;
+mod placement;
 mod sizes;
 mod timeline;
 
 pub use fields::{FieldWork, check_fields, lower_on_fields};
 pub use lower::peak_bytes;
+pub use placement::part_in;
 pub use sizes::Sizes;
 pub use timeline::{Pass, PhaseCode, RankCode, ReverseCode};
 

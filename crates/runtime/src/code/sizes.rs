@@ -4,6 +4,7 @@
 //! the block that the last rank freed, which is still in the cache. So arrays that are nearly as
 //! long as a state array get blocks of its size. The fullest rank, which sets the plan, pays little.
 
+use super::edges::Edges;
 use ebbtide_blocks::Layout;
 use ebbtide_ir::{Array, Frame, Sweeps, Tables, Value};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,9 @@ pub struct Sizes {
     pub frame: Option<Frame>,
     /// What one then takes, by its layers.
     field_bytes: BTreeMap<usize, u64>,
+    /// For a block that is not the first.
+    pub(super) lacks_results: bool,
+    pub(super) edges: Arc<Edges>,
 }
 
 impl Sizes {
@@ -40,12 +44,17 @@ impl Sizes {
         let layers = sweeps.tables.types.iter().filter_map(|ty| frame.layers(&ty.shape));
         let mut field_bytes = BTreeMap::from_iter(layers.map(|layers| (layers, 0)));
         field_bytes.iter_mut().for_each(|(&n, bytes)| *bytes = layout.field_bytes(n) as u64);
-        Self { rooms: Arc::default(), frame: Some(frame.clone()), field_bytes }
+        let edges = Edges::new(sweeps, frame).into();
+        Self { frame: Some(frame.clone()), field_bytes, edges, ..Self::default() }
     }
 
     /// The same, if a block's fields took no memory.
-    pub fn without_fields(&self) -> Self {
-        Self { field_bytes: self.field_bytes.keys().map(|&n| (n, 0)).collect(), ..self.clone() }
+    pub fn without_fields(&self, is_first: bool) -> Self {
+        Self {
+            field_bytes: self.field_bytes.keys().map(|&n| (n, 0)).collect(),
+            lacks_results: !is_first,
+            ..self.clone()
+        }
     }
 
     /// The greatest part of these bytes that any field takes in one of several blocks.
@@ -56,7 +65,11 @@ impl Sizes {
 
     /// The layers of a value that a block's engine holds.
     pub fn layers(&self, tables: &Tables, value: Value) -> Option<usize> {
-        self.frame.as_ref()?.layers(&tables[value].shape)
+        let shape = &tables[value].shape;
+        match self.edges.placed.contains_key(&value) {
+            true => Some(shape.iter().rev().skip(2).product()),
+            false => self.frame.as_ref()?.layers(shape),
+        }
     }
 
     /// The elements that an array's block should have room for.
@@ -65,10 +78,20 @@ impl Sizes {
         next.copied().filter(|&room| suits(len, room)).unwrap_or(len)
     }
 
+    /// What a field takes as a dense array, which blocks share among them as they do the field.
+    pub fn part_bytes(&self, elements: usize) -> usize {
+        if self.field_bytes.values().all(|&bytes| bytes == 0) {
+            0
+        } else {
+            Array::footprint(elements)
+        }
+    }
+
     /// The most that a value takes.
     pub fn bytes(&self, tables: &Tables, value: Value) -> u64 {
         match self.layers(tables, value) {
             Some(layers) => self.field_bytes[&layers],
+            None if self.lacks_results && self.edges.results.contains(&value) => 0,
             None => Array::footprint(self.room(tables[value].elements())) as u64,
         }
     }

@@ -10,7 +10,7 @@ pub struct RankCode {
     /// Each slot's first contents: a constant, or nothing.
     pub slots: Vec<Array>,
     /// The slots whose constants are fields.
-    pub field_slots: Vec<usize>,
+    pub field_slots: Vec<(usize, std::sync::Arc<[f64]>)>,
     pub targets: Vec<Target>,
     /// The instructions that can make a NaN or an infinity.
     pub watched: Vec<Inst>,

@@ -143,21 +143,28 @@ impl Account {
         account
     }
 
-    /// That of `blocks` which each hold the `rest`, and together hold a `share` of every field.
-    /// Each figure is the greatest of some sums, so it is no more than this line between its ends.
-    pub fn divided(&self, rest: &Self, blocks: f64, share: f64) -> Self {
-        let mix = |whole: f64, rest: f64| blocks * rest + (share * (whole - rest)).ceil();
-        let phase = |(whole, rest): (&PhaseAccount, &PhaseAccount)| PhaseAccount {
-            state: mix(whole.state, rest.state),
-            first: mix(whole.first, rest.first),
-            deferred: mix(whole.deferred, rest.deferred),
-            reverse: mix(whole.reverse, rest.reverse),
-            snapshot: mix(whole.snapshot, rest.snapshot),
-            again: mix(whole.again, rest.again),
+    /// With no snapshots or messages.
+    pub fn fullest(&self) -> f64 {
+        self.constant + self.phases.iter().map(|it| it.first.max(it.reverse)).fold(0.0, f64::max)
+    }
+
+    /// With so many `times` what the `larger` of two accounts has over the `smaller`. Each figure is
+    /// the greatest of some sums, so it is no more than such a line between its ends.
+    pub fn plus(&self, times: f64, larger: &Self, smaller: Option<&Self>) -> Self {
+        let mix = |figure: &dyn Fn(&Self) -> f64| {
+            figure(self) + (times * (figure(larger) - smaller.map_or(0.0, figure))).ceil()
+        };
+        let phase = |n: usize| PhaseAccount {
+            state: mix(&|it| it.phases[n].state),
+            first: mix(&|it| it.phases[n].first),
+            deferred: mix(&|it| it.phases[n].deferred),
+            reverse: mix(&|it| it.phases[n].reverse),
+            snapshot: mix(&|it| it.phases[n].snapshot),
+            again: mix(&|it| it.phases[n].again),
         };
         Self {
-            constant: mix(self.constant, rest.constant),
-            phases: self.phases.iter().zip(&rest.phases).map(phase).collect(),
+            constant: mix(&|it| it.constant),
+            phases: (0..self.phases.len()).map(phase).collect(),
             ..self.clone()
         }
     }
@@ -258,9 +265,9 @@ impl Account {
 /// The program with its constants, and the rows of gradients and outputs that are in memory. A
 /// durable checkpoint may hold older copies of those rows.
 fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
-    // A constant field is held as it was written, and by the block too.
-    let slots = code.slots.iter().chain(code.field_slots.iter().map(|&slot| &code.slots[slot]));
-    let constants: usize = slots.map(|array| Array::footprint(array.len())).sum();
+    // A block holds its part of a constant field as it was written, and as a field.
+    let fields = code.field_slots.iter().map(|(_, numbers)| 2 * sizes.part_bytes(numbers.len()));
+    let constants: usize = code.slots.iter().map(|x| Array::footprint(x.len())).chain(fields).sum();
     let mut total =
         TASK_BYTES + (constants + (sweeps.tables.types.len() + code.slots.len()) * 24) as f64;
     let mut longest_row = None;

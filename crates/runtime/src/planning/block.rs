@@ -4,7 +4,7 @@ use super::account::{Account, worst};
 use super::division::Divided;
 use super::{Load, Options, Piece, PlannedJob, Summary, Windows};
 use crate::Error;
-use crate::code::{Kind, Sizes, lower_on_fields};
+use crate::code::{FieldWork, Kind, Sizes, lower_on_fields};
 use ebbtide_blocks::{Area, STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS};
 use ebbtide_ir::{Array, Block, Inst, Phase, Rank, Sweeps, Value};
 use ebbtide_schedule::peak_bytes;
@@ -42,13 +42,13 @@ impl Summary {
         Divided { seats, division, field_shares }: &Divided,
     ) -> Result<PlannedJob, Error> {
         let pooled = Options { disk_bytes: Some(0), networked: false, ..pooled.clone() };
-        let together = self.account_of(seats.len(), field_shares.iter().sum());
+        let together = self.account_of(true, seats.len() - 1, field_shares.iter().sum());
         let mut job = self.plan_pieces(&pooled, WINDOWS, &[together])?;
 
         let schedules = Vec::from_iter(job.plan.phases.iter().map(|phase| phase.schedule));
         let (whole, weight) = (job.pieces.remove(0), seats.iter().map(|it| it.weight).sum::<f64>());
         for (block, (seat, &share)) in (0..).zip(seats.iter().zip(field_shares)) {
-            let needs = self.account_of(1, share).needs(WINDOWS, false);
+            let needs = self.account_of(block == 0, 0, share).needs(WINDOWS, false);
             let work = whole.load.work * seat.weight / weight;
             let load = Load { work, bytes: peak_bytes(&needs, &schedules), edges: Vec::new() };
             let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();
@@ -64,12 +64,16 @@ impl Summary {
         Ok(PlannedJob { block_seats: seats.clone(), ..job })
     }
 
-    /// For so many blocks, whose fields together take this `share` of what undivided ones would.
-    fn account_of(&self, blocks: usize, share: f64) -> Account {
-        match &self.without_fields {
-            Some(rest) => self.accounts[0].divided(rest, blocks as f64, share),
-            None => self.accounts[0].clone(),
-        }
+    pub(super) fn bytes_without_cells(&self, is_first: bool) -> u64 {
+        self.account_of(is_first, 0, 0.0).fullest() as u64
+    }
+
+    /// For one block and so many `others`, none of them the first, whose fields together take this
+    /// `share` of what undivided ones would.
+    fn account_of(&self, is_first: bool, others: usize, share: f64) -> Account {
+        let Some([first, other]) = &self.without_fields else { return self.accounts[0].clone() };
+        let one = if is_first { first } else { other };
+        one.plus(others as f64, other, None).plus(share, &self.accounts[0], Some(first))
     }
 }
 
@@ -88,6 +92,7 @@ impl PlannedJob {
 pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> f64 {
     let is_field = |value: &&Value| sizes.layers(tables, **value).is_some();
     let dense = |value: &Value| Array::footprint(tables[*value].elements()) as f64;
+    let part = |value: &Value| sizes.part_bytes(tables[*value].elements()) as f64;
     let stored = |values: &[Value]| {
         values.iter().filter(is_field).map(|&value| sizes.bytes(tables, value) as f64).sum::<f64>()
     };
@@ -95,6 +100,9 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
     for Phase { steps, initial, finals, first, lagging, reverse } in phases {
         let mut note = |block: &Block, steps_ahead: usize| {
             let handed = |inst: &Inst| match lower_on_fields(inst, tables, sizes) {
+                Some(Kind::Fields(work)) if matches!(*work, FieldWork::Read { .. }) => {
+                    part(&inst.outs[0])
+                }
                 Some(Kind::Fields(work)) if work.dense_bytes() > 0 => {
                     inst.outs.iter().filter(is_field).map(dense).sum()
                 }
@@ -116,7 +124,7 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
             saved.extend(&reverse.finals);
         }
         // A checkpoint is written and read a field at a time.
-        passing = saved.iter().filter(is_field).map(dense).fold(passing, f64::max);
+        passing = saved.iter().filter(is_field).map(part).fold(passing, f64::max);
     }
     inputs + queued + passing
 }

@@ -38,8 +38,8 @@ pub struct Summary {
     pub(super) phases: Vec<PhaseSummary>,
     pub(super) sums_lag: bool,
     pub(super) sizes: Sizes,
-    /// What each block holds, however few its cells.
-    pub(super) without_fields: Option<Account>,
+    /// What the first block and each other one hold, however few their cells.
+    pub(super) without_fields: Option<[Account; 2]>,
     pub(super) halo_depth: usize,
     /// By class.
     pub(super) accounts: Vec<Account>,
@@ -101,7 +101,8 @@ impl CompiledJob {
         };
         let accounts: Vec<_> = classes.par_iter().zip(backlogs).map(account).collect();
         let without_fields = sizes.frame.as_ref().map(|_| {
-            Account::new(&classes[0], &program.inputs, &sizes.without_fields(), traced[0])
+            let each = [true, false].map(|is_first| sizes.without_fields(is_first));
+            each.map(|sizes| Account::new(&classes[0], &program.inputs, &sizes, traced[0]))
         });
         let summary = Summary {
             wrt,

@@ -58,13 +58,18 @@ impl Summary {
         let most = self.sizes.frame.as_ref().map_or(1, |_| ranks as usize);
         let blocks = ranks_per_block.map(|each| most.div_ceil(each));
         let on = |machines: &[MachineShare]| {
-            let by = |weight: fn(&MachineShare) -> f64| {
-                let divided = self.divide(seats(machines, weight, blocks, most));
+            let by = |rooms: &[MachineShare], weight: fn(&MachineShare) -> f64| {
+                let divided = self.divide(seats(rooms, weight, blocks, most));
                 self.plan_within(options, ranks, &divided, machines)
             };
-            match by(MachineShare::power) {
+            match by(machines, MachineShare::power) {
                 Err(Error::Refused(refusal)) if refusal.of_machines && machines.len() > 1 => {
-                    by(|machine| machine.bytes.max(1) as f64)
+                    let mut rooms = machines.to_vec();
+                    for (block, room) in rooms.iter_mut().enumerate() {
+                        room.bytes =
+                            room.bytes.saturating_sub(self.bytes_without_cells(block == 0));
+                    }
+                    by(&rooms, |machine| machine.bytes.max(1) as f64)
                 }
                 planned => planned,
             }

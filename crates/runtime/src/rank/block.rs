@@ -13,10 +13,10 @@ pub use shards::{Shards, write_shard};
 pub use stored::{read, write};
 
 use super::{Counters, Stop, Surroundings};
-use crate::code::FieldWork;
+use crate::code::{FieldWork, part_in};
 use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, STEPS_AHEAD, Tuning};
 use ebbtide_comm::Pass;
-use ebbtide_ir::{Array, BlockError, Frame, Rank};
+use ebbtide_ir::{Array, BlockError, Frame, Rank, selection_runs};
 use std::sync::atomic::Ordering::Relaxed;
 use witnesses::Witnesses;
 
@@ -29,9 +29,10 @@ pub enum Failure {
 }
 
 pub struct OnBlock {
-    engine: Block,
+    pub engine: Block,
     /// Its cells of the frame.
     own: Area,
+    is_first: bool,
     witnesses: Witnesses,
     backlog: later::Backlog,
 }
@@ -48,7 +49,13 @@ impl OnBlock {
             }
             None => (Block::new(frame, library.clone(), around.threads), Area::whole(frame.shape)),
         };
-        Self { engine, own, witnesses: Witnesses::default(), backlog: Default::default() }
+        Self {
+            engine,
+            own,
+            is_first: block == 0,
+            witnesses: Witnesses::default(),
+            backlog: Default::default(),
+        }
     }
 
     pub fn begin_step(&mut self, pass: Pass, counters: &Counters) -> Result<(), Fault> {
@@ -74,8 +81,20 @@ impl OnBlock {
         self.engine.peak_bytes()
     }
 
+    /// Copies only this block's part of a constant.
+    pub fn constant(&mut self, frame: &Frame, numbers: &[f64]) -> Array {
+        let shape = [numbers.len() / frame.cells(), frame.shape[0], frame.shape[1]];
+        let (picks, area) = part_in(self.engine.held(), &shape.map(|len| (0..len).into()), [0; 2]);
+        let mut part = Array::scratch(shape[0] * area.cells());
+        let cells = part.make_mut();
+        selection_runs(&shape, &picks, |far, near, len| {
+            cells[near..][..len].copy_from_slice(&numbers[far..][..len]);
+        });
+        Array::holding(self.engine.import_area(part, area, shape[0]))
+    }
+
     /// Replaces a dense array of the frame by a field.
-    pub fn import(&mut self, array: &mut Array) {
+    fn import(&mut self, array: &mut Array) {
         *array = Array::holding(self.engine.import(std::mem::take(array)));
     }
 
@@ -98,6 +117,7 @@ impl OnBlock {
                 return Ok(made.into_iter().map(Array::holding).collect());
             }
             FieldWork::Small(work) => self.compute(work, args.cloned().collect())?,
+            FieldWork::Read { .. } => unreachable!("the machine has the inputs"),
             FieldWork::Fill(profile) => Array::holding(engine.fill(profile.clone())),
             FieldWork::Broadcast { profile } => {
                 Array::holding(engine.fill(profile.eval(vec![first().clone()])?.remove(0)))
@@ -112,6 +132,16 @@ impl OnBlock {
             FieldWork::CountKinks => {
                 engine.count_kinks(field(first()));
                 return Ok(Vec::new());
+            }
+            FieldWork::Dense { work, cells, is_result: true, .. } => {
+                let dense = args.map(|arg| match arg.held::<Field>() {
+                    Some(field) => engine.collect(field, *cells),
+                    None => Ok(Some(arg.clone()).filter(|_| self.is_first)),
+                });
+                match dense.collect::<Result<Option<Vec<_>>, _>>()? {
+                    Some(dense) => work.eval(dense)?.remove(0),
+                    None => Array::default(),
+                }
             }
             FieldWork::Dense { work, cells, makes_fields, .. } => {
                 let mut args = Vec::from_iter(args.cloned());

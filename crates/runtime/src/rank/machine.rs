@@ -5,7 +5,7 @@ use super::ledger::Ledger;
 use super::link::{Link, unmetered};
 use super::watch::Watch;
 use super::{Stop, Surroundings, Times};
-use crate::code::{Code, Instruction, Kind, Message, Operand, Target};
+use crate::code::{Code, FieldWork, Instruction, Kind, Message, Operand, Target, part_in};
 use crate::origin::Symptom;
 use crate::{Boundary, ModelFailure};
 use ebbtide_comm::{Endpoint, Pass, Step};
@@ -206,6 +206,17 @@ impl Machine {
                 }
                 Kind::Kernel { call, outputs, watched } => {
                     self.kernel(call, outputs, *watched, args, outs)?
+                }
+                Kind::Fields(work)
+                    if let FieldWork::Read { input, selection, corner, layers } = &**work =>
+                {
+                    let block = self.block.as_ref().expect("only a block has fields");
+                    let (picks, area) = part_in(block.engine.held(), selection, *corner);
+                    let (len, record) = (layers * area.cells(), args.first().copied());
+                    let part = self.read(input, &picks, len, record, site)?;
+                    let block = self.block.as_mut().expect("only a block has fields");
+                    let field = block.engine.import_area(part, area, *layers);
+                    self.slots.put(outs[0], Array::holding(field));
                 }
                 Kind::Fields(work) => {
                     let block = self.block.as_mut().expect("only a block has fields");

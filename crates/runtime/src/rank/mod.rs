@@ -169,7 +169,7 @@ pub async fn run(
         RankCode::new(&sweeps, &piece.sizes);
     let block = piece.sizes.frame.as_ref().map(|frame| {
         let mut block = OnBlock::new(frame, piece.rank, &around);
-        field_slots.iter().for_each(|&slot| block.import(&mut slots[slot]));
+        field_slots.into_iter().for_each(|(slot, x)| slots[slot] = block.constant(frame, &x));
         Box::new(block)
     });
     drop((sweeps.phases, piece.sweeps, piece.member));

@@ -108,7 +108,8 @@ fn blocks_follow_speed_as_far_as_memory_and_the_budget_allow() {
 
     machines.shares.iter_mut().for_each(|machine| machine.bytes = 1000);
     let Err(Error::Refused(least)) = case.divided(&machines, None) else { panic!("too little") };
-    let each = least.least_bytes * 51 / 100;
+    // Whole rows and pages keep so small a grid from falling into equal halves.
+    let each = least.least_bytes * 54 / 100;
     machines.shares.iter_mut().for_each(|machine| machine.bytes = each);
     let job = case.divided(&machines, None).unwrap();
     assert!(least.of_machines && 2 * cells(&job)[1] < 3 * cells(&job)[0]);

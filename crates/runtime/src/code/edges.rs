@@ -1,0 +1,72 @@
+//! Where inputs enter a block's fields and results leave them, so that no block needs either whole.
+
+use ebbtide_ir::{Frame, Inst, Op, Sweeps, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Edges {
+    /// The reads that are only ever placed in the frame, and so can be fields from the start. Each
+    /// has the place in its selection of the frame's corner.
+    pub placed: BTreeMap<Value, [isize; 2]>,
+    /// What is cut from fields only for records and gradients. The first block alone has these.
+    pub results: BTreeSet<Value>,
+}
+
+impl Edges {
+    pub fn new(Sweeps { tables, phases }: &Sweeps, frame: &Frame) -> Self {
+        // `None` stands for any use but as an argument.
+        let (mut users, mut reads, mut cuts) =
+            (BTreeMap::<Value, Vec<Option<Inst>>>::new(), Vec::new(), Vec::new());
+        for phase in phases {
+            let mut passed = phase.initial.clone();
+            let reverse = phase.reverse.iter().flat_map(|r| [&r.again, &r.start, &r.step]);
+            for block in [&phase.first, &phase.lagging].into_iter().chain(reverse) {
+                passed.extend(&block.results);
+                block.visit(&mut |inst| {
+                    passed.extend(inst.op.blocks().flat_map(|nested| &nested.results));
+                    let user = inst.op.blocks().next().is_none().then(|| inst.clone());
+                    inst.args.iter().for_each(|&x| users.entry(x).or_default().push(user.clone()));
+                    reads.extend(matches!(inst.op, Op::Read { .. }).then(|| inst.outs[0]));
+                    cuts.extend(is_cut(inst).then(|| inst.clone()));
+                });
+            }
+            passed.into_iter().for_each(|value| users.entry(value).or_default().push(None));
+        }
+        let is_field = |value: Value| frame.layers(&tables[value].shape).is_some();
+        let corner = |user: &Option<Inst>| {
+            let Inst { op: Op::Window { offset }, args, outs, .. } = user.as_ref()? else {
+                return None;
+            };
+            let (layers, &corner) = offset.split_last_chunk()?;
+            let [from, to] = [args[0], outs[0]].map(|x| &tables[x].shape[..layers.len()]);
+            let is_placed = from == to && layers.iter().all(|&by| by == 0);
+            (is_placed && is_field(outs[0]) && !is_field(args[0])).then_some(corner)
+        };
+        let placed = reads.into_iter().filter_map(|read| {
+            let corners = users.get(&read)?.iter().map(corner);
+            Some((read, corners.reduce(|a, b| a.filter(|_| a == b))??))
+        });
+        let mut results = BTreeSet::new();
+        for Inst { op, args, outs, .. } in &cuts {
+            let leaves = matches!(op, Op::Window { .. }) && is_field(args[0]);
+            if !is_field(outs[0]) && (leaves || args.iter().any(|x| results.contains(x))) {
+                results.insert(outs[0]);
+            }
+        }
+        let ends = |user: &Option<Inst>, results: &BTreeSet<_>| match user {
+            Some(Inst { op: Op::Record { .. } | Op::AddGradient { .. }, .. }) => true,
+            user => user.as_ref().is_some_and(|x| is_cut(x) && results.contains(&x.outs[0])),
+        };
+        while let Some(&needed) = (results.iter())
+            .find(|&x| !users.get(x).into_iter().flatten().all(|user| ends(user, &results)))
+        {
+            results.remove(&needed);
+        }
+        Self { placed: placed.collect(), results }
+    }
+}
+
+fn is_cut(inst: &Inst) -> bool {
+    matches!(inst.op, Op::Window { .. } | Op::Select | Op::Reshape)
+}
