@@ -5,6 +5,7 @@
     leader   The leader goes silent while clients wait. Only `power` can follow it.
     power    Every node is killed, and all start together.
     crowd    Thousands of callers ask the controllers for more than they can answer.
+             Another user's job is timed during that, and one after it.
     wide     A job runs on all the nodes, beside a stream of small ones. See `outages.py`.
     tenth    The same, and a random tenth of the nodes go silent.
     zone     The same, and the leader's zone goes silent.
@@ -71,13 +72,13 @@ class Cluster:
         subprocess.run(list(map(str, line)), check=True, capture_output=True)
         return [program, inputs]
 
-    def line(self, *words: object) -> list[str]:
-        return list(map(str, (self.given.ebbtide, *words, "--cluster", self.file)))
+    def line(self, *words: object, file: Path | None = None) -> list[str]:
+        return list(map(str, (self.given.ebbtide, *words, "--cluster", file or self.file)))
 
-    def ask(self, *words: object, patience: float = 30) -> Any:
+    def ask(self, *words: object, patience: float = 30, file: Path | None = None) -> Any:
         """Gives an empty answer if there is none."""
         with suppress(subprocess.SubprocessError):
-            line = self.line(*words, "--json")
+            line = self.line(*words, "--json", file=file)
             return json.loads(
                 subprocess.check_output(line, stderr=subprocess.DEVNULL, timeout=patience)
             )
@@ -136,10 +137,10 @@ class Cluster:
         machines = self.ask("machines", patience=left).get("machines", [])
         return sum(machine["up"] for machine in machines) == len(self.nodes)
 
-    def saves_a_job(self, left: float) -> bool:
+    def saves_a_job(self, left: float, file: Path | None = None) -> bool:
         out = self.folder / "result.npz"
         words = "gradient", *self.short, "--wrt", "kappa", "--fresh", "--out", out
-        if not self.ask(*words, patience=left):
+        if not self.ask(*words, patience=left, file=file):
             return False
         expected = load_model.answer(load_model.make_inputs(16, 10))["gradient_kappa"]
         np.testing.assert_allclose(np.load(out)["gradient_kappa"], expected, atol=1e-12)
@@ -200,16 +201,25 @@ def crowd(cluster: Cluster) -> None:
     terms, downs = (len(cluster.events(name)) for name in ("leading", "machine_down"))
     line = [sys.executable, str(Path(__file__).with_name("crowd.py")), str(cluster.file)]
     line += [f"--callers={CALLERS_A_PROCESS}", f"--seconds={WATCHED_S}"]
-    crowds = []
+    other, crowds = cluster.folder / "ada.json", []
+    subprocess.run(cluster.line("grant", "ada", "--out", other), check=True)
     for i in range(cluster.given.callers // CALLERS_A_PROCESS):
         words = line + ["--reconnect"] * (i % 2)
         crowds.append(psutil.Popen(words, stdout=subprocess.PIPE, start_new_session=True))
         crowds[-1].cpu_affinity(cluster.shared_cores)
+    time.sleep(WATCHED_S / 2)
+    during_s = cluster.until(time.monotonic(), lambda left: cluster.saves_a_job(left, other))
     answers = sum((Counter(json.loads(it.communicate()[0])) for it in crowds), Counter[str]())
     after_s = cluster.until(time.monotonic(), cluster.saves_a_job)
     elections = len(cluster.events("leading")) - terms
     given_up = len(cluster.events("machine_down")) - downs
-    tell("crowd", answers=answers, elections=elections, given_up=given_up, saved_after_s=after_s)
+    tell(
+        "crowd",
+        answers=answers,
+        elections=elections,
+        given_up=given_up,
+        saved_s=[during_s, after_s],
+    )
 
 
 def run_wide(cluster: Cluster, scene: str) -> None:

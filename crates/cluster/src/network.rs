@@ -2,7 +2,8 @@
 
 use crate::multiplex::{self, Channels};
 use bytes::Bytes;
-use ebbtide_node::{Lane, Node, Turnstile};
+use ebbtide_controller::Turnstile;
+use ebbtide_node::{Lane, Node};
 use ebbtide_protocol::credentials::{CONTROL_PROTOCOL, Credentials, NODE_PROTOCOL, RAFT_PROTOCOL};
 use ebbtide_protocol::timeouts::{
     ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, TRANSFER_PATIENCE, UNACKNOWLEDGED,
@@ -160,7 +161,7 @@ async fn answer(
     let handshake = async {
         let start = LazyConfigAcceptor::new(Default::default(), tuned(stream)?).await?;
         if !start.client_hello().alpn().into_iter().flatten().any(is_a_nodes) {
-            handshakes.pass().await;
+            handshakes.pass("").await;
         }
         start.into_stream(tls).await
     };

@@ -10,7 +10,7 @@ use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
-use ebbtide_protocol::timeouts::ROSTER_CALM;
+use ebbtide_protocol::timeouts::{ROSTER_CALM, TURN_PATIENCE};
 use ebbtide_protocol::{
     Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Upload, Users, wire,
 };
@@ -233,11 +233,14 @@ pub struct Allocation {
 
 impl Controller {
     pub async fn answer(&self, ask: LeaderRequest) -> Result<Bytes> {
-        self.confirm_lead().await?;
         let (by, ask) = match ask {
             LeaderRequest::As(bearer, ask) => (Some(bearer), *ask),
             ask => (None, ask),
         };
+        self.await_turn(0, by.as_ref()).await?;
+        self.confirm_lead().await?;
+        // One round of Raft confirms the lead for thousands, who must not all go on at once.
+        self.await_turn(1, by.as_ref()).await?;
         if !matches!(ask, LeaderRequest::Ping | LeaderRequest::Beat(_) | LeaderRequest::Missed(_)) {
             self.until_open().await?;
         }
@@ -388,6 +391,13 @@ impl Controller {
                 wire::encode(&Users { removing: self.is_removing(&ledger), ..ledger.users(&user) })
             }
         })
+    }
+
+    /// Users are turned away before their callers give up, or all the work would be for nobody.
+    async fn await_turn(&self, turnstile: usize, by: Option<&Bearer>) -> Result<()> {
+        let Some(bearer) = by else { return Ok(()) };
+        let turn = timeout(TURN_PATIENCE, self.turnstiles[turnstile].pass(&bearer.user));
+        turn.await.map_err(|_| Error::busy())
     }
 
     /// The number up to which the user's tokens are void, by this controller's ledger.

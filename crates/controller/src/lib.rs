@@ -32,6 +32,7 @@ mod telemetry;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod turnstile;
 mod voters;
 
 pub use answers::{
@@ -47,6 +48,7 @@ pub use raft::{LogId, Message};
 pub use rejoin::{ClusterRecord, RaftStatus, Survey};
 pub use roster::Roster;
 pub use transcript::OfflineLedger;
+pub use turnstile::Turnstile;
 
 use crate::metrics::METRICS;
 use bytes::Bytes;
@@ -108,6 +110,8 @@ pub struct Controller {
     calls: Notify,
     /// When this node has lately handed the lead to another.
     handovers: Mutex<Vec<Instant>>,
+    /// For users' requests: before Raft confirms the lead, and before the work that follows.
+    turnstiles: [Turnstile; 2],
 }
 
 impl Controller {
@@ -137,6 +141,7 @@ impl Controller {
             misses: Notify::new(),
             calls: Notify::new(),
             handovers: Mutex::default(),
+            turnstiles: Default::default(),
         }
     }
 

@@ -20,7 +20,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use converter::Converter;
-use ebbtide_node::{Node, Turnstile};
+use ebbtide_controller::Turnstile;
+use ebbtide_node::Node;
 use ebbtide_protocol::credentials::{Credentials, check_grantee};
 use ebbtide_protocol::http::HEADERS;
 use ebbtide_protocol::{Change, Error, JobId, Result, Spec, Status, Upload, limits};
@@ -80,20 +81,14 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .merge(monitoring::routes())
         .layer(Extension(Arc::new(Converter::default())))
         .layer(Extension(Arc::new(Transfers::new(scratch))))
-        .layer(middleware::from_fn_with_state((keys, node.clone()), admit))
-        .layer(middleware::map_request_with_state(Arc::default(), await_turn))
+        .layer(middleware::from_fn_with_state((keys, node.clone(), Arc::default()), admit))
         .layer(middleware::map_response(finish))
         .layer(middleware::from_fn(monitoring::observe))
         .with_state(node)
 }
 
-async fn await_turn(turnstile: State<Arc<Turnstile>>, request: Request) -> Request {
-    turnstile.pass().await;
-    request
-}
-
 async fn admit(
-    State((keys, node)): State<(Arc<Credentials>, Arc<Node>)>,
+    State((keys, node, turnstile)): State<(Arc<Credentials>, Arc<Node>, Arc<Turnstile>)>,
     mut request: Request,
     next: Next,
 ) -> Response {
@@ -101,6 +96,7 @@ async fn admit(
         let error = Error::Rejected("the token is missing, or not of this cluster".into());
         return (StatusCode::UNAUTHORIZED, error).into_response();
     };
+    turnstile.pass(&bearer.user).await;
     let user = User(bearer.account().into());
     request.extensions_mut().insert(user.clone());
     let issuer = bearer.granted.map(|_| issuer);

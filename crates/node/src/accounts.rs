@@ -103,7 +103,6 @@ impl Node {
     ) -> Result<Bytes> {
         let mut inner = &ask;
         if let LeaderRequest::As(bearer, ask) = &ask {
-            self.turnstile.pass().await;
             bearer.check(self.revocations.until(&bearer.user))?;
             inner = ask;
         }

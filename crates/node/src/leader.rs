@@ -18,6 +18,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
+/// Whether it may have come from a node that no longer leads. One that is busy is left to the client.
+fn casts_doubt(error: &Error) -> bool {
+    error.is_transient() && *error != Error::busy()
+}
+
 impl Node {
     /// The leader may get the request more than once.
     pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: LeaderRequest) -> Result<T> {
@@ -26,7 +31,7 @@ impl Node {
             let mut pause = Backoff::default();
             loop {
                 match self.try_leader(&self.leader().await, ask.clone(), patience).await {
-                    Err(error) if error.is_transient() => self.back_off(&mut pause).await,
+                    Err(error) if casts_doubt(&error) => self.back_off(&mut pause).await,
                     answer => return answer,
                 }
             }
@@ -60,7 +65,7 @@ impl Node {
             answer = self.calls.call(leader, Request::Leader(ask), patience) => answer,
             _ = succeeded => return Err(Error::no_leader()),
         };
-        if answer.as_ref().is_err_and(Error::is_transient) {
+        if answer.as_ref().is_err_and(casts_doubt) {
             self.leader.send_if_modified(|known| known.take_if(|known| known == leader).is_some());
         }
         answer

@@ -35,7 +35,6 @@ mod rivals;
 mod screening;
 mod service;
 mod tree;
-mod turnstile;
 mod upkeep;
 mod uploads;
 mod worker_group;
@@ -46,7 +45,6 @@ pub use founding::Keepsake;
 pub use host::{Host, Lane, ScratchFile, Setup, Unnamed, WorkerLink};
 pub use life::Declared;
 pub use tree::FAN_OUT;
-pub use turnstile::Turnstile;
 pub use uploads::check_room;
 
 use bytes::Bytes;
@@ -106,8 +104,6 @@ pub struct Node {
     caches: caches::Caches,
     revocations: revocations::Revocations,
     ends: ends::Ends,
-    /// For what users ask of it as the leader, through any node.
-    turnstile: Turnstile,
 }
 
 /// What this node has heard from the leader.
@@ -206,7 +202,6 @@ impl Node {
                 caches: Default::default(),
                 revocations,
                 ends: Default::default(),
-                turnstile: Default::default(),
                 host,
                 founders,
                 voters,

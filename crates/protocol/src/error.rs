@@ -49,6 +49,10 @@ impl Error {
         )
     }
 
+    pub fn busy() -> Self {
+        Self::unavailable("the controllers have more requests than they can answer")
+    }
+
     pub fn no_job(job: crate::JobId) -> Self {
         Self::Rejected(format!("there is no job {job} of yours on this cluster"))
     }

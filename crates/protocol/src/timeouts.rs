@@ -304,8 +304,8 @@ pub const CLIENT_PATIENCE: Duration = secs(10);
 pub const FOLLOWING_PATIENCE: Duration = mins(30);
 /// For the next bytes of a request's body, and for a client to take the next of an answer.
 pub const TRANSFER_PATIENCE: Duration = secs(60);
-/// How long a large request or answer waits for others to end, before its client must try again.
-pub const TURN_PATIENCE: Duration = secs(8);
+/// How long a user's request waits, twice, for a busy leader, before its client must try again.
+pub const TURN_PATIENCE: Duration = ms(2500);
 /// How long a client goes on offering a job to a cluster whose disks are full.
 pub const FULL_DISK_PATIENCE: Duration = secs(45);
 /// Between the times that a client shows how its job stands.
@@ -390,6 +390,7 @@ ascending!(sum(LIFE_CHECK, NODE_SILENCE), sum(ELECTION_MAX, ELECTION_MIN), time(
 // A client hears what went wrong before it gives up on the node.
 ascending!(sum(JOIN_PATIENCE, ELECTION_PATIENCE), ANSWER_PATIENCE);
 ascending!(sum(ELECTION_PATIENCE, SCREENING_PATIENCE), ANSWER_PATIENCE);
+ascending!(TURN_PATIENCE.saturating_mul(2), ELECTION_PATIENCE);
 // Uploads outlast a client's attempts to submit them.
 ascending!(FOLLOWING_PATIENCE, UPLOADS_KEPT);
 // A machine that is remembered has missed no removal, and a result waits for no forgotten one.
