@@ -1,10 +1,12 @@
 //! The cluster of one node that needs no set-up. Clients with the same folder share the node.
 
 use ebbtide_protocol::credentials::Credentials;
-use ebbtide_protocol::local::{Folder, Presence, Starting, start_node};
-use ebbtide_protocol::timeouts::{EXIT_PATIENCE, START_PATIENCE};
+use ebbtide_protocol::local::{Folder, Host, Presence, Starting, start_node};
+use ebbtide_protocol::timeouts::{EXIT_PATIENCE, START_PATIENCE, TENANT_PATIENCE};
 use ebbtide_protocol::{At, Error, Result};
 use ebbtide_store::Hash;
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -21,6 +23,7 @@ pub struct Embedded {
 
 impl Embedded {
     pub fn attach(executable: &Path, dir: Option<&Path>) -> Result<Self> {
+        ebbtide_ir::address_space::economise();
         let folder = match dir {
             Some(dir) => Folder::for_node(dir, true)?,
             None => Folder::for_node(&default_dir(executable)?, true)?,
@@ -33,7 +36,8 @@ impl Embedded {
     }
 
     pub fn ensure_node(&self) -> Result<()> {
-        let (deadline, mut deaths) = (Instant::now() + START_PATIENCE, 0);
+        let began = Instant::now();
+        let (deadline, mut deaths) = (began + START_PATIENCE, 0);
         loop {
             if !self.folder.is_taken() {
                 let node = self.start_node()?;
@@ -47,7 +51,16 @@ impl Embedded {
                 }
             }
             let published = Credentials::read(self.folder.path());
-            if !published.is_ok_and(|credentials| self.folder.may_misdirect(&credentials)) {
+            if let Some(host) = self.folder.unreachable_host() {
+                // That node may be ending, or a new one here may not have left its name yet.
+                if began.elapsed() > TENANT_PATIENCE {
+                    return Err(Error::Rejected(format!(
+                        "{0} is in use on {host}, whose node cannot be reached from here. Give each \
+                         machine a folder of its own, such as --dir {0}/$(hostname)",
+                        self.folder
+                    )));
+                }
+            } else if !published.is_ok_and(|credentials| self.folder.may_misdirect(&credentials)) {
                 return Ok(());
             } else if Instant::now() > deadline {
                 return Err(Error::Unavailable(format!(
@@ -84,8 +97,8 @@ impl Drop for Embedded {
     }
 }
 
-/// One for each installation and machine, so that no client gets another's node, even where home
-/// folders are shared.
+/// One for each installation, machine and allotment of cores, so that no client gets another's node,
+/// even where home folders are shared.
 fn default_dir(executable: &Path) -> Result<PathBuf> {
     let cache = std::env::var_os("XDG_CACHE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
     let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
@@ -93,6 +106,14 @@ fn default_dir(executable: &Path) -> Result<PathBuf> {
         cache.ok_or_else(|| Error::Rejected("there is no home folder: use --dir".into()))?;
     let executable = executable.canonicalize().unwrap_or_else(|_| executable.into());
     let installation = Hash::of(executable.as_os_str().as_encoded_bytes()).to_string();
-    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    Ok(cache.join("ebbtide").join(format!("{host}-{}", &installation[..8])))
+    let (host, cores) = (Host::here().name, allotted_cores().unwrap_or_default());
+    Ok(cache.join("ebbtide").join(format!("{host}-{}{cores}", &installation[..8])))
+}
+
+/// Names this process's cores, unless they are all those of its machine or container.
+fn allotted_cores() -> Option<String> {
+    let own = sched_getaffinity(None).ok()?;
+    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).map(|core| u8::from(own.is_set(core))));
+    let is_part = sched_getaffinity(Some(Pid::INIT)) != Ok(own);
+    is_part.then(|| format!("-cores-{}", &Hash::of(&cores).to_string()[..8]))
 }

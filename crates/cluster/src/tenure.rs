@@ -6,7 +6,7 @@
 //! removed before it acknowledges another write.
 
 use ebbtide_protocol::credentials::{Credentials, NODE_PROTOCOL, server_name};
-use ebbtide_protocol::local::{Folder, Tenant, has_open};
+use ebbtide_protocol::local::{Folder, Host, Tenant, has_open, namespace};
 use ebbtide_protocol::timeouts::TENANT_PATIENCE;
 use ebbtide_protocol::{At, Result};
 use rustix::process::Pid;
@@ -31,7 +31,7 @@ impl Tenure {
         let path = |number: u64| folder.tenure(number);
         let last = folder.tenures()?.into_iter().max();
         let tenant = last.and_then(|last| Tenant::read(&path(last)));
-        let is_here = |tenant: &Tenant| Some(&tenant.machine) == machine().as_ref();
+        let is_here = |tenant: &Tenant| Some(&tenant.machine) == namespace("pid").as_ref();
         let lives = |tenant: &Tenant| match Pid::from_raw(tenant.pid).zip(last) {
             Some((pid, last)) if is_here(tenant) => has_open(pid, &path(last)),
             _ => tenant.address != address && answers(folder, &tenant.address),
@@ -65,10 +65,11 @@ impl Tenure {
     fn make(folder: &Folder, path: PathBuf, address: &str) -> io::Result<Self> {
         let mut file = NamedTempFile::new_in(folder.path())?;
         let tenant = Tenant {
-            machine: machine().unwrap_or_default(),
+            machine: namespace("pid").unwrap_or_default(),
             pid: rustix::process::getpid().as_raw_pid(),
             address: address.into(),
             inode: file.as_file().metadata()?.ino(),
+            host: Some(Host::here()),
         };
         serde_json::to_writer(&mut file, &tenant)?;
         file.as_file().sync_data()?;
@@ -84,11 +85,6 @@ impl Tenure {
         let kinds = [ErrorKind::NotFound, ErrorKind::StaleNetworkFileHandle];
         self.check().is_err_and(|error| kinds.contains(&error.kind()))
     }
-}
-
-fn machine() -> Option<String> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some(format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/pid").ok()?.display()))
 }
 
 /// Whether one of the folder's nodes listens there. One that is paused, or is starting, takes the

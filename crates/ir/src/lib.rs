@@ -3,6 +3,7 @@
 //! A [`Program`] holds one block of instructions for each rank, and a [`ClassedProgram`] one for each
 //! kind of rank. Differentiation turns each into [`Sweeps`], the form that runs. This crate knows nothing of sockets, disks or Python.
 
+pub mod address_space;
 mod array;
 mod builder;
 mod classes;

@@ -290,7 +290,7 @@ impl Heap {
             let found = self.left_over.iter().position(|left| left.len() >= bytes);
             let next = found.map(|index| self.left_over.swap_remove(index));
             // The rest of the old mapping was never touched, so it costs no memory.
-            *fresh = next.unwrap_or_else(|| map(bytes.max(MAPPING_BYTES)));
+            *fresh = next.unwrap_or_else(|| map(mapping_for(bytes)));
         }
         self.touched_bytes += bytes;
         fresh.start += bytes;
@@ -315,6 +315,14 @@ impl Heap {
     fn remove(&mut self, start: usize, length: usize) {
         self.by_start.remove(&start);
         self.by_length.remove(&(length, start));
+    }
+}
+
+/// Where address space is limited, each thread cannot have a large mapping to spare.
+fn mapping_for(bytes: usize) -> usize {
+    match crate::address_space::limit() {
+        Some(_) => HUGE_PAGE.next_multiple_of(bytes),
+        None => bytes.max(MAPPING_BYTES),
     }
 }
 

@@ -56,6 +56,7 @@ struct NodeLink {
 
 /// What `ebbtide worker` does.
 pub fn run_worker() -> ! {
+    ebbtide_ir::address_space::economise();
     for signal in [libc::SIGTERM, libc::SIGINT] {
         // Slurm and terminals signal every process, and the node needs us for a last checkpoint.
         // SAFETY: ignoring a signal installs no handler.

@@ -9,4 +9,4 @@ mod tenant;
 pub use folder::{BALLAST, ENROLMENT, Folder, has_open};
 pub use launch::{Starting, announce, close_inherited_files, start_node};
 pub use presence::Presence;
-pub use tenant::Tenant;
+pub use tenant::{Host, Tenant, namespace};

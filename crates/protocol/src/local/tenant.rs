@@ -4,6 +4,7 @@ use super::Folder;
 use crate::credentials::{Credentials, FILE_NAME};
 use crate::{At, Error, Result};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -19,6 +20,30 @@ pub struct Tenant {
     pub address: String,
     /// The file's own, which a copy of the folder does not have.
     pub inode: u64,
+    /// Earlier versions leave it out.
+    pub host: Option<Host>,
+}
+
+/// Where a process runs.
+#[derive(Serialize, Deserialize)]
+pub struct Host {
+    pub name: String,
+    /// The same for all the processes that share a loopback interface.
+    network: Option<String>,
+}
+
+impl Host {
+    pub fn here() -> Self {
+        let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        Self { name, network: namespace("net") }
+    }
+}
+
+/// Tells this process's namespace of one kind from every other, on any machine.
+pub fn namespace(kind: &str) -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let name = fs::read_link(format!("/proc/self/ns/{kind}")).ok()?;
+    Some(format!("{} {}", boot.trim(), name.display()))
 }
 
 impl Tenant {
@@ -61,8 +86,17 @@ impl Folder {
     /// Whether the address is not that of the last node to take this very folder. A copy names the
     /// controller of its original, until its own has started.
     pub fn may_misdirect(&self, credentials: &Credentials) -> bool {
-        let last = self.tenures().ok().and_then(|all| all.into_iter().max());
-        let tenant = last.and_then(|last| Tenant::read(&self.tenure(last)));
-        tenant.is_none_or(|tenant| credentials.addresses != [tenant.address])
+        self.last_tenant().is_none_or(|tenant| credentials.addresses != [tenant.address])
+    }
+
+    /// The machine of the last node to take this folder, if it listens on another loopback than ours.
+    pub fn unreachable_host(&self) -> Option<String> {
+        let Tenant { address, host, .. } = self.last_tenant()?;
+        let is_loopback = address.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
+        host.filter(|host| is_loopback && host.network != namespace("net")).map(|host| host.name)
+    }
+
+    fn last_tenant(&self) -> Option<Tenant> {
+        Tenant::read(&self.tenure(self.tenures().ok()?.into_iter().max()?))
     }
 }

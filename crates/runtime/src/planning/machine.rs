@@ -1,15 +1,19 @@
 //! What this machine has free.
 
 use ebbtide_comm::Volume;
+use ebbtide_ir::address_space;
 use std::path::Path;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// What a worker maps beside its ranks' memory: code, stacks, and the unused ends of its heaps.
+const OWN_MAPPINGS: u64 = 256 << 20;
 
 /// What the disk of a folder has free.
 pub fn free_disk(folder: &Path) -> u64 {
     std::fs::File::open(folder).map_or(0, |folder| folder.free_bytes())
 }
 
-/// Four fifths of what this machine has free, or of what this process's control groups leave it.
+/// Four fifths of what this machine has free, or of what this process's limits leave it.
 pub fn spare_memory() -> u64 {
     let me = sysinfo::Pid::from_u32(std::process::id());
     let mut system = System::new().expect("Linux is supported");
@@ -22,7 +26,8 @@ pub fn spare_memory() -> u64 {
     let allowed = groups.into_iter().flatten().map(|it| it.total_memory.saturating_sub(it.rss));
     let mine = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let unthrottled = unthrottled(Path::new("/sys/fs/cgroup"), &mine);
-    allowed.chain(unthrottled).fold(system.available_memory(), u64::min) / 5 * 4
+    let mappable = address_space::limit().map(|limit| limit.saturating_sub(OWN_MAPPINGS));
+    allowed.chain(unthrottled).chain(mappable).fold(system.available_memory(), u64::min) / 5 * 4
 }
 
 /// What is left below `memory.high`, beyond which the system all but stops a group's processes.

@@ -1,0 +1,31 @@
+# The embedded cluster under a batch system
+
+Three ordinary uses failed. `tests/test_batch_systems.py` has each.
+
+## Tasks of an array shared one core
+
+A second task on a machine joined the first one's node, which had only the first one's core, and waited its turn there.
+
+| Option | Result |
+|---|---|
+| Lend the second task's cores to the node | Not built. A control group forbids it, and the node ends with the first task. |
+| Take the first numbered folder that is free | Not built. Which folder had a submitted job would depend on timing. |
+| Name the folder for the control group | Not built. Each login has its own, so `status` in a second terminal would find nothing. |
+| **Name it for the cores, unless they are those of process 1** | The second task was outside its sweeps for 1 s of the first one's 8. |
+
+The cost is a folder, with its own kernels, for each set of cores that a machine deals out. Tasks that are given the same cores, or the same `--dir`, still share a node.
+
+## One folder from two machines
+
+The second machine called the first one's loopback address on its own loopback. A node's numbered file now names its host and its network namespace, and a client that
+cannot reach it is refused after 3 s, with the host's name. A name alone would not do, since containers may share a loopback, and a laptop changes its name.
+To wait would spend the second allocation on nothing, and to listen on the network would open a port that nobody asked for.
+
+## Limits on address space
+
+The planner ignored `ulimit -v` and `-d`. It now counts the lesser, less 256 MiB for the process itself.
+
+I thought that this was all, but a trace of half a million cells on 32 cores still failed under 2 GB, before any plan. The C library and our pool each map 64 MiB for every thread,
+which costs no memory and all of the limit. Under a limit there are now two heaps, and the pool maps what it needs. I did not measure what that costs in speed.
+
+NumPy's OpenBLAS maps 1.3 GB on 32 cores. Its threads are left alone, since their number can change a model's constants, and a limit on memory must change no bit.
