@@ -2,6 +2,7 @@
 
 A calibration is 30 to 100 dependent gradients of minutes or hours each, under queue limits that make
 interruption routine. All timings here are from a shared machine at load averages of 75 to 250.
+The search was SciPy's then, and is now [in Rust](search-in-rust.md).
 
 ## Resuming
 

@@ -77,24 +77,21 @@ def test_kills_cost_no_gradient_and_change_no_bit(desk, empty_desk, monkeypatch)
         return len(list(store.glob("calibrations/*/*.npz")))
 
     rng = random.Random(0)
-    for victims in ("command", "all", "optimiser", "interrupt", "all"):
+    for victims in ("command", "all", "command", "interrupt", "all"):
         monkeypatch.setenv("OPENBLAS_NUM_THREADS", str(rng.randint(1, 4)))
         monkeypatch.setenv("OPENBLAS_CORETYPE", rng.choice(["Prescott", "Nehalem", "Sandybridge"]))
         before, command = kept(), calibrate(empty_desk, inputs, *SETTINGS, iterations=1000)
         eventually(lambda: kept() > before, "another gradient")  # noqa: B023 (it is called now)
         time.sleep(rng.uniform(0, 0.05))
         family = descendants([psutil.Process(command.pid)])
-        optimisers = [p for p in family if alive(p) and p.cmdline()[-1].endswith("optimiser.py")]
         if victims == "interrupt":
             os.killpg(command.pid, signal.SIGINT)
-        elif victims == "optimiser":
-            kill(optimisers)
         else:
             command.kill()
             kill(family if victims == "all" else [])
         done = finish(command)
         assert done.returncode != 0 and "Traceback" not in done.stderr, done.stderr
-        assert len(optimisers) == 1 and not desk.out.exists()
+        assert not desk.out.exists()
         eventually(lambda: not any(map(alive, family + nodes(store))), "all to end")  # noqa: B023
 
     finished = kept()

@@ -90,7 +90,7 @@ def test_an_embedded_cluster_keeps_its_result_and_a_saved_program_runs(facts):
     assert_close("found.npz", "again.npz")
 
 
-def test_a_calibration_goes_on_from_its_logbook(facts):
+def test_a_logbook_is_read_and_its_calibration_fits_no_worse(facts):
     before = facts["embedded"]["calibration"]
     shelf, name = Path("embedded/calibrations"), Path(before["logbook"]).name
     book = Logbook(shelf, name.removeprefix("calibration-"), fresh=False)
@@ -100,10 +100,9 @@ def test_a_calibration_goes_on_from_its_logbook(facts):
     # With an empty store, so that only the logbook can know the gradients.
     options = {"dir": "apart", "logbook": shelf, "iterations": 3, "out": "out.npz"}
     after = ask("calibrate", "ring.ebb", "short.npz", **options)
-    assert after["misfit"] == pytest.approx(before["misfit"], rel=1e-6)
-    saved = ask("gradient", "ring.ebb", "short.npz", dir="apart", out="out.npz")
-    if saved["job"] == facts["embedded"]["saved"]["job"]:  # The numerics are still the same.
-        assert (after["computed"], after["checksum"]) == (0, before["checksum"])
+    assert after["history"][0]["misfit"] == pytest.approx(before["history"][0]["misfit"], rel=1e-6)
+    assert after["misfit"] <= before["misfit"] * (1 + 1e-6)
+    assert len(list(book.folder.glob("*.npz"))) == len(entries)
 
 
 def test_what_was_undecided_opens_and_is_decided_when_it_runs_again(tmp_path, monkeypatch):

@@ -14,7 +14,6 @@ from scipy.optimize import minimize
 import ebbtide as eb
 from ebbtide.calibration.controls import Controls
 from ebbtide.calibration.logbook import Entry, Logbook
-from ebbtide.calibration.smoothing import Smoother
 from ebbtide.files import Dataset
 
 pytestmark = pytest.mark.slow
@@ -106,8 +105,8 @@ def test_a_smoothed_prior_has_the_stated_spread_and_length():
     impulse = np.zeros(free.shape)
     impulse[50, 60] = 1
     # The prior's term is half the square of the variables, so they are white noise of size 1.
-    assert np.isclose(controls.cost(impulse.ravel(), 0 * impulse.ravel())[0], 0.5)
-    kernel = controls.values(impulse.ravel())[0].reshape(free.shape)
+    assert np.isclose(controls.native.cost(impulse.ravel(), 0 * impulse.ravel())[0], 0.5)
+    kernel = controls.native.values(impulse.ravel()).reshape(free.shape)
     assert np.isclose(np.sqrt(np.sum(kernel**2)), 0.3, rtol=1e-3)
     y, x = np.indices(free.shape)
     spreads = [np.average(far**2, weights=kernel) ** 0.5 for far in (y - 50, x - 60)]
@@ -120,7 +119,7 @@ def test_the_prior_is_no_looser_in_a_pond_or_a_channel():
     settings = dict.fromkeys(("bounds", "scale", "prior_mean"))
     dataset = Dataset({"x": np.zeros(free.shape)})
     controls = Controls(dataset, {"x": free}, prior_sigma=1, smoothing=4, **settings)
-    spread = np.linalg.norm([controls.values(z)[0] for z in np.eye(free.sum())], axis=0)
+    spread = np.linalg.norm([controls.native.values(z) for z in np.eye(free.sum())], axis=0)
     assert 0.7 < spread.min() < spread.max() < 1.3
 
 
@@ -138,17 +137,19 @@ def test_the_change_of_variables_has_the_right_gradient(seed):
         prior_mean=rng.normal(size=shape),
         prior_sigma=sigma,
         smoothing=1.5,
-    )
+    ).native
 
     def cost(z):
-        values, follows = controls.values(z)
-        prior, gradient = controls.cost(z, np.cos(values) * follows)
+        values = controls.values(z)
+        prior, gradient = controls.cost(z, np.cos(values))
         return prior + np.sin(values).sum(), gradient
 
-    z, way = rng.uniform(controls.lower, controls.upper), rng.normal(size=free.sum())
+    z, way = rng.uniform(*controls.bounds()), rng.normal(size=free.sum())
     slope = (cost(z + 1e-7 * way)[0] - cost(z - 1e-7 * way)[0]) / 2e-7
     assert np.isclose(slope, cost(z)[1] @ way, rtol=1e-5)
-    np.testing.assert_allclose(Smoother(free, len(shape) * [2])(np.ones(free.sum())), 1)
+    settings = {"bounds": None, "scale": None, "prior_mean": 0, "prior_sigma": 1, "smoothing": 2}
+    level = Controls(Dataset({"x": np.ones(shape)}), {"x": free}, **settings).native
+    np.testing.assert_allclose(level.values(0 * z), 1)
 
 
 def test_a_step_on_which_the_model_fails_is_shortened(calibrate):

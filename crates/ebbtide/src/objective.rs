@@ -37,7 +37,6 @@ impl Objective {
         }
         if let Some(reference) = &program.reference {
             comparison = reference.ranks.par_iter().cloned().map(hash).collect();
-            comparison.push(Upload::of(&stored::naming(&reference.tolerance)));
         }
         let given = problem.program.clone();
         Ok(Self { problem, options, memo: Memo::default(), instructions, given, comparison })
@@ -102,8 +101,10 @@ impl Objective {
         let values: Vec<_> =
             Vec::from_iter(program.given_inputs()).into_par_iter().map(hash).collect();
         let version = ebbtide_runtime::NUMERICS_VERSION;
-        // A gradient that was not compared must not stand in for one that is to be.
-        let comparison = self.comparison.iter().filter(|_| self.is_compared());
+        // A gradient must not stand in for one that is to be compared more strictly.
+        let tolerance =
+            program.reference.as_ref().map(|x| Upload::of(&stored::naming(&x.tolerance)));
+        let comparison = self.comparison.iter().filter(|_| self.is_compared()).chain(&tolerance);
         let instructions = Vec::from_iter(self.instructions.iter().chain(comparison));
         let all = (version, instructions, &program.inputs, values, self.wrt());
         stored::name_of(&all).to_string()

@@ -3,6 +3,7 @@
 //! Nothing here is public. The documented interface, with its defaults, is in `python/ebbtide`.
 
 mod array;
+mod calibration;
 mod comm;
 mod control;
 mod errors;
@@ -28,6 +29,8 @@ mod _native {
         interp, pad, reduce, reshape, roll, searchsorted, select, set, shift, transpose,
         tridiagonal, unary, var,
     };
+    #[pymodule_export]
+    use crate::calibration::{Controls, Question, Search};
     #[pymodule_export]
     use crate::comm::wait_among;
     #[pymodule_export]
@@ -64,6 +67,12 @@ mod _native {
     };
     #[pymodule_export]
     use crate::trust::{check_gradient, inspect};
+
+    #[pymodule_init]
+    fn init(_module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        ebbtide::ir::address_space::economise();
+        Ok(())
+    }
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

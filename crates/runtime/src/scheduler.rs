@@ -316,6 +316,10 @@ impl Host for Scheduler {
 
     fn halt(&self, halt: Halt) {
         self.halt(match halt {
+            // More memory would have held them, so the model is not to blame.
+            Halt::Model(error) if matches!(*error, ebbtide_comm::Error::Backlog { .. }) => {
+                Error::TooLarge(error.to_string())
+            }
             Halt::Model(error) => {
                 let place = error.place();
                 let (message, site) = (error.to_string(), Some(place.line));

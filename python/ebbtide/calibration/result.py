@@ -161,10 +161,7 @@ class Calibration:
         rows = [("model", self._made_by["model"])]
         rows += [("misfit", f"{self.misfit:.8g}, from {self._history[0].misfit:.8g}")]
         rows += [("prior", f"{prior:.8g}")] if prior else []
-        for control, values in zip(
-            self._controls.each, self._controls.split(self._values), strict=True
-        ):
-            rows.append(("field", control.describe(values)))
+        rows += [("field", line) for line in self._controls.describe(self._values)]
         saved = stats.gradients - stats.computed
         notes = [f"{saved} already saved"] if saved else []
         notes += [f"{stats.failed} where the model failed"] if stats.failed else []

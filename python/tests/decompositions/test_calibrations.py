@@ -118,7 +118,7 @@ def twin(sigma, noise):
 
 
 @pytest.mark.parametrize(("sigma", "noise"), [(1e-3, 1), (1e-4, 1), (1e-5, 1), (1e-5, 0)])
-def test_a_twin_experiment_is_held_to_the_rounding_of_its_start(calibrate, sigma, noise):
+def test_a_twin_experiment_is_held_to_the_rounding_beside_its_end(calibrate, sigma, noise):
     best = calibrate(warm_rod(), twin(sigma, noise), ranks=7)
     assert best.converged and best.fields["k"] == pytest.approx(0.2, abs=1e-3)
     assert best.provenance["rank_check"].startswith(COMPARED)

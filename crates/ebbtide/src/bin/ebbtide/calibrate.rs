@@ -1,4 +1,4 @@
-//! `ebbtide calibrate`. The optimiser is SciPy's, so Python runs the search.
+//! `ebbtide calibrate`. Python reads the settings' fields and keeps the logbook, so it drives the search.
 
 use crate::arguments::JobArgs;
 use crate::output::{Destination, print};

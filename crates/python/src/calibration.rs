@@ -1,0 +1,149 @@
+//! The search for the best inputs, which `ebbtide.calibration` answers with gradients.
+
+use crate::errors::{InputError, RunError};
+use ebbtide_calibration::{self as calibration, Comparison, Control, Failure, Limits};
+use numpy::{PyArray1, PyReadonlyArray1};
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use std::sync::Arc;
+
+type Vector<'py, T = f64> = Bound<'py, PyArray1<T>>;
+
+#[pyclass]
+pub struct Controls(pub Arc<calibration::Controls>);
+
+fn control(given: &Bound<PyAny>) -> PyResult<Control> {
+    fn vector<T: numpy::Element + Copy>(
+        given: &Bound<PyAny>,
+        key: &str,
+    ) -> PyResult<Option<Vec<T>>> {
+        let array: Option<PyReadonlyArray1<T>> = given.get_item(key)?.extract()?;
+        Ok(array.map(|array| array.as_array().to_vec()))
+    }
+    let settings = calibration::Settings {
+        name: given.get_item("name")?.extract()?,
+        shape: given.get_item("shape")?.extract()?,
+        free: vector(given, "free")?.unwrap_or_default(),
+        wet: vector(given, "wet")?.unwrap_or_default(),
+        start: vector(given, "start")?.unwrap_or_default(),
+        lower: vector(given, "lower")?,
+        upper: vector(given, "upper")?,
+        scale: vector(given, "scale")?,
+        prior_mean: vector(given, "prior_mean")?,
+        prior_sigma: vector(given, "prior_sigma")?,
+        smoothing: vector(given, "smoothing")?.unwrap_or_default(),
+    };
+    Control::new(settings).map_err(|invalid| InputError::new_err(invalid.to_string()))
+}
+
+#[pymethods]
+impl Controls {
+    #[new]
+    fn new(each: Vec<Bound<PyDict>>) -> PyResult<Self> {
+        let each = each.iter().map(|given| control(given)).collect::<PyResult<_>>()?;
+        Ok(Self(calibration::Controls::new(each).into()))
+    }
+
+    fn bounds<'py>(&self, py: Python<'py>) -> [Vector<'py>; 2] {
+        [&self.0.lower, &self.0.upper].map(|side| PyArray1::from_slice(py, side))
+    }
+
+    fn values<'py>(&self, z: PyReadonlyArray1<'py, f64>) -> PyResult<Vector<'py>> {
+        Ok(PyArray1::from_vec(z.py(), self.0.values(z.as_slice()?).0))
+    }
+
+    /// The prior's term and the cost's gradient for `z`, from the misfit's for the values.
+    fn cost<'py>(
+        &self,
+        z: PyReadonlyArray1<f64>,
+        slopes: PyReadonlyArray1<'py, f64>,
+    ) -> PyResult<(f64, Vector<'py>)> {
+        let z = z.as_slice()?;
+        let (prior, gradient) = self.0.cost(z, slopes.as_slice()?, &self.0.values(z).1);
+        Ok((prior, PyArray1::from_vec(slopes.py(), gradient)))
+    }
+
+    fn count_on_bounds(&self, input: usize, values: PyReadonlyArray1<f64>) -> PyResult<usize> {
+        Ok(self.0.each[input].count_on_bounds(values.as_slice()?))
+    }
+}
+
+/// A question of the search. `tolerances` are those of the misfit and the gradient, if the answer
+/// is to be compared.
+#[pyclass(get_all)]
+pub struct Question {
+    values: Py<PyArray1<f64>>,
+    tolerances: Option<(f64, f64)>,
+}
+
+/// A point that the search has reached. `answer` counts those that came before its own.
+#[pyclass(get_all)]
+pub struct Iterate {
+    values: Py<PyArray1<f64>>,
+    answer: usize,
+    misfit: f64,
+    prior: f64,
+    steepness: f64,
+    /// Whether it has converged, and why it has ended, if it has.
+    end: Option<(bool, String)>,
+}
+
+#[derive(IntoPyObject)]
+enum Step {
+    Question(Question),
+    Iterate(Iterate),
+}
+
+#[pyclass]
+pub struct Search(calibration::Search);
+
+#[pymethods]
+impl Search {
+    #[new]
+    fn new(controls: &Controls, iterations: usize, tolerance: f64, is_compared: bool) -> Self {
+        Self(calibration::Search::new(
+            controls.0.clone(),
+            Limits { iterations, tolerance, is_compared },
+        ))
+    }
+
+    fn advance(&mut self, py: Python) -> PyResult<Step> {
+        use calibration::Step::{Ask, Ended, Reached};
+        let array = |values| PyArray1::from_vec(py, values).unbind();
+        let step = py.detach(|| self.0.advance()).map_err(|Failure(why)| RunError::new_err(why))?;
+        let (point, values, end) = match step {
+            Ask { values, comparison } => {
+                let tolerances = match comparison {
+                    Comparison::None => None,
+                    Comparison::Within { misfit, gradient } => Some((misfit, gradient)),
+                };
+                return Ok(Step::Question(Question { values: array(values), tolerances }));
+            }
+            Reached { point, values } => (point, values, None),
+            Ended { point, values, end } => {
+                (point, values, Some((end.is_converged(), end.to_string())))
+            }
+        };
+        Ok(Step::Iterate(Iterate {
+            values: array(values),
+            answer: point.number,
+            misfit: point.misfit,
+            prior: point.prior,
+            steepness: point.steepness,
+            end,
+        }))
+    }
+
+    fn tell(&mut self, misfit: f64, gradient: PyReadonlyArray1<f64>) -> PyResult<()> {
+        self.0.tell(Ok((misfit, gradient.as_slice()?)));
+        Ok(())
+    }
+
+    fn tell_of_failure(&mut self, why: String) {
+        self.0.tell(Err(Failure(why)));
+    }
+
+    fn stop(&mut self) {
+        self.0.stop();
+    }
+}

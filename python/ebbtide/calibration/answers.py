@@ -1,0 +1,66 @@
+"""The misfit and its gradient wherever the search asks, from the logbook or from a job."""
+
+import json
+import math
+from typing import Any
+
+import numpy as np
+
+from ebbtide import _native
+from ebbtide.calibration.logbook import Entry, Logbook
+from ebbtide.calibration.objective import Objective
+from ebbtide.calibration.result import Stats
+from ebbtide.errors import RunError
+from ebbtide.run import Options
+
+#: The options that decide how much room a job's plan has.
+BUDGET = "memory", "disk", "max_recompute", "machines", "ranks_per_process", "checkpoint_interval"
+
+
+class Answers:
+    def __init__(
+        self, objective: Objective, logbook: Logbook, stats: Stats, options: Options
+    ) -> None:
+        self._objective, self._logbook, self._stats = objective, logbook, stats
+        self._budget = json.dumps({name: str(options.get(name)) for name in BUDGET})
+        #: Of each answer so far, as JSON.
+        self.provenances: list[str] = []
+
+    def next_iterate(self, search: Any) -> Any:
+        """Only a failure of the model is an answer. To step round a refusal, such as for a lack of
+        memory, would make the result depend on the budget."""
+        while isinstance(step := search.advance(), _native.Question):
+            entry = self._recall_or_compute(step)
+            self.provenances.append(entry.provenance)
+            if entry.failure:
+                search.tell_of_failure(entry.failure)
+            else:
+                search.tell(entry.misfit, entry.gradient)
+        return step
+
+    def _recall_or_compute(self, question: Any) -> Entry:
+        objective, stats = self._objective, self._stats
+        objective._move_to(question.values)
+        if question.tolerances:
+            objective._native.compare_within(*question.tolerances)
+        else:
+            objective._native.set_compared(False)
+        fingerprint = objective._native.fingerprint()
+        entry = self._logbook.find(fingerprint)
+        if entry is None or (entry.failure and entry.provenance != self._budget):
+            try:
+                entry = Entry(*objective._evaluate(), objective._outcome.provenance(None))
+            except RunError as error:
+                entry = Entry(math.nan, np.empty(0), self._budget, str(error))
+                if question.tolerances:  # The user may see this one, so its lines must be current.
+                    return entry
+                stats.computed += 1
+            else:
+                job = json.loads(objective._outcome.stats)
+                if not job["reused"]:
+                    stats.computed += 1
+                    stats.sweeps_s += job["forward_s"] + job["reverse_s"]
+            self._logbook.keep(fingerprint, entry)
+        stats.gradients += 1
+        stats.failed += bool(entry.failure)
+        return entry
