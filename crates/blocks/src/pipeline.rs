@@ -140,8 +140,11 @@ impl Pipeline {
                     {
                         return Self::new(pattern, library, false);
                     }
-                    let is_suspect = quick.is_some() || asked.args.iter().any(is_suspect);
-                    asked.outs.clone().for_each(|out| this.values[out].is_suspect = is_suspect);
+                    let given = Vec::from_iter(asked.args.iter().map(is_suspect));
+                    for (out, (is_scaled, inputs)) in asked.outs.clone().zip(&form.origins) {
+                        this.values[out].is_suspect =
+                            *is_scaled && quick.is_some() || inputs.iter().any(|&at| given[at]);
+                    }
                     let entry = |stage| library.row_entry(kernel, quick.is_some(), stage);
                     this.add_stages(pattern, node, form, entry);
                 }

@@ -51,6 +51,19 @@ pub fn hiding_inputs(graph: &Graph) -> Vec<bool> {
     hides
 }
 
+/// See [`RowForm::origins`](crate::RowForm::origins).
+pub fn origins(graph: &Graph) -> Vec<(bool, Vec<usize>)> {
+    let scaled = graph.scaled();
+    let of_output = |&output: &usize| {
+        let mut leads = Vec::from_iter((0..graph.nodes.len()).map(|id| id == output));
+        for (id, node) in graph.nodes.iter().enumerate().rev() {
+            node.args.iter().for_each(|&arg| leads[arg] |= leads[id]);
+        }
+        (scaled[output], (0..graph.inputs).filter(|&input| leads[input]).collect())
+    };
+    graph.outputs.iter().map(of_output).collect()
+}
+
 /// The operands whose NaNs may change a node's value to another number.
 fn hidden_by(node: &Node) -> &[usize] {
     match node.kind {

@@ -36,6 +36,9 @@ pub struct RowForm {
     /// For each input, whether a NaN in place of its right value could change an output without
     /// showing there.
     pub hides: Vec<bool>,
+    /// For each output, whether it follows a product that needs a guard, and the inputs that it follows.
+    /// A tangent's kernel also makes the state itself, which its quick form cannot spoil.
+    pub origins: Vec<(bool, Vec<usize>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

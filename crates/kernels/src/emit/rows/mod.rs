@@ -5,7 +5,7 @@ mod stage;
 
 use super::number_texts;
 use crate::graph::Graph;
-use crate::quick::{hiding_inputs, quick_form};
+use crate::quick::{hiding_inputs, origins, quick_form};
 use crate::rows::{Place, RowForm, RowKernel};
 use crate::schedule::anneal::anneal;
 use crate::schedule::column::Buffer;
@@ -69,7 +69,7 @@ pub fn emit(graph: &Graph, numbers: &[Option<f64>]) -> RowCode {
              match stage {{\n{entries}_ => core::hint::unreachable_unchecked() }} }}"
         );
         let temporaries = context.layout.rings.values().map(|ring| ring.layers).collect();
-        RowForm { stages, temporaries, hides: hiding_inputs(context.graph) }
+        RowForm { stages, temporaries, hides: hiding_inputs(context.graph), origins: origins(graph) }
     };
     let numbers = &numbers[..];
     let exact = form("exact", Context { graph, layout: &exact_layout, numbers, is_guarded });
