@@ -15,10 +15,14 @@ from ebbtide import _native
 from ebbtide.calibration.command import calibrate
 from ebbtide.errors import Error, InputError, Refused
 from ebbtide.files import Dataset, write_whole
+from ebbtide.files.opening import open as open_file
 from ebbtide.files.reading import File
 from ebbtide.files.sparing import OUTPUTS, check_place_of_result
+from ebbtide.linearization import arranged_input, arranged_weights, flat
+from ebbtide.program import load
 from ebbtide.results import fetched
 from ebbtide.run import problem
+from ebbtide.tracing.control import COMPARES_OUTPUTS
 
 
 def as_inputs(path: str) -> File:
@@ -29,6 +33,17 @@ def as_inputs(path: str) -> File:
 
 def trace(model: str, inputs: str, ranks: str, blocks: str, *wrt: str) -> bytes:
     return problem(model, Dataset(as_inputs(inputs)), int(ranks), wrt, blocks == "true").to_bytes()
+
+
+def arrange(kind: str, vector: str, inputs: str) -> bytes:
+    """A file's direction or weights in the model's layout, for the program on standard input."""
+    program, dataset = load("/dev/stdin"), Dataset(as_inputs(inputs))
+    given = np.load(vector) if vector.endswith(".npz") else open_file(vector)
+    arrange = arranged_weights if kind == "weights" else arranged_input
+    arrays = {
+        k: arrange(k, given[k], program, dataset) for k in map(str, given) if k != "provenance"
+    }
+    return _native.Problem(program._program, flat(arrays)).to_bytes()
 
 
 def save(result: str, inputs: str, out: str) -> None:
@@ -84,11 +99,12 @@ def main() -> int:
     """Standard output carries the task's answer, or why it failed."""
     tasks: dict[str, Callable[..., bytes | None]]
     tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
-    tasks["gauges"] = gauges
+    tasks |= {"gauges": gauges, "arrange": arrange}
     tasks["calibrate"] = lambda keywords: calibrate(keywords, as_inputs)
     tasks["check-place"] = lambda out: check_place_of_result(Path(out))
     task, *arguments = sys.argv[1:]
     OUTPUTS.extend(map(os.path.abspath, json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]"))))
+    COMPARES_OUTPUTS.set(os.environ.pop("EBBTIDE_COMPARES_OUTPUTS", "") == "true")
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
         try:

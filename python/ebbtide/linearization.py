@@ -73,9 +73,7 @@ class Linearization(Summarised):
         """The same model at other values of some inputs, with no new trace. It shares this one's
         connection."""
         _require_mapping(values)
-        for name in values.keys() - self._program.inputs:
-            raise InputError(f"the model reads no input `{name}`")
-        arrays = flat({name: spread("value", x, name, self._dataset) for name, x in values.items()})
+        arrays = flat(self._arranged(values))
         moved = copy.copy(self)
         vars(moved).pop("result", None)
         moved._of_misfit = moved._of_outputs = self._of_misfit.at(arrays)
@@ -131,7 +129,10 @@ class Linearization(Summarised):
         _require_mapping(direction)
         for name in direction.keys() - self.wrt:
             raise InputError(f"`{name}` is not among the inputs of `wrt`: {', '.join(self.wrt)}")
-        return {name: spread("direction", x, name, self._dataset) for name, x in direction.items()}
+        return self._arranged(direction)
+
+    def _arranged(self, arrays: Mapping[str, Any]) -> dict[str, NDArray[Any]]:
+        return {k: arranged_input(k, x, self._program, self._dataset) for k, x in arrays.items()}
 
     def _multiply(
         self,
@@ -148,6 +149,13 @@ class Linearization(Summarised):
 def flat(arrays: Mapping[str, Any]) -> dict[str, Any]:
     """As the native library takes them."""
     return {k: ("float64", np.shape(x), np.asarray(x, float).ravel()) for k, x in arrays.items()}
+
+
+def arranged_input(name: str, given: Any, program: TracedModel, dataset: Dataset) -> NDArray[Any]:
+    """From the layout in which the user has an input, to the model's."""
+    if name not in program.inputs:
+        raise InputError(f"the model reads no input `{name}`")
+    return spread("the array", given, name, dataset)
 
 
 def arranged_weights(name: str, given: Any, program: TracedModel, dataset: Dataset) -> NDArray[Any]:

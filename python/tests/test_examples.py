@@ -5,6 +5,7 @@ import inspect
 import re
 from functools import cache
 
+import jax
 import numpy as np
 import pytest
 from matplotlib.figure import Figure
@@ -41,6 +42,24 @@ def test_an_example_matches_its_serial_version(gradient, name, ranks):
     figure = Figure()
     example.draw(figure, inputs, result)
     assert all(axes.has_data() for axes in figure.axes)
+
+
+@pytest.mark.parametrize("name", TOLERANCES)
+def test_an_example_has_the_tangent_and_the_hessian_of_its_serial_version(cluster, name):
+    example, inputs, _, gradients = serial_answer(name)
+    serial, rng = importlib.import_module(f"serial.{name}"), np.random.default_rng(0)
+    x = {key: np.asarray(inputs[key], float) for key in gradients}
+    v = {key: rng.normal(size=values.shape) for key, values in x.items()}
+    arrays = {k: y if isinstance(y, int) else jax.numpy.asarray(y) for k, y in inputs.items()}
+    both = jax.value_and_grad(lambda x: serial.misfit(arrays | x))
+    slope, curvatures = jax.jit(lambda x, v: jax.jvp(both, [x], [v])[1])(x, v)
+    lin = eb.linearize(getattr(example, name), inputs, ranks=3, cluster=cluster, progress=False)
+    assert lin.jvp(v, outputs="misfit")["misfit"] == pytest.approx(
+        float(slope), rel=TOLERANCES[name]
+    )
+    for key, found in lin.hvp(v).items():
+        error = np.linalg.norm(found.values - curvatures[key])
+        assert error < TOLERANCES[name] * np.linalg.norm(curvatures[key]), key
 
 
 def test_drifters_change_owner_and_crowd_on_one_rank(forward):

@@ -40,7 +40,9 @@ def test_the_listed_numpy_functions_are_those_that_trace():
 
 
 def test_every_function_method_and_option_is_mentioned():
-    text = "".join((DOCS / page).read_text() for page in ["models.md", "mpi.md", "python.md"])
+    text = "".join(
+        (DOCS / page).read_text() for page in ["models.md", "mpi.md", "python.md", "products.md"]
+    )
     names = {name for name in eb.__all__ if name.islower()} | set(Options.__annotations__)
     for kind in (eb.Comm, eb.Grid, eb.Gauges, eb.Mesh):
         names |= {name for name in vars(kind) if not name.startswith("_")}

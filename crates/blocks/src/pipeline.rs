@@ -141,7 +141,7 @@ impl Pipeline {
                         return Self::new(pattern, library, false);
                     }
                     let given = Vec::from_iter(asked.args.iter().map(is_suspect));
-                    for (out, (is_scaled, inputs)) in asked.outs.clone().zip(&form.origins) {
+                    for (out, (is_scaled, inputs)) in asked.outs.clone().zip(&forms.origins) {
                         this.values[out].is_suspect =
                             *is_scaled && quick.is_some() || inputs.iter().any(|&at| given[at]);
                     }

@@ -12,6 +12,8 @@ mod controls;
 mod curvature;
 mod levels;
 mod line;
+mod modes;
+mod posterior;
 mod probes;
 mod search;
 mod smoothing;
@@ -19,6 +21,7 @@ mod terrain;
 pub mod vector;
 
 pub use controls::{Control, Controls, Invalid, Settings};
+pub use posterior::{NeedsPrior, Posterior};
 pub use search::{End, Limits, Search, Step};
 pub use smoothing::Smoother;
 pub use terrain::{Comparison, Failure, Point};

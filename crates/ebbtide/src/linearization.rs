@@ -4,7 +4,9 @@ use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Tensors, W
 use ebbtide_ir::{DType, RankCheck, ShapeText, Type};
 use ebbtide_products::{Purpose, Weighted, direction_of, tangent, weighted, weights_of};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
 
 /// What a vector is multiplied by.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,7 +24,8 @@ pub enum Product {
 }
 
 /// A product, and the names in its vector.
-type Question = (Product, Vec<Arc<str>>);
+type Question = (Product, Names);
+type Names = Vec<Arc<str>>;
 
 /// A model at one value of its inputs. Threads may share it, and their products run side by side.
 pub struct Linearization {
@@ -30,12 +33,15 @@ pub struct Linearization {
     options: Options,
     /// Each has only the inputs that are neither the model's nor the vector's.
     rewritten: Mutex<BTreeMap<Question, Problem>>,
+    /// The same model with its residuals as outputs, and their names, if it can have them.
+    residuals: OnceLock<Option<(Box<Self>, Names)>>,
 }
 
 impl Linearization {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
-        let linearization = Self { problem, options, rewritten: Mutex::default() };
+        let linearization =
+            Self { problem, options, rewritten: Mutex::default(), residuals: OnceLock::new() };
         if linearization.wrt().is_empty() {
             let why = "name the inputs that may change with `wrt`, since the model has no default";
             return Err(Error::Input(why.into()));
@@ -78,6 +84,17 @@ impl Linearization {
         vector: Tensors,
         watch: Watch,
     ) -> Result<Outcome> {
+        if *product == Product::GaussNewton
+            && let Some((recorded, names)) = self.residuals()?
+        {
+            let first =
+                recorded.multiply(client, &Product::Jvp(Some(names.clone())), vector, watch)?;
+            let mut second = recorded.multiply(client, &Product::Vjp, first.outputs, watch)?;
+            second.stats.forward_s += first.stats.forward_s;
+            second.stats.total_s += first.stats.total_s;
+            second.stats.recoveries += first.stats.recoveries;
+            return Ok(second);
+        }
         let mut problem =
             self.rewritten(client, (product.clone(), vector.keys().cloned().collect()), watch)?;
         for (name, array) in vector {
@@ -95,6 +112,49 @@ impl Linearization {
             Product::Jvp(_) => agreed(client.forward(&problem, &self.options, watch)?),
             _ => client.gradient(&problem, &self.options, watch),
         }
+    }
+
+    /// Runs the jobs of several products side by side. `watch` is told of the first, and stops all.
+    pub fn multiply_all(
+        &self,
+        client: &Client,
+        product: &Product,
+        vectors: Vec<Tensors>,
+        watch: Watch,
+    ) -> Result<Vec<Outcome>> {
+        let (mut vectors, has_failed) = (vectors.into_iter(), AtomicBool::new(false));
+        let Some(first) = vectors.next() else { return Ok(Vec::new()) };
+        let unwatched = |vector| {
+            let heed = &mut |_: &_| if has_failed.load(Relaxed) { Break(()) } else { Continue(()) };
+            self.multiply(client, product, vector, heed)
+        };
+        std::thread::scope(|scope| {
+            let others = Vec::from_iter(vectors.map(|vector| scope.spawn(|| unwatched(vector))));
+            let first = self.multiply(client, product, first, watch);
+            let others = others.into_iter().map(|other| other.join().expect("no job panics"));
+            let outcomes: Result<Vec<_>> = [first].into_iter().chain(others).collect();
+            has_failed.store(outcomes.is_err(), Relaxed);
+            outcomes
+        })
+    }
+
+    fn residuals(&self) -> Result<&Option<(Box<Self>, Names)>> {
+        if let Some(known) = self.residuals.get() {
+            return Ok(known);
+        }
+        let found = ebbtide_products::with_residuals_recorded(&self.problem.program);
+        let found =
+            found.map(|(program, names)| Result::<_>::Ok((self.with(program)?.into(), names)));
+        found.transpose().map(|found| self.residuals.get_or_init(|| found))
+    }
+
+    /// The same point, with a program that is compared with nothing.
+    pub fn uncompared(&self) -> Result<Self> {
+        self.with(self.problem.program.uncompared())
+    }
+
+    fn with(&self, program: crate::Program) -> Result<Self> {
+        Self::new(Problem { program: program.into(), ..self.problem.clone() }, self.options.clone())
     }
 
     fn rewritten(&self, client: &Client, question: Question, watch: Watch) -> Result<Problem> {

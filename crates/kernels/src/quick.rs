@@ -51,7 +51,7 @@ pub fn hiding_inputs(graph: &Graph) -> Vec<bool> {
     hides
 }
 
-/// See [`RowForm::origins`](crate::RowForm::origins).
+/// See [`RowKernel::origins`](crate::RowKernel::origins).
 pub fn origins(graph: &Graph) -> Vec<(bool, Vec<usize>)> {
     let scaled = graph.scaled();
     let of_output = |&output: &usize| {

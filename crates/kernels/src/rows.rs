@@ -25,6 +25,9 @@ pub struct RowKernel {
     pub exact: RowForm,
     /// Each of its outputs has those bits, or is NaN.
     pub quick: Option<RowForm>,
+    /// For each output, whether it follows a product that needs a guard, and the inputs that it follows.
+    /// A tangent's kernel also makes the state itself, which its quick form cannot spoil.
+    pub origins: Vec<(bool, Vec<usize>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,9 +39,6 @@ pub struct RowForm {
     /// For each input, whether a NaN in place of its right value could change an output without
     /// showing there.
     pub hides: Vec<bool>,
-    /// For each output, whether it follows a product that needs a guard, and the inputs that it follows.
-    /// A tangent's kernel also makes the state itself, which its quick form cannot spoil.
-    pub origins: Vec<(bool, Vec<usize>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! recovery and the comparison with one rank cover it, and know nothing of it.
 
 mod coverage;
+mod residuals;
 mod tangent;
 mod unfolded;
 mod weights;
@@ -11,6 +12,7 @@ mod writer;
 
 pub use coverage::unchecked_outputs;
 pub use ebbtide_adjoint::check_input;
+pub use residuals::with_residuals_recorded;
 pub use tangent::{Purpose, direction_of, tangent};
 pub use weights::{Arrays, Weighted, weighted, weights_of};
 

@@ -12,7 +12,9 @@ const MOST_ELEMENTS: f64 = (1 << 25) as f64;
 
 /// A program whose misfit is half the sum of the squares of the outputs that are named. There is none if
 /// the job is compared, since other ranks hold other residuals, or if a term is made in another way.
-pub fn with_residuals_recorded(program: &ClassedProgram) -> Option<(ClassedProgram, Vec<Arc<str>>)> {
+pub fn with_residuals_recorded(
+    program: &ClassedProgram,
+) -> Option<(ClassedProgram, Vec<Arc<str>>)> {
     program.reference.is_none().then_some(())?;
     let (mut job, mut found) = (Unfolded::new(program, "residuals"), Found::default());
     job.drop_adjoint_fields();
@@ -38,17 +40,24 @@ impl Found {
                 Op::Repeat { .. } => f64::INFINITY,
                 _ => rows,
             };
-            inst.op.blocks_mut().try_for_each(|nested| self.record(nested, w.tables, inner_rows))?;
+            inst.op
+                .blocks_mut()
+                .try_for_each(|nested| self.record(nested, w.tables, inner_rows))?;
             if inst.op == Op::AddMisfit {
                 let residuals = residuals_of(&inst, &w)?;
                 let output: Arc<str> = format!("residuals, part {}", self.names.len()).into();
                 self.names.push(output.clone());
                 self.elements += rows * w.tables[residuals].elements().max(1) as f64;
-                (self.names.len() <= MOST_OUTPUTS && self.elements <= MOST_ELEMENTS).then_some(())?;
+                (self.names.len() <= MOST_OUTPUTS && self.elements <= MOST_ELEMENTS)
+                    .then_some(())?;
 
                 w.site = inst.site;
                 let (is_finite, shape) = (w.is_finite(residuals), w.shape(residuals));
-                w.push(Op::Check { message: "a residual is not finite".into() }, &[is_finite], None);
+                w.push(
+                    Op::Check { message: "a residual is not finite".into() },
+                    &[is_finite],
+                    None,
+                );
                 let selection = shape.iter().map(|&extent| (0..extent).into()).collect();
                 w.push(Op::Record { output, shape, selection }, &[residuals], None);
             }
@@ -63,7 +72,8 @@ impl Found {
 fn residuals_of(term: &Inst, w: &Writer) -> Option<Value> {
     let factors = |product: Value| {
         let inst = w.insts.iter().rfind(|inst| inst.outs == [product])?;
-        let is_ours = inst.op == Op::Binary(Binary::Mul) && line(w.tables, inst).contains(AS_RESIDUALS);
+        let is_ours =
+            inst.op == Op::Binary(Binary::Mul) && line(w.tables, inst).contains(AS_RESIDUALS);
         is_ours.then(|| [inst.args[0], inst.args[1]])
     };
     let [first, second] = factors(factors(term.args[0])?[1])?;

@@ -25,6 +25,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    #[command(flatten)]
+    Product(crate::products::Command),
     /// Find the inputs that fit best, and resume after any interruption
     Calibrate(crate::calibrate::Calibration),
     /// Show a gradient's schedule and its cost, or the refusal
@@ -228,6 +230,7 @@ impl Command {
             | Self::Inspect { job, .. }
             | Self::Profile(Profiling { job, .. })
             | Self::Submit { job } => Some(&job.model.reading),
+            Self::Product(it) => Some(&it.arguments().job.model.reading),
             Self::Trace { model, .. } => Some(&model.reading),
             Self::Gauges(gauges) => Some(&gauges.reading),
             Self::Result { reading, .. } => Some(reading),

@@ -10,6 +10,7 @@ mod gauges;
 mod jobs;
 mod output;
 mod overwrites;
+mod products;
 mod profile;
 mod python;
 mod run;
@@ -48,10 +49,12 @@ fn main() -> ExitCode {
 
 fn dispatch(command: Command) -> Result<()> {
     let valid_range = command.reading().cloned().unwrap_or_default().valid_range;
-    python::tell_every_task(&overwrites::check(&command)?, valid_range);
+    let compares_outputs = matches!(&command, Command::Product(it) if it.uses_outputs());
+    python::tell_every_task(&overwrites::check(&command)?, valid_range, compares_outputs);
     match command {
         Command::Gradient { job, out } => run::gradient(&job, &out),
         Command::Forward { job, out } => run::forward(&job, &out),
+        Command::Product(product) => product.run(),
         Command::Calibrate(calibration) => calibrate::run(&calibration),
         Command::Plan { job } => run::plan(&job),
         Command::Check { job } => run::check(&job),

@@ -9,6 +9,10 @@ use std::path::{Path, PathBuf};
 pub fn check(command: &Command) -> Result<Vec<PathBuf>> {
     let (sources, outputs) = match command {
         Command::Gradient { job, out } | Command::Forward { job, out } => (of_job(job), vec![out]),
+        Command::Product(it) => {
+            let crate::products::Arguments { job, vector, out } = it.arguments();
+            ([of_job(job), vec![vector.clone()]].concat(), vec![out])
+        }
         Command::Calibrate(it) => (of_job(&it.job), vec![&it.out]),
         Command::Profile(it) => (of_job(&it.job), it.out.iter().chain(&it.trace).collect()),
         Command::Trace { model, out } => (of_model(model), vec![out]),

@@ -51,9 +51,9 @@ impl Command {
 
     fn product(&self) -> Product {
         match self {
-            Self::Jvp { outputs, .. } => {
-                Product::Jvp(outputs.as_ref().map(|x| x.iter().map(|name| name[..].into()).collect()))
-            }
+            Self::Jvp { outputs, .. } => Product::Jvp(
+                outputs.as_ref().map(|x| x.iter().map(|name| name[..].into()).collect()),
+            ),
             Self::Vjp(_) => Product::Vjp,
             Self::GaussNewton(_) => Product::GaussNewton,
             Self::Hvp(_) => Product::Hvp,
@@ -67,14 +67,20 @@ impl Command {
         let (client, problem) = run::connect_and_load(job)?;
         let vector = read_vector(vector, &product, &problem, &job.model.inputs)?;
         let linearization = Linearization::new(problem, job.options.clone())?;
-        let outcome = ebbtide::watching(|watch| linearization.multiply(&client, &product, vector, watch))?;
+        let outcome =
+            ebbtide::watching(|watch| linearization.multiply(&client, &product, vector, watch))?;
         destination.save(&outcome)?;
         print_outcome(job.asking.json, &outcome)
     }
 }
 
 /// Python brings arrays with named axes into the layout that the model sees.
-fn read_vector(path: &Path, product: &Product, problem: &Problem, inputs: &Path) -> Result<Tensors> {
+fn read_vector(
+    path: &Path,
+    product: &Product,
+    problem: &Problem,
+    inputs: &Path,
+) -> Result<Tensors> {
     if has_suffix(path, "npz") && has_suffix(inputs, "npz") {
         let names = npz::names(path).map_err(Error::io("read", path))?;
         let names = names.iter().map(String::as_str).filter(|&name| name != "provenance");
@@ -84,6 +90,7 @@ fn read_vector(path: &Path, product: &Product, problem: &Problem, inputs: &Path)
     let written = ebbtide_protocol::sealed::PROGRAM.write(&*problem.program, &mut program);
     written.map_err(Error::io("read", path))?;
     let kind = if *product == Product::Vjp { "weights" } else { "direction" };
-    let arranged = python::run("arrange", &[kind.as_ref(), path.as_ref(), inputs.as_ref()], &program)?;
+    let arranged =
+        python::run("arrange", &[kind.as_ref(), path.as_ref(), inputs.as_ref()], &program)?;
     Ok(Problem::read(&arranged[..]).map_err(Error::io("read", path))?.inputs)
 }

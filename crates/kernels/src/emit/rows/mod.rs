@@ -69,7 +69,7 @@ pub fn emit(graph: &Graph, numbers: &[Option<f64>]) -> RowCode {
              match stage {{\n{entries}_ => core::hint::unreachable_unchecked() }} }}"
         );
         let temporaries = context.layout.rings.values().map(|ring| ring.layers).collect();
-        RowForm { stages, temporaries, hides: hiding_inputs(context.graph), origins: origins(graph) }
+        RowForm { stages, temporaries, hides: hiding_inputs(context.graph) }
     };
     let numbers = &numbers[..];
     let exact = form("exact", Context { graph, layout: &exact_layout, numbers, is_guarded });
@@ -77,5 +77,5 @@ pub fn emit(graph: &Graph, numbers: &[Option<f64>]) -> RowCode {
     let quick = quick
         .as_ref()
         .map(|graph| form("quick", Context { graph, layout, numbers, is_guarded: false }));
-    RowCode { kernel: RowKernel { exact, quick }, text, shared }
+    RowCode { kernel: RowKernel { exact, quick, origins: origins(graph) }, text, shared }
 }

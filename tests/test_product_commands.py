@@ -1,0 +1,88 @@
+"""`ebbtide jvp`, `vjp`, `gauss-newton` and `hvp`."""
+
+from signal import SIGKILL
+
+import numpy as np
+import pytest
+import xarray
+from faults import SETTINGS, SLOWLY, Cluster, Job, lasting
+from harness import ask, ebbtide, eventually, finish, parsed, start
+
+MODEL = """
+import ebbtide as eb
+
+def model(comm, inputs):
+    eb.axes_rise()
+    x = inputs["x"][2 * comm.rank // comm.size : 2 * (comm.rank + 1) // comm.size]
+    eb.record("cubes", comm.allgather(x**3).reshape(2, 3) * [[1], [10]])
+    eb.add_residuals(x**2)
+"""
+X, V = np.random.default_rng(0).normal(size=(2, 2, 3))
+# The file's latitude falls, so the model sees its rows the other way round.
+FACTORS = {"npz": np.array([[1], [10]]), "nc": np.array([[10], [1]])}
+
+
+def save(path, **arrays):
+    if path.suffix == ".npz":
+        np.savez(path, **arrays)
+    else:
+        maps = {name: (("lat", "lon"), x) for name, x in arrays.items()}
+        xarray.Dataset(maps, {"lat": [5.0, 4], "lon": [1.0, 2, 3]}).to_netcdf(path)
+    return path
+
+
+@pytest.fixture
+def model(tmp_path):
+    (tmp_path / "cubes.py").write_text(MODEL)
+    return f"{tmp_path / 'cubes.py'}:model"
+
+
+@pytest.mark.parametrize("suffix", FACTORS)
+@pytest.mark.parametrize(
+    ("command", "given", "found", "wanted"),
+    [
+        ("jvp", "x", "cubes", lambda factors: 3 * factors * X**2 * V),
+        ("vjp", "cubes", "gradient_x", lambda factors: 3 * factors * X**2 * V),
+        ("gauss-newton", "x", "gradient_x", lambda _: 4 * X**2 * V),
+        ("hvp", "x", "gradient_x", lambda _: 6 * X**2 * V),
+    ],
+)
+def test_a_cluster_gives_each_product(
+    tmp_path, cluster, model, suffix, command, given, found, wanted
+):
+    inputs, out = save(tmp_path / f"inputs.{suffix}", x=X), tmp_path / "out.npz"
+    vector = save(tmp_path / f"vector.{suffix}", **{given: V})
+    options = {"ranks": 2, "wrt": "x", "machines": 2, "cluster": cluster}
+    assert ask(command, model, inputs, vector=vector, out=out, **options)["machines"] == 2
+    np.testing.assert_allclose(np.load(out)[found], wanted(FACTORS[suffix]), rtol=1e-14)
+
+
+def test_a_product_spares_its_vector(tmp_path, model):
+    inputs, vector = save(tmp_path / "inputs.npz", x=X), save(tmp_path / "vector.npz", x=V)
+    done = ebbtide("hvp", model, inputs, vector=vector, out=vector, ranks=1, wrt="x")
+    assert "it would overwrite" in done.stderr
+
+
+def test_a_hessian_product_outlives_a_machine_in_each_sweep(desk, tmp_path):
+    case = lasting()
+    inputs, vector = desk.save(case), desk.save({"depth": case["mask"]}, "vector.npz")
+    options = {"memory": "4MiB", "vector": vector}
+    unbroken = parsed(finish(desk.start("hvp", "coastal", inputs, **SETTINGS | options)))
+    cluster = Cluster(tmp_path / "cluster", 3)
+    try:
+        where = {
+            "cluster": cluster.folder,
+            "machines": 3,
+            "out": tmp_path / "out.npz",
+            "json": True,
+        }
+        client = start("hvp", "coastal", inputs, **SLOWLY | options | where)
+        listed = eventually(lambda: cluster.ask("status")["jobs"], "the job")
+        job = Job(listed[0]["job"], cluster=cluster.folder)
+        for sweep in ("forward", "reverse"):
+            before = job.checkpointed(sweep)
+            with cluster.without(cluster.nodes[lost := before["nodes"][-1]], SIGKILL):
+                job.resumed(before, without=lost)
+        assert parsed(finish(client))["checksum"] == unbroken["checksum"]
+    finally:
+        cluster.down()
