@@ -131,6 +131,9 @@ def test_the_tutorial_recovers_the_drag(tmp_path, monkeypatch):
     assert (tmp_path / "out/maps.png").stat().st_size > 20_000
     saved = xr.load_dataset(tmp_path / "out/calibrated.nc")
     assert saved.log_drag.isnull().any() and "lat" in saved.log_drag.coords
+    bars = xr.load_dataset(tmp_path / "out/error_bars.nc").std_log_drag
+    assert after < np.sqrt((bars**2).mean()) < 0.4
+    assert (tmp_path / "out/error_bars.png").stat().st_size > 10_000
 
 
 def test_a_model_that_changes_its_folder_does_not_move_the_output(desk, monkeypatch):

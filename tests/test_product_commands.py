@@ -86,3 +86,12 @@ def test_a_hessian_product_outlives_a_machine_in_each_sweep(desk, tmp_path):
         assert parsed(finish(client))["checksum"] == unbroken["checksum"]
     finally:
         cluster.down()
+
+
+def test_a_calibration_saves_its_error_bars(desk, model):
+    inputs, out = save(desk.folder / "inputs.nc", x=X), desk.folder / "best.nc"
+    options = {"ranks": 2, "wrt": "x", "prior_sigma": 1, "method": "gauss-newton", "modes": 6}
+    report = ask("calibrate", model, inputs, out=out, dir=desk.store, **options)
+    assert report["converged"] and report["products"] and report["has_enough_modes"]
+    best = xarray.load_dataset(out)
+    np.testing.assert_allclose(best.std_x, (1 + 4 * best.x**2) ** -0.5)

@@ -7,6 +7,7 @@ traces it once for each rank, and runs it forward and in reverse.
 from ebbtide import _native
 from ebbtide import jax as jax
 from ebbtide.calibration.objective import Objective, value_and_gradient
+from ebbtide.calibration.posterior import Posterior
 from ebbtide.calibration.result import Calibration
 from ebbtide.calibration.search import calibrate
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
@@ -78,6 +79,7 @@ __all__ = [
     "Linearization",
     "Mesh",
     "Objective",
+    "Posterior",
     "Profile",
     "Readings",
     "Refused",

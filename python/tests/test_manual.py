@@ -19,7 +19,16 @@ DOCS = Path(__file__).parents[2] / "docs"
 
 
 @pytest.mark.parametrize(
-    "page", ["models.md", "mpi.md", "python.md", "files.md", "calibration.md", "first-steps.md"]
+    "page",
+    [
+        "models.md",
+        "mpi.md",
+        "python.md",
+        "files.md",
+        "calibration.md",
+        "first-steps.md",
+        "products.md",
+    ],
 )
 def test_the_code_runs(page, tmp_path, monkeypatch):
     blocks = re.findall(r"```python\n(.*?)```", (DOCS / page).read_text(), re.DOTALL)

@@ -10,6 +10,7 @@
 mod confirmation;
 mod controls;
 mod curvature;
+mod increment;
 mod levels;
 mod line;
 mod modes;
@@ -21,7 +22,7 @@ mod terrain;
 pub mod vector;
 
 pub use controls::{Control, Controls, Invalid, Settings};
-pub use posterior::{NeedsPrior, Posterior};
+pub use posterior::{NeedsAllModes, Posterior};
 pub use search::{End, Limits, Search, Step};
 pub use smoothing::Smoother;
 pub use terrain::{Comparison, Failure, Point};

@@ -5,6 +5,8 @@ use rayon::prelude::*;
 
 /// What is left of a product counts as rounding if it is this part of the greatest product.
 const ROUNDING: f64 = 1e-13;
+/// The most products that are asked for at once.
+pub const WIDEST: usize = 32;
 /// Jacobi's method takes about ten.
 const SWEEPS: usize = 60;
 
@@ -20,7 +22,7 @@ pub fn leading<E>(
     count: usize,
     mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
 ) -> Result<Vec<Mode>, E> {
-    let width = (count / 4).clamp(4, 32);
+    let width = (count / 4).clamp(4, WIDEST);
     let products = size.min(count.saturating_mul(2).saturating_add(width));
     let (mut basis, mut triangle, mut images) = (Vec::new(), Vec::<Vector>::new(), Vec::new());
     let mut noises = (0..).map(|draw| each(size, |i| uneven(draw * size + i) - 0.75));

@@ -11,19 +11,28 @@ use std::sync::Arc;
 
 /// Leaving out an eigenvalue above this widens its direction's error bar by over 5%.
 const NEGLIGIBLE: f64 = 0.1;
-/// With no prior, a direction is free if its curvature is this part of its variables' own.
-const FREE: f64 = 1e-11;
+/// The rounding of a greater one would pass for what readings say, and narrow the error bars.
+const STIFFEST: f64 = 1e13;
+/// A direction is free if its curvature is this part of its variables' own.
+const FREE: f64 = 1.0 / STIFFEST;
 /// A smoothed prior's variance is exact for so many variables, and is estimated to 2% for more.
 const PROBES: usize = 4093;
 /// The probes are added up in so many parts, whatever the threads.
 const PARTS: usize = 16;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-#[error(
-    "with no `prior_sigma`, a direction that is left out would have no bound. Give every input one, \
-     or ask for all {0} `modes`"
-)]
-pub struct NeedsPrior(usize);
+pub enum NeedsAllModes {
+    #[error(
+        "with no `prior_sigma`, a direction that is left out would have no bound. Give every input \
+         one, or ask for all {0} `modes`"
+    )]
+    NoPrior(usize),
+    #[error(
+        "some readings are so exact that their rounding would swamp the others. Check their standard \
+         errors and the `prior_sigma`, or ask for all {0} `modes`"
+    )]
+    TooStiff(usize),
+}
 
 pub struct Posterior {
     controls: Arc<Controls>,
@@ -41,24 +50,28 @@ pub struct Posterior {
 impl Posterior {
     /// `multiply` gives the product of `G` with each of several changes of the values. It is asked for
     /// a little over twice as many as there are `modes`.
-    pub fn new<E: From<NeedsPrior>>(
+    pub fn new<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
         modes: usize,
         mut multiply: impl FnMut(Vec<Vector>) -> Result<Vec<Vector>, E>,
     ) -> Result<Self, E> {
         let size = controls.lower.len();
-        let mut whitened = |xs: &[Vector]| {
+        let whitened = |xs: &[Vector]| {
             let products = multiply(xs.par_iter().map(|x| departure(&controls, x)).collect())?;
             Ok::<_, E>(products.par_iter().map(|slopes| pulled_back(&controls, slopes)).collect())
         };
-        if controls.each.iter().any(|control| control.sigma.is_none()) {
-            if modes < size {
-                return Err(NeedsPrior(size).into());
-            }
-            let matrix = whitened(&each(size, |i| each(size, |j| f64::from(i == j))))?;
-            return Ok(Self::dense(controls, matrix));
+        if modes >= size {
+            let units = each(size, |i| each(size, |j| f64::from(i == j)));
+            let rows =
+                units.chunks(modes::WIDEST).map(whitened).collect::<Result<Vec<Vec<_>>, E>>()?;
+            return Ok(Self::dense(controls, rows.concat()));
+        } else if controls.each.iter().any(|control| control.sigma.is_none()) {
+            return Err(NeedsAllModes::NoPrior(size).into());
         }
         let mut found = modes::leading(size, modes.saturating_add(1), whitened)?;
+        if found[0].value > STIFFEST {
+            return Err(NeedsAllModes::TooStiff(size).into());
+        }
         let first_left_out = found.get(modes).map_or(0.0, |mode| mode.value);
         found.truncate(modes);
         let eigenvalues = each(modes.min(size), |k| found.get(k).map_or(0.0, |x| x.value.max(0.0)));

@@ -3,6 +3,7 @@
 
 use crate::confirmation::confirm;
 use crate::curvature::Curvature;
+use crate::increment::Increment;
 use crate::levels::{self, Finding};
 use crate::probes::Probes;
 use crate::terrain::{Answer, Asking, Question, Sounding, Terrain};
@@ -30,6 +31,11 @@ pub enum Step {
     Ask {
         values: Vector,
         comparison: Comparison,
+    },
+    /// It must be told of the Gauss-Newton matrix at these values, times a change of them.
+    Multiply {
+        values: Vector,
+        direction: Vector,
     },
     /// The start, or the next iterate.
     Reached {
@@ -95,12 +101,34 @@ pub struct Search {
     /// The latest question, with its values and where they follow the variables.
     asked: Option<(Question, Vector, Vec<bool>)>,
     is_waiting: bool,
+    is_gauss_newton: bool,
+    /// The step that such a search is working out.
+    increment: Option<Increment>,
 }
 
 impl Search {
     pub fn new(controls: Arc<Controls>, limits: Limits) -> Self {
-        let (descent, answers, told, asked, is_waiting) = Default::default();
-        Self { controls, limits, descent, answers, told, asked, is_waiting }
+        let (descent, answers, told, asked, is_waiting, is_gauss_newton, increment) =
+            Default::default();
+        Self {
+            controls,
+            limits,
+            descent,
+            answers,
+            told,
+            asked,
+            is_waiting,
+            is_gauss_newton,
+            increment,
+        }
+    }
+
+    /// Has it find its steps from products with the Gauss-Newton matrix.
+    // Gains far fewer iterations. Off, since they take more jobs in all, and need residuals. Turn it on
+    // to compare with incremental 4D-Var, or for a few inputs of very unequal weight. See
+    // journal/products.md.
+    pub fn by_gauss_newton(self) -> Self {
+        Self { is_gauss_newton: true, ..self }
     }
 
     /// Goes on until it has something to ask or to say. It repeats a question until it is told the
@@ -123,6 +151,11 @@ impl Search {
         (self.told, self.is_waiting) = (self.told + 1, false);
     }
 
+    /// Answers [`Step::Multiply`]. If the model failed, the search makes do with what it has.
+    pub fn tell_product(&mut self, product: Option<&[f64]>) {
+        self.increment.as_mut().expect("a product is wanted").tell(&self.controls, product);
+    }
+
     /// Has it end at its latest iterate, which may still have to be compared. Before the start is
     /// known, it does nothing.
     pub fn stop(&mut self) {
@@ -135,6 +168,18 @@ impl Search {
     fn run(&mut self) -> Asking<Result<Step, Failure>> {
         loop {
             let terrain = Terrain::new(&self.controls, &self.answers);
+            if let Some(Descent { stage: stage @ Stage::Aiming, best, first, .. }) =
+                &mut self.descent
+                && self.is_gauss_newton
+            {
+                let new = || Increment::new(&self.controls, best, terrain.free(best), *first);
+                let increment = self.increment.get_or_insert_with(new);
+                if let Some(direction) = increment.question(&self.controls) {
+                    return Ok(Ok(Step::Multiply { values: increment.values.clone(), direction }));
+                }
+                let step = self.increment.take().and_then(|increment| increment.step(best));
+                *stage = step.map_or(Stage::Aiming, Stage::Stepping);
+            }
             let descent = match &mut self.descent {
                 Some(descent) => {
                     descent.stage = descent.run_stage(&terrain, self.limits, &self.answers)?;

@@ -68,6 +68,7 @@ fn run(
                 path.push(values);
             }
             Step::Reached { .. } => {}
+            Step::Multiply { .. } => unreachable!("it is not by Gauss-Newton"),
             Step::Ended { values, end, .. } => {
                 path.push(values);
                 return (path, end);

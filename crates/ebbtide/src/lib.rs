@@ -25,6 +25,7 @@ mod client;
 pub mod convert;
 mod error;
 pub mod files;
+mod gauss_newton;
 mod inspect;
 mod linearization;
 mod meter;
@@ -37,6 +38,7 @@ pub mod profile;
 mod progress;
 
 pub use client::{Client, Watch, plan};
+pub use ebbtide_calibration as calibration;
 pub use ebbtide_client::Traffic;
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::ClassedProgram as Program;
@@ -47,6 +49,7 @@ pub use ebbtide_protocol::{
 };
 pub use ebbtide_runtime::{Plan, Tensor};
 pub use error::{Error, Result};
+pub use gauss_newton::GaussNewton;
 pub use inspect::{Inspection, inspect, inspect_pass};
 pub use linearization::{Linearization, Product};
 pub use meter::watching;

@@ -29,7 +29,7 @@ type Names = Vec<Arc<str>>;
 
 /// A model at one value of its inputs. Threads may share it, and their products run side by side.
 pub struct Linearization {
-    problem: Problem,
+    pub(crate) problem: Problem,
     options: Options,
     /// Each has only the inputs that are neither the model's nor the vector's.
     rewritten: Mutex<BTreeMap<Question, Problem>>,

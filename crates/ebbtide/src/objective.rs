@@ -63,6 +63,12 @@ impl Objective {
         }
     }
 
+    /// The model at its present values, for other products than the gradient.
+    pub fn linearization(&self) -> Result<crate::Linearization> {
+        let problem = Problem { program: self.given.clone(), ..self.problem.clone() };
+        crate::Linearization::new(problem, Options { series: None, ..self.options.clone() })
+    }
+
     pub fn is_compared(&self) -> bool {
         self.problem.program.reference.is_some()
     }

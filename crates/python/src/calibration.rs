@@ -90,6 +90,8 @@ pub struct Iterate {
 
 #[derive(IntoPyObject)]
 enum Step {
+    /// The values, and the direction.
+    Product(Py<PyArray1<f64>>, Py<PyArray1<f64>>),
     Question(Question),
     Iterate(Iterate),
 }
@@ -100,15 +102,21 @@ pub struct Search(calibration::Search);
 #[pymethods]
 impl Search {
     #[new]
-    fn new(controls: &Controls, iterations: usize, tolerance: f64, is_compared: bool) -> Self {
-        Self(calibration::Search::new(
-            controls.0.clone(),
-            Limits { iterations, tolerance, is_compared },
-        ))
+    #[pyo3(signature = (controls, iterations, tolerance, is_compared, is_gauss_newton = false))]
+    fn new(
+        controls: &Controls,
+        iterations: usize,
+        tolerance: f64,
+        is_compared: bool,
+        is_gauss_newton: bool,
+    ) -> Self {
+        let limits = Limits { iterations, tolerance, is_compared };
+        let search = calibration::Search::new(controls.0.clone(), limits);
+        Self(if is_gauss_newton { search.by_gauss_newton() } else { search })
     }
 
     fn advance(&mut self, py: Python) -> PyResult<Step> {
-        use calibration::Step::{Ask, Ended, Reached};
+        use calibration::Step::{Ask, Ended, Multiply, Reached};
         let array = |values| PyArray1::from_vec(py, values).unbind();
         let step = py.detach(|| self.0.advance()).map_err(|Failure(why)| RunError::new_err(why))?;
         let (point, values, end) = match step {
@@ -118,6 +126,9 @@ impl Search {
                     Comparison::Within { misfit, gradient } => Some((misfit, gradient)),
                 };
                 return Ok(Step::Question(Question { values: array(values), tolerances }));
+            }
+            Multiply { values, direction } => {
+                return Ok(Step::Product(array(values), array(direction)));
             }
             Reached { point, values } => (point, values, None),
             Ended { point, values, end } => {
@@ -141,6 +152,11 @@ impl Search {
 
     fn tell_of_failure(&mut self, why: String) {
         self.0.tell(Err(Failure(why)));
+    }
+
+    fn tell_product(&mut self, product: Option<PyReadonlyArray1<f64>>) -> PyResult<()> {
+        self.0.tell_product(product.as_ref().map(|x| x.as_slice()).transpose()?);
+        Ok(())
     }
 
     fn stop(&mut self) {

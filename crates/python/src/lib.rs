@@ -14,6 +14,7 @@ mod mesh;
 mod objective;
 mod operand;
 mod options;
+mod posterior;
 mod products;
 mod profile;
 mod run;

@@ -2,6 +2,7 @@
 
 use crate::errors::from_job;
 use crate::options::Options;
+use crate::posterior::GaussNewton;
 use crate::run::{Client, Outcome, Problem, Watcher};
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
@@ -49,6 +50,16 @@ impl Objective {
     fn traffic(&self) -> (u64, u64) {
         let traffic = self.0.traffic();
         (traffic.hashed_bytes, traffic.sent_bytes)
+    }
+
+    fn gauss_newton(
+        &self,
+        free: Vec<(String, PyReadonlyArray1<bool>)>,
+        values: PyReadonlyArray1<f64>,
+    ) -> PyResult<GaussNewton> {
+        let free = free.into_iter().map(|(name, cells)| (name.into(), cells.as_array().to_vec()));
+        let (model, values) = (self.0.linearization().map_err(from_job)?, values.as_slice()?);
+        ebbtide::GaussNewton::new(&model, free.collect(), values).map(GaussNewton).map_err(from_job)
     }
 
     fn evaluate(&self, py: Python, client: &Client, watcher: Watcher) -> PyResult<Outcome> {

@@ -25,11 +25,16 @@ class Answers:
         self._budget = json.dumps({name: str(options.get(name)) for name in BUDGET})
         #: Of each answer so far, as JSON.
         self.provenances: list[str] = []
+        #: The latest Gauss-Newton matrix, after the values that it is at.
+        self._matrix: tuple[Any, Any] = None, None
 
     def next_iterate(self, search: Any) -> Any:
         """Only a failure of the model is an answer. To step round a refusal, such as for a lack of
         memory, would make the result depend on the budget."""
-        while isinstance(step := search.advance(), _native.Question):
+        while isinstance(step := search.advance(), _native.Question | tuple):
+            if isinstance(step, tuple):
+                search.tell_product(self._multiply(*step))
+                continue
             entry = self._recall_or_compute(step)
             self.provenances.append(entry.provenance)
             if entry.failure:
@@ -37,6 +42,19 @@ class Answers:
             else:
                 search.tell(entry.misfit, entry.gradient)
         return step
+
+    def _multiply(self, values: Any, direction: Any) -> Any:
+        """The logbook keeps no products. A search that resumes finds them saved on the cluster."""
+        objective = self._objective
+        if not np.array_equal(values, self._matrix[0]):
+            self._matrix = values, objective._gauss_newton(values)
+        self._stats.products += 1
+        try:
+            return self._matrix[1].multiply(
+                objective._cluster._client, direction, objective._watcher
+            )
+        except RunError:
+            return None
 
     def _recall_or_compute(self, question: Any) -> Entry:
         objective, stats = self._objective, self._stats

@@ -24,9 +24,16 @@ def calibrate(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
             input, has_input, text = setting.rpartition("=")
             given.setdefault(name, {})[input if has_input else OTHERS] = SETTINGS[name](text)
     out, given["inputs"] = given.pop("out"), as_inputs(given["inputs"])
+    modes = given.pop("modes", None)
     best = search.calibrate(**given)
     best.save(out)
-    return json.dumps([repr(best), best._figures()]).encode()
+    summary, figures = repr(best), best._figures()
+    if modes:
+        posterior = best.posterior(modes)
+        posterior.save(out)
+        summary += f"\n{posterior!r}"
+        figures["has_enough_modes"] = posterior.has_enough_modes
+    return json.dumps([summary, figures]).encode()
 
 
 def _value(text: str) -> float | str:

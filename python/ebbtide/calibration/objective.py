@@ -57,6 +57,7 @@ class Objective(Summarised):
         self._outcome: Any = None
         self._turn = threading.Lock()
         self._watcher, self._stack = watcher(progress), ExitStack()
+        self._place = cluster, dir
         self._cluster = self._stack.enter_context(connected(cluster, dir))
 
     def __call__(self, values: Any) -> tuple[float, Any]:
@@ -173,6 +174,10 @@ class Objective(Summarised):
             self._has_warned = self._outcome.falls_short
             warn_if_unchecked("a gradient", self._outcome)
         return self._outcome.misfit, self._pack(dict(self._outcome.gradient()))
+
+    def _gauss_newton(self, values: Vector) -> Any:
+        free = [(name, cells.ravel()) for name, cells in self._free.items()]
+        return self._native.gauss_newton(free, values)
 
     def _free_cells(self, name: str, mask: Any) -> NDArray[np.bool_]:
         start = self._dataset[name]

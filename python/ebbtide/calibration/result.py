@@ -15,8 +15,11 @@ import numpy as np
 
 from ebbtide.calibration.controls import Controls
 from ebbtide.calibration.objective import Objective, Vector
+from ebbtide.calibration.posterior import Posterior
+from ebbtide.errors import InputError
 from ebbtide.files import save_result
 from ebbtide.results import as_dataset
+from ebbtide.run import Cluster, Place, connected
 from ebbtide.summaries import LABEL_WIDTH, html_table
 
 if TYPE_CHECKING:
@@ -39,6 +42,8 @@ class Stats:
     gradients: int = 0
     computed: int = 0
     failed: int = 0
+    #: With the Gauss-Newton matrix.
+    products: int = 0
     #: The seconds in this call's sweeps, and in the whole call.
     sweeps_s: float = 0.0
     total_s: float = 0.0
@@ -103,14 +108,27 @@ class Calibration:
         jobs = {name: text for name, text in self._made_by.items() if name != "job"}
         return jobs | own | ({"inputs": path} if path else {})
 
+    def posterior(self, modes: int = 50, *, cluster: Cluster | Place | None = None) -> Posterior:
+        """The error bars, under this calibration's prior and smoothing. Each mode takes about two
+        Gauss-Newton products, on the calibration's own cluster unless another is given."""
+        if not isinstance(modes, int | np.integer) or modes < 1:
+            raise InputError(f"`modes` is {modes!r}, but must be an integer, 1 or more")
+        objective, controls = self._objective, self._controls.native
+        matrix = objective._gauss_newton(self._values)
+        with connected(*(objective._place if cluster is None else (cluster, None))) as connection:
+            native = matrix.posterior(connection._client, controls, modes, objective._watcher)
+        return Posterior(native, self)
+
     def to_dataset(self) -> "xarray.Dataset":
         """The fields under their own names, `misfit`, and each column as `history_NAME`, with the
         provenance as attributes."""
+        return as_dataset(self._arrays(), self.provenance)
+
+    def _arrays(self) -> "dict[str, xarray.DataArray]":
         import xarray
 
         history = {f"history_{name}": x for name, x in self.history.items()}
-        arrays = {"misfit": xarray.DataArray(self.misfit), **self.fields, **history}
-        return as_dataset(arrays, self.provenance)
+        return {"misfit": xarray.DataArray(self.misfit), **self.fields, **history}
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
@@ -165,6 +183,7 @@ class Calibration:
         saved = stats.gradients - stats.computed
         notes = [f"{saved} already saved"] if saved else []
         notes += [f"{stats.failed} where the model failed"] if stats.failed else []
+        notes += [f"and {stats.products} Gauss-Newton products"] if stats.products else []
         return [
             *rows,
             ("iterations", f"{self.iterations}, {self._end()}"),

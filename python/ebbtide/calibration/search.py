@@ -35,6 +35,7 @@ def calibrate(
     prior_sigma: Setting = None,
     smoothing: Setting = None,
     mask: Setting = None,
+    method: str = "l-bfgs-b",
     iterations: int = 50,
     tolerance: float = 1e-5,
     callback: Callable[[Calibration], object] | None = None,
@@ -54,6 +55,7 @@ def calibrate(
     - `smoothing`: the length, in cells, over which changes are smoothed; or one for each axis.
     - `mask`: positive in the cells that may change. By default, those that the grid has wet.
 
+    `method` may be `"gauss-newton"`, which is incremental 4D-Var, if the model adds residuals.
     It ends after `iterations`, once the gradient has fallen to `tolerance` of its first size and
     short steps show that the least is near, or when `callback`, which gets each iterate, raises
     `StopIteration`. Finished gradients are kept in the folder `logbook`. Other arguments are those
@@ -63,7 +65,9 @@ def calibrate(
         raise InputError(f"`iterations` is {iterations!r}, but must be an integer, 0 or more")
     if not 0 <= tolerance < 1:
         raise InputError(f"`tolerance` is {tolerance!r}, but must be at least 0 and under 1")
-    stats = Stats()
+    if str(method).lower() not in ("l-bfgs-b", "gauss-newton"):
+        raise InputError(f"`method` is {method!r}, but must be 'l-bfgs-b' or 'gauss-newton'")
+    stats, is_gauss_newton = Stats(), method.lower() == "gauss-newton"
     with (
         Objective(model, inputs, ranks, blocks, mask, cluster, dir, progress, options) as objective,
         ExitStack() as stack,
@@ -80,7 +84,7 @@ def calibrate(
         )
         is_compared = objective._native.is_compared()
         search = _native.Search(
-            controls.native, min(iterations, sys.maxsize), tolerance, is_compared
+            controls.native, min(iterations, sys.maxsize), tolerance, is_compared, is_gauss_newton
         )
         # A comparison changes no bit, so a calibration that failed one goes on without it.
         objective._native.set_compared(False)

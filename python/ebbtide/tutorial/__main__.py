@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+import warnings
 from pathlib import Path
 
 import numpy as np
@@ -11,10 +12,13 @@ from ebbtide import tutorial
 from ebbtide.files.sparing import check_place, check_place_of_result
 
 
-def run(bathymetry: Path | None, out: Path, cells: int, gauges: int, iterations: int) -> None:
+def run(
+    bathymetry: Path | None, out: Path, cells: int, gauges: int, iterations: int, modes: int = 30
+) -> None:
     out.mkdir(parents=True, exist_ok=True)
     check_place(out / "inputs.nc", "the tutorial's", {"tutorial"})
-    check_place_of_result(out / "calibrated.nc")
+    for name in ("calibrated.nc", "error_bars.nc"):
+        check_place_of_result(out / name)
     if (out / "gauges.csv").exists() and not (out / "inputs.nc").exists():
         raise eb.InputError(f"it would overwrite {out / 'gauges.csv'}: give `--out` another folder")
     if bathymetry is None:
@@ -49,7 +53,14 @@ def run(bathymetry: Path | None, out: Path, cells: int, gauges: int, iterations:
     tutorial.draw(inputs, truth, best, errors).savefig(out / "maps.png")
     print(best)
     print(f"drag error  {errors[-1]:.3f}, from {errors[0]:.3f}: rms of its log, in all wet cells")
-    print(f"saved       {out / 'calibrated.nc'}\nmaps        {out / 'maps.png'}")
+    print(f"saved       {out / 'calibrated.nc'}\nmaps        {out / 'maps.png'}", flush=True)
+
+    # The summary says so too if the modes are too few.
+    with warnings.catch_warnings(action="ignore", category=UserWarning):
+        posterior = best.posterior(modes)
+    posterior.save(out / "error_bars.nc")
+    posterior.plot().savefig(out / "error_bars.png")
+    print(f"{posterior}\nerror bars  {out / 'error_bars.png'}")
 
 
 def main() -> None:
@@ -59,6 +70,7 @@ def main() -> None:
     parser.add_argument("--cells", type=count, default=15_000, help="the most wet cells to keep")
     parser.add_argument("--gauges", type=count, default=100)
     parser.add_argument("--iterations", type=count, default=60)
+    parser.add_argument("--modes", type=count, default=30, help="of the error bars")
     try:
         run(**vars(parser.parse_args()))
     except (eb.Error, OSError) as error:

@@ -54,6 +54,12 @@ struct Course {
     /// Stop once the gradient has fallen to this part of its first size [default: 1e-5]
     #[arg(long, value_name = "X")]
     tolerance: Option<f64>,
+    /// How each step is found [default: l-bfgs-b]
+    #[arg(long, value_parser = ["l-bfgs-b", "gauss-newton"])]
+    method: Option<String>,
+    /// Also save error bars, from so many modes of the posterior
+    #[arg(long, value_name = "N")]
+    modes: Option<std::num::NonZeroU32>,
     /// Where finished gradients are kept [default: in --dir, or in ~/.cache/ebbtide]
     #[arg(long, value_name = "DIR")]
     logbook: Option<PathBuf>,
@@ -82,6 +88,8 @@ fn keywords(Calibration { job, out, settings, course }: &Calibration) -> Value {
             "ranks": model.ranks,
             "blocks": model.blocks,
             "iterations": course.iterations,
+            "method": course.method,
+            "modes": course.modes,
         },
         "floats": {
             "max_recompute": float(options.max_recompute),
