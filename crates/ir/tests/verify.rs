@@ -117,7 +117,7 @@ fn what_only_passes_may_make() {
     each_refused(
         r#"
         add_gradient(v0) input="x" selection=[0:4, 0:3] ; error: cannot be in a traced program
-        count_kinks(v3) ; error: cannot be in a traced program
+        v9: float[4] = empty_stack ; error: cannot be in a traced program
         fused kernel=0 scratch=0 numbers=[] lengths=[] {} ; error: cannot be in a traced program
         "#,
     );

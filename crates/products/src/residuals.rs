@@ -16,7 +16,7 @@ pub fn with_residuals_recorded(
     program: &ClassedProgram,
 ) -> Option<(ClassedProgram, Vec<Arc<str>>)> {
     program.reference.is_none().then_some(())?;
-    let (mut job, mut found) = (Unfolded::new(program, "residuals"), Found::default());
+    let (mut job, mut found) = (Unfolded::new(program, "gauss-newton"), Found::default());
     job.drop_adjoint_fields();
     for RankProgram { tables, main } in &mut job.program.ranks {
         found.record(main, tables, 1.0)?;

@@ -10,37 +10,37 @@ use rustc_hash::FxHashSet;
 
 impl Reverser<'_> {
     pub fn count_idle(&mut self, body: &Block, turns: Value) {
-        if self.tests_state(body) {
+        if tests_state(body, |value| self.activity.value(value)) {
             let zero = self.e.int(0);
             let is_idle = self.e.binary(Binary::Equal, turns, zero);
             self.e.push(Op::CountKinks, vec![is_idle, turns], None);
         }
     }
+}
 
-    /// Whether a loop's test rests on an active part of its state, or on a message, which may hold one.
-    fn tests_state(&self, body: &Block) -> bool {
-        let mut needed = FxHashSet::from_iter([body.results[0]]);
-        loop {
-            let count = needed.len();
-            for inst in body.insts.iter().rev() {
-                if inst.outs.iter().any(|out| needed.contains(out)) {
-                    if matches!(inst.op, Op::Wait(_)) && needed.contains(&inst.outs[0]) {
-                        return true;
-                    }
-                    needed.extend(inst.uses());
+/// Whether a loop's test rests on an active part of its state, or on a message, which may hold one.
+pub fn tests_state(body: &Block, is_active: impl Fn(Value) -> bool) -> bool {
+    let mut needed = FxHashSet::from_iter([body.results[0]]);
+    loop {
+        let count = needed.len();
+        for inst in body.insts.iter().rev() {
+            if inst.outs.iter().any(|out| needed.contains(out)) {
+                if matches!(inst.op, Op::Wait(_)) && needed.contains(&inst.outs[0]) {
+                    return true;
                 }
+                needed.extend(inst.uses());
             }
-            for (param, &next) in body.params.iter().zip(&body.results).skip(1) {
-                if needed.contains(param) {
-                    if self.activity.value(*param) {
-                        return true;
-                    }
-                    needed.insert(next);
+        }
+        for (param, &next) in body.params.iter().zip(&body.results).skip(1) {
+            if needed.contains(param) {
+                if is_active(*param) {
+                    return true;
                 }
+                needed.insert(next);
             }
-            if needed.len() == count {
-                return false;
-            }
+        }
+        if needed.len() == count {
+            return false;
         }
     }
 }

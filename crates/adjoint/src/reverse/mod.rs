@@ -9,7 +9,7 @@ mod cotangents;
 mod delay;
 mod elementwise;
 mod faint;
-mod idle;
+pub mod idle;
 mod infinities;
 mod keep;
 mod kinks;

@@ -167,7 +167,6 @@ impl<'a> Rules<'a> for Traced<'a> {
         let refuse = |place| Err(Problem::Malformed(format!("`{}` {place}", inst.op.name())));
         match &inst.op {
             Op::AddGradient { .. }
-            | Op::CountKinks
             | Op::SendAdjoint
             | Op::ReceiveAdjoint
             | Op::ReverseSums { .. }
@@ -232,7 +231,7 @@ impl<'a> Rules<'a> for Traced<'a> {
                     "it may take from 1 to {MAX_STEPS} turns"
                 );
             }
-            Op::AssumeEqual(_) => {}
+            Op::AssumeEqual(_) | Op::CountKinks => {}
             #[allow(unreachable_patterns, reason = "the family holds the stacks too")]
             Op::When { .. } | Op::Repeat { .. } | Op::Custom { .. } | array_ops!() => {}
         }

@@ -212,6 +212,13 @@ impl Forward<'_> {
 
     fn looped(&mut self, inst: &Inst, body: &Block) -> Result<(), Error> {
         let lead = body.params.len() - inst.outs.len();
+        // No reverse pass will tell of a solver that began at its answer.
+        if let (Op::Repeat { .. }, Purpose::Jacobian(_)) = (&inst.op, self.purpose)
+            && ebbtide_adjoint::tests_state(body, |value| self.is_active(value))
+        {
+            let is_idle = self.w.unary(Unary::Not, inst.args[0]);
+            self.w.push(Op::CountKinks, &[is_idle, inst.args[0]], None);
+        }
         let slots = self.active_slots(&body.params[lead..]);
         let [firsts, state, nexts] = [&inst.args[lead..], &body.params[lead..], &body.results[1..]]
             .map(|x| picked(x, &slots));

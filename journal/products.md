@@ -1,0 +1,68 @@
+# Products are rewritten programs
+
+**The problem.** A study of a real strait had its best fit, and then needed one job for each of 468 observations to get error bars. Finite differences were no way out: across wetting
+and drying their Hessian products were 67 to 7,000% wrong at every step.
+
+**The design.** `crates/products` turns a traced program into another, on the client. Its forward run or its gradient is the product.
+
+| Product | The new program | Its job |
+|---|---|---|
+| `vjp` | Each record is a term, weighted by a new input. | Gradient |
+| `jvp` | Each term and record is replaced by its tangent. | Forward |
+| `hvp` | The same, for the misfit | Gradient |
+| `gauss_newton` | The same, with `stop_gradient` on the residuals' tangents. Or else a `jvp` and a `vjp`. | Gradient |
+
+The first plan was a new `Goal` for each. It was not built, since every goal would have entered the job's identity, the ledger, the planner and the comparison. No part of the cluster changed.
+The reference, its fallbacks and a whole-grid program all go through the same rewrite.
+
+## Decisions
+
+- **Rows and winning writes.** Data may decide which steps write an output, and which of several writes stands. A static rule would have refused records under `when` or in a loop. So a first job records
+  each write's step and number in place of its values. Without messages, nearly all of the model is then dead code.
+- **Adjoint fields** are gradients for an input of -0 that is added while tracing, and never stored. The proof, the lift and the grouping of steps see an ordinary read, and halos add up as any gradient's do.
+  A second call with one name was first looked for at the call. That refused every loop, since bodies are traced twice.
+- **A message** alternates values and tangents. Two stacked halves would copy faster, but a receive may have more room than was sent.
+- **Solvers** got no operation of their own. A `Role` on `Op::Custom` names their parts, and the tangent copies those parts under new contexts. The tangent is then a solve of the same form, whose gradient is exact.
+- **Infinities.** With the adjoint's rule that zero times anything is zero, `2 / (1 / x + 1)` would have a tangent of 0 at `x = 0`, and not 2. So divisors and functions add `t - t` for their tangent `t`. Products do not, so masks still work.
+- **Outputs.** A model with no misfit, or with a proved misfit and an unproved output, carries no reference. Always adding one would slow such gradients by a second run, so `linearize` traces again with `compare_outputs`.
+
+## Speed
+
+These are the coastal model on one block of 256 x 256 x 16 cells, for 400 steps on one thread. The machine was heavily loaded, and each is a single run unless it shows a range.
+
+| | Seconds | |
+|---|---|---|
+| Forward | 1.8 to 2.0 | |
+| `jvp`, at first | 8.2 | 4.1 forward runs |
+| `jvp`, with quick kernels | 5.2 to 5.8 | 2.8 to 3.2 |
+| Gradient | 11.2 | |
+| `gauss_newton` in one job | 21.7 | 1.9 gradients |
+| `hvp` | 30.3 | 2.7 |
+
+A block suspected every output of a quick kernel of a vain NaN. A tangent's kernel also makes the state, which the next kernel compares with zero, so the whole sweep took the guarded path.
+Kernels now say which outputs follow a guarded product.
+
+One job for `gauss_newton` keeps the tangent in every snapshot, and repeats it with every step. Taking it out of the repeats would break the checksums that hold repeated states to the first pass. So the residuals' tangents now
+pass from a `jvp` to a `vjp`. The one job remains for compared models, whose reference holds other residuals, and for residuals in inner loops, in over 64 places, or of over 2^25 numbers.
+
+## The posterior
+
+Lanczos's method in blocks lets a block's products run side by side. The first version used it even when every mode was asked for. Beside an eigenvalue of 1e18 it lost one of 5, so that case now scales the whole matrix,
+and the other refuses eigenvalues above 1e13.
+
+Smoothing gives a cell only about the variance `sigma**2`: the tutorial's error bars reach 0.66 with a `prior_sigma` of 0.5. Subtracting the modes from `sigma**2` could therefore be negative. The variance outside the modes is found by probes instead.
+
+These are for the tutorial on 799 wet cells, with no bounds. Its truth is smoother than a draw from the prior. `test_posterior.py` has a twin experiment whose truths are such draws.
+
+| Modes | Next eigenvalue | Error bar, rms | Cells whose truth is within it |
+|---|---|---|---|
+| 30 | 46 | 0.240 | 99% |
+| 60 | 1.9 | 0.142 | 90% |
+| 100 | Under 0.1 | 0.125 | 86% |
+
+| Method | Iterations | Gradients | Products | Cost |
+|---|---|---|---|---|
+| L-BFGS | 80 | 96 | 0 | 4627.507 |
+| Gauss-Newton | 9 | 23 | 126 | 4627.478 |
+
+So Gauss-Newton does about twice the work, and is not the default. Its inner loop has no preconditioner but the prior. One from the earlier iterations' products was not tried.
