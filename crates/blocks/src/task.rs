@@ -1,5 +1,7 @@
 //! Takes one tile through one sweep. It reads its margins where they lie, and computes them again.
 
+mod outflow;
+
 use crate::margin::Margin;
 use crate::memory::{Line, Lines};
 use crate::pipeline::{Action, Call, Pipeline, Value};
@@ -9,6 +11,7 @@ use crate::sweep::Sweep;
 use crate::tiling::Tile;
 use crate::{Cells, Layout};
 use ebbtide_kernels::rows::GROUP;
+use outflow::{Outflow, stream};
 use std::arch::x86_64::*;
 use std::ops::Range;
 
@@ -27,6 +30,7 @@ pub struct Task<'a> {
     pipeline: &'a Pipeline,
     tile: &'a Tile,
     streams: bool,
+    outflow: Outflow,
     rings: &'a mut Rings,
     scratch: *mut Line,
     /// The lines of working memory that have been handed out.
@@ -54,7 +58,10 @@ impl<'a> Task<'a> {
         };
         let used = pipeline.scratch.div_ceil(GROUP);
         let blank: usize = pipeline.classes.iter().map(|&layers| row(layers)).sum();
-        let most = used + blank + pipeline.ringed.iter().map(ring).sum::<usize>();
+        let leaving = pipeline.results().filter(|&layers| streams && layers > 1);
+        let outflow = Outflow::new(leaving.clone().count(), leaving.clone().sum(), pipeline.work());
+        let rows = pipeline.ringed.iter().map(ring).chain(leaving.map(row));
+        let most = used + blank + rows.sum::<usize>();
         if rings.capacity < most {
             (rings.memory, rings.capacity) = (Some(Lines::new(most, 0)), most);
         }
@@ -65,10 +72,11 @@ impl<'a> Task<'a> {
             pipeline,
             tile,
             streams,
+            outflow,
             rings,
             scratch,
             used,
-            table: vec![scratch; pipeline.slots],
+            table: vec![scratch; pipeline.slots + 1],
             spare: vec![Vec::new(); pipeline.classes.len()],
             partials: sweep.works.iter().map(|_| Partial::default()).collect(),
         };
@@ -84,7 +92,8 @@ impl<'a> Task<'a> {
     }
 
     fn new_row(&mut self, class: usize) -> *mut Line {
-        self.spare[class].pop().unwrap_or_else(|| {
+        let free = self.spare[class].iter().rposition(|&row| !self.outflow.needs(row));
+        free.map(|at| self.spare[class].remove(at)).unwrap_or_else(|| {
             let (layers, overhang) = (self.pipeline.classes[class], self.pipeline.overhang);
             let first = self.scratch.wrapping_add(self.used);
             // An odd length spreads the rows over the sets of the caches.
@@ -105,6 +114,7 @@ impl<'a> Task<'a> {
     /// Gives up if a quick form's result is not finite.
     pub fn run(mut self) -> bool {
         let Pipeline { values, calls, stored, ringed, .. } = self.pipeline;
+        self.table[self.pipeline.slots] = self.outflow.backlog().cast();
         let early = calls.iter().map(|call| call.lead + call.margin.0[0][0]).max().unwrap_or(0);
         // One more turn fetches the first rows.
         let first = self.tile.y.start - early - 1;
@@ -123,8 +133,6 @@ impl<'a> Task<'a> {
             stored.iter().for_each(|&value| self.find(value, turn + self.rows(value)[1] + 1));
             calls.iter().all(|call| self.call(call, turn, &mut pointers))
         });
-        // SAFETY: every x86-64 processor has SSE. Streamed rows must arrive before others read them.
-        unsafe { _mm_sfence() };
         self.rings.peak = self.rings.peak.max(self.used);
         for (work, partial) in self.sweep.works.iter().zip(self.partials).filter(|_| is_whole) {
             if let Work::Sink(sink) = work {
@@ -168,8 +176,8 @@ impl<'a> Task<'a> {
         if !x.is_empty() && !self.act(call, y, x.clone(), pointers) {
             return false;
         }
-        for &(value, is_asked) in &call.fetches {
-            let y = turn + self.rows(value)[1] + 1;
+        for &(value, row, is_asked) in &call.fetches {
+            let y = turn + row;
             let wanted = self.groups(values[value].margin.unwrap_or_default(), y);
             let asked = if is_asked && !x.is_empty() { x.clone() } else { 0..0 };
             let before = wanted.start..asked.start.min(wanted.end);
@@ -224,32 +232,20 @@ impl<'a> Task<'a> {
                 return verify(layout.lanes(Cells::Exact, y, x), columns, row);
             }
             Action::Store { value } => {
-                // SAFETY: as for a sink. No other task has these groups of the buffer.
+                let Value { layers, slots, .. } = self.pipeline.values[value];
                 let (from, to) =
-                    unsafe { (&*row(value), &mut *self.part(value, self.home(value, y), &x)) };
-                if self.streams { stream(from, to) } else { to.copy_from_slice(from) }
+                    (row(value), self.part(value, self.home(value, y), &x).cast::<Line>());
+                // SAFETY: as for a sink. No other task has these groups of the buffer, and `new_row`
+                // passes over the rows that have yet to leave.
+                unsafe {
+                    match (self.streams, layers) {
+                        (true, 2..) => self.outflow.push(self.table[slots.at(y)], from, to),
+                        (true, _) => stream(from.cast(), to, from.len()),
+                        (false, _) => to.copy_from_nonoverlapping(from.cast(), from.len()),
+                    }
+                }
             }
         }
         true
-    }
-}
-
-/// Copies lines without reading what they replace.
-fn stream(from: &[Line], to: &mut [Line]) {
-    #[target_feature(enable = "avx512f")]
-    fn widely(from: &[Line], to: &mut [Line]) {
-        for (from, to) in from.iter().zip(to) {
-            // SAFETY: lines are aligned, and the task ends with a fence.
-            unsafe { _mm512_stream_pd(to.as_mut_ptr(), _mm512_load_pd(from.as_ptr())) }
-        }
-    }
-    if is_x86_feature_detected!("avx512f") {
-        // SAFETY: the processor has those instructions.
-        return unsafe { widely(from, to) };
-    }
-    let pairs = from.as_flattened().as_chunks::<2>().0;
-    for (from, to) in pairs.iter().zip(to.as_flattened_mut().as_chunks_mut::<2>().0) {
-        // SAFETY: as above.
-        unsafe { _mm_stream_pd(to.as_mut_ptr(), _mm_load_pd(from.as_ptr())) }
     }
 }

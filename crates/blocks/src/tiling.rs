@@ -30,13 +30,18 @@ impl Default for Tuning {
         Self {
             steps: crate::SWEEP_STEPS,
             patch_groups: 8,
-            ring_bytes: 1 << 20,
+            // Margins cost more than rows that wait in the third-level cache.
+            ring_bytes: (2 * second_level_bytes()).clamp(1 << 20, 2 << 20),
             least_groups: 12,
             tasks_a_thread: 2.0,
             least_work: 300_000,
             cached_bytes: 8 << 20,
         }
     }
+}
+
+fn second_level_bytes() -> usize {
+    (std::arch::x86_64::__cpuid(0x8000_0006).ecx as usize >> 16) << 10
 }
 
 pub struct Tile {

@@ -101,7 +101,7 @@ fn crate_text(jobs: &[&Source], isa: Isa) -> String {
     let (common, math) = (include_str!("target/common.rs"), ebbtide_ir::MATH_SOURCE);
     let (verdict, vectors) = (include_str!("verdict.rs"), isa.prelude());
     let strips = include_str!("target/strips.rs");
-    let rows = include_str!("target/rows.rs");
+    let rows = concat!(include_str!("target/rows.rs"), include_str!("rows/backlog.rs"));
     let mut text = format!(
         "#![no_std]\n#![allow(warnings)]\nuse prelude::*;\n\
          const MOST_ARGUMENTS: usize = {MOST_ARGUMENTS};\n\

@@ -1,6 +1,10 @@
 //! Kernels on a block's fields, as stages that each make part of one row. The caller decides where
 //! rows lie, and in which order the stages of many kernels run.
 
+mod backlog;
+
+pub use backlog::{Backlog, Transfer};
+
 use crate::frame::Offset;
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +73,8 @@ pub enum Row {
     /// Any row with so many layers, whose same columns are prefetched as the stage goes. Any
     /// address will do.
     Ahead(usize),
+    /// A [`Backlog`], of which the stage copies some. Its `current` may be null.
+    Backlog,
 }
 
 /// A cell that is written depends on a field's cell at this offset.

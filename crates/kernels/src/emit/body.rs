@@ -27,7 +27,7 @@ pub trait Memory {
     fn number(&self, index: usize) -> String;
 
     /// What must come before the pass that has just been written.
-    fn before_pass(&mut self) -> String {
+    fn before_pass(&mut self, _pass: usize) -> String {
         String::new()
     }
 }
@@ -108,7 +108,7 @@ impl<'a, M: Memory> Body<'a, M> {
         steps.iter().for_each(|&id| self.step(id));
         let (layers, reverse) =
             (passes.passes[pass].layers, passes.passes[pass].reverse == Some(true));
-        let before = self.memory.before_pass();
+        let before = self.memory.before_pass(pass);
         if self.text.contains("= if ") {
             // The guarded form seldom runs, and is not worth compiling three times.
             let head =

@@ -4,6 +4,7 @@ pub const LANES: isize = 8;
 
 functions! {
     splat(x: f64) -> V = _mm512_set1_pd(x);
+    stream(to: *mut f64, x: V) -> () = _mm512_stream_pd(to, x);
     op_add(a: V, b: V) -> V = _mm512_add_pd(a, b);
     op_sub(a: V, b: V) -> V = _mm512_sub_pd(a, b);
     op_mul(a: V, b: V) -> V = _mm512_mul_pd(a, b);

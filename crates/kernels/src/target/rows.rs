@@ -23,10 +23,51 @@ pub fn locate(x: isize, by: isize, layers: isize, k: isize) -> isize {
     index((x & -GROUP) * layers + (x & (GROUP - 1)) + k * GROUP)
 }
 
-/// Narrow vectors would ask for each line several times.
+/// Goes through a row in the order of its addresses, so that narrow vectors ask at an even pace too.
 #[inline(always)]
-pub unsafe fn ask(x: isize, address: *mut f64) {
-    if LANES == GROUP || x & (GROUP - 1) == 0 {
-        prefetch(address)
+pub unsafe fn ask(row: *mut f64, x: isize, layers: isize, k: isize) {
+    prefetch(at(row, index(x * layers + k * LANES)))
+}
+
+/// The vector that starts `BY % LANES` lanes into that at `low`, and goes on into that at `high`.
+#[inline(always)]
+pub unsafe fn load_across<const BY: i32>(low: *mut f64, high: *mut f64) -> V {
+    // AVX2 needs two shuffles for an odd shift, where loads and a blend leave their ports free.
+    #[cfg(all(target_feature = "avx2", not(target_feature = "avx512f")))]
+    {
+        use core::arch::x86_64::_mm256_blend_pd as blend;
+        match BY % 4 {
+            1 => return blend::<0b1000>(load(at(low, 1)), load_one(high)),
+            3 => return blend::<0b0001>(load(at(high, -1)), load_one(at(low, 3))),
+            _ => {}
+        }
+    }
+    join::<BY>(load(low), load(high))
+}
+
+/// Asks for a line in the first-level cache.
+#[inline(always)]
+pub unsafe fn fetch(address: *mut f64) {
+    use core::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    _mm_prefetch::<_MM_HINT_T0>(address.cast())
+}
+
+/// Streams as many lines as can leave during so many operations on vectors.
+#[inline(always)]
+pub unsafe fn drain(backlog: *mut f64, operations: usize) {
+    let backlog = &mut *backlog.cast::<Backlog>();
+    let Some(Transfer { from, to, lines, next }) = backlog.current.as_mut() else { return };
+    let count = (*lines).min(operations * LANES as usize * backlog.pace / Backlog::WORK + 1);
+    let (source, target, end) = (*from, *to, count as isize * GROUP);
+    (*from, *to, *lines) = (at(source, end), at(target, end), *lines - count);
+    if *lines == 0 {
+        backlog.current = *next;
+    }
+    let mut line = 0;
+    while line < end {
+        for vector in 0..GROUP / LANES {
+            stream(at(target, line + vector * LANES), load(at(source, line + vector * LANES)));
+        }
+        line = index(line + GROUP);
     }
 }

@@ -4,6 +4,7 @@ pub const LANES: isize = 2;
 
 functions! {
     splat(x: f64) -> V = _mm_set1_pd(x);
+    stream(to: *mut f64, x: V) -> () = _mm_stream_pd(to, x);
     op_add(a: V, b: V) -> V = _mm_add_pd(a, b);
     op_sub(a: V, b: V) -> V = _mm_sub_pd(a, b);
     op_mul(a: V, b: V) -> V = _mm_mul_pd(a, b);

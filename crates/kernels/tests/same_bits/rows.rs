@@ -1,7 +1,7 @@
 //! Runs a kernel's row stages as a block would, with poison in every cell that no link names.
 
 use ebbtide_ir::*;
-use ebbtide_kernels::rows::{GROUP, Link, Place, Row, RowForm};
+use ebbtide_kernels::rows::{Backlog, GROUP, Link, Place, Row, RowForm, Transfer};
 use ebbtide_kernels::{Library, extents};
 use fastrand::Rng;
 use std::collections::{BTreeSet, HashMap};
@@ -214,6 +214,12 @@ impl Call<'_> {
             let made = Vec::from_iter((0..rows).filter_map(span));
             let entry = self.library.row_entry(self.fused.kernel, is_quick, index);
             for &(y, [from, to]) in &made {
+                let (mut leaving, mut left) =
+                    ([Line([y as f64; GROUP]); 9], [Line([-1.0; GROUP]); 9]);
+                let (source, target) = (leaving.as_mut_ptr().cast(), left.as_mut_ptr().cast());
+                let mut transfer =
+                    Transfer { from: source, to: target, lines: 8, next: std::ptr::null_mut() };
+                let mut backlog = Backlog { current: &raw mut transfer, pace: 100 * y };
                 // A stage makes all its rows wherever one is needed, and so may read beyond the frame.
                 let pointer = |row: &Row| match *row {
                     Row::Read(place, down) => fields
@@ -223,6 +229,7 @@ impl Call<'_> {
                     Row::Write(place) => fields.get_mut(&place).unwrap().row(y),
                     Row::Whole(index) => args[index].as_ptr().cast_mut(),
                     Row::Ahead(_) => std::ptr::null_mut(),
+                    Row::Backlog => (&raw mut backlog).cast(),
                 };
                 let pointers = Vec::from_iter(stage.rows.iter().map(pointer));
                 let mut scratch = vec![Line([POISON; GROUP]); stage.scratch.div_ceil(GROUP) + 1];
@@ -238,6 +245,11 @@ impl Call<'_> {
                     )
                 };
                 assert_eq!(scratch.last().unwrap().0, [POISON; GROUP], "it overruns its scratch");
+                let copied = 8 - transfer.lines;
+                assert_eq!(copied > 0, from < to && stage.rows.contains(&Row::Backlog));
+                for (nth, line) in left.iter().enumerate() {
+                    assert_eq!(line.0, [if nth < copied { y as f64 } else { -1.0 }; GROUP]);
+                }
             }
             for place in written {
                 let field = fields.get_mut(&place).unwrap();

@@ -19,33 +19,40 @@ const FLAT_PREFETCHES: usize = 2;
 pub fn emit(context: &Context, stage: &Stage) -> (RowStage, String) {
     let Stage { column, passes, .. } = stage;
     let placed = || column.steps.iter().zip(&passes.place).filter(|(_, place)| place.is_some());
+    let steps =
+        |pass| placed().filter(|(step, place)| step.layers > 1 && **place == Some(pass)).count();
     let mut rows = Vec::new();
     let mut ask = |layers: usize, k: &str| {
         rows.push(Row::Ahead(layers));
-        format!(
-            "ask(x{EACH}, at(*rows.add({}), locate(x{EACH}, 0, {layers}, {k})));\n",
-            rows.len() - 1
-        )
+        format!("ask(*rows.add({}), x{EACH}, {layers}, {k});\n", rows.len() - 1)
     };
     let in_pass = passes.passes.iter().enumerate().map(|(pass, shape)| {
-        let steps =
-            placed().filter(|(step, place)| step.layers > 1 && **place == Some(pass)).count();
         PREFETCHING
             .iter()
-            .filter(|&&least| steps >= least)
+            .filter(|&&least| steps(pass) >= least)
             .map(|_| ask(shape.layers, "k"))
             .collect()
     });
     let in_pass: Vec<String> = in_pass.collect();
     let flat = if passes.passes.is_empty() { 0 } else { FLAT_PREFETCHES };
-    let flat: String = (0..flat).map(|_| ask(1, "0")).collect();
+    let mut flat: String = (0..flat).map(|_| ask(1, "0")).collect();
 
-    let memory = Rows { context, rows, in_pass: BTreeSet::new() };
-    let body = Body::new(context.graph, stage, memory, &in_pass);
     let Gait { abreast, together, .. } = gait(stage);
     // The guarded form seldom runs, and is not worth compiling several times.
     let abreast = if context.is_guarded { 1 } else { abreast };
+    let operations = |pass: usize| {
+        steps(pass) * passes.passes[pass].layers * if together[pass] { abreast } else { 1 }
+    };
+    let operations = (0..passes.passes.len()).map(operations).collect();
+    let memory =
+        Rows { context, rows, operations, in_pass: BTreeSet::new(), lone: BTreeSet::new() };
+    let body = Body::new(context.graph, stage, memory, &in_pass);
     let kept = body.column_elements;
+    // The processor foresees no lone line, and the passes would wait for each.
+    for [nth, layers, k] in body.memory.lone.iter().filter(|_| !passes.passes.is_empty()) {
+        let (by, line) = (abreast * GROUP, k * GROUP);
+        line!(flat, "fetch(at(*rows.add({nth}), locate(x{EACH}, {by}, {layers}, 0) + {line}));");
+    }
 
     let mut text = String::from("use crate::*;\nuse crate::rows::*;\n");
     let statements = body.text_with(abreast, |pass| together[pass]);
@@ -99,8 +106,12 @@ fn links(context: &Context, Stage { column, .. }: &Stage) -> Vec<Link> {
 struct Rows<'a> {
     context: &'a Context<'a>,
     rows: Vec<Row>,
+    /// Those on vectors, for one run of each pass.
+    operations: Vec<usize>,
     /// The rows that the pass under way has used.
     in_pass: BTreeSet<usize>,
+    /// The lines that are used outside the passes: by row, its layers, and the layer.
+    lone: BTreeSet<[usize; 3]>,
 }
 
 impl Rows<'_> {
@@ -117,6 +128,8 @@ impl Rows<'_> {
     fn address(&mut self, row: Row, buffer: Buffer, by: &str, k: &str) -> String {
         let layers = self.context.graph.nodes[buffer.node(self.context.graph)].layers;
         let pointer = self.pointer(row, k);
+        let nth = position(&mut self.rows, row);
+        self.lone.extend(k.parse().map(|k| [nth, layers, k]));
         match k.parse::<usize>() {
             Ok(k) => format!("at({pointer}, locate(x{EACH}, {by}, {layers}, 0) + {})", k * GROUP),
             Err(_) => format!("at({pointer}, locate(x{EACH}, {by}, {layers}, {k}))"),
@@ -132,12 +145,12 @@ impl Memory for Rows<'_> {
             return format!("load_one(at({}, {k}))", self.pointer(Row::Whole(index), k));
         }
         let row = Row::Read(self.context.place(buffer), down);
-        let low = format!("load({})", self.address(row, buffer, &across.to_string(), k));
+        let low = self.address(row, buffer, &across.to_string(), k);
         match across.rem_euclid(GROUP as i32) {
-            0 => low,
+            0 => format!("load({low})"),
             lanes => {
                 let high = self.address(row, buffer, &format!("{across} + LANES - 1"), k);
-                format!("join::<{lanes}>({low}, load({high}))")
+                format!("load_across::<{lanes}>({low}, {high})")
             }
         }
     }
@@ -155,8 +168,12 @@ impl Memory for Rows<'_> {
         self.context.numbers[index].clone()
     }
 
-    fn before_pass(&mut self) -> String {
-        let used = std::mem::take(&mut self.in_pass);
-        used.iter().map(|nth| format!("let row{nth} = *rows.add({nth});\n")).collect()
+    fn before_pass(&mut self, pass: usize) -> String {
+        let backlog = position(&mut self.rows, Row::Backlog);
+        let mut text = format!("drain(*rows.add({backlog}), {});\n", self.operations[pass]);
+        for nth in std::mem::take(&mut self.in_pass) {
+            line!(text, "let row{nth} = *rows.add({nth});");
+        }
+        text
     }
 }

@@ -1,0 +1,81 @@
+//! Rows on their way to memory. Copying one at once would stall the thread until it had left, so the
+//! stages that follow take a few of its lines at a time.
+
+use crate::memory::Line;
+use ebbtide_kernels::rows::{Backlog, GROUP, Transfer};
+use std::arch::x86_64::*;
+use std::cell::UnsafeCell;
+use std::ptr::null_mut;
+
+/// Stages could copy this much more than a turn stores, so that they seldom leave any.
+const HASTE: f64 = 1.5;
+
+pub struct Outflow {
+    backlog: UnsafeCell<Backlog>,
+    /// Each with the ring's row that it reads.
+    transfers: Vec<(UnsafeCell<Transfer>, *mut Line)>,
+    oldest: usize,
+}
+
+impl Outflow {
+    /// For turns that store so many `rows`, of so many `layers` together, and do this `work` on a group.
+    pub fn new(rows: usize, layers: usize, work: usize) -> Self {
+        let idle = || Transfer { from: null_mut(), to: null_mut(), lines: 0, next: null_mut() };
+        let transfers = Vec::from_iter((0..rows).map(|_| (UnsafeCell::new(idle()), null_mut())));
+        for (nth, (transfer, _)) in transfers.iter().enumerate() {
+            // SAFETY: nothing else has them yet.
+            unsafe { (*transfer.get()).next = transfers[(nth + 1) % rows].0.get() }
+        }
+        let current = transfers.first().map_or(null_mut(), |first| first.0.get());
+        let pace = (HASTE * (layers * Backlog::WORK / (GROUP * work.max(1))) as f64) as usize;
+        Self { backlog: Backlog { current, pace }.into(), transfers, oldest: 0 }
+    }
+
+    pub fn backlog(&self) -> *mut Backlog {
+        self.backlog.get()
+    }
+
+    pub fn needs(&self, row: *mut Line) -> bool {
+        // SAFETY: no stage is running.
+        self.transfers.iter().any(|(each, own)| *own == row && unsafe { (*each.get()).lines > 0 })
+    }
+
+    /// Takes the place of the oldest transfer, which it ends first.
+    ///
+    /// # Safety
+    /// `from` is part of `row`, which stays unchanged while this [`needs`](Self::needs) it. Nothing else
+    /// uses as many lines at `to` until this is dropped.
+    pub unsafe fn push(&mut self, row: *mut Line, from: *mut [Line], to: *mut Line) {
+        let (transfer, own) = &mut self.transfers[self.oldest];
+        // SAFETY: no stage is running.
+        let transfer = unsafe { &mut *transfer.get() };
+        finish(transfer);
+        (transfer.from, transfer.to, transfer.lines) = (from.cast(), to.cast(), from.len());
+        *own = row;
+        self.oldest = (self.oldest + 1) % self.transfers.len();
+    }
+}
+
+impl Drop for Outflow {
+    fn drop(&mut self) {
+        self.transfers.iter_mut().for_each(|(transfer, _)| finish(transfer.get_mut()));
+        // SAFETY: every x86-64 processor has SSE. Streamed rows must arrive before others read them.
+        unsafe { _mm_sfence() };
+    }
+}
+
+fn finish(Transfer { from, to, lines, .. }: &mut Transfer) {
+    // SAFETY: whoever pushed it answers for both ends.
+    unsafe { stream(from.cast(), to.cast(), std::mem::take(lines)) }
+}
+
+/// Copies lines without reading what they replace.
+///
+/// # Safety
+/// As for any copy. Lines are aligned, and an [`Outflow`] is dropped before others read them.
+pub unsafe fn stream(from: *const Line, to: *mut Line, lines: usize) {
+    for at in (0..lines * GROUP).step_by(2) {
+        // SAFETY: the caller answers for it.
+        unsafe { _mm_stream_pd(to.cast::<f64>().add(at), _mm_load_pd(from.cast::<f64>().add(at))) }
+    }
+}
