@@ -67,9 +67,9 @@ pub struct Call {
     pub made: Vec<usize>,
     /// The values whose oldest rows no later call reads.
     pub freed: Vec<usize>,
-    /// The stored values and their rows that are prefetched after it, and whether its stage has already
+    /// The stored values whose next rows are prefetched after it, and whether its stage has already
     /// asked for its own columns of each.
-    pub fetches: Vec<(usize, i32, bool)>,
+    pub fetches: Vec<(usize, bool)>,
     rows: Vec<Argument>,
     links: Vec<(usize, usize, [i32; 2])>,
     work: usize,
@@ -302,7 +302,8 @@ impl Pipeline {
         }
     }
 
-    /// Gives stages their pointers.
+    /// Gives stages their pointers. The next turn's stored rows are dealt evenly to the stages that
+    /// can prefetch as they compute, and the rest are asked for between calls.
     fn point(&mut self) {
         let blank = |layers| {
             let class = self.classes.iter().position(|&x| x == layers).unwrap_or(0);
@@ -322,40 +323,22 @@ impl Pipeline {
                 });
             }
         }
-        for layers in self.classes.clone() {
-            let own = places.iter().filter(|place| place.0 == layers);
-            self.prefetch(layers, own.map(|&(_, call, at)| (call, Some(at))).collect());
-        }
-    }
-
-    /// `places` are calls, each with the position of its pointer to a row that it can prefetch.
-    ///
-    /// Rows that come from memory are spread evenly over a turn, and asked for as late as that allows,
-    /// since they crowd the cache while they wait.
-    fn prefetch(&mut self, layers: usize, mut places: Vec<(usize, Option<usize>)>) {
-        let calls = self.calls.len();
-        let newest = |value: usize| (value, self.values[value].rows.map_or(0, |rows| rows[1]));
-        let user = |row| self.calls.iter().position(|call| call.uses().any(|used| used == row));
-        let cold = self.stored.iter().filter(|&&value| self.values[value].layers == layers);
-        let mut cold = Vec::from_iter(cold.map(|&x| (user(newest(x)).unwrap_or(0), newest(x))));
-        cold.sort_unstable();
-        let lacking = cold.len().saturating_sub(places.len());
-        places.extend((0..lacking).map(|nth| (nth * calls / lacking, None)));
-        places.sort_unstable();
-        let place =
-            |first: usize, nth: usize| (first + nth * places.len() / cold.len()) % places.len();
-        let waits = |&first: &usize| -> usize {
-            let wait = |(nth, &(user, _))| (user + calls - 1 - places[place(first, nth)].0) % calls;
-            cold.iter().enumerate().map(wait).sum()
-        };
-        let first = (0..places.len()).min_by_key(waits).unwrap_or(0);
-        for (nth, &(user, (value, row))) in cold.iter().enumerate() {
-            let (index, at) = places[place(first, nth)];
-            let (call, row) = (&mut self.calls[index], row + i32::from(index >= user));
-            if let Some(at) = at {
-                call.pointers[at] = (self.values[value].slots, row - call.lead);
+        for &layers in &self.classes {
+            let cold = self.stored.iter().filter(|&&value| self.values[value].layers == layers);
+            let cold = Vec::from_iter(cold.copied());
+            let places = Vec::from_iter(places.iter().filter(|place| place.0 == layers));
+            let spacing = places.len().max(cold.len());
+            for (nth, &value) in cold.iter().enumerate() {
+                let Some(&&(_, index, at)) = places.get(nth * spacing / cold.len()) else {
+                    let index = nth * self.calls.len() / cold.len();
+                    self.calls[index].fetches.push((value, false));
+                    continue;
+                };
+                let (Value { slots, rows, .. }, call) =
+                    (&self.values[value], &mut self.calls[index]);
+                call.pointers[at] = (*slots, rows.map_or(0, |rows| rows[1]) + 1 - call.lead);
+                call.fetches.push((value, true));
             }
-            call.fetches.push((value, row, at.is_some()));
         }
     }
 

@@ -176,8 +176,8 @@ impl<'a> Task<'a> {
         if !x.is_empty() && !self.act(call, y, x.clone(), pointers) {
             return false;
         }
-        for &(value, row, is_asked) in &call.fetches {
-            let y = turn + row;
+        for &(value, is_asked) in &call.fetches {
+            let y = turn + self.rows(value)[1] + 1;
             let wanted = self.groups(values[value].margin.unwrap_or_default(), y);
             let asked = if is_asked && !x.is_empty() { x.clone() } else { 0..0 };
             let before = wanted.start..asked.start.min(wanted.end);

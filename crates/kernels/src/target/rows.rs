@@ -29,22 +29,6 @@ pub unsafe fn ask(row: *mut f64, x: isize, layers: isize, k: isize) {
     prefetch(at(row, index(x * layers + k * LANES)))
 }
 
-/// The vector that starts `BY % LANES` lanes into that at `low`, and goes on into that at `high`.
-#[inline(always)]
-pub unsafe fn load_across<const BY: i32>(low: *mut f64, high: *mut f64) -> V {
-    // AVX2 needs two shuffles for an odd shift, where loads and a blend leave their ports free.
-    #[cfg(all(target_feature = "avx2", not(target_feature = "avx512f")))]
-    {
-        use core::arch::x86_64::_mm256_blend_pd as blend;
-        match BY % 4 {
-            1 => return blend::<0b1000>(load(at(low, 1)), load_one(high)),
-            3 => return blend::<0b0001>(load(at(high, -1)), load_one(at(low, 3))),
-            _ => {}
-        }
-    }
-    join::<BY>(load(low), load(high))
-}
-
 /// Asks for a line in the first-level cache.
 #[inline(always)]
 pub unsafe fn fetch(address: *mut f64) {

@@ -145,12 +145,12 @@ impl Memory for Rows<'_> {
             return format!("load_one(at({}, {k}))", self.pointer(Row::Whole(index), k));
         }
         let row = Row::Read(self.context.place(buffer), down);
-        let low = self.address(row, buffer, &across.to_string(), k);
+        let low = format!("load({})", self.address(row, buffer, &across.to_string(), k));
         match across.rem_euclid(GROUP as i32) {
-            0 => format!("load({low})"),
+            0 => low,
             lanes => {
                 let high = self.address(row, buffer, &format!("{across} + LANES - 1"), k);
-                format!("load_across::<{lanes}>({low}, {high})")
+                format!("join::<{lanes}>({low}, load({high}))")
             }
         }
     }
