@@ -14,7 +14,8 @@ import tempfile
 from pathlib import Path
 from statistics import median
 
-from losses import Bench, ask
+from losses import Bench
+from nodes import ask
 
 NEVER = ["--checkpoint-interval", 365 * 24 * 3600]
 

@@ -1,23 +1,19 @@
 """Measures what losing a machine adds to a gradient's wait.
 
-    losses.py [--losses N] [--machines N] [--cluster FILE] -- PROGRAM INPUTS OPTIONS...
+    losses.py [--losses N | --every SECONDS] [--machines N] [--cluster FILE] -- PROGRAM INPUTS ...
 
 The job runs unbroken, and then again while machines are lost at even intervals. Without
 `--cluster`, they are nodes on this machine, with one to spare: a victim goes silent, and comes back
 with an empty disk. With it, the losses are the caller's to cause, once `losing` is printed.
 
-A loss *stalls* the job until it passes the step that it had reached. It *adds* the growth of the
-job's lag behind the unbroken run, from that loss to the next, which takes in later recomputation.
-Only the standard library is needed.
+A loss *stalls* the job while it is detected, while the next epoch starts, and while the lost steps
+are done again. It *adds* the growth of the job's lag behind the unbroken run, from that loss to the
+next. The difference is the later *rebuilding* of snapshots. Only the standard library is needed.
 """
 
 import argparse
 import json
-import os
-import shutil
 import signal
-import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Callable, Sequence
@@ -26,13 +22,13 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
+import nodes
+from nodes import ask
+
 POLL_S = 0.1
+RUNNING = ("forward", "reverse", "saving", "saved")
 # Each status of a run, with its `time` since the submission and its `place` in the two sweeps.
 Trace = list[dict[str, Any]]
-
-
-def ask(*words: object) -> Any:
-    return json.loads(subprocess.check_output([*map(str, words), "--json"]))
 
 
 class Bench:
@@ -66,38 +62,27 @@ class Bench:
 
 
 class LocalMachines:
-    def __init__(self, given: argparse.Namespace, folder: Path) -> None:
-        self.line = [given.ebbtide, "up", "--nodes", given.machines + 1, "--dir", folder]
-        self.line += ["--threads", given.threads] if given.threads else []
-        self.nodes = ask(*self.line)["nodes"]
-        self.lost: tuple[dict[str, Any], list[int], int] | None = None
-        self.losses = 0
+    def __init__(self, local: nodes.Nodes) -> None:
+        self.local, self.losses, self.last_s = local, 0, 0.0
+        # With the job's recoveries until then.
+        self.lost: tuple[str, int] | None = None
 
-    def watch(self, status: dict[str, Any], losses: int) -> None:
-        self.tend(
-            status, self.losses < losses and status["fraction"] > (self.losses + 0.5) / losses
-        )
+    def watch(self, status: dict[str, Any]) -> None:
+        losses, every = self.local.given.losses, self.local.given.every
+        if every:
+            self.tend(status, status["time"] > self.last_s + every)
+        else:
+            self.tend(status, self.losses + 0.5 < status["fraction"] * losses)
 
     def tend(self, status: dict[str, Any], is_due: bool) -> None:
         """Brings back a machine that the job has got over, and loses the next if that is due."""
-        if self.lost and status["recoveries"] > self.lost[2] and status["stage"] != "starting":
-            self.replace()
+        if self.lost and status["recoveries"] > self.lost[1] and status["stage"] in RUNNING:
+            self.local.replace(self.lost[0])
+            self.lost = None
         if is_due and not self.lost and status["stage"] in ("forward", "reverse"):
-            address = status["nodes"][self.losses % len(status["nodes"])]
-            node = next(node for node in self.nodes if node["address"] == address)
-            lists = Path(f"/proc/{node['pid']}/task").glob("*/children")
-            pids = [node["pid"], *(int(pid) for file in lists for pid in file.read_text().split())]
-            self.lost, self.losses = (node, pids, status["recoveries"]), self.losses + 1
-            for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
-
-    def replace(self) -> None:
-        if self.lost:
-            (node, pids, _), self.lost = self.lost, None
-            for pid in reversed(pids):
-                os.kill(pid, signal.SIGKILL)
-            shutil.rmtree(node["dir"])
-            self.nodes = ask(*self.line)["nodes"]
+            self.lost = status["nodes"][self.losses % len(status["nodes"])], status["recoveries"]
+            self.losses, self.last_s = self.losses + 1, status["time"]
+            self.local.signal(self.lost[0], signal.SIGSTOP)
 
 
 def reached(trace: Trace, place: int) -> float:
@@ -106,8 +91,7 @@ def reached(trace: Trace, place: int) -> float:
 
 def costs(unbroken: Trace, broken: Trace) -> list[dict[str, Any]]:
     """One entry for each time that a running job was interrupted."""
-    running = [status for status in broken if status["stage"] in ("forward", "reverse", "saving")]
-    changes = pairwise([*running, broken[-1]])
+    changes = pairwise(status for status in broken if status["stage"] in RUNNING)
     last_seen = [was for was, now in changes if now["recoveries"] > was["recoveries"]]
     # A later epoch may end at a step that an earlier one had reached too.
     since = [[s for s in broken if s["recoveries"] >= was["recoveries"]] for was in last_seen]
@@ -116,43 +100,48 @@ def costs(unbroken: Trace, broken: Trace) -> list[dict[str, Any]]:
     ]
     ends.append((broken[-1]["place"], broken[-1]["time"]))
     lags = [0.0] + [moment - reached(unbroken, place) for place, moment in ends[1:]]
-    return [
-        {
-            "sweep": status["stage"],
-            "at_s": round(moment, 1),
-            "stalled_s": round(reached(rest, min(place + 1, ends[-1][0])) - moment, 1),
-            "added_s": round(after - before, 1),
+
+    def cost(was: Any, rest: Trace, moment: float, added: float) -> dict[str, Any]:
+        later = [status for status in rest if status["recoveries"] > was["recoveries"]]
+        resumed = next(status["time"] for status in later if status["stage"] in RUNNING)
+        passed = reached(later, min(was["place"] + 1, ends[-1][0]))
+        seconds = {
+            "at": moment,
+            "detecting": later[0]["time"] - moment,
+            "starting": resumed - later[0]["time"],
+            "redoing": passed - resumed,
+            "rebuilding": added - (passed - moment),
+            "stalled": passed - moment,
+            "added": added,
         }
-        for status, rest, (place, moment), (before, after) in zip(
-            last_seen, since, ends, pairwise(lags), strict=False
-        )
-    ]
+        return {"sweep": was["stage"]} | {f"{key}_s": round(x, 1) for key, x in seconds.items()}
+
+    each = zip(last_seen, since, ends, pairwise(lags), strict=False)
+    return [cost(was, rest, end[1], after - before) for was, rest, end, (before, after) in each]
 
 
 def report(unbroken: Trace, broken: Trace, wanted: int) -> None:
     losses, wait, longer = costs(unbroken, broken), unbroken[-1]["time"], broken[-1]["time"]
     print(*map(json.dumps, losses), sep="\n")
     print(f"unbroken {wait:.1f} s, with {unbroken[-1]['recoveries']} recoveries")
-    print(f"with {len(losses)} losses {longer:.1f} s")
+    print(f"with {len(losses)} losses {longer:.1f} s, or {longer / wait:.2f} times as long")
     repeats = [trace[-1]["recomputed_steps"] for trace in (unbroken, broken)]
     print("repeated steps: {} unbroken, and {} besides the work that was lost".format(*repeats))
     if unbroken[-1]["checksum"] != broken[-1]["checksum"]:
         raise SystemExit("the losses changed the result")
     if unbroken[-1]["recoveries"] or len(losses) < wanted:
         raise SystemExit(f"no recovery was expected in the first run, and {wanted} in the second")
-    for key in ("stalled_s", "added_s"):
+    for key in list(losses[0])[2:]:
         figures = [loss[key] for loss in losses]
         print(f"{key}: median {median(figures):.1f}, worst {max(figures):.1f}")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(usage=__doc__)
+    parser = nodes.parser(__doc__)
     add = parser.add_argument
-    add("job", nargs="+", help="the arguments of `ebbtide submit`")
-    add("--ebbtide", default=Path(sys.executable).with_name("ebbtide"), help="the command")
     add("--losses", type=int, default=10)
     add("--machines", type=int, default=4, help="those that hold ranks")
-    add("--threads", type=int, help="of all the local nodes together")
+    add("--every", type=float, help="the seconds between losses, instead of their number")
     add("--cluster", type=Path, help="real machines, which have compiled the job before")
     add("--json", type=Path, help="where to save both runs' statuses")
     given = parser.parse_args()
@@ -163,18 +152,14 @@ def main() -> None:
         print("losing", flush=True)
         broken = bench.run(options)
     else:
-        with tempfile.TemporaryDirectory() as folder:
-            bench, machines = Bench(given, Path(folder)), LocalMachines(given, Path(folder))
-            try:
-                # The first run compiles the kernels.
-                _, unbroken = bench.run(options), bench.run(options)
-                broken = bench.run(options, lambda status: machines.watch(status, given.losses))
-            finally:
-                machines.replace()
-                subprocess.run([given.ebbtide, "down", "--dir", folder], check=True)
+        with nodes.running(given, given.machines + 1) as local:
+            bench = Bench(given, local.file)
+            # The first run compiles the kernels.
+            _, unbroken = bench.run(options), bench.run(options)
+            broken = bench.run(options, LocalMachines(local).watch)
     if given.json:
         given.json.write_text(json.dumps({"unbroken": unbroken, "broken": broken}))
-    report(unbroken, broken, given.losses)
+    report(unbroken, broken, 1 if given.every else given.losses)
 
 
 if __name__ == "__main__":

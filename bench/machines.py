@@ -16,7 +16,8 @@ from itertools import groupby
 from pathlib import Path
 from typing import Any
 
-from losses import Trace, ask
+from losses import Trace
+from nodes import ask
 
 POLL_S = 0.25
 SHOWN = ("stage", "machines", "recoveries", "checkpoint", "note")

@@ -25,7 +25,8 @@ from statistics import median
 from tempfile import TemporaryDirectory
 from typing import Any
 
-from losses import Trace, ask
+from losses import Trace
+from nodes import ask
 
 INSTALLED = Path(sys.executable).with_name("ebbtide")
 POLL_S = 0.25

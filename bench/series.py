@@ -9,17 +9,15 @@ is needed.
 """
 
 import argparse
-import subprocess
-import sys
-import tempfile
 from functools import partial
 from pathlib import Path
 from statistics import median
 from typing import Any
 
+import nodes
 from losses import Bench, LocalMachines
 
-AIM = 1.5
+AIM = 1.3
 
 
 def measure(bench: Bench, given: argparse.Namespace, machines: LocalMachines | None) -> None:
@@ -51,25 +49,17 @@ def measure(bench: Bench, given: argparse.Namespace, machines: LocalMachines | N
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(usage=__doc__)
+    parser = nodes.parser(__doc__)
     add = parser.add_argument
-    add("job", nargs="+", help="the arguments of `ebbtide submit`")
-    add("--ebbtide", default=Path(sys.executable).with_name("ebbtide"), help="the command")
     add("--gradients", type=int, default=100)
     add("--losses", type=int, default=2)
     add("--machines", type=int, default=4, help="those that hold ranks")
-    add("--threads", type=int, help="of all the local nodes together")
     add("--cluster", type=Path, help="real machines")
     given = parser.parse_args()
     if given.cluster:
         return measure(Bench(given, given.cluster), given, None)
-    with tempfile.TemporaryDirectory() as folder:
-        machines = LocalMachines(given, Path(folder))
-        try:
-            measure(Bench(given, Path(folder)), given, machines)
-        finally:
-            machines.replace()
-            subprocess.run([given.ebbtide, "down", "--dir", folder], check=True)
+    with nodes.running(given, given.machines + 1) as local:
+        measure(Bench(given, local.file), given, LocalMachines(local))
 
 
 if __name__ == "__main__":
