@@ -105,7 +105,7 @@ pub struct Checkpoints {
     disk: Arc<dyn Disk>,
     /// Those of the worker, with which the writing shares its cores.
     threads: u32,
-    /// For each rank, one more than the place of the last boundary that it reached.
+    /// For each rank, one more than the place of the greatest boundary that it has reached.
     reached: Vec<Reached>,
     /// Whether ranks must look at the round before they pass a boundary.
     is_open: AtomicBool,
@@ -223,7 +223,8 @@ impl Checkpoints {
         boundary: Boundary,
         saved: Option<Boundary>,
     ) -> Poll<bool> {
-        self.reached[task].0.store(boundary.place() + 1, SeqCst);
+        // The repeats before one reversed step may go back to earlier states.
+        self.reached[task].0.fetch_max(boundary.place() + 1, SeqCst);
         if !self.is_open.load(SeqCst) {
             return Poll::Ready(false);
         }

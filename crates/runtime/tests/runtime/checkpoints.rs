@@ -168,6 +168,27 @@ fn initialisation_is_reversed_from_every_boundary() {
     }
 }
 
+/// Or ranks that are behind would save a boundary which the others have passed.
+#[test]
+fn no_proposal_is_earlier_than_the_one_before() {
+    let case = heat(1, [8, 8], 25);
+    let job = case.with_snapshots(5);
+    let shelf = Shelf::new(&job.plan);
+    case.simulate(&job, 0, None, &shelf).unwrap();
+    for from in shelf.complete() {
+        let worker = Local::default().workers(&job, &case.inputs).unwrap().remove(0);
+        let resume = shelf.resume(from);
+        let earlier = resume.earlier.iter().copied().step_by(3).collect();
+        worker.resume(Resume { earlier, ..resume });
+        let mut last = None;
+        while worker.step(0) {
+            let proposal = worker.checkpoints().propose();
+            worker.checkpoints().decide(None);
+            assert!(std::mem::replace(&mut last, proposal) <= proposal, "from {from:?}");
+        }
+    }
+}
+
 #[test]
 fn any_placement_and_budget_can_resume_and_save_again() {
     for case in [heat(4, [40, 30], 25), relay(4, 30)] {
