@@ -88,6 +88,8 @@ def test_no_bit_depends_on_the_machines_or_the_processes(cluster, desk):
         run = desk.gradient(inputs, cluster=cluster, fresh=True, **job, **options)
         assert (run.checksum, run.bits()) == (alone.checksum, alone.bits())
         assert run.report["kinks"] == alone.report["kinks"]
+        assert run.report["sent_bytes"] > 0 == alone.report["sent_bytes"]
+        assert 0 < run.report["waiting"] < 1
         plan = ask("plan", "coastal", inputs, cluster=cluster, **job, **options)
         blocks = 24 if "ranks_per_process" in options else options["machines"]
         assert plan["block"]["count"] == blocks

@@ -45,6 +45,12 @@ pub struct Stats {
     pub recomputed_steps: u64,
     /// Those that were repeated from kept payloads with no network, since the last recovery.
     pub offline_steps: u64,
+    /// The part of their time in the sweeps for which threads had no work, since the last recovery.
+    #[serde(default)]
+    pub waiting: f64,
+    /// What the workers sent to one another in that time.
+    #[serde(default)]
+    pub sent_bytes: u64,
     pub peak_rank_bytes: u64,
     pub machines: usize,
     pub recoveries: u32,
@@ -67,6 +73,9 @@ impl Outcome {
                 steps: counted.steps,
                 recomputed_steps: counted.recomputed_steps,
                 offline_steps: counted.offline_steps,
+                // A release's result has no `thread_s`, and gets 0.
+                waiting: (1.0 - counted.busy_s / counted.thread_s).max(0.0),
+                sent_bytes: counted.sent_bytes,
                 peak_rank_bytes: counted.peak_rank_bytes,
                 machines,
                 recoveries,
@@ -123,6 +132,8 @@ impl Outcome {
             "job": self.job,
             "steps": stats.steps,
             "offline_steps": stats.offline_steps,
+            "waiting": stats.waiting,
+            "sent_bytes": stats.sent_bytes,
             "kinks": self.kinks,
             "rank_check": self.rank_check(),
             "reused": stats.reused,

@@ -14,7 +14,7 @@ pub struct Share {
     pub(crate) failure: Option<ModelFailure>,
     pub(crate) symptoms: Vec<Symptom>,
     pub(crate) origins: Vec<Origin>,
-    pub(crate) statistics: Statistics,
+    pub statistics: Statistics,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -72,6 +72,12 @@ pub struct Statistics {
     pub reverse_s: f64,
     /// The time that all the ranks have run for, together.
     pub busy_s: f64,
+    /// The time that all the threads have had, together.
+    #[serde(default)]
+    pub thread_s: f64,
+    /// By all the workers to one another.
+    #[serde(default)]
+    pub sent_bytes: u64,
     /// The steps of time loops in the first pass.
     pub steps: u64,
     pub recomputed_steps: u64,
@@ -89,6 +95,8 @@ impl Statistics {
         self.forward_s = self.forward_s.max(other.forward_s);
         self.reverse_s = self.reverse_s.max(other.reverse_s);
         self.busy_s += other.busy_s;
+        self.thread_s += other.thread_s;
+        self.sent_bytes += other.sent_bytes;
         self.steps = self.steps.max(other.steps);
         self.recomputed_steps = self.recomputed_steps.max(other.recomputed_steps);
         self.offline_steps = self.offline_steps.max(other.offline_steps);

@@ -333,6 +333,7 @@ impl Worker {
         }
         let statistics = &mut share.statistics;
         statistics.busy_s = progress.busy_s;
+        statistics.thread_s = total_s * self.around.threads as f64;
         statistics.forward_s = (turned - self.started).as_secs_f64();
         if !self.around.plan.wrt.is_empty() {
             statistics.reverse_s = total_s - statistics.forward_s;
@@ -345,6 +346,10 @@ impl Worker {
             profile.checkpoints = self.around.checkpoints.times();
             Recorder::gather(self.recorders, &mut profile);
             statistics.workers.push(profile);
+        }
+        if share.failure.is_some() && self.around.links.is_some() {
+            // The other blocks may not meet it, and would wait for this one for ever.
+            return Err(crate::merge(&self.around.plan, vec![share]).expect_err("it has a failure"));
         }
         Ok(share)
     }

@@ -148,12 +148,13 @@ pub(super) fn run(
                 }
             }
         });
-        let ending = ranks.run(|progress| {
+        let mut ending = ranks.run(|progress| {
             *link.pulse.lock().unwrap() =
                 Pulse { progress, due: checkpoints.is_due(), frozen_s: 0.0 };
             ControlFlow::Continue(())
         });
         finished.store(true, SeqCst);
+        ending.iter_mut().for_each(|share| share.statistics.sent_bytes = network.sent_bytes());
         Event::ending(ending, |event| link.send(&event));
     });
     Ok(())

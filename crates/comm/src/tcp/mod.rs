@@ -58,6 +58,7 @@ struct Shared {
     has_unwritten: AtomicBool,
     /// What was unsent when it was last counted, and all that has been queued since.
     most_unsent: AtomicUsize,
+    queued_bytes: AtomicUsize,
     to_dial: Mutex<Vec<Worker>>,
     receiver: OnceLock<Weak<dyn Receiver>>,
     waker: mio::Waker,
@@ -84,6 +85,7 @@ impl Network {
             unwritten: Mutex::default(),
             has_unwritten: AtomicBool::new(false),
             most_unsent: AtomicUsize::new(0),
+            queued_bytes: AtomicUsize::new(0),
             to_dial: Mutex::default(),
             receiver: OnceLock::new(),
             waker: mio::Waker::new(poll.registry(), switchboard::WAKER)?,
@@ -92,6 +94,10 @@ impl Network {
         let switchboard = Switchboard::new(config, poll, shared.clone())?;
         std::thread::Builder::new().name("network".into()).spawn(|| switchboard.run())?;
         Ok(Arc::new(Self(shared)))
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.0.queued_bytes.load(SeqCst) as u64
     }
 
     pub fn start(&self, receiver: Arc<dyn Receiver>) {
@@ -113,6 +119,7 @@ impl Transport for Network {
         let before = queue.len();
         write(&mut queue);
         self.0.most_unsent.fetch_add(queue.len() - before, SeqCst);
+        self.0.queued_bytes.fetch_add(queue.len() - before, SeqCst);
         let is_long = queue.len() >= RIPE_BYTES;
         if before == 0 || (is_long && before < RIPE_BYTES) {
             let ripe = Instant::now() + if is_long { Duration::ZERO } else { LINGER };

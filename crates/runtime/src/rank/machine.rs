@@ -85,6 +85,8 @@ pub struct Machine {
     pub staged: Vec<Array>,
     /// If it runs a whole-grid program on a block.
     pub block: Option<Box<OnBlock>>,
+    /// Whether it has met a failure that other blocks may not, and so can ask them for nothing more.
+    pub fails_alone: bool,
 }
 
 impl Machine {
@@ -213,7 +215,8 @@ impl Machine {
                     let block = self.block.as_ref().expect("only a block has fields");
                     let (picks, area) = part_in(block.engine.held(), selection, *corner);
                     let (len, record) = (layers * area.cells(), args.first().copied());
-                    let part = self.read(input, &picks, len, record, site)?;
+                    let part = self.read(input, &picks, len, record, site);
+                    let part = self.alone(part)?;
                     let block = self.block.as_mut().expect("only a block has fields");
                     let field = block.engine.import_area(part, area, *layers);
                     self.slots.put(outs[0], Array::holding(field));
@@ -266,7 +269,10 @@ impl Machine {
                     let part = self.read(input, selection, *len, args.first().copied(), site)?;
                     self.put_watched(*watched, args, outs, part);
                 }
-                Kind::Write(target) => self.write(*target, args, site)?,
+                Kind::Write(target) => {
+                    let written = self.write(*target, args, site);
+                    self.alone(written)?
+                }
                 Kind::AddMisfit => {
                     let run = self.around.plan.run_of(self.step.number);
                     self.require_finite(args[0], "the misfit", site)?;
@@ -296,6 +302,16 @@ impl Machine {
             *next += 1;
         }
         Poll::Ready(Ok(()))
+    }
+
+    /// For work that differs from block to block.
+    fn alone<T>(&mut self, done: Result<T, Stop>) -> Result<T, Stop> {
+        done.inspect_err(|_| self.fails_alone = self.around.links.is_some())
+    }
+
+    /// Whether it is still in step with any other blocks, though it has met this.
+    pub fn can_wind_up(&self, stop: &Stop) -> bool {
+        self.around.links.is_none() || matches!(stop, Stop::Model(_)) && !self.fails_alone
     }
 
     /// Ends the job, unless the check is one that a later run may fail.

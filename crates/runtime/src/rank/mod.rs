@@ -188,6 +188,7 @@ pub async fn run(
         times: Times::default(),
         staged: Vec::new(),
         block,
+        fails_alone: false,
     };
     let durable = Durable { fingerprint: piece.fingerprint, fixed, ..Durable::default() };
     let mut timeline = Timeline {
@@ -202,7 +203,7 @@ pub async fn run(
     };
     let mut ended = timeline.sweep(&phases, &around.plan.phases).await;
     // A damaged state could pass for a failure of the model, which is never retried.
-    if matches!(ended, Ok(()) | Err(Stop::Model(_))) {
+    if matches!(ended, Ok(()) | Err(Stop::Model(_))) && !timeline.machine.fails_alone {
         ended = timeline.settle_block().and(ended);
     }
     let (mut machine, first_pass_bytes) = (timeline.machine, timeline.first_pass_bytes);

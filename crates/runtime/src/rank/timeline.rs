@@ -130,7 +130,10 @@ impl Timeline {
             self.machine.step = step;
             if let Err(stop) = self.machine.call(&phase.first, &mut values).await {
                 // A check of an earlier step may still be waiting to name the cause.
-                return self.catch_up(phase, 0).await.and(Err(stop));
+                if self.machine.can_wind_up(&stop) {
+                    self.catch_up(phase, 0).await?;
+                }
+                return Err(stop);
             }
             self.machine.block.iter_mut().try_for_each(|block| block.settle(&mut values[0]))?;
             let stops = values.remove(0)[0] == 0.0 && plan.is_loop;
@@ -214,7 +217,8 @@ impl Timeline {
             self.trail().steps = n;
         }
         self.conclude(&code.pass, adjoint);
-        Ok(())
+        // A damaged state must show before the first block alone finds fault with a gradient.
+        self.settle_block()
     }
 
     fn check_witness(&mut self, plan: &PhasePlan, n: u64, state: &[Array]) -> Result<(), Stop> {

@@ -33,17 +33,20 @@ impl Case {
         from: Option<(&Arc<Shelf>, Boundary)>,
     ) -> (Outcome, Arc<Shelf>) {
         let local = Local { cache: Some(env!("CARGO_TARGET_TMPDIR").into()), ..Local::default() };
-        let (workers, shelf) = (local.workers(job, &self.inputs).unwrap(), Shelf::for_blocks(job));
+        let (mut workers, shelf) =
+            (local.workers(job, &self.inputs).unwrap(), Shelf::for_blocks(job));
         for (block, worker) in workers.iter().enumerate() {
             from.inspect(|(earlier, at)| worker.resume(earlier.resume_block(*at, job, block)));
         }
         let (handles, mut dice) =
             (Vec::from_iter(workers.iter().map(Worker::checkpoints)), Dice::new(1, 0));
-        while !workers.iter().all(Worker::is_finished) {
+        let mut shares = Vec::new();
+        while !workers.is_empty() {
             shelf.tend(&handles);
             workers[dice.below(workers.len() as u64) as usize].step(0);
+            let finished = workers.extract_if(.., |worker| worker.is_finished());
+            shares.extend(finished.map(|worker| worker.finish().unwrap()));
         }
-        let shares = workers.into_iter().map(|worker| worker.finish().unwrap()).collect();
         (merge(&job.plan, shares).unwrap(), shelf)
     }
 }
@@ -73,6 +76,51 @@ fn all_blocks_fail_as_one_does() {
     let case = sea(3, 30, heat).compiled();
     let failed = case.run(&case.divided(&machines(&[1.0; 3]), None).unwrap(), &Local::default());
     assert!(matches!(failed, Err(Error::Model(it)) if it == case.failure(&Local::default())));
+}
+
+#[test]
+fn a_failure_that_only_one_block_meets_ends_the_job() {
+    use ebbtide_model::*;
+    const SHAPE: [usize; 2] = [90, 20];
+    let (cells, ones) = (SHAPE[0] * SHAPE[1], vec![1.0; 40 * SHAPE[0] * SHAPE[1]]);
+    let arrays: [(&str, &[usize], &[f64]); 3] = [
+        ("a", &SHAPE, &ones[..cells]),
+        ("b", &SHAPE, &ones[..cells]),
+        ("forcing", &[40, 90, 20], &ones),
+    ];
+    let mut case = Case::traced(trace_for_blocks, 3, &arrays, |comm| {
+        let grid = Grid::new(comm, SHAPE, GridOptions::default());
+        let start = grid.read(&input("a")).log() * grid.read(&input("b"));
+        let end = time_loop(40, start, |t, n| {
+            check(comm.sum(t).lt(1e9), "too much heat");
+            grid.at(grid.exchange(&[t])[0], 0, 0) + grid.read_record(&input("forcing"), n).log()
+        });
+        add_misfit(end * end);
+    })
+    .compiled();
+    let sound = case.inputs.clone();
+    for (name, cell, x) in [
+        ("a", cells - 1, 1e-308),
+        ("forcing", 30 * cells - 1, 1e-308),
+        ("forcing", 30 * cells - 1, 0.5),
+    ] {
+        let shape = sound[name].shape.clone();
+        let mut elements = ones[..shape.iter().product()].to_vec();
+        elements[cell] = x;
+        case.inputs = sound.clone();
+        case.inputs.insert(name.into(), Tensor { shape, elements }.into());
+        let [one, three] = [1, 3].map(|count| {
+            let mut job = case.divided(&machines(&vec![1.0; count]), None).unwrap();
+            if x == 0.5 {
+                job.plan.inputs.get_mut(name).unwrap().dtype = DType::Int;
+            }
+            match case.run(&job, &Local::default()) {
+                Err(ebbtide_runtime::Error::Model(failure)) => failure,
+                other => panic!("{name} on {count}: {:?}", other.map(|it| it.misfit)),
+            }
+        });
+        assert_eq!(one, three);
+    }
 }
 
 #[test]

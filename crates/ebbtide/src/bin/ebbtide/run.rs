@@ -60,13 +60,18 @@ pub fn plan(job: &JobArgs) -> Result<()> {
         Some(cluster) => Client::connect(cluster)?.plan(&load(model, &options.wrt)?, options)?,
         None => ebbtide::plan(&load(model, &options.wrt)?, options)?,
     };
+    let has_processes = options.ranks_per_process.is_some() && plan.block.is_none();
+    note_unused("a plan", &[("ranks-per-process", has_processes)]);
     print(asking.json, &plan, json!(plan))
 }
 
 pub fn inspect(job: &JobArgs, rank: u32, after: Option<&str>) -> Result<()> {
     let JobArgs { model, options, asking } = job;
-    let elsewhere =
-        [("cluster", asking.cluster.is_some()), ("machines", options.machines.is_some())];
+    let elsewhere = [
+        ("cluster", asking.cluster.is_some()),
+        ("machines", options.machines.is_some()),
+        ("ranks-per-process", options.ranks_per_process.is_some()),
+    ];
     note_unused("an inspection", &[&worker_options(job)[..], &elsewhere].concat());
     let problem = load(model, &options.wrt)?;
     if let Some(pass) = after {
@@ -78,10 +83,9 @@ pub fn inspect(job: &JobArgs, rank: u32, after: Option<&str>) -> Result<()> {
 }
 
 /// The options that matter only where worker processes run, and whether each was given.
-fn worker_options(JobArgs { options, asking, .. }: &JobArgs) -> [(&str, bool); 6] {
+fn worker_options(JobArgs { options, asking, .. }: &JobArgs) -> [(&str, bool); 5] {
     [
         ("dir", asking.dir.is_some()),
-        ("ranks-per-process", options.ranks_per_process.is_some()),
         ("checkpoint-interval", options.checkpoint_interval.is_some()),
         ("fresh", options.fresh),
         ("series", options.series.is_some()),
