@@ -6,6 +6,9 @@ use crate::memory::Line;
 use crate::pipeline::Pipeline;
 use std::ops::Range;
 
+/// Roughly, the instructions that it takes to call a stage.
+const CALL_WORK: usize = 300;
+
 /// The thresholds that shape sweeps and tasks.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
@@ -58,11 +61,15 @@ pub fn extents(
     tuning: &Tuning,
 ) -> [usize; 2] {
     let fitting = tuning.ring_bytes / (pipeline.live_lines().max(1) * size_of::<Line>());
-    let groups = fitting.max(tuning.least_groups).min(layout.groups);
     let wanted = if threads == 1 { 1 } else { (threads as f64 * tuning.tasks_a_thread) as usize };
     let tasks = wanted.min(pipeline.work() * layout.size / tuning.least_work).max(1);
-    let abreast = (layout.size / layout.shape[0]).min(layout.groups).div_ceil(groups).max(1);
     let overlap = pipeline.reach.0[0].iter().sum::<i32>() as usize;
+    // A row wastes a group at each end, and its calls. A column wastes half of the overlap.
+    let row_waste = 2 + CALL_WORK * pipeline.calls.len() / pipeline.work().max(1);
+    let balanced = (layout.size / tasks * 2 * row_waste).checked_div(overlap).map(usize::isqrt);
+    let groups = balanced.map_or(fitting, |balanced| balanced.min(fitting));
+    let groups = groups.max(tuning.least_groups).min(layout.groups);
+    let abreast = (layout.size / layout.shape[0]).min(layout.groups).div_ceil(groups).max(1);
     [layout.shape[0].div_ceil(tasks.div_ceil(abreast)).max(overlap), groups]
 }
 
