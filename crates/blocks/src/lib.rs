@@ -309,9 +309,13 @@ impl Block {
         self.threads.busy()
     }
 
-    /// The memory of all its fields and rings.
+    /// The memory of all its fields.
     pub fn peak_bytes(&self) -> usize {
-        self.pool.bytes() + self.threads.ring_bytes()
+        self.pool.bytes()
+    }
+
+    pub fn ring_bytes(&self) -> usize {
+        self.threads.ring_bytes()
     }
 
     fn add_kinks(&mut self, before_sweep: u64) -> Result<(), Fault> {

@@ -28,6 +28,11 @@ struct Handle {
 }
 
 impl Field {
+    pub(crate) fn stored(layers: usize, buffer: Buffer) -> Self {
+        let (reach, halo, sweep) = Default::default();
+        Self(Handle { layers, queued: 0, buffer: buffer.into(), reach, halo, sweep }.into())
+    }
+
     pub fn layers(&self) -> usize {
         self.0.layers
     }

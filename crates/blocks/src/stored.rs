@@ -5,6 +5,7 @@ use crate::sources::Source;
 use crate::{Area, Block, Cells, Fault, Field, Layout};
 use ebbtide_ir::Array;
 use ebbtide_kernels::rows::GROUP;
+use std::slice;
 use std::sync::Arc;
 
 /// A field whose sweep has ended. Nothing writes its memory for as long as this lives.
@@ -14,10 +15,27 @@ pub struct Stored {
 }
 
 impl Block {
+    /// Ends the sweep, and waits for all of this block's work.
+    pub fn drain(&mut self) -> Result<(), Fault> {
+        self.flush();
+        self.advance(self.submitted, 0)
+    }
+
+    /// `fill` gives the [`bytes`](Stored::bytes) of one of this block's fields.
+    pub fn reload(&mut self, layers: usize, fill: impl FnOnce(&mut [u8])) -> Result<Field, Fault> {
+        self.drain()?;
+        let lines = self.layout.size * layers;
+        let buffer = self.pool.take(lines);
+        // SAFETY: the buffer has so many lines, and no sweep is running that could still use it.
+        fill(unsafe {
+            slice::from_raw_parts_mut(buffer.first().cast(), lines * size_of::<Line>())
+        });
+        Ok(Field::stored(layers, buffer))
+    }
+
     /// Waits for all of this block's work.
     pub fn store(&mut self, field: &Field) -> Result<Stored, Fault> {
-        self.flush();
-        self.advance(self.submitted, 0)?;
+        self.drain()?;
         Ok(Stored { field: field.clone(), layout: self.layout.clone() })
     }
 
@@ -38,6 +56,13 @@ fn own_area(layout: &Layout) -> Area {
 impl Stored {
     pub fn layers(&self) -> usize {
         self.field.layers()
+    }
+
+    /// As they lie in memory, so only the same block can use them.
+    pub fn bytes(&self) -> &[u8] {
+        let lines = self.layout.size * self.layers();
+        // SAFETY: `field` keeps a buffer of so many lines, which began as zeros.
+        unsafe { slice::from_raw_parts(self.field.home().cast(), lines * size_of::<Line>()) }
     }
 
     /// The block's own cells of the frame.

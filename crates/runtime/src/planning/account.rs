@@ -34,6 +34,8 @@ const BUFFERED_BYTES: f64 = (1 << 20) as f64;
 pub struct Account {
     /// What is charged throughout: the program, the results, the record, a durable checkpoint.
     constant: f64,
+    /// What a block takes besides, if it queues its work.
+    queue: f64,
     /// The most that comes in during one step of a loop, and during all the other phases together.
     incoming: [f64; 2],
     /// The same for one step whose messages all stay until it has ended, as they do to be kept.
@@ -68,11 +70,14 @@ impl Account {
         let size = |values: &[Value]| {
             values.iter().map(|&value| sizes.bytes(tables, value) as f64).sum::<f64>()
         };
+        let [passing, queue] =
+            sizes.frame.as_ref().map_or([0.0; 2], |_| super::block::queue_bytes(sweeps, sizes));
         let mut account = Self {
             constant: lasting(sweeps, &code, sizes)
                 + link_copies(sweeps, sizes)
                 + table_indices(sweeps, inputs)
-                + sizes.frame.as_ref().map_or(0.0, |_| super::block::queue_bytes(sweeps, sizes)),
+                + passing,
+            queue,
             incoming: [0.0; 2],
             whole_step: 0.0,
             backlog,
@@ -143,6 +148,10 @@ impl Account {
         account
     }
 
+    pub fn with_queue(&self) -> Self {
+        Self { constant: self.constant + self.queue, ..self.clone() }
+    }
+
     /// With no snapshots or messages.
     pub fn fullest(&self) -> f64 {
         self.constant + self.phases.iter().map(|it| it.first.max(it.reverse)).fold(0.0, f64::max)
@@ -164,6 +173,7 @@ impl Account {
         };
         Self {
             constant: mix(&|it| it.constant),
+            queue: mix(&|it| it.queue),
             phases: (0..self.phases.len()).map(phase).collect(),
             ..self.clone()
         }

@@ -18,6 +18,8 @@ pub struct BlockPlan {
     pub count: u32,
     /// The most that any has.
     pub threads: usize,
+    /// Whether each kernel ends before the next is queued, since the budget has no room for a queue.
+    pub is_eager: bool,
 }
 
 impl std::fmt::Display for BlockPlan {
@@ -27,9 +29,13 @@ impl std::fmt::Display for BlockPlan {
             count => write!(f, "{count}, each on ")?,
         }
         match self.threads {
-            1 => write!(f, "1 thread"),
-            threads => write!(f, "up to {threads} threads"),
+            1 => write!(f, "1 thread")?,
+            threads => write!(f, "up to {threads} threads")?,
         }
+        if self.is_eager {
+            write!(f, ", a kernel at a time; more memory would be quicker")?;
+        }
+        Ok(())
     }
 }
 
@@ -41,14 +47,21 @@ impl Summary {
         ranks: u32,
         Divided { seats, division, field_shares }: &Divided,
     ) -> Result<PlannedJob, Error> {
-        let pooled = Options { disk_bytes: Some(0), networked: false, ..pooled.clone() };
-        let together = self.account_of(true, seats.len() - 1, field_shares.iter().sum());
-        let mut job = self.plan_pieces(&pooled, WINDOWS, &[together])?;
+        let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
+        let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
+        let queuing = |it: Account, is_eager| if is_eager { it } else { it.with_queue() };
+        let planned = |is_eager| {
+            let together = self.account_of(true, seats.len() - 1, field_shares.iter().sum());
+            self.plan_pieces(&pooled, WINDOWS, &[queuing(together, is_eager)])
+                .map(|job| (job, is_eager))
+        };
+        let (mut job, is_eager) = planned(false).or_else(|_| planned(true))?;
 
         let schedules = Vec::from_iter(job.plan.phases.iter().map(|phase| phase.schedule));
         let (whole, weight) = (job.pieces.remove(0), seats.iter().map(|it| it.weight).sum::<f64>());
         for (block, (seat, &share)) in (0..).zip(seats.iter().zip(field_shares)) {
-            let needs = self.account_of(block == 0, 0, share).needs(WINDOWS, false);
+            let needs =
+                queuing(self.account_of(block == 0, 0, share), is_eager).needs(WINDOWS, false);
             let work = whole.load.work * seat.weight / weight;
             let load = Load { work, bytes: peak_bytes(&needs, &schedules), edges: Vec::new() };
             let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();
@@ -58,14 +71,14 @@ impl Summary {
         let (plan, threads) =
             (&mut job.plan, seats.iter().map(|it| it.threads).fold(1, usize::max));
         (plan.ranks, plan.division) = (ranks, division.clone());
-        plan.block = Some(BlockPlan { count: seats.len() as u32, threads });
+        plan.block = Some(BlockPlan { count: seats.len() as u32, threads, is_eager });
         plan.total_bytes = job.graph.ranks.iter().map(|load| load.bytes).sum();
         plan.rank_bytes = plan.total_bytes.div_ceil(ranks.into());
         Ok(PlannedJob { block_seats: seats.clone(), ..job })
     }
 
     pub(super) fn bytes_without_cells(&self, is_first: bool) -> u64 {
-        self.account_of(is_first, 0, 0.0).fullest() as u64
+        self.account_of(is_first, 0, 0.0).with_queue().fullest() as u64
     }
 
     /// For one block and so many `others`, none of them the first, whose fields together take this
@@ -85,11 +98,11 @@ impl PlannedJob {
     }
 }
 
-/// What a block holds besides its rings and the values of its timeline.
+/// What a block holds besides the values of its timeline: always, and if it queues its work.
 ///
 /// A sweep lets go of its inputs only once its results have their memory. And the dense arrays that
 /// it reads are held until it has ended, in memory that fields never use.
-pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> f64 {
+pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> [f64; 2] {
     let is_field = |value: &&Value| sizes.layers(tables, **value).is_some();
     let dense = |value: &Value| Array::footprint(tables[*value].elements()) as f64;
     let part = |value: &Value| sizes.part_bytes(tables[*value].elements()) as f64;
@@ -126,5 +139,5 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
         // A checkpoint is written and read a field at a time.
         passing = saved.iter().filter(is_field).map(part).fold(passing, f64::max);
     }
-    inputs + queued + passing
+    [passing, inputs + queued]
 }

@@ -226,7 +226,7 @@ impl Summary {
         let outlines: Vec<Phase> = self.phases.iter().enumerate().map(outline).collect();
         let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
         self.result.check_all_memory(machine_bytes)?;
-        let disk = disk_limits(options, members.len());
+        let disk = disk_limits(options, self.block_ranks.map_or(members.len(), |n| n as usize));
         let planned = |windows: Windows, keeps_payloads| {
             let of_rank = |rank| accounts[class(rank)].needs(windows, keeps_payloads);
             let needs = Vec::from_iter((0..members.len()).map(of_rank));

@@ -32,6 +32,8 @@ pub struct OnBlock {
     pub engine: Block,
     /// Its cells of the frame.
     own: Area,
+    /// As in [`BlockPlan`](crate::BlockPlan).
+    is_eager: bool,
     is_first: bool,
     witnesses: Witnesses,
     backlog: later::Backlog,
@@ -53,6 +55,7 @@ impl OnBlock {
             engine,
             own,
             is_first: block == 0,
+            is_eager: plan.block.is_some_and(|block| block.is_eager),
             witnesses: Witnesses::default(),
             backlog: Default::default(),
         }
@@ -90,7 +93,9 @@ impl OnBlock {
         selection_runs(&shape, &picks, |far, near, len| {
             cells[near..][..len].copy_from_slice(&numbers[far..][..len]);
         });
-        Array::holding(self.engine.import_area(part, area, shape[0]))
+        let field = self.engine.import_area(part, area, shape[0]);
+        self.keep_up();
+        Array::holding(field)
     }
 
     /// Replaces a dense array of the frame by a field.
@@ -98,8 +103,24 @@ impl OnBlock {
         *array = Array::holding(self.engine.import(std::mem::take(array)));
     }
 
+    /// Follows whatever has queued work.
+    pub fn keep_up(&mut self) {
+        if self.is_eager {
+            // A fault lasts, so the next wait gives it.
+            _ = self.engine.drain();
+        }
+    }
+
     /// The arguments are settled, if the work [`waits`](crate::code::Kind::waits).
     pub fn perform<'a>(
+        &mut self,
+        work: &FieldWork,
+        args: impl Iterator<Item = &'a Array>,
+    ) -> Result<Vec<Array>, BlockError> {
+        self.queue(work, args).inspect(|_| self.keep_up())
+    }
+
+    fn queue<'a>(
         &mut self,
         work: &FieldWork,
         mut args: impl Iterator<Item = &'a Array>,

@@ -219,6 +219,7 @@ impl Machine {
                     let part = self.alone(part)?;
                     let block = self.block.as_mut().expect("only a block has fields");
                     let field = block.engine.import_area(part, area, *layers);
+                    block.keep_up();
                     self.slots.put(outs[0], Array::holding(field));
                 }
                 Kind::Fields(work) => {

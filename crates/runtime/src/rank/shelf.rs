@@ -6,9 +6,10 @@
 
 use super::Stop;
 use super::checksum::checksum;
-use super::link::Link;
+use super::machine::Machine;
 use super::timeline::{Snapshot, Timeline};
 use crate::{PhasePlan, Piece, Plan};
+use ebbtide_blocks::Stored;
 use ebbtide_comm::{Allotment, Overflow, Volume};
 use ebbtide_ir::Array;
 use ebbtide_schedule::{DiskLevel, Holding};
@@ -27,9 +28,26 @@ type Label = [u64; 3];
 
 #[derive(Serialize, Deserialize)]
 struct Contents {
-    lens: Vec<usize>,
+    extents: Vec<Extent>,
     /// The checksums of the state before, and of this one.
     witnesses: Witnesses,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Extent {
+    Elements(usize),
+    /// Of a block's field.
+    Layers(usize),
+}
+
+impl Extent {
+    fn of(array: &Array) -> Self {
+        array.held::<Stored>().map_or(Self::Elements(array.len()), |x| Self::Layers(x.layers()))
+    }
+}
+
+fn bytes(array: &Array) -> &[u8] {
+    array.held::<Stored>().map_or_else(|| array.as_bytes(), Stored::bytes)
 }
 
 type Witnesses = [Option<u64>; 2];
@@ -98,19 +116,28 @@ impl Shelf {
 impl Timeline {
     /// Sees to the disk level when a sweep has come to state `n`.
     pub fn shelve(&mut self, n: u64, values: &[Array]) -> io::Result<()> {
+        let disk = self.trail().cursor.disk();
+        let mut stored = disk.position(n).map(|position| (position, values.to_vec()));
+        // All blocks must end their sweeps alike, whether or not they have a disk.
+        if let (Some(block), Some((_, values))) = (&mut self.machine.block, &mut stored) {
+            let stored = values.iter_mut().try_for_each(|array| block.store(array));
+            stored.map_err(|_| io::ErrorKind::Interrupted)?;
+        }
         if self.shelf.allotment.is_none() {
             return Ok(());
         }
         self.write_if_complete()?;
-        let (disk, shelf) = (self.trail().cursor.disk(), &mut self.shelf);
-        if let Some(position) = disk.position(n) {
-            let snapshot =
-                Snapshot { values: values.into(), crossing: self.machine.link.snapshot(true) };
-            let witnesses = [shelf.witness.take(), Some(checksum(values))];
+        // A block has witnesses of its own, for the snapshots in its memory.
+        let is_plain = self.machine.block.is_none();
+        let witness = || is_plain.then(|| checksum(values));
+        let shelf = &mut self.shelf;
+        if let Some((position, values)) = stored {
+            let snapshot = Snapshot { values, crossing: self.machine.link.snapshot(true) };
+            let witnesses = [shelf.witness.take(), witness()];
             shelf.waiting = Some((position, snapshot, witnesses));
         }
         if disk.position(n + 1).is_some() {
-            shelf.witness = Some(checksum(values));
+            shelf.witness = witness();
         }
         Ok(())
     }
@@ -179,7 +206,7 @@ impl Timeline {
         let (phase, shelf) = (self.trails.len() - 1, &mut self.shelf);
         let volume = &*shelf.allotment.as_ref().expect("all ranks hold the state").volume;
         let slot = shelf.slot(phase, position);
-        let (snapshot, witnesses) = read(volume, &slot, &self.machine.link).map_err(fault)?;
+        let (snapshot, witnesses) = read(volume, &slot, &mut self.machine).map_err(fault)?;
         // No state is loaded twice, so its late messages can go when the snapshot does.
         if let Some((open, overflow)) =
             snapshot.crossing.0.as_ref().zip(shelf.overflows.remove(&slot.start))
@@ -216,11 +243,10 @@ fn write(
     Snapshot { values, crossing }: Snapshot,
     witnesses: Witnesses,
 ) -> io::Result<Option<Overflow>> {
-    let lens = values.iter().map(|array| array.len()).collect();
-    let contents = Contents { lens, witnesses };
+    let contents = Contents { extents: values.iter().map(Extent::of).collect(), witnesses };
     let mut contents = postcard::to_stdvec(&contents).map_err(io::Error::other)?;
     let overflow = crossing.write_resident(&mut contents)?;
-    let elements = || values.iter().map(Array::as_bytes);
+    let elements = || values.iter().map(bytes);
     let label: Label =
         [contents.len() as u64, digest(slot, [&contents[..]]), digest(slot, elements())];
     let mut offset = slot.start;
@@ -234,7 +260,11 @@ fn write(
     Ok(overflow)
 }
 
-fn read(volume: &dyn Volume, slot: &Range<u64>, link: &Link) -> io::Result<(Snapshot, Witnesses)> {
+fn read(
+    volume: &dyn Volume,
+    slot: &Range<u64>,
+    Machine { link, block, .. }: &mut Machine,
+) -> io::Result<(Snapshot, Witnesses)> {
     let mut offset = slot.start;
     let mut fill = |bytes: &mut [u8]| {
         offset += bytes.len() as u64;
@@ -247,11 +277,20 @@ fn read(volume: &dyn Volume, slot: &Range<u64>, link: &Link) -> io::Result<(Snap
     let mut contents = vec![0; label[0].min(slot.end - slot.start) as usize];
     fill(&mut contents)?;
     require(digest(slot, [&contents[..]]) == label[1])?;
-    let (Contents { lens, witnesses }, mut rest) =
+    let (Contents { extents, witnesses }, mut rest) =
         postcard::take_from_bytes(&contents).map_err(io::Error::other)?;
     let crossing = link.read_crossing(&mut rest)?;
-    let mut values: Vec<_> = lens.into_iter().map(Array::scratch).collect();
-    values.iter_mut().try_for_each(|array| fill(bytemuck::cast_slice_mut(array.make_mut())))?;
-    require(digest(slot, values.iter().map(Array::as_bytes)) == label[2])?;
+    let mut sum = digest(slot, []);
+    let mut take =
+        |bytes: &mut [u8]| fill(bytes).map(|()| sum = XxHash3_64::oneshot_with_seed(sum, bytes));
+    let array = |extent| match extent {
+        Extent::Layers(layers) => block.as_mut().expect("it wrote one").restore(layers, &mut take),
+        Extent::Elements(len) => {
+            let mut array = Array::scratch(len);
+            take(bytemuck::cast_slice_mut(array.make_mut())).map(|()| array)
+        }
+    };
+    let values = extents.into_iter().map(array).collect::<io::Result<_>>()?;
+    require(sum == label[2])?;
     Ok((Snapshot { values, crossing }, witnesses))
 }

@@ -20,6 +20,17 @@ impl OnBlock {
         }
         Ok(())
     }
+
+    /// A field from the [`bytes`](Stored::bytes) that `fill` gives.
+    pub fn reload(
+        &mut self,
+        layers: usize,
+        fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Array> {
+        let mut filled = Ok(());
+        let field = self.engine.reload(layers, |bytes| filled = fill(bytes));
+        filled.and(field.map(Array::holding).map_err(|_| io::ErrorKind::Interrupted.into()))
+    }
 }
 
 pub fn write(arrays: &[Array], out: &mut dyn Write) -> io::Result<()> {
