@@ -57,3 +57,79 @@ def test_an_obstacle_names_its_line(ranks):
     model = eb.trace(lambda *given: heat(*given, exchanges=False), PLATE, ranks=ranks, blocks=True)
     assert f"test_lifting.py:{heat.__code__.co_firstlineno + 7}: " in model.blocks
     assert model.blocks in repr(model)
+
+
+def counting(calls, look=lambda comm: None):
+    def model(comm, inputs):
+        calls.append(look(comm))
+        heat(comm, inputs)
+
+    return model
+
+
+def test_a_few_ranks_stand_for_many_that_the_model_cannot_tell_apart(gradient):
+    calls, options = [], {"wrt": "start", "interpret": True}
+    many = eb.trace(counting(calls, lambda comm: comm.rank == 0), PLATE, ranks=100, blocks=True)
+    assert (many.ranks, many.blocks, len(calls)) == (100, "one", 8)
+    assert many.rank_check.startswith("proved")
+    one = gradient(heat, PLATE, ranks=1, blocks=True, **options)
+    assert gradient(many, PLATE, **options).checksum == one.checksum
+
+
+@pytest.mark.parametrize(
+    "is_odd",
+    [
+        lambda comm: comm.rank == 20,
+        lambda comm: comm.size > 20,
+        lambda comm: (20 * [False] + 20 * [True])[comm.rank],
+        lambda comm: comm.rank // 20 > 0,
+    ],
+)
+def test_a_model_that_looks_at_its_rank_is_traced_on_all(is_odd):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["start"].shape)
+        eb.add_misfit(grid.read(inputs["start"]) * (3 if is_odd(comm) else 2))
+
+    assert eb.trace(model, PLATE, ranks=20, blocks=True).blocks == "one"
+    assert eb.trace(model, PLATE, ranks=40, blocks=True).rank_check.startswith("compared")
+
+
+SLOW = {
+    "in every step": lambda grid, x, n: grid.record("x", x) or x,
+    "inner loop": lambda grid, x, n: eb.for_loop(lambda y, _: np.sin(y), x, 500),
+    "of a field": lambda grid, x, n: x * np.prod(x, axis=0),
+}
+
+
+def stepping(step):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["start"].shape[1:])
+        start = grid.read(inputs["start"])
+        eb.add_misfit(eb.time_loop(lambda x, n: step(grid, x * x, n), start, steps=5))
+
+    return eb.trace(model, {"start": np.ones((40, 32, 64))}, ranks=2, blocks=True)
+
+
+@pytest.mark.parametrize("words", SLOW)
+def test_what_a_block_would_do_on_one_thread_is_an_obstacle(words):
+    obstacle = stepping(SLOW[words]).blocks
+    assert f"test_lifting.py:{SLOW[words].__code__.co_firstlineno}: " in obstacle
+    assert words in obstacle
+
+
+def test_a_record_now_and_then_is_no_obstacle():
+    def step(grid, x, n):
+        eb.when(n % 4 == 0, lambda: grid.record("x", x))
+        return x
+
+    assert stepping(step).blocks == "one"
+
+
+def test_a_kink_that_is_shifted_and_then_masked_does_not_count(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["start"].shape)
+        start = grid.read_padded(inputs["start"])
+        eb.add_misfit(np.where(grid.at(start, x=1) > 0, grid.at(np.sqrt(start), x=1), 0))
+
+    inputs, options = {"start": np.round(PLATE["start"])}, {"wrt": "start", "interpret": True}
+    assert gradient(model, inputs, blocks=True, **options).kinks == 0

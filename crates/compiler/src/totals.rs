@@ -1,7 +1,7 @@
 //! Makes what the adjoint adds up over a field's cells the same however a block divides them.
 
 use crate::writer::Writer;
-use ebbtide_ir::{Block, DType, Frame, Op, Reduction, Sweeps, Tables, Value};
+use ebbtide_ir::{Binary, Block, DType, Frame, Op, Reduction, Sweeps, Tables, Value};
 use rustc_hash::FxHashMap;
 
 pub fn totals(Sweeps { tables, phases }: &mut Sweeps, frame: &Frame) {
@@ -35,6 +35,16 @@ fn rewrite(block: &mut Block, tables: &mut Tables, frame: &Frame, near: Value) {
                     }
                     _ => {}
                 },
+                // Kernels have sums along layers, but no maxima. The masks of kinks take these.
+                Op::Reduce { kind: Reduction::Max, axis }
+                    if is_field && ty.dtype == DType::Bool && axis + 2 < ty.shape.len() =>
+                {
+                    writer.site = inst.site;
+                    let marks = writer.broadcast(x, &ty.with_dtype(DType::Float));
+                    let count = writer.apply(Op::Reduce { kind: Reduction::Sum, axis }, &[marks]);
+                    let none = writer.constant(DType::Float, &[], &[0.0]);
+                    (inst.op, inst.args) = (Op::Binary(Binary::Less), vec![none, count]);
+                }
                 Op::CountKinks if is_field => {
                     writer.site = inst.site;
                     let none = writer.constant(ty.dtype, &[], &[0.0]);

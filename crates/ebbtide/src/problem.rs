@@ -32,6 +32,10 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// Blocks, for a model that they can run, and run no slower than plain ranks.
+    pub const BLOCKS: ebbtide_model::Aim =
+        ebbtide_model::Aim::Blocks(ebbtide_runtime::slow_on_blocks);
+
     /// Calls `model` once for each rank.
     pub fn trace(ranks: usize, inputs: Arrays, model: impl Fn(&Comm) + Sync) -> Result<Self> {
         let name = std::any::type_name_of_val(&model);
@@ -46,7 +50,8 @@ impl Problem {
         model: impl Fn(&Comm) + Sync,
     ) -> Result<Self> {
         let name = std::any::type_name_of_val(&model);
-        let program = ebbtide_model::trace_for_blocks(ranks, Arc::new(inputs.clone()), model)?;
+        let program =
+            ebbtide_model::trace_for(Self::BLOCKS, ranks, Arc::new(inputs.clone()), &model)?;
         Ok(Self::new(program, name, inputs))
     }
 
@@ -111,7 +116,7 @@ impl Problem {
             }
         }
         let mut lens = BTreeMap::new();
-        self.program.classes.iter().for_each(|class| visit(&class.main, 1, &mut lens));
+        self.program.code().iter().for_each(|class| visit(&class.main, 1, &mut lens));
         lens.values().sum()
     }
 

@@ -97,6 +97,14 @@ impl ClassedProgram {
         program
     }
 
+    /// The instructions that its job runs. On blocks the ranks need have none of their own.
+    pub fn code(&self) -> &[RankProgram] {
+        match &self.blocks {
+            Blocks::Whole(whole) => std::slice::from_ref(&whole.program),
+            Blocks::NotAsked | Blocks::Obstacle(_) => &self.classes,
+        }
+    }
+
     pub fn class_of(&self, rank: usize) -> &RankProgram {
         &self.classes[self.ranks[rank].class as usize]
     }

@@ -51,7 +51,7 @@ impl Program {
     #[getter]
     fn outputs(&self) -> BTreeMap<&str, &[usize]> {
         let mut outputs = BTreeMap::new();
-        for class in &self.0.classes {
+        for class in self.0.code() {
             class.main.visit(&mut |inst| {
                 if let ebbtide::ir::Op::Record { output, shape, .. } = &inst.op {
                     outputs.insert(&**output, &**shape);
@@ -107,7 +107,11 @@ impl Program {
 
     fn text(&self, rank: usize) -> PyResult<String> {
         let absent = || InputError::new_err(format!("there is no rank {rank} of {}", self.ranks()));
-        (rank < self.ranks()).then(|| self.0.rank(rank).to_string()).ok_or_else(absent)
+        let text = || match &self.0.blocks {
+            ebbtide::ir::Blocks::Whole(whole) => whole.program.to_string(),
+            _ => self.0.rank(rank).to_string(),
+        };
+        (rank < self.ranks()).then(text).ok_or_else(absent)
     }
 }
 

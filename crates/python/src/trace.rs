@@ -37,7 +37,8 @@ impl model::Dataset for Dataset {
     }
 }
 
-/// `notes` is a dict, which the model may add to as it is traced.
+/// `notes` is a dict, which the model may add to as it is traced. `model` returns whether its rank
+/// stayed anonymous.
 #[pyfunction]
 pub fn trace(
     ranks: usize,
@@ -48,7 +49,8 @@ pub fn trace(
 ) -> PyResult<Program> {
     let names = dataset.getattr("names")?.extract()?;
     let dataset = Arc::new(Dataset { arrays: dataset.unbind(), names });
-    let program = model::trace_serially(ranks, blocks, dataset, |comm| {
+    let aim = if blocks { ebbtide::Problem::BLOCKS } else { model::Aim::PlainRanks };
+    let program = model::trace_serially(ranks, aim, dataset, |comm| {
         let py = model.py();
         match model.call1((Comm(comm.clone()),)) {
             Err(e)
@@ -57,7 +59,11 @@ pub fn trace(
             {
                 model::Error::interrupt(e)
             }
-            outcome => drop(or_raise(outcome)),
+            outcome => {
+                if or_raise(outcome.and_then(|is_anonymous| is_anonymous.is_truthy())) {
+                    model::vouch_anonymous();
+                }
+            }
         }
     });
     let mut program = program.map_err(from_trace)?;

@@ -208,6 +208,11 @@ impl<'a> Reverser<'a> {
                 let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
                 return Some(self.e.window(mask, super::recover::opposite(offset), &shape));
             }
+            Op::Window { offset } => {
+                let mask = beyond(self)?;
+                let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
+                return Some(self.e.window(mask, super::recover::opposite(offset), &shape));
+            }
             &Op::Tridiagonal { axis, .. } | &Op::Cumsum { axis, .. } => {
                 let mask = beyond(self)?;
                 let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));

@@ -1,8 +1,16 @@
 //! Says, in a model's own terms, why an instruction is in no kernel.
 
-use super::fusable::{Role, role};
+use super::fusable::{Role, role, role_on};
 use crate::frame::extents;
+use crate::rows::RowKernel;
 use ebbtide_ir::{Inst, Op, Reduction, Tables, Value, impure_ops, stack_ops};
+
+impl RowKernel {
+    /// Whether one could perform an instruction on a block, whose fields have the plane `frame`.
+    pub fn suits(frame: [usize; 2], inst: &Inst, tables: &Tables) -> bool {
+        role_on(frame, inst, tables) != Role::Plain
+    }
+}
 
 /// For an instruction that cutting has left alone. `None` if it does no work on arrays.
 pub fn why_unfused(inst: &Inst, tables: &Tables) -> Option<&'static str> {

@@ -28,14 +28,17 @@ pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role, hash};
 
 use crate::error::{Error, fail};
 use crate::input::Usage;
-use crate::{Comm, Dataset};
-use ebbtide_ir::{Context, MAX_RANKS, Program};
+use crate::{Comm, Dataset, Grid};
+use ebbtide_ir::{Blocks, Context, MAX_RANKS, Program};
 use rayon::prelude::*;
 use std::any::Any;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use terms::Marks;
+
+/// The ranks that stand for many. A prime count gives tiles of several shapes.
+const SAMPLE: usize = 7;
 
 type Shared = Arc<dyn Any + Send + Sync>;
 
@@ -75,29 +78,37 @@ pub fn trace(
     dataset: Arc<dyn Dataset>,
     model: impl Fn(&Comm) + Sync,
 ) -> Result<Program, Error> {
-    trace_in_parallel(ranks, false, dataset, &model)
+    trace_for(Aim::PlainRanks, ranks, dataset, &model)
 }
 
-/// As [`trace`], and asks that the job run on blocks. The program's `blocks` says whether it will.
-// Gains one array for the whole grid, with no halos to pack and the same bits on any rank count. It is
-// not the default, since a job then runs on one machine. Use it for a grid model that fits on one.
-// See journal/blocks.md.
+/// What a job is to run on.
+#[derive(Clone, Copy)]
+pub enum Aim {
+    PlainRanks,
+    /// Blocks, unless the model or this function names an obstacle.
+    Blocks(fn(&Program) -> Option<String>),
+    /// Blocks, however slow. The ranks keep their own programs, so that tests can run both.
+    Both,
+}
+
+#[doc(hidden)]
 pub fn trace_for_blocks(
     ranks: usize,
     dataset: Arc<dyn Dataset>,
     model: impl Fn(&Comm) + Sync,
 ) -> Result<Program, Error> {
-    trace_in_parallel(ranks, true, dataset, &model)
+    trace_for(Aim::Both, ranks, dataset, &model)
 }
 
-/// Not generic, or it would be compiled again for every model, with all of `rayon` that it uses.
-fn trace_in_parallel(
+/// As [`trace`], which aims for plain ranks.
+// Not generic, or it would be compiled again for every model, with all of `rayon` that it uses.
+pub fn trace_for(
+    aim: Aim,
     ranks: usize,
-    for_blocks: bool,
     dataset: Arc<dyn Dataset>,
     model: &(dyn Fn(&Comm) + Sync),
 ) -> Result<Program, Error> {
-    trace_job(ranks, for_blocks, dataset, &mut |job, pending, ranks| {
+    trace_job(ranks, aim, dataset, &mut |job, pending, ranks| {
         let traces: Vec<_> =
             pending.par_iter().map(|&rank| trace_rank(job, rank, ranks, model)).collect();
         traces.into_iter().collect()
@@ -107,11 +118,11 @@ fn trace_in_parallel(
 /// Traces `model` for every rank in turn, on this thread.
 pub fn trace_serially(
     ranks: usize,
-    for_blocks: bool,
+    aim: Aim,
     dataset: Arc<dyn Dataset>,
     mut model: impl FnMut(&Comm),
 ) -> Result<Program, Error> {
-    trace_job(ranks, for_blocks, dataset, &mut |job, pending, ranks| {
+    trace_job(ranks, aim, dataset, &mut |job, pending, ranks| {
         pending.iter().map(|&rank| trace_rank(job, rank, ranks, &mut model)).collect()
     })
 }
@@ -134,39 +145,95 @@ type Round<'a> = dyn FnMut(&Arc<SharedState>, &[usize], usize) -> Result<Vec<Rec
 
 fn trace_job(
     ranks: usize,
-    for_blocks: bool,
+    aim: Aim,
     dataset: Arc<dyn Dataset>,
     round: &mut Round,
 ) -> Result<Program, Error> {
     if !(1..=MAX_RANKS).contains(&ranks) {
         return Err(Error::Job(format!("a job has 1 to {MAX_RANKS} ranks, not {ranks}")));
     }
-    let (usage, memos, notices, retraced) = Default::default();
-    let job = Arc::new(SharedState { dataset, usage, memos, notices, retraced });
-    trace_with_reference(&job, ranks, for_blocks, round).map_err(|error| match error {
+    let new_job = || {
+        let (usage, memos, notices, retraced) = Default::default();
+        Arc::new(SharedState { dataset: dataset.clone(), usage, memos, notices, retraced })
+    };
+    let traced = match by_a_sample(&new_job(), ranks, aim, round).transpose() {
+        Some(sampled) => sampled,
+        None => trace_with_reference(&new_job(), ranks, aim, round),
+    };
+    traced.map_err(|error| match error {
         Error::Interrupted(cause) => Error::Foreign(cause),
         error => error,
     })
 }
 
+/// Blocks run what one rank does, and the job's ranks are traced only to show that they mean the
+/// same. A few show that as well as many, if the model cannot tell how many there are, or which it is.
+fn by_a_sample(
+    job: &Arc<SharedState>,
+    ranks: usize,
+    aim: Aim,
+    round: &mut Round,
+) -> Result<Option<Program>, Error> {
+    if !matches!(aim, Aim::Blocks(_)) || ranks <= 4 * SAMPLE {
+        return Ok(None);
+    }
+    let has_room = |grid: &Grid| grid.shape()[0] * grid.shape()[1] >= ranks;
+    let is_anonymous =
+        |rank: &Recorder| rank.is_anonymous && Grid::first_of(rank).is_some_and(has_room);
+    let round = &mut |job: &_, pending: &[usize], ranks| {
+        let one = |&rank: &usize| {
+            let traced = round(job, &[rank], ranks)?.pop().filter(is_anonymous);
+            traced.ok_or_else(|| Error::Job("the model looks at its rank".into()))
+        };
+        pending.iter().map(one).collect()
+    };
+    let Ok(mut sample) = retrace(job, SAMPLE, round)? else { return Ok(None) };
+    match standing::runs_on_blocks(&mut sample, aim, &mut |ranks| retrace(job, ranks, round)) {
+        Ok(true) => Ok(Some(only_whole(sample.program, ranks))),
+        Err(error @ Error::Interrupted(_)) => Err(error),
+        Ok(false) | Err(_) => Ok(None),
+    }
+}
+
+/// Vouches that this rank's model has asked only whether it is rank 0: not which it is, nor of how many.
+#[doc(hidden)]
+pub fn vouch_anonymous() {
+    with(|recorder| recorder.is_anonymous = true);
+}
+
+/// Blocks run none of the ranks' own instructions.
+fn only_whole(program: Program, ranks: usize) -> Program {
+    Program { ranks: vec![Default::default(); ranks], ..program }
+}
+
 fn trace_with_reference(
     job: &Arc<SharedState>,
     ranks: usize,
-    for_blocks: bool,
+    aim: Aim,
     round: &mut Round,
 ) -> Result<Program, Error> {
     let mut trace = trace_in_rounds(job, ranks, round)?;
-    let hashes = standing::establish(&mut trace, for_blocks, &mut |ranks| {
-        lock(&job.notices).clear();
-        match catch_unwind(AssertUnwindSafe(|| trace_in_rounds(job, ranks, round))) {
-            Ok(Err(error @ Error::Interrupted(_))) => Err(error),
-            Ok(outcome) => Ok(outcome.map_err(|error| error.to_string())),
-            Err(_) => Ok(Err("it panicked".into())),
-        }
-    })?;
+    let hashes = standing::establish(&mut trace, aim, &mut |ranks| retrace(job, ranks, round))?;
     let Trace { mut program, recorders, .. } = trace;
+    if let (Aim::Blocks(_), Blocks::Whole(_)) = (aim, &program.blocks) {
+        return Ok(only_whole(program, ranks));
+    }
     crate::grid::group_steps(&mut program.ranks, recorders, &hashes)?;
     Ok(program)
+}
+
+/// As [`standing::Retrace`].
+fn retrace(
+    job: &Arc<SharedState>,
+    ranks: usize,
+    round: &mut Round,
+) -> Result<Result<Trace, String>, Error> {
+    lock(&job.notices).clear();
+    match catch_unwind(AssertUnwindSafe(|| trace_in_rounds(job, ranks, round))) {
+        Ok(Err(error @ Error::Interrupted(_))) => Err(error),
+        Ok(outcome) => Ok(outcome.map_err(|error| error.to_string())),
+        Err(_) => Ok(Err("it panicked".into())),
+    }
 }
 
 /// A rank that asks for a notice that has not been given yet is traced again in the next round.

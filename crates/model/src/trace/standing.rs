@@ -7,7 +7,7 @@ mod fewest;
 mod ties;
 
 use super::terms::{self, Findings, Hashes, OR_OWN};
-use super::{Trace, lift, own, proof};
+use super::{Aim, Trace, lift, own, proof};
 use crate::Error;
 use ebbtide_ir::*;
 use fewest::Search;
@@ -21,9 +21,23 @@ const FEW: usize = 4;
 pub(super) type Retrace<'a> = dyn FnMut(usize) -> Result<Result<Trace, String>, Error> + 'a;
 
 /// Makes shared terms count once and ties share alike, and gives the program its reference and its note.
-pub(super) fn establish(
+pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Result<Hashes, Error> {
+    decide(job, aim, true, retrace)
+}
+
+/// The same, but it gives up on a job that would run on plain ranks.
+pub(super) fn runs_on_blocks(
     job: &mut Trace,
-    for_blocks: bool,
+    aim: Aim,
+    retrace: &mut Retrace,
+) -> Result<bool, Error> {
+    decide(job, aim, false, retrace).map(|_| matches!(job.program.blocks, Blocks::Whole(_)))
+}
+
+fn decide(
+    job: &mut Trace,
+    aim: Aim,
+    may_be_plain: bool,
     retrace: &mut Retrace,
 ) -> Result<Hashes, Error> {
     let (ranks, [own_lines, lines]) = (job.program.ranks.len(), own::lines_of_terms(job));
@@ -43,11 +57,19 @@ pub(super) fn establish(
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
     let of_fewest = reference.map(settle).transpose()?.flatten();
     edits.apply(&mut job.program);
-    if for_blocks {
+    if !matches!(aim, Aim::PlainRanks) {
         job.program.blocks = blocks(job, fewest.as_ref().filter(|_| !lines.is_empty()), retrace)?;
     }
+    if let (Aim::Blocks(review), Blocks::Whole(_)) = (aim, &job.program.blocks)
+        && let Some(obstacle) = review(&job.program)
+    {
+        job.program.blocks = Blocks::Obstacle(obstacle.into());
+    }
+    let is_whole = matches!(job.program.blocks, Blocks::Whole(_));
 
     let check = match (fewest, lines.first()) {
+        _ if !(is_whole || may_be_plain) => return Ok(hashes),
+        (Some(_), Some(_)) if is_whole => Standing::Shown.saying(PROVED),
         (Some(fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
             if let Some(outputs) = proof::prove(job, &fewest)

@@ -17,6 +17,7 @@ mod occasions;
 pub(crate) mod partition;
 mod plan;
 pub(crate) mod results;
+mod slow;
 mod windows;
 
 pub use block::BlockPlan;
@@ -27,6 +28,7 @@ pub use graph::{Graph, Load};
 pub use machine::{free_disk, spare_memory};
 pub use plan::{Output, PhasePlan, Plan};
 pub use results::ResultSize;
+pub use slow::slow_on_blocks;
 pub use windows::Windows;
 
 use crate::Error;

@@ -116,7 +116,7 @@ impl OnBlock {
         &mut self,
         work: &FieldWork,
         args: impl Iterator<Item = &'a Array>,
-    ) -> Result<Vec<Array>, BlockError> {
+    ) -> Result<Vec<Array>, Failure> {
         self.queue(work, args).inspect(|_| self.keep_up())
     }
 

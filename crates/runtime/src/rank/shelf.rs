@@ -284,7 +284,7 @@ fn read(
     let mut take =
         |bytes: &mut [u8]| fill(bytes).map(|()| sum = XxHash3_64::oneshot_with_seed(sum, bytes));
     let array = |extent| match extent {
-        Extent::Layers(layers) => block.as_mut().expect("it wrote one").restore(layers, &mut take),
+        Extent::Layers(layers) => block.as_mut().expect("it wrote one").reload(layers, &mut take),
         Extent::Elements(len) => {
             let mut array = Array::scratch(len);
             take(bytemuck::cast_slice_mut(array.make_mut())).map(|()| array)

@@ -118,6 +118,20 @@ fn a_refusal_names_the_least_budget_of_one_rank() {
 }
 
 #[test]
+fn a_tight_budget_gets_no_queue_and_snapshots_on_disk() {
+    let mut case = block(3, 150);
+    (case.options.max_recompute, case.options.disk_bytes) = (2.0, None);
+    let Err(Error::Refused(refusal)) = case.prepare(Some(1000)) else { panic!("it is too little") };
+    let job = case.prepare(Some(refusal.least_bytes)).unwrap();
+    let is_eager = job.plan.block.as_ref().unwrap().is_eager;
+    assert!(is_eager && job.plan.disk_snapshots > 0, "{}", job.plan);
+    let outcome = case.run(&job, &on(3)).unwrap();
+    assert_eq!(bits(&outcome), bits(&sea(1, 150, f64::MAX).outcome().unwrap()));
+    assert_eq!(outcome.statistics.recomputed_steps, job.plan.recomputed_steps);
+    assert!(outcome.statistics.peak_rank_bytes <= refusal.least_bytes);
+}
+
+#[test]
 fn a_block_resumes_from_every_boundary_under_any_budget() {
     let case = block(3, 14);
     let (jobs, expected) = ([2, 5].map(|n| case.with_snapshots(n)), case.outcome().unwrap());
