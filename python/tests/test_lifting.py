@@ -105,7 +105,7 @@ def stepping(step):
     def model(comm, inputs):
         grid = eb.Grid(comm, inputs["start"].shape[1:])
         start = grid.read(inputs["start"])
-        eb.add_misfit(eb.time_loop(lambda x, n: step(grid, x * x, n), start, steps=5))
+        eb.add_misfit(eb.time_loop(lambda x, n: step(grid, x * start, n), start, steps=5))
 
     return eb.trace(model, {"start": np.ones((40, 32, 64))}, ranks=2, blocks=True)
 
