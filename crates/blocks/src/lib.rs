@@ -24,6 +24,7 @@ mod reach;
 mod rounds;
 mod sinks;
 mod sources;
+mod spans;
 mod stored;
 mod strips;
 mod sweep;
@@ -38,6 +39,7 @@ pub use layout::{Cells, Layout};
 pub use post::{Fault, Inbox, Peers, Post};
 pub use queue::Field;
 pub use reach::halo_depth;
+pub use spans::Span;
 pub use stored::Stored;
 pub use tiling::Tuning;
 
@@ -380,7 +382,9 @@ impl Block {
         let (surplus, exchange) = self.team.as_mut().map(prepare).unwrap_or_default();
         let (Batch { works, homes, .. }, layout) = (batch, self.layout.clone());
         let wanted = layout.own.grown(surplus).meet(&Area::whole(layout.shape));
-        self.threads.submit(Sweep { plan, layout, works, homes, wanted, exchange }, followers);
+        let is_reverse = self.is_reverse;
+        self.threads
+            .submit(Sweep { is_reverse, plan, layout, works, homes, wanted, exchange }, followers);
         self.submitted += 1;
         let is_due = |team: &&mut Team| team.rounds.closed + ROUND_SWEEPS <= self.submitted;
         if let Some(team) = self.team.as_mut().filter(is_due) {

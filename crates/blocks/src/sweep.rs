@@ -5,6 +5,7 @@ use crate::margin::Margin;
 use crate::memory::Line;
 use crate::pipeline::Pipeline;
 use crate::queue::{Pattern, Work};
+use crate::spans::{Shares, shares};
 use crate::task::{Rings, Task};
 use crate::tiling::{self, Tile, Tuning};
 use crate::{Area, Layout};
@@ -26,6 +27,7 @@ pub struct Plan {
     pub patches_on: Vec<Vec<u32>>,
     /// By patch, the tiles that wait for it.
     pub tiles_beside: Vec<Vec<u32>>,
+    pub kernels: Shares,
     usual: Pipeline,
     /// If the usual one has quick forms.
     guarded: Option<Pipeline>,
@@ -77,6 +79,7 @@ impl Plan {
             span,
             patches_on,
             tiles_beside,
+            kernels: shares(pattern, library),
             usual,
             guarded,
             is_careful,
@@ -86,6 +89,7 @@ impl Plan {
 }
 
 pub struct Sweep {
+    pub is_reverse: bool,
     pub plan: Arc<Plan>,
     pub layout: Arc<Layout>,
     pub works: Vec<Work>,

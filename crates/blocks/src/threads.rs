@@ -5,7 +5,7 @@ use crate::memory::Line;
 use crate::post::{COLLECTED, Label, ROUND};
 use crate::sweep::Sweep;
 use crate::task::Rings;
-use crate::{Fault, Inbox, Peers, Post};
+use crate::{Fault, Inbox, Peers, Post, Span};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -27,6 +27,7 @@ struct State {
     is_awaited: bool,
     busy: Duration,
     ring_lines: usize,
+    spans: Option<Vec<Span>>,
 }
 
 #[derive(Default)]
@@ -69,12 +70,16 @@ impl Shared {
     }
 
     /// The caller works until there is news, and the others until the end.
-    fn work(&self, rings: &mut Rings, is_caller: bool, post: Option<&dyn Post>) {
+    fn work(&self, rings: &mut Rings, thread: usize, post: Option<&dyn Post>) {
+        let is_caller = thread == 0;
         let (mut state, mut has_spun) = (self.state.lock(), false);
         while state.fault.is_none() && !(is_caller && state.has_news) {
             if let Some((ticket, sweep, message)) = state.board.take() {
                 self.pass_on(&state);
                 let (started, peak, rings_used) = (Instant::now(), rings.peak, &mut *rings);
+                let is_noted = state.spans.is_some() && !matches!(ticket.part, Part::Patch);
+                let kernels = is_noted.then(|| sweep.plan.kernels.clone());
+                let is_reverse = Some(sweep.is_reverse);
                 let run = AssertUnwindSafe(move || match (ticket.part, &sweep.exchange) {
                     (Part::Patch, Some(x)) => x.cross(&sweep, ticket.index as usize, message),
                     _ => {
@@ -92,6 +97,10 @@ impl Shared {
                     }
                 }
                 state.busy += if is_caller { Duration::ZERO } else { started.elapsed() };
+                if let Some(spans) = &mut state.spans {
+                    let (time, kernels) = (started..Instant::now(), kernels.unwrap_or_default());
+                    spans.push(Span { thread, time, is_reverse, kernels });
+                }
                 state.ring_lines += rings.peak - peak;
                 has_spun = false;
                 continue;
@@ -128,7 +137,9 @@ impl Shared {
 
 pub struct Threads {
     shared: Arc<Shared>,
-    others: Vec<JoinHandle<()>>,
+    pub others: Vec<JoinHandle<()>>,
+    /// When the caller last stopped waiting, if spans are kept.
+    resumed: Option<Instant>,
     /// The caller's, if it is one of them.
     rings: Option<Rings>,
     post: Option<Arc<dyn Post>>,
@@ -141,12 +152,13 @@ impl Threads {
         let rings = (peers.is_none() || count == 0).then(Rings::default);
         let (inbox, post) = peers.map(|peers| (peers.inbox, peers.post)).unzip();
         let Inbox(shared) = inbox.unwrap_or_default();
-        let start = |_| {
+        let start = |nth: usize| {
             let shared = shared.clone();
-            std::thread::spawn(move || shared.work(&mut Rings::default(), false, None))
+            std::thread::spawn(move || shared.work(&mut Rings::default(), nth + 1, None))
         };
         Self {
-            others: (usize::from(rings.is_some())..count).map(start).collect(),
+            others: (0..count.saturating_sub(rings.is_some().into())).map(start).collect(),
+            resumed: None,
             shared,
             rings,
             post,
@@ -176,10 +188,25 @@ impl Threads {
 
     /// Returns once anything has happened since the last call of [`ended`](Self::ended).
     pub fn await_news(&mut self) {
+        self.end_own_span();
         match &mut self.rings {
-            Some(rings) => self.shared.work(rings, true, self.post.as_deref()),
+            Some(rings) => self.shared.work(rings, 0, self.post.as_deref()),
             None => self.shared.news.wait_while(&mut self.shared.state.lock(), |x| !x.has_news),
         }
+        self.resumed = self.resumed.map(|_| Instant::now());
+    }
+
+    fn end_own_span(&self) {
+        if let Some(time) = self.resumed.map(|resumed| resumed..Instant::now()) {
+            let span = Span { thread: 0, time, is_reverse: None, kernels: Arc::default() };
+            self.shared.state.lock().spans.get_or_insert_default().push(span);
+        }
+    }
+
+    pub fn take_spans(&mut self) -> Vec<Span> {
+        self.end_own_span();
+        self.resumed = Some(Instant::now());
+        self.shared.state.lock().spans.replace(Vec::new()).unwrap_or_default()
     }
 
     pub fn fail(&self, fault: Fault) {

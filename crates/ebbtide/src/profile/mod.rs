@@ -27,6 +27,8 @@ pub struct Profile {
     /// The slowest rank's work on arrays that is in no kernel, the most elements first.
     pub unfused: Vec<Unfused>,
     pub checkpoints: Checkpoints,
+    /// If so, what is said of a rank here is of a block.
+    pub is_on_blocks: bool,
     /// The seconds that each rank ran for.
     pub ranks_s: Vec<f64>,
     pub slowest_rank: usize,
@@ -116,6 +118,7 @@ impl Profile {
             threads: profiles().flat_map(|profile| &profile.intervals).sum(),
             kernels: kernels(&job, &workers),
             unfused: Vec::new(),
+            is_on_blocks: false,
             checkpoints: checkpoints.fold(Checkpoints::default(), |most, own| Checkpoints {
                 count: most.count.max(own.count),
                 agreeing_s: most.agreeing_s.max(own.agreeing_s),
@@ -134,7 +137,9 @@ impl Profile {
         let wrt = Vec::from_iter(self.outcome.gradient.keys());
         let compiled =
             compile_classes(program, &wrt, true).map_err(|e| Error::Input(e.to_string()))?;
-        self.unfused = Fusion::of(&compiled.rank(self.slowest_rank)).unfused;
+        self.is_on_blocks = ebbtide_compiler::frame_of(program).is_some();
+        let rank = if self.is_on_blocks { 0 } else { self.slowest_rank };
+        self.unfused = Fusion::of(&compiled.rank(rank)).unfused;
         Ok(())
     }
 

@@ -81,7 +81,8 @@ impl Profile {
         }
         let (rank, ranks) = (self.slowest_rank, self.ranks_s.len() as f64);
         let (most, mean) = (self.ranks_s[rank], self.ranks_s.iter().sum::<f64>() / ranks);
-        writeln!(f, "\nslowest rank     {rank} ran for {most:.3} s; the mean is {mean:.3} s")?;
+        let piece = if self.is_on_blocks { "block" } else { "rank" };
+        writeln!(f, "\nslowest {piece:9}{rank} ran for {most:.3} s; the mean is {mean:.3} s")?;
         let slowest = &self.nodes[self.slowest_machine];
         let (address, busy) = (&slowest.address, 100.0 * slowest.busy);
         write!(f, "slowest machine  {address} was busy {busy:.0}% of the time")?;

@@ -2,7 +2,7 @@
 
 mod recorder;
 
-pub(crate) use recorder::{Recorder, begin_step, kernel, turn};
+pub(crate) use recorder::{Recorder, begin_step, follow, kernel, turn};
 
 use crate::CompiledJob;
 use ebbtide_ir::{Inst, Op};

@@ -5,7 +5,8 @@
 //! periods they double: intervals merge in pairs, and every other burst goes.
 
 use super::{Activity, Breakdown, KernelTime, Place, Slice, WorkerProfile};
-use ebbtide_comm::Step;
+use ebbtide_blocks::{Block, Span};
+use ebbtide_comm::{Pass, Step};
 use std::cell::RefCell;
 use std::time::Instant;
 
@@ -29,6 +30,8 @@ pub struct Recorder {
     bursts: [Vec<Slice>; BURSTS],
     burst_len: usize,
     kernels: Vec<KernelTime>,
+    /// If the thread runs a block, the records of that block's threads, which replace its own.
+    team: Vec<Self>,
 }
 
 #[inline]
@@ -69,6 +72,20 @@ pub fn begin_step(step: Step) {
     });
 }
 
+/// Takes in what the threads of this thread's block have done.
+#[inline]
+pub fn follow(block: &mut Block) {
+    record(|recorder| {
+        if recorder.team.is_empty() {
+            recorder.team = vec![recorder.clone(); block.all_threads()];
+            recorder.team.iter_mut().for_each(|thread| thread.open.activity = Activity::Waiting);
+        }
+        for span in block.take_spans() {
+            recorder.team[span.thread].add(&span, recorder.open.place);
+        }
+    });
+}
+
 impl Recorder {
     /// For each of the `threads` of a worker that has this `share` of its job's ranks.
     pub fn new(started: Instant, share: f64, threads: usize) -> Self {
@@ -84,6 +101,7 @@ impl Recorder {
             bursts: Default::default(),
             burst_len: part(SLICES, threads),
             kernels: Vec::new(),
+            team: Vec::new(),
         }
     }
 
@@ -95,7 +113,9 @@ impl Recorder {
     }
 
     /// Adds the threads' records to their worker's profile, as far as its end.
-    pub fn gather(mut threads: Vec<Self>, profile: &mut WorkerProfile) {
+    pub fn gather(threads: Vec<Self>, profile: &mut WorkerProfile) {
+        let all = |thread: Self| if thread.team.is_empty() { vec![thread] } else { thread.team };
+        let mut threads = Vec::from_iter(threads.into_iter().flat_map(all));
         let end_ns = (profile.ended_s * 1e9) as u64;
         threads.iter_mut().for_each(|thread| thread.close(end_ns));
         let Some(&Self { interval_ns, .. }) = threads.first() else { return };
@@ -108,6 +128,25 @@ impl Recorder {
             }
             profile.threads.push(thread.bursts.concat());
         }
+    }
+
+    /// `place` is that of the thread which queues, and is a few sweeps ahead.
+    fn add(&mut self, Span { time, is_reverse, kernels, .. }: &Span, place: Place) {
+        let [start, end] = [time.start, time.end].map(|at| (at - self.started).as_nanos() as u64);
+        self.close(start);
+        let pass = match is_reverse {
+            None => place.pass,
+            Some(true) => Pass::Reverse as u8,
+            Some(false) => place.pass.min(Pass::Repeat as u8),
+        };
+        self.open.place = Place { pass, ..place };
+        let kernels = kernels.iter().map(|&(kernel, share)| (Activity::Kernel(kernel), share));
+        let other = (kernels.len() == 0).then_some((Activity::Other, 1.0));
+        for (activity, share) in kernels.chain(other) {
+            self.open.activity = activity;
+            self.close(end.min(self.open.start_ns + ((end - start) as f64 * share) as u64));
+        }
+        self.open.activity = Activity::Waiting;
     }
 
     #[inline(never)]

@@ -76,7 +76,8 @@ impl OnBlock {
         Ok(kinks)
     }
 
-    fn note_time(&self, counters: &Counters) {
+    fn note_time(&mut self, counters: &Counters) {
+        crate::profile::follow(&mut self.engine);
         counters.helped_ns.store(self.engine.busy().as_nanos() as u64, Relaxed);
     }
 
