@@ -8,7 +8,7 @@ mod ties;
 
 use super::terms::{self, Findings, Hashes, OR_OWN};
 use super::{Aim, Trace, lift, own, proof};
-use crate::Error;
+use crate::{Error, Grid};
 use ebbtide_ir::*;
 use fewest::Search;
 
@@ -57,7 +57,8 @@ fn decide(
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
     let of_fewest = reference.map(settle).transpose()?.flatten();
     edits.apply(&mut job.program);
-    if !matches!(aim, Aim::PlainRanks) {
+    let has_grid = job.recorders.iter().any(|rank| Grid::first_of(rank).is_some());
+    if has_grid && !matches!(aim, Aim::PlainRanks) {
         job.program.blocks = blocks(job, fewest.as_ref().filter(|_| !lines.is_empty()), retrace)?;
     }
     if let (Aim::Blocks(review), Blocks::Whole(_)) = (aim, &job.program.blocks)
