@@ -37,7 +37,7 @@ def along(gradient: Arrays, direction: Arrays) -> float:
 
 def of_ebbtide(inputs: Arrays, direction: Arrays, options: Any) -> tuple[Times, float]:
     with tempfile.TemporaryDirectory() as folder, eb.Cluster(dir=folder) as cluster:
-        program = eb.trace("coastal", inputs, ranks=options.ranks, blocks=not options.plain_ranks)
+        program = eb.trace("coastal", inputs, ranks=options.ranks, plain_ranks=options.plain_ranks)
         same: Any = {"cluster": cluster, "fresh": True, "progress": False}
         same |= {"memory": options.memory, "threads": options.threads}
         lin = eb.linearize(program, inputs, **same)

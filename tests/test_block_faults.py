@@ -8,7 +8,7 @@ from faults import Cluster, Job, send
 from harness import ebbtide
 
 # With one thread and few snapshots, each sweep is long enough for several checkpoints.
-JOB = {"blocks": True, "ranks": 6, "memory": "5MiB", "max_recompute": 6, "threads": 1}
+JOB = {"ranks": 6, "memory": "5MiB", "max_recompute": 6, "threads": 1}
 
 
 @pytest.fixture(scope="module")

@@ -19,7 +19,7 @@ from harness import (
 from test_resident_memory import peak
 
 # With one thread and few snapshots, each sweep is long enough for several checkpoints.
-LASTING = {"blocks": True, "ranks": 6, "memory": "3MiB", "max_recompute": 6, "threads": 1}
+LASTING = {"ranks": 6, "memory": "3MiB", "max_recompute": 6, "threads": 1}
 
 
 @pytest.fixture(scope="module")
@@ -36,17 +36,17 @@ def own_cluster(tmp_path):
 @pytest.mark.parametrize("name", ["unequal tiles", "all-land tiles", "own dx and dt"])
 def test_a_block_gives_the_serial_models_answer(desk, name):
     inputs = desk.save(CASES[name]())
-    run = desk.gradient(inputs, ranks=4, blocks=True)
+    run = desk.gradient(inputs, ranks=4)
     for array in ("misfit", "volume", *GRADIENTS):
         assert relative_error(run.arrays[array], expected(name)[array]) < 1e-11, array
-    plain = desk.forward(inputs, ranks=4, blocks=True)
+    plain = desk.forward(inputs, ranks=4)
     assert plain.bits() == {name: run.bits()[name] for name in ("misfit", "volume")}
 
 
 def test_no_bit_depends_on_the_ranks_the_threads_the_budget_or_the_kernels(desk):
     inputs = desk.save(CASES["large tiles"]() | {"final_fields": True, "gauge_series": True})
     first, *others = (
-        desk.gradient(inputs, blocks=True, **options)
+        desk.gradient(inputs, **options)
         for options in (
             {"ranks": 1},
             {"ranks": 7, "threads": 3},
@@ -57,7 +57,7 @@ def test_no_bit_depends_on_the_ranks_the_threads_the_budget_or_the_kernels(desk)
     assert others[1].report["recomputed_steps"] > 45
     for run in others:
         assert (run.checksum, run.bits()) == (first.checksum, first.bits())
-    plain = desk.gradient(inputs, ranks=7)
+    plain = desk.gradient(inputs, ranks=7, plain_ranks=True)
     assert plain.report["kinks"] == first.report["kinks"]
     for name, array in plain.arrays.items():
         assert np.array_equal(np.isnan(array), np.isnan(first.arrays[name])), name
@@ -65,7 +65,7 @@ def test_no_bit_depends_on_the_ranks_the_threads_the_budget_or_the_kernels(desk)
 
 
 def test_a_plan_and_a_refusal_speak_of_one_ranks_share(desk):
-    inputs, job = desk.save(CASES["large tiles"]()), {"ranks": 9, "blocks": True}
+    inputs, job = desk.save(CASES["large tiles"]()), {"ranks": 9}
     given, least, _ = sizes(desk.failure(inputs, status=2, memory="1KiB", **job))[:3]
     assert in_bytes(given) == 1024
     plan = ask("plan", "coastal", inputs, memory=least, **job)
@@ -78,7 +78,7 @@ def test_a_plan_and_a_refusal_speak_of_one_ranks_share(desk):
 
 def test_no_bit_depends_on_the_machines_or_the_processes(cluster, desk):
     inputs = desk.save(CASES["large tiles"]() | {"final_fields": True, "gauge_series": True})
-    job = {"ranks": 24, "blocks": True}
+    job = {"ranks": 24}
     alone = desk.gradient(inputs, **job)
     for options in (
         {"machines": 2, "threads": 1},
@@ -96,7 +96,7 @@ def test_no_bit_depends_on_the_machines_or_the_processes(cluster, desk):
 
 
 def test_a_block_is_inspected_and_profiled(desk):
-    inputs, job = desk.save(coastal()), {"ranks": 4, "blocks": True}
+    inputs, job = desk.save(coastal()), {"ranks": 4}
     shown = ask("inspect", "coastal", inputs, **job)
     assert "total(" in shown["program"]
     assert any(kernel["is_adjoint"] for kernel in shown["fusion"]["kernels"])
@@ -106,15 +106,17 @@ def test_a_block_is_inspected_and_profiled(desk):
 
 def test_a_failure_has_the_step_and_the_line_that_it_has_on_plain_ranks(desk):
     inputs = desk.save(coastal(steps=200) | {"dt": 3000.0})
-    plain, block = (desk.failure(inputs, ranks=4, blocks=blocks) for blocks in (False, True))
+    plain, diagnosed = (desk.failure(inputs, ranks=4, plain_ranks=x) for x in (True, False))
+    block, _, diagnosis = diagnosed.rpartition("error: ")
+    assert plain.endswith(diagnosis) and " gave " in diagnosis
     assert "the water's volume is not finite" in block
-    place = block[block.rindex("(rank 0, step") :].strip()
+    place = block[block.rindex("(rank 0, step") :].splitlines()[0]
     assert "coastal_model.py" in place
     assert place in plain
 
 
 def test_a_block_shows_its_progress_stays_in_its_memory_and_can_be_cancelled(cluster, desk):
-    options = {"ranks": 3, "blocks": True, "memory": "16MiB", "max_recompute": 100, "machines": 1}
+    options = {"ranks": 3, "memory": "16MiB", "max_recompute": 100, "machines": 1}
     job = ask("submit", "coastal", desk.save(endless()), cluster=cluster, **options)["job"]
     job = Job(job, cluster=cluster)
     before = job.checkpointed("forward")

@@ -101,9 +101,11 @@ def test_a_flipped_bit_is_detected(desk, program, victim):
     assert "checksum" in desk.failure(files["inputs"], files["program"])
 
 
-def test_blocks_are_asked_for_when_a_model_is_traced(desk, program):
-    inputs, lifted = desk.save(coastal()), desk.folder / "lifted.program"
-    assert ebbtide("trace", "coastal", inputs, ranks=4, blocks=True, out=lifted).returncode == 0
-    assert "blocks      one" in ebbtide("plan", lifted, inputs).stdout
-    assert "blocks" not in ebbtide("plan", program, inputs).stdout
-    assert "traced without --blocks" in ebbtide("plan", program, inputs, blocks=True).stderr
+def test_plain_ranks_are_asked_for_when_a_model_is_traced(desk, program):
+    inputs, plain = desk.save(coastal()), desk.folder / "plain.program"
+    assert ebbtide("trace", "coastal", inputs, ranks=4, plain_ranks=True, out=plain).returncode == 0
+    assert "blocks      one" in ebbtide("plan", program, inputs).stdout
+    assert "blocks" not in ebbtide("plan", plain, inputs).stdout
+    assert (
+        "traced without --plain-ranks" in ebbtide("plan", program, inputs, plain_ranks=True).stderr
+    )

@@ -31,8 +31,9 @@ def as_inputs(path: str) -> File:
     return File(path, {name: word for name, _, word in words})
 
 
-def trace(model: str, inputs: str, ranks: str, blocks: str, *wrt: str) -> bytes:
-    return problem(model, Dataset(as_inputs(inputs)), int(ranks), wrt, blocks == "true").to_bytes()
+def trace(model: str, inputs: str, ranks: str, plain_ranks: str, *wrt: str) -> bytes:
+    dataset = Dataset(as_inputs(inputs))
+    return problem(model, dataset, int(ranks), wrt, plain_ranks == "true").to_bytes()
 
 
 def arrange(kind: str, vector: str, inputs: str) -> bytes:

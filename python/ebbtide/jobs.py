@@ -118,14 +118,14 @@ def submit(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     **options: Unpack[Options],
 ) -> Job:
     """Queues a gradient and returns at once. Arguments are those of `gradient`."""
     parsed, dataset = parse(options, inputs), Dataset(inputs)
-    job = problem(model, dataset, ranks, parsed.wrt, blocks)
+    job = problem(model, dataset, ranks, parsed.wrt, plain_ranks)
     with connected(cluster, dir) as connection:
         id = _native.submit(connection._client, job, parsed)
     submitted = Job(id, cluster=cluster, dir=dir)

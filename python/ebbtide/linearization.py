@@ -40,7 +40,7 @@ class Linearization(Summarised):
         model: Model,
         inputs: Source,
         ranks: int | None,
-        blocks: bool,
+        plain_ranks: bool,
         cluster: Cluster | Place | None,
         dir: Place | None,
         progress: Progress,
@@ -49,7 +49,7 @@ class Linearization(Summarised):
         self._options, self._dataset = parse(options, inputs), Dataset(inputs)
 
         def trace() -> TracedModel:
-            return traced(model, self._dataset, ranks, self._options.wrt, blocks)
+            return traced(model, self._dataset, ranks, self._options.wrt, plain_ranks)
 
         def linearized(program: TracedModel) -> Any:
             return _native.Linearization(problem(program, self._dataset, None, ()), self._options)
@@ -200,7 +200,7 @@ def linearize(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     progress: Progress = True,
@@ -208,4 +208,4 @@ def linearize(
 ) -> Linearization:
     """The model at these inputs, for products with its Jacobian and its Hessian. It is traced here,
     once. Arguments are those of `gradient`."""
-    return Linearization(model, inputs, ranks, blocks, cluster, dir, progress, options)
+    return Linearization(model, inputs, ranks, plain_ranks, cluster, dir, progress, options)

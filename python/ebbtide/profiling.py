@@ -32,7 +32,7 @@ def profile(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     forward: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
@@ -45,7 +45,7 @@ def profile(
     """
     started = time.monotonic()
     parsed, dataset = parse(options, inputs), Dataset(inputs)
-    job = problem(model, dataset, ranks, parsed.wrt, blocks)
+    job = problem(model, dataset, ranks, parsed.wrt, plain_ranks)
     loaded = time.monotonic()
     with connected(cluster, dir) as connection:
         earlier = [

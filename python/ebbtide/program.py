@@ -35,7 +35,7 @@ class TracedModel(Summarised):
         self.ranks: int = program.ranks
         #: Whether its answer is proved to be that of one rank, or is compared, or neither.
         self.rank_check: str = program.rank_check
-        #: Whether it runs on blocks, or what keeps it from them. Empty if they were not asked for.
+        #: `yes`, or what keeps it from blocks. Empty without a grid, or with `plain_ranks=True`.
         self.blocks: str = program.blocks
         #: The shapes of the inputs that ranks read while they run.
         self.inputs: dict[str, tuple[int, ...]] = {
@@ -82,7 +82,7 @@ def trace(
     *,
     ranks: int | None = None,
     compare: bool = True,
-    blocks: bool = False,
+    plain_ranks: bool = False,
 ) -> TracedModel:
     """Traces a model once for each rank, so that many jobs can share the work.
 
@@ -90,13 +90,12 @@ def trace(
     path of a saved program. A model that is not proved to give the answer of one rank is compared
     with a run on fewer ranks in every job. `compare=False` saves that run, and its results say so.
 
-    With `blocks=True`, a grid model that is wholly proved runs as one block, on one machine. Any
-    other runs on plain ranks, and `plan` says why.
+    A grid model that is wholly proved runs on blocks. Any other runs on plain ranks, and `plan`
+    says why. `plain_ranks=True` asks for those, whose bits depend on their number.
     """
-    # `blocks=True` gains one array for the whole grid, with no halos to pack and the same bits on
-    # any rank count. It is not the default because a block has only one machine. It suits a grid
-    # model that fits on one. See journal/blocks.md.
-    program = traced(model, Dataset(inputs), ranks, (), blocks)
+    # `plain_ranks=True` gains a check of blocks by other code, and the bits of earlier versions'
+    # division. It is off because it is slower. See journal/blocks-by-default.md.
+    program = traced(model, Dataset(inputs), ranks, (), plain_ranks)
     # `compare=False` saves the time and memory that journal/proved-or-compared.md lists. It is not
     # the default because a mistake may act only on some inputs. It suits timing a job, and a model
     # whose answer is known to depend on the ranks by more than the comparison allows.
@@ -110,18 +109,18 @@ def load(path: str | os.PathLike[str]) -> TracedModel:
 
 @guarding()
 def traced(
-    model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], blocks: bool = False
+    model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], plain_ranks: bool = False
 ) -> TracedModel:
     claim_threads()
     if not isinstance(model, str | os.PathLike):
         with nullcontext() if isinstance(model, TracedModel) else TURN:
             if not isinstance(model, TracedModel):
                 refuse_stale_bytecode()
-            return _traced(model, dataset, ranks, wrt, blocks)
+            return _traced(model, dataset, ranks, wrt, plain_ranks)
     name, wrt = os.fspath(model), [*wrt]
     if ":" not in name:
-        return _traced(_find(name), dataset, ranks, wrt, blocks)
-    return afresh(name, lambda: _traced(_find(name), dataset, ranks, wrt, blocks), _are_same)
+        return _traced(_find(name), dataset, ranks, wrt, plain_ranks)
+    return afresh(name, lambda: _traced(_find(name), dataset, ranks, wrt, plain_ranks), _are_same)
 
 
 def _are_same(*models: TracedModel) -> bool:
@@ -133,13 +132,13 @@ def _traced(
     dataset: Dataset,
     ranks: int | None,
     wrt: Iterable[str],
-    blocks: bool,
+    plain_ranks: bool,
 ) -> TracedModel:
     if isinstance(found, TracedModel):
         if ranks not in (None, found.ranks):
             raise InputError(f"the model was traced for {found.ranks} ranks, not {ranks}")
-        if blocks and not found.blocks:
-            raise InputError("the model was traced without blocks: trace it again with them")
+        if plain_ranks and found._program.is_on_blocks:
+            raise InputError("the model was traced for blocks: trace it again for plain ranks")
         check_looks(found._program.notes, dataset)
         check_traced_sections(found._program, dataset)
         check_outputs(found._program, dataset)
@@ -151,7 +150,7 @@ def _traced(
     wrt = [*wrt]
 
     def passes(inputs: Dataset) -> Passes:
-        return Passes(found, _name_of(found), inputs, count, wrt, bool(blocks))
+        return Passes(found, _name_of(found), inputs, count, wrt, bool(plain_ranks))
 
     program = TracedModel((first := passes(dataset)).program())
     first.check_positions()

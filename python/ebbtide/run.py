@@ -2,12 +2,13 @@
 
 import os
 from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError
+from ebbtide.errors import InputError, Refused, RunError, TraceError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import refuse_if_forked
 from ebbtide.installation import find_command
@@ -77,7 +78,7 @@ def gradient(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     progress: Progress = True,
@@ -88,9 +89,10 @@ def gradient(
     `model` is a function, a `TracedModel`, `"coastal"`, `"file.py:function"`,
     `"package.module:function"` or a program file.
     `inputs` is a dict, an xarray dataset, or an `.npz`, NetCDF or Zarr file. `progress` is shown
-    on standard error, or given to a function about ten times a second. `blocks` is as for `trace`.
+    on standard error, or given to a function about ten times a second.
+    `plain_ranks` is as for `trace`.
     """
-    return _run("gradient", model, inputs, ranks, blocks, cluster, dir, progress, options)
+    return _run("gradient", model, inputs, ranks, plain_ranks, cluster, dir, progress, options)
 
 
 def forward(
@@ -98,14 +100,14 @@ def forward(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     progress: Progress = True,
     **options: Unpack[Options],
 ) -> Result:
     """The misfit and the recorded outputs of a plain run. Arguments are those of `gradient`."""
-    return _run("forward", model, inputs, ranks, blocks, cluster, dir, progress, options)
+    return _run("forward", model, inputs, ranks, plain_ranks, cluster, dir, progress, options)
 
 
 def plan(
@@ -113,13 +115,13 @@ def plan(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     cluster: Cluster | Place | None = None,
     **options: Unpack[Options],
 ) -> Report:
     """The schedule that `gradient` would follow, and its cost. Raises `Refused` if none fits."""
     parsed = _native.Options(**options)
-    job = problem(model, Dataset(inputs), ranks, parsed.wrt, blocks)
+    job = problem(model, Dataset(inputs), ranks, parsed.wrt, plain_ranks)
     with nullcontext() if cluster is None else connected(cluster, None) as connection:
         return Report(*_native.plan(job, parsed, connection and connection._client))
 
@@ -129,16 +131,31 @@ def _run(
     model: Model,
     inputs: Source,
     ranks: int | None,
-    blocks: bool,
+    plain_ranks: bool,
     cluster: Cluster | Place | None,
     dir: Place | None,
     progress: Progress,
     options: Options,
 ) -> Result:
     parsed, dataset = parse(options, inputs), Dataset(inputs)
-    job = problem(model, dataset, ranks, parsed.wrt, blocks)
+    job = problem(model, dataset, ranks, parsed.wrt, plain_ranks)
     with connected(cluster, dir) as connection:
-        outcome = getattr(connection._client, goal)(job, parsed, watcher(progress))
+
+        def run(job: Any) -> Any:
+            return getattr(connection._client, goal)(job, parsed, watcher(progress))
+
+        try:
+            outcome = run(job)
+        except RunError as error:
+            failure = error
+            # Only plain ranks see every value, and so where a NaN began.
+            if job.is_on_blocks:
+                with suppress(InputError, TraceError, Refused):
+                    try:
+                        run(problem(model, dataset, ranks, parsed.wrt, plain_ranks=True))
+                    except RunError as diagnosis:
+                        failure = diagnosis
+            raise failure from None
     return Result(outcome, dataset)
 
 
@@ -164,10 +181,10 @@ def watcher(progress: Progress) -> Any:
 
 
 def problem(
-    model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], blocks: bool = False
+    model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], plain_ranks: bool = False
 ) -> Any:
     """The program with the values of the inputs that it needs."""
-    program = traced(model, dataset, ranks, wrt, blocks)
+    program = traced(model, dataset, ranks, wrt, plain_ranks)
     present = (name for name in program.shaped_by if name in dataset.names)
     arrays = {name: dataset.flat(name) for name in {*program.inputs, *present}}
     return _native.Problem(program._program, arrays)

@@ -14,7 +14,7 @@ def check_gradient(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     progress: Progress = True,
@@ -26,7 +26,7 @@ def check_gradient(
     twenty or more plain runs for each input. Arguments are those of `gradient`.
     """
     parsed, dataset = parse(options, inputs), Dataset(inputs)
-    job = problem(model, dataset, ranks, parsed.wrt, blocks)
+    job = problem(model, dataset, ranks, parsed.wrt, plain_ranks)
     try:
         one_rank = problem(model, dataset, 1, parsed.wrt)
     except Exception as error:
@@ -42,12 +42,12 @@ def inspect(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     rank: int = 0,
     **options: Unpack[Options],
 ) -> Report:
     """One rank's `program` beside its adjoint, its `record` of messages beside their transpose,
     and the `schedule`. Peers may depend on data, so this runs the model on this machine."""
     parsed = parse(options, inputs)
-    job = problem(model, Dataset(inputs), ranks, parsed.wrt, blocks)
+    job = problem(model, Dataset(inputs), ranks, parsed.wrt, plain_ranks)
     return Report(*_native.inspect(job, parsed, rank))

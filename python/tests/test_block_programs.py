@@ -18,8 +18,8 @@ def outcome(gradient, model, inputs, **options):
 
 
 def on_block(case, ranks):
-    program = eb.trace(case.model, case.inputs, ranks=ranks, blocks=True)
-    assert program.blocks == "one"
+    program = eb.trace(case.model, case.inputs, ranks=ranks)
+    assert program.blocks == "yes"
     return program
 
 
@@ -46,7 +46,8 @@ def assert_agree(found, wanted, tolerance=0, kinks=True):
 @pytest.mark.parametrize("seed", range(30))
 def test_a_whole_grid_program_gives_what_plain_ranks_do(gradient, seed):
     case, ranks = Case(seed), 1 + seed % 4
-    plain = outcome(gradient, case.model, case.inputs, wrt=WRT, ranks=ranks, interpret=True)
+    program = eb.trace(case.model, case.inputs, ranks=ranks, plain_ranks=True)
+    plain = outcome(gradient, program, case.inputs, wrt=WRT, interpret=True)
     whole = outcome(gradient, on_block(case, ranks), case.inputs, wrt=WRT, interpret=True)
     # Plain ranks' count of kinks depends on their tiles.
     assert_agree(whole, plain, tolerance=1e-11, kinks=ranks == 1)
@@ -71,7 +72,7 @@ def test_a_division_by_zero_two_cells_from_the_grid_has_no_effect(gradient):
         eb.add_misfit(eb.time_loop(lambda x, n: x / around, start, steps=5) ** 2)
 
     inputs = {"depth": np.ones((6, 9)), "scale": 0.5}
-    result = gradient(model, inputs, wrt="scale", ranks=2, blocks=True)
+    result = gradient(model, inputs, wrt="scale", ranks=2)
     assert np.isclose(result.gradient["scale"], 2 * result.misfit / 0.5, rtol=1e-14, atol=0)
 
 
@@ -87,5 +88,5 @@ def test_a_model_of_one_layer_may_carry_and_sum_its_interfaces(gradient):
         start = grid.read(inputs["start"])
         eb.time_loop(step, (start, np.diff(start, axis=0)), steps=3)
 
-    result = gradient(model, {"start": np.ones((1, 6, 9))}, wrt="start", ranks=2, blocks=True)
+    result = gradient(model, {"start": np.ones((1, 6, 9))}, wrt="start", ranks=2)
     assert (result.gradient["start"] == 1.75).all()

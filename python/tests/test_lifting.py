@@ -28,7 +28,7 @@ def heat(comm, inputs, exchanges=True):
 @pytest.mark.parametrize("ranks", [1, 12])
 def test_the_coastal_model_lifts_with_all_its_outputs(ranks):
     inputs = SEA | {"final_fields": True, "gauge_series": True}
-    assert eb.trace("coastal", inputs, ranks=ranks, blocks=True).blocks == "one"
+    assert eb.trace("coastal", inputs, ranks=ranks).blocks == "yes"
 
 
 @pytest.mark.parametrize("mean_over", [0, "200s"])
@@ -40,21 +40,21 @@ def test_the_coastal_model_lifts_with_a_table_of_gauges(ranks, mean_over):
     times = [600, 800, 1000 if mean_over else 801, 1400]
     table |= {"time (s)": np.tile(times, 5), "eta": 0.1, "salt": 30.0}
     inputs = eb.with_gauges(maps, pd.DataFrame(table | {"sigma_eta": 0.1}), mean_over=mean_over)
-    assert eb.trace("coastal", inputs, ranks=ranks, blocks=True).blocks == "one"
+    assert eb.trace("coastal", inputs, ranks=ranks).blocks == "yes"
 
 
 def test_a_saved_program_keeps_its_blocks_and_gains_none(tmp_path):
-    eb.trace(heat, PLATE, ranks=4, blocks=True).save(tmp_path / "heat.program")
-    assert eb.trace(tmp_path / "heat.program", PLATE).blocks == "one"
-    plain = eb.trace(heat, PLATE, ranks=4)
-    assert plain.blocks == ""
-    with pytest.raises(eb.InputError, match="traced without blocks"):
-        eb.plan(plain, PLATE, blocks=True)
+    eb.trace(heat, PLATE, ranks=4).save(tmp_path / "heat.program")
+    assert eb.trace(tmp_path / "heat.program", PLATE).blocks == "yes"
+    plain = eb.trace(heat, PLATE, ranks=4, plain_ranks=True)
+    assert eb.trace(plain, PLATE).blocks == ""
+    with pytest.raises(eb.InputError, match="traced for blocks"):
+        eb.plan(tmp_path / "heat.program", PLATE, plain_ranks=True)
 
 
 @pytest.mark.parametrize("ranks", [1, 4])
 def test_an_obstacle_names_its_line(ranks):
-    model = eb.trace(lambda *given: heat(*given, exchanges=False), PLATE, ranks=ranks, blocks=True)
+    model = eb.trace(lambda *given: heat(*given, exchanges=False), PLATE, ranks=ranks)
     assert f"test_lifting.py:{heat.__code__.co_firstlineno + 7}: " in model.blocks
     assert model.blocks in repr(model)
 
@@ -69,10 +69,10 @@ def counting(calls, look=lambda comm: None):
 
 def test_a_few_ranks_stand_for_many_that_the_model_cannot_tell_apart(gradient):
     calls, options = [], {"wrt": "start", "interpret": True}
-    many = eb.trace(counting(calls, lambda comm: comm.rank == 0), PLATE, ranks=100, blocks=True)
-    assert (many.ranks, many.blocks, len(calls)) == (100, "one", 8)
+    many = eb.trace(counting(calls, lambda comm: comm.rank == 0), PLATE, ranks=100)
+    assert (many.ranks, many.blocks, len(calls)) == (100, "yes", 8)
     assert many.rank_check.startswith("proved")
-    one = gradient(heat, PLATE, ranks=1, blocks=True, **options)
+    one = gradient(heat, PLATE, ranks=1, **options)
     assert gradient(many, PLATE, **options).checksum == one.checksum
 
 
@@ -90,8 +90,8 @@ def test_a_model_that_looks_at_its_rank_is_traced_on_all(is_odd):
         grid = eb.Grid(comm, inputs["start"].shape)
         eb.add_misfit(grid.read(inputs["start"]) * (3 if is_odd(comm) else 2))
 
-    assert eb.trace(model, PLATE, ranks=20, blocks=True).blocks == "one"
-    assert eb.trace(model, PLATE, ranks=40, blocks=True).rank_check.startswith("compared")
+    assert eb.trace(model, PLATE, ranks=20).blocks == "yes"
+    assert eb.trace(model, PLATE, ranks=40).rank_check.startswith("compared")
 
 
 SLOW = {
@@ -107,7 +107,7 @@ def stepping(step):
         start = grid.read(inputs["start"])
         eb.add_misfit(eb.time_loop(lambda x, n: step(grid, x * start, n), start, steps=5))
 
-    return eb.trace(model, {"start": np.ones((40, 32, 64))}, ranks=2, blocks=True)
+    return eb.trace(model, {"start": np.ones((40, 32, 64))}, ranks=2)
 
 
 @pytest.mark.parametrize("words", SLOW)
@@ -122,7 +122,7 @@ def test_a_record_now_and_then_is_no_obstacle():
         eb.when(n % 4 == 0, lambda: grid.record("x", x))
         return x
 
-    assert stepping(step).blocks == "one"
+    assert stepping(step).blocks == "yes"
 
 
 def test_a_kink_that_is_shifted_and_then_masked_does_not_count(gradient):
@@ -132,4 +132,4 @@ def test_a_kink_that_is_shifted_and_then_masked_does_not_count(gradient):
         eb.add_misfit(np.where(grid.at(start, x=1) > 0, grid.at(np.sqrt(start), x=1), 0))
 
     inputs, options = {"start": np.round(PLATE["start"])}, {"wrt": "start", "interpret": True}
-    assert gradient(model, inputs, blocks=True, **options).kinks == 0
+    assert gradient(model, inputs, **options).kinks == 0

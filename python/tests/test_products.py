@@ -384,9 +384,9 @@ def serial_sea():
 
 
 WAYS = {
-    "one rank": (None, {"ranks": 1, "blocks": False}),
-    "grouped steps": (3, {"ranks": 4, "blocks": False}),
-    "a block": (None, {"ranks": 4, "blocks": True}),
+    "one rank": (None, {"ranks": 1, "plain_ranks": True}),
+    "grouped steps": (3, {"ranks": 4, "plain_ranks": True}),
+    "a block": (None, {"ranks": 4}),
 }
 
 

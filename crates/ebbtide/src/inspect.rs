@@ -70,7 +70,7 @@ pub fn inspect_pass(problem: &Problem, options: &Options, rank: u32, pass: &str)
 fn check_rank(problem: &Problem, rank: u32) -> Result<()> {
     let ranks = problem.program.ranks.len();
     if rank > 0 && frame_of(&problem.program).is_some() {
-        let why = "with `--blocks` the ranks have one program, which is shown as that of rank 0";
+        let why = "blocks have one program, which is shown as that of rank 0. For another, add `--plain-ranks`";
         return Err(Error::Input(why.into()));
     }
     if rank as usize >= ranks {

@@ -3,7 +3,7 @@
 use crate::files::{Output, npz, write_whole};
 use crate::{Error, Options, Program, Result, Tensor};
 use ebbtide_ir::{Block, Inst, Op, Type};
-use ebbtide_model::{Arrays, Comm, check_shaping};
+use ebbtide_model::{Aim, Arrays, Comm, check_shaping};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::{Format, PROGRAM};
 use ebbtide_runtime::Goal;
@@ -33,25 +33,22 @@ pub struct Problem {
 
 impl Problem {
     /// Blocks, for a model that they can run, and run no slower than plain ranks.
-    pub const BLOCKS: ebbtide_model::Aim =
-        ebbtide_model::Aim::Blocks(ebbtide_runtime::slow_on_blocks);
+    pub const BLOCKS: Aim = Aim::Blocks(ebbtide_runtime::slow_on_blocks);
 
-    /// Calls `model` once for each rank.
+    /// Calls `model` once for each rank. A grid model that is wholly proved will run on blocks.
     pub fn trace(ranks: usize, inputs: Arrays, model: impl Fn(&Comm) + Sync) -> Result<Self> {
-        let name = std::any::type_name_of_val(&model);
-        let program = ebbtide_model::trace(ranks, Arc::new(inputs.clone()), model)?;
-        Ok(Self::new(program, name, inputs))
+        Self::trace_for(Self::BLOCKS, ranks, inputs, model)
     }
 
-    /// As [`trace`](Self::trace), and asks that the job run on blocks. A plan says whether it will.
-    pub fn trace_for_blocks(
+    /// The same for another aim, such as [`Aim::PlainRanks`].
+    pub fn trace_for(
+        aim: Aim,
         ranks: usize,
         inputs: Arrays,
         model: impl Fn(&Comm) + Sync,
     ) -> Result<Self> {
         let name = std::any::type_name_of_val(&model);
-        let program =
-            ebbtide_model::trace_for(Self::BLOCKS, ranks, Arc::new(inputs.clone()), &model)?;
+        let program = ebbtide_model::trace_for(aim, ranks, Arc::new(inputs.clone()), &model)?;
         Ok(Self::new(program, name, inputs))
     }
 

@@ -97,6 +97,10 @@ impl ClassedProgram {
         program
     }
 
+    pub fn is_on_blocks(&self) -> bool {
+        matches!(self.blocks, Blocks::Whole(_))
+    }
+
     /// The instructions that its job runs. On blocks the ranks need have none of their own.
     pub fn code(&self) -> &[RankProgram] {
         match &self.blocks {

@@ -91,8 +91,13 @@ impl Program {
         match &self.0.blocks {
             ebbtide::ir::Blocks::NotAsked => String::new(),
             ebbtide::ir::Blocks::Obstacle(obstacle) => format!("none: {obstacle}"),
-            ebbtide::ir::Blocks::Whole(_) => "one".into(),
+            ebbtide::ir::Blocks::Whole(_) => "yes".into(),
         }
+    }
+
+    #[getter]
+    fn is_on_blocks(&self) -> bool {
+        self.0.is_on_blocks()
     }
 
     /// Whether the model, and not the user, keeps it from being held against one rank.
@@ -125,6 +130,11 @@ impl Problem {
         let tensor = |Plain { shape, elements, .. }| Tensor { shape, elements };
         let inputs = arrays.into_iter().map(|(name, array)| (name.into(), tensor(array))).collect();
         Self(ebbtide::Problem { program: program.0.clone(), inputs })
+    }
+
+    #[getter]
+    fn is_on_blocks(&self) -> bool {
+        self.0.program.is_on_blocks()
     }
 
     fn to_bytes(&self) -> PyResult<Vec<u8>> {

@@ -42,14 +42,14 @@ impl model::Dataset for Dataset {
 #[pyfunction]
 pub fn trace(
     ranks: usize,
-    blocks: bool,
+    plain_ranks: bool,
     dataset: Bound<PyAny>,
     model: Bound<PyAny>,
     notes: Bound<PyAny>,
 ) -> PyResult<Program> {
     let names = dataset.getattr("names")?.extract()?;
     let dataset = Arc::new(Dataset { arrays: dataset.unbind(), names });
-    let aim = if blocks { ebbtide::Problem::BLOCKS } else { model::Aim::PlainRanks };
+    let aim = if plain_ranks { model::Aim::PlainRanks } else { ebbtide::Problem::BLOCKS };
     let program = model::trace_serially(ranks, aim, dataset, |comm| {
         let py = model.py();
         match model.call1((Comm(comm.clone()),)) {

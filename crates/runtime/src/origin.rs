@@ -39,7 +39,7 @@ impl Symptom {
     pub fn on_block(&self) -> ModelFailure {
         let mut failure = self.explain(std::iter::empty());
         if self.is_non_finite {
-            failure.message += ". Run the job without `--blocks` to learn where that began";
+            failure.message += ". Run the job with `--plain-ranks` to learn where that began";
         }
         failure
     }

@@ -33,7 +33,7 @@ class Objective(Summarised):
         model: Model,
         inputs: Source,
         ranks: int | None,
-        blocks: bool,
+        plain_ranks: bool,
         mask: Setting,
         cluster: Cluster | Place | None,
         dir: Place | None,
@@ -41,7 +41,7 @@ class Objective(Summarised):
         options: Options,
     ) -> None:
         parsed, self._dataset = parse(options, inputs), Dataset(inputs)
-        program = traced(model, self._dataset, ranks, parsed.wrt, blocks)
+        program = traced(model, self._dataset, ranks, parsed.wrt, plain_ranks)
         self.wrt: list[str] = list(dict.fromkeys(parsed.wrt or program.default_wrt))
         _check_wrt(self.wrt, program)
         self._dataset.detach(self.wrt)
@@ -214,7 +214,7 @@ def value_and_gradient(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     mask: Setting = None,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
@@ -227,4 +227,4 @@ def value_and_gradient(
     free if it is finite and `mask` is positive there; by default, if the model's grid has it wet.
     Other arguments are those of `gradient`.
     """
-    return Objective(model, inputs, ranks, blocks, mask, cluster, dir, progress, options)
+    return Objective(model, inputs, ranks, plain_ranks, mask, cluster, dir, progress, options)

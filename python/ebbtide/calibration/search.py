@@ -28,7 +28,7 @@ def calibrate(
     inputs: Source,
     *,
     ranks: int | None = None,
-    blocks: bool = False,
+    plain_ranks: bool = False,
     bounds: Setting = None,
     scale: Setting = None,
     prior_mean: Setting = None,
@@ -69,7 +69,9 @@ def calibrate(
         raise InputError(f"`method` is {method!r}, but must be 'l-bfgs-b' or 'gauss-newton'")
     stats, is_gauss_newton = Stats(), method.lower() == "gauss-newton"
     with (
-        Objective(model, inputs, ranks, blocks, mask, cluster, dir, progress, options) as objective,
+        Objective(
+            model, inputs, ranks, plain_ranks, mask, cluster, dir, progress, options
+        ) as objective,
         ExitStack() as stack,
     ):
         controls = Controls(

@@ -33,10 +33,10 @@ class Passes:
         dataset: Dataset,
         ranks: int,
         wrt: Iterable[str],
-        blocks: bool,
+        plain_ranks: bool,
     ) -> None:
         self._model, self._name, self._dataset, self._ranks = model, name, dataset, ranks
-        self._blocks = blocks
+        self._plain_ranks = plain_ranks
         self._notes = {"model": name}
         self._watched = WatchedDataset(dataset, self._notes)
         self._watched.widen(wrt)
@@ -126,7 +126,9 @@ class Passes:
             NOTES.set(self._notes)
             LARGE.set(large or LargeArrays(trusts_earlier_ranks=False))
             OWN_PACKAGES.set({package_of(self._model)})
-            return _native.trace(self._ranks, self._blocks, self._dataset, trace_rank, self._notes)
+            return _native.trace(
+                self._ranks, self._plain_ranks, self._dataset, trace_rank, self._notes
+            )
 
         return copy_context().run(trace_ranks)
 

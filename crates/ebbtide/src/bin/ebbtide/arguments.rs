@@ -192,11 +192,11 @@ pub struct Model {
     /// The number of logical processes; a saved program knows its own
     #[arg(long, value_name = "N")]
     pub ranks: Option<NonZeroUsize>,
-    // Gains one array for the whole grid, with no halos to pack and the same bits on any rank count.
-    // Off, since a block has only one machine. Use it for a grid that fits on one. See journal/blocks.md.
-    /// Run a grid model as one block, on one machine, if it is wholly proved
+    // Gains a check of blocks by other code. Off, since it is slower, and its bits depend on the rank
+    // count. Use it to see each rank's own messages. See journal/blocks-by-default.md.
+    /// Run each rank's own program, even for a grid model that could run on blocks
     #[arg(long)]
-    pub blocks: bool,
+    pub plain_ranks: bool,
     #[command(flatten)]
     pub reading: Reading,
 }

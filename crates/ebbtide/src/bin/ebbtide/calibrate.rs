@@ -86,7 +86,7 @@ fn keywords(Calibration { job, out, settings, course }: &Calibration) -> Value {
         "plain": {
             "model": model.model,
             "ranks": model.ranks,
-            "blocks": model.blocks,
+            "plain_ranks": model.plain_ranks,
             "iterations": course.iterations,
             "method": course.method,
             "modes": course.modes,

@@ -32,7 +32,7 @@ pub fn run(full: bool, out: &Path, dir: Option<PathBuf>) -> Result<()> {
         model: "coastal".into(),
         inputs: inputs.clone(),
         ranks: NonZeroUsize::new(ranks),
-        blocks: false,
+        plain_ranks: false,
         reading: Reading::default(),
     };
     let asking = Asking { cluster: None, dir, json: false };

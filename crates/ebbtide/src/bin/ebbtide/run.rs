@@ -40,7 +40,20 @@ fn run(
     let destination = Destination::new(out, Some(&job.model.inputs))?;
     let (client, problem) = connect_and_load(job)?;
     destination.reserve(gradient_len(&problem) + problem.recorded_len())?;
-    let mut outcome = ebbtide::watching(|watch| compute(&client, &problem, &job.options, watch))?;
+    let run =
+        |problem: &_| ebbtide::watching(|watch| compute(&client, problem, &job.options, watch));
+    let mut outcome = run(&problem).map_err(|error| match error {
+        // Only plain ranks see every value, and so where a NaN began.
+        Error::Model(_)
+            if problem.program.is_on_blocks() && !is_saved_program(&job.model.model) =>
+        {
+            eprintln!("note: running on plain ranks, to find the cause of this failure: {error}");
+            let plain = Model { plain_ranks: true, ..job.model.clone() };
+            let diagnosis = load(&plain, &job.options.wrt).and_then(|problem| run(&problem)).err();
+            diagnosis.filter(|found| matches!(found, Error::Model(_))).unwrap_or(error)
+        }
+        error => error,
+    })?;
     destination.save(&outcome)?;
     outcome.stats.total_s = started.elapsed().as_secs_f64();
     // The process is about to end, and freeing half a million values takes time.
@@ -95,7 +108,7 @@ fn worker_options(JobArgs { options, asking, .. }: &JobArgs) -> [(&str, bool); 5
 
 pub fn check(job: &JobArgs) -> Result<()> {
     let (client, problem) = connect_and_load(job)?;
-    let serial = Model { ranks: Some(NonZeroUsize::MIN), blocks: false, ..job.model.clone() };
+    let serial = Model { ranks: Some(NonZeroUsize::MIN), plain_ranks: true, ..job.model.clone() };
     let one_rank = || load(&serial, &job.options.wrt);
     let check = ebbtide::watching(|watch| client.check(&problem, one_rank, &job.options, watch))?;
     print(job.asking.json, &check, json!(check))?;
@@ -134,7 +147,7 @@ pub fn require_ranks(Model { model, ranks, .. }: &Model) -> Result<()> {
 /// Inputs in `wrt` are traced as floats, even if their file holds whole numbers.
 pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
     require_ranks(model)?;
-    let Model { model, inputs, ranks, blocks, .. } = model;
+    let Model { model, inputs, ranks, plain_ranks, .. } = model;
     inputs.metadata().map_err(Error::io("read", inputs))?;
     let (path, asked) = (Path::new(model), ranks.map(usize::from));
     let ranks = if is_saved_program(model) {
@@ -145,8 +158,8 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
                 "{model} was traced for {traced} ranks, not {asked}"
             )));
         }
-        if *blocks && program.blocks == ebbtide::ir::Blocks::NotAsked {
-            return Err(Error::Input(format!("{model} was traced without --blocks")));
+        if *plain_ranks && program.is_on_blocks() {
+            return Err(Error::Input(format!("{model} was traced without --plain-ranks")));
         }
         if has_suffix(inputs, "npz") {
             return Problem::from_npz(program, inputs);
@@ -155,8 +168,8 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
     } else {
         asked.expect("it was required")
     };
-    let (ranks, blocks) = (ranks.to_string(), blocks.to_string());
-    let mut arguments = vec![model.as_ref(), inputs.as_ref(), ranks.as_ref(), blocks.as_ref()];
+    let (ranks, plain_ranks) = (ranks.to_string(), plain_ranks.to_string());
+    let mut arguments = vec![model.as_ref(), inputs.as_ref(), ranks.as_ref(), plain_ranks.as_ref()];
     arguments.extend(wrt.iter().map(std::ffi::OsStr::new));
     let traced = python::run("trace", &arguments, &[])?;
     Problem::read(&traced[..]).map_err(Error::io("read the trace of", path))
