@@ -42,6 +42,9 @@ pub struct Step {
     pub pass: Pass,
 }
 
+/// With delays, a step without messages waits about as long as one with halos would.
+const SILENT_DELAYS: u32 = 10;
+
 /// All ranks make the same sequence of calls to [`begin_step`](Self::begin_step) and
 /// [`finish_pass`](Self::finish_pass). After a call has returned `Pending`, the rank makes no other
 /// until that one is ready, and tries it again when it is woken. A rank that has made a mistake
@@ -189,6 +192,11 @@ impl Endpoint {
             }
         }
         (self.step, self.in_step, self.closure) = (step, true, Closure::default());
+        // A block makes no calls here, and sends too seldom for its messages' delays to set it apart.
+        let was_silent = (self.made.messages, self.made.receives, self.made.sums) == (0, 0, 0);
+        if let Some(dice) = self.dice.as_mut().filter(|_| was_silent && step.in_loop.is_some()) {
+            std::thread::sleep(SILENT_DELAYS * dice.delay());
+        }
         (self.made.messages, self.made.receives, self.made.sums) = (0, 0, 0);
         self.made.sums_by_context.clear();
         self.bounds.used.clear();
