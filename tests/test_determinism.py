@@ -55,9 +55,11 @@ def test_machines_change_no_bit(desk, inputs, usual, cluster, machines):
     assert run.bits() == usual.bits()
 
 
-def test_kept_payloads_change_no_bit(desk, inputs, usual, cluster):
-    most = ask("plan", "coastal", inputs, ranks=RANKS, cluster=cluster)["rank_bytes"]
-    options = {"ranks": RANKS, "cluster": cluster, "machines": 3, "memory": int(0.7 * most)}
+def test_kept_payloads_change_no_bit(desk, inputs, cluster):
+    plain = {"ranks": RANKS, "plain_ranks": True}
+    usual = desk.gradient(inputs, **plain)
+    most = ask("plan", "coastal", inputs, cluster=cluster, **plain)["rank_bytes"]
+    options = plain | {"cluster": cluster, "machines": 3, "memory": int(0.7 * most)}
     kept, none = (desk.gradient(inputs, **options, **disk) for disk in ({}, {"disk": 0}))
     assert kept.bits() == none.bits() == usual.bits()
     assert kept.report["offline_steps"] > 0 == none.report["offline_steps"]

@@ -125,9 +125,10 @@ def test_losing_a_worker(start_cluster, inputs, unbroken, number):
     assert job.checksum() == unbroken
 
 
-def test_kept_payloads_outlive_their_workers(start_cluster, desk, inputs, unbroken):
+def test_kept_payloads_outlive_their_workers(start_cluster, desk, inputs):
+    unbroken = desk.gradient(inputs, threads=2, plain_ranks=True, **SETTINGS).checksum
     cluster = start_cluster()
-    job = cluster.submit(inputs)
+    job = cluster.submit(inputs, plain_ranks=True)
     before = job.checkpointed("reverse")
     send(workers(cluster.folder), SIGKILL)
     job.resumed(before)
