@@ -101,13 +101,13 @@ SLOW = {
 }
 
 
-def stepping(step):
+def stepping(step, layers=40):
     def model(comm, inputs):
         grid = eb.Grid(comm, inputs["start"].shape[1:])
         start = grid.read(inputs["start"])
-        eb.add_misfit(eb.time_loop(lambda x, n: step(grid, x * start, n), start, steps=5))
+        eb.add_misfit(eb.time_loop(lambda x, n: step(grid, np.tanh(x * start), n), start, steps=5))
 
-    return eb.trace(model, {"start": np.ones((40, 32, 64))}, ranks=2)
+    return eb.trace(model, {"start": np.ones((layers, 32, 64))}, ranks=2)
 
 
 @pytest.mark.parametrize("words", SLOW)
@@ -123,6 +123,7 @@ def test_a_record_now_and_then_is_no_obstacle():
         return x
 
     assert stepping(step).blocks == "yes"
+    assert "so little arithmetic" in stepping(step, layers=1).blocks
 
 
 def test_a_kink_that_is_shifted_and_then_masked_does_not_count(gradient):

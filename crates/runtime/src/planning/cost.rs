@@ -109,7 +109,7 @@ pub fn fused_time(block: &Block, tables: &Tables) -> f64 {
     total
 }
 
-fn operations(inst: &Inst, tables: &Tables) -> f64 {
+pub fn operations(inst: &Inst, tables: &Tables) -> f64 {
     let counted = match &inst.op {
         Op::Fused(call) => return call.body.insts.iter().map(|i| operations(i, tables)).sum(),
         Op::Reduce { .. } | Op::Total => inst.args.first(),

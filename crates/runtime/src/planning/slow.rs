@@ -1,19 +1,25 @@
 //! Finds the work that a block would do more slowly than plain ranks. It depends on the program alone.
 
+use super::cost::{operations, visit_expected};
 use crate::code::{FieldWork, Kind, Sizes, lower_on_fields};
 use ebbtide_compiler::{compile_classes, frame_of};
-use ebbtide_ir::{Block, ClassedProgram, DType, Inst, Op, Program, Tables, Value};
+use ebbtide_ir::{Block, ClassedProgram, DType, Frame, Inst, Op, Phase, Program, Tables, Value};
 use ebbtide_kernels::rows::RowKernel;
 
 /// With fewer cells, one thread does all the work anyway.
 const LEAST_CELLS: usize = 2048;
+/// The operations for each cell of a step that pay for taking it row by row.
+const LEAST_OPERATIONS: f64 = 300.0;
+/// And those that pay for each layer that one thread copies out of the fields, while the rest wait.
+const OPERATIONS_A_COPY: f64 = 500.0;
 
-/// The first line at which the steps of a whole-grid program would copy fields on one thread.
+/// The first line at which a whole-grid program would be slower than its ranks' own.
 pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String> {
     let (inputs, blocks) = (inputs.clone(), blocks.clone());
     let program = ClassedProgram { inputs, blocks, ..ClassedProgram::default() };
     let frame = frame_of(&program)?;
-    (frame.near_runs().map(|run| run.len()).sum::<usize>() >= LEAST_CELLS).then_some(())?;
+    let [rows, columns] = frame.shape.map(|n| n - 2 * Frame::COMPUTED_HALOS * frame.halo);
+    (rows * columns >= LEAST_CELLS).then_some(())?;
     let floats = program.inputs.iter().filter(|(_, ty)| ty.dtype == DType::Float);
     let compiled = |wrt: &[_]| compile_classes(&program, wrt, false).ok();
     // The job reports a program that cannot be compiled.
@@ -26,14 +32,15 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
         sizes: Sizes::on_block(&sweeps, frame),
         frame: frame.shape,
     };
-    let (inst, what) = sweeps.phases.iter().find_map(|phase| {
-        let runs = phase.steps.map_or(Runs::Once, |_| Runs::Always);
+    let dense = sweeps.phases.iter().find_map(|phase| {
+        let repeats = phase.steps.is_some();
         let reverse = phase.reverse.iter().map(|reverse| &reverse.step);
         [&phase.first, &phase.lagging]
             .into_iter()
             .chain(reverse)
-            .find_map(|x| search.first(x, runs))
-    })?;
+            .find_map(|x| search.first(x, repeats))
+    });
+    let (inst, what) = dense.or_else(|| search.too_light(&sweeps.phases))?;
     Some(format!(
         "{}: plain ranks are quicker at {what}",
         sweeps.tables.sites[inst.site.line as usize]
@@ -44,14 +51,6 @@ struct Search<'a> {
     tables: &'a Tables,
     sizes: Sizes,
     frame: [usize; 2],
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Runs {
-    Once,
-    /// In a loop, under a condition. A read or a record is then taken to be rare.
-    Sometimes,
-    Always,
 }
 
 impl Search<'_> {
@@ -66,22 +65,46 @@ impl Search<'_> {
             && matches!(lowered(), Some(Kind::Fields(work)) if matches!(*work, FieldWork::Dense { .. }))
     }
 
-    fn first<'a>(&self, block: &'a Block, runs: Runs) -> Option<(&'a Inst, String)> {
-        block.insts.iter().find_map(|inst| {
-            let has_field = |values: &[Value]| values.iter().any(|x| self.is_field(x));
-            let what = match &inst.op {
-                Op::When { .. } => {
-                    return inst.op.blocks().find_map(|x| self.first(x, runs.min(Runs::Sometimes)));
-                }
-                Op::Repeat { body, .. } => return self.first(body, Runs::Always),
-                _ if runs == Runs::Once || !self.is_dense(inst) => return None,
-                Op::Push | Op::Row => "the reverse of an inner loop on fields".into(),
-                Op::Window { .. } if has_field(&inst.args) != has_field(&inst.outs) => (runs
-                    == Runs::Always)
-                    .then(|| "reading or recording a field in every step".into())?,
-                op => format!("this `{}` of a field", op.name()),
-            };
-            Some((inst, what))
+    /// Whether it takes a field out of the frame, or puts one in.
+    fn is_copy(&self, inst: &Inst) -> bool {
+        matches!(inst.op, Op::Window { .. })
+            && self.is_field(&inst.args[0]) != self.is_field(&inst.outs[0])
+    }
+
+    /// The first work on fields that is in a loop, and in no kernel.
+    fn first<'a>(&self, block: &'a Block, repeats: bool) -> Option<(&'a Inst, String)> {
+        block.insts.iter().find_map(|inst| match &inst.op {
+            Op::When { .. } => inst.op.blocks().find_map(|way| self.first(way, repeats)),
+            Op::Repeat { body, .. } => self.first(body, true),
+            _ if !repeats || !self.is_dense(inst) || self.is_copy(inst) => None,
+            Op::Push | Op::Row => Some((inst, "the reverse of an inner loop on fields".into())),
+            op => Some((inst, format!("this `{}` of a field", op.name()))),
         })
+    }
+
+    /// Weighs all the time loops together. A copy under a condition is taken to be rare.
+    fn too_light<'a>(&self, phases: &'a [Phase]) -> Option<(&'a Inst, String)> {
+        let (mut spare, mut copying, mut first, mut first_copy) = (0.0, 0.0, None, None);
+        let cells = (self.frame[0] * self.frame[1]) as f64;
+        for (phase, steps) in phases.iter().filter_map(|x| Some((x, x.steps? as f64))) {
+            spare -= steps * LEAST_OPERATIONS;
+            visit_expected(&phase.first, steps, &mut |inst, times| {
+                spare += times * operations(inst, self.tables) / cells;
+                first.get_or_insert(inst);
+            });
+            let reverse = phase.reverse.iter().flat_map(|reverse| &reverse.step.insts);
+            let all = phase.first.insts.iter().chain(&phase.lagging.insts).chain(reverse);
+            for copy in all.filter(|inst| self.is_copy(inst)) {
+                copying +=
+                    steps * OPERATIONS_A_COPY * self.tables[copy.args[0]].elements() as f64 / cells;
+                first_copy.get_or_insert(copy);
+            }
+        }
+        match spare < 0.0 {
+            true => Some((first?, "a step with so little arithmetic".into())),
+            false => first_copy
+                .filter(|_| spare < copying)
+                .map(|x| (x, "streaming or recording so much in every step".into())),
+        }
     }
 }
