@@ -7,8 +7,7 @@ from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
 from ebbtide import _native
-from ebbtide.errors import Error, InputError
-from ebbtide.errors import InputError, Refused, RunError, TraceError
+from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
 from ebbtide.files import Dataset, Source
 from ebbtide.forks import refuse_if_forked
 from ebbtide.installation import find_command
