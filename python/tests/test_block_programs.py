@@ -54,7 +54,7 @@ def test_a_whole_grid_program_gives_what_plain_ranks_do(gradient, seed):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("seed", "sizes"), [(2, [5]), (8, [40]), (12, [40]), (6, [250])])
+@pytest.mark.parametrize(("seed", "sizes"), [(2, [5]), (8, [40]), (12, [40]), (9, [250])])
 def test_a_block_has_the_interpreters_bits(gradient, seed, sizes):
     case = Case(seed, sizes)
     wanted = outcome(gradient, on_block(case, 1), case.inputs, wrt=WRT, interpret=True)

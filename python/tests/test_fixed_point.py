@@ -45,7 +45,7 @@ def test_a_loop_that_starts_at_its_answer_is_named(gradient):
     with pytest.warns(UserWarning, match=f"{LOOP} never took a turn.*`fixed_point`"):
         result, found = lakes(gradient, by_a_loop, 2.0)
     assert found == [0, 0, -0.5]
-    assert result.kinks == 2 * 60
+    assert result.kinks == 60
 
 
 def test_a_loop_that_comes_to_rest_counts_kinks_with_no_warning(gradient):

@@ -1,0 +1,75 @@
+# Blocks as the default
+
+## The problem
+
+Blocks were behind a switch, for [these reasons](blocks.md#what-stands-between-this-and-the-default). As the default they must refuse no job that plain ranks accept, explain a failure as well, and be no slower.
+The budget may not choose between the two, since their bits differ.
+
+## Memory
+
+Three changes were made together, and were not measured apart.
+
+- **Snapshots go to disk** as the field's own buffer. Dense layers, as in a checkpoint, would need larger slots than the schedule plans for, by the share of land.
+- **With no room for a queue, each kernel ends before the next is queued.** The block then holds only what one rank would. Sweeps of one step would lie between the two, and are not built.
+- **Rings left the budget.** Each thread already had 6 MiB outside it for freed buffers, which a block's threads do not use.
+
+These are the least budgets of a rank in MiB, for 200 steps of the coastal model that repeat at most twice.
+
+| Grid | Ranks | Plain | A block before | Now |
+|---|---|---|---|---|
+| 256 x 256 x 16 | 1 | 391 | 761, where plain ranks had 416 | 274 |
+| | 16 | 30.0 | | 17.1 |
+| 64 x 32 x 4 | 1 | 4.83 | | 5.27 |
+| | 4 | 2.15 | | 1.32 |
+
+So a tiny grid on one rank still needs 9% more, and the promise does not hold there.
+
+## Where a NaN began
+
+| Option | For | Against |
+|---|---|---|
+| **The client runs the model again on plain ranks** | Twenty lines, and the very same message. | The failure takes over twice as long. Saved programs and submitted jobs get only advice. |
+| The cluster does so | It serves every job. | The program must hold all the ranks' instructions, which is what makes tracing slow. |
+| The block replays twice, to count and then to look | Cells in the grid's own coordinates. | Three times as long, and all blocks must agree on each look. |
+| A task interprets a patch round the first bad cell | No second run, at any size. | Only quick forms test their rows, so land would hide new NaNs. |
+
+Only the first was built. The last is the one to build next.
+
+## What would be slower
+
+The rule compiles the whole-grid program without fusing it, for every real input, and looks at what the block would do. A list of operations in the lift would have been quicker, but the passes decide what fuses.
+
+**Its first use found a bug.** It refused plain diffusion. The hoister takes any window for a free shift and repeats it in the loop, so every map from `grid.read` went through a dense copy in each step, and its
+cotangent through another. The coastal model hides its maps behind a `where`, so no timing had shown it.
+
+**I had expected light stencils to gain most,** since a sweep keeps four steps in the cache. They lose, for each row of each stage has a fixed price: on 64 x 32 cells the task's own loop took more samples than the kernels.
+On a loaded machine, with `bench/against_plain.py` before the rule on light steps:
+
+| Model | Ranks | Plain, s | A block, s |
+|---|---|---|---|
+| Diffusion, 64 x 32 | 1 | 0.24 | 0.62 |
+| The same with a sum that feeds each step | 1 | 0.28 | 1.49 |
+| That on 256 x 256 | 4 | 2.40 | 6.28 |
+| Coastal, 64 x 32 x 3 | 1 | 1.32 | 1.44 |
+| Coastal, 256 x 256 x 16 | 8 | 1.43 | 1.03 |
+
+The bound of 300 operations lies between diffusion and the coastal model, and is no sharper than that. The 500 for a copied layer is an estimate from the table of costs, and was not timed.
+Grids under 2,048 cells run on blocks whatever they do, which keeps every operation tested there.
+
+## Tracing
+
+The main job's 512 ranks took 6.6 s of processor time to trace. A block runs the trace of one rank, so the others only show that the model means the same on many.
+
+| Option | Result |
+|---|---|
+| Trace some of the 512 | Unsound: `if comm.rank == 300` passes. |
+| Trace one rank alone | A mean over a tile would silently become one over the grid. |
+| **Trace a job of seven, if the model never looks at its rank or their number** | 0.77 s for 512 ranks, and 0.78 s for 4,096. |
+
+Nearly every model has `if comm.rank == 0`, so that must not count as a look. A subclass of `int` cannot see itself used as an index. So the property reads the caller's next two instructions, and anything else is a look.
+A Rust model is traced on all its ranks, in parallel.
+
+## Delays
+
+Nine fault tests failed on blocks because their jobs ended too soon. They use `--delays` to make a small job last, and blocks send one halo for several steps without waiting for it. A step without messages is now delayed itself,
+which also sets blocks apart in time as that option should. The tests are as they were.
