@@ -78,7 +78,7 @@ impl Summary {
     }
 
     pub(super) fn bytes_without_cells(&self, is_first: bool) -> u64 {
-        self.account_of(is_first, 0, 0.0).with_queue().fullest() as u64
+        self.account_of(is_first, 0, 0.0).fullest() as u64
     }
 
     /// For one block and so many `others`, none of them the first, whose fields together take this

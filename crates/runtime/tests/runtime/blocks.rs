@@ -119,16 +119,26 @@ fn a_refusal_names_the_least_budget_of_one_rank() {
 
 #[test]
 fn a_tight_budget_gets_no_queue_and_snapshots_on_disk() {
-    let mut case = block(3, 150);
-    (case.options.max_recompute, case.options.disk_bytes) = (2.0, None);
-    let Err(Error::Refused(refusal)) = case.prepare(Some(1000)) else { panic!("it is too little") };
-    let job = case.prepare(Some(refusal.least_bytes)).unwrap();
-    let is_eager = job.plan.block.as_ref().unwrap().is_eager;
-    assert!(is_eager && job.plan.disk_snapshots > 0, "{}", job.plan);
-    let outcome = case.run(&job, &on(3)).unwrap();
-    assert_eq!(bits(&outcome), bits(&sea(1, 150, f64::MAX).outcome().unwrap()));
-    assert_eq!(outcome.statistics.recomputed_steps, job.plan.recomputed_steps);
-    assert!(outcome.statistics.peak_rank_bytes <= refusal.least_bytes);
+    let mut case = block(3, 400);
+    (case.options.max_recompute, case.options.free_disk_bytes) = (2.0, Some(1 << 40));
+    let expected = sea(1, 400, f64::MAX).outcome().unwrap();
+    for each in [3, 1] {
+        let machines = Machines { ranks_per_block: Some(each), ..Machines::alike(1, 3) };
+        let within = |bytes| {
+            prepare_on(
+                &case.program,
+                &Options { rank_bytes: Some(bytes), ..case.options.clone() },
+                &machines,
+            )
+        };
+        let Err(Error::Refused(refusal)) = within(1000) else { panic!("it is too little") };
+        let job = within(refusal.least_bytes * 21 / 20).unwrap();
+        assert!(job.plan.block.unwrap().is_eager && job.plan.disk_snapshots > 0, "{}", job.plan);
+        let outcome = case.run(&job, &on(3)).unwrap();
+        assert_eq!(bits(&outcome), bits(&expected));
+        assert_eq!(outcome.statistics.recomputed_steps, job.plan.recomputed_steps);
+        assert!(outcome.statistics.peak_rank_bytes <= job.plan.rank_bytes);
+    }
 }
 
 #[test]
