@@ -45,6 +45,20 @@ Kernels now say which outputs follow a guarded product.
 One job for `gauss_newton` keeps the tangent in every snapshot, and repeats it with every step. Taking it out of the repeats would break the checksums that hold repeated states to the first pass. So the residuals' tangents now
 pass from a `jvp` to a `vjp`. The one job remains for compared models, whose reference holds other residuals, and for residuals in inner loops, in over 64 places, or of over 2^25 numbers.
 
+On a quiet machine of 32 cores, with one run each, the ratios were these. The aims were 2.5 forward runs, 1.5 gradients and 3 gradients, on 1024 x 1024 x 16 cells. That grid was given 400 steps and 150 s,
+which was too little, so it has no figure. Nor did JAX finish the larger grid here in its 110 s.
+
+| Cells | `jvp` | `gauss_newton` in two jobs | `hvp` |
+|---|---|---|---|
+| 512 x 512 x 16 | 1.87 | 1.57 | 2.51 |
+| 128 x 96 x 8 | 2.42 | 1.59 | 2.08 |
+| The same, in JAX | 2.75 | | 2.33 |
+
+## Random programs
+
+Of 3,000 programs beyond the usual 400, none broke the identity between `jvp` and `vjp` or the Hessian's symmetry. 273 were refused, for a custom rule or a number that was not finite, and the test does not check that such a refusal was needed.
+Differences of gradients confirmed the Hessian's product in 2,347 of the other 2,727. The generator plants ties and roots at rest, which spoil differences, but the rest were not looked into one by one.
+
 ## The posterior
 
 Lanczos's method in blocks lets a block's products run side by side. The first version used it even when every mode was asked for. Beside an eigenvalue of 1e18 it lost one of 5, so that case now scales the whole matrix,
