@@ -134,3 +134,14 @@ def test_a_kink_that_is_shifted_and_then_masked_does_not_count(gradient):
 
     inputs, options = {"start": np.round(PLATE["start"])}, {"wrt": "start", "interpret": True}
     assert gradient(model, inputs, **options).kinks == 0
+
+
+def test_a_failure_on_blocks_names_where_its_nan_began(gradient):
+    def model(comm, inputs):
+        start = eb.Grid(comm, inputs["start"].shape).read(inputs["start"])
+        eb.add_misfit(eb.time_loop(lambda x, n: np.log(x), start + 2, steps=5))
+
+    with pytest.raises(eb.RunError, match=r"began when `log`.* in cell .*step \d.*test_lifting"):
+        gradient(model, PLATE, wrt="start", ranks=2, interpret=True)
+    with pytest.raises(eb.RunError, match="with `--plain-ranks`"):
+        gradient(eb.trace(model, PLATE, ranks=2), PLATE, wrt="start", interpret=True)
