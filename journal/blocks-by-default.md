@@ -73,3 +73,8 @@ A Rust model is traced on all its ranks, in parallel.
 
 Nine fault tests failed on blocks because their jobs ended too soon. They use `--delays` to make a small job last, and blocks send one halo for several steps without waiting for it. A step without messages is now delayed itself,
 which also sets blocks apart in time as that option should. The tests are as they were.
+
+## A model that is ported line by line
+
+`bench/ported.py` runs on blocks, and the aim was 1.15 times the built-in model's time. Two timings on a loaded machine gave 2.0 and 0.75, so they show nothing. Its counts make the aim unlikely: on layered fields it has
+112 additions and multiplications in a step against 69, and 240 against 139 in the adjoint. The built-in model combines its factors before they meet a layered field, which the compiler may not do, since that changes bits.
