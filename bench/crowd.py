@@ -25,7 +25,7 @@ async def crowd(given: argparse.Namespace) -> Counter[str]:
 
     async def converse(host: str, port: str) -> None:
         reader, writer = await asyncio.open_connection(
-            host, port, ssl=tls, server_hostname="ebbtide"
+            host, port, ssl=tls, server_hostname="ebbtide", local_addr=(given.source, 0)
         )
         with closing(writer):
             while True:
@@ -57,6 +57,7 @@ def main() -> None:
     add("--callers", type=int, default=1000)
     add("--seconds", type=float, default=30)
     add("--path", default="/v1/machines")
+    add("--source", default="0.0.0.0", help="the address of this machine to call from")
     add("--reconnect", action="store_true", help="for each request, as a command in a loop does")
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))

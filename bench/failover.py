@@ -22,6 +22,7 @@ import argparse
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -200,7 +201,7 @@ def lose_leader(cluster: Cluster) -> None:
 def crowd(cluster: Cluster) -> None:
     terms, downs = (len(cluster.events(name)) for name in ("leading", "machine_down"))
     line = [sys.executable, str(Path(__file__).with_name("crowd.py")), str(cluster.file)]
-    line += [f"--callers={CALLERS_A_PROCESS}", f"--seconds={WATCHED_S}"]
+    line += [f"--callers={CALLERS_A_PROCESS}", f"--seconds={WATCHED_S}", "--source=127.0.0.2"]
     other, crowds = cluster.folder / "ada.json", []
     subprocess.run(cluster.line("grant", "ada", "--out", other), check=True)
     for i in range(cluster.given.callers // CALLERS_A_PROCESS):
@@ -242,7 +243,13 @@ def run_wide(cluster: Cluster, scene: str) -> None:
     watch = outages.Watch(cluster.given.ebbtide, cluster.file, cluster.folder, note)
     figures = watch.run(len(machines), lambda: send(signal.SIGSTOP))
     given_up = {event["machine"] for event in cluster.events("machine_down", "*")[downs:]}
-    tell(scene, **figures, sound_given_up=len(given_up - {it["address"] for it in silent}))
+    given_up -= {it["address"] for it in silent}
+    voters = {it["address"] for it in cluster.ask("machines")["machines"] if it["controller"]}
+    for address in sorted(given_up)[:3]:
+        log = (cluster.folder / f"{cluster.addresses.index(address)}.log").read_text()
+        events = Counter(re.findall(r'"event":"(\w+)"', log))
+        note({"given_up": address, "is_voter": address in voters, "events": events})
+    tell(scene, **figures, sound_given_up=len(given_up))
     send(signal.SIGCONT)
 
 

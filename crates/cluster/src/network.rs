@@ -159,9 +159,15 @@ async fn answer(
     raft: Handle,
 ) -> io::Result<()> {
     let handshake = async {
+        let host = stream.peer_addr()?.ip().to_string();
         let start = LazyConfigAcceptor::new(Default::default(), tuned(stream)?).await?;
-        if !start.client_hello().alpn().into_iter().flatten().any(is_a_nodes) {
-            handshakes.pass("").await;
+        let protocol = start.client_hello().alpn().and_then(|mut offered| offered.next());
+        match protocol {
+            Some(RAFT_PROTOCOL) => {}
+            // The whole cluster calls a node that has just become a controller.
+            Some(protocol) if is_a_nodes(protocol) => handshakes.pass("nodes").await,
+            // No user has a name yet.
+            _ => handshakes.pass(&host).await,
         }
         start.into_stream(tls).await
     };
