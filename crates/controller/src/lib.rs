@@ -48,7 +48,7 @@ pub use raft::{LogId, Message};
 pub use rejoin::{ClusterRecord, RaftStatus, Survey};
 pub use roster::Roster;
 pub use transcript::OfflineLedger;
-pub use turnstile::Turnstile;
+pub use turnstile::{Turns, Turnstile};
 
 use crate::metrics::METRICS;
 use bytes::Bytes;

@@ -3,24 +3,49 @@
 //! A runtime serves its tasks in turn. With a task for each of thousands of callers, every step of a
 //! heartbeat would wait for all of them, and sound nodes would seem silent.
 
-use ebbtide_store::Hash;
-use tokio::sync::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+use tokio::sync::Semaphore;
 
-const LINES: usize = 32;
+/// As many turns for each user who is asking.
+pub struct Turns {
+    each: usize,
+    users: Mutex<BTreeMap<String, Weak<Semaphore>>>,
+}
+
+impl Turns {
+    pub fn new(each: usize) -> Self {
+        Self { each, users: Mutex::default() }
+    }
+
+    pub fn of(&self, user: &str) -> Arc<Semaphore> {
+        let mut users = self.users.lock().unwrap();
+        users.retain(|_, turns| turns.strong_count() > 0);
+        let turns = users.get(user).and_then(Weak::upgrade);
+        let turns = turns.unwrap_or_else(|| Arc::new(Semaphore::new(self.each)));
+        users.insert(user.into(), Arc::downgrade(&turns));
+        turns
+    }
+}
 
 /// Lets tasks through one by one, each when those that were ready have had a turn. So callers wait
 /// here, where they cost nothing, for as long as the node has other work, and no longer.
-#[derive(Default)]
 pub struct Turnstile {
-    /// A user's name picks one, and they take turns.
-    lines: [Mutex<()>; LINES],
-    gate: Mutex<()>,
+    /// Only one task of each user waits at the gate, so users take turns.
+    lines: Turns,
+    gate: Semaphore,
+}
+
+impl Default for Turnstile {
+    fn default() -> Self {
+        Self { lines: Turns::new(1), gate: Semaphore::new(1) }
+    }
 }
 
 impl Turnstile {
     pub async fn pass(&self, user: &str) {
-        let line = usize::from(Hash::of(user.as_bytes()).0[0]) % LINES;
-        let _turn = (self.lines[line].lock().await, self.gate.lock().await);
+        let line = self.lines.of(user);
+        let _turn = (line.acquire().await, self.gate.acquire().await);
         tokio::task::yield_now().await;
     }
 }

@@ -4,8 +4,8 @@
 //! the node. That process has no keys and calls nobody. It has the client's code, so a job from a form
 //! is checked like any other and gets the same id, and a result is the same file.
 
-use super::transfers::Turns;
 use bytes::Bytes;
+use ebbtide_controller::Turns;
 use ebbtide_node::{ScratchFile, Unnamed};
 use ebbtide_protocol::timeouts::PREPARING_PATIENCE as CONVERSION_PATIENCE;
 use ebbtide_protocol::{At, Error, Result, Spec, Upload};

@@ -5,15 +5,15 @@
 
 use axum::body::Body;
 use bytes::Bytes;
+use ebbtide_controller::Turns;
 use ebbtide_node::Unnamed;
 use ebbtide_protocol::timeouts::TRANSFER_PATIENCE;
 use ebbtide_protocol::{At, Error, Result};
 use ebbtide_store::RESERVE_BYTES;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use rustix::fs::fstatvfs;
-use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -23,12 +23,6 @@ const MEMORY_BYTES: u32 = 256 << 20;
 const STREAMS: usize = 24;
 /// A connection's own buffers take as much, so a body of this size needs no turn.
 const PIECE_BYTES: usize = 64 << 10;
-
-/// As many turns for each user who is asking.
-pub struct Turns {
-    each: usize,
-    users: Mutex<BTreeMap<String, Weak<Semaphore>>>,
-}
 
 pub struct Transfers {
     pub scratch: PathBuf,
@@ -42,21 +36,6 @@ pub struct Turn {
     /// Whether the whole body may be held.
     pub is_in_memory: bool,
     permits: Vec<OwnedSemaphorePermit>,
-}
-
-impl Turns {
-    pub fn new(each: usize) -> Self {
-        Self { each, users: Mutex::default() }
-    }
-
-    pub fn of(&self, user: &str) -> Arc<Semaphore> {
-        let mut users = self.users.lock().unwrap();
-        users.retain(|_, turns| turns.strong_count() > 0);
-        let turns = users.get(user).and_then(Weak::upgrade);
-        let turns = turns.unwrap_or_else(|| Arc::new(Semaphore::new(self.each)));
-        users.insert(user.into(), Arc::downgrade(&turns));
-        turns
-    }
 }
 
 impl Transfers {
