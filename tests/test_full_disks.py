@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 from by_hand import await_up, free_address, save
-from harness import EXECUTABLE, MODELS, PATIENCE_S, ask, ebbtide, eventually
+from cases import coastal
+from harness import EXECUTABLE, MODELS, PATIENCE_S, ask, ebbtide, eventually, in_bytes, sizes
 from manual import skip
 
 PRIVATE = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
@@ -123,3 +124,15 @@ def test_a_full_disk_lets_no_job_in_that_cannot_fit(node, desk):
         fill(disk)
     refused = ebbtide(*job, fresh=True, memory="1KiB", **options)
     assert (refused.returncode, "is too small" in refused.stderr) == (2, True), refused.stderr
+
+
+def test_a_job_whose_snapshots_have_no_room_is_refused_for_the_disks(node, desk):
+    """The disks have room for its inputs, but less than any plan leaves alone."""
+    inputs = desk.save(coastal(nx=32, ny=24, steps=3000))
+    enough = max(sizes(desk.failure(inputs, status=2, ranks=1, memory="1KiB")), key=in_bytes)
+    assert ask("plan", "coastal", inputs, ranks=1, memory=enough)["disk_snapshot_bytes"] > 0
+    on_small_disks(node, 3)
+    options, began = {"ranks": 1, "memory": enough, "cluster": "cluster.json"}, time.monotonic()
+    refused = ebbtide("submit", "coastal", inputs, **options)
+    assert "the disk is full" in refused.stderr and "is too small" not in refused.stderr
+    assert time.monotonic() - began > 45, "the client goes on offering the job"

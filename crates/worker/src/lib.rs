@@ -111,20 +111,24 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
     };
     // A job that needs snapshots on disk may fit once there is room for them again.
     let unless_full = |error, summary: &[u8], mut room: Room| {
-        room.options.free_disk_bytes = Some(u64::MAX);
+        // By the figure that the plan had, since the disk may have been cleared meanwhile.
+        let free = room.options.free_disk_bytes.replace(u64::MAX).unwrap_or(0);
         let is_full = matches!(error, Error::Job(ebbtide_runtime::Error::Refused(_)))
-            && free_disk(&settings.scratch) < ebbtide_store::RESERVE_BYTES
+            && ebbtide_comm::Allotment::room(free / room.seats.len() as u64, true) == 0
             && screen(summary, room).is_ok();
         if is_full {
-            ebbtide_store::Error::Full(settings.scratch.display().to_string()).into()
+            let full = ebbtide_store::Error::Full(settings.scratch.display().to_string());
+            Error::Full(format!(
+                "{full}: make room for the job's snapshots, or give it more memory"
+            ))
         } else {
             error
         }
     };
     match orders.recv().map_err(Error::unavailable)? {
         Order::Screen(summary, room) => {
-            screen(&summary, with_disks(room.clone()))
-                .map_err(|it| unless_full(it, &summary, room))?;
+            let room = with_disks(room);
+            screen(&summary, room.clone()).map_err(|it| unless_full(it, &summary, room))?;
             link.send(&Event::Screened);
         }
         Order::Compile(compilation) => link.send(&Event::Compiled(compile(compilation)?)),
@@ -134,8 +138,8 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
             link.send(&Event::Built(build(&source, vectors, &settings.kernels)?));
         }
         Order::Plan(planning) => {
-            let (summary, room) = (planning.summary.clone(), planning.room.clone());
-            let planned = plan(Planning { room: with_disks(planning.room), ..planning });
+            let (summary, room) = (planning.summary.clone(), with_disks(planning.room));
+            let planned = plan(Planning { room: room.clone(), ..planning });
             link.send(&Event::Planned(planned.map_err(|it| unless_full(it, &summary, room))?));
         }
         Order::Deal(dealing) => link.send(&Event::Dealt(deal(dealing)?)),
