@@ -72,7 +72,7 @@ impl Node {
         if let Some(result_bytes) = passed_as() {
             return Ok(result_bytes);
         }
-        let mut result_bytes = 0;
+        let (mut result_bytes, mut are_disks_full) = (0, false);
         let verdict = async {
             let _turn = turns.acquire().await;
             if let Some(known) = passed_as() {
@@ -97,6 +97,8 @@ impl Node {
                     answer => break answer,
                 }
             };
+            // The plan had the roomiest disk. Any earlier lack of room was only this node's.
+            are_disks_full = matches!(answer, Err(EpochError::Fatal(Error::Full(_))));
             if let Event::Screened = answer? {
                 let mut passed = passed.lock().unwrap();
                 passed.truncate(PASSES_KEPT - 1);
@@ -108,6 +110,7 @@ impl Node {
             Ok(Err(EpochError::Fatal(refusal @ (Error::Refused(_) | Error::Job(Refused(_)))))) => {
                 Err(refusal)
             }
+            Ok(Err(EpochError::Fatal(full))) if are_disks_full => Err(full),
             _ => Ok(result_bytes),
         }
     }
