@@ -22,6 +22,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
 from pathlib import Path
 from statistics import median
+from subprocess import CalledProcessError
 from tempfile import TemporaryDirectory
 from typing import Any
 
@@ -31,6 +32,7 @@ from nodes import ask
 INSTALLED = Path(sys.executable).with_name("ebbtide")
 POLL_S = 0.25
 USERS = 4
+REPEATS = 10
 TILE = 16
 SWEEPS = "forward", "reverse", "saved"
 LONG_WAIT_S = 2
@@ -68,9 +70,18 @@ class Watch:
         self.done = threading.Event()
         self.waits: dict[str, float] = {}
         self.down: set[str] = set()
+        self.failures: list[object] = []
 
     def ask(self, *words: object) -> Any:
-        return ask(self.ebbtide, *words, "--cluster", self.cluster)
+        """A command that fails is counted and repeated, so that it does not end a costly run."""
+        line = self.ebbtide, *words, "--cluster", self.cluster
+        for _ in range(REPEATS):
+            try:
+                return ask(*line)
+            except CalledProcessError:
+                self.failures.append(words[0])
+                self.tell({"failed": words[0]})
+        return ask(*line)
 
     def save_small_jobs(self, user: int) -> None:
         # A budget of its own keeps each user from attaching to another's job.
@@ -127,6 +138,7 @@ class Watch:
             "median_wait_s": round(median(self.waits.values()), 2),
             "longest_wait_s": round(max(self.waits.values()), 1),
             "seen_down": len(self.down),
+            "failed_commands": len(self.failures),
         }
 
     def check(self, saved: str, name: str) -> None:

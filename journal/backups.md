@@ -30,5 +30,12 @@ Only the last was built.
 
 ## What it costs
 
+`bench/backups.py`, once each, with three nodes on a busy machine:
+
+| | First backup | Second, with nothing new | Restore |
+|---|---|---|---|
+| 2,000 tiny results, most of them filed, on disk | 1.4 s | 0.27 s | 11.4 s |
+| 30 results of 25 MB, with all folders in memory | 0.84 s | 0.12 s | 0.79 s |
+
 The catalogue is one file, written whole each time, and all pages of the archive are fetched for it. A restore takes two commits for each result.
 Unfinished jobs are not kept, since their users have the inputs.

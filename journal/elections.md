@@ -72,7 +72,7 @@ guard against a busy or slow controller, which these runs no longer have.
   and the folders in memory, that made it 2.8 to 3.5 ms. The three were not measured apart.
 - **Greetings** were thought to carry every member. They carry 19, and were left so. But the new timing made a seed of the simulation show an old race: a node
   greeted only once its heartbeat had failed, after up to 2.5 s, and a wiped controller listens for 2. It now greets after 1.3 s.
-- **Shedding load** was not built. A request that waits now costs nothing, and clients send one at a time. 400 of them and 1,000 nodes take 1.5 of the controllers' two cores,
+- **Shedding load** was built only [later](overload.md). A request that waits now costs nothing, and clients send one at a time. 400 of them and 1,000 nodes take 1.5 of the controllers' two cores,
   so about 600 would fill them, and then answers slow down. That was not tried.
 - **The first measuring script starved the controllers.** Linux shares a core by session, and with all nodes in one, a controller's threads waited 250 ms for each turn.
   That passed for a slow disk. Later the one disk did matter: the leader's writes took 1.7 s while 1,000 nodes made their folders. So the others' folders are in memory.

@@ -14,7 +14,7 @@ network namespace, disk and clock, on one machine of 32 cores. No rule was loose
 | 51005 | eb2c7121 | overlapping, on 7 nodes | 291 | 37 | 15,003 | 1,466 | None |
 | 51006 | 9902513a, with the probe's fix | one at a time, of seven kinds | 199 | 10 | 10,146 | 1,095 | None |
 
-- **The refusal stands.** While every disk was full, a job that needs disk for its snapshots was twice refused at once, for its memory budget. The manual promises 45 s of offers and then the name of the cause.
+- **The refusal** [is fixed since](bugs/full-disks-blamed-the-budget.md). While every disk was full, a job that needs disk for its snapshots was twice refused at once, for its memory budget. The manual promises 45 s of offers and then the name of the cause.
   The screening plans for the space that is free at that moment, as it did in 0.2.0. A script with three full disks did not reproduce it on either version.
 - **The slow leader** [is fixed](bugs/slow-leader-is-given-up.md). No run followed the second fix in that entry.
 

@@ -46,6 +46,8 @@ used only to prove that one ledger has gone on from another. A transcript whose 
 
 **A return that is not declared, with no upgrade since.** The folders are those of old disks, which must be mended. So a leftover folder is merged in, or can win
 an election. Version 0.2.0 told two lives of the version before it apart by their calendars, when both were upgraded at once. That now needs `--restored` at the upgrade.
+Noticing that a folder is a copy, by its inode, would not help: an old disk that must be mended is a copy too. Nor would refusing the merger when most controllers have gone back, since
+that forgets results which were called saved. [`ebbtide restore`](backups.md) needs no declaration, and what it brings back is news to any leftover folder, so no merger takes it away.
 
 **A copy that the old command has run, but not changed.** Under 0.2.0 it has the ledger of an old disk, and is mended unless it is declared.
 

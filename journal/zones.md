@@ -13,7 +13,7 @@ And surplus copies were never removed, so no change of the placement could have 
 | Interleave the zones on the ring, by each node's rank in its zone | Even, with few triples, but one new machine shifts every pairing, and moves much of the store. |
 | **Chosen:** walk the ring, and pull the next node of another zone to the front | Few triples, a new machine moves only its neighbours' chunks, and with no zones nothing moves. The load is uneven. |
 
-Only the last was built. Its cost is that a node which follows a run of another zone's nodes serves them all. The busiest node holds this many times its share,
+Only the last was built, and it was [evened out later](#an-even-load). Its cost was that a node which follows a run of another zone's nodes serves them all. The busiest node holds this many times its share,
 as the median of 40 drawn rings. A disk that fills passes its share on, so this costs room and loses nothing.
 
 | Nodes | 2 zones | 3 zones | 10 zones |
@@ -28,6 +28,22 @@ A write needs two zones unless the others count as down. Zones whose nodes answe
 would otherwise stop every job. Repair had to learn that a stand-in in the same zone is not enough, or such a chunk would have waited for the hourly scrub.
 
 Voters are chosen one at a time, from the zone that has the fewest so far. Sitting voters win ties, and the leader first, so nothing changes without a gain.
+
+## An even load
+
+With three zones the fullest node held 3.3 times its share among 60, and 5 times among 300. So each node's *partners*, which hold the other copies of what it does,
+are now dealt out together. These figures are computed, from 40 drawn rings with three equal zones. Each cell has the fullest node's median load, and the
+mean number of nodes' shares that move when one node joins, of which 1 is the least possible.
+
+| Option | 30 nodes | 60 | 300 |
+|---|---|---|---|
+| The next node of another zone, as before | 3.0, 1.4 | 3.3, 1.6 | 5.0, 1.7 |
+| Interleave the zones by rank | 1.0, 7.8 | 1.0, 15 | 1.0, 59 |
+| Round the ring, each node takes on the one that has waited longest | 1.0, 6.8 | 1.0, 11 | 1.0, 33 |
+| **Chosen:** the same, but the one that came last, as brackets are matched | 1.0, 4.9 | 1.0, 6.8 | 1.0, 16 |
+
+Only the first and the last were built. With 2 or 10 zones the chosen one's fullest node has at most 1.33. There is still one set of holders for each node, so the risk of a random tenth
+is about the same: 3.0% before and 3.8% after, in 4,000 draws on 60 nodes. The price is that a join, or a machine that is forgotten, moves about the root of N shares in the background. One that is only down moves none but its own.
 
 ## Trimming
 
@@ -59,4 +75,6 @@ traffic than three copies, and a checkpoint sends four copies over the network w
 An erasure code would need less than half of that room. But it is a new format, a read needs four nodes, and a write would wait for five, or count as saved with less safety than it has today.
 Disjoint sets need a table that changes with the members. Zones do not help against a random loss, so clusters with zones get the same copies.
 
-Below 64 nodes a checkpoint keeps its two copies, and a random tenth takes it 20% of the time on 30 nodes and 43% on 60. That costs work, and no result.
+Below 64 nodes a checkpoint at first kept its two copies, and a random tenth took it 20% of the time on 30 nodes and 43% on 60. It now has three from 20 nodes on, where a tenth
+is first two nodes, which gives the table's 0.9% and 3.4%. Disjoint pairs would only have halved the risk. A checkpoint of such a cluster then sends twice the bytes over the network,
+the second half in the background. What that does to a job's speed was not measured.

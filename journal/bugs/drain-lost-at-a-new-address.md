@@ -14,4 +14,4 @@ drains the new one before it lets the node join. The node need not have heard of
 **Cost.** A drained folder that is carried to its successor needs `drain --undo` there. The wire's and the cluster's formats changed.
 
 **Still open.** The tester of the fix found that a folder which is upgraded and moved at once loses its drain if it is started twice before it joins, since its empty log gets a
-new id at the first start. Noting the former id in the folder is left to try. The test is `a_releases_drain_outlasts_two_starts_at_a_new_address`.
+new id at the first start. Keeping the log's very first id did not help, most likely because a new log is renewed once before it joins. Noting the id that it joined under is left to try. The test is `a_releases_drain_outlasts_two_starts_at_a_new_address`.
