@@ -6,8 +6,9 @@ import sys
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO, cast
 
 import numpy as np
 
@@ -18,10 +19,11 @@ from ebbtide.files import Dataset, write_whole
 from ebbtide.files.opening import open as open_file
 from ebbtide.files.reading import File
 from ebbtide.files.sparing import OUTPUTS, check_place_of_result
+from ebbtide.files.streams import Stream
 from ebbtide.linearization import arranged_input, arranged_weights, flat
-from ebbtide.program import load
+from ebbtide.program import load, traced
 from ebbtide.results import fetched
-from ebbtide.run import problem
+from ebbtide.run import needed
 from ebbtide.tracing.control import COMPARES_OUTPUTS
 
 
@@ -32,8 +34,33 @@ def as_inputs(path: str) -> File:
 
 
 def trace(model: str, inputs: str, ranks: str, plain_ranks: str, *wrt: str) -> bytes:
+    """A line of JSON that lists the streams, and then the problem without them."""
     dataset = Dataset(as_inputs(inputs))
-    return problem(model, dataset, int(ranks), wrt, plain_ranks == "true").to_bytes()
+    program = traced(model, dataset, int(ranks), wrt, plain_ranks == "true")
+    arrays, streams = needed(program, dataset, wrt)
+    facts = {
+        k: {"shape": x.shape, "precision": x.precision, "version": x.version}
+        for k, x in streams.items()
+    }
+    listing = json.dumps({"header": dataset.header(), "streams": facts})
+    return f"{listing}\n".encode() + _native.Problem(program._program, arrays).to_bytes()
+
+
+def read(answer: BinaryIO, inputs: str, header: str) -> None:
+    """Hands over the parts of streams that the command asks for."""
+    try:
+        dataset = Dataset(as_inputs(inputs))
+        if dataset.header() != header:
+            raise InputError(f"{inputs} has changed while it was being read. Try again")
+        for name, start, count in map(json.loads, sys.stdin):
+            elements = cast(Stream, dataset.kind(name)).read(start, count)
+            answer.writelines([bytes([elements.itemsize]), elements.data])
+            answer.flush()
+    except BrokenPipeError:
+        os._exit(1)  # The command has been killed, so nobody is left to tell.
+    except Exception:
+        answer.write(b"\0")
+        raise
 
 
 def arrange(kind: str, vector: str, inputs: str) -> bytes:
@@ -108,6 +135,7 @@ def main() -> int:
     COMPARES_OUTPUTS.set(os.environ.pop("EBBTIDE_COMPARES_OUTPUTS", "") == "true")
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
+        tasks["read"] = partial(read, answer)
         try:
             answer.write(tasks[task](*arguments) or b"")
         except (Exception, SystemExit) as error:

@@ -14,6 +14,7 @@ from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Outline, save_result
 from ebbtide.files.labels import Label, label_of_output
+from ebbtide.files.streams import Stream
 from ebbtide.summaries import Summarised
 
 if TYPE_CHECKING:
@@ -84,7 +85,7 @@ class Result(Summarised):
 def fetched(outcome: Any, inputs: Dataset) -> Result:
     """A result with the labels of inputs that were read apart from its job, if they are its own."""
     shared = [name for name in outcome.inputs if name in inputs.names]
-    others = [name for name in shared if not outcome.was_given(name, inputs.flat(name))]
+    others = [name for name in shared if not _was_given(outcome, name, inputs)]
     if others or (inputs.names and outcome.inputs and not shared):
         fault = f"`{others[0]}` differs" if others else f"`{outcome.inputs[0]}` is absent"
         raise InputError(
@@ -92,6 +93,12 @@ def fetched(outcome: Any, inputs: Dataset) -> Result:
             "is still on the cluster: fetch it with the job's own inputs, or with none"
         )
     return Result(outcome, inputs)
+
+
+def _was_given(outcome: Any, name: str, inputs: Dataset) -> bool:
+    if isinstance(stream := inputs.kind(name), Stream):
+        return bool(stream.native().checksum(name) == outcome.checksum_of(name))
+    return bool(outcome.was_given(name, inputs.flat(name)))
 
 
 def as_gradient(

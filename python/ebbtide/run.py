@@ -9,9 +9,10 @@ from typing import Any, TypedDict, Unpack
 from ebbtide import _native
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
 from ebbtide.files import Dataset, Source
+from ebbtide.files.streams import Stream
 from ebbtide.forks import refuse_if_forked
 from ebbtide.installation import find_command
-from ebbtide.program import Model, traced
+from ebbtide.program import Model, TracedModel, traced
 from ebbtide.results import Result
 from ebbtide.summaries import Report
 
@@ -183,7 +184,17 @@ def problem(
     model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], plain_ranks: bool = False
 ) -> Any:
     """The program with the values of the inputs that it needs."""
-    program = traced(model, dataset, ranks, wrt, plain_ranks)
-    present = (name for name in program.shaped_by if name in dataset.names)
-    arrays = {name: dataset.flat(name) for name in {*program.inputs, *present}}
-    return _native.Problem(program._program, arrays)
+    program = traced(model, dataset, ranks, wrt := [*wrt], plain_ranks)
+    arrays, streams = needed(program, dataset, wrt)
+    return _native.Problem(program._program, arrays, {k: x.native() for k, x in streams.items()})
+
+
+def needed(
+    program: TracedModel, dataset: Dataset, wrt: Iterable[str]
+) -> tuple[dict[str, Any], dict[str, Stream]]:
+    """The inputs that are held, and those that are streamed. Parameters must be free to move."""
+    held = {*program.shaped_by} & {*dataset.names}
+    held |= {*([*wrt] or program.default_wrt)} & program.inputs.keys()
+    kinds = {name: dataset.kind(name) for name in program.inputs if name not in held}
+    streams = {name: x for name, x in kinds.items() if isinstance(x, Stream)}
+    return {name: dataset.flat(name) for name in (held | kinds.keys()) - streams.keys()}, streams

@@ -100,14 +100,12 @@ impl Drop for Embedded {
 /// One for each installation, machine and allotment of cores, so that no client gets another's node,
 /// even where home folders are shared.
 fn default_dir(executable: &Path) -> Result<PathBuf> {
-    let cache = std::env::var_os("XDG_CACHE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
-    let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
     let cache =
-        cache.ok_or_else(|| Error::Rejected("there is no home folder: use --dir".into()))?;
+        cache_dir().ok_or_else(|| Error::Rejected("there is no home folder: use --dir".into()))?;
     let executable = executable.canonicalize().unwrap_or_else(|_| executable.into());
     let installation = Hash::of(executable.as_os_str().as_encoded_bytes()).to_string();
     let (host, cores) = (Host::here().name, allotted_cores().unwrap_or_default());
-    Ok(cache.join("ebbtide").join(format!("{host}-{}{cores}", &installation[..8])))
+    Ok(cache.join(format!("{host}-{}{cores}", &installation[..8])))
 }
 
 /// Names this process's cores, unless they are all those of its machine or container.
@@ -116,4 +114,9 @@ fn allotted_cores() -> Option<String> {
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).map(|core| u8::from(own.is_set(core))));
     let is_part = sched_getaffinity(Some(Pid::INIT)) != Ok(own);
     is_part.then(|| format!("-cores-{}", &Hash::of(&cores).to_string()[..8]))
+}
+
+pub fn cache_dir() -> Option<PathBuf> {
+    let cache = std::env::var_os("XDG_CACHE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
+    Some(cache.or_else(|| Some(std::env::home_dir()?.join(".cache")))?.join("ebbtide"))
 }

@@ -1,5 +1,6 @@
 //! Submitting jobs and getting their results.
 
+mod digests;
 mod embedded;
 mod grants;
 mod line;
@@ -8,31 +9,29 @@ mod memo;
 mod operator;
 mod pace;
 mod proxy;
+mod sending;
+mod stream;
 mod submission;
 
 pub use grants::grant;
 pub use memo::{Memo, Traffic};
-pub use submission::{EncodedJob, Submission};
+pub use stream::{Stream, Version};
+pub use submission::{EncodedJob, Given, Submission};
 
-use bytes::Bytes;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::http::{CHECKSUM_HEADER, LEADERLESS_HEADER};
 use ebbtide_protocol::timeouts::{CLIENT_PATIENCE, FOLLOWING_PATIENCE, WATCH_INTERVAL};
 use ebbtide_protocol::{
-    At, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Upload, Verified, random, stored,
+    At, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Verified, random, stored,
 };
 use ebbtide_store::Hash;
 use embedded::Embedded;
-use futures::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
 use link::Link;
 use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
-
-const MOST_POSTS: usize = 3;
-const UPLOADS_AT_ONCE: usize = 4;
 
 /// Is told how a job stands about ten times a second, and ends the wait by breaking.
 pub type Watch<'a> = &'a mut dyn FnMut(&Status) -> ControlFlow<()>;
@@ -68,7 +67,7 @@ impl Client {
         let mut laps: [Laps; 2] = Default::default();
         laps[0].end("encoding and hashing");
         let mut run = |encoded: &EncodedJob| {
-            let status = self.runtime.block_on(self.post(encoded, true))?;
+            let status = self.post(encoded, true, watch)?;
             laps[0].end("sending the job");
             let (job, reused) = (status.job, status.reused);
             if let Stage::Failed(error) = self.follow(status, watch)?.stage {
@@ -93,7 +92,7 @@ impl Client {
 
     /// The job goes on after this client has gone.
     pub fn submit(&self, submission: &Submission) -> Result<JobId> {
-        Ok(self.runtime.block_on(self.post(&self.pack(submission, true)?, false))?.job)
+        Ok(self.post(&self.pack(submission, true)?, false, &mut |_| ControlFlow::Continue(()))?.job)
     }
 
     pub fn status(&self, job: JobId) -> Result<Status> {
@@ -153,50 +152,6 @@ impl Client {
             )));
         }
         Ok(job)
-    }
-
-    /// An upload's holders may die before its job is taken, and then it is sent again.
-    async fn post(&self, job: &EncodedJob<'_>, follow: bool) -> Result<Status> {
-        for _ in 1..MOST_POSTS {
-            match self.post_once(job, follow).await {
-                Err(Error::Lost(_)) => {}
-                answer => return answer,
-            }
-        }
-        self.post_once(job, follow).await
-    }
-
-    /// Uploads only what the cluster lacks.
-    async fn post_once(
-        &self,
-        EncodedJob { spec, contents, memo }: &EncodedJob<'_>,
-        follow: bool,
-    ) -> Result<Status> {
-        let uploads =
-            contents.iter().map(|(&hash, bytes)| Upload { hash, len: bytes.len() as u64 });
-        let uploads: Vec<_> = uploads.collect();
-        let path = format!("/v1/jobs?follow={follow}");
-        let submit = || self.link.send(Method::POST, &path, spec, FOLLOWING_PATIENCE);
-        let reserved = self.link.send(Method::POST, "/v1/uploads", &uploads, CLIENT_PATIENCE).await;
-        let missing: Vec<Upload> = match reserved {
-            // A result that the user has already needs no room.
-            Err(refusal @ Error::Refused(_)) => {
-                return match submit().await {
-                    Err(Error::Lost(_)) => Err(refusal),
-                    answer => answer,
-                };
-            }
-            missing => missing?,
-        };
-        let missing = contents.iter().filter(|(hash, _)| missing.iter().any(|m| m.hash == **hash));
-        let puts = stream::iter(missing).map(|(hash, bytes)| async move {
-            let path = format!("/v1/uploads/{hash}");
-            memo.count_sent(bytes);
-            let bytes = Bytes::copy_from_slice(bytes);
-            self.link.request(Method::PUT, &path, bytes, FOLLOWING_PATIENCE).await.map(drop)
-        });
-        puts.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
-        submit().await
     }
 
     fn follow(&self, status: Status, watch: Watch) -> Result<Status> {

@@ -1,19 +1,23 @@
 //! What a client works out once for all the jobs that share a program.
 
+use crate::Given;
 use ebbtide_ir::ClassedProgram;
-use ebbtide_protocol::Upload;
+use ebbtide_protocol::Result;
+use ebbtide_protocol::parts::{self, Digest, PART_BYTES};
 use ebbtide_protocol::sealed::PROGRAM;
-use ebbtide_runtime::{Forecast, Options, Tensor};
+use ebbtide_runtime::{Forecast, Options};
+use ebbtide_store::Hash;
+use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::BTreeMap;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 /// It serves one set of options. Its owner says when the program or an input has changed.
 #[derive(Default)]
 pub struct Memo {
-    program: OnceLock<(Upload, Vec<u8>)>,
+    program: OnceLock<(Arc<Hashed>, Vec<u8>)>,
     forecast: OnceLock<Option<Forecast>>,
-    inputs: Mutex<BTreeMap<String, Upload>>,
+    inputs: Mutex<BTreeMap<String, Arc<Hashed>>>,
     traffic: Mutex<Traffic>,
 }
 
@@ -24,14 +28,27 @@ pub struct Traffic {
     pub sent_bytes: u64,
 }
 
+pub struct Hashed {
+    pub digest: Digest,
+    /// Of an input's elements as doubles. Unless it is streamed, that is its upload's hash.
+    pub checksum: Hash,
+}
+
 impl Memo {
-    pub fn input(&self, name: &str, input: &Tensor) -> Upload {
-        let known = self.inputs.lock().unwrap().get(name).copied();
-        known.unwrap_or_else(|| {
-            let upload = self.hash(bytemuck::cast_slice(&input.elements));
-            self.inputs.lock().unwrap().insert(name.into(), upload);
-            upload
-        })
+    pub fn input(&self, name: &str, input: Given) -> Result<Arc<Hashed>> {
+        if let Some(known) = self.inputs.lock().unwrap().get(name) {
+            return Ok(known.clone());
+        }
+        let hashed = match input {
+            Given::Held(tensor) => self.hash(bytemuck::cast_slice(&tensor.elements)),
+            Given::Streamed(stream) => {
+                let hashed = stream.hash(name)?;
+                self.traffic.lock().unwrap().hashed_bytes += hashed.digest.upload.len;
+                Arc::new(hashed)
+            }
+        };
+        self.inputs.lock().unwrap().insert(name.into(), hashed.clone());
+        Ok(hashed)
     }
 
     pub fn forget(&self, input: &str) {
@@ -46,7 +63,7 @@ impl Memo {
         *self.traffic.lock().unwrap()
     }
 
-    pub(super) fn program(&self, program: &ClassedProgram) -> &(Upload, Vec<u8>) {
+    pub(super) fn program(&self, program: &ClassedProgram) -> &(Arc<Hashed>, Vec<u8>) {
         self.program.get_or_init(|| {
             let bytes = PROGRAM.encode(program);
             (self.hash(&bytes), bytes)
@@ -61,8 +78,15 @@ impl Memo {
         self.traffic.lock().unwrap().sent_bytes += bytes.len() as u64;
     }
 
-    fn hash(&self, bytes: &[u8]) -> Upload {
-        self.traffic.lock().unwrap().hashed_bytes += bytes.len() as u64;
-        Upload::of(bytes)
+    fn hash(&self, bytes: &[u8]) -> Arc<Hashed> {
+        let (len, all) = (bytes.len() as u64, bytes.par_chunks(PART_BYTES as usize));
+        self.traffic.lock().unwrap().hashed_bytes += len;
+        let digest = match all.len() {
+            0 | 1 => Digest::of_one_part(bytes),
+            _ => {
+                Digest::new(len, all.enumerate().map(|(n, it)| parts::leaf(n as u64, it)).collect())
+            }
+        };
+        Arc::new(Hashed { checksum: digest.upload.hash, digest })
     }
 }

@@ -1,16 +1,32 @@
 //! A job as its user holds it, and as it travels.
 
-use crate::Memo;
+use crate::memo::Hashed;
+use crate::{Memo, Stream};
 use ebbtide_ir::ClassedProgram;
-use ebbtide_protocol::{Error, InputSpec, Layout, Names, Result, Spec, limits, random};
+use ebbtide_protocol::{Error, InputSpec, Layout, Names, Result, Spec, Streamed, random};
 use ebbtide_runtime::{Options, Tensor};
 use ebbtide_store::Hash;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// An input's elements.
+#[derive(Clone, Copy)]
+pub enum Given<'a> {
+    Held(&'a Tensor),
+    Streamed(&'a Stream),
+}
+
+impl<'a> Given<'a> {
+    pub fn shape(self) -> &'a [usize] {
+        let (Self::Held(Tensor { shape, .. }) | Self::Streamed(Stream { shape, .. })) = self;
+        shape
+    }
+}
 
 pub struct Submission<'a> {
     pub program: &'a ClassedProgram,
-    pub inputs: BTreeMap<&'a str, &'a Tensor>,
+    pub inputs: BTreeMap<&'a str, Given<'a>>,
     pub options: Options,
     pub layout: Layout,
     /// Computes again, even if a result is saved.
@@ -23,8 +39,31 @@ pub struct Submission<'a> {
 pub struct EncodedJob<'a> {
     pub spec: Spec,
     /// Inputs are copied only if the cluster lacks them.
-    pub contents: BTreeMap<Hash, &'a [u8]>,
+    pub(crate) contents: BTreeMap<Hash, Content<'a>>,
     pub(crate) memo: &'a Memo,
+}
+
+pub struct Content<'a> {
+    /// For messages.
+    pub name: String,
+    pub hashed: Arc<Hashed>,
+    pub body: Body<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Body<'a> {
+    Held(&'a [u8]),
+    Streamed(&'a str, &'a Stream),
+}
+
+impl<'a> EncodedJob<'a> {
+    /// The uploads that are not streamed, in the order of their hashes.
+    pub fn held(&self) -> impl Iterator<Item = &'a [u8]> {
+        self.contents.values().filter_map(|content| match content.body {
+            Body::Held(bytes) => Some(bytes),
+            Body::Streamed(..) => None,
+        })
+    }
 }
 
 impl<'a> Submission<'a> {
@@ -33,25 +72,31 @@ impl<'a> Submission<'a> {
         if options.max_recompute.is_nan() {
             return Err(Error::Rejected("max_recompute must be a number".into()));
         }
-        let lend = |(name, input): (&&str, &&'a Tensor)| {
-            let bytes: &[u8] = bytemuck::cast_slice(&input.elements);
-            let what = format!("bytes in input {name:?}");
-            limits::check(&what, bytes.len() as u64, limits::BLOB_BYTES)?;
-            Ok((memo.input(name, input), bytes))
+        for (name, &input) in inputs.iter().filter(|(_, it)| matches!(it, Given::Streamed(_))) {
+            memo.input(name, input)?; // On this thread, and not on those below.
+        }
+        let describe = |(&name, &input): (&&'a str, &Given<'a>)| {
+            let hashed = memo.input(name, input)?;
+            let (upload, checksum) = (hashed.digest.upload, hashed.checksum);
+            let (body, streamed) = match input {
+                Given::Held(tensor) => (Body::Held(bytemuck::cast_slice(&tensor.elements)), None),
+                Given::Streamed(stream @ &Stream { precision, .. }) => {
+                    (Body::Streamed(name, stream), Some(Streamed { precision, checksum }))
+                }
+            };
+            let spec = InputSpec { shape: input.shape().into(), upload, streamed };
+            Ok(((name.into(), spec), Content { name: format!("the input `{name}`"), hashed, body }))
         };
         let forecast = || memo.forecast(program, options);
-        let ((encoded, forecast), elements) = rayon::join(
+        let (((hashed, encoded), forecast), described) = rayon::join(
             || rayon::join(|| memo.program(program), forecast),
-            || inputs.par_iter().map(lend).collect::<Result<Vec<_>>>(),
+            || inputs.par_iter().map(describe).collect::<Result<(Vec<_>, Vec<_>)>>(),
         );
-        let elements = elements?;
-        let describe = |((&name, input), &(upload, _)): ((&&str, &&Tensor), _)| {
-            (name.into(), InputSpec { shape: input.shape.clone(), upload })
-        };
+        let (specs, contents) = described?;
         let spec = Spec {
-            program: encoded.0,
+            program: hashed.digest.upload,
             ranks: program.ranks.len() as u32,
-            inputs: inputs.iter().zip(&elements).map(describe).collect(),
+            inputs: BTreeMap::from_iter(specs),
             // JSON has no infinity.
             options: Options {
                 max_recompute: options.max_recompute.min(f64::MAX),
@@ -68,10 +113,16 @@ impl<'a> Submission<'a> {
             planned_bytes: 0,
         };
         spec.check()?;
-        let contents = elements.into_iter().chain([(encoded.0, &encoded.1[..])]);
+        let contents = contents.into_iter().chain([Content {
+            name: "the program".into(),
+            hashed: hashed.clone(),
+            body: Body::Held(encoded),
+        }]);
         Ok(EncodedJob {
             spec,
-            contents: contents.map(|(upload, bytes)| (upload.hash, bytes)).collect(),
+            contents: contents
+                .map(|content| (content.hashed.digest.upload.hash, content))
+                .collect(),
             memo,
         })
     }

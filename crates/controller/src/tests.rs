@@ -139,7 +139,8 @@ fn the_next_job_of_a_series_frees_the_inputs_that_it_replaces_unless_another_awa
     let mut ledger = Ledger::default();
     let [fixed, first, second, third] = [0, 1, 2, 3].map(|value| Upload::of(&[value; 8]));
     let run = |ledger: &mut Ledger, varied| {
-        let input = |upload| ebbtide_protocol::InputSpec { shape: Vec::new(), upload };
+        let input =
+            |upload| ebbtide_protocol::InputSpec { shape: Vec::new(), upload, streamed: None };
         let inputs = [("a".into(), input(fixed)), ("b".into(), input(varied))].into();
         let spec = Box::new(Spec { inputs, series: Some("tides".into()), ..spec(1) });
         ledger.apply(0, Command::Pin("ada".into(), spec.uploads().collect())).unwrap();
@@ -414,8 +415,10 @@ fn ids_are_as_the_first_release_made_them() {
     let released = |value: &[u8]| JobId::from(Hash::of(&[&[21], value].concat()));
     let upload = |byte| Upload { hash: Hash([byte; 32]), len: 8 };
     let mut spec = Spec { program: upload(1), ..spec(2) };
-    spec.inputs
-        .insert("x".into(), ebbtide_protocol::InputSpec { shape: vec![1], upload: upload(2) });
+    spec.inputs.insert(
+        "x".into(),
+        ebbtide_protocol::InputSpec { shape: vec![1], upload: upload(2), streamed: None },
+    );
     spec.options = Options { goal: Goal::Forward, rank_bytes: Some(5), ..Options::default() };
     spec.layout = Layout { threads: Some(6), ..Layout::default() };
     let identity = [&[3][..], &[1; 32], &[8, 2, 1, 1, b'x', 1, 1], &[2; 32], &[8, 0]].concat();

@@ -54,7 +54,7 @@ fn job(program: &Path, inputs: &Path, options: &Options) -> Result<()> {
     let problem = Problem::from_npz(program, inputs).map_err(sent_as("inputs"))?;
     with_submission(&problem, options, options.gradient_goal(), false, |job| {
         let job = job.encode(true)?;
-        Ok(answer(Ok(job.spec), job.contents.into_values()))
+        Ok(answer(Ok(&job.spec), job.held()))
     })?
 }
 

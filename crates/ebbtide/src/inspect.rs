@@ -2,6 +2,7 @@
 
 use crate::profile::text::{main_lines, write_unfused};
 use crate::{Error, Options, Problem, Result};
+use ebbtide_client::Given;
 use ebbtide_compiler::{Fusion, Pass, compile_classes, frame_of, listings};
 use ebbtide_ir::{Block, Rank, Sweeps};
 use ebbtide_runtime::{Local, Plan, prepare};
@@ -33,7 +34,13 @@ pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspec
     let goal = options.gradient_goal();
     problem.check(&goal)?;
     let inputs = problem.read_inputs()?.into_iter();
-    let inputs = inputs.map(|(name, input)| (name.into(), input.clone().into())).collect();
+    let local = |input| match input {
+        Given::Held(tensor) => tensor.clone().into(),
+        Given::Streamed(it) => {
+            ebbtide_runtime::Input { shape: it.shape.clone(), source: it.source.clone() }
+        }
+    };
+    let inputs = inputs.map(|(name, input)| (name.into(), local(input))).collect();
     let layout = options.layout(false);
     let local = Local { threads: layout.threads, delays: layout.delays, ..Local::default() };
     let job = prepare(&problem.program.uncompared(), &options.planning(goal))?;

@@ -39,15 +39,15 @@ mod progress;
 
 pub use client::{Client, Watch, plan};
 pub use ebbtide_calibration as calibration;
-pub use ebbtide_client::Traffic;
+pub use ebbtide_client::{Stream, Traffic, Version};
 pub use ebbtide_ir as ir;
 pub use ebbtide_ir::ClassedProgram as Program;
 pub use ebbtide_model::{Error as TraceError, *};
 pub use ebbtide_protocol::{
-    Access, Allowance, Backlog, Capacity, Change, Drain, JobId, Machine, Origin, Terms, Times,
-    Usage, Users, Vectors,
+    Access, Allowance, Backlog, Capacity, Change, Drain, JobId, Machine, Origin, Precision, Terms,
+    Times, Usage, Users, Vectors,
 };
-pub use ebbtide_runtime::{Plan, Tensor};
+pub use ebbtide_runtime::{Plan, Source, Tensor};
 pub use error::{Error, Result};
 pub use gauss_newton::GaussNewton;
 pub use inspect::{Inspection, inspect, inspect_pass};
@@ -57,6 +57,6 @@ pub use objective::Objective;
 pub use options::{Options, parse_size};
 pub use outcome::{Outcome, Stats, Verified};
 pub use printable::{printable, printable_line};
-pub use problem::{Problem, Tensors, load_program, save_program};
+pub use problem::{Problem, Streams, Tensors, load_program, save_program};
 pub use profile::Profile;
 pub use progress::Progress;

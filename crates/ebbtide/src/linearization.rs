@@ -183,19 +183,19 @@ impl Linearization {
             return Err(Error::Input(format!("`{name}` is not among the inputs of `wrt`: {wrt}")));
         }
         let program = tangent(&self.problem.program, along, &purpose)?.into();
-        Ok(Problem { program, inputs: Default::default() })
+        Ok(Problem { program, inputs: Default::default(), streams: self.problem.streams.clone() })
     }
 
     fn weighted(&self, client: &Client, results: &[Arc<str>], watch: Watch) -> Result<Problem> {
         let Weighted { program, tables } = weighted(&self.problem.program, results, |survey| {
-            let survey = Problem { program: survey.into(), inputs: self.problem.inputs.clone() };
+            let survey = Problem { program: survey.into(), ..self.problem.clone() };
             let outputs = client.forward(&survey, &self.options, watch)?.outputs.into_iter();
             let array = |x: Tensor| (Type::new(DType::Float, &x.shape), x.elements);
             Ok::<_, Error>(outputs.map(|(name, x)| (name, array(x))).collect())
         })?;
         let tensor = |(ty, elements): (Type, _)| Tensor { shape: ty.shape.to_vec(), elements };
         let inputs = tables.into_iter().map(|(name, x)| (name, tensor(x))).collect();
-        Ok(Problem { program: program.into(), inputs })
+        Ok(Problem { program: program.into(), inputs, streams: self.problem.streams.clone() })
     }
 }
 

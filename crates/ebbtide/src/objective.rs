@@ -1,7 +1,7 @@
 //! Many gradients of one problem, as an optimiser asks for them.
 
 use crate::{Error, Options, Problem, Program, Result};
-use ebbtide_client::{Memo, Traffic};
+use ebbtide_client::{Given, Memo, Traffic};
 use ebbtide_ir::{Block, RankProgram, Reference};
 use ebbtide_protocol::{Upload, stored};
 use rayon::prelude::*;
@@ -38,8 +38,13 @@ impl Objective {
         if let Some(reference) = &program.reference {
             comparison = reference.ranks.par_iter().cloned().map(hash).collect();
         }
-        let given = problem.program.clone();
-        Ok(Self { problem, options, memo: Memo::default(), instructions, given, comparison })
+        let (given, memo) = (problem.program.clone(), Memo::default());
+        for (name, input) in problem.read_inputs()? {
+            if let Given::Streamed(_) = input {
+                memo.input(name, input)?;
+            }
+        }
+        Ok(Self { problem, options, memo, instructions, given, comparison })
     }
 
     /// Whether the gradients from now on are compared with a run on other ranks, as they are at first
@@ -102,10 +107,13 @@ impl Objective {
     /// A hash of all that decides the gradient's bits. Unlike a job's id, it stays the same when
     /// the model's lines move in their file.
     pub fn fingerprint(&self) -> String {
-        let Problem { program, inputs } = &self.problem;
-        let hash = |(name, _): (&Arc<str>, _)| self.memo.input(name, &inputs[name]);
+        let (program, inputs) = (&self.problem.program, self.problem.read_inputs());
+        let hash = |(name, input): (&str, Given)| Upload {
+            hash: self.memo.input(name, input).expect("`new` has read the streams").checksum,
+            len: size_of::<f64>() as u64 * input.shape().iter().product::<usize>() as u64,
+        };
         let values: Vec<_> =
-            Vec::from_iter(program.given_inputs()).into_par_iter().map(hash).collect();
+            inputs.expect("`new` has checked them").into_par_iter().map(hash).collect();
         let version = ebbtide_runtime::NUMERICS_VERSION;
         // A gradient must not stand in for one that is to be compared more strictly.
         let tolerance =

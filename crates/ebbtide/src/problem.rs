@@ -1,9 +1,10 @@
 //! A traced program with the values of its inputs.
 
 use crate::files::{Output, npz, write_whole};
-use crate::{Error, Options, Program, Result, Tensor};
+use crate::{Error, Options, Program, Result, Stream, Tensor};
+use ebbtide_client::Given;
 use ebbtide_ir::{Block, Inst, Op, Type};
-use ebbtide_model::{Aim, Arrays, Comm, check_shaping};
+use ebbtide_model::{Aim, Arrays, Cause, Comm, DType, Dataset, check_shaping};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::{Format, PROGRAM};
 use ebbtide_runtime::Goal;
@@ -23,12 +24,17 @@ static PROBLEM: Format = Format {
 
 /// Whole arrays, by name.
 pub type Tensors = BTreeMap<Arc<str>, Tensor>;
+/// Large arrays, by name.
+pub type Streams = BTreeMap<Arc<str>, Stream>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Problem {
     pub program: Arc<Program>,
     /// The inputs that the program reads, and those that shaped it.
     pub inputs: Tensors,
+    /// Those that are too large to be among `inputs`. None of them can have shaped the program.
+    #[serde(skip)]
+    pub streams: Streams,
 }
 
 impl Problem {
@@ -52,6 +58,18 @@ impl Problem {
         Ok(Self::new(program, name, inputs))
     }
 
+    /// As [`trace`](Self::trace), with further inputs that are never held whole.
+    pub fn trace_with_streams(
+        ranks: usize,
+        inputs: Arrays,
+        streams: Streams,
+        model: impl Fn(&Comm) + Sync,
+    ) -> Result<Self> {
+        let name = std::any::type_name_of_val(&model);
+        let all = Arc::new(WithStreams(inputs.clone(), streams.clone()));
+        Ok(Self { streams, ..Self::new(ebbtide_model::trace(ranks, all, model)?, name, inputs) })
+    }
+
     fn new(mut program: ebbtide_ir::Program, name: &str, inputs: Arrays) -> Self {
         program.notes.insert("model".into(), name.into());
         let tensor = |(name, (ty, values)): (String, (Type, Arc<[f64]>))| {
@@ -60,6 +78,7 @@ impl Problem {
         Self {
             program: Arc::new(program.into()),
             inputs: inputs.0.into_iter().map(tensor).collect(),
+            streams: Streams::new(),
         }
     }
 
@@ -71,7 +90,7 @@ impl Problem {
             program.inputs.get(name).map_or(Ok(()), |ty| check_shape(name, shape, ty))
         };
         let inputs = npz::read(path, names.map(|name| &**name), suits)?;
-        Ok(Self { program: Arc::new(program), inputs })
+        Ok(Self { program: Arc::new(program), inputs, streams: Streams::new() })
     }
 
     pub(crate) fn wrt<'a>(&'a self, goal: &'a Goal) -> &'a [Arc<str>] {
@@ -118,10 +137,13 @@ impl Problem {
     }
 
     /// The inputs that the ranks read.
-    pub(crate) fn read_inputs(&self) -> Result<BTreeMap<&str, &Tensor>> {
-        let checked = |(name, ty): (&Arc<str>, &Type)| match self.inputs.get_key_value(name) {
-            None => Err(Error::Input(format!("the input `{name}` is missing"))),
-            Some((name, input)) => check_shape(name, &input.shape, ty).map(|()| (&**name, input)),
+    pub(crate) fn read_inputs<'a>(&'a self) -> Result<BTreeMap<&'a str, Given<'a>>> {
+        let checked = |(name, ty): (&'a Arc<str>, &Type)| {
+            let streamed = self.streams.get(name).map(Given::Streamed);
+            let input = self.inputs.get(name).map(Given::Held).or(streamed);
+            let input =
+                input.ok_or_else(|| Error::Input(format!("the input `{name}` is missing")))?;
+            check_shape(name, input.shape(), ty).map(|()| (&**name, input))
         };
         self.program.given_inputs().map(checked).collect()
     }
@@ -136,11 +158,35 @@ impl Problem {
     }
 
     pub fn write(&self, to: impl Write) -> io::Result<()> {
+        if let Some(name) = self.streams.keys().next() {
+            return Err(io::Error::other(format!(
+                "a problem's file cannot hold the stream `{name}`"
+            )));
+        }
         PROBLEM.write(self, to)
     }
 
     pub fn read(from: impl Read) -> io::Result<Self> {
         PROBLEM.read(from)
+    }
+}
+
+struct WithStreams(Arrays, Streams);
+
+impl Dataset for WithStreams {
+    fn names(&self) -> Vec<String> {
+        self.0.names().into_iter().chain(self.1.keys().map(|name| name.to_string())).collect()
+    }
+
+    fn ty(&self, name: &str) -> Option<Type> {
+        self.0.ty(name).or_else(|| Some(Type::new(DType::Float, &self.1.get(name)?.shape)))
+    }
+
+    fn values(&self, name: &str) -> Result<Arc<[f64]>, Cause> {
+        match self.0.ty(name) {
+            Some(_) => self.0.values(name),
+            None => Err(format!("the stream `{name}` cannot shape a program").into()),
+        }
     }
 }
 

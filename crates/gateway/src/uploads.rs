@@ -1,15 +1,19 @@
-//! A program's or an input's bytes. Nothing is stored before all have come, and have the right hash.
+//! A program's or an input's bytes. Nothing is stored before all have come, or all of one part, and
+//! have the right hash.
 
 use super::transfers::{Transfers, receive};
 use super::{By, Served};
 use axum::body::{Body, HttpBody};
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ebbtide_node::{Node, ScratchFile, Unnamed, check_room};
+use ebbtide_protocol::parts::PART_BYTES;
 use ebbtide_protocol::{At, Error, Result, Upload, limits};
 use ebbtide_store::{Hash, blocking};
 use futures::stream::{Stream, TryStreamExt};
+use serde::Deserialize;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -37,6 +41,50 @@ pub async fn put(
         }
     }
     stored.map(Json)
+}
+
+pub async fn missing_parts(
+    node: Served,
+    Extension(user): By,
+    Path(hash): Path<Hash>,
+) -> Result<Json<BTreeSet<u64>>> {
+    node.missing_parts(&user.0, hash).await.map(Json)
+}
+
+#[derive(Deserialize)]
+pub struct Proved {
+    /// Hashes with commas between them.
+    proof: String,
+    /// No part takes long, so it is the client that knows when its reservations are getting old.
+    #[serde(default)]
+    renew: bool,
+}
+
+pub async fn put_part(
+    node: Served,
+    Extension(user): By,
+    Extension(transfers): Extension<Arc<Transfers>>,
+    Path((hash, part)): Path<(Hash, u64)>,
+    Query(Proved { proof, renew }): Query<Proved>,
+    body: Body,
+) -> Result<Json<()>> {
+    let storing = async {
+        let (mut pieces, _turn) = (receive(body), transfers.turn(&user.0, PART_BYTES).await);
+        let mut bytes = Vec::with_capacity(PART_BYTES as usize);
+        while let Some(piece) = pieces.try_next().await? {
+            limits::check("bytes in a part", (bytes.len() + piece.len()) as u64, PART_BYTES)?;
+            bytes.extend_from_slice(&piece);
+        }
+        let proof: Result<Vec<Hash>, _> = proof.split(',').map(str::parse).collect();
+        let proof =
+            proof.map_err(|why| Error::Rejected(format!("cannot read the proof: {why}")))?;
+        node.upload_part(&user.0, hash, part, &proof, bytes.into()).await
+    };
+    node.while_sending(&user.0, hash, storing).await?;
+    if renew {
+        node.renew(&user.0, hash).await;
+    }
+    Ok(Json(()))
 }
 
 async fn store(

@@ -5,15 +5,21 @@ use super::Node;
 use super::caches::Ending;
 use crate::ScratchFile;
 use bytes::Bytes;
-use ebbtide_protocol::timeouts::INPUTS_KEPT;
+use ebbtide_protocol::parts::PART_BYTES;
+use ebbtide_protocol::timeouts::{INPUTS_KEPT, STREAMS_KEPT};
 use ebbtide_protocol::{At, Error, Result};
-use ebbtide_store::{Blob, CHUNK_BYTES, Hash, blocking};
+use ebbtide_runtime::Size;
+use ebbtide_store::{Blob, CHUNK_BYTES, Hash, RESERVE_BYTES, blocking};
 use ebbtide_worker::{paginate, place_of};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
+
+/// Of one input.
+const CHUNKS_IN_A_ROUND: usize = 256;
 
 /// By [`Delivery::slot`].
 pub type Files = Arc<Mutex<BTreeMap<Hash, Weak<InputCopy>>>>;
@@ -21,13 +27,22 @@ pub type Files = Arc<Mutex<BTreeMap<Hash, Weak<InputCopy>>>>;
 /// What one machine needs of one input.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
-    /// The same for this input in every epoch of the job, and in every job of its series.
+    /// The same for all the epochs that may share a copy.
     pub slot: Hash,
-    pub is_in_series: bool,
+    pub reuse: Reuse,
     pub blob: Blob,
     pub chunks: BTreeSet<u64>,
     /// The blob, if it is small.
     pub enclosed: Option<Bytes>,
+}
+
+/// Whose later epochs may want a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reuse {
+    Job,
+    Series,
+    /// Long forcing serves many models and settings.
+    AnyJob,
 }
 
 pub enum FetchError {
@@ -64,12 +79,12 @@ impl InputCopy {
 }
 
 impl Node {
-    pub(super) async fn input_file(
+    /// Fetches one round's worth of what the copy lacks, and gives about how many bytes are left.
+    pub(super) async fn fill(
         &self,
+        copy: &InputCopy,
         delivery: Delivery,
-        ending: impl Future<Output = Ending> + Send + 'static,
-    ) -> Result<Arc<InputCopy>, FetchError> {
-        let copy = self.hold_copy(&delivery, ending).map_err(FetchError::Scratch)?;
+    ) -> Result<u64, FetchError> {
         let Delivery { blob, chunks, enclosed, .. } = delivery;
         let place = format!("scratch space of node {}", self.me.address);
         let add = |index: u64, chunk: Bytes| {
@@ -82,17 +97,27 @@ impl Node {
             copy.add(index, &chunk).at(&place).map_err(FetchError::Scratch)
         };
         let lacking: Vec<_> = chunks.difference(&copy.held.lock().unwrap()).copied().collect();
+        let bytes = |chunks: &[u64]| (chunks.len() * CHUNK_BYTES) as u64;
+        if bytes(&lacking) > PART_BYTES {
+            let free = self.host.probe_scratch().await.map_err(FetchError::Scratch)?;
+            if free < RESERVE_BYTES + place_of(bytes(&lacking) as usize) {
+                let why =
+                    format!("the {place} has no room for {} of an input", Size(bytes(&lacking)));
+                return Err(FetchError::Scratch(ebbtide_store::Error::Full(why).into()));
+            }
+        }
+        let (now, later) = lacking.split_at(lacking.len().min(CHUNKS_IN_A_ROUND));
         match enclosed {
             Some(bytes) => add(0, bytes)?,
-            None => self.epochs_store().read_chunks(blob, &lacking, add).await?,
+            None => self.epochs_store().read_chunks(blob, now, add).await?,
         }
-        Ok(copy)
+        Ok(bytes(later))
     }
 
     /// The copy that an earlier epoch or job has left, or an empty one.
-    fn hold_copy(
+    pub(super) fn hold_copy(
         &self,
-        &Delivery { slot, is_in_series, blob: Blob { hash, .. }, .. }: &Delivery,
+        &Delivery { slot, reuse, blob: Blob { hash, len, .. }, .. }: &Delivery,
         ending: impl Future<Output = Ending> + Send + 'static,
     ) -> Result<Arc<InputCopy>> {
         let kept = self.inputs.lock().unwrap().get(&slot).and_then(Weak::upgrade);
@@ -108,13 +133,23 @@ impl Node {
         let (mut files, held) = (self.inputs.lock().unwrap(), copy.clone());
         files.retain(|_, file| file.strong_count() > 0);
         files.insert(slot, Arc::downgrade(&copy));
-        let files = self.inputs.clone();
+        let (files, host) = (self.inputs.clone(), self.host.clone());
         tokio::spawn(async move {
             match ending.await {
-                Ending::Done if !is_in_series => {}
+                Ending::Done if reuse == Reuse::Job => {}
                 // It may be what was damaged, so the next epoch fetches it anew.
                 Ending::Faulty => drop(files.lock().unwrap().remove(&slot)),
-                _ => _ = held.outdated.run_until_cancelled(tokio::time::sleep(INPUTS_KEPT)).await,
+                _ if reuse == Reuse::AnyJob => {
+                    // It only saves time, so it goes as soon as the disk has less free than twice its size.
+                    let until = Instant::now() + STREAMS_KEPT;
+                    while Instant::now() < until {
+                        sleep(INPUTS_KEPT).await;
+                        if !host.probe_scratch().await.is_ok_and(|free| free > 2 * len) {
+                            break;
+                        }
+                    }
+                }
+                _ => _ = held.outdated.run_until_cancelled(sleep(INPUTS_KEPT)).await,
             }
             drop(held);
         });

@@ -36,6 +36,7 @@ mod screening;
 mod service;
 mod tree;
 mod upkeep;
+mod upload_parts;
 mod uploads;
 mod worker_group;
 mod worker_process;

@@ -6,6 +6,7 @@ use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES, Reservation};
 use ebbtide_protocol::timeouts::UPLOADS_AWAITED;
 use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
+use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, Hash, blocking};
 use futures::stream::{self, StreamExt};
 use std::ops::Range;
@@ -18,12 +19,25 @@ impl Node {
         uploads.iter().copied().try_for_each(Upload::check)?;
         let reserve = Command::Reserve(user.into(), uploads.clone());
         self.ask_leader::<Applied>(LeaderRequest::Commit(reserve)).await?;
-        self.missing(&uploads, &self.reservations(user, &uploads).await?).await
+        let (missing, bytes) =
+            self.missing(user, &uploads, &self.reservations(user, &uploads).await?).await?;
+        // Or it would fill the disks that others' checkpoints and results need, and fail all the same.
+        if bytes > 0
+            && let Some(room) = self.store.room().await.filter(|&room| room < bytes)
+        {
+            let why = format!(
+                "the inputs need {} more in the store, which has room for {}",
+                Size(bytes),
+                Size(room)
+            );
+            return Err(ebbtide_store::Error::Full(why).into());
+        }
+        Ok(missing)
     }
 
     /// The most bytes that the user may send under this name.
     pub async fn room_for(&self, user: &str, hash: Hash) -> Result<u64> {
-        Ok(self.reservations(user, &[Upload { hash, len: 0 }]).await?[0].blob.len)
+        Ok(self.reservation(user, hash).await?.blob.len)
     }
 
     /// Keeps an upload and all that were reserved with it for as long as `sending` takes.
@@ -36,8 +50,7 @@ impl Node {
         let renewing = async {
             loop {
                 sleep(UPLOADS_AWAITED / 3).await;
-                let renew = LeaderRequest::Commit(Command::Renew(user.into(), hash));
-                _ = self.ask_leader::<Applied>(renew).await;
+                self.renew(user, hash).await;
             }
         };
         tokio::select! {
@@ -45,6 +58,12 @@ impl Node {
             sent = sending => sent,
             never = renewing => never,
         }
+    }
+
+    /// Says that an upload, and all that were reserved with it, are still on their way.
+    pub async fn renew(&self, user: &str, hash: Hash) {
+        let renew = LeaderRequest::Commit(Command::Renew(user.into(), hash));
+        _ = self.ask_leader::<Applied>(renew).await;
     }
 
     pub async fn upload(&self, user: &str, hash: Hash, bytes: Bytes) -> Result<()> {
@@ -58,13 +77,13 @@ impl Node {
         &self,
         user: &str,
         named: Hash,
-        upload @ Upload { hash, len }: Upload,
+        Upload { hash, len }: Upload,
         read: impl Fn(Range<usize>) -> Result<Bytes> + Sync,
     ) -> Result<()> {
         if hash != named {
             return Err(Error::Rejected(format!("the upload does not have the hash {named}")));
         }
-        let Reservation { blob, is_sent } = self.reservations(user, &[upload]).await?[0];
+        let Reservation { blob, is_sent } = self.reservation(user, hash).await?;
         check_room(len, blob.len)?;
         let (blob, copies) = (Blob { len, ..blob }, self.copies(DURABLE_COPIES));
         match self.store.put_from(blob, read, copies).await {
@@ -83,12 +102,16 @@ impl Node {
     pub(super) async fn uploads_of(&self, user: &str, spec: &Spec) -> Result<Vec<Blob>> {
         let uploads = Vec::from_iter(spec.uploads());
         let reservations = self.reservations(user, &uploads).await?;
-        match self.missing(&uploads, &reservations).await?.first() {
+        match self.missing(user, &uploads, &reservations).await?.0.first() {
             Some(Upload { hash, .. }) => {
                 Err(Error::Lost(format!("upload {hash} is not in the store")))
             }
             None => Ok(reservations.iter().map(|reservation| reservation.blob).collect()),
         }
+    }
+
+    pub(super) async fn reservation(&self, user: &str, hash: Hash) -> Result<Reservation> {
+        Ok(self.reservations(user, &[Upload { hash, len: 0 }]).await?[0])
     }
 
     async fn reservations(&self, user: &str, uploads: &[Upload]) -> Result<Vec<Reservation>> {
@@ -98,14 +121,28 @@ impl Node {
         all.ok_or_else(|| Error::Lost("an upload was not reserved, or has expired".into()))
     }
 
-    /// Those that the user has not sent, or that have too few whole copies.
-    async fn missing(&self, uploads: &[Upload], held: &[Reservation]) -> Result<Vec<Upload>> {
-        let checks = uploads.iter().zip(held).map(|(&upload, held)| async move {
+    /// Those that the user has not sent, or that have too few whole copies, and the room that the
+    /// large ones need.
+    async fn missing(
+        &self,
+        user: &str,
+        uploads: &[Upload],
+        held: &[Reservation],
+    ) -> Result<(Vec<Upload>, u64)> {
+        let checks = uploads.iter().zip(held).map(|(&upload, &held)| async move {
             held.check(upload)?;
-            Ok((!held.is_sent || !self.is_whole(held.blob).await).then_some(upload))
+            if upload.is_large() {
+                let lack = self.lack_of_parts(user, held).await;
+                return Ok((
+                    (!held.is_sent || !lack.parts.is_empty()).then_some(upload),
+                    lack.bytes,
+                ));
+            }
+            Ok(((!held.is_sent || !self.is_whole(held.blob).await).then_some(upload), 0))
         });
-        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(8);
-        checks.collect::<Vec<_>>().await.into_iter().filter_map(Result::transpose).collect()
+        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(8).collect::<Vec<_>>().await;
+        let (missing, bytes): (Vec<_>, Vec<u64>) = checks.into_iter().collect::<Result<_>>()?;
+        Ok((missing.into_iter().flatten().collect(), bytes.iter().sum()))
     }
 
     async fn is_whole(&self, blob: Blob) -> bool {

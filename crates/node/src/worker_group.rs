@@ -36,10 +36,7 @@ pub const BLOBS_AT_ONCE: usize = 8;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// Gives a [`SeatStatus`], soon, or as soon as it differs from this in more than its progress.
-    Report {
-        done: bool,
-        leaving: bool,
-    },
+    Report { done: bool, leaving: bool },
     /// Fails with any trouble but a link's that shows itself within a moment.
     Diagnose,
     /// Gives the answers of a whole branch of the tree, or its first failure.
@@ -48,6 +45,7 @@ pub enum Task {
     Recall(Hash),
     /// Gives the speed at which the node was last rated.
     Speed,
+    /// Gives the bytes that are left for the next such task.
     Fetch(Arrays<Delivery>),
     /// Starts this many workers, and gives their ports.
     Spawn(usize),
@@ -266,15 +264,18 @@ impl WorkerGroup {
         cause(&self.state.borrow()).map_or(Ok(()), Err)
     }
 
-    async fn fetch(&self, node: &Node, inputs: Arrays<Delivery>) -> Result<(), EpochError> {
-        let fetches = inputs.into_iter().map(|(name, (shape, delivery))| async move {
-            let file = node.input_file(delivery, self.ending()).await?;
-            self.inputs.lock().unwrap().insert(name, (shape, file));
-            Ok(())
+    async fn fetch(&self, node: &Node, inputs: Arrays<Delivery>) -> Result<u64, EpochError> {
+        let fetches = inputs.into_iter().map(|(name, (input, delivery))| async move {
+            let begun = self.inputs.lock().unwrap().get(&name).map(|(_, copy)| copy.clone());
+            let copy = begun.map_or_else(|| node.hold_copy(&delivery, self.ending()), Ok);
+            let copy = copy.map_err(FetchError::Scratch)?;
+            self.inputs.lock().unwrap().insert(name, (input, copy.clone()));
+            node.fill(&copy, delivery).await
         });
         let fetches = stream::iter(fetches.collect::<Vec<_>>()).buffer_unordered(BLOBS_AT_ONCE);
         let membership = node.membership();
-        fetches.try_collect().await.map_err(|error| match error {
+        let left = fetches.try_collect::<Vec<u64>>().await;
+        left.map(|each| each.iter().sum()).map_err(|error| match error {
             FetchError::Scratch(Error::Unavailable(why)) => {
                 EpochError::setback(Cause::Blame { by: node.me.boot, on: node.me.boot }, why)
             }
@@ -312,7 +313,7 @@ impl WorkerGroup {
         let handles = self.handles.lock().await;
         let inputs = self.inputs.lock().unwrap();
         let inputs =
-            inputs.iter().map(|(name, (shape, file))| (name.clone(), (shape.clone(), file.path())));
+            inputs.iter().map(|(name, (input, file))| (name.clone(), (input.clone(), file.path())));
         let inputs: BTreeMap<_, _> = inputs.collect();
         let count = Unnamed::in_memory()?;
         let count = self.count.get_or_init(|| count).path();

@@ -1,7 +1,7 @@
 //! A job as its user sees it: what is asked for, and how it stands.
 
 use crate::stored::name_of;
-use crate::{Error, Result, limits};
+use crate::{Error, Precision, Result, Slabs, limits};
 use ebbtide_ir::{ABSENT, Reshaped, check_unchanged, shaping_hash};
 use ebbtide_kernels::Isa;
 use ebbtide_runtime::{Forecast, Goal, Options, Progress};
@@ -147,7 +147,7 @@ pub struct Upload {
 
 impl Upload {
     pub fn check(self) -> Result<()> {
-        limits::check("bytes in a program or an input", self.len, limits::BLOB_BYTES)
+        limits::check("bytes in a program or an input", self.len, limits::INPUT_BYTES)
     }
 
     pub fn of(bytes: &[u8]) -> Self {
@@ -155,11 +155,36 @@ impl Upload {
     }
 }
 
-/// An input's elements are uploaded as little-endian `f64`, in row-major order.
+/// Unless it is streamed, an input's elements are uploaded as little-endian `f64`, in row-major order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct InputSpec {
     pub shape: Vec<usize>,
     pub upload: Upload,
+    pub streamed: Option<Streamed>,
+}
+
+/// An input that is uploaded in [`Slabs`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Streamed {
+    pub precision: Precision,
+    /// What its upload's hash would be if it were not. It is the client's word, and only a label.
+    pub checksum: Hash,
+}
+
+impl InputSpec {
+    /// For a job that has passed [`Spec::check`].
+    pub fn slabs(&self) -> Slabs {
+        Slabs::new(&self.shape, self.streamed.map(|it| it.precision))
+    }
+
+    /// BLAKE3 of its elements, as little-endian doubles in row-major order.
+    pub fn checksum(&self) -> Hash {
+        self.streamed.map_or(self.upload.hash, |it| it.checksum)
+    }
+
+    fn element_bytes(&self) -> u64 {
+        self.streamed.map_or(Precision::Double, |it| it.precision).bytes() as u64
+    }
 }
 
 /// What its user knows a job by. They are no part of its identity.
@@ -220,14 +245,18 @@ fn first_numerics() -> u32 {
 impl Spec {
     /// Our own clients have checked this already, but any client may post a specification.
     pub fn check_shaping(&self, shaped_by: &BTreeMap<Arc<str>, [u8; 32]>) -> Result<()> {
-        let hash = |input: &InputSpec| shaping_hash(&input.shape, input.upload.hash.0);
+        let hash = |input: &InputSpec| shaping_hash(&input.shape, input.checksum().0);
         check_unchanged(shaped_by, |name| Ok(self.inputs.get(name).map_or(ABSENT, hash)))
             .map_err(|reshaped: Reshaped| Error::rejected(reshaped))
     }
 
     /// The hash of all that decides the result.
     pub fn identity(&self) -> Hash {
-        name_of(&(self.numerics, self.program, self.ranks, &self.inputs, &self.options.goal))
+        let inputs = Vec::from_iter(self.inputs.iter().map(|(name, x)| (name, &x.shape, x.upload)));
+        let name = name_of(&(self.numerics, self.program, self.ranks, inputs, &self.options.goal));
+        // A job with none keeps the id that it had before there were any.
+        let streamed = Vec::from_iter(self.inputs.values().map(|input| input.streamed));
+        if streamed.iter().any(Option::is_some) { name_of(&(name, streamed)) } else { name }
     }
 
     /// Tells apart jobs of one identity that cannot share a run. It names each setting, so that a
@@ -249,7 +278,7 @@ impl Spec {
     pub fn result_bytes(&self) -> u64 {
         let Goal::Gradient { wrt } = &self.options.goal else { return self.planned_bytes };
         let inputs = self.inputs.iter().filter(|(name, _)| wrt.is_empty() || wrt.contains(name));
-        self.planned_bytes.max(inputs.map(|(_, input)| input.upload.len).sum())
+        self.planned_bytes.max(inputs.map(|(_, x)| x.upload.len / x.element_bytes() * 8).sum())
     }
 
     /// About the bytes that its lists take in the ledger. All else in it has a bounded size.
@@ -305,8 +334,10 @@ impl Spec {
             }
         }
         self.uploads().try_for_each(Upload::check)?;
-        for (name, InputSpec { shape, upload }) in &self.inputs {
-            if shape.iter().try_fold(8u64, |n, &len| n.checked_mul(len as u64)) != Some(upload.len)
+        limits::check("bytes in a program", self.program.len, limits::BLOB_BYTES)?;
+        for (name, input @ InputSpec { shape, upload, .. }) in &self.inputs {
+            let each = input.element_bytes();
+            if shape.iter().try_fold(each, |n, &len| n.checked_mul(len as u64)) != Some(upload.len)
             {
                 let reason = format!("input {name:?} has {} bytes for shape {shape:?}", upload.len);
                 return Err(Error::Rejected(reason));
@@ -374,6 +405,33 @@ pub struct Status {
 }
 
 impl Status {
+    /// For a client's watcher, while the job's inputs are on their way.
+    pub fn unsent(spec: &Spec, note: String) -> Self {
+        Self {
+            job: spec.identity().into(),
+            stage: Stage::Queued,
+            progress: Progress::default(),
+            steps: 0,
+            machines: 0,
+            nodes: Vec::new(),
+            recoveries: 0,
+            checkpoint: None,
+            resumed_from: None,
+            note: Some(note),
+            owners: Vec::new(),
+            series: spec.series.clone(),
+            series_owner: None,
+            names: spec.names.clone(),
+            place: None,
+            express: false,
+            times: Times { submitted: ebbtide_runtime::wall_clock(), started: None, ended: None },
+            ranks: spec.ranks,
+            cores: 0,
+            misfit: None,
+            reused: false,
+        }
+    }
+
     /// Whether it was saved, and has no copy left.
     pub fn is_lost(&self) -> bool {
         matches!(self.stage, Stage::Failed(Error::Lost(_))) && self.misfit.is_some()

@@ -12,9 +12,11 @@ pub mod limits;
 pub mod local;
 mod machine;
 mod part;
+pub mod parts;
 mod result;
 pub mod scaling;
 pub mod sealed;
+mod slabs;
 pub mod stored;
 pub mod timeouts;
 pub mod tls;
@@ -24,10 +26,13 @@ pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};
 pub use ebbtide_store::Backlog;
 pub use error::{At, Error, Result, abridge, abridge_failure};
 pub use history::{Attempt, Reached, Spent};
-pub use job::{InputSpec, JobId, Layout, Names, Spec, Stage, Status, Times, Upload, Vectors};
+pub use job::{
+    InputSpec, JobId, Layout, Names, Spec, Stage, Status, Streamed, Times, Upload, Vectors,
+};
 pub use machine::{Capacity, Drain, Machine};
 pub use part::{PART_BYTES, Part};
 pub use result::{Laps, Origin, Profile, Saved, Verified};
+pub use slabs::{Precision, Slabs};
 
 pub fn random() -> u64 {
     getrandom::u64().expect("the system has random numbers")

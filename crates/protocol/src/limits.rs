@@ -4,7 +4,9 @@ use crate::{Error, Result};
 
 pub const RANKS: u64 = 65_536;
 pub const INPUTS: u64 = 1024;
-/// A program or an input, or a result that a node holds whole to serve it.
+/// As it is uploaded.
+pub const INPUT_BYTES: u64 = 1 << 40;
+/// A program, an upload in one request, or a result that a node holds whole to serve it.
 pub const BLOB_BYTES: u64 = 2 << 30;
 /// Any other body of an HTTP request.
 pub const REQUEST_BYTES: u64 = 1 << 20;

@@ -217,6 +217,8 @@ pub const SAVING_PATIENCE: Duration = mins(5);
 pub const PAYLOADS_KEPT: Duration = secs(30);
 /// How long a node's copy of an input outlasts its epoch, in case the job or its series goes on.
 pub const INPUTS_KEPT: Duration = secs(10);
+/// The same for a streamed input, which takes long to fetch, while the disk has room to spare.
+pub const STREAMS_KEPT: Duration = mins(10);
 
 // Workers.
 

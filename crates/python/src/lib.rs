@@ -19,6 +19,7 @@ mod products;
 mod profile;
 mod run;
 mod site;
+mod stream;
 mod trace;
 mod trust;
 
@@ -61,6 +62,8 @@ mod _native {
     use crate::run::{Client, Outcome, Problem, Program, plan};
     #[pymodule_export]
     use crate::site::trace_error;
+    #[pymodule_export]
+    use crate::stream::Stream;
     #[pymodule_export]
     use crate::trace::{
         Input, add_misfit, add_shared_misfit, check, default_wrt, has_input, rank_tolerance,

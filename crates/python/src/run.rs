@@ -3,6 +3,7 @@
 use crate::errors::{InputError, from_job};
 use crate::operand::Plain;
 use crate::options::Options;
+use crate::stream::Stream;
 use ebbtide::ir::Standing;
 use ebbtide::{Progress, Tensor, Tensors, Watch};
 use numpy::{PyArray1, PyArrayDyn, PyArrayMethods};
@@ -126,10 +127,16 @@ pub struct Problem(pub ebbtide::Problem);
 #[pymethods]
 impl Problem {
     #[new]
-    fn new(program: &Program, arrays: BTreeMap<String, Plain>) -> Self {
+    #[pyo3(signature = (program, arrays, streams = BTreeMap::new()))]
+    fn new(
+        program: &Program,
+        arrays: BTreeMap<String, Plain>,
+        streams: BTreeMap<String, PyRef<Stream>>,
+    ) -> Self {
+        let streams = streams.into_iter().map(|(name, it)| (name.into(), it.0.clone())).collect();
         let tensor = |Plain { shape, elements, .. }| Tensor { shape, elements };
         let inputs = arrays.into_iter().map(|(name, array)| (name.into(), tensor(array))).collect();
-        Self(ebbtide::Problem { program: program.0.clone(), inputs })
+        Self(ebbtide::Problem { program: program.0.clone(), inputs, streams })
     }
 
     #[getter]
@@ -183,6 +190,7 @@ impl Watcher {
             Self::Show(true) => ebbtide::watching(follow),
             _ => follow(&mut |_| ControlFlow::Continue(())),
         });
+        py.check_signals()?;
         interruption.map_or_else(|| answer.map_err(from_job), Err)
     }
 
@@ -252,6 +260,10 @@ impl Outcome {
     #[getter]
     fn inputs(&self) -> Vec<&str> {
         self.0.origin.inputs.keys().map(|name| &**name).collect()
+    }
+
+    fn checksum_of(&self, input: &str) -> Option<&String> {
+        self.0.origin.inputs.get(input)
     }
 
     fn was_given(&self, name: &str, input: Plain) -> bool {

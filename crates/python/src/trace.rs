@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// An `ebbtide.files.Dataset`, which has loaded any array that the library asks about.
+/// An `ebbtide.files.Dataset`, which has opened any array that the library asks about.
 struct Dataset {
     arrays: Py<PyAny>,
     names: Vec<String>,
@@ -24,7 +24,7 @@ impl model::Dataset for Dataset {
 
     fn ty(&self, name: &str) -> Option<Type> {
         let ty = |py: Python| {
-            let array = self.arrays.bind(py).get_item(name)?;
+            let array = self.arrays.bind(py).call_method1("kind", (name,))?;
             let dtype = operand::dtype(array.getattr("dtype")?.str()?.to_str()?)?;
             Ok(Type::new(dtype, &array.getattr("shape")?.extract::<Vec<usize>>()?))
         };

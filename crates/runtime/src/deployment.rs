@@ -1,7 +1,7 @@
 //! Fitting a planned job to its machines: the ranks of each, and the parts of the inputs that
 //! those read.
 
-use crate::{Error, Graph, Size, blocks_read};
+use crate::{Error, Graph, Size, Stretch, stretches_read};
 use ebbtide_ir::{ClassedProgram, Op, RankProgram};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -133,11 +133,10 @@ fn among_weighted(weights: &[f64], split: impl Fn(&[f64]) -> Vec<usize>) -> Vec<
 }
 
 /// By rank, and for each input of at most `most` elements, the blocks of `len` that it may read.
-pub fn blocks_to_deliver(
+pub fn stretches_to_deliver(
     program: &ClassedProgram,
-    len: usize,
     most: usize,
-) -> Vec<BTreeMap<Arc<str>, BTreeSet<u64>>> {
+) -> Vec<BTreeMap<Arc<str>, BTreeSet<Stretch>>> {
     let program = &*ebbtide_compiler::as_compiled(program);
     let only_reads = |class: &RankProgram| {
         let mut reads = RankProgram::default();
@@ -167,7 +166,7 @@ pub fn blocks_to_deliver(
                 .extend(only_reads(&program.rank_of(*run, rank - team.start)).main.insts);
         }
         let inputs = program.given_inputs().filter(|(_, ty)| ty.elements() <= most);
-        inputs.map(|(name, ty)| (name.clone(), blocks_read(&reads, name, &ty.shape, len))).collect()
+        inputs.map(|(name, ty)| (name.clone(), stretches_read(&reads, name, &ty.shape))).collect()
     };
     (0..program.joined_ranks()).into_par_iter().map(of_rank).collect()
 }

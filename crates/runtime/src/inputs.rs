@@ -4,7 +4,6 @@ use ebbtide_ir::{Op, Pick, RankProgram, selection_runs};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 /// Lone elements are read with their page. A list of indices would else take a system call for each.
@@ -52,42 +51,44 @@ impl Input {
     }
 }
 
-/// Which blocks of an input, each of `len` elements, a rank may ever ask its [`Source`] for.
-pub fn blocks_read(rank: &RankProgram, name: &str, shape: &[usize], len: usize) -> BTreeSet<u64> {
-    let mut blocks = BTreeSet::new();
-    let mut note = |run: Range<usize>| {
-        blocks.extend((run.start / len..run.end.div_ceil(len)).map(|block| block as u64));
-    };
+/// Row-major elements of an input, or the same elements of each of its records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stretch {
+    pub is_of_records: bool,
+    pub start: usize,
+    pub end: usize,
+}
+
+/// All of an input that a rank may ever ask its [`Source`] for.
+pub fn stretches_read(rank: &RankProgram, name: &str, shape: &[usize]) -> BTreeSet<Stretch> {
+    let mut all = BTreeSet::new();
     rank.main.visit(&mut |inst| match &inst.op {
         Op::Read { input, selection } if **input == *name => {
-            let (records, shape) = shape.split_at(inst.args.len());
-            let [records, elements] = [records, shape].map(|axes| axes.iter().product::<usize>());
-            if elements <= len {
-                return note(0..records * elements);
-            }
-            for run in runs_of_pages(shape, selection, len) {
-                let starts = (0..records).map(|record| record * elements);
-                starts.for_each(|start| note(start + run.start..start + run.end.min(elements)));
-            }
+            all.extend(stretches_of(shape, !inst.args.is_empty(), selection));
         }
         _ => {}
     });
-    blocks
+    all
 }
 
-/// Covers a selection with whole pages, and bridges every gap of less than `gap` elements.
-fn runs_of_pages(shape: &[usize], picks: &[Pick], gap: usize) -> Vec<Range<usize>> {
-    let mut runs: Vec<Range<usize>> = Vec::new();
+/// Covers a selection from an input, or from any of its records. The stretches are rounded out, so
+/// that they are few, and neighbouring ranks have the same.
+pub fn stretches_of(shape: &[usize], is_of_records: bool, picks: &[Pick]) -> Vec<Stretch> {
+    const GRAINS: usize = 512;
+    let shape = &shape[usize::from(is_of_records)..];
+    let elements: usize = shape.iter().product();
+    let grain = elements.div_ceil(GRAINS).max(1).next_multiple_of(PAGE);
+    let mut is_read = [false; GRAINS];
     selection_runs(shape, picks, |far, _, len| {
-        let run = far - far % PAGE..(far + len).next_multiple_of(PAGE);
-        match runs.last_mut() {
-            Some(last) if (last.start..last.end + gap).contains(&run.start) => {
-                last.end = last.end.max(run.end);
-            }
-            _ => runs.push(run),
-        }
+        is_read[far / grain..(far + len).div_ceil(grain)].fill(true);
     });
-    runs
+    let mut end = 0;
+    let stretch = |grains: &[bool]| {
+        let start = end;
+        end += grains.len() * grain;
+        grains[0].then_some(Stretch { is_of_records, start, end: end.min(elements) })
+    };
+    is_read.chunk_by(|a, b| a == b).filter_map(stretch).collect()
 }
 
 /// Where an input's elements come from. Ranks ask for short runs, from many threads, and for a

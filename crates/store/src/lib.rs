@@ -5,6 +5,7 @@
 //! its name ranks the nodes, and readers ask in that order. This crate knows nothing of jobs.
 
 mod blob;
+mod census;
 mod disk;
 mod logs;
 mod parting;

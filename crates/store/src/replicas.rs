@@ -138,6 +138,23 @@ impl Store {
         writes.try_collect().await
     }
 
+    /// Stores a blob's chunks from `first` on, which the caller has checked against its hash.
+    pub async fn put_some(
+        &self,
+        blob: Blob,
+        first: u64,
+        bytes: Bytes,
+        copies: Copies,
+    ) -> Result<()> {
+        let chunks = (first..).zip(bytes.chunks(CHUNK_BYTES));
+        let writes =
+            chunks.map(|(n, it)| self.put_chunk(blob.chunk(n), bytes.slice_ref(it), None, copies));
+        stream::iter(writes.collect::<Vec<_>>())
+            .buffer_unordered(CHUNKS_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
     /// Gives these nodes a copy besides the usual ones, if they take it within a moment.
     pub async fn copy_to(&self, nodes: &[String], blob: Blob, bytes: Bytes) {
         let all = Copies { required: nodes.len(), wanted: nodes.len() };

@@ -34,6 +34,8 @@ pub enum Request {
     Find(Hash),
     /// Lists the pieces of all its logs.
     Logs,
+    /// Gives the bytes that it could still take.
+    Room,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +44,7 @@ pub enum Reply {
     Chunk(ChunkId, Sealed),
     Listing(Vec<ChunkId>),
     Missing,
+    Room(u64),
 }
 
 pub struct Shelf {
@@ -114,6 +117,14 @@ impl Shelf {
             Request::Logs => {
                 let logs = self.groups()?.into_iter().filter(|group| group.is_log());
                 Some(self.serve(Request::List(logs.collect()))?)
+            }
+            Request::Room => {
+                let free = self.with_disk(|disk| disk.free_bytes())?;
+                Some(Reply::Room(if self.is_closed() {
+                    0
+                } else {
+                    free.saturating_sub(RESERVE_BYTES)
+                }))
             }
             Request::Find(name) => {
                 let ids = self.groups()?.into_iter().map(|group| ChunkId::label(group, name));

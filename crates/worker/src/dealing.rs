@@ -1,21 +1,20 @@
 //! Dealing a planned job's ranks out to workers, as often as its machines' speeds call for.
 
-use super::{Chunks, Deal, Dealing, Planned, Portion};
+use super::{Deal, Dealing, Planned, Portion, Reads};
 use bytes::Bytes;
 use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::{Capacity, Layout, Result, limits, wire};
-use ebbtide_runtime::{BlockSeat, Graph, PlannedJob, blocks_to_deliver};
-use ebbtide_store::CHUNK_BYTES;
+use ebbtide_runtime::{BlockSeat, Graph, PlannedJob, stretches_to_deliver};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The ranks that read each set of chunks. Neighbours often read the same.
-pub(super) type Readers = BTreeMap<Chunks, BTreeSet<u32>>;
+/// The ranks that read each set of stretches. Neighbours often read the same.
+pub(super) type Readers = BTreeMap<Reads, BTreeSet<u32>>;
 
 pub(super) fn readers(program: &ClassedProgram) -> Readers {
     // No larger input can have been uploaded, so its job is about to be refused.
-    let most = limits::BLOB_BYTES as usize / size_of::<f64>();
-    let by_rank = blocks_to_deliver(program, CHUNK_BYTES / size_of::<f64>(), most);
+    let most = limits::INPUT_BYTES as usize / size_of::<i16>();
+    let by_rank = stretches_to_deliver(program, most);
     let mut readers = Readers::new();
     (0..).zip(by_rank).for_each(|(rank, read)| _ = readers.entry(read).or_default().insert(rank));
     readers
@@ -75,11 +74,11 @@ impl Dealer {
 
     fn portion(&self, seat: usize, threads: usize, ranks: &[u32]) -> Portion {
         let loads = || ranks.iter().map(|&rank| &self.graph.ranks[rank as usize]);
-        let mut chunks = Chunks::new();
+        let mut reads = Reads::new();
         for (read, readers) in &self.readers {
             if ranks.iter().any(|rank| readers.contains(rank)) {
                 read.iter()
-                    .for_each(|(name, some)| chunks.entry(name.clone()).or_default().extend(some));
+                    .for_each(|(name, some)| reads.entry(name.clone()).or_default().extend(some));
             }
         }
         Portion {
@@ -91,7 +90,7 @@ impl Dealer {
             pieces: ranks.iter().map(|&rank| (rank, Bytes::new())).collect(),
             classes: ranks.iter().map(|&r| (self.classes[r as usize], Bytes::new())).collect(),
             area: None,
-            chunks,
+            reads,
             is_profiled: self.is_profiled,
         }
     }

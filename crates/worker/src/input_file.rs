@@ -2,8 +2,10 @@
 //! and the disk may change it meanwhile, so every page ends in a checksum.
 
 use ebbtide_comm::Volume;
-use ebbtide_runtime::Source;
+use ebbtide_protocol::{InputSpec, Slabs};
+use ebbtide_runtime::{Input, Source};
 use std::io;
+use std::sync::Arc;
 use twox_hash::XxHash3_64;
 
 /// Small, since a rank reads its tile in short rows.
@@ -12,7 +14,11 @@ const STORED_PAGE_BYTES: usize = PAGE_BYTES + size_of::<u64>();
 /// Bounds what a read needs besides the array that it fills.
 const PAGES_AT_ONCE: usize = 16;
 
-pub struct InputFile<V>(pub V);
+struct InputFile<V>(V, Slabs);
+
+pub fn open_input(input: &InputSpec, file: impl Volume + 'static) -> Input {
+    Input { shape: input.shape.clone(), source: Arc::new(InputFile(file, input.slabs())) }
+}
 
 /// What is stored for the part of an input that begins at byte `start`, which must begin a page.
 pub fn paginate(start: usize, bytes: &[u8]) -> Vec<u8> {
@@ -39,8 +45,21 @@ fn checksum(number: usize, page: &[u8]) -> [u8; 8] {
 
 impl<V: Volume> Source for InputFile<V> {
     fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()> {
-        let (mut at, mut into) = (start * size_of::<f64>(), bytemuck::cast_slice_mut(into));
-        let (end, mut stored) = (at + into.len(), Vec::new());
+        let mut done = 0;
+        while done < into.len() {
+            let (place, together) = self.1.locate(start + done);
+            let end = into.len().min(done + together);
+            self.read_run(place, &mut into[done..end])?;
+            done = end;
+        }
+        Ok(())
+    }
+}
+
+impl<V: Volume> InputFile<V> {
+    fn read_run(&self, place: usize, mut into: &mut [f64]) -> io::Result<()> {
+        let (precision, width) = (self.1.precision, self.1.precision.bytes());
+        let (mut at, end, mut stored) = (place * width, (place + into.len()) * width, Vec::new());
         while at < end {
             let first = at / PAGE_BYTES;
             let count = PAGES_AT_ONCE.min(end.div_ceil(PAGE_BYTES) - first);
@@ -51,7 +70,11 @@ impl<V: Volume> Source for InputFile<V> {
                 if checksum(number, page) != expected {
                     return Err(io::Error::other("the node's copy of it is damaged"));
                 }
-                at += io::Write::write(&mut into, &page[at % PAGE_BYTES..])?;
+                let bytes = &page[at % PAGE_BYTES..];
+                let some;
+                (some, into) = into.split_at_mut((end - at).min(bytes.len()) / width);
+                precision.widen(bytes, some);
+                at += some.len() * width;
             }
         }
         Ok(())
@@ -67,7 +90,7 @@ mod tests {
         let (head, tail) = bytemuck::cast_slice(elements).split_at(2 * PAGE_BYTES);
         let volume = MemoryVolume::default();
         volume.write(0, &[paginate(0, head), paginate(head.len(), tail)].concat()).unwrap();
-        InputFile(volume)
+        InputFile(volume, Slabs::new(&[elements.len()], None))
     }
 
     #[test]

@@ -10,7 +10,7 @@ mod saver;
 mod shared_count;
 
 pub use dealing::deal;
-pub use input_file::{InputFile, paginate, place_of};
+pub use input_file::{open_input, paginate, place_of};
 pub use merging::{Merge, send_result};
 pub use prepare::{build, compile, plan, screen};
 pub use protocol::*;

@@ -12,11 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-/// By name, the shapes of a job's inputs and where their elements are.
-pub type Arrays<Place> = BTreeMap<Arc<str>, (Vec<usize>, Place)>;
+/// By name, a job's inputs and where their elements are.
+pub type Arrays<Place> = BTreeMap<Arc<str>, (ebbtide_protocol::InputSpec, Place)>;
 
-/// By input, the indices of some of its chunks.
-pub type Chunks = BTreeMap<Arc<str>, BTreeSet<u64>>;
+/// By input, what is read of it.
+pub type Reads = BTreeMap<Arc<str>, BTreeSet<ebbtide_runtime::Stretch>>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
@@ -202,8 +202,7 @@ pub struct Portion {
     pub area: Option<Area>,
     /// Those of its ranks. The lead fills them in from [`Compiled::classes`].
     pub classes: BTreeMap<u32, Bytes>,
-    /// Those that its ranks read.
-    pub chunks: Chunks,
+    pub reads: Reads,
     pub is_profiled: bool,
 }
 
@@ -230,7 +229,7 @@ pub struct Assignment {
     pub portion: Portion,
     /// As in [`Resume`](ebbtide_runtime::Resume).
     pub writers: BTreeMap<Boundary, Vec<Rank>>,
-    /// Each input's shape, and the file that holds its elements.
+    /// Each input, and the file that holds its elements.
     pub inputs: Arrays<PathBuf>,
     /// The file for kept payloads. With `None`, the worker does without the disk where it can.
     pub cache: Option<PathBuf>,

@@ -2,7 +2,7 @@
 
 use super::shared_count::MappedCount;
 use super::{
-    Assignment, Event, InputFile, NodeLink, Order, Portion, Pulse, Saver, Settings, out_of_turn,
+    Assignment, Event, NodeLink, Order, Portion, Pulse, Saver, Settings, open_input, out_of_turn,
 };
 use ebbtide_comm::testing::{Delayed, Disturbance};
 use ebbtide_comm::{self as comm, Transport, tcp};
@@ -10,9 +10,7 @@ use ebbtide_kernels::{Binary, Library};
 use ebbtide_protocol::credentials::server_name;
 use ebbtide_protocol::timeouts::{LINK_STALL, PULSE_INTERVAL};
 use ebbtide_protocol::{At, Error, Result, wire};
-use ebbtide_runtime::{
-    CheckpointSource, Input, Inputs, Piece, Plan, Resume, Setup, SharedCount, Worker,
-};
+use ebbtide_runtime::{CheckpointSource, Inputs, Piece, Plan, Resume, Setup, SharedCount, Worker};
 use rayon::prelude::*;
 use std::collections::HashMap;
 use std::fs::File;
@@ -113,9 +111,8 @@ pub(super) fn run(
         server_name: server_name(),
     });
     let (network, delays) = (network.at("a worker's network")?, config.delays);
-    let inputs = inputs.iter().map(|(name, (shape, path))| {
-        let source = Arc::new(InputFile(File::open(path).at(path.display())?));
-        Ok((name.clone(), Input { shape: shape.clone(), source }))
+    let inputs = inputs.iter().map(|(name, (input, path))| {
+        Ok((name.clone(), open_input(input, File::open(path).at(path.display())?)))
     });
     let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
     let shelves = cache.as_ref().and_then(|_| tempfile::tempfile_in(&settings.scratch).ok());

@@ -6,13 +6,14 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
 from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
+from ebbtide.files import streams
 from ebbtide.files.axes import Axes
 from ebbtide.files.grids import is_shifted, measure, same_cells, within_a_cell
 from ebbtide.files.labels import Label
@@ -31,8 +32,10 @@ from ebbtide.files.reading import (
 from ebbtide.files.roles import is_geographic, role_of_list, wraps
 from ebbtide.files.series import check_indexes, times_of
 from ebbtide.files.strays import check_unknown, check_unnamed, stray_axis
+from ebbtide.files.streams import Box, Stream, precision_of
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
+    LIMITS,
     as_array,
     as_date,
     check_needs_no_decoding,
@@ -68,7 +71,7 @@ class Outline(NamedTuple):
 
 class Dataset:
     """Named arrays of numbers, in the layout that a model sees. Each is loaded when first asked
-    for, and only once."""
+    for, and only once. A job streams a large one whose values nobody has asked for."""
 
     @one_at_a_time()
     def __init__(self, source: Source) -> None:
@@ -103,6 +106,7 @@ class Dataset:
         }
         self.axes = Axes(self._labelled | self._placing, self._coords)
         self._loaded: dict[str, NDArray[Any]] = {}
+        self._streams: dict[str, Stream | None] = {}
         self._labels: dict[str, Label] = {}
         #: By their shape and their sides, the first of the maps that have been loaded.
         self._maps: dict[tuple[int, ...], dict[tuple[str, str], str]] = {}
@@ -114,6 +118,16 @@ class Dataset:
         if name not in self._loaded:
             self._loaded[name] = self._load(name)
         return self._loaded[name]
+
+    def kind(self, name: str) -> NDArray[Any] | Stream:
+        """What has an input's `shape` and `dtype`. A large one is left unread."""
+        if name not in self._loaded and name not in self._streams:
+            self._streams[name] = self._stream(name)
+        return (name not in self._loaded and self._streams[name]) or self[name]
+
+    def header(self) -> str:
+        """It is another once the file's header has been written again."""
+        return str(self._version)
 
     def widen(self, names: Iterable[str]) -> None:
         """Only floats have gradients, yet a file may well hold its depths in whole metres."""
@@ -397,7 +411,7 @@ class Dataset:
     def with_layers_first(self) -> "Dataset":
         """The same inputs, as if each section were stored with its side last."""
         other = copy.copy(self)
-        other.axes, other._labels = self.axes.with_layers_first(), {}
+        other.axes, other._labels, other._streams = self.axes.with_layers_first(), {}, {}
         other._loaded = {k: x for k, x in self._loaded.items() if k not in self._labelled}
         return other
 
@@ -421,15 +435,48 @@ class Dataset:
             array, kind = np.where(given.mask, np.nan, array), np.float64
         if kind is np.int64 and array.size and exceeds_floats(array):
             raise InputError(f"the input `{name}` holds integers beyond 2**53")
+        self._check_layout(name, array.shape)
+        return _frozen(label.arrange(array) if label else array, kind)
+
+    def _stream(self, name: str) -> Stream | None:
+        """Only for an array that is known to decode to floats, a part at a time."""
+        given = None if is_npz(self.source) else self.variables.get(name)
+        if name not in self._labelled and type(given) not in (np.ndarray, np.memmap):
+            return None
+        stored, label = cast(Any, given), self.label(name)
+        if stored.size < streams.LEAST_ELEMENTS or not np.can_cast(stored.dtype, float):
+            return None
+        if stored.dtype.kind != "f" and stored.dtype.itemsize > 4:
+            return None
+        if label and not self.path and stored.attrs.keys() & LIMITS:
+            return None  # All of it is held against its file.
+
+        def read(box: Box) -> NDArray[Any]:
+            at = label.stored_box(box) if label else box
+            part = self._read(name, lambda x: np.asarray(self._numbers(name, x[at])))
+            if self._version:
+                self._version.require_unchanged()
+            return label.arrange(part) if label else part
+
+        first = read((slice(0, 1),) * stored.ndim)
+        if first.dtype.kind != "f":
+            return None
+        self._check_layout(name, stored.shape)
+        reading = label and (label.order, label.flipped, label.edges, self.valid_range(name))
+        version = self._version.of_array(name, reading) if self._version else None
+        shape = label.model_shape if label else stored.shape
+        return Stream(shape, precision_of(stored, first.dtype), version, read)
+
+    def _check_layout(self, name: str, shape: tuple[int, ...]) -> None:
+        label = self.label(name)
         if label is None:
-            check_unnamed(name, array.shape, self.labels())
+            check_unnamed(name, shape, self.labels())
             if not is_npz(self.source):
                 self.require_laid_out(f"an array in the list `{name}`", self.variables[name])
             self._check_index(name)
         else:
             check_unknown(name, self.labels(), self.axes)
             self._check_cells(name, label)
-        return _frozen(label.arrange(array) if label else array, kind)
 
     def _check_cells(self, name: str, label: Label) -> None:
         """A model pairs maps of one shape cell by cell, whatever their axes are called."""

@@ -67,6 +67,16 @@ class Label(NamedTuple):
         turned = stored.transpose([self.dims.index(dim) for dim in self.order])
         return np.flip(turned, tuple(map(self.order.index, self.flipped + self.edges)))
 
+    def stored_box(self, box: tuple[slice, ...]) -> tuple[slice, ...]:
+        """What `arrange` makes into this box of the model's."""
+        cells = dict(zip(self.order, box, strict=True))
+        return tuple(
+            slice(n - cells[d].stop, n - cells[d].start)
+            if d in self.flipped + self.edges
+            else cells[d]
+            for d, n in zip(self.dims, self.shape, strict=True)
+        )
+
     def restore(self, values: NDArray[Any]) -> "xarray.DataArray":
         """From the model's layout to the user's, with its coordinates."""
         import xarray

@@ -2,7 +2,9 @@
 
 import fcntl
 import gc
+import hashlib
 import os
+import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -14,6 +16,7 @@ from ebbtide.errors import InputError
 
 HDF5 = b"\x89HDF"
 ZARR_HEADERS = "zarr.json", ".zarray", ".zattrs"
+COARSEST_TICK_NS = 2 * 10**9
 _IMAGES: WeakSet[Any] = WeakSet()
 
 
@@ -27,9 +30,43 @@ class Version:
         files = [x for name in ZARR_HEADERS for x in path.glob(f"*/{name}")] or [path]
         self._stamps = {x: _stamp(x) for x in files if x.suffix.lower() != ".npz"}
 
+    def __str__(self) -> str:
+        return _hashed(sorted(self._stamps.items()))
+
+    def of_array(self, name: str, reading: object) -> dict[str, str] | None:
+        """What tells whether an array has been written since. No program can set the time of an
+        inode's change, but two changes within one tick of its clock have the same."""
+        import xarray
+
+        is_store = self._path.is_dir()
+        folders = os.walk(self._path / name, followlinks=True) if is_store else ()
+        files = (
+            sorted(Path(at, x) for at, _, names in folders for x in names)
+            if is_store
+            else [self._path]
+        )
+        settled = time.time_ns() - COARSEST_TICK_NS
+        with suppress(OSError):
+            changes = [_change(file) for file in files]
+            if changes and max(changes)[0] < settled:
+                self.require_unchanged()
+                stamp = _hashed((files, changes, reading, xarray.__version__))
+                return {"origin": f"{self._path}: {name}", "stamp": stamp}
+        return None
+
     def require_unchanged(self) -> None:
         if any(_stamp(file) != stamp for file, stamp in self._stamps.items()):
             raise InputError(f"{self._path} has changed while it was being read. Try again")
+
+
+def _change(file: Path) -> tuple[int, ...]:
+    with open(file, "rb") as opened:  # Only that makes NFS ask its server.
+        found = os.fstat(opened.fileno())
+    return found.st_ctime_ns, found.st_mtime_ns, found.st_ino, found.st_size
+
+
+def _hashed(facts: object) -> str:
+    return hashlib.sha256(ascii(facts).encode()).hexdigest()
 
 
 def _stamp(file: Path) -> tuple[int, ...]:

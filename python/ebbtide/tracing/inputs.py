@@ -27,7 +27,7 @@ class Input(Operand):
         self.name, self._dataset, self._input = name, dataset, _native.Input(name)
 
     def __repr__(self) -> str:
-        return f"<input {self.name!r}: {self._dataset[self.name].dtype} {self.shape}>"
+        return f"<input {self.name!r}: {self._dataset.kind(self.name).dtype} {self.shape}>"
 
     @property
     def _handle(self) -> Any:
@@ -35,7 +35,7 @@ class Input(Operand):
 
     @property
     def shape(self) -> tuple[int, ...]:
-        return self._dataset[self.name].shape
+        return self._dataset.kind(self.name).shape
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -96,12 +96,12 @@ class Inputs(Mapping[str, Input]):
     def __getitem__(self, name: str) -> Input:
         if isinstance(name, str) and name not in self._dataset.names:
             _native.has_input(name)  # The model may catch the error, and go on without it.
-        self._dataset[name]  # An array that is missing, or cannot be loaded, says so here.
+        self._dataset.kind(name)  # An array that is missing, or cannot be loaded, says so here.
         return Input(name, self._dataset)
 
     def __contains__(self, name: object) -> bool:
         if isinstance(name, str) and name in self._dataset.names:
-            self._dataset[name]  # One that cannot be loaded must not pass for absent.
+            self._dataset.kind(name)  # One that cannot be loaded must not pass for absent.
         return _native.has_input(name)
 
     def get(self, name: str, default: Any = None) -> Any:

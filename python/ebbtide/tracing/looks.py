@@ -23,7 +23,7 @@ QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "names": ("the inputs' names", lambda dataset: dataset.names),
     "listing": ("the inputs' names, with coordinates last", lambda dataset: _listing(dataset)),
     "flipped_axis": ("the direction of the maps' axes", lambda dataset: dataset.flipped_axis()),
-    "type": ("the type of", lambda dataset, name: dataset[name].dtype.name),
+    "type": ("the type of", lambda dataset, name: dataset.kind(name).dtype.name),
     "units": ("the units of", lambda dataset, name: getattr(dataset.label(name), "units", None)),
     "axes": ("the axes of", lambda dataset, name: getattr(dataset.label(name), "order", None)),
     "label": ("the coordinates of", lambda dataset, name: dataset.label(name)),
@@ -57,10 +57,17 @@ class WatchedDataset(Dataset):
         return getattr(self._dataset, name)
 
     def __getitem__(self, name: str) -> Any:
+        self._note_read(name)
+        return self._dataset[name]
+
+    def kind(self, name: str) -> Any:
+        self._note_read(name)
+        return self._dataset.kind(name)
+
+    def _note_read(self, name: str) -> None:
         if name not in self.read_names and self._dataset.has_layers_last(name):
             self.notes[LAYERS_LAST + name] = ""
         self.read_names.add(name)
-        return self._dataset[name]
 
     def look(self, question: str, *name: str) -> Any:
         if (question, *name) not in self._answers:

@@ -134,7 +134,11 @@ pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
         forecast: None,
         program: Upload::of(&uploads[0]),
         ranks: program.ranks.len() as u32,
-        inputs: [("x".into(), InputSpec { shape, upload: Upload::of(&uploads[1]) })].into(),
+        inputs: [(
+            "x".into(),
+            InputSpec { shape, upload: Upload::of(&uploads[1]), streamed: None },
+        )]
+        .into(),
         options,
         layout: Layout {
             threads: Some(2),

@@ -8,10 +8,10 @@ use ebbtide_comm::{self as comm, Fault, Transport};
 use ebbtide_ir::Rank;
 use ebbtide_node::{ScratchFile, WorkerLink};
 use ebbtide_protocol::{Error, Result};
-use ebbtide_runtime::{Boundary, CheckpointSource, Input, Part, Progress};
+use ebbtide_runtime::{Boundary, CheckpointSource, Part, Progress};
 use ebbtide_worker::{
-    self as worker, Assignment, Event, InputFile, Merge, Merging, Need, Order, Planning, Portion,
-    Pulse, Resources, Room,
+    self as worker, Assignment, Event, Merge, Merging, Need, Order, Planning, Portion, Pulse,
+    Resources, Room,
 };
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
@@ -438,10 +438,10 @@ impl Line {
 
 fn inputs(network: &Network, assignment: &Assignment) -> ebbtide_runtime::Inputs {
     let files = &network.shared().workers.files;
-    let inputs = assignment.inputs.iter().map(|(name, (shape, path))| {
+    let inputs = assignment.inputs.iter().map(|(name, (input, path))| {
         let copy = MemoryVolume::default();
         copy.bytes().clone_from(&files[number(path)]);
-        (name.clone(), Input { shape: shape.clone(), source: Arc::new(InputFile(copy)) })
+        (name.clone(), worker::open_input(input, copy))
     });
     inputs.collect()
 }

@@ -72,7 +72,10 @@ impl Lab {
     pub fn vary(&mut self, mut spec: Spec, bytes: u64) -> Spec {
         self.jobs += 1;
         let upload = Upload { hash: Hash::of(&self.jobs.to_le_bytes()), len: bytes };
-        spec.inputs.insert("x".into(), InputSpec { shape: vec![bytes as usize / 8], upload });
+        spec.inputs.insert(
+            "x".into(),
+            InputSpec { shape: vec![bytes as usize / 8], upload, streamed: None },
+        );
         spec
     }
 

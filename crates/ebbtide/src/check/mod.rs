@@ -56,11 +56,13 @@ impl Client {
     ) -> Result<Check> {
         // A comparison would fail each run that depends on the rank count, and leave no verdict.
         let (compared, program) = (problem, Arc::new(problem.program.uncompared()));
-        let problem = &Problem { program, inputs: problem.inputs.clone() };
+        let problem = &Problem { program, ..problem.clone() };
         let outcome = self.gradient(problem, options, watch)?;
         let mut inputs = BTreeMap::new();
         for (name, gradient) in &outcome.gradient {
-            let (start, mut moved) = (&problem.inputs[name], problem.clone());
+            let streamed = || Error::Input(format!("a check cannot move the stream `{name}`"));
+            let (start, mut moved) =
+                (problem.inputs.get(name).ok_or_else(streamed)?, problem.clone());
             let mut run = |elements: Vec<f64>, wants_gradient: bool| {
                 let shape = start.shape.clone();
                 moved.inputs.insert(name.clone(), Tensor { shape, elements });

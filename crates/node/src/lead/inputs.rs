@@ -2,13 +2,14 @@
 
 use super::Lead;
 use crate::epoch_error::EpochError;
-use crate::inputs::Delivery;
+use crate::inputs::{Delivery, Reuse};
 use crate::worker_group::Task;
 use ebbtide_protocol::wire;
-use ebbtide_store::{CHUNK_BYTES, Hash};
+use ebbtide_runtime::Size;
+use ebbtide_store::Hash;
 use ebbtide_worker::Portion;
 use futures::future::try_join_all;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// The lead of many seats hands out an input of this size itself, or they would all call its holders.
 const SMALL_BYTES: u64 = 256 << 10;
@@ -30,22 +31,39 @@ impl Lead {
         let enclosed = enclosed.map_err(|error| membership.on_input(error.into()))?;
         let series =
             self.allocation.spec.series.as_ref().map(|name| (name, self.allocation.spec.program));
-        let (owner, is_in_series) = (series.ok_or(self.allocation.job), series.is_some());
+        let owner = series.ok_or(self.allocation.job);
+        let reuse = if series.is_some() { Reuse::Series } else { Reuse::Job };
         let fetch = |seat: usize| {
             let each =
                 inputs.iter().zip(blobs).zip(&enclosed).map(|(((name, input), &blob), all)| {
                     let read =
-                        portions[seat].values().filter_map(|portion| portion.chunks.get(name));
+                        portions[seat].values().filter_map(|portion| portion.reads.get(name));
                     // An input of the wrong shape is the workers' to report.
-                    let exists = |index: &u64| index * (CHUNK_BYTES as u64) < blob.len;
-                    let chunks: BTreeSet<_> = read.flatten().copied().filter(exists).collect();
+                    let chunks = input.slabs().chunks(read.flatten());
                     let enclosed = all.clone().filter(|_| !chunks.is_empty());
-                    let slot = Hash::of(&wire::encode(&(owner, name)));
-                    let delivery = Delivery { slot, is_in_series, blob, chunks, enclosed };
-                    (name.clone(), (input.shape.clone(), delivery))
+                    let (slot, reuse) = match input.streamed {
+                        Some(_) => (blob.hash, Reuse::AnyJob),
+                        None => (Hash::of(&wire::encode(&(owner, name))), reuse),
+                    };
+                    let delivery = Delivery { slot, reuse, blob, chunks, enclosed };
+                    (name.clone(), (input.clone(), delivery))
                 });
             Task::Fetch(each.collect())
         };
-        self.ask_all::<()>(fetch).await.map(drop)
+        // In rounds, since a task may take only so long.
+        let (tasks, mut told) = (Vec::from_iter((0..portions.len()).map(fetch)), None);
+        loop {
+            let left: u64 = self.ask_all::<u64>(|seat| tasks[seat].clone()).await?.iter().sum();
+            let note = (left > 0).then(|| format!("{} of inputs to fetch", Size(left)));
+            self.tell(|status| {
+                if status.note == told {
+                    status.note.clone_from(&note);
+                }
+            });
+            if left == 0 {
+                return Ok(());
+            }
+            told = note;
+        }
     }
 }

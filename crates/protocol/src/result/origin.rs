@@ -22,7 +22,7 @@ pub struct Origin {
 
 impl Origin {
     pub fn new(spec: &Spec, notes: Notes) -> Self {
-        let inputs = spec.inputs.iter().map(|(name, x)| (name.clone(), x.upload.hash.to_string()));
+        let inputs = spec.inputs.iter().map(|(name, x)| (name.clone(), x.checksum().to_string()));
         Self {
             version: env!("CARGO_PKG_VERSION").into(),
             notes,

@@ -57,7 +57,13 @@ fn a_rank_reads_the_blocks_that_were_foreseen() {
             let spy = Arc::new(Spy::default());
             let inputs = [("x".into(), Input { shape: SHAPE.into(), source: spy.clone() })].into();
             run(&case.program, &inputs, &case.options, &Local::default()).unwrap();
-            let foreseen = blocks_read(&case.program.ranks[0], "x", &SHAPE, BLOCK);
+            let blocks = |Stretch { is_of_records, start, end }| {
+                let records = 0..if is_of_records { SHAPE[0] } else { 1 };
+                let firsts = records.map(|record| record * SHAPE[1] * SHAPE[2]);
+                firsts.flat_map(move |at| at + start..at + end).map(|at| (at / BLOCK) as u64)
+            };
+            let foreseen = stretches_read(&case.program.ranks[0], "x", &SHAPE);
+            let foreseen = BTreeSet::from_iter(foreseen.into_iter().flat_map(blocks));
             let read = spy.0.lock().unwrap();
             // A run of a streamed record may be rounded out into the next block at either end.
             let is_near = |block: &u64| read.iter().any(|other| other.abs_diff(*block) <= 1);

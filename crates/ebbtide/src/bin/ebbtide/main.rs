@@ -14,6 +14,7 @@ mod products;
 mod profile;
 mod python;
 mod run;
+mod streams;
 mod web;
 
 use arguments::Command;

@@ -28,17 +28,22 @@ pub fn tell_every_task(outputs: &[PathBuf], valid_range: Vec<String>, compares_o
     ENVIRONMENT.set(texts).expect("a process runs one command");
 }
 
+/// A task of the Python package, which answers through a pipe.
+pub fn command(task: &str, arguments: &[&OsStr]) -> Result<Command> {
+    let beside = executable()?.with_file_name(LAUNCHER);
+    let mut command = Command::new(if beside.exists() { beside } else { LAUNCHER.into() });
+    command.arg(task).args(arguments).stdout(Stdio::piped());
+    command.envs(ENVIRONMENT.get().into_iter().flatten().cloned());
+    Ok(command)
+}
+
 /// Runs a task of the Python package with `input` on its standard input, and gives its output.
 /// A task that fails writes the reason there instead.
 pub fn run(task: &str, arguments: &[&OsStr], input: &[u8]) -> Result<Vec<u8>> {
-    let beside = executable()?.with_file_name(LAUNCHER);
-    let python = if beside.exists() { beside } else { LAUNCHER.into() };
-    let mut command = Command::new(&python);
-    command.arg(task).args(arguments);
-    command.envs(ENVIRONMENT.get().into_iter().flatten().cloned());
+    let mut command = command(task, arguments)?;
+    let python = PathBuf::from(command.get_program());
     // A model keeps the terminal, for a debugger.
     command.stdin(if input.is_empty() { Stdio::inherit() } else { Stdio::piped() });
-    command.stdout(Stdio::piped());
     // SAFETY: the closure makes one system call, which is allowed between fork and exec.
     unsafe {
         command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));

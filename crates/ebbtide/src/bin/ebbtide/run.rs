@@ -2,6 +2,7 @@
 
 use crate::arguments::{JobArgs, Model};
 use crate::output::{Destination, has_suffix, print, print_outcome};
+use crate::streams::Listing;
 use crate::{clusters, python};
 use ebbtide::files::{Output, Reservation};
 use ebbtide::{Client, Error, Options, Outcome, Problem, Result, Watch};
@@ -172,5 +173,11 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
     let mut arguments = vec![model.as_ref(), inputs.as_ref(), ranks.as_ref(), plain_ranks.as_ref()];
     arguments.extend(wrt.iter().map(std::ffi::OsStr::new));
     let traced = python::run("trace", &arguments, &[])?;
-    Problem::read(&traced[..]).map_err(Error::io("read the trace of", path))
+    let read = || {
+        let mut lines = traced.splitn(2, |&byte| byte == b'\n');
+        let listing: Listing = serde_json::from_slice(lines.next().unwrap_or_default())?;
+        let problem = Problem::read(lines.next().unwrap_or_default())?;
+        Ok(Problem { streams: listing.open(inputs), ..problem })
+    };
+    read().map_err(Error::io("read the trace of", path))
 }
