@@ -75,8 +75,8 @@ def arrange(kind: str, vector: str, inputs: str) -> bytes:
 
 
 def save(result: str, inputs: str, out: str) -> None:
-    outcome = _native.Outcome.from_bytes(Path(result).read_bytes())
-    fetched(outcome, Dataset(as_inputs(inputs))).save(out)
+    unloaded, _, held = Path(result).read_bytes().partition(b"\n")
+    fetched(_native.Outcome.from_bytes(held), Dataset(as_inputs(inputs)), unloaded).save(out)
 
 
 def gauges(arguments: str) -> bytes:

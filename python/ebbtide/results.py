@@ -15,6 +15,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Outline, save_result
 from ebbtide.files.labels import Label, label_of_output
 from ebbtide.files.streams import Stream
+from ebbtide.files.unloaded import OnDisk, labelled
 from ebbtide.summaries import Summarised
 
 if TYPE_CHECKING:
@@ -30,8 +31,12 @@ def warn_if_unchecked(what: str, outcome: Any) -> None:
 class Result(Summarised):
     """A saved result. Printing it gives a summary."""
 
-    def __init__(self, outcome: Any, inputs: Dataset | Outline) -> None:
+    def __init__(self, outcome: Any, inputs: Dataset | Outline, unloaded: Any = None) -> None:
         self._outcome = outcome
+        self._gradient_on_disk, self._outputs_on_disk = (
+            {k: OnDisk((*shape,), path, at, outcome) for k, (shape, path, at) in places.items()}
+            for places in json.loads(unloaded or outcome.unloaded())
+        )
         self._inputs = inputs.outline() if isinstance(inputs, Dataset) else inputs
         self.misfit: float = outcome.misfit
         #: BLAKE3 of the misfit and the gradients.
@@ -54,12 +59,14 @@ class Result(Summarised):
     def gradient(self) -> "dict[str, xarray.DataArray]":
         """The misfit's derivative for each input of `wrt`, with that input's axes."""
         labels, notes = self._inputs.labels, self._outcome.notes
-        return {k: as_gradient(k, x, labels.get(k), notes) for k, x in self._outcome.gradient()}
+        arrays = dict(self._outcome.gradient()) | self._gradient_on_disk
+        return {k: as_gradient(k, arrays[k], labels.get(k), notes) for k in sorted(arrays)}
 
     @cached_property
     def outputs(self) -> "dict[str, xarray.DataArray]":
         """What the model recorded. A record in a time loop has a leading axis for its rows."""
-        return {name: self._as_output(name, x) for name, x in self._outcome.outputs()}
+        arrays = dict(self._outcome.outputs()) | self._outputs_on_disk
+        return {name: self._as_output(name, arrays[name]) for name in sorted(arrays)}
 
     def to_dataset(self) -> "xarray.Dataset":
         """`misfit`, each output under its name, and each gradient as `gradient_NAME`, with the
@@ -72,17 +79,17 @@ class Result(Summarised):
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
         save_result(self.to_dataset(), path, self._inputs.sources)
 
-    def _as_output(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
+    def _as_output(self, name: str, values: NDArray[Any] | OnDisk) -> "xarray.DataArray":
         notes = self._outcome.notes
         label = label_of_output(
             self._inputs.labels, self._outcome.inputs, notes, name, values.shape
         )
-        array = label.restore(values)
+        array = labelled(values, label)
         units = notes.get(f"units of {name}")
         return array.rename(name).assign_attrs({"units": units} if units else {})
 
 
-def fetched(outcome: Any, inputs: Dataset) -> Result:
+def fetched(outcome: Any, inputs: Dataset, unloaded: Any = None) -> Result:
     """A result with the labels of inputs that were read apart from its job, if they are its own."""
     shared = [name for name in outcome.inputs if name in inputs.names]
     others = [name for name in shared if not _was_given(outcome, name, inputs)]
@@ -92,7 +99,7 @@ def fetched(outcome: Any, inputs: Dataset) -> Result:
             f"{inputs.path or 'the dataset'} does not hold this job's inputs: {fault}. The result "
             "is still on the cluster: fetch it with the job's own inputs, or with none"
         )
-    return Result(outcome, inputs)
+    return Result(outcome, inputs, unloaded)
 
 
 def _was_given(outcome: Any, name: str, inputs: Dataset) -> bool:
@@ -102,13 +109,11 @@ def _was_given(outcome: Any, name: str, inputs: Dataset) -> bool:
 
 
 def as_gradient(
-    name: str, values: NDArray[Any], label: Label | None, notes: dict[str, str]
+    name: str, values: NDArray[Any] | OnDisk, label: Label | None, notes: dict[str, str]
 ) -> "xarray.DataArray":
-    import xarray
-
     attrs = {"long_name": f"derivative of the misfit with respect to {name}"}
     if label is None:
-        return xarray.DataArray(values, name=name, attrs=attrs)
+        return labelled(values, None).rename(name).assign_attrs(attrs)
     if label.model_shape != values.shape:
         raise InputError(
             f"the inputs' `{name}` has shape {label.model_shape}, but its gradient has "
@@ -117,7 +122,7 @@ def as_gradient(
     if label.units:
         above = notes.get("units of misfit", "1")
         attrs["units"] = above if str(label.units) == "1" else f"{above}/({label.units})"
-    return label.restore(values).rename(name).assign_attrs(attrs)
+    return labelled(values, label).rename(name).assign_attrs(attrs)
 
 
 def as_dataset(arrays: "dict[str, xarray.DataArray]", attrs: dict[str, Any]) -> "xarray.Dataset":

@@ -2,6 +2,7 @@
 
 mod digests;
 mod embedded;
+mod fetching;
 mod grants;
 mod line;
 mod link;
@@ -19,19 +20,16 @@ pub use stream::{Stream, Version};
 pub use submission::{EncodedJob, Given, Submission};
 
 use ebbtide_protocol::credentials::Credentials;
-use ebbtide_protocol::http::{CHECKSUM_HEADER, LEADERLESS_HEADER};
 use ebbtide_protocol::timeouts::{CLIENT_PATIENCE, FOLLOWING_PATIENCE, WATCH_INTERVAL};
 use ebbtide_protocol::{
-    At, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Verified, random, stored,
+    At, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Verified, random,
 };
-use ebbtide_store::Hash;
 use embedded::Embedded;
 use hyper::Method;
 use link::Link;
 use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::time::Duration;
 
 /// Is told how a job stands about ten times a second, and ends the wait by breaking.
 pub type Watch<'a> = &'a mut dyn FnMut(&Status) -> ControlFlow<()>;
@@ -40,6 +38,8 @@ pub type Watch<'a> = &'a mut dyn FnMut(&Status) -> ControlFlow<()>;
 pub struct Client {
     runtime: tokio::runtime::Runtime,
     link: Link,
+    /// A larger result is fetched to a temporary file, where its large arrays stay.
+    pub held_bytes: u64,
 }
 
 impl Client {
@@ -57,7 +57,7 @@ impl Client {
 
     fn new(link: Link) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        Ok(Self { runtime: runtime.at("cannot start the client")?, link })
+        Ok(Self { runtime: runtime.at("cannot start the client")?, link, held_bytes: u64::MAX })
     }
 
     /// Submits a job, or attaches to it, and waits for its result. If the wait ends early, the job
@@ -140,7 +140,7 @@ impl Client {
     pub fn verify(&self, job: JobId) -> Result<Verified> {
         let path = format!("/v1/jobs/{job}/copies");
         let copies = self.runtime.block_on(self.link.get(&path, CLIENT_PATIENCE))?;
-        Ok(Verified { checksum: self.result(job)?.outcome.checksum(), copies })
+        Ok(Verified { checksum: self.result(job)?.checksum(), copies })
     }
 
     fn pack<'a>(&self, submission: &Submission<'a>, detached: bool) -> Result<EncodedJob<'a>> {
@@ -181,25 +181,5 @@ impl Client {
                 broken_off = tell => broken_off,
             }
         })
-    }
-
-    fn fetch(&self, job: JobId, patience: Duration) -> Result<Saved> {
-        let path = format!("/v1/jobs/{job}/result");
-        let response = self.runtime.block_on(async {
-            let request = || self.link.search(&path, patience);
-            let response = request().await?;
-            let is_doubtful = response.headers().contains_key(LEADERLESS_HEADER);
-            if !is_doubtful || !self.link.turn_to_a_node_with_a_leader().await {
-                return Ok(response);
-            }
-            drop(response);
-            request().await
-        })?;
-        let checksum = Hash::of(response.body()).to_string();
-        if response.headers().get(CHECKSUM_HEADER).is_none_or(|sent| *sent != checksum) {
-            return Err(Error::Unavailable(format!("the result of job {job} arrived damaged")));
-        }
-        let saved = stored::decode(response.body());
-        saved.map_err(|error| Error::Rejected(format!("job {job}: {error}")))
     }
 }

@@ -35,7 +35,7 @@ impl Client {
     }
 
     fn post_once(&self, job: &EncodedJob, follow: bool, watch: Watch) -> Result<Status> {
-        let (Self { runtime, link }, path) = (self, format!("/v1/jobs?follow={follow}"));
+        let (Self { runtime, link, .. }, path) = (self, format!("/v1/jobs?follow={follow}"));
         let uploads =
             Vec::from_iter(job.contents.values().map(|content| content.hashed.digest.upload));
         let submit =

@@ -29,6 +29,13 @@ impl Client {
         Ok(Self(ebbtide_client::Client::connect(cluster)?))
     }
 
+    /// From now on a result of over 512 MiB is fetched to a temporary file. Its arrays of over 16 MiB
+    /// are then in [`Outcome::unloaded`], and not with the others.
+    pub fn leaving_large_results_on_disk(mut self) -> Self {
+        self.0.held_bytes = 512 << 20;
+        self
+    }
+
     pub fn gradient(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Outcome> {
         self.run(problem, options, options.gradient_goal(), watch)
     }
@@ -37,7 +44,7 @@ impl Client {
     pub fn evaluate(&self, objective: &Objective, watch: Watch) -> Result<Outcome> {
         let (Objective { problem, options, memo, .. }, started) = (objective, Instant::now());
         let job = submission(problem, options, options.gradient_goal(), false, memo)?;
-        Ok(Outcome::new(self.see_through(&job, watch)?, started))
+        Outcome::new(self.see_through(&job, watch)?, started).with_gradient_loaded()
     }
 
     /// A plain run: no record, no snapshots.

@@ -73,7 +73,7 @@ impl Linearization {
 
     /// The misfit and the outputs themselves.
     pub fn forward(&self, client: &Client, watch: Watch) -> Result<Outcome> {
-        client.forward(&self.problem, &self.options, watch)
+        client.forward(&self.problem, &self.options, watch)?.loaded()
     }
 
     /// What `vector` leaves out is zero.
@@ -109,8 +109,8 @@ impl Linearization {
         }
         problem.inputs.extend(self.problem.inputs.clone());
         match product {
-            Product::Jvp(_) => agreed(client.forward(&problem, &self.options, watch)?),
-            _ => client.gradient(&problem, &self.options, watch),
+            Product::Jvp(_) => agreed(client.forward(&problem, &self.options, watch)?.loaded()?),
+            _ => client.gradient(&problem, &self.options, watch)?.loaded(),
         }
     }
 
@@ -189,7 +189,8 @@ impl Linearization {
     fn weighted(&self, client: &Client, results: &[Arc<str>], watch: Watch) -> Result<Problem> {
         let Weighted { program, tables } = weighted(&self.problem.program, results, |survey| {
             let survey = Problem { program: survey.into(), ..self.problem.clone() };
-            let outputs = client.forward(&survey, &self.options, watch)?.outputs.into_iter();
+            let outputs =
+                client.forward(&survey, &self.options, watch)?.loaded()?.outputs.into_iter();
             let array = |x: Tensor| (Type::new(DType::Float, &x.shape), x.elements);
             Ok::<_, Error>(outputs.map(|(name, x)| (name, array(x))).collect())
         })?;

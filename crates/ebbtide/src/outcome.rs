@@ -1,17 +1,19 @@
 //! What a job gives back.
 
 use crate::files::{Output, Values, Variable, name_axes, npz, write_whole};
-use crate::{JobId, Result, Tensor, Tensors};
+use crate::{Error, JobId, OnDisk, Result, Tensor, Tensors};
 use ebbtide_ir::{RankCheck, Standing};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::Format;
-use ebbtide_protocol::{Origin, Saved};
+use ebbtide_protocol::{Origin, Saved, Unloaded};
 use ebbtide_runtime::Idleness;
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, Read, Seek, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Instant;
 
 static RESULT: Format =
@@ -31,6 +33,9 @@ pub struct Outcome {
     /// The number of points at which a derivative was a convention.
     pub kinks: u64,
     pub stats: Stats,
+    /// Empty, unless the client is [`leaving_large_results_on_disk`](crate::Client::leaving_large_results_on_disk).
+    #[serde(skip)]
+    pub unloaded: Unloaded,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,12 +65,14 @@ pub struct Stats {
 
 impl Outcome {
     pub(crate) fn new(saved: Saved, asked: Instant) -> Self {
-        let Saved { job, origin, outcome, machines, recoveries, reused, .. } = saved;
+        let checksum = saved.checksum();
+        let Saved { job, origin, outcome, machines, recoveries, reused, unloaded, .. } = saved;
         let counted = &outcome.statistics;
         Self {
             job,
             origin,
-            checksum: outcome.checksum(),
+            checksum,
+            unloaded: unloaded.unwrap_or_default().0,
             stats: Stats {
                 forward_s: counted.forward_s,
                 reverse_s: counted.reverse_s,
@@ -86,6 +93,16 @@ impl Outcome {
             outputs: outcome.outputs,
             kinks: outcome.kinks,
         }
+    }
+
+    /// With all its arrays in memory.
+    pub fn loaded(mut self) -> Result<Self> {
+        load(std::mem::take(&mut self.unloaded.outputs), &mut self.outputs)?;
+        self.with_gradient_loaded()
+    }
+
+    pub(crate) fn with_gradient_loaded(mut self) -> Result<Self> {
+        load(std::mem::take(&mut self.unloaded.gradient), &mut self.gradient).map(|()| self)
     }
 
     /// What shows that the misfit and the gradient are those of the serial run, if anything does.
@@ -162,7 +179,10 @@ impl Outcome {
     }
 
     pub fn write(&self, to: impl Write) -> io::Result<()> {
-        RESULT.write(self, to)
+        if self.unloaded.gradient.is_empty() && self.unloaded.outputs.is_empty() {
+            return RESULT.write(self, to);
+        }
+        RESULT.write(&self.clone().loaded().map_err(io::Error::other)?, to)
     }
 
     pub fn read(from: impl Read) -> io::Result<Self> {
@@ -178,26 +198,47 @@ impl Outcome {
     }
 
     pub fn write_npz(&self, file: impl Write + Seek, inputs: Option<&Path>) -> io::Result<()> {
-        let misfit = Tensor { shape: Vec::new(), elements: vec![self.misfit] };
-        let outputs = self.outputs.iter().map(|(name, array)| (name.to_string(), array));
-        let gradient =
-            self.gradient.iter().map(|(name, array)| (format!("gradient_{name}"), array));
-        let arrays = [("misfit".to_owned(), &misfit)].into_iter().chain(outputs).chain(gradient);
-        let (names, arrays): (Vec<String>, Vec<&Tensor>) = arrays.unzip();
-        let variables = names.iter().zip(arrays).map(|(name, Tensor { shape, elements })| {
+        let misfit =
+            (&[][..], Values::Doubles { shape: &[], elements: std::slice::from_ref(&self.misfit) });
+        let outputs = values(&self.outputs, &self.unloaded.outputs)
+            .into_iter()
+            .map(|(name, array)| (name.to_string(), array));
+        let gradient = values(&self.gradient, &self.unloaded.gradient)
+            .into_iter()
+            .map(|(name, array)| (format!("gradient_{name}"), array));
+        let arrays = [("misfit".to_owned(), misfit)].into_iter().chain(outputs).chain(gradient);
+        let (names, arrays): (Vec<String>, Vec<_>) = arrays.unzip();
+        let variables = names.iter().zip(arrays).map(|(name, (shape, values))| {
             let note = |what| self.origin.notes.get(&*format!("{what} of {name}"));
             // A model names an output's last axes.
             let last = note("axes").and_then(|names| serde_json::from_str(names).ok());
             let mut axes: Vec<_> = [vec![None; shape.len()], last.unwrap_or_default()].concat();
             Variable {
                 name: name.clone(),
-                values: Values::Doubles { shape, elements },
+                values,
                 units: note("units").map(|units| units.to_string()),
                 axes: name_axes(name, axes.split_off(axes.len() - shape.len()), &names),
             }
         });
         npz::write(file, &Vec::from_iter(variables), Some(self.provenance(inputs)))
     }
+}
+
+fn load(arrays: BTreeMap<Arc<str>, OnDisk>, into: &mut Tensors) -> Result<()> {
+    let loaded =
+        arrays.into_iter().try_for_each(|(name, it)| it.load().map(|x| _ = into.insert(name, x)));
+    loaded.map_err(Error::io("read", "the result's temporary file".as_ref()))
+}
+
+fn values<'a>(
+    held: &'a Tensors,
+    left: &'a BTreeMap<Arc<str>, OnDisk>,
+) -> BTreeMap<&'a str, (&'a [usize], Values<'a>)> {
+    let held = held.iter().map(|(name, Tensor { shape, elements })| {
+        (&**name, (&shape[..], Values::Doubles { shape, elements }))
+    });
+    held.chain(left.iter().map(|(name, it)| (&**name, (&it.shape[..], Values::OnDisk(it)))))
+        .collect()
 }
 
 impl fmt::Display for Outcome {
@@ -218,6 +259,11 @@ impl fmt::Display for Outcome {
         for (name, output) in &self.outputs {
             writeln!(f, "output      {name} {:?}", output.shape)?;
         }
+        for (kind, left) in
+            [("gradient", &self.unloaded.gradient), ("output", &self.unloaded.outputs)]
+        {
+            left.iter().try_for_each(|(name, it)| writeln!(f, "{kind:12}{name} {:?}", it.shape))?;
+        }
         if self.kinks > 0 {
             writeln!(f, "kinks       {} points where a derivative is a convention", self.kinks)?;
         }
@@ -227,7 +273,7 @@ impl fmt::Display for Outcome {
         }
         writeln!(f, "checksum    {}", self.checksum)?;
         writeln!(f, "forward     {:.3} s, {} steps", stats.forward_s, stats.steps)?;
-        if !self.gradient.is_empty() {
+        if !self.gradient.is_empty() || !self.unloaded.gradient.is_empty() {
             let repeated = stats.recomputed_steps;
             writeln!(f, "reverse     {:.3} s, {repeated} steps repeated", stats.reverse_s)?;
         }

@@ -8,7 +8,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use ebbtide_node::Node;
-use ebbtide_protocol::http::{CHECKSUM_HEADER, LEADERLESS_HEADER};
+use ebbtide_protocol::http::{
+    CHECKSUM_HEADER, LEADERLESS_HEADER, LENGTH_HEADER, RESULT_PART_BYTES,
+};
 use ebbtide_protocol::{At, Error, JobId, Result, Saved, stored};
 use ebbtide_store::blocking;
 use futures::{FutureExt, StreamExt};
@@ -30,6 +32,11 @@ struct Choice {
     layer: usize,
 }
 
+#[derive(Deserialize)]
+struct Part {
+    part: Option<u64>,
+}
+
 pub fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/v1/jobs/{job}/result", get(stored))
@@ -42,21 +49,32 @@ async fn stored(
     Extension(user): By,
     Extension(transfers): Extension<Arc<Transfers>>,
     Path(job): Path<JobId>,
+    Query(Part { part }): Query<Part>,
 ) -> Result<Response> {
     let blob = node.result_blob(&user.0, job).await?;
-    let (blob, turn) = match transfers.turn(&user.0, blob.len).now_or_never() {
+    let bytes = |all: u64| {
+        part.map_or(all, |n| {
+            all.saturating_sub(n.saturating_mul(RESULT_PART_BYTES)).min(RESULT_PART_BYTES)
+        })
+    };
+    let (blob, turn) = match transfers.turn(&user.0, bytes(blob.len)).now_or_never() {
         Some(turn) => (blob, turn),
         None => {
-            let turn = transfers.turn(&user.0, blob.len).await;
+            let turn = transfers.turn(&user.0, bytes(blob.len)).await;
             // The user may have lost the right to it meanwhile.
             (node.result_blob(&user.0, job).await?, turn)
         }
     };
-    let chunks = node.result_in_chunks(&user.0, job, blob, turn.is_in_memory).await?;
-    let checksum = [(CHECKSUM_HEADER, blob.hash.to_string())];
+    let chunks = match part.filter(|_| bytes(blob.len) < blob.len) {
+        Some(part) => node.part_of_result(&user.0, job, blob, part).await?,
+        None => node.result_in_chunks(&user.0, job, blob, turn.is_in_memory).await?,
+    };
+    let checksum =
+        [(CHECKSUM_HEADER, blob.hash.to_string()), (LENGTH_HEADER, blob.len.to_string())];
     let kind = [(CONTENT_TYPE, "application/octet-stream")];
     let doubt = (!node.is_answered()).then_some([(LEADERLESS_HEADER, "true")]);
-    Ok((checksum, doubt, kind, [(CONTENT_LENGTH, blob.len)], turn.send(chunks)).into_response())
+    Ok((checksum, doubt, kind, [(CONTENT_LENGTH, bytes(blob.len))], turn.send(chunks))
+        .into_response())
 }
 
 async fn archive(

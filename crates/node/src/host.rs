@@ -38,7 +38,11 @@ pub trait Host: Send + Sync {
     }
     /// How much of the ranks' parts of a result the lead fetches at once.
     fn batch_bytes(&self) -> usize {
-        32 << 20
+        20 << 20
+    }
+    /// How much of a result the lead keeps in memory. The rest waits on its disk.
+    fn spool_bytes(&self) -> u64 {
+        256 << 20
     }
     /// The bytes of the Raft log's file.
     fn read_log(&self) -> io::Result<Vec<u8>>;
@@ -83,6 +87,7 @@ pub struct WorkerLink {
 /// A file that this node's workers can read, and that vanishes when it is dropped.
 pub trait ScratchFile: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
     fn path(&self) -> PathBuf;
 }
 
@@ -103,6 +108,10 @@ impl Unnamed {
 impl ScratchFile for Unnamed {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(bytes, offset)
     }
 
     fn path(&self) -> PathBuf {

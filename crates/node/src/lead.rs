@@ -20,7 +20,7 @@ pub use speeds::Rating;
 use crate::Node;
 use crate::checkpoints::{Manifests, excerpts, writers};
 use crate::epoch_error::EpochError;
-use crate::merging::Listing;
+use crate::spool::Spool;
 use crate::tree::SeatError;
 use crate::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
 use bytes::Bytes;
@@ -41,7 +41,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -143,6 +143,7 @@ impl Lead {
                 .spec
                 .check_shaping(&ready.compiled.shaped_by)
                 .map_err(EpochError::Fatal)?;
+            self.check_room(ready.compiled.result_bytes).await?;
             self.charge_for(ready.compiled.result_bytes).await;
             futures::join!(self.start(&ready, &resume), self.give_back_memory(&ready.planned)).0?;
             let mut seat_statuses = self.seat_statuses.subscribe();
@@ -154,9 +155,9 @@ impl Lead {
                 failure = self.prime_standby(&ready) => return Err(failure),
             }
             self.tell(|status| status.stage = Stage::Saving);
-            let shares = self.ask_all::<Listing>(|_| Task::Collect);
+            let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect);
             let (shares, ()) = futures::try_join!(shares, self.rate_at_end(&ready.planned))?;
-            Ok((self.merge(&ready, &shares).await?, ready))
+            Ok((self.merge(&ready, shares.concat()).await?, ready))
         };
         let ((result, misfit), ready) = tokio::select! {
             biased;
@@ -294,9 +295,8 @@ impl Lead {
     async fn merge(
         &self,
         PreparedJob { compiled, planned, laps, .. }: &PreparedJob,
-        listings: &[Listing],
-    ) -> Result<(Bytes, f64), EpochError> {
-        let shares = listings.iter().flat_map(|seat| seat.indices.clone()).collect();
+        shares: Vec<Bytes>,
+    ) -> Result<(Spool, f64), EpochError> {
         let Allocation { job, recoveries, earlier, ref seats, .. } = self.allocation;
         let plan = planned.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
@@ -312,29 +312,35 @@ impl Lead {
             origin,
             plan,
             shares,
+            batch_bytes: self.node.host().batch_bytes(),
             machines,
             recoveries,
             earlier,
             profile,
         });
         let merger = self.node.start_worker(order)?;
-        let (result, misfit, sweeps) = self.feed(merger, listings).await?;
+        let (result, misfit, sweeps) = self.feed(merger).await?;
         self.tell(|status| status.spent.settle(&sweeps, earlier));
         Ok((result, misfit))
     }
 
     /// Waits for as long as it takes for enough nodes to be up, and for a while for room on their disks.
-    async fn save(&self, result: Bytes) -> Result<Blob, EpochError> {
+    async fn save(&self, result: Spool) -> Result<Blob, EpochError> {
+        let (group, hash) = (self.group(RESULT_SERIAL), result.hash().await?);
+        let (blob, unread) = (Blob { group, hash, len: result.len(), home: None }, OnceLock::new());
+        let read = |part| result.read(part).inspect_err(|error| _ = unread.set(error.clone()));
         let mut reachable_since = Instant::now();
         let (store, mut pause, mut full_since) = (self.node.store(), Backoff::default(), None);
         loop {
             let copies = self.node.copies(DURABLE_COPIES);
             let write = async {
-                let blob = store.put(self.group(RESULT_SERIAL), result.clone(), copies).await?;
+                store.put_from(blob, read, copies).await?;
                 store.label(blob, self.allocation.job.label(), copies).await?;
                 Ok(blob)
             };
             match write.await {
+                // Waiting would not mend this machine's own copy.
+                Err(_) if let Some(error) = unread.get() => return Err(error.clone().into()),
                 Err(Error::Unavailable(why)) => {
                     if self.node.shelves_up() <= copies.required {
                         reachable_since = Instant::now();

@@ -5,11 +5,13 @@ use bytes::Bytes;
 use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES};
 use ebbtide_controller::{DashboardQuery, LeaderRequest};
 use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::http::RESULT_PART_BYTES;
 use ebbtide_protocol::timeouts::{JOIN_PATIENCE, STATUS_HOLD};
 use ebbtide_protocol::{Error, JobId, Machine, Result, Spec, Stage, Status, limits};
 use ebbtide_store::{Blob, Hash};
 use futures::future::{FusedFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -76,12 +78,20 @@ impl Node {
         // Only reading shows damage. The next try finds the result, or has it computed again.
         if status.misfit.is_some() {
             let (job, blob) = (status.job, self.result_blob(user, status.job).await?);
-            if status.is_lost() || self.store.copies(blob.chunks(), 1).await == 0 {
+            if status.is_lost() || !self.is_readable(blob).await {
                 let why = format!("no sound copy of the result of job {job} can be reached");
                 return Err(Error::Unavailable(status.note.unwrap_or(why)));
             }
         }
         Ok(status)
+    }
+
+    /// Reading a large result would outlast its client's patience. Its fetching finds any damage.
+    async fn is_readable(&self, blob: Blob) -> bool {
+        match blob.len > limits::BLOB_BYTES {
+            true => self.store.lacking(blob.group, blob.chunks(), 1).await.is_empty(),
+            false => self.store.copies(blob.chunks(), 1).await > 0,
+        }
     }
 
     /// Answers as soon as the job has ended, or after `hold`. Holding counts as waiting for it.
@@ -141,6 +151,24 @@ impl Node {
         let chunks = || self.store.stream(blob).map_err(Error::from);
         match chunks().try_for_each(|_| std::future::ready(Ok(()))).await {
             Ok(()) => Ok(chunks().boxed()),
+            Err(error) => Err(self.why_unread(user, job, error).await),
+        }
+    }
+
+    /// One part of it. Past its end, parts are empty.
+    pub async fn part_of_result(
+        &self,
+        user: &str,
+        job: JobId,
+        blob: Blob,
+        part: u64,
+    ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        let each = RESULT_PART_BYTES as usize / ebbtide_store::CHUNK_BYTES;
+        let own = blob.chunks().skip(each.saturating_mul(part as usize)).take(each);
+        let (indices, mut chunks) = (Vec::from_iter(own.map(|id| id.index)), BTreeMap::new());
+        let take = |index, chunk| Result::Ok(_ = chunks.insert(index, Ok(chunk)));
+        match self.store.read_chunks::<Error>(blob, &indices, take).await {
+            Ok(()) => Ok(stream::iter(chunks.into_values()).boxed()),
             Err(error) => Err(self.why_unread(user, job, error).await),
         }
     }

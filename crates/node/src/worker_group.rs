@@ -5,7 +5,6 @@ use super::caches::Ending;
 use super::checkpoints::{Capture, Manifests, Stored};
 use super::epoch_error::EpochError;
 use super::inputs::{Delivery, FetchError, InputCopy};
-use super::merging::Shares;
 use super::tree::Branch;
 use super::worker_process::WorkerProcess;
 use crate::{ScratchFile, Unnamed};
@@ -14,14 +13,13 @@ use ebbtide_controller::ledger::{Cause, Stamp};
 use ebbtide_controller::{EpochStatus, MoveReason};
 use ebbtide_protocol::timeouts::{LINK_CAUSE_AWAITED, NEWS_PATIENCE, REPORT_INTERVAL};
 use ebbtide_protocol::{Error, Result, Vectors, wire};
-use ebbtide_runtime::{Boundary, ParcelId, Progress, Rank};
+use ebbtide_runtime::{Boundary, Progress, Rank};
 use ebbtide_store::Hash;
 use ebbtide_worker::{Arrays, Assignment, Deal, Event, Order, Portion, Pulse, RunConfig};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use tokio::sync::{mpsc, watch};
@@ -63,10 +61,10 @@ pub enum Task {
     Capture(Capture),
     /// Tells the node how fast its cores have been, if it had ranks. A usual one has 1.
     Rate(Option<f64>),
-    /// Gives a listing of the workers' shares.
+    /// Gives the index of each worker's share.
     Collect,
-    /// Gives those of their parcels that have these ids.
-    Parcels(RangeInclusive<ParcelId>),
+    /// Gives their answers to the merger's batch of this number.
+    Parcels(u64, Bytes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,14 +125,15 @@ pub struct WorkerHandle {
 struct State {
     is_spawned: bool,
     pulses: Vec<Pulse>,
-    shares: Shares,
+    /// One for each worker that is done.
+    indices: Vec<Bytes>,
     failure: Option<EpochError>,
     is_faulty: bool,
 }
 
 impl State {
     fn is_done(&self) -> bool {
-        self.is_spawned && self.shares.indices.len() == self.pulses.len()
+        self.is_spawned && self.indices.len() == self.pulses.len()
     }
 }
 
@@ -218,13 +217,9 @@ impl WorkerGroup {
             }
             Task::Propose => wire::encode(&self.propose().await),
             Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
-            Task::Collect => {
-                wire::encode(&Ok::<_, EpochError>(self.state.borrow().shares.listing()))
-            }
-            Task::Parcels(ids) => {
-                let mut parcels = Vec::new();
-                self.state.send_modify(|state| parcels = state.shares.hand_over(ids));
-                wire::encode(&Ok::<_, EpochError>(parcels))
+            Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().indices)),
+            Task::Parcels(number, asks) => {
+                wire::encode(&Ok::<_, EpochError>(self.parcels(number, asks).await))
             }
         }
     }
@@ -253,6 +248,21 @@ impl WorkerGroup {
             done: state.is_done(),
             leaving: *node.leaving.borrow(),
         })
+    }
+
+    async fn parcels(&self, number: u64, asks: Bytes) -> Vec<Bytes> {
+        let mut handles = self.handles.lock().await;
+        let each = handles.iter_mut().map(|handle| async {
+            handle.order(Order::HandOver(number, asks.clone()));
+            loop {
+                // A call that was given up, or the last checkpoint's, may have left its answers.
+                match handle.answer().await {
+                    Event::Parcels(own, parcels) if own == number => return parcels,
+                    _ => {}
+                }
+            }
+        });
+        join_all(each).await.concat()
     }
 
     async fn diagnose(&self) -> Result<(), EpochError> {
@@ -387,10 +397,7 @@ async fn follow(
                     Ok(())
                 });
             }
-            Ok(Event::Parcel(id, parcel)) => {
-                state.send_modify(|state| _ = state.shares.parcels.insert(id, parcel))
-            }
-            Ok(Event::Done(index)) => state.send_modify(|state| state.shares.indices.push(index)),
+            Ok(Event::Done(index)) => state.send_modify(|state| state.indices.push(index)),
             Ok(Event::Faulty(error)) => {
                 state.send_modify(|state| state.is_faulty = true);
                 break error.into();

@@ -10,8 +10,12 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-/// Carries the BLAKE3 hash of a result's body.
+/// Carries the BLAKE3 hash of a whole result.
 pub const CHECKSUM_HEADER: &str = "ebbtide-checksum";
+
+/// Carries the length of a whole result, of which the body may be one part.
+pub const LENGTH_HEADER: &str = "ebbtide-length";
+pub const RESULT_PART_BYTES: u64 = 32 << 20;
 
 /// Comes with a result from a node that has no leader, and so may have missed its removal.
 pub const LEADERLESS_HEADER: &str = "ebbtide-leaderless";

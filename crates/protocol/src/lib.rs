@@ -31,7 +31,7 @@ pub use job::{
 };
 pub use machine::{Capacity, Drain, Machine};
 pub use part::{PART_BYTES, Part};
-pub use result::{Laps, Origin, Profile, Saved, Verified};
+pub use result::{Frame, Laps, OnDisk, Origin, Profile, Saved, Unloaded, Verified};
 pub use slabs::{Precision, Slabs};
 
 pub fn random() -> u64 {

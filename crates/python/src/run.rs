@@ -205,17 +205,23 @@ impl Watcher {
 #[pyclass(frozen)]
 pub struct Client(pub ebbtide::Client);
 
+impl Client {
+    fn new(client: ebbtide::Client) -> Self {
+        Self(client.leaving_large_results_on_disk())
+    }
+}
+
 #[pymethods]
 impl Client {
     #[staticmethod]
     fn embedded(py: Python, executable: PathBuf, dir: Option<PathBuf>) -> PyResult<Self> {
         let client = py.detach(|| ebbtide::Client::embedded(&executable, dir.as_deref()));
-        client.map(Self).map_err(from_job)
+        client.map(Self::new).map_err(from_job)
     }
 
     #[staticmethod]
     fn connect(py: Python, cluster: PathBuf) -> PyResult<Self> {
-        py.detach(|| ebbtide::Client::connect(&cluster)).map(Self).map_err(from_job)
+        py.detach(|| ebbtide::Client::connect(&cluster)).map(Self::new).map_err(from_job)
     }
 
     fn gradient(
@@ -307,6 +313,12 @@ impl Outcome {
 
     fn gradient<'py>(&self, py: Python<'py>) -> PyResult<Arrays<'py>> {
         to_numpy(py, &self.0.gradient)
+    }
+
+    /// As JSON, where the gradients and the outputs are that have been left on disk.
+    fn unloaded(&self) -> String {
+        let ebbtide::Unloaded { gradient, outputs } = &self.0.unloaded;
+        serde_json::json!([gradient, outputs].map(ebbtide::OnDisk::places)).to_string()
     }
 
     fn outputs<'py>(&self, py: Python<'py>) -> PyResult<Arrays<'py>> {

@@ -1,6 +1,6 @@
 //! Holds a job's answer against that of its reference, which is the same model on other ranks.
 
-use crate::{ModelFailure, Outcome, Tensor};
+use crate::{ModelFailure, Outline};
 use ebbtide_ir::{
     Aliases, ClassedProgram, ExactSum, Rank, RankCheck, RankCount, RankTolerance, Run, Standing,
     TOO_LARGE, outputs_text,
@@ -99,8 +99,10 @@ impl Tally {
 pub(crate) struct Comparison {
     pub plan: Compared,
     pub tally: Tally,
-    /// By each run's alias.
-    pub gradients: BTreeMap<Arc<str>, Tensor>,
+    /// By input, the norms of the two gradients' difference, of the job's, and of theirs.
+    gradients: BTreeMap<Arc<str>, [f64; 3]>,
+    /// By output, the first two of those.
+    outputs: BTreeMap<Arc<str>, [f64; 2]>,
     /// By input, the sum of the norms of the ranks' parts of the job's gradient, which may cancel.
     pub parts: BTreeMap<Arc<str>, f64>,
 }
@@ -114,16 +116,43 @@ enum Agreement {
 }
 
 impl Comparison {
+    pub fn new(plan: Compared, tally: Tally) -> Self {
+        let (gradients, outputs, parts) = Default::default();
+        Self { plan, tally, gradients, outputs, parts }
+    }
+
+    /// Takes the same cells of the job's gradient, of the reference's, and of any for own terms.
+    pub fn note_gradient(
+        &mut self,
+        name: &Arc<str>,
+        found: &[f64],
+        reference: &[f64],
+        own: &[f64],
+    ) {
+        let wanted = reference.iter().enumerate().map(|(i, x)| x + own.get(i).unwrap_or(&0.0));
+        let gap = norm(found.iter().zip(wanted.clone()).map(|(a, b)| a - b));
+        let more = [gap, norm(found.iter().copied()), norm(wanted)];
+        extend(self.gradients.entry(name.clone()).or_default(), more);
+    }
+
+    pub fn note_output(&mut self, name: &Arc<str>, found: &[f64], reference: &[f64]) {
+        let pairs = found.iter().zip(reference);
+        let gaps = pairs.filter(|(a, b)| a != b && !(a.is_nan() && b.is_nan())).map(|(a, b)| a - b);
+        let size = norm(found.iter().copied().filter(|x| x.is_finite()));
+        extend(self.outputs.entry(name.clone()).or_default(), [norm(gaps), size]);
+    }
+
     /// Fails if the misfits or the gradients differ. It takes the reference's outputs out of the
     /// job's, and only names those that differ, since an output may be about the ranks themselves.
-    pub fn conclude(&self, job: &mut Outcome) -> Result<(), ModelFailure> {
+    pub fn conclude(&self, job: &mut Outline) -> Result<(), ModelFailure> {
         let Compared { aliases, tolerance, agreed, only_serial_agreed, .. } = &self.plan;
         let outputs = std::mem::take(&mut job.outputs).into_iter();
         let theirs: BTreeMap<_, _>;
         (job.outputs, theirs) = outputs.partition(|(name, _)| aliases.run(name).is_none());
         let differs = |name: &&Arc<str>| {
             let other = theirs.get(&Run::Reference.alias(name));
-            !other.is_some_and(|other| agree(&job.outputs[*name], other, tolerance.misfit))
+            let [gap, size] = self.outputs.get(*name).copied().unwrap_or_default();
+            !(other == Some(&job.outputs[*name]) && gap <= tolerance.misfit * size)
         };
         let check = match (self.judge(job), &self.tally.failed_check) {
             (Ok(agreement), _) => {
@@ -163,7 +192,7 @@ impl Comparison {
     }
 
     /// Fails if the answers differ by more than the tolerance, and by more than their rounding.
-    fn judge(&self, job: &Outcome) -> Result<Agreement, ModelFailure> {
+    fn judge(&self, job: &Outline) -> Result<Agreement, ModelFailure> {
         let Compared { tolerance, advice, job_ranks, ranks, .. } = &self.plan;
         let [ours, theirs] = [job_ranks, ranks].map(|&x| RankCount(x as usize));
         let mut agreement = Agreement::WithinTolerance;
@@ -197,12 +226,8 @@ impl Comparison {
             weigh("the misfit", how, [gap, misfit, tolerance.misfit, rounding])?;
         }
 
-        for (name, Tensor { elements: found, .. }) in &job.gradients {
-            let [reference, own] = [Run::Reference, Run::OwnTerms]
-                .map(|run| self.gradients.get(&run.alias(name)).map_or(&[][..], |x| &x.elements));
-            let wanted = reference.iter().enumerate().map(|(i, x)| x + own.get(i).unwrap_or(&0.0));
-            let gap = norm(found.iter().zip(wanted.clone()).map(|(a, b)| a - b));
-            let size = norm(found.iter().copied()).max(norm(wanted));
+        for (name, &[gap, found, wanted]) in &self.gradients {
+            let size = found.max(wanted);
             let [parts, most] = [&self.parts, &self.tally.input_sizes]
                 .map(|by_input| by_input.get(name).copied().unwrap_or(0.0));
             // At a fit the parts cancel, and each has the rounding of its residuals.
@@ -217,11 +242,8 @@ impl Comparison {
     }
 }
 
-fn agree(a: &Tensor, b: &Tensor, tolerance: f64) -> bool {
-    let pairs = a.elements.iter().zip(&b.elements);
-    let gaps = pairs.filter(|(a, b)| a != b && !(a.is_nan() && b.is_nan())).map(|(a, b)| a - b);
-    let size = norm(a.elements.iter().copied().filter(|x| x.is_finite()));
-    a.shape == b.shape && norm(gaps) <= tolerance * size
+fn extend<const N: usize>(norms: &mut [f64; N], more: [f64; N]) {
+    norms.iter_mut().zip(more).for_each(|(norm, more)| *norm = norm.hypot(more));
 }
 
 /// The L2 norm, scaled so that no square overflows or vanishes.

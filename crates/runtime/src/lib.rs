@@ -19,6 +19,7 @@ mod planning;
 mod profile;
 mod rank;
 mod scheduler;
+mod shares;
 mod worker;
 
 pub use checkpoint::*;
@@ -30,10 +31,11 @@ pub use ebbtide_schedule::{Refusal, Size};
 pub use error::*;
 pub use inputs::*;
 pub use local::*;
-pub use merging::{Merger, Parcel, ParcelId, ShareIndex, merge};
+pub use merging::{Merger, Outline, merge};
 pub use outcome::*;
 pub use planning::*;
 pub use profile::*;
+pub use shares::{Ask, Parcel, ShareIndex, ShareRows};
 pub use worker::*;
 
 /// Names the arithmetic in jobs' ids and logbooks' keys. It follows the sources, so that no fix can

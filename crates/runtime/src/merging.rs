@@ -1,91 +1,65 @@
-//! Merging workers' shares into a job's result, a parcel at a time.
+//! Merging workers' shares into a job's result, a window of rows at a time.
 //!
 //! Floats are added in rank order, so partial sums cannot be made on the way: their bits would
-//! depend on which ranks share a machine. Instead a share is cut into parcels, whose ids put them in
-//! that order wherever they come from. Whoever merges them holds only the result and a few parcels.
+//! depend on which ranks share a machine. Instead one merger asks for each window, rank by rank, and
+//! passes it on when it is whole. It holds only that window and a batch of parcels.
 
 use crate::comparison::{Comparison, Tally, norm};
 use crate::rank::{Contribution, Entry};
-use crate::{Error, ModelFailure, Outcome, Plan, Share, Tensor};
-use ebbtide_ir::{ExactSum, Rank, Run, add_selected, write_selected};
-use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use crate::{Ask, Error, ModelFailure, Outcome, Parcel, Plan, Share, ShareIndex, Tensor};
+use ebbtide_ir::{ExactSum, Pick, Rank, Run, add_selected, write_selected};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
-/// A parcel is closed when it has so many numbers. One row is never cut.
-const PARCEL_ELEMENTS: usize = 1 << 20;
+/// A window has about so many numbers. One row is never cut.
+pub(crate) const WINDOW_ELEMENTS: usize = 1 << 21;
 
-/// Parcels are merged in the order of their ids. The number counts those of one rank.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum ParcelId {
-    /// They are added in rank order, onto +0.
-    Gradients(Rank, u32),
-    /// The lowest rank writes last, and so wins.
-    Outputs(Reverse<Rank>, u32),
+/// A result with only its arrays' shapes.
+pub type Outline = Outcome<Vec<usize>>;
+
+/// One of the result's arrays, or what stands for it in a run that it is compared with.
+struct Array {
+    name: Arc<str>,
+    is_gradient: bool,
+    /// Of one row. An array that is not written by rows is one.
+    row_shape: Vec<usize>,
+    has_rows: bool,
+    /// The numbers of an output's rows, in order. A gradient's are their places.
+    rows: Option<Vec<u64>>,
+    /// By rank, the elements that it may have for one row.
+    loads: Vec<usize>,
 }
 
-/// Some of the rows that one rank wrote.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Parcel {
-    pub id: ParcelId,
-    entries: Vec<Entry>,
+enum Step {
+    /// Begins these rows of this array.
+    Open(usize, Range<usize>),
+    Add(Ask),
+    /// Ends those that are open: the job's, and after it the other runs'.
+    Close,
 }
 
-/// All of a share but its parcels.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ShareIndex {
-    share: Share,
-    parcels: Vec<ParcelId>,
-    /// Those that its ranks wrote of each output.
-    rows: BTreeMap<Arc<str>, BTreeSet<u64>>,
-}
-
-impl Share {
-    pub fn into_parcels(mut self) -> (ShareIndex, Vec<Parcel>) {
-        let (mut parcels, mut rows) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
-        for Contribution { rank, targets, entries, .. } in &mut self.contributions {
-            let (gradients, outputs): (Vec<_>, Vec<_>) =
-                entries.drain(..).partition(|entry| targets[entry.target].is_gradient);
-            for entry in &outputs {
-                rows.entry(targets[entry.target].name.clone()).or_default().extend(entry.row);
-            }
-            parcels.extend(pack(gradients, |number| ParcelId::Gradients(*rank, number)));
-            parcels.extend(pack(outputs, |number| ParcelId::Outputs(Reverse(*rank), number)));
-        }
-        let ids = parcels.iter().map(|parcel| parcel.id).collect();
-        (ShareIndex { share: self, parcels: ids, rows }, parcels)
-    }
-}
-
-fn pack(entries: Vec<Entry>, id: impl Fn(u32) -> ParcelId) -> Vec<Parcel> {
-    let (mut parcels, mut elements) = (Vec::<Parcel>::new(), PARCEL_ELEMENTS);
-    for entry in entries {
-        if elements >= PARCEL_ELEMENTS {
-            parcels.push(Parcel { id: id(parcels.len() as u32), entries: Vec::new() });
-            elements = 0;
-        }
-        elements += entry.elements.len();
-        parcels.last_mut().expect("one is open").entries.push(entry);
-    }
-    parcels
+struct Window {
+    array: usize,
+    places: Range<usize>,
+    elements: Vec<f64>,
 }
 
 pub struct Merger {
-    outcome: Outcome,
+    outline: Outline,
     comparison: Option<Comparison>,
-    /// By rank, without their entries.
+    /// By rank, without their rows.
     ranks: Vec<Contribution>,
-    /// Those of each output, in order.
-    rows: BTreeMap<Arc<str>, Vec<u64>>,
-    /// The shape of a row of each output.
-    shapes: BTreeMap<Arc<str>, Vec<usize>>,
-    due: BTreeSet<ParcelId>,
+    arrays: Vec<Array>,
+    batches: VecDeque<Vec<Step>>,
+    open: Vec<Window>,
+    /// Of closed windows, since fresh memory is slow to touch.
+    spare: Vec<Vec<f64>>,
 }
 
 impl Merger {
     /// Takes every worker's index, in any order. A model's failure comes out here.
-    pub fn new(plan: &Plan, indices: Vec<ShareIndex>) -> Result<Self, Error> {
+    pub fn new(plan: &Plan, indices: Vec<ShareIndex>, batch_bytes: usize) -> Result<Self, Error> {
         let shares = || indices.iter().map(|index| &index.share);
         if let Some(failure) = shares().find_map(|share| share.failure.clone()) {
             let mut symptoms = shares().flat_map(|share| &share.symptoms);
@@ -97,12 +71,11 @@ impl Merger {
                 None => failure,
             }));
         }
-        let (mut outcome, mut ranks, mut due) = (Outcome::default(), Vec::new(), BTreeSet::new());
+        let (mut outcome, mut ranks) = (Outline::default(), Vec::new());
         let mut written = BTreeMap::<_, BTreeSet<_>>::new();
-        for ShareIndex { share, parcels, rows } in indices {
+        for ShareIndex { share, rows } in indices {
             outcome.statistics.include(&share.statistics);
             ranks.extend(share.contributions);
-            due.extend(parcels);
             rows.into_iter().for_each(|(name, rows)| written.entry(name).or_default().extend(rows));
         }
         ranks.sort_by_key(|contribution| contribution.rank);
@@ -125,105 +98,247 @@ impl Merger {
             return Err(overflow("the misfit"));
         }
 
-        let mut bytes = 0u64;
-        let mut filled = |shape: Vec<usize>, x: f64| {
-            let more = shape.iter().fold(8, |n, &len| u64::saturating_mul(n, len as u64));
-            bytes = bytes.saturating_add(more);
-            plan.result.check_result(bytes)?;
-            Ok::<_, Error>(Tensor { elements: vec![x; shape.iter().product()], shape })
-        };
         for name in &plan.wrt {
-            outcome.gradients.insert(name.clone(), filled(plan.inputs[name].shape.to_vec(), 0.0)?);
+            outcome.gradients.insert(name.clone(), plan.inputs[name].shape.to_vec());
         }
-        let comparison = plan.compared.clone().map(|plan| {
-            let runs = plan.runs.iter().filter(|(run, _)| *run != Run::Serial);
-            let zeros = runs.flat_map(|(run, _)| {
-                outcome.gradients.iter().map(|(name, zeros)| (run.alias(name), zeros.clone()))
-            });
-            let gradients = zeros.collect();
-            Comparison { plan, tally: reference, gradients, parts: BTreeMap::new() }
-        });
-        let (mut rows, mut shapes) = (BTreeMap::new(), BTreeMap::new());
         for (name, output) in &plan.outputs {
-            let own = Vec::from_iter(written.remove(name).unwrap_or_default());
-            let shape = output.has_rows.then_some(own.len()).into_iter();
-            let shape = shape.chain(output.shape.iter().copied()).collect();
-            outcome.outputs.insert(name.clone(), filled(shape, f64::NAN)?);
-            rows.insert(name.clone(), own);
-            shapes.insert(name.clone(), output.shape.to_vec());
+            let rows = output.has_rows.then(|| written.get(name).map_or(0, BTreeSet::len));
+            let shape = rows.into_iter().chain(output.shape.iter().copied());
+            outcome.outputs.insert(name.clone(), shape.collect());
         }
-        Ok(Self { outcome, comparison, ranks, rows, shapes, due })
+        let bytes =
+            |shape: &Vec<usize>| shape.iter().fold(8, |n, &len| u64::saturating_mul(n, len as u64));
+        plan.result.check_result(outcome.arrays().map(bytes).fold(0, u64::saturating_add))?;
+
+        let comparison = plan.compared.clone().map(|plan| Comparison::new(plan, reference));
+        let (arrays, batches, open, spare) = Default::default();
+        let mut merger = Self { outline: outcome, comparison, ranks, arrays, batches, open, spare };
+        let steps = merger.list_steps(plan, written, batch_bytes / size_of::<f64>());
+        merger.batches =
+            pack(steps, batch_bytes / size_of::<f64>()).map(|(batch, _)| batch).collect();
+        Ok(merger)
+    }
+
+    /// In the order of [`Outcome::arrays`], each with the most elements that it fetches.
+    fn list_steps(
+        &mut self,
+        plan: &Plan,
+        mut written: BTreeMap<Arc<str>, BTreeSet<u64>>,
+        most: usize,
+    ) -> Vec<(Step, usize)> {
+        let Self { outline, ranks, arrays, .. } = self;
+        let (mut loads, mut added_whole) = (BTreeMap::new(), BTreeSet::new());
+        for (rank, contribution) in ranks.iter().enumerate() {
+            for target in &contribution.targets {
+                let all = loads.entry((&*target.name, target.is_gradient));
+                let load: usize = target.selection.iter().map(Pick::count).product();
+                all.or_insert_with(|| vec![0; ranks.len()])[rank] += load + ENTRY_ELEMENTS;
+                let name = plan.original(&target.name);
+                if target.is_gradient && target.selection.len() == plan.inputs[name].shape.len() {
+                    added_whole.insert(name);
+                }
+            }
+        }
+        let runs = Vec::from_iter(plan.compared.iter().flat_map(|it| &it.runs).map(|it| it.0));
+        let gradients = outline.gradients.iter().map(|each| (each, true));
+        let outputs = outline.outputs.iter().filter(|(name, _)| plan.original(name) == &***name);
+        let mut steps = Vec::new();
+        for ((name, shape), is_gradient) in gradients.chain(outputs.map(|each| (each, false))) {
+            let (has_rows, others) = match is_gradient {
+                true => (
+                    !shape.is_empty() && !added_whole.contains(&**name),
+                    &[Run::Reference, Run::OwnTerms][..],
+                ),
+                false => (plan.outputs[name].has_rows, &[Run::Reference][..]),
+            };
+            let others = others.iter().filter(|run| runs.contains(run)).map(|run| run.alias(name));
+            let others = others.filter(|it| is_gradient || outline.outputs.get(it) == Some(shape));
+            let (first, row_shape) = (arrays.len(), &shape[usize::from(has_rows)..]);
+            arrays.extend([name.clone()].into_iter().chain(others).map(|name| {
+                Array {
+                    rows: (has_rows && !is_gradient)
+                        .then(|| Vec::from_iter(written.remove(&name).unwrap_or_default())),
+                    loads: loads.get(&(&*name, is_gradient)).cloned().unwrap_or_default(),
+                    row_shape: row_shape.into(),
+                    has_rows,
+                    is_gradient,
+                    name,
+                }
+            }));
+            let rows = if has_rows { shape[0] } else { 1 };
+            let at_once =
+                (WINDOW_ELEMENTS / (row_shape.iter().product::<usize>() + ENTRY_ELEMENTS)).max(1);
+            for places in (0..rows).step_by(at_once).map(|start| start..rows.min(start + at_once)) {
+                for (number, array) in arrays.iter().enumerate().skip(first) {
+                    steps.push((Step::Open(number, places.clone()), 0));
+                    steps.extend(array.asks(&places, most));
+                }
+                steps.push((Step::Close, 0));
+            }
+        }
+        steps
+    }
+
+    /// What every worker must be asked, batch by batch.
+    pub fn asks(&self) -> impl Iterator<Item = Vec<Ask>> {
+        let ask = |step: &Step| if let Step::Add(ask) = step { Some(ask.clone()) } else { None };
+        self.batches.iter().map(move |steps| steps.iter().filter_map(ask).collect())
     }
 
     pub fn is_complete(&self) -> bool {
-        self.due.is_empty()
+        self.batches.is_empty()
     }
 
-    /// Refuses any parcel but the next.
-    pub fn add(&mut self, Parcel { id, entries }: Parcel) -> Result<(), Error> {
-        if self.due.pop_first() != Some(id) {
-            return Err(Error::Machine("a part of the result came out of turn".into()));
-        }
-        let (ParcelId::Gradients(rank, _) | ParcelId::Outputs(Reverse(rank), _)) = id;
-        for Entry { target, row, elements: part, .. } in entries {
-            let target = &self.ranks[rank.0 as usize].targets[target];
-            let (name, picks) = (&target.name, &target.selection);
-            if target.is_gradient {
-                let gradient = match &mut self.comparison {
-                    Some(comparison) if comparison.plan.aliases.run(name).is_some() => {
-                        comparison.gradients.get_mut(name)
+    /// Takes all the answers to the next batch, in any order. `pass_on` gets the elements of
+    /// [`Outcome::arrays`], one after another. They are no result until [`Self::finish`] succeeds.
+    pub fn add(
+        &mut self,
+        parcels: Vec<Parcel>,
+        mut pass_on: impl FnMut(&[f64]),
+    ) -> Result<(), Error> {
+        let missing = || Error::Machine("a part of the result is missing".into());
+        let mut parcels =
+            BTreeMap::from_iter(parcels.into_iter().map(|it| ((it.ask, it.rank.0), it)));
+        let mut number = 0;
+        for step in self.batches.pop_front().ok_or_else(missing)? {
+            match step {
+                Step::Open(array, places) => {
+                    let Array { is_gradient, row_shape, .. } = &self.arrays[array];
+                    let mut elements = self.spare.pop().unwrap_or_default();
+                    let len = places.len() * row_shape.iter().product::<usize>();
+                    elements.clear();
+                    elements.reserve_exact(len);
+                    elements.resize(len, if *is_gradient { 0.0 } else { f64::NAN });
+                    self.open.push(Window { array, places, elements });
+                }
+                Step::Add(Ask { is_gradient, ranks, .. }) => {
+                    for rank in in_order(ranks, is_gradient) {
+                        self.write(parcels.remove(&(number, rank)).ok_or_else(missing)?);
                     }
-                    comparison => {
-                        if let Some(Comparison { parts, .. }) = comparison {
-                            *parts.entry(name.clone()).or_default() += norm(part.iter().copied());
-                        }
-                        self.outcome.gradients.get_mut(name)
-                    }
-                };
-                let Some(Tensor { shape, elements }) = gradient else { continue };
-                let shape = &shape[usize::from(row.is_some())..];
-                let start = row.unwrap_or(0) as usize * shape.iter().product::<usize>();
-                add_selected(&mut elements[start..], shape, picks, &part);
-            } else if let Some(Tensor { elements, .. }) = self.outcome.outputs.get_mut(name) {
-                let (shape, rows) = (&self.shapes[name], &self.rows[name]);
-                let place = rows.partition_point(|&other| Some(other) < row);
-                let start = place * shape.iter().product::<usize>();
-                write_selected(&mut elements[start..], shape, picks, &part);
+                    number += 1;
+                }
+                Step::Close => {
+                    self.close()?;
+                    pass_on(&self.open[0].elements);
+                    self.spare.extend(self.open.drain(..).map(|window| window.elements));
+                }
             }
         }
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<Outcome, Error> {
-        assert!(self.is_complete(), "a part of the result is missing");
-        for (name, gradient) in &self.outcome.gradients {
-            if !gradient.elements.iter().all(|x| x.is_finite()) {
-                return Err(overflow(&format!("the gradient for `{name}`")));
+    fn write(&mut self, Parcel { rank, entries, .. }: Parcel) {
+        let is_jobs = self.open.len() == 1;
+        let Window { array, places, elements } = self.open.last_mut().expect("one is open");
+        let Array { name, is_gradient, row_shape, rows, .. } = &self.arrays[*array];
+        for Entry { target, row, elements: part, .. } in entries {
+            let (picks, row) =
+                (&self.ranks[rank.0 as usize].targets[target].selection, row.unwrap_or(0));
+            // A gradient that is merged whole may be added to by records too.
+            let shape = &row_shape[row_shape.len() - picks.len()..];
+            let place =
+                rows.as_ref().map_or(row as usize, |all| all.partition_point(|&it| it < row));
+            let cells = &mut elements[(place - places.start) * shape.iter().product::<usize>()..];
+            if !is_gradient {
+                write_selected(cells, shape, picks, &part);
+                continue;
+            }
+            add_selected(cells, shape, picks, &part);
+            if let Some(Comparison { parts, .. }) = self.comparison.as_mut().filter(|_| is_jobs) {
+                *parts.entry(name.clone()).or_default() += norm(part.iter().copied());
             }
         }
+    }
+
+    fn close(&mut self) -> Result<(), Error> {
+        let (Window { array, elements, .. }, others) =
+            self.open.split_first_mut().expect("one is open");
+        let Array { name, is_gradient, .. } = &self.arrays[*array];
+        if !is_gradient {
+            elements.iter_mut().for_each(|x| *x = if x.is_nan() { f64::NAN } else { *x });
+        } else if !elements.iter().fold(true, |all, x| all & x.is_finite()) {
+            return Err(overflow(&format!("the gradient for `{name}`")));
+        }
+        let other = |run: usize| others.get(run).map_or(&[][..], |window| &window.elements);
+        match &mut self.comparison {
+            Some(it) if *is_gradient => it.note_gradient(name, elements, other(0), other(1)),
+            Some(it) => it.note_output(name, elements, other(0)),
+            None => {}
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Outline, Error> {
+        assert!(self.is_complete(), "a part of the result is missing");
         if let Some(comparison) = &self.comparison {
-            comparison.conclude(&mut self.outcome)?;
+            comparison.conclude(&mut self.outline)?;
         }
-        for (name, array) in std::mem::take(&mut self.outcome.gradients) {
-            match ebbtide_ir::adjoint_output(&name) {
-                Some(field) => self.outcome.outputs.insert(field.into(), array),
-                None => self.outcome.gradients.insert(name, array),
-            };
-        }
-        let outputs = self.outcome.outputs.values_mut().flat_map(|output| &mut output.elements);
-        outputs.filter(|x| x.is_nan()).for_each(|x| *x = f64::NAN);
-        Ok(self.outcome)
+        Ok(self.outline)
     }
 }
 
-/// Merges every worker's share, in any order.
+/// What a row takes in memory beside its numbers, counted as numbers.
+const ENTRY_ELEMENTS: usize = 16;
+
+impl Array {
+    fn asks(&self, places: &Range<usize>, most: usize) -> impl Iterator<Item = (Step, usize)> {
+        let row = |place: usize| self.rows.as_ref().map_or(place as u64, |all| all[place]);
+        let rows =
+            if self.has_rows { row(places.start)..=row(places.end - 1) } else { 0..=u64::MAX };
+        let is_gradient = self.is_gradient;
+        let ranks = in_order(0..self.loads.len() as u32, is_gradient);
+        let loads = ranks.map(|rank| (rank, self.loads[rank as usize] * places.len()));
+        pack(loads, most).map(move |(some, load)| {
+            let ends = [some[0], some[some.len() - 1]];
+            let ranks = ends[0].min(ends[1])..ends[0].max(ends[1]) + 1;
+            (
+                Step::Add(Ask { name: self.name.clone(), is_gradient, rows: rows.clone(), ranks }),
+                load,
+            )
+        })
+    }
+}
+
+/// Gradients are added in rank order, onto +0. Of an output the lowest rank writes last, and so wins.
+fn in_order(ranks: Range<u32>, is_gradient: bool) -> impl Iterator<Item = u32> {
+    ranks
+        .clone()
+        .map(move |rank| if is_gradient { rank } else { ranks.start + ranks.end - 1 - rank })
+}
+
+/// Cuts items into runs whose loads come to at most so much, or that have one item with a load.
+fn pack<T>(
+    items: impl IntoIterator<Item = (T, usize)>,
+    most: usize,
+) -> impl Iterator<Item = (Vec<T>, usize)> {
+    let mut runs = Vec::<(Vec<T>, usize)>::new();
+    for (item, load) in items {
+        match runs.last_mut() {
+            Some((run, all)) if *all == 0 || load == 0 || *all + load <= most => {
+                run.push(item);
+                *all += load;
+            }
+            _ => runs.push((vec![item], load)),
+        }
+    }
+    runs.into_iter()
+}
+
+/// Merges every worker's share, in any order, and in memory.
 pub fn merge(plan: &Plan, shares: Vec<Share>) -> Result<Outcome, Error> {
-    let (indices, parcels): (Vec<_>, Vec<_>) = shares.into_iter().map(Share::into_parcels).unzip();
-    let mut parcels = Vec::from_iter(parcels.into_iter().flatten());
-    parcels.sort_by_key(|parcel| parcel.id);
-    let mut merger = Merger::new(plan, indices)?;
-    parcels.into_iter().try_for_each(|parcel| merger.add(parcel))?;
-    merger.finish()
+    let (indices, rows): (_, Vec<_>) =
+        shares.into_iter().map(Share::split).collect::<Result<_, _>>()?;
+    let (mut merger, mut all) = (Merger::new(plan, indices, 8 * WINDOW_ELEMENTS)?, Vec::new());
+    for asks in Vec::from_iter(merger.asks()) {
+        let parcels = rows.iter().map(|rows| rows.parcels(&asks)).collect::<Result<Vec<_>, _>>()?;
+        merger.add(parcels.into_iter().flatten().collect(), |some| all.extend_from_slice(some))?;
+    }
+    let mut all = all.into_iter();
+    let filled = |shape: Vec<usize>| Tensor {
+        elements: all.by_ref().take(shape.iter().product()).collect(),
+        shape,
+    };
+    Ok(merger.finish()?.map(filled))
 }
 
 fn overflow(what: &str) -> Error {

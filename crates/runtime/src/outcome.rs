@@ -18,11 +18,11 @@ pub struct Share {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Outcome {
+pub struct Outcome<A = Tensor> {
     pub misfit: f64,
-    pub gradients: BTreeMap<Arc<str>, Tensor>,
+    pub gradients: BTreeMap<Arc<str>, A>,
     /// The recorded outputs.
-    pub outputs: BTreeMap<Arc<str>, Tensor>,
+    pub outputs: BTreeMap<Arc<str>, A>,
     /// The points at which a derivative was a convention.
     pub kinks: u64,
     /// By source line, the reversed loops that test their state. A saved result has notes instead.
@@ -105,11 +105,30 @@ impl Statistics {
     }
 }
 
+impl<A> Outcome<A> {
+    /// In the order in which they are stored.
+    pub fn arrays(&self) -> impl Iterator<Item = &A> {
+        self.gradients.values().chain(self.outputs.values())
+    }
+
+    /// Changes them in that order.
+    pub fn map<B>(self, mut change: impl FnMut(A) -> B) -> Outcome<B> {
+        let Self { misfit, gradients, outputs, kinks, loops, statistics, rank_check } = self;
+        let [gradients, outputs] = [gradients, outputs]
+            .map(|all| all.into_iter().map(|(name, array)| (name, change(array))).collect());
+        Outcome { misfit, gradients, outputs, kinks, loops, statistics, rank_check }
+    }
+
+    /// All of [`Outcome::checksum`] but the gradients.
+    pub fn begin_checksum(&self) -> blake3::Hasher {
+        blake3::Hasher::new().update(&self.misfit.to_le_bytes()).clone()
+    }
+}
+
 impl Outcome {
     /// BLAKE3 of the misfit and the gradients' values, in name order, in hexadecimal.
     pub fn checksum(&self) -> String {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&self.misfit.to_le_bytes());
+        let mut hasher = self.begin_checksum();
         for gradient in self.gradients.values() {
             hasher.update(bytemuck::cast_slice(&gradient.elements));
         }

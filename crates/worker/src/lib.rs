@@ -1,6 +1,7 @@
 //! The process in which a job's code runs. It does what its node orders, and dies with it.
 
 mod dealing;
+mod holder;
 mod input_file;
 mod merging;
 mod prepare;
@@ -10,8 +11,9 @@ mod saver;
 mod shared_count;
 
 pub use dealing::deal;
+pub use holder::Holder;
 pub use input_file::{open_input, paginate, place_of};
-pub use merging::{Merge, send_result};
+pub use merging::Merge;
 pub use prepare::{build, compile, plan, screen};
 pub use protocol::*;
 pub use ranks::{Resources, load, set_up_ranks};
@@ -22,7 +24,7 @@ use ebbtide_ir::Rank;
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::timeouts::PULSE_INTERVAL;
 use ebbtide_protocol::{At, Error, Result, limits, wire};
-use ebbtide_runtime::{Boundary, CheckpointSource, Part, Share, free_disk};
+use ebbtide_runtime::{Boundary, CheckpointSource, Part, free_disk};
 use rustix::process::{Signal, getpid, kill_process_group};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -150,36 +152,17 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
         }
         Order::Merge(merging) => {
             let mut merge = Merge::new(merging)?;
+            link.send(&merge.asks());
             while !merge.is_complete() {
                 link.send(&Event::ParcelsDue);
                 let Ok(Order::Parcels(parcels)) = orders.recv() else { return Err(out_of_turn()) };
-                merge.add(parcels)?;
+                merge.add(parcels, |event| link.send(&event))?;
             }
-            send_result(&merge.finish()?, |event| link.send(&event));
+            link.send(&Event::merged(merge.finish()?));
         }
         _ => return Err(out_of_turn()),
     }
     Ok(())
-}
-
-impl Event {
-    /// How a worker tells that its ranks have stopped.
-    pub fn ending(ending: Result<Share, ebbtide_runtime::Error>, mut send: impl FnMut(Self)) {
-        use ebbtide_runtime::Error::{Checkpoint, Full, Link, Machine};
-        let last = match ending.map(Share::into_parcels) {
-            Ok((index, parcels)) => {
-                for parcel in parcels {
-                    send(Self::Parcel(parcel.id, wire::encode(&parcel)));
-                }
-                Self::Done(wire::encode(&index))
-            }
-            Err(Link { peer, cause }) => Self::LinkFailed(peer, cause),
-            Err(Checkpoint { boundary, cause }) => Self::BadCheckpoint(boundary, cause),
-            Err(error @ (Machine(_) | Full(_))) => Self::Faulty(error.into()),
-            Err(error) => Self::Failed(error.into()),
-        };
-        send(last);
-    }
 }
 
 impl CheckpointSource for NodeLink {

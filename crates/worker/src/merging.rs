@@ -2,12 +2,11 @@
 
 use super::{Event, Merging};
 use bytes::Bytes;
-use ebbtide_protocol::{Result, Saved, stored, wire};
+use ebbtide_protocol::{Result, Saved, wire};
 use ebbtide_runtime::{Merger, Statistics};
 use rayon::prelude::*;
-use std::io::{self, BufWriter, Write};
 
-const PIECE_BYTES: usize = 8 << 20;
+const PIECE_BYTES: usize = 2 << 20;
 
 pub struct Merge {
     merger: Merger,
@@ -18,18 +17,30 @@ impl Merge {
     pub fn new(mut order: Merging) -> Result<Self> {
         let shares = std::mem::take(&mut order.shares).into_par_iter();
         let shares = shares.map(|share| wire::decode(&share)).collect::<Result<_>>()?;
-        Ok(Self { merger: Merger::new(&wire::decode(&order.plan)?, shares)?, order })
+        Ok(Self {
+            merger: Merger::new(&wire::decode(&order.plan)?, shares, order.batch_bytes)?,
+            order,
+        })
+    }
+
+    pub fn asks(&self) -> Event {
+        Event::Asks(self.merger.asks().map(|batch| wire::encode(&batch)).collect())
     }
 
     pub fn is_complete(&self) -> bool {
         self.merger.is_complete()
     }
 
-    pub fn add(&mut self, parcels: Vec<Bytes>) -> Result<()> {
-        parcels.into_iter().try_for_each(|parcel| Ok(self.merger.add(wire::decode(&parcel)?)?))
+    pub fn add(&mut self, parcels: Vec<Bytes>, mut send: impl FnMut(Event)) -> Result<()> {
+        let parcels = parcels.into_par_iter().map(|parcel| wire::decode(&parcel));
+        let pass_on = |elements: &[f64]| {
+            let pieces = bytemuck::cast_slice(elements).chunks(PIECE_BYTES);
+            pieces.for_each(|piece| send(Event::Elements(Bytes::copy_from_slice(piece))));
+        };
+        Ok(self.merger.add(parcels.collect::<Result<_>>()?, pass_on)?)
     }
 
-    pub fn finish(self) -> Result<Saved> {
+    pub fn finish(self) -> Result<Saved<Vec<usize>>> {
         let Merging { job, mut origin, machines, recoveries, earlier, mut profile, .. } =
             self.order;
         let mut outcome = self.merger.finish()?;
@@ -43,28 +54,23 @@ impl Merge {
         outcome.statistics.forward_s += earlier.forward_s;
         outcome.statistics.reverse_s += earlier.reverse_s;
         profile.iter_mut().for_each(|profile| profile.merged = ebbtide_runtime::wall_clock());
-        Ok(Saved { job, origin, outcome, machines, recoveries, profile, reused: false })
+        Ok(Saved {
+            job,
+            origin,
+            outcome,
+            machines,
+            recoveries,
+            profile,
+            reused: false,
+            unloaded: None,
+        })
     }
 }
 
-pub fn send_result(saved: &Saved, mut send: impl FnMut(Event)) {
-    let mut pieces = BufWriter::with_capacity(PIECE_BYTES, Pieces(&mut send));
-    stored::write(saved, &mut pieces);
-    let last = pieces.into_parts().1.expect("nothing has panicked").into();
-    let sweeps = Statistics { workers: Vec::new(), ..saved.outcome.statistics };
-    send(Event::Merged(last, saved.outcome.misfit, sweeps));
-}
-
-struct Pieces<F>(F);
-
-impl<F: FnMut(Event)> Write for Pieces<F> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
-        self.0(Event::Encoded(Bytes::copy_from_slice(piece)));
-        Ok(piece.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+impl Event {
+    pub fn merged(saved: Saved<Vec<usize>>) -> Self {
+        let sweeps = Statistics { workers: Vec::new(), ..saved.outcome.statistics };
+        let misfit = saved.outcome.misfit;
+        Self::Merged(saved.frames(), misfit, sweeps)
     }
 }

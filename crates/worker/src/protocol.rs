@@ -4,9 +4,7 @@
 use bytes::Bytes;
 use ebbtide_ir::Rank;
 use ebbtide_protocol::{Capacity, Error, JobId, Layout, Profile, Reached, Spent, Vectors};
-use ebbtide_runtime::{
-    Area, Boundary, Goal, Lines, MachineShare, Options, ParcelId, Part, Progress,
-};
+use ebbtide_runtime::{Area, Boundary, Goal, Lines, MachineShare, Options, Part, Progress};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -32,7 +30,7 @@ pub enum Order {
     Deal(Dealing),
     /// Answered by [`Event::Listening`]. The number spreads workers over the allowed ports.
     Listen(usize),
-    /// Answered, in the end, by [`Event::Parcel`]s and then [`Event::Done`].
+    /// Answered, in the end, by [`Event::Done`].
     Run(Box<Assignment>),
     /// Answered by [`Event::Proposed`]. No rank passes the proposal until the next order.
     Propose,
@@ -41,10 +39,12 @@ pub enum Order {
     Capture { from: Option<Boundary>, stored_stage: Option<usize> },
     /// The answer to an [`Event::Need`].
     Supply(Need, Bytes),
-    /// Answered by [`Event::ParcelsDue`] for as long as parcels are due, then by [`Event::Encoded`]s
-    /// and [`Event::Merged`].
+    /// Answered by [`Event::Parcels`] with the same number, given one of [`Event::Asks`].
+    HandOver(u64, Bytes),
+    /// Answered by [`Event::Asks`], then by [`Event::ParcelsDue`] and any [`Event::Elements`] for each
+    /// of those, and at last by [`Event::Merged`].
     Merge(Merging),
-    /// The answer to an [`Event::ParcelsDue`]: the next parcels, in the order of their ids.
+    /// The answer to an [`Event::ParcelsDue`]: all the workers' answers to the next batch.
     Parcels(Vec<Bytes>),
 }
 
@@ -65,14 +65,16 @@ pub enum Event {
     /// With `None` the ranks never got there, and what they sent is no checkpoint.
     Captured(Option<Reached>),
     Need(Need),
-    Parcel(ParcelId, Bytes),
+    Parcels(u64, Vec<Bytes>),
     /// With the index of the worker's share.
     Done(Bytes),
+    /// What all the workers are to hand over, batch by batch.
+    Asks(Vec<Bytes>),
     ParcelsDue,
-    /// The next bytes of the result, as it is stored.
-    Encoded(Bytes),
-    /// Its last bytes, its misfit, and its sweeps' figures.
-    Merged(Bytes, f64, ebbtide_runtime::Statistics),
+    /// The next bytes of one of the result's arrays.
+    Elements(Bytes),
+    /// The rest of the result, its misfit, and its sweeps' figures.
+    Merged(Vec<ebbtide_protocol::Frame>, f64, ebbtide_runtime::Statistics),
     Failed(Error),
     /// The link to this worker broke or stalled.
     LinkFailed(u32, String),
@@ -244,6 +246,7 @@ pub struct Merging {
     pub plan: Bytes,
     /// The index of each worker's share.
     pub shares: Vec<Bytes>,
+    pub batch_bytes: usize,
     pub machines: usize,
     pub recoveries: u32,
     /// What earlier epochs spent on the way to the checkpoint that this one went on from.

@@ -133,7 +133,7 @@ pub(super) fn run(
     let (receiver, checkpoints) = (ranks.receiver(), ranks.checkpoints());
     ranks.exchange().disturb(Disturbance { delays, arrival_order: false });
     network.start(receiver.clone());
-    let finished = &AtomicBool::new(false);
+    let (finished, holder) = (&AtomicBool::new(false), saver.holder.clone());
     // The saver never returns, so the network stays up for the workers that are not done.
     std::thread::scope(|scope| {
         scope.spawn(move || {
@@ -152,7 +152,7 @@ pub(super) fn run(
         });
         finished.store(true, SeqCst);
         ending.iter_mut().for_each(|share| share.statistics.sent_bytes = network.sent_bytes());
-        Event::ending(ending, |event| link.send(&event));
+        link.send(&holder.ending(ending));
     });
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! A worker's side of a checkpoint.
 
-use super::{Event, Order, out_of_turn};
+use super::{Event, Holder, Order, out_of_turn};
 use ebbtide_protocol::Reached;
 use ebbtide_runtime::{Checkpoint, Checkpoints, Part, Plan};
 use std::io::{self, Write};
@@ -17,13 +17,15 @@ pub struct Saver {
     /// The ranks that the checkpoint under way still lacks.
     awaited: usize,
     stored_stage: Option<usize>,
+    /// It takes the orders that come after the last checkpoint.
+    pub holder: Holder,
 }
 
 type Send<'a> = &'a mut dyn FnMut(Event);
 
 impl Saver {
     pub(super) fn new(checkpoints: Arc<Checkpoints>, plan: Plan, ranks: usize) -> Self {
-        Self { checkpoints, plan, ranks, awaited: 0, stored_stage: None }
+        Self { checkpoints, plan, ranks, awaited: 0, stored_stage: None, holder: Holder::default() }
     }
 
     pub fn obey(&mut self, order: Order, send: Send) {
@@ -33,6 +35,7 @@ impl Saver {
                 self.checkpoints.decide(from);
                 (self.awaited, self.stored_stage) = (from.map_or(0, |_| self.ranks), stored_stage);
             }
+            Order::HandOver(number, asks) => send(self.holder.hand_over(number, &asks)),
             _ => send(Event::Failed(out_of_turn())),
         }
     }

@@ -12,6 +12,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files.reading import format_of, one_at_a_time, variables_of
+from ebbtide.files.unloaded import save_in_parts
 
 
 @one_at_a_time()
@@ -28,12 +29,8 @@ def save_arrays(arrays: Mapping[Any, Any], path: Path) -> None:
         attrs = arrays.attrs if isinstance(arrays, xarray.Dataset) else None
         attributes = None if attrs is None else json.dumps(attrs, default=str)
         return write_whole(path, lambda to: _native.write_npz(to, variables, attributes))
-    dataset: Any = arrays
     try:
-        if kind == "zarr":
-            # Version 3 warns either its writer or its readers about consolidated metadata.
-            return write_whole(path, lambda to: dataset.to_zarr(to, zarr_format=2))
-        write_whole(path, dataset.to_netcdf)
+        write_whole(path, lambda to: save_in_parts(arrays, to, kind))
     except (TypeError, ValueError) as error:
         raise InputError(f"{path} cannot be written: {error}") from error
 

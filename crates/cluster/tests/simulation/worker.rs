@@ -152,6 +152,10 @@ impl ScratchFile for File {
         file.write_all(bytes)
     }
 
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        io::Read::read_exact(&mut &self.0.shared().workers.files[self.1][offset as usize..], bytes)
+    }
+
     fn path(&self) -> PathBuf {
         self.1.to_string().into()
     }
@@ -260,27 +264,32 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
 
 async fn merge(order: Merging, mut line: Line) -> Option<()> {
     let mut merge = Merge::new(order);
+    if let Ok(open) = &merge {
+        line.events.send(open.asks()).await.ok()?;
+    }
     while let Ok(open) = &mut merge
         && !open.is_complete()
     {
         line.events.send(Event::ParcelsDue).await.ok()?;
         let Order::Parcels(parcels) = line.next_order().await? else { panic!("it is out of turn") };
-        open.add(parcels).unwrap();
+        let mut events = Vec::new();
+        if let Err(error) = open.add(parcels, |event| events.push(event)) {
+            merge = Err(error);
+        }
+        for event in events {
+            line.events.send(event).await.ok()?;
+        }
     }
     sleep(chance::millis(0..500)).await;
-    let mut events = Vec::new();
-    match merge.and_then(Merge::finish) {
+    let last = match merge.and_then(Merge::finish) {
         Ok(mut saved) => {
             // They hold real times, which would make the result's hash differ from run to run.
             saved.outcome.statistics = Default::default();
-            worker::send_result(&saved, |event| events.push(event));
+            Event::merged(saved)
         }
-        Err(error) => events.push(Event::Failed(error)),
-    }
-    for event in events {
-        line.events.send(event).await.ok()?;
-    }
-    Some(())
+        Err(error) => Event::Failed(error),
+    };
+    line.events.send(last).await.ok()
 }
 
 async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
@@ -376,7 +385,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }
         if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {
-            Event::ending(finished.finish(), |event| events.push(event));
+            events.push(saver.holder.ending(finished.finish()));
         }
         if saver.is_busy() {
             saver.work(Duration::ZERO, ranks.is_none(), &mut |event| events.push(event));

@@ -175,6 +175,10 @@ impl Host for Surroundings {
     }
 
     /// So that even a small result takes several batches.
+    fn spool_bytes(&self) -> u64 {
+        100
+    }
+
     fn batch_bytes(&self) -> usize {
         if self.network.shared().doors.len() < 100 { 100 } else { 10_000 }
     }

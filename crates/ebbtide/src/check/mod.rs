@@ -57,7 +57,7 @@ impl Client {
         // A comparison would fail each run that depends on the rank count, and leave no verdict.
         let (compared, program) = (problem, Arc::new(problem.program.uncompared()));
         let problem = &Problem { program, ..problem.clone() };
-        let outcome = self.gradient(problem, options, watch)?;
+        let outcome = self.gradient(problem, options, watch)?.with_gradient_loaded()?;
         let mut inputs = BTreeMap::new();
         for (name, gradient) in &outcome.gradient {
             let streamed = || Error::Input(format!("a check cannot move the stream `{name}`"));
@@ -70,7 +70,7 @@ impl Client {
                     true => self.gradient(&moved, options, watch),
                     false => self.forward(&moved, options, watch),
                 };
-                match outcome {
+                match outcome.and_then(Outcome::with_gradient_loaded) {
                     Ok(Outcome { misfit, mut gradient, .. }) if misfit.is_finite() => {
                         let gradient = gradient.remove(name).map(|x| x.elements.to_vec());
                         Ok(Some(Found { misfit, gradient: gradient.unwrap_or_default() }))
@@ -86,7 +86,9 @@ impl Client {
         let alone = Options { memory: None, machines: None, ..options.clone() };
         let one_rank = match problem.program.ranks.len() {
             1 => OneRank::Skipped("the model already runs on one rank".into()),
-            _ => match one_rank().and_then(|problem| self.gradient(&problem, &alone, watch)) {
+            _ => match one_rank()
+                .and_then(|problem| self.gradient(&problem, &alone, watch)?.with_gradient_loaded())
+            {
                 Ok(serial) => OneRank::Difference(difference(&outcome, &serial)),
                 Err(Error::Input(why) | Error::Model(why) | Error::Refused(why)) => {
                     OneRank::Skipped(why)

@@ -163,7 +163,10 @@ pub fn write(
     for Variable { name, values, .. } in variables {
         archive.start_file(format!("{name}.npy"), stored)?;
         match *values {
-            Values::Doubles { shape, elements } => write_doubles(&mut archive, shape, elements)?,
+            Values::Doubles { shape, elements } => {
+                write_doubles(&mut archive, shape, |add| add(elements))?
+            }
+            Values::OnDisk(it) => write_doubles(&mut archive, &it.shape, |add| it.scan(add))?,
             Values::Npy(bytes) => archive.write_all(bytes)?,
         }
     }
@@ -178,12 +181,16 @@ pub fn write(
     Ok(())
 }
 
-fn write_doubles(entry: impl Write, shape: &[usize], elements: &[f64]) -> io::Result<()> {
+fn write_doubles(
+    entry: impl Write,
+    shape: &[usize],
+    fill: impl FnOnce(&mut dyn FnMut(&[f64]) -> io::Result<()>) -> io::Result<()>,
+) -> io::Result<()> {
     let shape: Vec<u64> = shape.iter().map(|&extent| extent as u64).collect();
     let mut entry = BufWriter::with_capacity(1 << 16, entry);
     let options = npyz::WriteOptions::<f64>::new().default_dtype().shape(&shape);
     let mut writer = options.writer(&mut entry).begin_nd()?;
-    writer.extend(elements.iter().copied())?;
+    fill(&mut |elements| writer.extend(elements.iter().copied()))?;
     writer.finish()?;
     entry.flush()
 }

@@ -9,7 +9,11 @@ pub struct Variable<'a> {
 
 pub enum Values<'a> {
     /// In row-major order.
-    Doubles { shape: &'a [usize], elements: &'a [f64] },
+    Doubles {
+        shape: &'a [usize],
+        elements: &'a [f64],
+    },
+    OnDisk(&'a crate::OnDisk),
     /// The bytes of an `.npy` file, for coordinates of other types, such as dates and names.
     Npy(&'a [u8]),
 }

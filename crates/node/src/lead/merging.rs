@@ -1,64 +1,74 @@
-//! Feeding the workers' parcels to the one that merges them, so that no message holds a whole result.
+//! Feeding the workers' parcels to the one that merges them, so that nobody holds a whole result.
 
 use super::Lead;
 use crate::epoch_error::EpochError;
-use crate::merging::Listing;
+use crate::spool::Spool;
 use crate::worker_group::Task;
 use crate::worker_process::WorkerProcess;
 use bytes::Bytes;
-use ebbtide_runtime::{ParcelId, Statistics};
+use ebbtide_controller::ledger::DURABLE_COPIES;
+use ebbtide_protocol::Error;
+use ebbtide_protocol::parts::PART_BYTES;
+use ebbtide_runtime::{Size, Statistics};
 use ebbtide_worker::{Event, Order};
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 impl Lead {
+    /// Refuses a new job whose large result the store could not take. One that has run waits for room.
+    pub async fn check_room(&self, result_bytes: u64) -> Result<(), EpochError> {
+        // Beside its copies there are the ranks' rows, and the whole on this machine.
+        let needed = result_bytes * (self.node.copies(DURABLE_COPIES).required as u64 + 2);
+        if result_bytes > self.node.host().spool_bytes().max(PART_BYTES)
+            && self.allocation.resume.is_empty()
+            && let Some(room) = self.node.epochs_store().room().await.filter(|&room| room < needed)
+        {
+            return Err(EpochError::Fatal(Error::Refused(format!(
+                "making and saving a result of {} takes {} of disk, and the cluster has {} free",
+                Size(result_bytes),
+                Size(needed),
+                Size(room)
+            ))));
+        }
+        Ok(())
+    }
+
     /// Gives the result as it is stored, its misfit, and its sweeps' figures.
     pub async fn feed(
         &self,
         mut merger: WorkerProcess,
-        seats: &[Listing],
-    ) -> Result<(Bytes, f64, Statistics), EpochError> {
-        let mut batches = batches(seats, self.node.host().batch_bytes()).into_iter();
-        let mut result = Vec::new();
+    ) -> Result<(Spool, f64, Statistics), EpochError> {
+        let blame = |failure| self.blame(0, failure);
+        let Event::Asks(batches) = merger.answer().await.map_err(blame)? else {
+            return Err(EpochError::out_of_turn());
+        };
+        let (mut batches, mut result) = ((0..).zip(batches), Spool::default());
         loop {
             // The next batch travels while the last is merged.
-            let event = async { merger.answer().await.map_err(|failure| self.blame(0, failure)) };
+            let event = async {
+                loop {
+                    match merger.answer().await.map_err(blame)? {
+                        Event::Elements(bytes) => result.add(self.node.host(), bytes)?,
+                        other => return Ok(other),
+                    }
+                }
+            };
             match futures::try_join!(event, self.fetch(batches.next()))? {
                 (Event::ParcelsDue, Some(parcels)) => {
                     _ = merger.0.orders.send(Order::Parcels(parcels))
                 }
-                (Event::Encoded(piece), None) => result.extend_from_slice(&piece),
-                (Event::Merged(last, misfit, sweeps), None) => {
-                    result.extend_from_slice(&last);
-                    return Ok((result.into(), misfit, sweeps));
+                (Event::Merged(frames, misfit, sweeps), None) => {
+                    let is_whole = result.frame(frames);
+                    return is_whole
+                        .then_some((result, misfit, sweeps))
+                        .ok_or_else(EpochError::out_of_turn);
                 }
                 _ => return Err(EpochError::out_of_turn()),
             }
         }
     }
 
-    async fn fetch(
-        &self,
-        ids: Option<RangeInclusive<ParcelId>>,
-    ) -> Result<Option<Vec<Bytes>>, EpochError> {
-        let Some(ids) = ids else { return Ok(None) };
-        let seats = self.ask_all::<Vec<(ParcelId, Bytes)>>(|_| Task::Parcels(ids.clone())).await?;
-        Ok(Some(BTreeMap::from_iter(seats.into_iter().flatten()).into_values().collect()))
+    async fn fetch(&self, batch: Option<(u64, Bytes)>) -> Result<Option<Vec<Bytes>>, EpochError> {
+        let Some((number, asks)) = batch else { return Ok(None) };
+        let seats = self.ask_all::<Vec<Bytes>>(|_| Task::Parcels(number, asks.clone())).await?;
+        Ok(Some(seats.concat()))
     }
-}
-
-/// Cuts all the parcels, in order, into runs of at most so many bytes, or of one parcel.
-fn batches(seats: &[Listing], most: usize) -> Vec<RangeInclusive<ParcelId>> {
-    let (mut batches, mut bytes) = (Vec::<RangeInclusive<_>>::new(), 0);
-    for (id, len) in BTreeMap::from_iter(seats.iter().flat_map(|seat| seat.parcels.iter().copied()))
-    {
-        match batches.last_mut() {
-            Some(last) if bytes + len <= most => (*last, bytes) = (*last.start()..=id, bytes + len),
-            _ => {
-                batches.push(id..=id);
-                bytes = len;
-            }
-        }
-    }
-    batches
 }

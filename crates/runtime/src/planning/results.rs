@@ -2,6 +2,7 @@
 
 use super::occasions::{Guard, Occasions};
 use crate::Error;
+use crate::merging::WINDOW_ELEMENTS;
 use ebbtide_compiler::CompiledClasses;
 use ebbtide_ir::{ClassedProgram, Inst, Op, Pick, RankProgram, Sweeps};
 use ebbtide_schedule::Size;
@@ -11,6 +12,14 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+const MOST_BYTES: u64 = 1 << 40;
+/// What it takes to merge a large result by windows: the batches on their way, and the start of the
+/// result, which does not wait on disk. Besides, there are so many copies of one window.
+const STREAMING_BYTES: f64 = (512 << 20) as f64;
+const WINDOW_COPIES: f64 = 8.0;
+/// For the number of each row of an output, and as a share of the parts, for the index of their pages.
+const NUMBER_BYTES: f64 = 64.0;
+const INDEX_SHARE: f64 = 0.01;
 /// The most that rows which no plan can count may add to a result, whatever the memory.
 const RESULT_BYTES: u64 = 2 << 30;
 /// Memory is held for the ranks' parts of it, which may overlap, to be this much larger.
@@ -19,7 +28,7 @@ const PARTS_BYTES: u64 = 2900 << 20;
 const ROW_BYTES: u64 = 16;
 /// What it takes in memory, beside its numbers.
 const HELD_ROW_BYTES: f64 = 256.0;
-/// How many copies of the parts, and of the result, the merging machine holds if all ranks are its own.
+/// How many copies of the parts, and of a small result, the merging machine holds if all ranks are its own.
 const COPIES: [f64; 2] = [3.0, 3.0];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,7 +43,9 @@ pub struct ResultSize {
     pub held_bytes: u64,
     /// The ranks' parts of the least, together.
     parts_bytes: u64,
-    /// What the most adds to the parts, and to the memory for saving.
+    /// The memory with which the most is saved.
+    enough_bytes: u64,
+    /// What the most adds to the parts, and to the memory for saving if that held it whole.
     more: [u64; 2],
     /// What the largest array is, and its bytes.
     largest: Option<(String, u64)>,
@@ -80,9 +91,11 @@ impl ResultSize {
             (called("gradient for", name), [bytes; 2])
         };
         let mut arrays: BTreeMap<String, [f64; 2]> = wrt.iter().map(gradient).collect();
+        let (mut longest_row, mut numbered) = (longest_gradient_row(program, compiled), 0.0);
         for ((output, (phase, _)), (elements, guards)) in &rows {
             let bytes = arrays.entry(called("output", output)).or_default();
             let ([least, most], row) = (occasions.of(guards), 8.0 * elements);
+            (longest_row, numbered) = (row.max(longest_row), numbered + most);
             // Outside the loops an output is one row, written or not.
             let is_loop = phase % 2 == 1;
             *bytes =
@@ -115,10 +128,31 @@ impl ResultSize {
             });
         let more = [most_parts - parts, most_saving - saving].map(|bytes| bytes as u64);
         let capped = COPIES[0] * PARTS_BYTES as f64 + COPIES[1] * RESULT_BYTES as f64;
-        let held = most_saving.min(saving + capped);
+        // Each rank keeps one row of each of its parts in memory.
+        let open = |rank: usize| {
+            let outputs = outputs[program.ranks[rank].class as usize].iter();
+            let parts = outputs.chain(&gradients[compiled.ranks[rank].class as usize]);
+            parts.map(|(_, elements)| 8.0 * elements).sum::<f64>()
+        };
+        let streaming = STREAMING_BYTES
+            + WINDOW_COPIES * longest_row.max(8.0 * WINDOW_ELEMENTS as f64)
+            + (0..program.ranks.len()).map(open).sum::<f64>()
+            + NUMBER_BYTES * numbered
+            + INDEX_SHARE * most_parts.min(parts + least + PARTS_BYTES as f64);
+        let enough_bytes = most_saving.min(streaming) as u64;
+        let [held, saving] = [most_saving.min(saving + capped), saving].map(|it| it.min(streaming));
         let [least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes] =
             [least, most, saving, held, parts].map(|bytes| bytes as u64);
-        Self { least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes, more, largest }
+        Self {
+            least_bytes,
+            most_bytes,
+            saving_bytes,
+            held_bytes,
+            parts_bytes,
+            enough_bytes,
+            more,
+            largest,
+        }
     }
 
     /// Keeps the result to what a machine with this much memory can save.
@@ -129,6 +163,15 @@ impl ResultSize {
 
     /// Refuses a result that a machine with this much memory cannot save.
     pub fn check_memory(&self, machine_bytes: u64) -> Result<(), Error> {
+        if let Some((name, bytes)) = self.largest.as_ref().filter(|_| self.least_bytes > MOST_BYTES)
+        {
+            return Err(Error::TooLarge(format!(
+                "a result of {} is past the limit of {}: {name} takes {}. {ADVICE}",
+                Size(self.least_bytes),
+                Size(MOST_BYTES),
+                Size(*bytes)
+            )));
+        }
         if self.saving_bytes <= machine_bytes {
             return Ok(());
         }
@@ -180,7 +223,11 @@ impl ResultSize {
     ) -> Result<(), Error> {
         let spare = self.held_bytes.saturating_sub(self.saving_bytes);
         let share = spare as f64 / self.more[1] as f64;
-        let fits = if share < 1.0 && more > 0 { (share * more as f64) as u64 } else { cap };
+        let fits = if self.held_bytes < self.enough_bytes && more > 0 {
+            (share * more as f64) as u64
+        } else {
+            cap
+        };
         let limit = least.saturating_add(fits.min(cap));
         if bytes <= limit {
             return Ok(());
@@ -216,6 +263,23 @@ fn writes((class, rank): (usize, &RankProgram)) -> Vec<Write<'_>> {
     writes.into_values().collect()
 }
 
+/// In bytes. A gradient is merged whole, unless it is added to only by records.
+fn longest_gradient_row(program: &ClassedProgram, compiled: &CompiledClasses) -> f64 {
+    let mut most = 0;
+    let phases = compiled.classes.iter().flat_map(|sweeps| &sweeps.phases);
+    for reverse in phases.filter_map(|phase| phase.reverse.as_ref()) {
+        for block in [&reverse.start, &reverse.step] {
+            block.visit(&mut |inst| {
+                if let Op::AddGradient { input, selection } = &inst.op {
+                    let axes = program.inputs[input].shape.iter().rev().take(selection.len());
+                    most = axes.product::<usize>().max(most);
+                }
+            });
+        }
+    }
+    8.0 * most as f64
+}
+
 /// The rows, at least and at most, and their elements, of each part of an input that the rank adds
 /// to. Which records of a streamed input it comes to is not known.
 fn gradient_parts(program: &ClassedProgram, sweeps: &Sweeps) -> Vec<([f64; 2], f64)> {
@@ -242,8 +306,12 @@ mod tests {
 
     #[test]
     fn only_memory_limits_the_parts_that_a_machines_workers_write_together() {
-        let size =
-            ResultSize { more: [8 << 30, 24 << 30], held_bytes: 12 << 30, ..ResultSize::default() };
+        let size = ResultSize {
+            more: [8 << 30, 24 << 30],
+            held_bytes: 12 << 30,
+            enough_bytes: 24 << 30,
+            ..ResultSize::default()
+        };
         assert!(size.check_parts(4 << 30).is_ok() && size.check_parts(5 << 30).is_err());
     }
 }

@@ -11,6 +11,8 @@ use ebbtide_ir::{Array, ExactSum};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 /// Closed rows go to disk when they take this much.
 pub const LOG_BYTES: usize = 16 << 10;
@@ -117,34 +119,92 @@ impl Ledger {
                 visit(Entry { target, row: Some(number), elements, order: 0 })?;
             }
         }
-        self.logged(disk, visit)
+        self.logged(disk, |_, entries| entries.into_iter().try_for_each(&mut visit))
     }
 
     fn logged(
         &self,
         disk: &dyn Disk,
-        mut visit: impl FnMut(Entry) -> io::Result<()>,
+        mut visit: impl FnMut(Page, Vec<Entry>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut next = self.spilled;
-        while let Some(Page { offset, len, checksum }) = next {
-            let mut bytes = vec![0; len];
-            read_checked(disk, offset, &mut bytes, checksum.into())?;
-            let entries: Vec<Entry>;
-            (next, entries) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-            entries.into_iter().try_for_each(&mut visit)?;
+        while let Some(page) = next {
+            let entries;
+            (next, entries) = page.read(disk)?;
+            visit(page, entries)?;
         }
         Ok(())
     }
 
-    pub fn entries(&self, disk: &dyn Disk) -> io::Result<Vec<Entry>> {
-        let mut entries: Vec<Entry> =
-            self.open.iter().flatten().chain(&self.closed).cloned().collect();
-        self.logged(disk, |entry| {
-            entries.push(entry);
+    fn held(&self) -> impl Iterator<Item = &Entry> {
+        self.open.iter().flatten().chain(&self.closed)
+    }
+}
+
+impl Page {
+    /// Gives the page before it too.
+    fn read(self, disk: &dyn Disk) -> io::Result<(Option<Self>, Vec<Entry>)> {
+        let mut bytes = vec![0; self.len];
+        read_checked(disk, self.offset, &mut bytes, self.checksum.into())?;
+        postcard::from_bytes(&bytes).map_err(io::Error::other)
+    }
+}
+
+/// The ledger of a rank that has ended.
+#[derive(Clone, Default)]
+pub struct Rows {
+    kept: Option<(Ledger, Arc<dyn Disk>)>,
+    /// By target, each page that has rows of it, with the least and the greatest of those.
+    pages: BTreeMap<usize, Vec<(Page, [u64; 2])>>,
+}
+
+impl std::fmt::Debug for Rows {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("Rows").finish_non_exhaustive()
+    }
+}
+
+impl Rows {
+    pub(crate) fn new(ledger: Ledger, disk: Arc<dyn Disk>) -> Self {
+        Self { kept: Some((ledger, disk)), pages: BTreeMap::new() }
+    }
+
+    /// Finds where the outputs' rows are, for [`Self::read`]. `visit` gets each with its target.
+    pub(crate) fn index(&mut self, mut visit: impl FnMut(usize, u64)) -> io::Result<()> {
+        let Some((ledger, disk)) = &self.kept else { return Ok(()) };
+        let row = |entry: &Entry| Some((entry.target, entry.row?));
+        ledger.held().filter_map(row).for_each(|(target, row)| visit(target, row));
+        ledger.logged(&**disk, |page, entries| {
+            for &Entry { target, row, .. } in &entries {
+                row.inspect(|&row| visit(target, row));
+                let (pages, row) = (self.pages.entry(target).or_default(), row.unwrap_or(0));
+                match pages.last_mut() {
+                    Some((last, ends)) if last.offset == page.offset => {
+                        *ends = [row.min(ends[0]), row.max(ends[1])]
+                    }
+                    _ => pages.push((page, [row; 2])),
+                }
+            }
             Ok(())
-        })?;
-        for (&target, table) in &self.tables {
-            table.rows(disk, |record, elements| {
+        })
+    }
+
+    /// Some rows of some targets, in the order of their last writes.
+    pub(crate) fn read(
+        &self,
+        is_asked: impl Fn(usize) -> bool,
+        rows: &RangeInclusive<u64>,
+    ) -> io::Result<Vec<Entry>> {
+        let Some((ledger, disk)) = &self.kept else { return Ok(Vec::new()) };
+        let is_wanted = |it: &Entry| is_asked(it.target) && rows.contains(&it.row.unwrap_or(0));
+        let mut entries = Vec::from_iter(ledger.held().filter(|it| is_wanted(it)).cloned());
+        let pages = self.pages.iter().filter(|(target, _)| is_asked(**target)).flat_map(|it| it.1);
+        let pages = pages.filter(|(_, [first, last])| first <= rows.end() && last >= rows.start());
+        for page in BTreeMap::from_iter(pages.map(|(page, _)| (page.offset, page))).into_values() {
+            entries.extend(page.read(&**disk)?.1.into_iter().filter(is_wanted));
+        }
+        for (&target, table) in ledger.tables.iter().filter(|(target, _)| is_asked(**target)) {
+            table.rows(&**disk, rows, |record, elements| {
                 entries.push(Entry { target, row: Some(record), elements, order: 0 });
             })?;
         }
@@ -187,6 +247,15 @@ mod tests {
         fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
             bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
             Ok(())
+        }
+    }
+
+    impl Ledger {
+        fn entries(&self, disk: &MemoryDisk) -> io::Result<Vec<Entry>> {
+            let copy = MemoryDisk(disk.0.lock().unwrap().clone().into());
+            let mut rows = Rows::new(self.clone(), Arc::new(copy));
+            rows.index(|_, _| ())?;
+            rows.read(|_| true, &(0..=u64::MAX))
         }
     }
 

@@ -16,6 +16,7 @@ mod timeline;
 mod watch;
 
 pub use block::Links;
+pub use ledger::Rows;
 pub use ledger::{Entry, LOG_BYTES};
 pub use saved::Saved;
 pub use shelf::Shelf;
@@ -91,8 +92,8 @@ pub struct Contribution {
     pub kinks: u64,
     pub loops: Vec<(Arc<str>, crate::Idleness)>,
     pub targets: Vec<Target>,
-    /// In the order of their last writes.
-    pub entries: Vec<Entry>,
+    #[serde(skip)]
+    pub rows: Rows,
 }
 
 /// What a rank's task gives when it ends.
@@ -215,15 +216,16 @@ pub async fn run(
     if !machine.keeps_results() {
         machine.ledger = Ledger::default();
     }
-    // Rows that come back from disk belong to the job's result.
-    match ended.and_then(|()| Ok(unmetered(|| machine.ledger.entries(&*around.disk))?)) {
-        Ok(entries) => {
+    match ended {
+        Ok(()) => {
+            // From here on they belong to the job's result.
+            let rows = Rows::new(unmetered(|| machine.ledger.clone()), around.disk.clone());
             let site = |(&line, &idleness)| (machine.tables.sites[line as usize].clone(), idleness);
             let loops = machine.ledger.loops.iter().map(site).collect();
             let Machine { rank, ledger: Ledger { misfit, reference, kinks, .. }, targets, .. } =
                 machine;
             contribution =
-                Some(Contribution { rank, misfit, reference, kinks, loops, targets, entries });
+                Some(Contribution { rank, misfit, reference, kinks, loops, targets, rows });
         }
         Err(Stop::Halted) => {}
         Err(Stop::Fault(error)) => around.scheduler.halt(*error),

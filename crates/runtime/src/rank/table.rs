@@ -8,6 +8,7 @@ use ebbtide_ir::Array;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 
 /// Short rows share a page of this many elements. A longer row is a page by itself.
@@ -103,12 +104,21 @@ impl Table {
         self.stored.iter().map(move |(&number, slot)| Ok((number, self.read(slot, disk)?)))
     }
 
-    /// Gives each record that has a gradient, in no fixed order.
-    pub fn rows(&self, disk: &dyn Disk, mut visit: impl FnMut(u64, Array)) -> io::Result<()> {
-        for page in self.stored(disk).chain(self.open.clone().map(Ok)) {
+    /// Gives each of these records that has a gradient, in no fixed order.
+    pub fn rows(
+        &self,
+        disk: &dyn Disk,
+        records: &RangeInclusive<u64>,
+        mut visit: impl FnMut(u64, Array),
+    ) -> io::Result<()> {
+        let pages = records.start() / self.rows_in_page()..=records.end() / self.rows_in_page();
+        let stored =
+            self.stored.range(pages).map(|(&n, slot)| self.read(slot, disk).map(|it| (n, it)));
+        for page in stored.chain(self.open.clone().map(Ok)) {
             let (number, page) = page?;
             let rows = (number * self.rows_in_page()..).zip(page.chunks(self.row_len));
-            let written = rows.filter(|(_, row)| row.iter().any(|&x| x != 0.0));
+            let written =
+                rows.filter(|(n, row)| records.contains(n) && row.iter().any(|&x| x != 0.0));
             written.for_each(|(record, row)| visit(record, row.into()));
         }
         Ok(())

@@ -113,31 +113,29 @@ fn a_result_past_the_memory_is_refused_by_the_name_of_its_largest_array() {
         record("total", x.sum());
         record("field", x);
     });
-    assert_eq!(
-        refusal(&always),
-        "gathering and saving a result of 156.62GiB takes 951.61GiB of memory on one machine, which \
-         has at most 4GiB for this job: the output `field` takes 156.47GiB. Record fewer steps, under `when`, \
-         or fewer cells"
-    );
-    let plain = prepare(&always.program, &Options { goal: Goal::Forward, ..always.options });
+    let why = refusal(&always);
+    assert!(why.starts_with("gathering and saving a result of 156.62GiB takes 4."), "{why}");
+    assert!(why.contains("the output `field` takes 156.47GiB. Record fewer steps"), "{why}");
+    let endless = recording(200_000_000, |x, _| record("field", x));
+    assert!(refusal(&endless).contains("is past the limit of 1TiB: the output `field`"));
+    let plain = prepare(&endless.program, &Options { goal: Goal::Forward, ..endless.options });
     assert!(matches!(plain, Err(Error::TooLarge(_))));
 
     let every =
         |period| recording(1_000_000, |x, n| only_if((n % period).eq(0), || record("x", x)));
-    assert!(refusal(&every(3)).contains("`x` takes 2.49GiB"));
-    assert!(size(&every(3)).check_memory(16 << 30).is_ok(), "only memory limits a result");
     assert_eq!(size(&every(4)).least_bytes, 8 * CELLS * 250_001);
-    assert!(size(&every(4)).check_memory(4 << 30).is_err());
-    assert!(size(&every(400)).check_memory(4 << 30).is_ok());
+    assert!(size(&every(1)).check_memory(1 << 30).is_ok(), "it is merged by windows");
+    assert!(size(&every(4)).check_memory(256 << 20).is_err());
+    assert!(size(&every(400)).check_memory(256 << 20).is_ok());
 }
 
 #[test]
 fn parts_that_overlap_are_counted_for_each_rank() {
     const LEN: usize = 1 << 20;
-    let overlapping = Case::new(400, &[("x", &[LEN], &vec![1.0; LEN])], |_| {
+    let overlapping = Case::new(512, &[("x", &[LEN], &vec![1.0; LEN])], |_| {
         add_own_misfit(input("x").read().sin());
     });
     let options = Options { machine_bytes: Some(1 << 40), ..overlapping.options };
     let overlapping = Case { options, ..overlapping };
-    assert!(refusal(&overlapping).contains("the ranks' parts of it take 3.13GiB together"));
+    assert!(refusal(&overlapping).contains("the ranks' parts of it take 4.01GiB together"));
 }

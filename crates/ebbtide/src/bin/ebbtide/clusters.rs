@@ -14,10 +14,11 @@ pub fn executable() -> Result<PathBuf> {
 }
 
 pub fn connect(asking: &Asking) -> Result<Client> {
-    match &asking.cluster {
+    let client = match &asking.cluster {
         Some(cluster) => Client::connect(cluster),
         None => Client::embedded(&executable()?, asking.dir.as_deref()),
-    }
+    };
+    client.map(Client::leaving_large_results_on_disk)
 }
 
 pub fn up(

@@ -2,8 +2,8 @@
 
 use crate::python;
 use ebbtide::files::{Output, Reservation, is_vacant, is_zarr_store};
-use ebbtide::{Error, Outcome, Result, printable};
-use serde_json::Value;
+use ebbtide::{Error, OnDisk, Outcome, Result, Unloaded, printable};
+use serde_json::{Value, json};
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
@@ -88,8 +88,12 @@ impl<'a> Destination<'a> {
                 )))
             }
             Some(inputs) => {
-                let mut result = Vec::new();
-                outcome.write(&mut result).map_err(Error::io("write", self.path))?;
+                // A line says where the large arrays are, and then come the others.
+                let Unloaded { gradient, outputs } = &outcome.unloaded;
+                let mut result =
+                    format!("{}\n", json!([gradient, outputs].map(OnDisk::places))).into_bytes();
+                let held = Outcome { unloaded: Unloaded::default(), ..outcome.clone() };
+                held.write(&mut result).map_err(Error::io("write", self.path))?;
                 let arguments = ["/dev/stdin".as_ref(), inputs.as_ref(), self.path.as_ref()];
                 python::run("save", &arguments, &result).map(drop)
             }
