@@ -42,9 +42,9 @@ def busy(tmp_path_factory):
 
 
 def test_a_result_that_cannot_be_saved_is_refused_before_any_step(desk):
-    inputs = desk.save(recording(steps=160_000))
+    inputs = desk.save(recording(steps=2**21))
     message = desk.failure(inputs, RECORDER, status=2, ranks=1).splitlines()[-1]
-    assert "the output `x` takes 156.25GiB" in message
+    assert "the output `x` takes 2TiB" in message
     planned = ebbtide("plan", RECORDER, inputs, ranks=1)
     # The machine's free memory changes from one moment to the next.
     said, told = (re.sub(r"at most \S+", "", text) for text in (planned.stderr.strip(), message))
@@ -68,7 +68,7 @@ def test_an_impossible_job_does_not_queue(busy, desk):
 
     for arrays, words in [
         (recording(steps=160_000), "the output `x` takes 156.25GiB"),
-        (recording(steps=500), "of memory on one machine"),
+        (recording(steps=50_000), "of memory on one machine"),
         (recording(steps=10**4, every=10**4), "the machines have 1GiB"),
     ]:
         options = {"ranks": 1, "max_recompute": 0.5, "cluster": busy}

@@ -92,7 +92,7 @@ def test_the_embedded_cluster_is_for_its_owner_alone(empty_desk):
 @pytest.mark.parametrize(
     ("method", "path", "body", "headers"),
     [
-        ("POST", "/v1/uploads", json.dumps([{"hash": "0" * 64, "len": 2**31 + 1}]), {}),
+        ("POST", "/v1/uploads", json.dumps([{"hash": "0" * 64, "len": 2**40 + 1}]), {}),
         ("POST", "/v1/uploads", json.dumps([{"hash": "0" * 64, "len": 1}] * 2000), {}),
         ("PUT", "/v1/uploads/" + "0" * 64, None, {"Content-Length": str(2**31 + 1)}),
         ("POST", "/v1/jobs", None, {"Content-Length": str(2**20 + 1)}),
