@@ -85,7 +85,7 @@ def test_every_route_and_field_is_in_the_manual(ada):
     sources = (DOCS.parent / "crates/gateway/src").glob("*.rs")
     routes = re.findall(r'route\(\s*"(.+?)"', "".join(file.read_text() for file in sources))
     routes = {route.replace("{job}", "ID").replace("{hash}", "HASH") for route in routes}
-    routes = {route.replace("{user}", "USER") for route in routes}
+    routes = {route.replace("{user}", "USER").replace("{part}", "N") for route in routes}
     assert set(re.findall(r"`(?:GET|POST|PUT|DELETE) (/[^`?]+)", MANUAL)) == routes
 
     job = ada.get("/v1/submit", *form(series="spring", fresh=""))["job"]

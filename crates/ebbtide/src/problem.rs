@@ -67,7 +67,8 @@ impl Problem {
     ) -> Result<Self> {
         let name = std::any::type_name_of_val(&model);
         let all = Arc::new(WithStreams(inputs.clone(), streams.clone()));
-        Ok(Self { streams, ..Self::new(ebbtide_model::trace(ranks, all, model)?, name, inputs) })
+        let program = ebbtide_model::trace_for(Self::BLOCKS, ranks, all, &model)?;
+        Ok(Self { streams, ..Self::new(program, name, inputs) })
     }
 
     fn new(mut program: ebbtide_ir::Program, name: &str, inputs: Arrays) -> Self {
