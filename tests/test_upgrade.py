@@ -103,6 +103,10 @@ def test_a_logbook_is_read_and_its_calibration_fits_no_worse(facts):
     assert after["history"][0]["misfit"] == pytest.approx(before["history"][0]["misfit"], rel=1e-6)
     assert after["misfit"] <= before["misfit"] * (1 + 1e-6)
     assert len(list(book.folder.glob("*.npz"))) == len(entries)
+    with np.load("short.npz") as inputs, np.load("out.npz") as best:
+        np.savez("best.npz", **{**inputs, "x": best["x"]})
+    plain = ask("forward", "ring.ebb", "best.npz", dir="apart", out="plain.npz")
+    assert plain["misfit"] == after["misfit"]
 
 
 def test_what_was_undecided_opens_and_is_decided_when_it_runs_again(tmp_path, monkeypatch):
