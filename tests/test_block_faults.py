@@ -45,3 +45,14 @@ def test_blocks_resume_on_fewer_machines_and_on_more(three, inputs, unbroken, nu
         assert job.resumed(before)["machines"] == 3
         assert all(node.workers() for node in three.nodes.values())
     assert job.checksum() == unbroken
+
+
+def test_blocks_leave_a_drained_machine_and_grow_onto_it_again(three, inputs, unbroken):
+    job = submit(three, inputs)
+    before = job.checkpointed("forward")
+    drained = before["nodes"][2]
+    three.ask("drain", drained)
+    after = job.resumed(before, without=drained)
+    three.ask("drain", drained, undo=True)
+    assert (after["machines"], job.resumed(after)["machines"]) == (2, 3)
+    assert job.checksum() == unbroken

@@ -90,6 +90,7 @@ def test_no_bit_depends_on_the_machines_or_the_processes(cluster, desk):
         assert run.report["kinks"] == alone.report["kinks"]
         assert run.report["sent_bytes"] > 0 == alone.report["sent_bytes"]
         assert 0 < run.report["waiting"] < 1
+        assert run.report["machines"] == options["machines"]
         plan = ask("plan", "coastal", inputs, cluster=cluster, **job, **options)
         blocks = 24 if "ranks_per_process" in options else options["machines"]
         assert plan["block"]["count"] == blocks

@@ -300,7 +300,8 @@ impl Lead {
         let Allocation { job, recoveries, earlier, ref seats, .. } = self.allocation;
         let plan = planned.plan.clone();
         let nodes = seats.iter().map(|seat| seat.address.clone()).collect();
-        let (began, machines) = (self.began.as_secs_f64(), seats.len());
+        let machines = planned.workers.chunk_by(|a, b| a.seat == b.seat).count();
+        let began = self.began.as_secs_f64();
         let seats = planned.workers.iter().map(|portion| portion.seat).collect();
         let profile = self.allocation.spec.layout.profile.then(|| {
             let (preparation, kernels) = (laps.clone(), compiled.kernel_lines.clone());

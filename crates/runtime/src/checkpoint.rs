@@ -55,8 +55,13 @@ impl Checkpoint {
     pub fn write(&self, part: Part, out: &mut dyn io::Write) -> io::Result<()> {
         let started = Instant::now();
         let written = self.saved.write(part, &*self.owner.disk, out);
-        self.owner.round.lock().cost += started.elapsed() / self.owner.threads;
-        self.owner.times.lock().writing_s += started.elapsed().as_secs_f64();
+        let (took, round) = (started.elapsed(), &self.owner.round);
+        match part {
+            // The next checkpoint will not write it again, so it need not be put off for that.
+            Part::Fixed => round.lock().on_fixed += took,
+            Part::Moving => round.lock().cost += took / self.owner.threads,
+        }
+        self.owner.times.lock().writing_s += took.as_secs_f64();
         written
     }
 }
@@ -129,6 +134,8 @@ struct Round {
     ended: Instant,
     /// The time that the last checkpoint took away from each thread.
     cost: Duration,
+    /// For how long it wrote fixed parts.
+    on_fixed: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -147,7 +154,16 @@ impl Checkpoints {
     ) -> Self {
         let (order, ready, now, cost) =
             (Order::None, VecDeque::new(), Instant::now(), Duration::ZERO);
-        let round = Round { order, coming: 0, unwritten: 0, ready, started: now, ended: now, cost };
+        let round = Round {
+            order,
+            coming: 0,
+            unwritten: 0,
+            ready,
+            started: now,
+            ended: now,
+            cost,
+            on_fixed: cost,
+        };
         let reached = (0..ranks).map(|_| Reached::default()).collect();
         Self {
             scheduler,
@@ -171,7 +187,7 @@ impl Checkpoints {
         let rest = round
             .cost
             .div_f64(OVERHEAD)
-            .max(REST * (round.ended - round.started))
+            .max(REST * (round.ended - round.started).saturating_sub(round.on_fixed))
             .max(LEAST_INTERVAL);
         round.unwritten == 0 && round.ended.elapsed() >= rest
     }
@@ -201,6 +217,7 @@ impl Checkpoints {
         round.order = from.map_or(Order::None, Order::SaveFrom);
         let ranks = if from.is_some() { self.reached.len() } else { 0 };
         (round.coming, round.unwritten, round.cost) = (ranks, ranks, round.started.elapsed());
+        round.on_fixed = Duration::ZERO;
         self.times.lock().agreeing_s += round.cost.as_secs_f64();
         self.is_open.store(from.is_some(), SeqCst);
         drop(round);
