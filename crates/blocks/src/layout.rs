@@ -6,6 +6,7 @@ use crate::{Area, Division};
 use ebbtide_ir::Frame;
 use ebbtide_kernels::rows::GROUP;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// The cells that an export covers. The rest are zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +76,18 @@ impl Layout {
             starts,
             size: size + slack,
         }
+    }
+
+    /// For each of the block's own rows, the columns of the frame within which it computes any cell.
+    pub fn own_columns(&self) -> Arc<[Range<i32>]> {
+        let of_row = |y| {
+            let groups = self.trimmed(y, self.own.tile().x);
+            let [from, to] = [groups.start, groups.end].map(|group| {
+                self.held.columns.start + self.own.columns.end.min(group * GROUP as i32)
+            });
+            from..to.max(from)
+        };
+        self.own.rows.clone().map(of_row).collect()
     }
 
     /// The memory that a stored field takes.

@@ -14,12 +14,15 @@ use ebbtide_ir::Array;
 use ebbtide_persist::{Verdict, damaged};
 use std::future::poll_fn;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 #[derive(Default)]
 pub struct Durable {
     pub fingerprint: [u8; 32],
+    /// As in [`Saved`].
+    pub columns: Arc<[Range<i32>]>,
     /// How many slots, from the first, hold fixed values.
     pub fixed: usize,
     pub last: Option<Boundary>,
@@ -74,6 +77,7 @@ impl Timeline {
         let Durable { fingerprint, fixed, .. } = self.durable;
         let mut saved = Saved {
             fingerprint,
+            columns: self.durable.columns.clone(),
             fixed: self.machine.slots.0[..fixed].into(),
             values: values.map(Vec::from),
             crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),
@@ -85,13 +89,8 @@ impl Timeline {
         if let Some(block) = &mut self.machine.block {
             saved.arrays_mut().try_for_each(|array| block.store(array))?;
         }
-        self.durable = Durable {
-            fingerprint,
-            fixed,
-            last: Some(boundary),
-            incomplete: Some(saved.into()),
-            lent: None,
-        };
+        let Durable { last, incomplete, lent, .. } = &mut self.durable;
+        (*last, *incomplete, *lent) = (Some(boundary), Some(saved.into()), None);
         Ok(())
     }
 

@@ -29,6 +29,7 @@ use crate::scheduler::Scheduler;
 use crate::{Checkpoints, Error, Inputs, Piece, Plan, Resume, SharedCount};
 use block::OnBlock;
 use durable::Durable;
+use ebbtide_blocks::Layout;
 use ebbtide_comm::{Disk, Endpoint, Pass, Step};
 use ebbtide_ir::{ExactSum, Rank};
 use ebbtide_kernels::Library;
@@ -191,7 +192,12 @@ pub async fn run(
         block,
         fails_alone: false,
     };
-    let durable = Durable { fingerprint: piece.fingerprint, fixed, ..Durable::default() };
+    let layout = piece.sizes.frame.as_ref().map(|frame| match &around.plan.division {
+        Some(division) => Layout::of(frame, division, piece.rank.0 as usize),
+        None => Layout::new(frame),
+    });
+    let columns = layout.map(|layout| layout.own_columns()).unwrap_or_default();
+    let durable = Durable { fingerprint: piece.fingerprint, columns, fixed, ..Durable::default() };
     let mut timeline = Timeline {
         machine,
         task,

@@ -16,11 +16,15 @@ use ebbtide_ir::{Array, Rank};
 use ebbtide_persist::damaged;
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 pub struct Saved {
     /// Of the rank's program: no other may resume from this.
     pub fingerprint: [u8; 32],
+    /// A block's [`own_columns`](ebbtide_blocks::Layout::own_columns).
+    pub columns: Arc<[Range<i32>]>,
     pub fixed: Vec<Array>,
     /// The state, and what the step before it kept. A reversal saves none that it can recompute.
     pub values: Option<Vec<Array>>,
@@ -55,11 +59,12 @@ impl Saved {
     pub fn write(&self, part: Part, disk: &dyn Disk, out: &mut dyn io::Write) -> io::Result<()> {
         put(&(BUILD, self.fingerprint), out)?;
         if part == Part::Fixed {
-            block::write_shard(self.fixed.iter(), out)?;
+            block::write_shard(self.fixed.iter(), &self.columns, out)?;
             return block::write(&self.fixed, out);
         }
         let kept = self.phases.iter().map(|(kept, _)| kept);
-        block::write_shard(self.values.iter().chain([&self.adjoint]).chain(kept).flatten(), out)?;
+        let arrays = self.values.iter().chain([&self.adjoint]).chain(kept).flatten();
+        block::write_shard(arrays, &self.columns, out)?;
         put(&self.values.is_some(), out)?;
         self.crossing.write(out)?;
         self.values.iter().chain([&self.adjoint]).try_for_each(|each| block::write(each, out))?;

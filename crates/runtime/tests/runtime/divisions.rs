@@ -125,7 +125,31 @@ fn a_failure_that_only_one_block_meets_ends_the_job() {
 
 #[test]
 fn any_division_resumes_from_any_others_checkpoints() {
-    let case = block(7, 14);
+    resume_everywhere(&block(7, 14));
+}
+
+#[test]
+fn so_it_does_on_a_coast_whose_land_is_in_no_checkpoint() {
+    use ebbtide_model::*;
+    const SHAPE: [usize; 2] = [50, 90];
+    let is_wet = |cell: usize| f64::from((cell % 90).abs_diff(cell / 90 * 2) < 14 && cell < 3600);
+    let (start, wet) = (crate::models::wave(4500, 0.3), Vec::from_iter((0..4500).map(is_wet)));
+    let arrays: [(&str, &[usize], &[f64]); 2] = [("start", &SHAPE, &start), ("wet", &SHAPE, &wet)];
+    let mut case = Case::traced(trace_for_blocks, 7, &arrays, |comm| {
+        let wet = input("wet");
+        let options = GridOptions { wet: Some(Mask::Input(&wet)), ..Default::default() };
+        let grid = Grid::new(comm, SHAPE, options);
+        let end = time_loop(14, grid.read(&input("start")), |t, _| {
+            let padded = grid.exchange(&[t])[0];
+            t + 0.2 * t * (grid.at(padded, 0, 1) + grid.at(padded, -1, 0) - 2.0 * t)
+        });
+        add_misfit(grid.sum(end * end));
+    });
+    case.options.goal = Goal::Gradient { wrt: vec!["start".into()] };
+    resume_everywhere(&case.compiled());
+}
+
+fn resume_everywhere(case: &Case) {
     let speeds = [&[1.0][..], &[1.0, 2.0, 1.0], &[1e-6, 1.0, 1.0, 3.0, 1.0], &[1.0, 1e-6, 1.0]];
     let (jobs, expected) = (speeds.map(|it| case.lean(&machines(it))), case.outcome().unwrap());
     for writer in &jobs {
