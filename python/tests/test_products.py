@@ -161,6 +161,16 @@ def test_every_solver_has_every_product(linearize, invert, ranks):
     close(lin.hvp({"k": v})["k"], 12 / k**4 * v, 1e-8)
 
 
+def test_a_loop_that_starts_at_its_answer_is_named(linearize):
+    def root(k):
+        return eb.while_loop(
+            lambda x: abs(x * x - k) > 1e-9, lambda x: (x + k / x) / 2, 2.0, most=9
+        )
+
+    with pytest.warns(UserWarning, match="never took a turn"):
+        assert linearize(of(root), {"x": 4.0}, wrt="x").jvp({"x": 1}).result.kinks == 1
+
+
 def test_a_free_level_has_no_tangent_unless_it_is_declared(linearize):
     def model(comm, inputs):
         def apply(p):
@@ -387,6 +397,7 @@ WAYS = {
     "one rank": (None, {"ranks": 1, "plain_ranks": True}),
     "grouped steps": (3, {"ranks": 4, "plain_ranks": True}),
     "a block": (None, {"ranks": 4}),
+    "two blocks": (None, {"ranks": 4, "ranks_per_process": 2}),
 }
 
 
@@ -407,10 +418,11 @@ def test_a_grid_model_has_the_products_of_jax(linearize, serial_sea, product, wa
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize("every", [1, 4])
 def test_a_grid_has_adjoint_fields(gradient, serial_sea, every, way):
-    model = eb.trace(sea(WAYS[way][0], every), SEA, **WAYS[way][1])
-    assert way == "one rank" or model.rank_check == "proved to be that of one rank"
-    assert way != "a block" or not model.blocks.startswith("none")
-    found = gradient(model, SEA, wrt="k").outputs["adjoint_h"].values
+    model, options = sea(WAYS[way][0], every), WAYS[way][1]
+    assert "block" not in way or not eb.trace(model, SEA, ranks=4).blocks.startswith("none")
+    result = gradient(model, SEA, wrt="k", **options)
+    assert way == "one rank" or result.rank_check == "proved to be that of one rank"
+    found = result.outputs["adjoint_h"].values
     close(found[:, WET], serial_sea["adjoint"][::every, WET])
 
 
