@@ -52,6 +52,10 @@ impl Outflow {
         finish(transfer);
         (transfer.from, transfer.to, transfer.lines) = (from.cast(), to.cast(), from.len());
         *own = row;
+        // Stages lost a fifth by this work on a processor with narrower stores: journal/a-blocks-time.md.
+        if !is_x86_feature_detected!("avx512f") {
+            finish(transfer);
+        }
         self.oldest = (self.oldest + 1) % self.transfers.len();
     }
 }
