@@ -75,7 +75,18 @@ The whole main job then ran once each way, at 11c97230, on an idle machine with 
 Both were within 2.8e-12 of the known answer. In reverse, stages had 85% of the samples, the task's own loop and prefetching 8%, and storing 5%.
 
 I had expected under 200 s from the stages' cycles below. But a forward run took 59 s, which is 6.8 ns of a thread for a cell's step, or about three times what cached rows take on one thread. Margins explain a tenth.
-Whether the rest is two virtual cores on one real one, a lower clock or misses of the second-level cache is not known. Timing one block on 1, 16 and 32 threads would tell, and should come next.
+[The rest](a-blocks-time.md) is memory, rings that overflow the second-level cache, and shared cores.
+
+At 0b1a33d5, on 32 Zen 3 cores with AVX2, the main grid ran in turn with release 01e2a2c. Each figure is the wait in seconds, with its two sweeps.
+
+| | 01e2a2c | A block | Its forward run |
+|---|---|---|---|
+| 2,400 steps with 52 MiB | 153 (29.6 + 100.6) | 96 (17.0 + 68.3) | 16.9 |
+| Again | 139 (22.7 + 96.5) | 73 (12.4 + 52.0) | 11.5 |
+| Again | 106 (17.8 + 70.3) | 72 (12.1 + 51.5) | 11.8 |
+| The whole job | 676 (144 + 514) | 701 (131.5 + 559.9) | 92 |
+
+The third pair was the only quiet one, and gained 1.46. In the whole job the block lost, and its reverse pass took 6.1 forward runs. The host withheld 255 core-seconds from it, and 7 from the release.
 
 ## The roofline
 
