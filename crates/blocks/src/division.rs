@@ -14,6 +14,8 @@ pub struct Division {
     frame: Area,
     pub(crate) depth: i32,
     areas: Vec<Area>,
+    /// How many times the usual steps a sweep has.
+    pub period: usize,
 }
 
 impl Division {
@@ -25,7 +27,12 @@ impl Division {
             [_] => areas.push(whole.clone()),
             _ => Work::new(&Layout::new(frame)).deal(whole.clone(), weights, &mut areas),
         }
-        Self { frame: whole, depth: depth.next_multiple_of(GROUP) as i32, areas }
+        Self { frame: whole, depth: depth.next_multiple_of(GROUP) as i32, areas, period: 1 }
+    }
+
+    /// With sweeps and halos that are so many times as long and deep, for links that are slow to cross.
+    pub fn with_period(self, period: usize) -> Self {
+        Self { depth: self.depth * period as i32, period, ..self }
     }
 
     pub fn undivided(frame: &Frame) -> Self {

@@ -4,15 +4,17 @@
 //! on it have ended, and only the tasks beside it wait for it, so the others' work hides its crossing.
 
 use crate::area::{groups, lanes, meet};
+use crate::kept::Kept;
 use crate::margin::Margin;
-use crate::post::{Header, Label, Post};
+use crate::post::{Header, Label};
 use crate::strips::{Histories, Route};
 use crate::sweep::Sweep;
 use crate::tiling::{Tile, pieces};
-use crate::{Area, Cells, Division, Fault, Layout};
+use crate::{Area, Cells, Fault, Layout, Peers};
 use ebbtide_ir::Array;
 use ebbtide_kernels::rows::GROUP;
 use parking_lot::Mutex;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -30,17 +32,13 @@ pub struct Patch {
 
 pub struct Borders {
     pub patches: Vec<Patch>,
-    post: Arc<dyn Post>,
+    peers: Peers,
 }
 
 impl Borders {
     /// A patch has at most so many `groups` along either side.
-    pub fn new(
-        (division, block): (&Division, usize),
-        layout: &Layout,
-        post: Arc<dyn Post>,
-        groups: usize,
-    ) -> Self {
+    pub fn new(peers: &Peers, layout: &Layout, groups: usize) -> Self {
+        let &Peers { ref division, block, .. } = peers;
         let (mut patches, held) = (Vec::new(), &layout.held);
         for peer in (0..division.blocks()).filter(|&peer| peer != block) {
             for (from, to) in [(block, peer), (peer, block)] {
@@ -62,7 +60,7 @@ impl Borders {
                 }
             }
         }
-        Self { patches, post }
+        Self { patches, peers: peers.clone() }
     }
 
     /// For each patch, the tiles that have its cells, or that read those which it brings.
@@ -77,12 +75,30 @@ impl Borders {
 }
 
 /// A stored value whose halo must be deepened.
-#[derive(Hash)]
 pub struct Need {
     pub value: usize,
     pub route: Route,
     /// Whether it comes as many steps after the route's last strip as that did after its own.
     pub follows: bool,
+    pub way: Way,
+}
+
+pub enum Way {
+    /// From the owners, and perhaps kept.
+    Fetched(Option<Arc<Kept>>),
+    Read(Arc<Kept>),
+}
+
+impl Need {
+    fn is_fetched(&self) -> bool {
+        matches!(self.way, Way::Fetched(_))
+    }
+}
+
+impl Hash for Need {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.value, self.route, self.follows, self.is_fetched()).hash(state);
+    }
 }
 
 /// What a sweep's tasks need from other blocks.
@@ -100,37 +116,55 @@ impl Exchange {
         (!patch.is_sent && self.crosses(patch)).then_some(label)
     }
 
+    pub fn is_offline(&self) -> bool {
+        !self.needs.iter().any(Need::is_fetched)
+    }
+
     fn crosses(&self, patch: &Patch) -> bool {
         let cells = |depth| patch.receiver.grown(depth).meet(&patch.area).cells();
-        self.needs.iter().any(|Need { route, .. }| cells(route.wants) > cells(route.has))
+        let mut fetched = self.needs.iter().filter(|need| need.is_fetched());
+        fetched.any(|Need { route, .. }| cells(route.wants) > cells(route.has))
     }
 
     /// Sends a patch, or takes in the message that it has waited for.
-    pub fn cross(&self, sweep: &Sweep, patch: usize, got: Option<Vec<u8>>) -> Result<(), Fault> {
-        let patch = &self.borders.patches[patch];
+    pub fn cross(&self, sweep: &Sweep, index: usize, got: Option<Vec<u8>>) -> Result<(), Fault> {
+        let (patch, Peers { post, keep, .. }) = (&self.borders.patches[index], &self.borders.peers);
+        let keep = || keep.as_deref().expect("only then is anything kept");
         let header = Header { sweep: self.sweep, part: patch.part, digest: self.digest };
         let histories = &mut *patch.histories.lock();
         histories.forget(|route| {
-            let is_followed = self.needs.iter().any(|need| need.follows && need.route == *route);
+            let is_followed = self
+                .needs
+                .iter()
+                .any(|need| need.follows && need.is_fetched() && need.route == *route);
             route.is_reverse == self.needs[0].route.is_reverse && !is_followed
         });
-        let strips = self.needs.iter().map(|need| (need.route, Strip::new(sweep, patch, need)));
+        let strips = self.needs.iter().filter(|need| need.is_fetched() || !patch.is_sent);
+        let strips = strips.map(|need| (need, Strip::new(sweep, patch, need)));
         let strips = strips.filter(|(_, strip)| strip.len() > 0);
-        if let Some(message) = got {
-            let mut rest = header.body(&message)?;
-            for (route, strip) in strips {
-                let dense = histories.read(route, strip.len(), &mut rest).ok_or(Fault::Diverged)?;
+        if !patch.is_sent {
+            let mut rest = got.as_ref().map_or(Ok(&[][..]), |message| header.body(message))?;
+            for (Need { route, way, .. }, strip) in strips {
+                let dense = match way {
+                    Way::Read(kept) => kept.read(keep(), index, strip.len())?,
+                    Way::Fetched(kept) => {
+                        let dense = histories.read(*route, strip.len(), &mut rest);
+                        let dense = dense.ok_or(Fault::Diverged)?;
+                        kept.iter().for_each(|kept| kept.write(keep(), index, &dense));
+                        dense
+                    }
+                };
                 // SAFETY: the tasks that wrote these cells have ended, and their readers wait.
                 strip.visit(|at, cell| unsafe { cell.write(dense[at]) });
             }
-        } else if patch.is_sent && self.crosses(patch) {
-            let (post, mut message) = (&self.borders.post, header.bytes().to_vec());
-            for (route, strip) in strips {
+        } else if self.crosses(patch) {
+            let mut message = header.bytes().to_vec();
+            for (need, strip) in strips {
                 let mut dense = Array::scratch(strip.len());
                 let elements = dense.make_mut();
                 // SAFETY: the tasks that wrote these cells have ended, and their next writers wait.
                 strip.visit(|at, cell| elements[at] = unsafe { cell.read() });
-                histories.write(route, dense, !post.is_near(patch.peer), &mut message);
+                histories.write(need.route, dense, !post.is_near(patch.peer), &mut message);
             }
             post.send(patch.peer, &message);
         }

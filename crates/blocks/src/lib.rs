@@ -13,6 +13,7 @@ mod board;
 mod collect;
 mod division;
 mod halos;
+mod kept;
 mod layout;
 mod margin;
 mod memory;
@@ -35,6 +36,7 @@ mod tiling;
 
 pub use area::Area;
 pub use division::Division;
+pub use kept::Keep;
 pub use layout::{Cells, Layout};
 pub use post::{Fault, Inbox, Peers, Post};
 pub use queue::Field;
@@ -65,9 +67,10 @@ pub const SWEEP_STEPS: [usize; 2] = [4, 2];
 /// What a thread's rings usually take at most.
 pub const THREAD_BYTES: usize = 4 << 20;
 /// The sweeps that may be running while the caller queues another.
-const MOST_SWEEPS: u64 = 2;
-/// The sweeps of a round.
+const MOST_SWEEPS: u64 = 3;
+/// The most sweeps of a round, and the steps after which it ends sooner.
 const ROUND_SWEEPS: u64 = 4;
+const ROUND_STEPS: [usize; 2] = steps_of(ROUND_SWEEPS);
 /// No block is further ahead than this of the last round that has come back. It covers the two
 /// above, the way up and down the tree, and the blocks' unsteady pace.
 const SWEEPS_AHEAD: u64 = 16;
@@ -141,6 +144,7 @@ impl Block {
             return Self::tuned(frame, library, threads, tuning);
         }
         let layout = Layout::of(frame, &peers.division, peers.block);
+        let tuning = Tuning { steps: tuning.steps.map(|x| x * peers.division.period), ..tuning };
         let team = Team::new(&peers, &layout, &tuning);
         Self::of((Threads::new(threads, Some(peers)), Some(team)), layout, library, tuning)
     }
@@ -173,7 +177,7 @@ impl Block {
 
     /// A sweep may end here, so fields that are no longer needed should have been dropped.
     pub fn begin_step(&mut self, is_reverse: bool) -> Result<(), Fault> {
-        let (steps, reach) = (self.queue.steps(), self.queue.reach as usize);
+        let (steps, reach) = (self.queue.steps, self.queue.reach as usize);
         // Ending it within the step would store more fields.
         let would_pass = |team: &Team| reach * (steps + 1) > team.depth as usize * steps;
         if is_reverse != self.is_reverse
@@ -184,8 +188,24 @@ impl Block {
             self.advance(0, 0)?;
         }
         self.is_reverse = is_reverse;
-        self.queue.begin_step();
+        self.queue.steps += 1;
         Ok(())
+    }
+
+    /// Comes before a forward step of a loop begins. A `step` must always have the same `state`.
+    pub fn name_state<'a>(&mut self, step: u64, state: impl IntoIterator<Item = &'a Field>) {
+        if self.team.is_some() {
+            // Every pass then ends its sweeps at the same steps.
+            if step.is_multiple_of(self.tuning.steps[0] as u64) {
+                self.flush();
+            }
+            (0..).zip(state).for_each(|(place, field)| _ = field.name().set((step, place)));
+        }
+    }
+
+    /// The steps whose halos all came from disk.
+    pub fn offline_steps(&self) -> u64 {
+        self.team.as_ref().map_or(0, |team| team.offline_steps)
     }
 
     /// From `[layers, rows, columns]` of the frame.
@@ -271,7 +291,7 @@ impl Block {
             self.flush();
         }
         if let Some(team) = self.team.as_mut().filter(|team| team.rounds.closed <= pending.sweep) {
-            team.rounds.close(self.submitted, team.digest);
+            team.close_round(self.submitted);
         }
         self.advance(pending.sweep + 1, pending.sweep + 1).map(|()| pending.sink.result())
     }
@@ -375,10 +395,8 @@ impl Block {
             return;
         }
         let (plan, followers) = self.plan(&batch.pattern);
-        let feeds_reverse = batch.keeps_every_step && !self.is_reverse;
-        let prepare = |team: &mut Team| {
-            team.prepare((&batch, &plan), self.submitted, self.is_reverse, feeds_reverse)
-        };
+        let prepare =
+            |team: &mut Team| team.prepare((&batch, &plan), self.submitted, self.is_reverse);
         let (surplus, exchange) = self.team.as_mut().map(prepare).unwrap_or_default();
         let (Batch { works, homes, .. }, layout) = (batch, self.layout.clone());
         let wanted = layout.own.grown(surplus).meet(&Area::whole(layout.shape));
@@ -386,9 +404,12 @@ impl Block {
         self.threads
             .submit(Sweep { is_reverse, plan, layout, works, homes, wanted, exchange }, followers);
         self.submitted += 1;
-        let is_due = |team: &&mut Team| team.rounds.closed + ROUND_SWEEPS <= self.submitted;
+        let is_due = |team: &&mut Team| {
+            team.rounds.closed + ROUND_SWEEPS <= self.submitted
+                || team.steps >= ROUND_STEPS[usize::from(self.is_reverse)]
+        };
         if let Some(team) = self.team.as_mut().filter(is_due) {
-            team.rounds.close(self.submitted, team.digest);
+            team.close_round(self.submitted);
         }
         let [ended, merged] = [MOST_SWEEPS, SWEEPS_AHEAD].map(|x| self.submitted.saturating_sub(x));
         // A fault lasts, so the next wait gives it.

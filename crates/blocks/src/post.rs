@@ -1,7 +1,7 @@
 //! What passes between blocks. They share nothing else.
 
-use crate::Division;
 use crate::threads::Shared;
+use crate::{Division, Keep};
 use bytemuck::{Pod, Zeroable};
 use std::sync::Arc;
 
@@ -46,6 +46,10 @@ pub struct Peers {
     pub block: usize,
     pub post: Arc<dyn Post>,
     pub inbox: Inbox,
+    /// Whether steps will be reversed.
+    pub reverses: bool,
+    /// All blocks have one, or none has.
+    pub keep: Option<Arc<dyn Keep>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,6 +58,8 @@ pub enum Fault {
     Halted,
     #[error("two blocks were not asked for the same work")]
     Diverged,
+    #[error("a halo that was kept on disk is damaged or gone")]
+    Damaged,
 }
 
 /// The parts of a sweep's messages that are for the caller's thread. All others are patches.

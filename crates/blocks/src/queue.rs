@@ -1,5 +1,6 @@
 //! The work that has been asked for since the last sweep.
 
+use crate::kept::Name;
 use crate::margin::Margin;
 use crate::memory::{Buffer, Line, Pool};
 use crate::sinks::Sink;
@@ -25,12 +26,14 @@ struct Handle {
     halo: Mutex<Margin>,
     /// The one that made it.
     sweep: OnceLock<u64>,
+    /// If it is part of a loop's state.
+    name: OnceLock<Name>,
 }
 
 impl Field {
     pub(crate) fn stored(layers: usize, buffer: Buffer) -> Self {
-        let (reach, halo, sweep) = Default::default();
-        Self(Handle { layers, queued: 0, buffer: buffer.into(), reach, halo, sweep }.into())
+        let (reach, halo, sweep, name) = Default::default();
+        Self(Handle { layers, queued: 0, buffer: buffer.into(), reach, halo, sweep, name }.into())
     }
 
     pub fn layers(&self) -> usize {
@@ -43,6 +46,10 @@ impl Field {
 
     pub(crate) fn sweep(&self) -> &OnceLock<u64> {
         &self.0.sweep
+    }
+
+    pub(crate) fn name(&self) -> &OnceLock<Name> {
+        &self.0.name
     }
 
     /// Gives its halo before and after.
@@ -96,8 +103,7 @@ pub struct Queue {
     fields: Vec<Field>,
     /// The numbers of the stored fields, by their addresses.
     stored: FxHashMap<usize, usize>,
-    /// The first value of each step.
-    steps: Vec<usize>,
+    pub steps: usize,
     /// The widest of its values'.
     pub reach: i32,
 }
@@ -110,21 +116,11 @@ pub struct Batch {
     pub homes: Vec<*mut Line>,
     pub fields: Vec<Field>,
     pub steps: usize,
-    /// Whether it has steps, and something is stored from each.
-    pub keeps_every_step: bool,
 }
 
 impl Queue {
     pub fn len(&self) -> usize {
         self.works.len()
-    }
-
-    pub fn steps(&self) -> usize {
-        self.steps.len()
-    }
-
-    pub fn begin_step(&mut self) {
-        self.steps.push(self.fields.len());
     }
 
     /// `outs` are the layers of each output, and its reach.
@@ -137,9 +133,9 @@ impl Queue {
         let args = args.into_iter().map(|arg| arg.map(|field| self.number(field))).collect();
         let first = self.fields.len();
         for (layers, reach) in outs {
-            let (queued, (buffer, halo, sweep)) = (self.fields.len(), Default::default());
+            let (queued, (buffer, halo, sweep, name)) = (self.fields.len(), Default::default());
             self.reach = self.reach.max(reach.widest());
-            self.add(Field(Handle { layers, queued, buffer, reach, halo, sweep }.into()));
+            self.add(Field(Handle { layers, queued, buffer, reach, halo, sweep, name }.into()));
         }
         let kind = match &work {
             Work::Kernel(call, _) => Kind::Kernel(call.kernel),
@@ -170,7 +166,7 @@ impl Queue {
 
     /// `size` is the lines of one layer. Inputs are let go only once every result has its buffer.
     pub fn close(self, pool: &Arc<Pool>, size: usize) -> Batch {
-        let Self { mut pattern, works, fields, mut steps, .. } = self;
+        let Self { mut pattern, works, fields, steps, .. } = self;
         let mut homes = Vec::new();
         for (value, Field(handle)) in fields.iter().enumerate() {
             if Arc::strong_count(handle) > 1 {
@@ -186,9 +182,6 @@ impl Queue {
                 node.kind = Kind::Unwanted;
             }
         }
-        steps.push(fields.len());
-        let keeps = |step: &[usize]| pattern.kept.iter().any(|x| (step[0]..step[1]).contains(x));
-        let keeps_every_step = steps.len() > 1 && steps.windows(2).all(keeps);
-        Batch { pattern, works, homes, fields, steps: steps.len() - 1, keeps_every_step }
+        Batch { pattern, works, homes, fields, steps }
     }
 }

@@ -1,16 +1,18 @@
 //! Decides, for one of several blocks, how far beyond its own cells each sweep computes, and which
 //! halos it must fetch for that. All blocks decide alike, so none has to ask.
 
-use crate::halos::{Borders, Exchange, Need};
+use crate::halos::{Borders, Exchange, Need, Way};
+use crate::kept::{Kept, Name};
 use crate::margin::Margin;
 use crate::queue::{Batch, Kind, Work};
 use crate::reach::Reach;
 use crate::rounds::Rounds;
 use crate::strips::Route;
 use crate::sweep::Plan;
-use crate::{Field, Layout, Peers, Tuning};
+use crate::{Field, Layout, Peers, SWEEPS_AHEAD, Tuning};
 use ebbtide_kernels::Library;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -22,8 +24,15 @@ pub struct Team {
     pub depth: i32,
     /// Of all sweeps so far.
     pub digest: u64,
-    /// What reversed sweeps have needed of stored fields.
-    reverse_reach: Margin,
+    /// How far the forward sweeps of loops have reached.
+    span: Margin,
+    /// By the field's name, and its halo before and after.
+    kept: FxHashMap<(Name, [Margin; 2]), Arc<Kept>>,
+    /// Those of which not all blocks may know yet whether they are whole. `None` once one was not.
+    doubtful: Option<VecDeque<Arc<Kept>>>,
+    /// Those of the round that is open.
+    pub steps: usize,
+    pub offline_steps: u64,
     /// Forward and in reverse, the last sweep, with its steps and those of the one before it.
     last: [(u64, [usize; 2]); 2],
     /// By kernel and output.
@@ -32,16 +41,45 @@ pub struct Team {
 
 impl Team {
     pub fn new(peers: &Peers, layout: &Layout, tuning: &Tuning) -> Self {
-        let place = (&peers.division, peers.block);
         Self {
             peers: peers.clone(),
-            borders: Borders::new(place, layout, peers.post.clone(), tuning.patch_groups).into(),
+            borders: Borders::new(peers, layout, tuning.patch_groups).into(),
             rounds: Rounds::new(peers),
             depth: peers.division.depth,
             digest: FxBuildHasher.hash_one((&peers.division, tuning.patch_groups)),
-            reverse_reach: Margin::default(),
+            span: Margin::default(),
+            kept: FxHashMap::default(),
+            doubtful: peers.keep.as_ref().map(|_| VecDeque::new()),
+            steps: 0,
+            offline_steps: 0,
             last: Default::default(),
             reaches: FxHashMap::default(),
+        }
+    }
+
+    pub fn close_round(&mut self, sweeps: u64) {
+        self.rounds.close(sweeps, self.digest);
+        self.steps = 0;
+    }
+
+    /// It looks only at the rounds that have surely come back to every block.
+    fn way(&mut self, key: (Name, [Margin; 2]), sweep: u64) -> Way {
+        let is_known = |kept: &Kept| kept.sweep + SWEEPS_AHEAD < sweep;
+        while let Some(kept) =
+            self.doubtful.as_mut().and_then(|all| all.pop_front_if(|x| is_known(x)))
+        {
+            self.doubtful.take_if(|_| !kept.is_whole());
+        }
+        match (self.kept.get(&key), &mut self.doubtful) {
+            (Some(kept), _) if is_known(kept) && kept.is_whole() => Way::Read(kept.clone()),
+            (None, Some(doubtful)) => {
+                let kept = Arc::new(Kept::new(self.borders.patches.len(), sweep));
+                self.rounds.open.push(kept.failures.clone());
+                doubtful.push_back(kept.clone());
+                self.kept.insert(key, kept.clone());
+                Way::Fetched(Some(kept))
+            }
+            _ => Way::Fetched(None),
         }
     }
 
@@ -61,21 +99,24 @@ impl Team {
 
     /// Gives the margin that a sweep computes beyond the block's own cells, and what it must fetch.
     ///
-    /// States that are stored for the reverse pass are computed with the halos that it will need.
+    /// A loop that will be reversed computes its states with the halos that the adjoint needs.
     /// Fetching those would take more bytes than all other halos together.
     pub fn prepare(
         &mut self,
         (batch, plan): (&Batch, &Plan),
         sweep: u64,
         is_reverse: bool,
-        feeds_reverse: bool,
     ) -> (Margin, Option<Exchange>) {
-        if is_reverse {
-            self.reverse_reach = self.reverse_reach.max(plan.reach);
-        }
         assert!(plan.span.widest() <= self.depth, "a sweep reaches beyond the halo");
-        let wanted = if feeds_reverse { self.reverse_reach } else { Margin::default() };
-        let surplus = wanted.zip(plan.span, |wanted, span| wanted.min(self.depth - span));
+        let name = |value: usize| batch.fields[value].name().get().filter(|_| !is_reverse);
+        let mut surplus = Margin::default();
+        if self.peers.reverses && plan.inputs.iter().any(|&(value, _)| name(value).is_some()) {
+            // Short sweeps take the same as long ones, so that those need the same halos in each pass.
+            self.span = self.span.max(plan.span);
+            let side = |span: i32| (self.depth - span).min(self.span.widest());
+            surplus = Margin(self.span.0.map(|sides| sides.map(side)));
+        }
+        self.steps += batch.steps;
         let last = &mut self.last[usize::from(is_reverse)];
         let (before, steps) = std::mem::replace(last, (sweep, [batch.steps, last.1[0]]));
         let mut needs = Vec::<Need>::new();
@@ -85,11 +126,11 @@ impl Team {
             let first = Route { is_reverse, layers: field.layers(), has, wants, nth: 0 };
             let nth = needs.iter().filter(|need| Route { nth: 0, ..need.route } == first).count();
             let follows = field.sweep().get() == Some(&before) && steps[0] == steps[1];
-            needs.extend((has != wants).then_some(Need {
-                value,
-                route: Route { nth, ..first },
-                follows,
-            }));
+            if has != wants {
+                let kept = |&name| self.way((name, [has, wants]), sweep);
+                let way = name(value).map_or(Way::Fetched(None), kept);
+                needs.push(Need { value, route: Route { nth, ..first }, follows, way });
+            }
         }
         for field in batch.pattern.kept.iter().map(|&value| &batch.fields[value]) {
             field.deepen(surplus);
@@ -102,6 +143,10 @@ impl Team {
         }
         self.digest = FxBuildHasher.hash_one((self.digest, &batch.pattern, &needs));
         let (borders, digest) = (self.borders.clone(), self.digest);
-        (surplus, (!needs.is_empty()).then_some(Exchange { borders, needs, sweep, digest }))
+        let exchange = (!needs.is_empty()).then_some(Exchange { borders, needs, sweep, digest });
+        if exchange.as_ref().is_some_and(Exchange::is_offline) {
+            self.offline_steps += batch.steps as u64;
+        }
+        (surplus, exchange)
     }
 }

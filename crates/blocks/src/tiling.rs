@@ -32,7 +32,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             steps: crate::SWEEP_STEPS,
-            patch_groups: 8,
+            patch_groups: 40,
             // Margins cost more than rows that wait in the third-level cache.
             ring_bytes: (2 * second_level_bytes()).clamp(1 << 20, 2 << 20),
             least_groups: 12,

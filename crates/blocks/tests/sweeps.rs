@@ -109,7 +109,9 @@ fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
     let (mut pending, mut snapshots, mut kinks) = (Vec::new(), Vec::<(Field, _)>::new(), 0);
     let keeps_all = rng.bool();
     for n in 0..STEPS {
-        // Forward steps after reversed ones compute halos for those, if they all store a state.
+        if n % 10 < 5 {
+            block.name_state(n as u64, [&state]);
+        }
         block.begin_step(n / 5 % 2 == 1).unwrap();
         let added = Vec::from_iter((0..layers * points.len()).map(|_| rng.f64()));
         let mut forcing = vec![0.0; layers * cells];
@@ -189,7 +191,14 @@ fn on_blocks<T: Send>(division: &Division, run: impl Fn(Peers) -> T + Sync) -> V
     std::thread::scope(|scope| {
         let start = |(block, inbox): (usize, &Inbox)| {
             let (post, run) = (Arc::new(Sender(block, sender.clone())), &run);
-            let peers = Peers { division: division.clone(), block, post, inbox: inbox.clone() };
+            let peers = Peers {
+                division: division.clone(),
+                block,
+                post,
+                inbox: inbox.clone(),
+                reverses: true,
+                keep: None,
+            };
             scope.spawn(move || {
                 let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run(peers)));
                 outcome.inspect_err(|_| inboxes.iter().for_each(Inbox::halt))

@@ -138,6 +138,13 @@ impl Worker {
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
         let shelves =
             snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes)));
+        let halos = (plan.keeps_payloads && links.is_some()).then(|| {
+            let share = pieces[0].load.bytes as f64 / plan.total_bytes as f64;
+            let disk_bytes = disk_bytes.map(|all| (share * all as f64) as u64);
+            let Keeping { volume, disk_bytes, .. } =
+                keeping(plan, &pieces, payloads.clone(), disk_bytes);
+            Arc::new(rank::KeptHalos::new(volume, disk_bytes))
+        });
         let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
@@ -170,6 +177,7 @@ impl Worker {
             )),
             disk,
             scheduler,
+            halos,
             links,
             resume: Default::default(),
             inspected: Default::default(),
@@ -257,6 +265,7 @@ impl Worker {
             scope.spawn(|| ebbtide_ir::stock_pool(this.stored_bytes, || !scheduler.is_finished()));
             while !scheduler.await_finish(WATCH_EVERY) {
                 this.exchange.nudge();
+                this.around.halos.iter().for_each(|halos| halos.give_way());
                 this.shelves.iter().for_each(|shelves| shelves.give_way());
                 if watch(this.progress()).is_break() {
                     scheduler.halt(Error::Cancelled);

@@ -24,17 +24,20 @@ pub struct Schedule {
     pub stored: u64,
     /// With any states on disk, `snapshots` is at least 2 and `stored` at least 1.
     pub disk: DiskLevel,
+    /// Whether repeating and reversing should take turns seldom, as when steps run several at once.
+    /// That repeats no more steps, if the loop runs them all.
+    pub long_runs: bool,
 }
 
 impl Schedule {
     /// The schedule of a loop that has the memory to itself.
     pub fn alone(steps: u64, snapshots: u64) -> Self {
-        Self { steps, snapshots, stored: snapshots, disk: DiskLevel::default() }
+        Self { steps, snapshots, stored: snapshots, disk: DiskLevel::default(), long_runs: false }
     }
 
     /// The steps that run again after the first pass.
     pub fn repeats(self) -> u64 {
-        let Self { steps, snapshots, stored, disk } = self.trimmed();
+        let Self { steps, snapshots, stored, disk, .. } = self.trimmed();
         if steps <= 1 {
             return 0;
         } else if disk.states > 0 {
@@ -50,7 +53,7 @@ impl Schedule {
     /// The most steps that are repeated for each that has run, wherever the loop stops. No
     /// stretch is repeated more than the longest that the first could be.
     pub fn steepest(self) -> f64 {
-        let Self { steps, snapshots, stored, disk } = self.trimmed();
+        let Self { steps, snapshots, stored, disk, .. } = self.trimmed();
         let of_stretch = |steps: u64, snapshots: u64| {
             Self::repeats_in_stretch(steps, snapshots) as f64 / steps as f64
         };
@@ -69,7 +72,8 @@ impl Schedule {
     /// The length of a sweep's first stretch. `steps` is at least 2, and `stored` at least 1.
     ///
     /// Among the optimal lengths, this one leaves the fewest states to be stored. The others are
-    /// made just before they are reversed, and so never leave the cache.
+    /// made just before they are reversed, and so never leave the cache. For `long_runs` it is the
+    /// longest instead.
     pub(crate) fn stride(self) -> u64 {
         let this @ Self { steps, snapshots, stored, .. } = self.trimmed();
         let runs = this.runs();
@@ -78,7 +82,8 @@ impl Schedule {
         }
         let rest =
             |fewer| snapshots.checked_sub(fewer).map_or(0, |s| reach(s, stored - 1, runs - 1));
-        let wanted = steps.saturating_sub(rest(1)).saturating_sub(rest(2));
+        let wanted =
+            steps.saturating_sub(rest(1)).saturating_sub(if self.long_runs { 0 } else { rest(2) });
         wanted.clamp(reach(snapshots, snapshots, runs - 2), reach(snapshots, snapshots, runs - 1))
     }
 

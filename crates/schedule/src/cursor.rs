@@ -118,12 +118,12 @@ impl Cursor {
     }
 
     fn store(&mut self, state: u64) {
-        let Schedule { steps, snapshots, stored, .. } = self.schedule;
+        let Schedule { steps, snapshots, stored, long_runs, .. } = self.schedule;
         let (steps, used) = (steps - state, self.depth());
         self.stack.push(state);
         self.wanted = (steps > 1 && used < stored).then(|| {
             let rest = Schedule::alone(steps, snapshots - used);
-            state + Schedule { stored: stored - used, ..rest }.stride()
+            state + Schedule { stored: stored - used, long_runs, ..rest }.stride()
         });
     }
 
@@ -177,7 +177,9 @@ impl Cursor {
             return Some(Action::Reverse(last));
         }
         let snapshots = self.schedule.snapshots + 1 - self.depth();
-        let to = from + Schedule::alone(self.end - from, snapshots).stride();
+        let (rest, long_runs) =
+            (Schedule::alone(self.end - from, snapshots), self.schedule.long_runs);
+        let to = from + Schedule { long_runs, ..rest }.stride();
         let mut way = (to, Action::Advance { from, to });
         if snapshots > 1 {
             let (to, action) = self.shortcut(from, snapshots).unwrap_or(way);

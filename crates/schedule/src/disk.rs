@@ -69,7 +69,7 @@ impl Schedule {
 
     /// The repeats of a schedule that has a disk level.
     pub(crate) fn repeats_from_disk(self) -> u64 {
-        let Self { steps, snapshots, stored, disk } = self;
+        let Self { steps, snapshots, stored, disk, .. } = self;
         let stretch = |snapshots| Self::repeats_in_stretch(disk.period, snapshots);
         let rest = Self { stored: stored - 1, ..Self::alone(steps - disk.steps(), snapshots - 1) };
         let loaded = disk.states.saturating_mul(stretch(snapshots - 1));

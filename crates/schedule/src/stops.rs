@@ -19,7 +19,7 @@ enum Repeats {
 }
 
 impl Repeats {
-    fn new(schedule @ Schedule { steps, snapshots, stored, disk }: Schedule) -> Self {
+    fn new(schedule @ Schedule { steps, snapshots, stored, disk, .. }: Schedule) -> Self {
         if steps <= 1 || disk.states > 0 || stored > MOST_STRETCHES {
             return Self::Even(schedule.steepest());
         }

@@ -71,7 +71,7 @@ fn carry_out_holding(
 
 /// The fewest repeats by trying every first stride. A sweep that is not `free` is itself repeated.
 fn fewest(of: Schedule, free: bool, known: &mut BTreeMap<(u64, u64, u64, bool), u64>) -> u64 {
-    let Schedule { steps, snapshots, stored, disk } = of;
+    let Schedule { steps, snapshots, stored, .. } = of;
     if steps <= 1 {
         return 0;
     } else if snapshots == 0 {
@@ -83,7 +83,7 @@ fn fewest(of: Schedule, free: bool, known: &mut BTreeMap<(u64, u64, u64, bool), 
     }
     let costs = (1..steps).map(|stride| {
         let rest =
-            Schedule { steps: steps - stride, snapshots: snapshots - 1, stored: stored - 1, disk };
+            Schedule { steps: steps - stride, snapshots: snapshots - 1, stored: stored - 1, ..of };
         let sweep = if free { 0 } else { stride };
         sweep + fewest(Schedule::alone(stride, snapshots), false, known) + fewest(rest, free, known)
     });
@@ -114,6 +114,8 @@ fn small_schedules_equal_an_exhaustive_search() {
             let repeats = carry_out(schedule, 0..steps, vec![]).repeats;
             assert_eq!(repeats, fewest(schedule, true, &mut known), "{schedule:?}");
             assert_eq!(repeats, schedule.repeats(), "{schedule:?}");
+            let in_long_runs = Schedule { long_runs: true, ..schedule };
+            assert_eq!(carry_out(in_long_runs, 0..steps, vec![]).repeats, repeats, "{schedule:?}");
         }
     }
 }

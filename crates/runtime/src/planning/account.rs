@@ -148,8 +148,8 @@ impl Account {
         account
     }
 
-    pub fn with_queue(&self) -> Self {
-        Self { constant: self.constant + self.queue, ..self.clone() }
+    pub fn with_queue(&self, period: usize) -> Self {
+        Self { constant: self.constant + period as f64 * self.queue, ..self.clone() }
     }
 
     /// With no snapshots or messages.

@@ -45,11 +45,12 @@ impl Summary {
         &self,
         pooled: &Options,
         ranks: u32,
-        Divided { seats, division, field_shares }: &Divided,
+        divided @ Divided { seats, division, field_shares }: &Divided,
     ) -> Result<PlannedJob, Error> {
         let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
-        let queuing = |it: Account, is_eager| if is_eager { it } else { it.with_queue() };
+        let period = division.as_ref().map_or(1, |division| division.period);
+        let queuing = |it: Account, is_eager| if is_eager { it } else { it.with_queue(period) };
         let planned = |is_eager| {
             let together = self.account_of(true, seats.len() - 1, field_shares.iter().sum());
             self.plan_pieces(&pooled, WINDOWS, &[queuing(together, is_eager)])
@@ -57,6 +58,11 @@ impl Summary {
         };
         let (mut job, is_eager) = planned(false).or_else(|_| planned(true))?;
 
+        for (phase, summary) in job.plan.phases.iter_mut().zip(&self.phases) {
+            phase.schedule.long_runs = !summary.may_stop;
+        }
+        job.plan.keeps_payloads =
+            divided.is_networked() && disk_bytes != Some(0) && job.plan.recomputed_steps > 0;
         let schedules = Vec::from_iter(job.plan.phases.iter().map(|phase| phase.schedule));
         let (whole, weight) = (job.pieces.remove(0), seats.iter().map(|it| it.weight).sum::<f64>());
         for (block, (seat, &share)) in (0..).zip(seats.iter().zip(field_shares)) {

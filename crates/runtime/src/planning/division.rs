@@ -6,6 +6,11 @@ use ebbtide_blocks::{Division, Layout};
 use ebbtide_schedule::Refusal;
 use serde::{Deserialize, Serialize};
 
+/// Between machines, a crossing takes longer than the usual sweep of a block of the main job.
+const LONG_PERIOD: usize = 2;
+/// With halos that make the fields larger than this, it costs more work and snapshots than it saves.
+const MOST_SWELLING: f64 = 1.6;
+
 /// What a job's blocks may use. Plain ranks are dealt out after they are planned.
 #[derive(Clone, Debug)]
 pub struct Machines {
@@ -45,6 +50,16 @@ pub(super) struct Divided {
     pub field_shares: Vec<f64>,
 }
 
+impl Divided {
+    fn suits_period(&self) -> bool {
+        self.is_networked() && self.field_shares.iter().sum::<f64>() <= MOST_SWELLING
+    }
+
+    pub fn is_networked(&self) -> bool {
+        self.seats.iter().any(|seat| seat.machine != self.seats[0].machine)
+    }
+}
+
 impl Summary {
     /// Prefers blocks that end together, then blocks that fit the machines' memory, and then fewer,
     /// whose halos take less of the budget.
@@ -59,8 +74,13 @@ impl Summary {
         let blocks = ranks_per_block.map(|each| most.div_ceil(each));
         let on = |machines: &[MachineShare]| {
             let by = |rooms: &[MachineShare], weight: fn(&MachineShare) -> f64| {
-                let divided = self.divide(seats(rooms, weight, blocks, most));
-                self.plan_within(options, ranks, &divided, machines)
+                let seats = seats(rooms, weight, blocks, most);
+                let plan = |divided: Divided| self.plan_within(options, ranks, &divided, machines);
+                let is_roomy = |job: &PlannedJob| job.plan.block.is_some_and(|it| !it.is_eager);
+                let long =
+                    Some(self.divide(seats.clone(), LONG_PERIOD)).filter(Divided::suits_period);
+                let long = long.and_then(|long| plan(long).ok()).filter(is_roomy);
+                long.map_or_else(|| plan(self.divide(seats, 1)), Ok)
             };
             match by(machines, MachineShare::power) {
                 Err(Error::Refused(refusal)) if refusal.of_machines && machines.len() > 1 => {
@@ -86,12 +106,12 @@ impl Summary {
         planned
     }
 
-    fn divide(&self, seats: Vec<BlockSeat>) -> Divided {
+    fn divide(&self, seats: Vec<BlockSeat>, period: usize) -> Divided {
         let Some(frame) = self.sizes.frame.as_ref().filter(|_| seats.len() > 1) else {
             return Divided { seats, division: None, field_shares: vec![1.0] };
         };
         let weights = Vec::from_iter(seats.iter().map(|seat| seat.weight));
-        let division = Division::new(frame, &weights, self.halo_depth);
+        let division = Division::new(frame, &weights, self.halo_depth).with_period(period);
         let share = |block| self.sizes.share_of(&Layout::of(frame, &division, block));
         let field_shares = (0..seats.len()).map(share).collect();
         Divided { seats, division: Some(division), field_shares }

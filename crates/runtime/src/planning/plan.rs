@@ -24,7 +24,7 @@ pub struct Plan {
     /// If the ranks run as blocks. The bytes of a rank are then its share of them all.
     pub block: Option<BlockPlan>,
     /// If there are several.
-    pub(crate) division: Option<Division>,
+    pub division: Option<Division>,
     /// What kept them from that, if it was asked for.
     pub obstacle: Option<Arc<str>>,
     /// The inputs that get gradients. Empty for a plain run.

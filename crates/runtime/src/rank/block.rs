@@ -2,12 +2,14 @@
 //!
 //! A field in a slot is a handle, and so is what has been asked of one and is not yet known.
 
+mod halos;
 mod later;
 mod links;
 mod shards;
 mod stored;
 mod witnesses;
 
+pub use halos::KeptHalos;
 pub use links::Links;
 pub use shards::{Shards, write_shard};
 pub use stored::{read, write};
@@ -45,8 +47,11 @@ impl OnBlock {
         let (engine, own) = match plan.division.clone().zip(around.links.clone()) {
             Some((division, post)) => {
                 let (block, inbox) = (block as usize, scheduler.inbox.clone());
+                let (reverses, keep) =
+                    (!plan.reversed_steps().is_empty(), around.halos.clone().map(|it| it as _));
                 let threads = if scheduler.is_stepwise() { 0 } else { around.threads };
-                let (own, peers) = (division.own(block), Peers { division, block, post, inbox });
+                let (own, peers) =
+                    (division.own(block), Peers { division, block, post, inbox, reverses, keep });
                 (Block::among(frame, library.clone(), threads, Tuning::default(), peers), own)
             }
             None => (Block::new(frame, library.clone(), around.threads), Area::whole(frame.shape)),
@@ -59,6 +64,10 @@ impl OnBlock {
             witnesses: Witnesses::default(),
             backlog: Default::default(),
         }
+    }
+
+    pub fn name_state(&mut self, step: u64, state: &[Array]) {
+        self.engine.name_state(step, state.iter().filter_map(Array::held));
     }
 
     pub fn begin_step(&mut self, pass: Pass, counters: &Counters) -> Result<(), Fault> {
@@ -78,6 +87,7 @@ impl OnBlock {
 
     fn note_time(&mut self, counters: &Counters) {
         crate::profile::follow(&mut self.engine);
+        counters.offline_steps.store(self.engine.offline_steps(), Relaxed);
         counters.helped_ns.store(self.engine.busy().as_nanos() as u64, Relaxed);
     }
 

@@ -15,7 +15,7 @@ mod thinning;
 mod timeline;
 mod watch;
 
-pub use block::Links;
+pub use block::{KeptHalos, Links};
 pub use ledger::Rows;
 pub use ledger::{Entry, LOG_BYTES};
 pub use saved::Saved;
@@ -54,6 +54,7 @@ pub struct Surroundings {
     pub threads: usize,
     pub disk: Arc<dyn Disk>,
     pub scheduler: Arc<Scheduler>,
+    pub halos: Option<Arc<KeptHalos>>,
     /// If it is one of several blocks.
     pub links: Option<Arc<Links>>,
     pub counters: Vec<Counters>,
@@ -147,7 +148,7 @@ impl From<ebbtide_blocks::Fault> for Stop {
     fn from(fault: ebbtide_blocks::Fault) -> Self {
         match fault {
             ebbtide_blocks::Fault::Halted => Self::Halted,
-            ebbtide_blocks::Fault::Diverged => Self::machine(fault.to_string()),
+            _ => Self::machine(fault.to_string()),
         }
     }
 }

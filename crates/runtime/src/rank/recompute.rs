@@ -166,7 +166,9 @@ impl Timeline {
             self.machine.link.restore(&top.crossing);
         }
         let mut values = work.advanced.take().unwrap_or_else(|| top.values[..work.states].into());
-        self.begin(plan.step(from, Pass::Repeat)).await?;
+        let step = plan.step(from, Pass::Repeat);
+        self.name_state(step, &values);
+        self.begin(step).await?;
         self.machine.call(&work.code.again, &mut values).await?;
         self.end(plan, None).await?;
         if shelves {

@@ -124,6 +124,7 @@ impl Timeline {
             values.truncate(states);
 
             let step = plan.step(n, Pass::First);
+            self.name_state(step, &values);
             self.begin(step).await?;
             // The window has just ensured that the oldest step's sums are complete.
             self.catch_up(phase, self.machine.around.plan.windows.lag as usize - 1).await?;
@@ -246,6 +247,12 @@ impl Timeline {
         self.end(plan, None).await?;
         self.machine.slots.clear(code.pass.unneeded[0].iter().copied());
         Ok((Some(next), adjoint))
+    }
+
+    /// Lets a block find the halos that it has kept for a loop's step.
+    pub fn name_state(&mut self, step: Step, state: &[Array]) {
+        let block = self.machine.block.as_mut().filter(|_| step.in_loop.is_some());
+        block.into_iter().for_each(|block| block.name_state(step.number, state));
     }
 
     pub async fn begin(&mut self, step: Step) -> Result<(), Stop> {

@@ -2,9 +2,12 @@
 
 use crate::blocks::{block, sea};
 use crate::checkpoints::Shelf;
+use crate::payloads::{on, volumes};
 use crate::*;
+use ebbtide_comm::Volume;
 use ebbtide_comm::testing::Dice;
 use ebbtide_runtime::Error;
+use std::sync::atomic::Ordering::Relaxed;
 
 fn machines(speeds: &[f64]) -> Machines {
     let share = |&speed| MachineShare { cores: 2, bytes: u64::MAX, speed };
@@ -186,4 +189,30 @@ fn blocks_follow_speed_as_far_as_memory_and_the_budget_allow() {
     let job = case.divided(&machines, None).unwrap();
     assert!(least.of_machines && 2 * cells(&job)[1] < 3 * cells(&job)[0]);
     assert!(job.graph.ranks.iter().all(|load| load.bytes <= each));
+}
+
+#[test]
+fn blocks_repeat_steps_from_kept_halos_whatever_becomes_of_their_disks() {
+    let (case, expected) = (block(20, 600), sea(1, 600, f64::MAX).outcome().unwrap());
+    let mut job = case.divided(&machines(&[1.0; 3]), None).unwrap();
+    for phase in job.plan.phases.iter_mut().filter(|phase| phase.is_loop) {
+        (phase.schedule.snapshots, phase.schedule.stored) = (30, 30);
+    }
+    job.plan.keeps_payloads = true;
+    let offline = |job: &PlannedJob, fails_beyond: u64| {
+        let volumes = volumes();
+        volumes[1].fails_beyond.store(fails_beyond, Relaxed);
+        let outcome = case.run_in_turns(job, &on(&volumes), None, |_| {}).unwrap();
+        assert_eq!(outcome.checksum(), expected.checksum());
+        outcome.statistics.offline_steps
+    };
+    let [all, some, none] = [u64::MAX, 400_000, 0].map(|room| offline(&job, room));
+    assert!(all > 300 && all > some && some > 0 && none == 0, "{all}, {some}, {none}");
+    job.plan.division = job.plan.division.map(|division| division.with_period(2));
+    assert!(offline(&job, u64::MAX) > 100);
+
+    let volumes = volumes();
+    let damage = |_: &[Worker]| volumes[2].write(100_000, &[1; 8]).unwrap();
+    let failure = case.run_in_turns(&job, &on(&volumes), None, damage);
+    assert!(matches!(failure, Err(Error::Machine(why)) if why.contains("damaged")));
 }
