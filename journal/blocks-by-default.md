@@ -78,3 +78,27 @@ which also sets blocks apart in time as that option should. The tests are as the
 
 `bench/ported.py` runs on blocks, and the aim was 1.15 times the built-in model's time. Two timings on a loaded machine gave 2.0 and 0.75, so they show nothing. Its counts make the aim unlikely: on layered fields it has
 112 additions and multiplications in a step against 69, and 240 against 139 in the adjoint. The built-in model combines its factors before they meet a layered field, which the compiler may not do, since that changes bits.
+
+## What the default still misses
+
+These are of b49d2eaa, on an idle virtual machine with 32 AMD EPYC cores. The sweeps are medians of three, from `bench/against_plain.py`, whose larger cases were not reached.
+
+| Model | Ranks | Plain, s | A block, s |
+|---|---|---|---|
+| Coastal, 64 x 32 x 3 | 1 | 1.40 | 1.92 |
+| Coastal, 64 x 32 x 16 | 1 | 1.68 | 1.74 |
+| | 4 | 1.47 | 1.53 |
+| Coastal, 256 x 256 x 3 | 4 | 1.34 | 1.18 |
+| The port, 256 x 256 x 3 | 4 | 1.66 | 1.28 |
+
+So the smallest grids are still slower. The rule on light steps should weigh a row's work, and not a column's. With three layers the port takes 1.09 times the built-in model's time.
+
+The main grid, with 200 steps, ran once each way under `ebbtide profile`. The aims were 6 s with nothing cached, and 1 s for new values.
+
+| Seconds | Outside the sweeps | Loading and tracing | Differentiating | Compiling |
+|---|---|---|---|---|
+| 512 ranks | 6.6 | 2.1 | 2.2 | 1.1 |
+| 4,096 ranks | 5.7 | 2.0 | 1.5 | 1.1 |
+| New values, 512 ranks | 2.9 | 1.9 | | |
+
+The command starts Python and traces again for new values. Without that it would take 1.0 s.
