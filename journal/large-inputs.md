@@ -41,3 +41,7 @@ A machine copies its part before the first step, and not while the sweep runs. S
 
 With 200 GB on 32 machines and links of 1 GB/s, the store takes 600 GB, and each machine copies about 13 GB in some 15 s. The client reads the file twice, which is the longest part, and only the first job pays for it.
 Its hashes take 0.8 MB. Each submission lists 95,000 chunks' three copies twice, which is about 30 MB of messages.
+
+## Times
+
+One run of `bench/data.py` at 2.5 GB, on a disk in memory, while 32 cores had a load of 190: 32.3 s for the first gradient, and 8.3 s for the next with the same forcing. That says nothing of a disk's or a link's limit, and no quiet run has been made.

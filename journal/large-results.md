@@ -28,3 +28,7 @@ The comparison now adds up its norms window by window.
 ## The target, on paper
 
 100 GB of output needs that much disk on the first machine and twice as much at the client. 300 million controls that vary in time are merged by records, but the client holds their 2.4 GB at least twice.
+
+## Times
+
+One run of `bench/data.py` at 2.5 GB, on a disk in memory, while 32 cores had a load of 190: 34.5 s from the command to its NetCDF file. That says nothing of a disk's or a link's limit, and no quiet run has been made.
