@@ -54,6 +54,8 @@ which was too little, so it has no figure. Nor did JAX finish the larger grid he
 | 128 x 96 x 8 | 2.42 | 1.59 | 2.08 |
 | The same, in JAX | 2.75 | | 2.33 |
 
+On 16 plain ranks, with 256 x 256 x 16 cells and two threads of the loaded machine, one run gave 1.98, 1.54 and 2.87.
+
 ## Random programs
 
 Of 3,000 programs beyond the usual 400, none broke the identity between `jvp` and `vjp` or the Hessian's symmetry. 273 were refused, for a custom rule or a number that was not finite, and the test does not check that such a refusal was needed.
