@@ -37,8 +37,15 @@ def inputs(shared_desk):
     return shared_desk.save(lasting())
 
 
-@pytest.fixture(scope="module")
-def unbroken(shared_desk, inputs):
+@pytest.fixture(params=["blocks", "plain ranks"])
+def both_ways(request, monkeypatch):
+    if request.param == "plain ranks":
+        for settings in (SETTINGS, SLOWLY):
+            monkeypatch.setitem(settings, "plain_ranks", True)
+
+
+@pytest.fixture
+def unbroken(shared_desk, inputs, both_ways):
     run = shared_desk.gradient(inputs, threads=2, **SETTINGS)
     assert run.report["recoveries"] == 0
     assert run.report["recomputed_steps"] > 0
@@ -319,7 +326,7 @@ def test_a_result_outlives_two_of_three_machines(start_cluster, desk):
     assert cluster.ask("result", run.report["job"], out=desk.out)["checksum"] == run.checksum
 
 
-def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, desk):
+def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, desk, both_ways):
     cluster = start_cluster()
     job = cluster.submit(desk.save(endless()), memory="64MiB", delays=None, machines=None)
     before = job.checkpointed("forward")
@@ -342,7 +349,7 @@ def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, des
     cluster.ask("cancel", job.id)
 
 
-def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk):
+def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk, both_ways):
     cluster = start_cluster()
     cases = [desk.save(coastal(seed=seed, steps=1500), f"{seed}.npz") for seed in range(4)]
     expected = [desk.gradient(case, threads=2, **SETTINGS).checksum for case in cases]
