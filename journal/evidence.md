@@ -49,6 +49,46 @@ The two scripts on nodes that stop together and on lost inputs pass. Each ran on
 | Grants with the cluster down are refused, and a wiped controller and a copied folder are no longer expected failures | Yes, for the new rules |
 | The test of full disks drains by HTTP | Yes |
 
+### Blocks across machines, products, backups and large data
+
+Another tester, who also wrote none of the code, extended that check. The load was 60 to 210 on 32 cores. No seed was run twice, and **no rule was broken.**
+
+| Seed | Commit | Grid models ran on | Faults came | Faults | Requests | Answers checked |
+|---|---|---|---|---|---|---|
+| 1 | 1dfddfeb | blocks | overlapping, on 7 nodes | 21 | 12,474 | 982 |
+| 2 | 34e2cff7 | blocks | overlapping, on 9 nodes in 3 zones | 19 | 10,587 | 878 |
+| 3 | b49d2eaa | blocks | overlapping, on 7 nodes | 24 | 11,896 | 1,027 |
+| 4 | b49d2eaa | plain ranks | one at a time | 15 | 13,332 | 1,433 |
+
+| Promise | Evidence |
+|---|---|
+| Blocks keep one rank's bits through faults | 12 gradients on 5 to 12 ranks and 2 to 4 machines, with records and streamed forcing. Ten had recoveries, 77 in all. The faults included three second losses, 224 damaged chunks, and a lost zone. |
+| Any division has one checksum | 45 drawn models, on 167 divisions of 2 to 30 ranks. Each model also agreed with the interpreter on plain ranks to 1e-10. Another 13 divisions were refused for their budgets. |
+| A failure in one block's corner ends the job | 40 jobs |
+| Products have the same bits on any machines | 53 products, 10 of them after a recovery. Whether they are the right derivatives was not judged. |
+| A backup has all that was saved before it | 101 backups under faults, and 28 more that did not finish, since the check kills some |
+| A restore brings back results, owners, removals and revocations | Three times, 430 to 480 results went to empty disks, through a killed client and the leader's loss of power. Then all lost power, and one its disk. |
+| A crowd starves nobody | Six crowds of 900 connections. Only one came alone and was judged in full. None was turned away, so the 503 was not seen. |
+| Large inputs and results survive faults | At 28a9716c, 72 MB of forcing and a gradient of 280 MB each met a lost disk, a killed client and a power cut of all. |
+
+Three things looked wrong at first.
+
+- One checksum differed, because the tester had edited the model between the reference and the run. Each version of the model gave its own checksum again on one machine.
+- One job had a recovery with no fault. It started again after 20 ms, before any step, to get more memory for its result. Its bits were right, and the script now accepts that cause, and a move to faster machines.
+- One crowd got no answer in the 8 s before its node was paused, while other users were answered. Its 900 handshakes shared one thread of the tester's, but the cause is not known.
+
+Times were judged only for faults that came alone: 8 losses, 2 cuts, 7 absences of a controller and one slow leader, all within the manual's limits.
+**Not judged:** more than 9 nodes, and so the checkpoints' third copy; how evenly copies lie over zones; a restore into a cluster in use; results over 512 MiB; and how much of an upload is sent again.
+
+| Change to a test | As strict as before? |
+|---|---|
+| A calibration's command is killed once more, in place of its optimiser | Yes. That process no longer exists. |
+| Messages that are never received give a refusal, and not the model's failure | Yes. The words are still checked. |
+| A released logbook's calibration need only fit no worse | No. A misfit that was wrongly low passed, so it must now equal a forward run's. Going on from an old logbook is no longer promised. |
+| Two machines need 54% of a job's least memory each, where 51% did | No. The limit followed the planner. The test has no fault, and still holds each block to its machine's memory. |
+| Refusals of large results and uploads use larger sizes | Yes, for the new limits |
+| `test_faults.py` moved to blocks when they became the default | No. Its coastal jobs no longer tested plain ranks. It now runs both ways, and the 14 cases on plain ranks pass. |
+
 ## For 0.2.0, at 3106f26
 
 A tester who wrote none of the code made this check, at a load average of 200 to 560. "Own" marks that tester's scripts, which are kept outside the repository,
