@@ -28,6 +28,13 @@ any block's, and planning needs no program. If the halos of so many blocks do no
 I guessed that the values which every block holds would be small. They were about 300 MiB: the main job had 182 snapshots as one block, 123 as 32, and was refused as 512.
 Reading inputs by parts made those 144 and 56.
 
+## Speeds
+
+Machines were first rated by their blocks' weights, and every difference in rating moved a cut. In the simulation a healed cluster then took 445 s where it had taken 429. Rating by the cells that a block
+really has did not mend that alone, and nor did taking speeds within a tenth as equal. Both together did.
+
+On nine real machines with noisy hosts, four of six jobs moved. Blocks now move only if some machine works for 85% of the time, and after watching for as long as the move would cost. That has not been tried on real machines.
+
 ## Checkpoints
 
 A block writes its rows plainly, so a reader finds any cell by its offset, and fetches only the pieces that it needs. Packing would need an index, and was not tried.

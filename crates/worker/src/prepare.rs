@@ -47,10 +47,14 @@ pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
 }
 
 fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout) -> Machines {
+    // So small a difference is noise, or what is left of an old rating.
+    const ALIKE: f64 = 1.1;
+    let slowest = speeds.iter().copied().fold(f64::INFINITY, f64::min);
+    let are_alike = speeds.iter().all(|&speed| speed < ALIKE * slowest);
     let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
         cores: layout.threads.unwrap_or(seat.cores),
         bytes: seat.memory_bytes,
-        speed,
+        speed: if are_alike { 1.0 } else { speed },
     };
     let shares = seats.iter().zip(speeds).map(share).collect();
     Machines { shares, ranks_per_block: layout.ranks_per_process }

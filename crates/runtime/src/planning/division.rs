@@ -106,14 +106,19 @@ impl Summary {
         planned
     }
 
-    fn divide(&self, seats: Vec<BlockSeat>, period: usize) -> Divided {
+    fn divide(&self, mut seats: Vec<BlockSeat>, period: usize) -> Divided {
         let Some(frame) = self.sizes.frame.as_ref().filter(|_| seats.len() > 1) else {
             return Divided { seats, division: None, field_shares: vec![1.0] };
         };
         let weights = Vec::from_iter(seats.iter().map(|seat| seat.weight));
         let division = Division::new(frame, &weights, self.halo_depth).with_period(period);
-        let share = |block| self.sizes.share_of(&Layout::of(frame, &division, block));
-        let field_shares = (0..seats.len()).map(share).collect();
+        let share = |(block, seat): (usize, &mut BlockSeat)| {
+            let layout = Layout::of(frame, &division, block);
+            // Cuts fall between rows and groups, and that rounding must not be taken for a speed.
+            seat.weight = layout.own_work().max(1) as f64;
+            self.sizes.share_of(&layout)
+        };
+        let field_shares = seats.iter_mut().enumerate().map(share).collect();
         Divided { seats, division: Some(division), field_shares }
     }
 
