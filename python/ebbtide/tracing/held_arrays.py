@@ -27,7 +27,7 @@ def check_held_arrays(name: str, model: Any, inputs: WatchedDataset) -> None:
 def _is_array(held: Any) -> bool:
     if isinstance(held, list):
         return bool(held) and (isinstance(held[0], float) or _is_row(held[0]))
-    return isinstance(held, np.ndarray) or type(held).__module__.startswith("xarray.")
+    return isinstance(held, np.ndarray) or str(type(held).__module__).startswith("xarray.")
 
 
 def _is_row(item: Any) -> bool:
