@@ -27,6 +27,8 @@ pub struct Scribe {
     is_closed: bool,
     /// The transcript that has been written in this term.
     current: Option<Group>,
+    /// Those that nodes have told of until then. If they are several, it is written so that they go.
+    earlier: BTreeSet<Group>,
     /// The store has all that was noted up to this stamp.
     written: Stamp,
     /// Why the last attempt to write failed, if it did.
@@ -158,6 +160,9 @@ impl Controller {
         held: &[(Group, Stamp)],
     ) -> Vec<(Group, Fate)> {
         self.note_strays(node, held);
+        for &(group, _) in held {
+            self.scribe.send_if_modified(|it| it.current.is_none() && it.earlier.insert(group));
+        }
         let Scribe { current, written, .. } = *self.scribe.borrow();
         let ledger = self.ledger.borrow();
         let current = current.filter(|_| written >= ledger.history.withdrawn.stamp);
@@ -173,10 +178,16 @@ impl Controller {
     }
 
     async fn transcribe(&self, raft: &Raft, era: Era) -> Infallible {
-        let (mut ledger, mut last) = (self.ledger.subscribe(), None);
+        let (mut ledger, mut scribe) = (self.ledger.subscribe(), self.scribe.subscribe());
+        let mut last = None;
         loop {
             let written = self.scribe.borrow().written;
-            _ = ledger.wait_for(|ledger| ledger.is_noted_after(written)).await;
+            let has_surplus = |it: &Scribe| it.current.is_none() && it.earlier.len() > 1;
+            tokio::select! {
+                biased;
+                _ = async { ledger.wait_for(|it| it.is_noted_after(written)).await.map(drop) } => {}
+                _ = async { scribe.wait_for(has_surplus).await.map(drop) } => {}
+            }
             let draft = self.persist(raft, || self.draft(era, last.as_ref())).await;
             let Draft { group, stamp, bytes, .. } = &draft;
             self.persist(raft, || self.node.keep_log(*group, *stamp, bytes.clone())).await;
