@@ -6,6 +6,7 @@ use super::{Comm, Request, is_nobody, ties};
 use crate::array::resized;
 use crate::error::ensure;
 use crate::trace::{self, emit};
+use crate::trace::{Claim, Subject};
 use crate::{Traced, concatenate, constant, index, insist, select, stack, zeros};
 use ebbtide_ir::{DType, MAX_INT, NOBODY, Op, Reduction, ShapeText, Type};
 use std::ops::Range;
@@ -124,7 +125,11 @@ impl Comm {
             Some(counts) => call.sharing_ties(x, counts, find),
             None => find(x),
         };
-        call.replicated(settled(all, kind), kind)
+        let all = call.replicated(settled(all, kind), kind);
+        match self.has_all_ranks() {
+            true => Claim::without_grid(Subject::OverRanks { kind }, &[x], all),
+            false => all,
+        }
     }
 
     /// As [`allreduce`](Self::allreduce), but for the root alone. Other ranks get `None`, or zeros

@@ -12,6 +12,15 @@ impl Comm {
         self.id == other.id
     }
 
+    pub(crate) fn identity(&self) -> u64 {
+        self.id.0
+    }
+
+    #[track_caller]
+    pub(crate) fn has_all_ranks(&self) -> bool {
+        trace::with(|recorder| recorder.ranks == self.size)
+    }
+
     /// Notes what this rank gives to this collective call, and how the ranks' are combined. To
     /// gather or to broadcast counts as to sum.
     #[track_caller]

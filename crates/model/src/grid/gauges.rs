@@ -181,7 +181,7 @@ impl Gauges {
     #[track_caller]
     fn claim(&self, how: How, args: &[Traced], made: Traced) -> Traced {
         let share = Share { own: self.own().len(), all: self.count() };
-        let subject = Subject::Gauges { how, places: self.places, own: hash(self.own()), share };
+        let subject = Subject::Gauges { how, places: self.places, own: self.own().into(), share };
         Claim::make(&self.grid, subject, args, made)
     }
 

@@ -8,7 +8,7 @@ mod partition;
 
 use crate::array::whole;
 use crate::error::{ensure, fail};
-use crate::trace::{Axis, Field, Label, Made, Mark, Role};
+use crate::trace::{Axis, Claim, Field, Label, Made, Mark, Role, Subject, hash};
 use crate::{Comm, Input, Traced, constant, record_part, trace};
 use ebbtide_ir::{DType, Pick, ShapeText, Span, Type};
 use partition::{Part, Partition};
@@ -19,6 +19,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub struct Mesh {
     comm: Comm,
+    name: u64,
     partition: Arc<Partition>,
     element_count: usize,
     corners: usize,
@@ -30,6 +31,18 @@ pub struct Mesh {
     own_axis: Axis,
     padded_axis: Axis,
     element_axis: Axis,
+}
+
+/// The call that made an array, for the proof that the ranks change nothing.
+#[derive(Clone, Copy, Hash)]
+pub(crate) enum OnMesh {
+    /// `read`, `read_padded` or `read_elements`, whose indices show what they are.
+    Read,
+    Exchange,
+    Interior,
+    Corner(usize),
+    Assemble,
+    OwnsElement,
 }
 
 /// What goes each way between this rank and another, as positions in a padded field.
@@ -97,6 +110,7 @@ impl Mesh {
             Ok(partition) => partition.clone(),
             Err(cause) => fail!(Bounds, "the mesh cannot be partitioned: {cause}"),
         };
+        let name = hash((&call, comm.identity()));
         comm.collective(call);
 
         let Partition { elements, owners, parts } = &*partition;
@@ -125,6 +139,7 @@ impl Mesh {
         let comm = comm.clone();
         Self {
             comm,
+            name,
             partition,
             element_count,
             corners,
@@ -141,6 +156,23 @@ impl Mesh {
 
     fn part(&self) -> &Part {
         &self.partition.parts[self.comm.rank()]
+    }
+
+    /// Stands for the mesh and its communicator, on any number of ranks.
+    pub(crate) fn name(&self) -> u64 {
+        self.name
+    }
+
+    pub(crate) fn element_count(&self) -> usize {
+        self.element_count
+    }
+
+    #[track_caller]
+    fn claim(&self, call: OnMesh, args: &[Traced], made: Traced) -> Traced {
+        match self.comm.has_all_ranks() {
+            true => Claim::without_grid(Subject::Mesh { mesh: self.clone(), call }, args, made),
+            false => made,
+        }
     }
 
     pub fn comm(&self) -> &Comm {
@@ -177,28 +209,28 @@ impl Mesh {
     pub fn owns_element(&self) -> Traced {
         let firsts = self.local_elements.iter().step_by(self.corners);
         let owned: Vec<_> = firsts.map(|&node| f64::from(node < self.part().owned)).collect();
-        constant(DType::Bool, &[owned.len()], &owned)
+        self.claim(OnMesh::OwnsElement, &[], constant(DType::Bool, &[owned.len()], &owned))
     }
 
     /// This rank's own nodes of a global field, or of one of its records.
     #[track_caller]
     pub fn read(&self, input: &Input, record: Option<Traced>) -> Traced {
         let own = read(input, record, self.own_nodes(), self.owners().len(), "node");
-        marked(own, &self.own_axis, Made::Directly)
+        self.claim(OnMesh::Read, &[], marked(own, &self.own_axis, Made::Directly))
     }
 
     /// As [`read`](Self::read), with the ghosts.
     #[track_caller]
     pub fn read_padded(&self, input: &Input, record: Option<Traced>) -> Traced {
         let padded = read(input, record, self.padded_nodes(), self.owners().len(), "node");
-        marked(padded, &self.padded_axis, Made::Directly)
+        self.claim(OnMesh::Read, &[], marked(padded, &self.padded_axis, Made::Directly))
     }
 
     /// This rank's elements of a global array whose last axis runs over the elements.
     #[track_caller]
     pub fn read_elements(&self, input: &Input, record: Option<Traced>) -> Traced {
         let elements = read(input, record, self.elements(), self.element_count, "element");
-        marked(elements, &self.element_axis, Made::Directly)
+        self.claim(OnMesh::Read, &[], marked(elements, &self.element_axis, Made::Directly))
     }
 
     /// Pads each field with its ghosts. A field that is padded already gets new ones.
@@ -222,7 +254,10 @@ impl Mesh {
                 padded = padded.update(&place, call.recv(&room, *peer, 0).data, false);
             }
             let [from, to] = trace::with(|recorder| [own, padded].map(|x| recorder.value(x)));
-            if from == to { padded } else { marked(padded, &self.padded_axis, Made::From(from)) }
+            if from != to {
+                padded = marked(padded, &self.padded_axis, Made::From(from));
+            }
+            self.claim(OnMesh::Exchange, &[own], padded)
         };
         started.into_iter().map(finish).collect()
     }
@@ -239,7 +274,7 @@ impl Mesh {
             Shape,
             "a field must end in {owned} nodes, or {padded} with ghosts, not {text}"
         );
-        field.window(&[], &[owned])
+        self.claim(OnMesh::Interior, &[field], field.window(&[], &[owned]))
     }
 
     /// A padded field at the elements' corners: for each corner, an array over the elements.
@@ -255,7 +290,8 @@ impl Mesh {
         (0..self.corners)
             .map(|corner| {
                 let values = padded.gather(self.corner(corner), shape.len() - 1);
-                marked(values, &self.element_axis, Made::Directly)
+                let values = marked(values, &self.element_axis, Made::Directly);
+                self.claim(OnMesh::Corner(corner), &[padded], values)
             })
             .collect()
     }
@@ -274,7 +310,8 @@ impl Mesh {
         for (corner, &part) in corners.iter().enumerate() {
             sums = sums.scatter(self.corner(corner), layers.len(), part, true);
         }
-        marked(self.interior(sums), &self.own_axis, Made::Directly)
+        let own = marked(self.interior(sums), &self.own_axis, Made::Directly);
+        self.claim(OnMesh::Assemble, corners, own)
     }
 
     fn corner(&self, corner: usize) -> Traced {

@@ -1,6 +1,7 @@
 //! What a few products show of a matrix, which is known only by what it does.
 
 use super::noise;
+use crate::trace::{Claim, Subject};
 use crate::{Comm, Traced, select, zeros};
 use std::cell::Cell;
 
@@ -39,6 +40,7 @@ impl Probe {
         note_solver(earlier);
         let error = if inner > 0.0 { 10.0 * inner.max(tolerance) } else { 0.0 };
         let is_joined = !(image - row_sums * noise).abs().le(1e-13 * image.abs());
+        let is_joined = Claim::without_grid(Subject::Found, &[row_sums], is_joined);
         let joined = [noise, another(noise)].map(|noise| {
             let v = select(is_joined, noise, 0.0);
             (v, apply(v))

@@ -1,6 +1,7 @@
 //! Sets the terms, records, checks and calls of a job's ranks against those of one rank.
 
 use super::Share;
+use super::cuts::{Cuts, Wholes, shared_out};
 use super::forms::{Effect, Forms, Kind, Part};
 use crate::Grid;
 use crate::trace::Trace;
@@ -22,9 +23,8 @@ struct Listed<'a> {
 }
 
 impl<'a> Listed<'a> {
-    fn new(trace: &'a Trace, rank: usize, grid: Option<&'a Grid>) -> Self {
-        let lines = &trace.program.ranks[rank].tables.sites;
-        Self { effects: Forms::new(trace, rank, grid).effects, lines }
+    fn new(trace: &'a Trace, rank: usize, effects: Vec<Effect>) -> Self {
+        Self { effects, lines: &trace.program.ranks[rank].tables.sites }
     }
 
     fn placed(&self, effect: &Effect) -> Placed<'a> {
@@ -70,14 +70,30 @@ impl<'a> Effects<'a> {
             }
             (grid, whole) => grid.is_none() && whole.is_none(),
         };
-        let of_rank = |(rank, recorder)| {
-            let is_ours = |own: &&Grid| grid.is_some_and(|grid| grid.is_same(own));
-            Listed::new(job, rank, Grid::first_of(recorder).filter(is_ours))
+        let listed = |trace: &'a Trace, rank: usize| {
+            Listed::new(trace, rank, Forms::new(trace, rank, grid_of(trace, rank)).effects)
         };
         is_like_serial.then(|| Self {
-            ranks: job.recorders.par_iter().enumerate().map(of_rank).collect(),
-            serial: Listed::new(serial, 0, whole),
+            ranks: (0..job.recorders.len()).into_par_iter().map(|rank| listed(job, rank)).collect(),
+            serial: listed(serial, 0),
         })
+    }
+
+    /// For traces that [`of`](Self::of) accepts.
+    pub(super) fn with_all_rules(job: &'a Trace, serial: &'a Trace) -> Self {
+        let (wholes, parts) = (Wholes::of(&serial.program.ranks[0]), shared_out(&job.program));
+        let listed = |trace: &'a Trace, rank: usize, parts, only: Option<&FxHashSet<_>>| {
+            let cuts = Cuts::new(trace, rank, grid_of(trace, rank), parts, &wholes, only);
+            let forms = Forms::with(trace, rank, grid_of(trace, rank), Some(&cuts));
+            (Listed::new(trace, rank, forms.effects), forms.cuts_made)
+        };
+        let all = parts[0].keys().map(|&all| (all, (0..all).into())).collect();
+        let each =
+            parts.into_par_iter().enumerate().map(|(rank, own)| listed(job, rank, own, None));
+        let (ranks, made): (Vec<_>, Vec<_>) = each.unzip();
+        // An array may look like a cut on one rank by chance, as if that has all the gauges.
+        let everywhere = made.into_iter().reduce(|a, b| &a & &b).unwrap_or_default();
+        Self { ranks, serial: listed(serial, 0, all, Some(&everywhere)).0 }
     }
 
     /// The first line that keeps any effect from being proved, and what the effect is.
@@ -100,9 +116,9 @@ impl<'a> Effects<'a> {
         Some((line, what))
     }
 
-    pub(super) fn calls_agree(&self) -> bool {
+    pub(super) fn calls_agree(&self) -> Proved<'a> {
         let first = self.ranks[0].of(&Kind::Call);
-        self.ranks.iter().all(|rank| are_same(&rank.of(&Kind::Call), &first).is_ok())
+        self.ranks.iter().try_for_each(|rank| are_same(&rank.of(&Kind::Call), &first))
     }
 
     fn calls_as_serial(&self) -> Proved<'a> {
@@ -173,6 +189,12 @@ impl<'a> Effects<'a> {
         found.iter().all(|writes| writes.iter().map(|x| x.0).eq(wanted.iter().map(|x| x.0)))
             && (0..wanted.len()).all(is_covered)
     }
+}
+
+/// A rank's first grid, if it is that of rank 0.
+fn grid_of(trace: &Trace, rank: usize) -> Option<&Grid> {
+    let first = Grid::first_of(&trace.recorders[0])?;
+    Grid::first_of(&trace.recorders[rank]).filter(|own| first.is_same(own))
 }
 
 fn are_same<'a>(a: &[Placed<'a>], b: &[Placed<'a>]) -> Proved<'a> {

@@ -1,11 +1,16 @@
 //! Follows the forms of one rank's values through its program, to its terms and its collective calls.
 
+use super::cuts::{Cut, Cuts};
+use super::extremes::Candidates;
+use super::within::Placing;
 use super::{Claim, How, Share, Subject};
 use crate::Grid;
 use crate::grid::Origin;
+use crate::mesh::OnMesh;
 use crate::trace::terms::{Mark, Marks, hash};
 use crate::trace::{Recorder, Trace};
 use ebbtide_ir::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -13,6 +18,12 @@ pub(in crate::trace) struct Form {
     /// Holds for any rank count, and so leaves out the extents that `layout` accounts for.
     pub formula: u64,
     pub layout: Layout,
+}
+
+impl Form {
+    pub(super) fn placed(self) -> (u64, Placing) {
+        (self.formula, self.layout.into())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -24,6 +35,11 @@ pub(in crate::trace) enum Layout {
     Field { pad: usize, fresh: [[usize; 2]; 2], is_zero_on_land: bool },
     /// The rank's gauges, along the last axis.
     Gauges { places: u64, own: u64, share: Share },
+    /// What broadcasts to a field that is fresh throughout, as a function of `y` alone does.
+    Stripes { pad: usize },
+    /// Some items of a list, such as a mesh's nodes, along the last axis. If it has just those that
+    /// are `owned`, each item is on one rank.
+    Listed { list: u64, owned: Option<usize> },
     /// Numbers of which only the sum over all ranks is known.
     Subtotal(Share),
 }
@@ -59,44 +75,107 @@ pub(super) struct Effect {
 pub(in crate::trace) struct Forms<'a> {
     pub tables: &'a Tables,
     pub grid: Option<&'a Grid>,
-    marks: &'a Marks,
+    pub(super) marks: &'a Marks,
     recorder: &'a Recorder,
-    forms: Vec<Option<Form>>,
+    forms: Vec<Option<(u64, Placing)>>,
     /// By value, the numbers of a constant.
     pub numbers: Vec<Option<&'a [f64]>>,
     /// By value, the line at which it, or what it is made from, was first left with no form.
     losses: Vec<Option<Site>>,
     pub(super) effects: Vec<Effect>,
+    /// With none, it keeps to what a block can run.
+    pub(super) cuts: Option<&'a Cuts<'a>>,
+    pub(super) cuts_made: FxHashSet<Cut>,
+    /// The masks from `owns_element`, with the layout of those elements.
+    pub(super) owners: FxHashMap<Value, Layout>,
+    pub(super) candidates: FxHashMap<Value, Candidates>,
 }
 
 impl<'a> Forms<'a> {
     pub fn new(trace: &'a Trace, rank: usize, grid: Option<&'a Grid>) -> Self {
+        Self::with(trace, rank, grid, None)
+    }
+
+    pub(super) fn with(
+        trace: &'a Trace,
+        rank: usize,
+        grid: Option<&'a Grid>,
+        cuts: Option<&'a Cuts<'a>>,
+    ) -> Self {
         let RankProgram { tables, main } = &trace.program.ranks[rank];
         let (marks, recorder, values) =
             (&trace.marks[rank], &trace.recorders[rank], tables.types.len());
         let (forms, numbers, losses) = (vec![None; values], vec![None; values], vec![None; values]);
-        let effects = Vec::new();
-        let mut this = Self { tables, grid, marks, recorder, forms, numbers, losses, effects };
+        let (effects, cuts_made, owners, candidates) = Default::default();
+        let mut this = Self {
+            tables,
+            grid,
+            marks,
+            recorder,
+            forms,
+            numbers,
+            losses,
+            effects,
+            cuts,
+            cuts_made,
+            owners,
+            candidates,
+        };
         this.block(main, 0);
         this
     }
 
+    /// `None` too if its divided axes are not its last.
     pub fn of(&self, value: Value) -> Option<Form> {
+        let (formula, Placing { layout, after }) = self.placed(value)?;
+        (after == 0).then_some(Form { formula, layout })
+    }
+
+    pub(super) fn placed(&self, value: Value) -> Option<(u64, Placing)> {
         self.forms[value.0 as usize]
     }
 
     fn set(&mut self, value: Value, form: Option<Form>) {
+        self.set_placed(value, form.map(Form::placed));
+    }
+
+    pub(super) fn set_placed(&mut self, value: Value, form: Option<(u64, Placing)>) {
         self.forms[value.0 as usize] = form;
     }
 
-    fn block(&mut self, block: &'a Block, depth: usize) {
+    pub(super) fn one_rank(&self) -> Share {
+        Share { own: 1, all: self.recorder.ranks }
+    }
+
+    /// Of an input or a plain array that the model has cut to the rank's share.
+    fn cut(&mut self, inst: &Inst) -> Option<(u64, Placing)> {
+        let (cuts, line) = (self.cuts?, &self.tables.sites[inst.site.line as usize]);
+        let cut = match (&inst.op, &inst.args[..]) {
+            (Op::Read { input, selection }, []) => cuts.read(line, input, selection, None)?,
+            (Op::Read { input, selection }, &[record]) => {
+                cuts.read(line, input, selection, Some(self.whole(record)?))?
+            }
+            (Op::Const(numbers), _) => {
+                let equal = cuts.constant(line, numbers, &self.tables[inst.outs[0]]);
+                let is_new = |cut: &&(u64, _)| !self.cuts_made.contains(&(line.clone(), cut.0));
+                *equal.iter().find(is_new).or(equal.first())?
+            }
+            _ => return None,
+        };
+        self.cuts_made.insert((line.clone(), cut.0));
+        Some(cut)
+    }
+
+    pub(super) fn block(&mut self, block: &'a Block, depth: usize) {
         for inst in &block.insts {
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise], depth),
                 Op::TimeLoop { body, steps: most, .. } | Op::Repeat { body, most } => {
                     self.looped(inst, body, *most, depth)
                 }
-                // A rule need not be the derivative of its function, so its results get no form.
+                Op::Custom { forward, reverse, .. } if self.cuts.is_some() => {
+                    self.custom(inst, [forward, reverse], depth)
+                }
                 Op::Custom { forward, .. } => self.block(forward, depth),
                 Op::AddMisfit if crate::trace::own::is_own(inst, self.marks) => {}
                 Op::AddMisfit if self.tables[inst.args[0]].elements() > 0 => {
@@ -116,7 +195,11 @@ impl<'a> Forms<'a> {
                         self.numbers[inst.outs[0].0 as usize] = Some(numbers);
                     }
                     if let [out] = inst.outs[..] {
-                        self.set(out, self.made(inst));
+                        let form = self.cut(inst).or_else(|| self.made_anywhere(inst));
+                        self.set_placed(out, form);
+                    }
+                    if self.cuts.is_some() {
+                        self.follow_candidates(inst);
                     }
                 }
             }
@@ -139,15 +222,19 @@ impl<'a> Forms<'a> {
         }
         match self.marks.get(&value) {
             Some(&Mark::Gives { call, given, .. }) => {
-                let part = self.of(given).filter(|x| !matches!(x.layout, Layout::Whole { .. }));
-                self.call(part.map(|part| hash((call, part.formula))), given, site);
+                let part =
+                    self.placed(given).filter(|x| !matches!(x.1.layout, Layout::Whole { .. }));
+                self.call(part.map(|(formula, _)| hash((call, formula))), given, site);
             }
             Some(Mark::Claims(claim)) => {
                 let form = self.claimed(claim);
                 self.set(claim.result, form);
                 self.losses[claim.result.0 as usize] = Some(self.loss(&claim.args, site));
                 // Each rank may have filled its tile with another number.
-                if let Subject::Extreme { .. } = claim.subject {
+                if let Subject::Extreme { .. }
+                | Subject::OverRanks { .. }
+                | Subject::Mesh { call: OnMesh::Exchange, .. } = claim.subject
+                {
                     self.call(form.map(|form| form.formula), claim.args[0], site);
                 }
             }
@@ -173,10 +260,22 @@ impl<'a> Forms<'a> {
         Some(Form { formula, layout: Layout::field(pad) })
     }
 
-    fn claimed(&self, Claim { args, grid, subject, .. }: &Claim) -> Option<Form> {
-        self.grid.filter(|ours| ours.is_same(grid))?;
+    fn claimed(&mut self, Claim { result, args, grid, subject }: &Claim) -> Option<Form> {
+        let is_ours = match grid {
+            Some(grid) => self.grid?.is_same(grid),
+            None => self.cuts.is_some(),
+        };
         match *subject {
-            Subject::Gauges { ref how, places, own, share } => {
+            _ if !is_ours => None,
+            Subject::OverRanks { kind } => self.over_ranks(kind, args[0]),
+            Subject::Mesh { ref mesh, call } => self.on_mesh(mesh, call, args, *result),
+            Subject::Found => {
+                let Form { formula, layout } = self.of(args[0])?;
+                Some(Form { formula: hash(("found", formula)), layout: layout.settled() })
+                    .filter(|_| layout.divided() > 0)
+            }
+            Subject::Gauges { ref how, places, ref own, share } => {
+                let own = hash(own);
                 let Form { formula, layout } =
                     self.of_gauges(how, args, Layout::Gauges { places, own, share })?;
                 Some(Form { formula: hash((formula, places)), layout })
@@ -222,11 +321,11 @@ impl<'a> Forms<'a> {
         for (i, &out) in inst.outs.iter().enumerate() {
             let results = ways.map(|block| block.results[i]);
             let form = || {
-                let layout = self.joined(&results)?;
-                let [a, b] = results.map(|result| self.operand(result, layout));
-                Some(Form { formula: hash(("when", test?, a?, b?)), layout: layout.settled() })
+                let placing = self.joined_at(&results)?;
+                let [a, b] = results.map(|result| self.operand_at(result, placing));
+                Some((hash(("when", test?, a?, b?)), placing.settled()))
             };
-            self.set(out, form());
+            self.set_placed(out, form());
             self.note_loss(out, &[inst.args[0], results[0], results[1]], inst.site);
         }
     }
@@ -240,25 +339,23 @@ impl<'a> Forms<'a> {
             let layout = Layout::Whole { flat: 2 };
             self.set(turn, Some(Form { formula: hash(("turn", depth)), layout }));
         }
-        let first_layout =
-            |&first: &Value| Some(self.as_field(first).or(self.of(first))?.layout.settled());
+        let first_layout = |&first: &Value| Some(self.as_share(first)?.1.settled());
         let mut layouts = Vec::from_iter(firsts.iter().map(first_layout));
         let start = self.effects.len();
         // A state's layout must hold for every turn. Each round can only weaken it.
         loop {
             for (i, (&param, layout)) in state.iter().zip(&layouts).enumerate() {
                 let form = layout.map(|layout| {
-                    let formula = hash(("state", depth, i, self.extents(param, layout)));
-                    Form { formula, layout }
+                    (hash(("state", depth, i, self.extents_at(param, layout))), layout)
                 });
-                self.set(param, form);
+                self.set_placed(param, form);
                 self.note_loss(param, &[firsts[i], body.results[1 + i]], inst.site);
             }
             self.block(body, depth + 1);
             let lasting = |(&param, &next): (&Value, &Value)| {
-                let layout = self.joined(&[param, next])?;
-                let was = self.of(param)?.layout;
-                (std::mem::discriminant(&layout) == std::mem::discriminant(&was)).then_some(layout)
+                let (now, was) = (self.joined_at(&[param, next])?, self.placed(param)?.1);
+                let [kind, before] = [now, was].map(|x| std::mem::discriminant(&x.layout));
+                (kind == before).then_some(now)
             };
             let next = Vec::from_iter(state.iter().zip(&body.results[1..]).map(lasting));
             if std::mem::replace(&mut layouts, next) == layouts {
@@ -272,7 +369,7 @@ impl<'a> Forms<'a> {
 
         let each = |i: usize| {
             let [first, next] =
-                [firsts[i], body.results[1 + i]].map(|x| self.operand(x, layouts[i]?));
+                [firsts[i], body.results[1 + i]].map(|x| self.operand_at(x, layouts[i]?));
             first.zip(next)
         };
         let tests = begins.iter().chain(&body.results[..1]).map(|&test| self.operand(test, whole));
@@ -282,20 +379,20 @@ impl<'a> Forms<'a> {
         let loss = self.loss(&[begins, &body.results[..1]].concat(), inst.site);
         self.enclose(start, definition, loss);
         for (&out, &param) in inst.outs.iter().zip(state) {
-            let last = |(form, of): (Form, u64)| Form { formula: hash((of, form.formula)), ..form };
-            self.set(out, self.of(param).zip(definition).map(last));
+            let last = |((formula, placing), of): (_, u64)| (hash((of, formula)), placing);
+            self.set_placed(out, self.placed(param).zip(definition).map(last));
             self.note_loss(out, &[param], loss);
         }
     }
 
     /// The line to blame for what is made there from these values, if it has no form.
     fn loss(&self, from: &[Value], site: Site) -> Site {
-        let lost = from.iter().filter(|&&x| self.of(x).is_none());
+        let lost = from.iter().filter(|&&x| self.placed(x).is_none());
         lost.filter_map(|x| self.losses[x.0 as usize]).next().unwrap_or(site)
     }
 
-    fn note_loss(&mut self, value: Value, from: &[Value], site: Site) {
-        if self.of(value).is_none() && self.losses[value.0 as usize].is_none() {
+    pub(super) fn note_loss(&mut self, value: Value, from: &[Value], site: Site) {
+        if self.placed(value).is_none() && self.losses[value.0 as usize].is_none() {
             self.losses[value.0 as usize] = Some(self.loss(from, site));
         }
     }

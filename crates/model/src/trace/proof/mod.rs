@@ -4,13 +4,22 @@
 //! part of that which the rank holds. `rules` is the short list of what keeps a form, and `forms`
 //! follows them through loops and branches. All else has none, and a term with none is not proved.
 //! `effects` then sets what the ranks do against what one rank does.
+//!
+//! That much is what a block can run. If it does not suffice, the proof is tried again with the rules
+//! of `cuts`, `within`, `meshes`, `extremes` and `customs`.
 
+mod customs;
+mod cuts;
 mod effects;
+mod extremes;
 mod forms;
+mod meshes;
 mod rules;
+mod within;
 
 use super::{Mark, Trace};
-use crate::{Grid, Traced, constant};
+use crate::mesh::OnMesh;
+use crate::{Grid, Mesh, Traced, constant};
 use ebbtide_ir::{DType, Reduction, Value};
 pub(super) use effects::Effects;
 pub(super) use forms::{Forms, Layout};
@@ -21,7 +30,7 @@ use std::sync::Arc;
 pub(crate) struct Claim {
     pub result: Value,
     pub args: Vec<Value>,
-    grid: Grid,
+    grid: Option<Grid>,
     pub subject: Subject,
 }
 
@@ -29,10 +38,21 @@ impl Claim {
     /// Notes one in the trace, and gives `made` back.
     #[track_caller]
     pub fn make(grid: &Grid, subject: Subject, args: &[Traced], made: Traced) -> Traced {
+        Self::note(Some(grid), subject, args, made)
+    }
+
+    /// The same for what rests on no grid.
+    #[track_caller]
+    pub fn without_grid(subject: Subject, args: &[Traced], made: Traced) -> Traced {
+        Self::note(None, subject, args, made)
+    }
+
+    #[track_caller]
+    fn note(grid: Option<&Grid>, subject: Subject, args: &[Traced], made: Traced) -> Traced {
         let (result, args) = super::with(|recorder| {
             (recorder.value(made), args.iter().map(|&arg| recorder.value(arg)).collect())
         });
-        let claim = Self { result, args, grid: grid.clone(), subject };
+        let claim = Self { result, args, grid: grid.cloned(), subject };
         super::mark(constant(DType::Bool, &[0], &[0.0]), Mark::Claims(claim.into()));
         made
     }
@@ -40,10 +60,17 @@ impl Claim {
 
 #[derive(Clone)]
 pub(crate) enum Subject {
-    /// `places` stands for where all the gauges are, and `own` for the list of the rank's own.
-    Gauges { how: How, places: u64, own: u64, share: Share },
+    /// `places` stands for where all the gauges are, and `own` lists the rank's own.
+    Gauges { how: How, places: u64, own: Arc<[usize]>, share: Share },
     /// A field's least or greatest value on the whole grid, or the first cell that has it.
     Extreme { kind: Reduction, is_index: bool },
+    /// The least or the greatest of what all the job's ranks give.
+    OverRanks { kind: Reduction },
+    /// What a mesh of all the job's ranks gives.
+    Mesh { mesh: Mesh, call: OnMesh },
+    /// What a solver finds out about each row of a matrix, by noise that differs with the ranks. The
+    /// argument is a product of that matrix.
+    Found,
 }
 
 #[derive(Clone)]
@@ -63,9 +90,23 @@ pub(crate) struct Share {
     pub all: usize,
 }
 
-/// If the proof holds, it gives the outputs that it does not cover.
+/// If the proof holds, it gives the outputs that it does not cover. Otherwise it gives the first line
+/// that stands in its way, if one does.
 pub(super) fn prove(job: &Trace, serial: &Trace) -> Option<Vec<Arc<str>>> {
-    let both = Effects::of(job, serial)?;
-    (both.calls_agree() && both.adds_up().is_ok()).then_some(())?;
-    Some(Vec::from_iter(both.unwritten().map(|(name, _)| name.clone())))
+    attempt(job, serial).ok()
+}
+
+fn attempt(job: &Trace, serial: &Trace) -> Result<Vec<Arc<str>>, Option<String>> {
+    let judge = |both: &Effects| {
+        both.adds_up().and_then(|()| both.calls_agree()).map_err(|line| Some(line.into()))?;
+        Ok(Vec::from_iter(both.unwritten().map(|(name, _)| name.clone())))
+    };
+    let narrow = judge(&Effects::of(job, serial).ok_or(None)?);
+    if narrow.as_ref().is_ok_and(Vec::is_empty) {
+        return narrow;
+    }
+    match (narrow, judge(&Effects::with_all_rules(job, serial))) {
+        (Ok(narrow), Ok(wide)) => Ok(wide.into_iter().filter(|x| narrow.contains(x)).collect()),
+        (narrow, wide) => narrow.or(wide),
+    }
 }

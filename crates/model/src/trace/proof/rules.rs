@@ -2,6 +2,7 @@
 
 use super::Share;
 use super::forms::{Form, Forms, Layout, Part};
+use super::within::Placing;
 use crate::Tile;
 use crate::trace::terms::hash;
 use Layout::*;
@@ -9,11 +10,20 @@ use ebbtide_ir::*;
 
 impl Layout {
     /// How many of the last axes are divided among the ranks.
-    fn divided(self) -> usize {
+    pub(super) fn divided(self) -> usize {
         match self {
             Whole { .. } | Subtotal(_) => 0,
-            Gauges { .. } => 1,
-            Field { .. } => 2,
+            Gauges { .. } | Listed { .. } => 1,
+            Field { .. } | Stripes { .. } => 2,
+        }
+    }
+
+    /// Stands for what its divided axes run over.
+    pub(super) fn span(self) -> u64 {
+        match self {
+            Field { pad, .. } | Stripes { pad } => pad as u64,
+            Listed { list, .. } => list,
+            Whole { .. } | Gauges { .. } | Subtotal(_) => 0,
         }
     }
 
@@ -26,7 +36,7 @@ impl Layout {
     }
 
     /// Of a result whose elements each come from the same place in both.
-    fn and(self, other: Self) -> Option<Self> {
+    pub(super) fn and(self, other: Self) -> Option<Self> {
         match (self, other) {
             (Subtotal(_), _) | (_, Subtotal(_)) => None,
             (Whole { flat: a }, Whole { flat: b }) => Some(Whole { flat: a.min(b) }),
@@ -36,6 +46,9 @@ impl Layout {
             (Field { pad, fresh: a, .. }, Field { pad: other, fresh: b, .. }) if pad == other => {
                 let fresh = [0, 1].map(|axis| [0, 1].map(|side| a[axis][side].min(b[axis][side])));
                 Some(Field { pad, fresh, is_zero_on_land: false })
+            }
+            (Stripes { pad }, field @ Field { .. }) | (field @ Field { .. }, Stripes { pad }) => {
+                field.and(Self::field(pad))
             }
             _ => (self == other).then_some(self),
         }
@@ -48,14 +61,17 @@ fn parted(shape: &[usize], last: usize) -> (&[usize], &[usize]) {
 }
 
 impl Forms<'_> {
-    fn shape(&self, value: Value) -> &[usize] {
+    pub(super) fn shape(&self, value: Value) -> &[usize] {
         &self.tables[value].shape
     }
 
     /// Stands for all of a value's type that does not change with the rank count.
     pub(super) fn extents(&self, value: Value, layout: Layout) -> u64 {
-        let pad = if let Field { pad, .. } = layout { pad } else { 0 };
-        hash((self.tables[value].dtype, parted(self.shape(value), layout.divided()).0, pad))
+        hash((
+            self.tables[value].dtype,
+            parted(self.shape(value), layout.divided()).0,
+            layout.span(),
+        ))
     }
 
     /// Stands for a value as a part of an array with this layout, if it can be one.
@@ -75,7 +91,7 @@ impl Forms<'_> {
     }
 
     /// The halo of an array that has the shape of a field.
-    fn pad_of(&self, value: Value) -> Option<usize> {
+    pub(super) fn pad_of(&self, value: Value) -> Option<usize> {
         let grid = self.grid?;
         let has =
             |pad: &usize| self.shape(value).ends_with(&grid.tile_shape().map(|n| n + 2 * pad));
@@ -90,22 +106,30 @@ impl Forms<'_> {
 
     /// Stands for the sum of a value's elements on all ranks, if each is on just one.
     pub fn subtotal(&self, value: Value) -> Option<(u64, Share)> {
-        let Form { formula, layout } = self.of(value)?;
-        let share = match layout {
+        let ((formula, placing), shape) = (self.placed(value)?, self.shape(value));
+        let share = match placing.layout {
             Subtotal(share) => return Some((formula, share)),
+            Listed { owned: Some(owned), .. } if shape[placing.axes(shape.len())] == [owned] => {
+                self.one_rank()
+            }
             Gauges { share, .. } => share,
             Field { pad: 0, is_zero_on_land, .. }
                 if is_zero_on_land || !self.grid?.has_inland() =>
             {
                 Share { own: 1, all: self.grid?.tiles().len() }
             }
-            Field { .. } | Whole { .. } => return None,
+            Field { .. } | Whole { .. } | Stripes { .. } | Listed { .. } => return None,
         };
-        Some((hash(("total", formula, self.extents(value, layout))), share))
+        Some((hash(("total", formula, self.extents_at(value, placing))), share))
     }
 
     /// Stands for a write to an output, if it puts the rank's elements where one rank has them.
     pub(super) fn recorded(&self, value: Value, shape: &[usize], at: &[Pick]) -> Option<Part> {
+        if let Some((formula, placing @ Placing { layout: Listed { .. }, .. })) = self.placed(value)
+        {
+            let (way, _) = self.cuts?.selected(shape, at).find(|way| way.1 == placing)?;
+            return Some((hash((formula, way)), Some(self.subtotal(value)?.1)));
+        }
         let is_divided = self.grid.is_some_and(|grid| shape.ends_with(&grid.shape()));
         let form = self.as_field(value).filter(|_| is_divided).or(self.of(value))?;
         let (layers, cells) = at.split_at(at.len().checked_sub(form.layout.divided())?);
@@ -130,13 +154,29 @@ impl Forms<'_> {
             Field { pad, fresh, .. } if fresh == [[pad; 2]; 2] => {
                 Some(Share { own: 1, all: self.grid?.tiles().len() })
             }
-            Field { .. } | Subtotal(_) => return None,
+            Field { .. } | Stripes { .. } | Listed { .. } | Subtotal(_) => return None,
         };
         Some((hash((formula, self.extents(value, layout))), share))
     }
 
     /// Of an instruction with one output and no blocks.
-    pub(super) fn made(&self, inst: &Inst) -> Option<Form> {
+    pub(super) fn made_anywhere(&self, inst: &Inst) -> Option<(u64, Placing)> {
+        let within = || self.cuts.filter(|_| inst.op.is_pure()).and_then(|_| self.within(inst));
+        let summed = || self.summed(inst).or_else(|| self.owned_elements(inst));
+        let made = self.made(inst).map(Form::placed).or_else(within);
+        made.filter(|_| self.have_one_list(&inst.args)).or_else(|| summed().map(Form::placed))
+    }
+
+    /// Own nodes have the layout of padded ones, and a single one would broadcast to those.
+    fn have_one_list(&self, values: &[Value]) -> bool {
+        let mut lengths = values.iter().filter_map(|&x| {
+            let (_, at) = self.placed(x).filter(|x| matches!(x.1.layout, Listed { .. }))?;
+            Some(&self.shape(x)[at.axes(self.shape(x).len())])
+        });
+        lengths.next().is_none_or(|first| lengths.all(|length| length == first))
+    }
+
+    fn made(&self, inst: &Inst) -> Option<Form> {
         let out = inst.outs[0];
         let whole = |formula: u64| {
             let last = parted(self.shape(out), 2).1;
@@ -155,8 +195,10 @@ impl Forms<'_> {
                 }
             }
             &Op::StartSum { group: Group::All, totals, keys: 0, .. } => {
-                let (given, layout) = (inst.args[0], self.of(inst.args[0])?.layout);
-                let rows: usize = parted(self.shape(given), layout.divided()).0.iter().product();
+                let (given, Placing { layout, after }) =
+                    (inst.args[0], self.placed(inst.args[0])?.1);
+                let rows: usize =
+                    parted(self.shape(given), layout.divided() + after).0.iter().product();
                 let splits_rows = layout.divided() > 0 && rows.is_multiple_of(totals);
                 let total = self.subtotal(given).filter(|_| totals == 1 || splits_rows)?.0;
                 whole(hash((total, totals)))
@@ -175,7 +217,7 @@ impl Forms<'_> {
             {
                 whole(hash((format!("{op:?}"), args)))
             }
-            _ => self.cell_by_cell(inst).or_else(|| self.summed(inst)),
+            _ => self.cell_by_cell(inst),
         }
     }
 
@@ -197,7 +239,10 @@ impl Forms<'_> {
         if let Op::Gather { .. } | Op::Scatter { .. } = inst.op {
             index = Some(self.whole(args.remove(1))?);
         }
-        let from = self.joined(&args).filter(|layout| layout.divided() > 0)?;
+        let is_striped =
+            |&x: &Value| self.of(x).is_some_and(|x| matches!(x.layout, Stripes { .. }));
+        let from =
+            self.joined(&args).filter(|x| x.divided() > 0 && !args.iter().any(is_striped))?;
         let divided = from.divided();
         let held = *args.iter().find(|&&x| self.of(x).is_some_and(|x| x.layout.divided() > 0))?;
         let ((layers, cells), first) =

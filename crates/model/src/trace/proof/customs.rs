@@ -1,0 +1,71 @@
+//! The forms of a function with a custom rule. The rule need not be the function's derivative, so
+//! it must itself do on any ranks what it does on one.
+
+use super::forms::{Forms, Layout, Layout::*};
+use crate::trace::terms::{Mark, hash};
+use ebbtide_ir::*;
+
+impl<'a> Forms<'a> {
+    pub(super) fn custom(&mut self, inst: &Inst, [forward, rule]: [&'a Block; 2], depth: usize) {
+        self.hand_on(&inst.args, &forward.params, inst.site);
+        self.block(forward, depth);
+        let mut made = rule.insts.iter().flat_map(|inst| &inst.outs);
+        let is_exact = made.any(|x| matches!(self.marks.get(x), Some(Mark::ExactRule)));
+        let rule_formula = match is_exact {
+            true => Some(0),
+            false => self.rule(inst, &forward.results, rule, depth),
+        };
+        for (position, (&out, &result)) in inst.outs.iter().zip(&forward.results).enumerate() {
+            let ruled = |((formula, placing), rule)| (hash((formula, rule, position)), placing);
+            self.set_placed(out, self.placed(result).zip(rule_formula).map(ruled));
+            self.note_loss(out, &[&[result], &rule.results[..]].concat(), inst.site);
+        }
+    }
+
+    fn hand_on(&mut self, from: &[Value], to: &[Value], site: Site) {
+        for (&from, &to) in from.iter().zip(to) {
+            self.set_placed(to, self.placed(from));
+            self.note_loss(to, &[from], site);
+        }
+    }
+
+    /// Whether each element is on just one rank, so that its cotangent there is complete.
+    fn is_held_once(&self, value: Value, layout: Layout) -> bool {
+        match layout {
+            Field { pad, .. } => pad == 0 && self.grid.is_some_and(|grid| !grid.has_inland()),
+            Gauges { .. } | Listed { .. } => self.subtotal(value).is_some(),
+            Whole { .. } | Stripes { .. } | Subtotal(_) => false,
+        }
+    }
+
+    /// Stands for the rule, if all ranks' cotangents add up to those that it gives on one.
+    fn rule(
+        &mut self,
+        inst: &Inst,
+        results: &[Value],
+        rule: &'a Block,
+        depth: usize,
+    ) -> Option<u64> {
+        let (given, cotangents) = rule.params.split_at(inst.args.len() + results.len());
+        self.hand_on(&[&inst.args, results].concat(), given, inst.site);
+        for (position, (&cotangent, &result)) in cotangents.iter().zip(results).enumerate() {
+            let placing = self.placed(result)?.1.settled();
+            self.is_held_once(result, placing.layout).then_some(())?;
+            self.set_placed(cotangent, Some((hash(("cotangent", depth, position)), placing)));
+        }
+        self.block(rule, depth + 1);
+        let each = |(&arg, &cotangent): (&Value, &Value)| {
+            if self.numbers[cotangent.0 as usize].is_some_and(|x| x.iter().all(|&x| x == 0.0)) {
+                return Some(0);
+            }
+            let (formula, placing) = self.placed(arg)?;
+            let own = match placing.layout {
+                Whole { .. } if self.shape(arg).is_empty() => self.subtotal(cotangent)?.0,
+                layout if self.is_held_once(arg, layout) => self.operand_at(cotangent, placing)?,
+                _ => return None,
+            };
+            Some(hash((formula, own)))
+        };
+        inst.args.iter().zip(&rule.results).map(each).collect::<Option<Vec<_>>>().map(hash)
+    }
+}
