@@ -21,6 +21,7 @@ enum Kernel {
     Whole([Option<Entry>; 2]),
     /// The stages of its exact and quick forms.
     Rows(RowKernel, [Vec<RowEntry>; 2]),
+    Product(Isa),
 }
 
 #[derive(Debug, Default)]
@@ -45,7 +46,7 @@ impl Binary {
         let kernel = |(index, exports): (usize, &Exports)| {
             let name = |item: &str| format!("kernels::job{}::kernel{index}::{item}", self.job);
             // SAFETY: generated functions have these signatures, and `loaded` outlives them.
-            unsafe { Kernel::find(&loaded, name, exports) }
+            unsafe { Kernel::find(&loaded, name, exports, self.isa) }
         };
         let kernels = self.kernels.iter().enumerate().map(kernel).collect::<Result<_, _>>()?;
         Ok(Library { kernels, _loaded: Some(loaded) })
@@ -57,6 +58,7 @@ impl Kernel {
         loaded: &libloading::Library,
         name: impl Fn(&str) -> String,
         exports: &Exports,
+        isa: Isa,
     ) -> Result<Self, Error> {
         let entry = |wanted: bool, form: &str| {
             // SAFETY: the caller vouches for the library.
@@ -71,6 +73,7 @@ impl Kernel {
             }
         };
         Ok(match exports {
+            Exports::Product => Self::Product(isa),
             Exports::Whole(Variants { quick, guarded }) => {
                 Self::Whole([entry(*quick, "quick")?, entry(*guarded, "guarded")?])
             }
@@ -89,7 +92,7 @@ impl Library {
     pub fn row_kernel(&self, kernel: u32) -> Option<&RowKernel> {
         match &self.kernels[kernel as usize] {
             Kernel::Rows(kernel, _) => Some(kernel),
-            Kernel::Whole(_) => None,
+            Kernel::Whole(_) | Kernel::Product(_) => None,
         }
     }
 
@@ -114,6 +117,10 @@ impl Library {
     ) -> Verdict {
         let lengths = args.iter().map(|arg| arg.len()).chain(outs.iter().map(|out| out.len()));
         assert!(lengths.eq(call.lengths.iter().copied()) && scratch.len() >= call.scratch);
+        if let Kernel::Product(isa) = self.kernels[call.kernel as usize] {
+            let (factors, out) = ([&args[0][..], &args[1][..]], outs[0].make_mut());
+            return crate::product::perform(isa, &call.numbers, factors, out, scratch, careful);
+        }
         let mut copies = COPIES.take();
         let inputs = with_slack(args, &mut copies);
         let arrays: SmallVec<[_; 64]> =

@@ -2,6 +2,7 @@
 
 use crate::emit::{Code, PARAMETERS, direct, rows, strips};
 use crate::graph::{Graph, Kind};
+use crate::product::UNPLACED;
 use crate::quick::quick_form;
 use crate::rows::RowKernel;
 use crate::schedule::{Storage, regions::Regions, schedule};
@@ -24,6 +25,8 @@ pub struct Source {
 pub(crate) enum Exports {
     Whole(Variants),
     Rows(RowKernel),
+    /// Nothing, since its loops are built in.
+    Product,
 }
 
 enum Written {
@@ -157,10 +160,26 @@ fn gather(ranks: &mut [Sweeps], tuning: &Tuning, field: Option<[usize; 2]>) -> S
     for (name, text) in shared {
         source.text += &format!("mod {name} {{\n{text}}}\n");
     }
+    source.add_products(ranks);
     source
 }
 
 impl Source {
+    /// Gives each line of the model one kernel for its products, so that a profile tells them apart.
+    fn add_products(&mut self, ranks: &mut [Sweeps]) {
+        let mut of_line = FxHashMap::default();
+        for Sweeps { tables, phases } in ranks {
+            let calls = calls_in(Sweeps::blocks_mut(phases)).into_iter();
+            for call in calls.filter(|call| call.kernel == UNPLACED) {
+                let line = tables.sites.get(call.body.insts[0].site.line as usize).cloned();
+                call.kernel = *of_line.entry(line).or_insert_with(|| {
+                    self.kernels.push(Exports::Product);
+                    self.kernels.len() as u32 - 1
+                });
+            }
+        }
+    }
+
     fn add_whole(&mut self, codes: &[(Variants, Code)]) {
         let (index, mut entries) = (self.kernels.len(), String::new());
         for (nth, (variants, code)) in codes.iter().enumerate() {
@@ -221,12 +240,17 @@ fn suits_strips(graph: &Graph, tuning: &Tuning) -> bool {
     is_heavy && is_stencil && graph.checks.is_empty()
 }
 
+/// The calls whose code is to be written.
 fn fused_in<'a>(blocks: impl Iterator<Item = &'a mut Block>) -> Vec<&'a mut Fused> {
+    calls_in(blocks).into_iter().filter(|call| call.kernel != UNPLACED).collect()
+}
+
+fn calls_in<'a>(blocks: impl Iterator<Item = &'a mut Block>) -> Vec<&'a mut Fused> {
     let mut found = Vec::new();
     for inst in blocks.flat_map(|block| &mut block.insts) {
         match &mut inst.op {
             Op::Fused(fused) => found.push(Arc::make_mut(fused)),
-            other if other.blocks().next().is_some() => found.extend(fused_in(other.blocks_mut())),
+            other if other.blocks().next().is_some() => found.extend(calls_in(other.blocks_mut())),
             _ => {}
         }
     }

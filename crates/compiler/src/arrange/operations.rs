@@ -128,7 +128,13 @@ impl Operation<'_> {
                 let source =
                     |dim: usize, p| (0..region[dim].len).find(|&i| index(region[dim], i) == p);
                 let (base, part) = (self.arg(0, at), self.moved(at, source));
-                part.map_or(base, |at| w.update(base, &boxed(region), self.arg(1, &at), *add))
+                match (part.map(|at| self.arg(1, &at)), boxed(region)) {
+                    (None, _) => base,
+                    (Some(part), region) if !add && region[..] == whole(&ty.shape) => {
+                        w.broadcast(part, ty)
+                    }
+                    (Some(part), region) => w.update(base, &region, part, *add),
+                }
             }
             Op::Broadcast => w.broadcast(self.arg(0, at), ty),
             op => {

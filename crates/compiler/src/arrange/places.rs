@@ -3,13 +3,15 @@
 use crate::axes::{Alignment, Class, Classes, handed_on, long_axes};
 use crate::known::{Known, single_index};
 use crate::writer::long_extents;
-use ebbtide_ir::{Block, DType, Inst, Op, Reduction, Tables, Value};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Reduction, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-/// The longest axis that is split.
-const MOST_PARTS: usize = 8;
+/// The longest axis that is split, unless kernels cannot do without.
+const FEW_PARTS: usize = 8;
+/// The longest fourth axis that is split. Each part lengthens the kernels.
+const MOST_PARTS: usize = 64;
 /// The longest axis that is moved to the layers.
 const MOST_LAYERS: usize = 256;
 /// Rows that are shorter than this waste much of their vectors.
@@ -94,7 +96,7 @@ impl Places {
         self.places.get(&class) == Some(&Place::Split)
     }
 
-    /// Splits the axes that a step rolls, and then the shortest until three are left.
+    /// Splits the axes that a step rolls, a short last axis of two, and the shortest until three are left.
     fn split(
         &mut self,
         work: &[(&Inst, Alignment)],
@@ -103,7 +105,7 @@ impl Places {
         known: &Known,
     ) {
         let is_allowed = |class: &Class, all: &Classes| {
-            all.extent(*class) <= MOST_PARTS && !barred.contains(class)
+            all.extent(*class) <= FEW_PARTS && !barred.contains(class)
         };
         for (inst, alignment) in work {
             if matches!(inst.op, Op::Gather { .. })
@@ -115,10 +117,31 @@ impl Places {
                 self.places.insert(class, Place::Split);
             }
         }
-        for (_, alignment) in work {
+        let frames = work.iter().map(|(_, alignment)| self.frame(alignment, tables));
+        let mut in_fields = FxHashSet::from_iter(frames.filter(|frame| frame.len() > 2).flatten());
+        // A narrow tile is no list of short vectors, as a shift along both its axes shows.
+        for (inst, alignment) in work {
+            let is_moved = |&dim: &usize| !crate::axes::takes_whole(inst, dim, tables);
+            if (0..alignment.dims).filter(is_moved).count() > 1 {
+                in_fields.extend(self.frame(alignment, tables));
+            }
+        }
+        let terms = matrix_terms(work, tables);
+        let is_product = |a: &Alignment| a.arrays.iter().any(|(x, _)| terms.contains(x));
+        let products = work.iter().filter(|(_, alignment)| is_product(alignment));
+        let in_products = FxHashSet::from_iter(products.flat_map(|x| self.frame(&x.1, tables)));
+        for (_, alignment) in work.iter().filter(|(_, alignment)| !is_product(alignment)) {
             let mut frame = self.frame(alignment, tables);
+            if let [long, short] = frame[..]
+                && self.classes.extent(long) >= 2 * SHORT_ROW
+                && is_allowed(&short, &self.classes)
+                && !in_products.contains(&short)
+                && !in_fields.contains(&short)
+            {
+                self.places.insert(short, Place::Split);
+            }
             let spare = frame.len().saturating_sub(3);
-            frame.retain(|class| is_allowed(class, &self.classes));
+            frame.retain(|&x| self.classes.extent(x) <= MOST_PARTS && !barred.contains(&x));
             frame.sort_by_key(|&class| self.classes.extent(class));
             if frame.len() >= spare {
                 self.places.extend(frame[..spare].iter().map(|&class| (class, Place::Split)));
@@ -224,6 +247,19 @@ impl Usage {
         let is_narrow = extent(x) < SHORT_ROW && 2 * extent(x) <= extent(y);
         if is_narrow { [layers, x, y] } else { [layers, y, x] }.map(|at| axes[at])
     }
+}
+
+/// The terms of the matrix products that are too large to be written out. Kernels never store those.
+fn matrix_terms(work: &[(&Inst, Alignment)], tables: &Tables) -> FxHashSet<Value> {
+    let insts = || work.iter().map(|(inst, _)| inst);
+    let sums = insts().filter(|inst| matches!(inst.op, Op::Reduce { kind: Reduction::Sum, .. }));
+    let summed = FxHashSet::from_iter(sums.map(|inst| inst.args[0]));
+    let products = insts().filter(|inst| {
+        let is_reused =
+            |&x: &Value| FEW_PARTS * tables[x].elements() <= tables[inst.outs[0]].elements();
+        inst.op == Op::Binary(Binary::Mul) && inst.args.iter().all(is_reused)
+    });
+    products.map(|inst| inst.outs[0]).filter(|terms| summed.contains(terms)).collect()
 }
 
 /// Whether an instruction can be done part by part, if the axis that it works along is split.

@@ -32,6 +32,10 @@ pub fn cut(sweeps: &mut Sweeps, field: Option<Plane>) {
     }
 }
 
+pub fn is_fusable(inst: &Inst, tables: &Tables) -> bool {
+    role(inst, tables) != Role::Plain
+}
+
 fn cut_block(
     block: &mut Block,
     tables: &mut Tables,
@@ -46,6 +50,7 @@ fn cut_block(
         }
         inst.op.blocks_mut().for_each(|nested| cut_block(nested, tables, literals, field));
     }
+    crate::product::find(block, tables, field);
     let mut cutter = Cutter::new(block, tables, literals, field);
     cutter.settle_roles();
     let groups = cutter.groups();

@@ -1,6 +1,7 @@
 //! Random stencils, cut and compiled for every vector width, against the plain interpreter.
 
 mod generate;
+mod products;
 mod rows;
 mod steps;
 

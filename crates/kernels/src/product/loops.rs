@@ -1,0 +1,262 @@
+//! The loops of a sum of products. Each result adds its terms in their order, from zero, so vectors
+//! run along the results, and a few rows of those stay in registers.
+
+use crate::{Isa, Verdict};
+use smallvec::SmallVec;
+
+/// The rows of results that share each load of a factor.
+const ROWS: usize = 4;
+/// If a sum's terms lie far apart, all the results take this many at a time, which prefetchers follow.
+const STREAMS: usize = 16;
+/// Otherwise they take so many that the factors' parts stay in the cache.
+const RUN: usize = 256;
+
+/// One loop, with its strides in the two factors and in the result.
+#[derive(Clone, Copy)]
+struct Axis {
+    extent: usize,
+    strides: [usize; 3],
+}
+
+const IDLE: Axis = Axis { extent: 1, strides: [0; 3] };
+
+pub struct Nest {
+    is_scaled: bool,
+    /// The summed one, and then those of the result, outermost first. It has at least two of those.
+    axes: SmallVec<[Axis; 8]>,
+}
+
+impl Nest {
+    /// The shapes are those of the two factors and the result, which broadcast to that of the terms.
+    pub fn new(terms: &[usize], shapes: [&[usize]; 3], is_scaled: bool) -> Self {
+        let axis = |(at, &extent): (usize, &usize)| {
+            let stride = |shape: &[usize]| match (at + shape.len()).checked_sub(terms.len()) {
+                Some(own) if shape[own] > 1 => shape[own + 1..].iter().product(),
+                _ => 0,
+            };
+            Axis { extent, strides: shapes.map(stride) }
+        };
+        let long = terms.iter().enumerate().map(axis).filter(|axis| axis.extent > 1);
+        let (summed, kept): (Vec<_>, Vec<_>) = long.partition(|axis| axis.strides[2] == 0);
+        let mut axes = SmallVec::from_elem(IDLE, 3 - kept.len().min(2));
+        axes[0] = summed.first().copied().unwrap_or(IDLE);
+        axes.extend(kept);
+        Self { is_scaled, axes }
+    }
+
+    pub fn numbers(&self) -> Vec<f64> {
+        let axes = self.axes.iter().flat_map(|axis| [axis.extent].into_iter().chain(axis.strides));
+        [usize::from(self.is_scaled)].into_iter().chain(axes).map(|x| x as f64).collect()
+    }
+
+    fn from_numbers(numbers: &[f64]) -> Self {
+        let axis = |numbers: &[f64; 4]| {
+            let [extent, strides @ ..] = numbers.map(|x| x as usize);
+            Axis { extent, strides }
+        };
+        Self {
+            is_scaled: numbers[0] != 0.0,
+            axes: numbers[1..].as_chunks().0.iter().map(axis).collect(),
+        }
+    }
+
+    fn elements(&self, array: usize) -> usize {
+        self.axes.iter().filter(|axis| axis.strides[array] > 0).map(|axis| axis.extent).product()
+    }
+
+    /// Whether a factor is read so often across its rows that it had better be transposed first.
+    fn is_packed(&self, factor: usize) -> bool {
+        let terms: usize = self.axes.iter().map(|axis| axis.extent).product();
+        self.axes[self.axes.len() - 1].strides[factor] > 1 && ROWS * self.elements(factor) <= terms
+    }
+
+    pub fn scratch(&self) -> usize {
+        let packed = (0..2).filter(|&factor| self.is_packed(factor));
+        packed.map(|factor| self.elements(factor)).sum()
+    }
+
+    /// Copies a factor into the order of the loops.
+    fn pack(&mut self, factor: usize, from: &[f64], to: &mut [f64]) {
+        let own = self.axes.iter().copied().filter(|axis| axis.strides[factor] > 0);
+        let mut next = to.iter_mut();
+        each_start(&SmallVec::<[_; 8]>::from_iter(own), [0; 3], &mut |start| {
+            *next.next().expect("it has room for all") = from[start[factor]];
+        });
+        let own = self.axes.iter_mut().rev().filter(|axis| axis.strides[factor] > 0);
+        own.fold(1, |stride, axis| {
+            axis.strides[factor] = stride;
+            stride * axis.extent
+        });
+    }
+}
+
+fn moved(start: [usize; 3], axis: Axis, by: usize) -> [usize; 3] {
+    [0, 1, 2].map(|array| start[array] + by * axis.strides[array])
+}
+
+fn each_start(axes: &[Axis], start: [usize; 3], visit: &mut dyn FnMut([usize; 3])) {
+    let Some((&axis, inner)) = axes.split_first() else { return visit(start) };
+    (0..axis.extent).for_each(|by| each_start(inner, moved(start, axis, by), visit));
+}
+
+/// `careful` is as for any kernel. The processor must have `isa`.
+pub fn perform(
+    isa: Isa,
+    numbers: &[f64],
+    factors: [&[f64]; 2],
+    out: &mut [f64],
+    mut scratch: &mut [f64],
+    careful: &mut bool,
+) -> Verdict {
+    assert!(isa <= Isa::best());
+    let (mut nest, mut factors) = (Nest::from_numbers(numbers), factors);
+    assert!([factors[0].len(), factors[1].len(), out.len()] == [0, 1, 2].map(|x| nest.elements(x)));
+    for (at, factor) in factors.iter_mut().enumerate() {
+        if nest.is_packed(at) {
+            let packed = scratch.split_off_mut(..factor.len()).expect("a call has its scratch");
+            nest.pack(at, factor, packed);
+            *factor = packed;
+        }
+    }
+    // The second factor is the one that runs along the vectors, if only one does.
+    let [.., Axis { strides: [first, second, _], .. }] = nest.axes[..] else { unreachable!() };
+    if second == 0 || first == 1 {
+        factors.swap(0, 1);
+        nest.axes.iter_mut().for_each(|axis| axis.strides.swap(0, 1));
+    }
+    let [summed, ref outer @ .., rows, columns] = nest.axes[..] else { unreachable!() };
+    let is_far = summed.strides[..2].iter().all(|&stride| stride > RUN);
+    let run = if is_far { STREAMS } else { RUN };
+    loop {
+        out.fill(0.0);
+        let is_guarded = nest.is_scaled && *careful;
+        for first in (0..summed.extent).step_by(run) {
+            let terms = Axis { extent: run.min(summed.extent - first), ..summed };
+            each_start(outer, moved([0; 3], summed, first), &mut |start| {
+                let [a, b] = factors.map(<[f64]>::as_ptr);
+                let matrix =
+                    Matrix { a, b, out: out.as_mut_ptr(), terms, rows, columns, is_guarded };
+                // SAFETY: the strides are those of arrays of these lengths, and `isa` was checked.
+                unsafe {
+                    match isa {
+                        Isa::Avx512 => matrix.add_with_avx512(start),
+                        Isa::Avx2 => matrix.add_with_avx2(start),
+                        Isa::Sse2 => matrix.add::<4>(start),
+                    }
+                }
+            });
+        }
+        if out.iter().fold(true, |all, x| all & x.is_finite()) {
+            return Verdict::Finite;
+        } else if !nest.is_scaled || std::mem::replace(careful, true) {
+            return Verdict::NotFinite;
+        }
+    }
+}
+
+/// The three innermost loops. Each method adds their terms to the results, from where `start` is in
+/// each array. All that the loops reach from there must be within the arrays.
+struct Matrix {
+    a: *const f64,
+    b: *const f64,
+    out: *mut f64,
+    terms: Axis,
+    rows: Axis,
+    columns: Axis,
+    is_guarded: bool,
+}
+
+impl Matrix {
+    #[target_feature(enable = "avx512f")]
+    unsafe fn add_with_avx512(&self, start: [usize; 3]) {
+        // SAFETY: the caller vouches for the reach.
+        unsafe { self.add::<16>(start) }
+    }
+
+    #[target_feature(enable = "avx2")]
+    unsafe fn add_with_avx2(&self, start: [usize; 3]) {
+        // SAFETY: the caller vouches for the reach.
+        unsafe { self.add::<8>(start) }
+    }
+
+    /// The usual strides are spelt out, so that each gets loops of its own.
+    #[inline(always)]
+    unsafe fn add<const WIDTH: usize>(&self, start: [usize; 3]) {
+        // SAFETY: the caller vouches for the reach.
+        unsafe {
+            match (self.columns.strides, self.is_guarded) {
+                ([0, 1, _], false) => self.add_rows::<WIDTH, false>(start, [0, 1]),
+                ([0, 1, _], true) => self.add_rows::<WIDTH, true>(start, [0, 1]),
+                ([1, 1, _], false) => self.add_rows::<WIDTH, false>(start, [1, 1]),
+                ([a, b, _], false) => self.add_rows::<4, false>(start, [a, b]),
+                ([a, b, _], true) => self.add_rows::<4, true>(start, [a, b]),
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn add_rows<const WIDTH: usize, const GUARDED: bool>(
+        &self,
+        start: [usize; 3],
+        steps: [usize; 2],
+    ) {
+        let whole = self.rows.extent / ROWS * ROWS;
+        // SAFETY: these are parts of the same loops.
+        unsafe {
+            for row in (0..whole).step_by(ROWS) {
+                self.add_band::<ROWS, WIDTH, GUARDED>(moved(start, self.rows, row), steps);
+            }
+            for row in whole..self.rows.extent {
+                self.add_band::<1, WIDTH, GUARDED>(moved(start, self.rows, row), steps);
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn add_band<const HEIGHT: usize, const WIDTH: usize, const GUARDED: bool>(
+        &self,
+        start: [usize; 3],
+        steps: [usize; 2],
+    ) {
+        let mut done = 0;
+        while let left @ 1.. = self.columns.extent - done {
+            let start = moved(start, self.columns, done);
+            // SAFETY: no tile is wider than what is left.
+            done += unsafe {
+                match left {
+                    _ if left >= WIDTH => self.add_tile::<HEIGHT, WIDTH, GUARDED>(start, steps),
+                    4.. => self.add_tile::<HEIGHT, 4, GUARDED>(start, steps),
+                    _ => self.add_tile::<HEIGHT, 1, GUARDED>(start, steps),
+                }
+            };
+        }
+    }
+
+    /// Gives its width.
+    #[inline(always)]
+    unsafe fn add_tile<const HEIGHT: usize, const WIDTH: usize, const GUARDED: bool>(
+        &self,
+        start: [usize; 3],
+        steps: [usize; 2],
+    ) -> usize {
+        // SAFETY: the caller vouches for the reach, and the results of a row lie side by side.
+        unsafe {
+            let out = |row| self.out.add(moved(start, self.rows, row)[2]).cast::<[f64; WIDTH]>();
+            let mut sums: [_; HEIGHT] = std::array::from_fn(|row| *out(row));
+            for term in 0..self.terms.extent {
+                for (row, sums) in sums.iter_mut().enumerate() {
+                    let [a, b, _] = moved(moved(start, self.terms, term), self.rows, row);
+                    for (column, sum) in sums.iter_mut().enumerate() {
+                        let a = *self.a.add(a + column * steps[0]);
+                        let b = *self.b.add(b + column * steps[1]);
+                        *sum += if GUARDED && (a == 0.0) | (b == 0.0) { 0.0 } else { a * b };
+                    }
+                }
+            }
+            for (row, sums) in sums.into_iter().enumerate() {
+                *out(row) = sums;
+            }
+        }
+        WIDTH
+    }
+}
