@@ -1,11 +1,12 @@
 //! The compiler's passes, in order, from a traced program to the [`Sweeps`] of each class of ranks.
 //!
-//! [`run`] is the list. The work of most passes is in `adjoint` and `kernels`.
+//! [`differentiated`] and [`run`] are the list. The work of most passes is in `adjoint` and `kernels`.
 
 mod arrange;
 mod axes;
 mod branches;
 mod bundle;
+mod care;
 mod fusion;
 mod known;
 mod overlap;
@@ -17,6 +18,7 @@ mod watch;
 mod windows;
 mod writer;
 
+pub use care::{needs_care, take_care};
 pub use fusion::{Call, Fusion, Unfused};
 
 use ebbtide_adjoint as adjoint;
@@ -98,8 +100,12 @@ impl CompiledClasses {
 
 /// Passes take each class for a rank. Those that need only one follow each other on it, while it is
 /// in the cache.
-fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Error> {
-    let (program, frame) = (watch.program, frame_of(watch.program));
+fn differentiated(
+    wrt: &[&str],
+    is_plain: bool,
+    watch: &Watch,
+) -> Result<(Vec<Sweeps>, adjoint::Sums), Error> {
+    let program = watch.program;
     let hoisted = program.classes.par_iter().enumerate().map(|(rank, traced)| {
         let mut code = traced.clone();
         unroll::unroll(&mut code);
@@ -133,9 +139,18 @@ fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Erro
     })?;
 
     let sums = adjoint::Sums::of(&hoisted);
-    let mut ranks =
-        adjoint::differentiate(hoisted, &program.counts(), &program.inputs, wrt, &sums)?;
+    hoisted.iter_mut().filter(|_| is_plain).for_each(adjoint::Hoisted::rely_on_alarms);
+    let ranks = adjoint::differentiate(hoisted, &program.counts(), &program.inputs, wrt, &sums)?;
     watch.all(Pass::Differentiate, &ranks)?;
+    Ok((ranks, sums))
+}
+
+fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Error> {
+    let (program, frame) = (watch.program, frame_of(watch.program));
+    let (mut ranks, sums) = care::lighter(program, |is_plain| {
+        watch.start_again();
+        differentiated(wrt, is_plain, watch)
+    })?;
 
     if let Some(frame) = frame {
         ranks.iter_mut().for_each(|sweeps| totals::totals(sweeps, frame));
@@ -190,6 +205,7 @@ pub fn as_compiled(program: &ClassedProgram) -> Cow<'_, ClassedProgram> {
         default_wrt: program.default_wrt.clone(),
         ranks: vec![whole.program.clone()],
         blocks: program.blocks.clone(),
+        notes: program.notes.clone(),
         ..Program::default()
     }))
 }

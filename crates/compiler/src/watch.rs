@@ -56,6 +56,10 @@ impl<'a> Watch<'a> {
         each.try_for_each(|(class, code)| self.sweeps_of(pass, class, code, ranks))
     }
 
+    pub fn start_again(&self) {
+        self.listings.lock().expect("no pass panicked").clear();
+    }
+
     pub fn into_listings(self) -> Vec<(Pass, String)> {
         self.listings.into_inner().expect("no pass panicked")
     }

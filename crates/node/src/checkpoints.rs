@@ -38,6 +38,9 @@ pub struct Manifest {
     /// If its ranks are blocks, their areas.
     #[serde(default)]
     pub areas: Vec<Area>,
+    /// Which adjoint it has, as in its compilation.
+    #[serde(default)]
+    pub is_careful: bool,
 }
 
 /// A manifest that could not be read is no trouble until a rank needs its checkpoint.

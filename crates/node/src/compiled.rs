@@ -26,6 +26,7 @@ pub struct Entries<'a> {
     pub program: Blob,
     /// As in a [`Compilation`].
     pub fallen_back: u32,
+    pub is_careful: bool,
 }
 
 impl Entries<'_> {
@@ -40,8 +41,9 @@ impl Entries<'_> {
         let program =
             store.get(self.program).await.map_err(|error| membership.on_input(error.into()))?;
         let (goal, fuses) = (options.goal.clone(), options.compiled);
-        let (ranks, fallen_back) = (*ranks, self.fallen_back);
-        let order = Order::Compile(Compilation { program, ranks, goal, fuses, fallen_back });
+        let (ranks, fallen_back, is_careful) = (*ranks, self.fallen_back, self.is_careful);
+        let order =
+            Order::Compile(Compilation { program, ranks, goal, fuses, fallen_back, is_careful });
         let answer = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
         let Event::Compiled(compiled) = answer else { return Err(EpochError::out_of_turn()) };
         let keeping = self.keep(None, &compiled);
@@ -61,7 +63,7 @@ impl Entries<'_> {
     fn name(&self, vectors: Option<Vectors>) -> Hash {
         let Spec { program, ranks, options, .. } = self.spec;
         let compilation = (program, ranks, &options.goal, options.compiled, self.fallen_back);
-        Hash::of(&wire::encode(&(compilation, vectors)))
+        Hash::of(&wire::encode(&(compilation, self.is_careful, vectors)))
     }
 
     async fn pull<T: DeserializeOwned>(&self, vectors: Option<Vectors>) -> Option<T> {

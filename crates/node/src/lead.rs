@@ -63,6 +63,7 @@ struct Lead {
     has_checkpoint: AtomicBool,
     /// That of the compiled job, once it is ready.
     fallen_back: AtomicU32,
+    is_careful: AtomicBool,
     /// By seat.
     seat_statuses: watch::Sender<Vec<SeatStatus>>,
     timesheet: Mutex<Timesheet>,
@@ -97,6 +98,7 @@ impl Node {
             born: Instant::now(),
             has_checkpoint: (!allocation.resume.is_empty()).into(),
             fallen_back: AtomicU32::new(0),
+            is_careful: AtomicBool::new(false),
             timesheet: Mutex::default(),
             seats_of_workers: Mutex::default(),
             allocation,
@@ -113,13 +115,19 @@ impl Lead {
         let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
         let attempt = attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug()).doubted()));
         // What no seat has been blamed for by now is this node's own.
-        let mut report =
-            match attempt.map_err(|failure| self.blame(0, self.unless_cramped(failure))) {
-                Ok(saved) => saved,
-                Err(EpochError::Fatal(error)) => Report::Failed(error),
-                Err(EpochError::Setback(setback)) => Report::Interrupted(setback),
-                Err(EpochError::Link { .. }) => unreachable!("`ask` blames every link"),
-            };
+        let mut report = match attempt
+            .map_err(|failure| self.blame(0, self.unless_cramped(failure)))
+        {
+            Ok(saved) => saved,
+            Err(EpochError::Fatal(Error::Job(error)))
+                if error.needs_care() && !self.is_careful.load(Relaxed) =>
+            {
+                Report::Interrupted(Setback { cause: Cause::Outgrown, reason: error.to_string() })
+            }
+            Err(EpochError::Fatal(error)) => Report::Failed(error),
+            Err(EpochError::Setback(setback)) => Report::Interrupted(setback),
+            Err(EpochError::Link { .. }) => unreachable!("`ask` blames every link"),
+        };
         report.abridge();
         let reason = match &report {
             Report::Failed(error) => Some(error.to_string()),

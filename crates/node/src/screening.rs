@@ -79,7 +79,8 @@ impl Node {
                 result_bytes = known;
                 return Ok(());
             }
-            let mut entries = Entries { node: self, spec, program, fallen_back: 0 };
+            let mut entries =
+                Entries { node: self, spec, program, fallen_back: 0, is_careful: false };
             let answer = loop {
                 let (job, keeping) = entries.compiled().await?;
                 result_bytes = job.result_bytes;

@@ -56,7 +56,13 @@ pub fn run(
     options: &Options,
     local: &Local,
 ) -> Result<Outcome, Error> {
-    local.run(&prepare(program, options)?, inputs)
+    let outcome = local.run(&prepare(program, options)?, inputs);
+    if !outcome.as_ref().is_err_and(Error::needs_care) {
+        return outcome;
+    }
+    let mut careful = program.as_classes().into_owned();
+    crate::take_care(&mut careful);
+    local.run(&prepare(&careful, options)?, inputs)
 }
 
 impl Local {

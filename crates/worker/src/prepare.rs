@@ -13,12 +13,15 @@ use rayon::prelude::*;
 use std::path::Path;
 
 pub fn compile(compilation: Compilation) -> Result<Compiled> {
-    let Compilation { program, ranks, goal, fuses, fallen_back } = compilation;
+    let Compilation { program, ranks, goal, fuses, fallen_back, is_careful } = compilation;
     let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
     let mut program: ClassedProgram = PROGRAM.decode(&program).map_err(unreadable)?;
     let is_gradient = goal != ebbtide_runtime::Goal::Forward;
     let fallbacks = program.fallbacks(is_gradient);
     program.fall_back(fallen_back, is_gradient);
+    if is_careful {
+        ebbtide_runtime::take_care(&mut program);
+    }
     if program.ranks.len() != ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));
     }

@@ -113,6 +113,8 @@ pub struct Compilation {
     pub fuses: bool,
     /// Which of its fallbacks the job is compared with, or 0 for its reference.
     pub fallen_back: u32,
+    /// Whether its plain adjoint has been tried, and gave up.
+    pub is_careful: bool,
 }
 
 /// A job that suits any machines, with any budget.

@@ -17,6 +17,7 @@ pub use poles::{is_logarithm, pole};
 use crate::Hoisted;
 use crate::emit::Emitter;
 use crate::graph::{Graph, Node, Shared};
+use crate::reverse::Care;
 use closures::Closures;
 use ebbtide_ir::{
     Block, Context, DType, Inst, Op, Tables, Unary, Value, array_ops, control_ops, impure_ops,
@@ -37,6 +38,7 @@ pub struct Activity<'a> {
     channels: &'a Channels,
     /// Whether any rank has a custom rule, which may do anything with a cotangent.
     pub has_rules: bool,
+    pub care: Care,
 }
 
 impl<'a> Activity<'a> {
@@ -46,6 +48,7 @@ impl<'a> Activity<'a> {
         wrt: &[&str],
         loose: &FxHashSet<Context>,
     ) -> Vec<Self> {
+        let care = ranks.first().map_or(Care::Full, |rank| rank.care);
         let flow = |rank| Flow::new(rank, channels, wrt, None);
         let flows: Vec<_> = ranks.par_iter().map(flow).collect();
         let active = active(&flows);
@@ -68,6 +71,7 @@ impl<'a> Activity<'a> {
                     after_powers,
                     channels,
                     has_rules,
+                    care,
                 }
             }));
         let found = carriers::find(ranks, &flows, &activities, loose);
@@ -104,12 +108,18 @@ impl<'a> Activity<'a> {
 
     /// Whether a value may have a faint cotangent.
     pub fn is_carrier(&self, value: Value) -> bool {
+        self.care == Care::Full && self.needs_faint(value)
+    }
+
+    /// Whether it may in the careful adjoint.
+    pub fn needs_faint(&self, value: Value) -> bool {
         self.carriers.reached(value)
     }
 
-    /// The same, for what an instruction of the given phase sends or receives. All ranks agree on it.
+    /// Whether what an instruction of the given phase sends or receives may have one. All ranks agree on it.
     pub fn carries(&self, op: &Op, phase: usize) -> bool {
-        self.shared(op, phase).is_some_and(|node| self.carriers.reached(node))
+        self.care == Care::Full
+            && self.shared(op, phase).is_some_and(|node| self.carriers.reached(node))
     }
 
     /// Where one end of a message or a sum meets the others.

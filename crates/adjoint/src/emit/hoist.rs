@@ -1,6 +1,7 @@
 //! The pass that sends a whole traced program through the emitter.
 
 use super::{Emitter, Names, Runs};
+use crate::reverse::{Care, NEEDS_CARE};
 use ebbtide_ir::{Block, RankProgram, Tables};
 
 /// A rank's program without repeated or needlessly looped work.
@@ -8,6 +9,7 @@ pub struct Hoisted {
     /// It goes on to write the adjoint, with what it knows of the forward values.
     pub(crate) emitter: Emitter,
     pub main: Block,
+    pub(crate) care: Care,
 }
 
 pub fn hoist(rank: &RankProgram) -> Hoisted {
@@ -15,10 +17,18 @@ pub fn hoist(rank: &RankProgram) -> Hoisted {
     emitter.open(Runs::AtMostOnce);
     emitter.inline(&rank.main, &mut Names::default(), Some(&rank.tables.types));
     let main = emitter.close(Vec::new());
-    Hoisted { emitter, main }
+    Hoisted { emitter, main, care: Care::Full }
 }
 
 impl Hoisted {
+    /// The message of the check with which a plain adjoint gives up.
+    pub const NEEDS_CARE: &str = NEEDS_CARE;
+
+    /// Asks for the plain adjoint. All ranks must, or none.
+    pub fn rely_on_alarms(&mut self) {
+        self.care = Care::Alarms;
+    }
+
     /// For a pass that only changes the order of instructions.
     pub fn parts_mut(&mut self) -> (&mut Block, &Tables) {
         (&mut self.main, &self.emitter.tables)

@@ -44,7 +44,7 @@ pub fn makes_choices(rank: &Hoisted) -> bool {
 }
 
 /// The contexts in which a receive may be from any source, or have any tag.
-fn wild_contexts(Hoisted { emitter, main }: &Hoisted) -> FxHashSet<Context> {
+fn wild_contexts(Hoisted { emitter, main, .. }: &Hoisted) -> FxHashSet<Context> {
     let mut wild = FxHashSet::default();
     main.visit(&mut |inst| {
         let may_be_any = |&x| emitter.literal(x).is_none_or(|x| x == ebbtide_ir::ANY as f64);

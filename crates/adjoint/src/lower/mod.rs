@@ -17,7 +17,7 @@ use rustc_hash::FxHashSet;
 /// Cuts the program into phases, and hands each to `reverse` with its position, the last first.
 /// `reverse` returns the instructions that it needs run before the phase.
 pub fn lower(
-    Hoisted { mut emitter, main }: Hoisted,
+    Hoisted { mut emitter, main, .. }: Hoisted,
     mut reverse: impl FnMut(&mut Emitter, usize, &mut Phase) -> Vec<Inst>,
 ) -> Sweeps {
     let mut phases = split(main);

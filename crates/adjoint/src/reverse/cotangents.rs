@@ -31,6 +31,8 @@ pub struct Cotangents {
     aside: FxHashMap<Value, Terms>,
     /// Values that could not carry a faint cotangent, each with that, until they are marked.
     pub lost: Vec<(Value, Value)>,
+    /// The sum of the [alarms](super::alarms) of each shape, until they are checked.
+    pub alarms: Vec<Value>,
 }
 
 impl Cotangents {
@@ -40,6 +42,7 @@ impl Cotangents {
             self.terms.keys().chain(self.aside.keys()).chain(self.lost.iter().map(|(x, _)| x)),
         );
         assert!(lost.is_empty(), "the cotangents of {lost:?} were lost");
+        assert!(self.alarms.is_empty(), "some alarms were not checked");
     }
 
     pub fn swap_lanes(&mut self) {

@@ -16,7 +16,7 @@ use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary::*, Inst, Op, Unary::*, Value};
 
 /// A divisor is huge above this, if its quotient is below the reciprocal.
-const HUGE: f64 = 1e80;
+pub const HUGE: f64 = 1e80;
 /// A faint cotangent is multiplied by this twice. It is 2 to the power of 565, or about 1e170.
 const LIFT: f64 = f64::from_bits((1023 + 565) << 52);
 /// A number below this is still far from overflow after that.

@@ -12,9 +12,10 @@
 //! All this steering changes a term only where the cotangent is NaN, and is written as a selection on
 //! that. A kernel's quick form then leaves it out, so it costs nothing until there is such a NaN.
 
-use super::Reverser;
 use super::kinks::Kinks;
 use super::roots::{Roots, data_exponent, may_be_root};
+use super::survey::Survey;
+use super::{Care, Reverser};
 use crate::activity::{is_logarithm, pole};
 use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary, Block, Inst, Op, Reduction, Unary, Value};
@@ -106,8 +107,13 @@ impl<'a> Reverser<'a> {
         let (Some(&y), true) = (inst.outs.first(), inst.op.is_pure()) else {
             return Steering::default();
         };
-        let flat = self.flat_zeros(inst).unwrap_or_default();
         let absorbed = Vec::from_iter((0..inst.args.len()).filter(|&at| self.absorbs(inst, at)));
+        if self.activity.care == Care::Alarms {
+            self.set_alarms(inst);
+            absorbed.into_iter().for_each(|at| self.watch_for_kinks(inst, at, kinks));
+            return Steering::default();
+        }
+        let flat = self.flat_zeros(inst).unwrap_or_default();
         let doubt = self.doubts.infinite.get(&y).cloned();
         let doubt = doubt.filter(|doubt| self.has_cause(y, doubt.depth));
         if let Some(Doubt { depth, roots }) = &doubt {
@@ -140,6 +146,24 @@ impl<'a> Reverser<'a> {
             || matches!(inst.op, Op::Unary(Exp | Expm1) | Op::Reduce { kind: Reduction::Sum, .. });
         let undone = doubt.as_ref().and_then(|doubt| self.undone_cells(inst, &doubt.roots));
         Steering { routes: mixes && doubt.is_some(), undone, flat }
+    }
+
+    /// Some infinities count as kinks even with no cotangent, so they set off an alarm too.
+    fn watch_for_kinks(&mut self, inst: &Inst, at: usize, kinks: &mut Kinks<'a>) {
+        let (y, is_angle) = (inst.outs[0], inst.op == Op::Binary(Atan2));
+        let is_slow = || self.survey_behind(inst, at).is_some_and(|survey| survey.has_slow_pole);
+        if self.has_cotangent(y) && (is_angle || is_slow()) {
+            let tests = vec![self.is_infinite(inst.args[at]), self.is_finite(self.primal.of(y))];
+            let cells = self.unless_masked(y, tests, kinks);
+            self.alarm_where(cells);
+        }
+    }
+
+    /// `None` for a root, which leaves an infinity infinite.
+    fn survey_behind(&self, inst: &Inst, at: usize) -> Option<Survey<'a>> {
+        let can_vanish = inst.op == Op::Binary(Pow) && pole(inst, self.e).is_some();
+        let is_root = at == 0 && may_be_root(inst, self.e) && !can_vanish;
+        (!is_root).then(|| self.survey(inst.outs[0], ORDER_DEPTH))
     }
 
     fn undone_cells(&mut self, inst: &Inst, roots: &Roots) -> Option<Value> {
@@ -215,7 +239,7 @@ impl<'a> Reverser<'a> {
     }
 
     /// Whether the slope is zero at an infinite argument, though that of the whole may not be.
-    fn absorbs(&self, inst: &Inst, at: usize) -> bool {
+    pub fn absorbs(&self, inst: &Inst, at: usize) -> bool {
         let can = match (&inst.op, at) {
             (Op::Binary(Div) | Op::Tridiagonal { .. } | Op::Binary(Pow), 1) => true,
             (_, 0) if may_be_root(inst, self.e) => true,
@@ -285,11 +309,7 @@ impl<'a> Reverser<'a> {
         kinks: &mut Kinks<'a>,
     ) -> Value {
         let y = inst.outs[0];
-        let can_vanish = inst.op == Op::Binary(Pow) && pole(inst, self.e).is_some();
-        if at == 0 && may_be_root(inst, self.e) && !can_vanish {
-            return marks;
-        }
-        let survey = self.survey(y, ORDER_DEPTH);
+        let Some(survey) = self.survey_behind(inst, at) else { return marks };
         if !survey.has_bent_pole && !survey.has_slow_pole {
             return marks;
         }

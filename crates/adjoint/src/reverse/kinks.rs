@@ -140,15 +140,20 @@ impl<'a> Reverser<'a> {
         self.count_unless_masked(y, conditions, kinks);
     }
 
-    pub fn count_unless_masked(
+    pub fn count_unless_masked(&mut self, y: Value, tests: Vec<Value>, kinks: &mut Kinks<'a>) {
+        let points = self.unless_masked(y, tests, kinks);
+        self.e.push(Op::CountKinks, vec![points], None);
+    }
+
+    /// The cells that pass all the tests, and in which `y` is not thrown away.
+    pub fn unless_masked(
         &mut self,
         y: Value,
-        mut conditions: Vec<Value>,
+        mut tests: Vec<Value>,
         kinks: &mut Kinks<'a>,
-    ) {
-        conditions.extend(self.mask(y, kinks, MASK_DEPTH));
-        let points = conditions.into_iter().reduce(|a, b| self.e.binary(And, a, b));
-        self.e.push(Op::CountKinks, Vec::from_iter(points), None);
+    ) -> Value {
+        tests.extend(self.mask(y, kinks, MASK_DEPTH));
+        tests.into_iter().reduce(|a, b| self.e.binary(And, a, b)).expect("there is a test")
     }
 
     /// Leaves out the cells that `where` or `maximum` filled with something inactive.

@@ -4,6 +4,7 @@
 //! transposing its instructions, last first ([`rules`], [`messages`], [`control`]). Pruning leaves
 //! only the forward values that the rules used, and [`delay`] moves each to its first use.
 
+mod alarms;
 mod control;
 mod cotangents;
 mod delay;
@@ -23,6 +24,7 @@ mod roots;
 mod rules;
 mod survey;
 
+pub use alarms::{Care, NEEDS_CARE};
 pub use limits::check_limits;
 
 use crate::activity::Activity;
@@ -251,6 +253,9 @@ impl<'a> Reverser<'a> {
             if inst.op.communicates() || inst.op.blocks().next().is_some() {
                 self.settle(|value| local.contains(&value));
             }
+            if !inst.op.is_pure() && inst.op != Op::AddMisfit {
+                self.check_alarms();
+            }
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise]),
                 Op::Repeat { most, body } => self.repeat(inst, *most, body),
@@ -267,6 +272,7 @@ impl<'a> Reverser<'a> {
             }
             self.mark_lost();
         }
+        self.check_alarms();
         self.doubts.leave(block, &[]);
     }
 

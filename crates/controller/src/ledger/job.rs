@@ -97,7 +97,8 @@ pub enum Cause {
     /// An error that is no model's and no refusal. Only trying again elsewhere can tell a bug from a
     /// fault of the machine, which is this one if that is known.
     Unexplained(Option<Boot>),
-    /// Only in older ledgers, from when late messages needed another plan.
+    /// Its plain adjoint met a value that needs the careful one, so it starts again. In older
+    /// ledgers, late messages needed another plan.
     Outgrown,
     /// No node that was up `as_of` then has some part of its inputs, and others were down.
     #[strum(serialize = "holders_away")]

@@ -38,7 +38,9 @@ impl ClassedProgram {
         for run in reference.runs() {
             inputs.extend(self.inputs.iter().map(|(name, ty)| (run.alias(name), ty.clone())));
         }
-        Cow::Owned(Program { inputs, ranks, ..Program::default() }.into())
+        Cow::Owned(
+            Program { inputs, ranks, notes: self.notes.clone(), ..Program::default() }.into(),
+        )
     }
 
     /// The later runs, each with the ranks of the joined program that make it.

@@ -14,6 +14,7 @@ use ebbtide_store::Hash;
 use ebbtide_worker::{Compiled, Deal, Event, Order, Planned, Planning, Portion, Room};
 use futures::future::{FutureExt, try_join_all};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 const SEATS_ASKED: usize = 16;
@@ -91,6 +92,13 @@ impl Lead {
         })
     }
 
+    /// Whether its plain adjoint has given up. A checkpoint clears the causes, and says so in their
+    /// place. If both are lost, the plain adjoint gives up again.
+    async fn needs_care(&self) -> Result<bool, EpochError> {
+        let is_careful = self.manifests().await?.values().flatten().any(|it| it.is_careful);
+        Ok(is_careful || self.allocation.count(Cause::Outgrown) > 0)
+    }
+
     async fn prepare(&self) -> Result<PreparedJob, EpochError> {
         let mut laps = Laps::default();
         let mut lap = |stage: &str| {
@@ -99,8 +107,17 @@ impl Lead {
         let Allocation { spec, blobs, seats, .. } = &self.allocation;
         let program = blobs[blobs.len() - 1];
         let mut entries = self.node.entries(spec, program);
-        let ((compiled, keeping), earlier, ()) =
-            futures::try_join!(entries.compiled(), self.earlier_deal(), self.recall_speeds())?;
+        let ((mut compiled, mut keeping), earlier, is_careful, ()) = futures::try_join!(
+            entries.compiled(),
+            self.earlier_deal(),
+            self.needs_care(),
+            self.recall_speeds()
+        )?;
+        if is_careful {
+            entries.is_careful = true;
+            self.is_careful.store(true, Relaxed);
+            (compiled, keeping) = entries.compiled().await?;
+        }
         lap(if keeping.is_none() {
             "fetching the compiled job"
         } else {
