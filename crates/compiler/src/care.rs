@@ -4,7 +4,7 @@ use crate::Error;
 use ebbtide_adjoint::{Hoisted, Sums};
 use ebbtide_ir::{Block, ClassedProgram, Sweeps, Tables};
 
-/// The note of a program that must have the careful one, which its result then carries too.
+/// The note of a program that must have the careful one.
 const NOTE: &str = "adjoint";
 /// A plain adjoint seldom does less than this many forward steps' work.
 const USUAL_STEPS: usize = 4;
@@ -17,7 +17,7 @@ pub fn needs_care(message: &str) -> bool {
 }
 
 pub fn take_care(program: &mut ClassedProgram) {
-    program.notes.insert(NOTE.into(), "careful, since a huge or infinite value turned up".into());
+    program.notes.insert(NOTE.into(), "careful".into());
 }
 
 /// `write` gives the plain adjoint or the careful one. The choice rests on the program alone.

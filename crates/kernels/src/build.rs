@@ -73,7 +73,7 @@ impl Source {
     pub fn row_kernels(&self) -> impl Iterator<Item = &crate::rows::RowKernel> {
         self.kernels.iter().filter_map(|kernel| match kernel {
             Exports::Rows(kernel) => Some(kernel),
-            Exports::Whole(_) => None,
+            Exports::Whole(_) | Exports::Product => None,
         })
     }
 

@@ -32,15 +32,29 @@ pub struct Manifest {
     /// The only one that may use the checkpoint.
     #[serde(default)]
     pub build: u64,
-    /// Which division the job is compared with, as in its compilation. No other fits the checkpoint.
-    #[serde(default)]
-    pub fallen_back: u32,
+    /// Which division the job is compared with, and which adjoint it has. No other fits the checkpoint.
+    #[serde(default, rename = "fallen_back")]
+    pub variant: u32,
     /// If its ranks are blocks, their areas.
     #[serde(default)]
     pub areas: Vec<Area>,
-    /// Which adjoint it has, as in its compilation.
-    #[serde(default)]
-    pub is_careful: bool,
+}
+
+impl Manifest {
+    const CAREFUL: u32 = 1 << 31;
+
+    /// Both are as in a compilation.
+    pub fn variant(fallen_back: u32, is_careful: bool) -> u32 {
+        if is_careful { fallen_back | Self::CAREFUL } else { fallen_back }
+    }
+
+    pub fn fallen_back(&self) -> u32 {
+        self.variant & !Self::CAREFUL
+    }
+
+    pub fn is_careful(&self) -> bool {
+        self.variant & Self::CAREFUL != 0
+    }
 }
 
 /// A manifest that could not be read is no trouble until a rank needs its checkpoint.

@@ -170,7 +170,9 @@ impl Mesh {
     #[track_caller]
     fn claim(&self, call: OnMesh, args: &[Traced], made: Traced) -> Traced {
         match self.comm.has_all_ranks() {
-            true => Claim::without_grid(Subject::Mesh { mesh: self.clone(), call }, args, made),
+            true => {
+                Claim::without_grid(Subject::Mesh { mesh: self.clone().into(), call }, args, made)
+            }
             false => made,
         }
     }

@@ -8,7 +8,7 @@
 use super::state_tolerance;
 use crate::error::ensure;
 use crate::state::{flatten, flatten_carried, refill};
-use crate::trace::{emit_effect, keeping_site};
+use crate::trace::{Mark, emit_effect, keeping_site, mark};
 use crate::{Comm, DType, State, Traced, custom_as, for_loop, insist, select, while_loop};
 use ebbtide_ir::{Op, Role};
 
@@ -101,6 +101,7 @@ impl FixedPoint {
              Newton's step, or raise `most`"
         );
         let rule = |_, _, ((_, terms, totals), term): (Progress, Vec<Traced>)| {
+            mark(crate::zeros(&[0]), Mark::ExactRule);
             let sizes = term.iter().map(|&x| comm.sum(aside(x, Traced::abs))).collect::<Vec<_>>();
             let progress = aside((0.0.into(), terms, totals), |(_, terms, totals): Progress| {
                 let totals = Vec::from_iter(totals.iter().zip(&sizes).map(|(&a, &b)| a + b));

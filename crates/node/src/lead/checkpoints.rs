@@ -160,11 +160,10 @@ impl Lead {
         if !all.all(|other| *other == Some(reached)) {
             return Ok(());
         }
-        let is_careful = self.is_careful.load(Relaxed);
-        let fallen_back = self.fallen_back.load(Relaxed);
+        let variant =
+            Manifest::variant(self.fallen_back.load(Relaxed), self.is_careful.load(Relaxed));
         let areas = workers.iter().filter_map(|portion| portion.area.clone()).collect();
-        let mut manifest =
-            Manifest { build: BUILD, fallen_back, areas, is_careful, ..Manifest::default() };
+        let mut manifest = Manifest { build: BUILD, variant, areas, ..Manifest::default() };
         for Captured { written, .. } in captured {
             manifest.fixed.extend(written.fixed);
             manifest.moving.extend(written.moving);

@@ -38,7 +38,7 @@ impl Lead {
         if job.fallbacks.after(0, false).is_none() {
             return Ok((job, None));
         }
-        let resumed = self.manifests().await?.values().flatten().map(|it| it.fallen_back).next();
+        let resumed = self.manifests().await?.values().flatten().map(|it| it.fallen_back()).next();
         entries.fallen_back = resumed.unwrap_or(0);
         let planned = loop {
             if job.fallen_back != entries.fallen_back {

@@ -95,7 +95,7 @@ impl Lead {
     /// Whether its plain adjoint has given up. A checkpoint clears the causes, and says so in their
     /// place. If both are lost, the plain adjoint gives up again.
     async fn needs_care(&self) -> Result<bool, EpochError> {
-        let is_careful = self.manifests().await?.values().flatten().any(|it| it.is_careful);
+        let is_careful = self.manifests().await?.values().flatten().any(|it| it.is_careful());
         Ok(is_careful || self.allocation.count(Cause::Outgrown) > 0)
     }
 

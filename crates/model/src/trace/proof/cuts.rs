@@ -32,8 +32,11 @@ pub(super) struct Cuts<'a> {
     only: Option<&'a FxHashSet<Cut>>,
 }
 
-/// By line, the plain arrays of one rank, each with its type and a hash.
-pub(super) struct Wholes<'a>(FxHashMap<&'a str, Vec<(&'a [f64], &'a Type, u64)>>);
+/// A plain array, with its type and a hash.
+type Plain<'a> = (&'a [f64], &'a Type, u64);
+
+/// By line, those of one rank.
+pub(super) struct Wholes<'a>(FxHashMap<&'a str, Vec<Plain<'a>>>);
 
 impl<'a> Wholes<'a> {
     pub fn of(RankProgram { tables, main }: &'a RankProgram) -> Self {

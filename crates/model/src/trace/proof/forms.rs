@@ -88,6 +88,8 @@ pub(in crate::trace) struct Forms<'a> {
     pub(super) cuts_made: FxHashSet<Cut>,
     /// The masks from `owns_element`, with the layout of those elements.
     pub(super) owners: FxHashMap<Value, Layout>,
+    /// The subtotals whose rounding depends on the division.
+    pub(super) rounded: FxHashSet<Value>,
     pub(super) candidates: FxHashMap<Value, Candidates>,
 }
 
@@ -106,7 +108,7 @@ impl<'a> Forms<'a> {
         let (marks, recorder, values) =
             (&trace.marks[rank], &trace.recorders[rank], tables.types.len());
         let (forms, numbers, losses) = (vec![None; values], vec![None; values], vec![None; values]);
-        let (effects, cuts_made, owners, candidates) = Default::default();
+        let (effects, cuts_made, owners, rounded, candidates) = Default::default();
         let mut this = Self {
             tables,
             grid,
@@ -119,6 +121,7 @@ impl<'a> Forms<'a> {
             cuts,
             cuts_made,
             owners,
+            rounded,
             candidates,
         };
         this.block(main, 0);
@@ -200,6 +203,7 @@ impl<'a> Forms<'a> {
                     }
                     if self.cuts.is_some() {
                         self.follow_candidates(inst);
+                        self.follow_rounding(inst);
                     }
                 }
             }
@@ -207,6 +211,18 @@ impl<'a> Forms<'a> {
                 self.heed_library(out, inst.site);
                 self.note_loss(out, &inst.args, inst.site);
             }
+        }
+    }
+
+    /// A model may make such rounding grow once it has the total, which only a comparison shows.
+    fn follow_rounding(&mut self, inst: &Inst) {
+        let rounds = matches!(inst.op, Op::Reduce { .. })
+            || inst.args.iter().any(|arg| self.rounded.contains(arg));
+        if let [out] = inst.outs[..]
+            && rounds
+            && let Some(Form { layout: Layout::Subtotal(_), .. }) = self.of(out)
+        {
+            self.rounded.insert(out);
         }
     }
 

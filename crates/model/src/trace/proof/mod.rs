@@ -67,7 +67,7 @@ pub(crate) enum Subject {
     /// The least or the greatest of what all the job's ranks give.
     OverRanks { kind: Reduction },
     /// What a mesh of all the job's ranks gives.
-    Mesh { mesh: Mesh, call: OnMesh },
+    Mesh { mesh: Box<Mesh>, call: OnMesh },
     /// What a solver finds out about each row of a matrix, by noise that differs with the ranks. The
     /// argument is a product of that matrix.
     Found,

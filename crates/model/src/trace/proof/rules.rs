@@ -161,10 +161,27 @@ impl Forms<'_> {
 
     /// Of an instruction with one output and no blocks.
     pub(super) fn made_anywhere(&self, inst: &Inst) -> Option<(u64, Placing)> {
+        if self.cuts.is_some() && self.takes_all_in_order(inst) {
+            return self.placed(inst.args[0]);
+        }
         let within = || self.cuts.filter(|_| inst.op.is_pure()).and_then(|_| self.within(inst));
         let summed = || self.summed(inst).or_else(|| self.owned_elements(inst));
         let made = self.made(inst).map(Form::placed).or_else(within);
         made.filter(|_| self.have_one_list(&inst.args)).or_else(|| summed().map(Form::placed))
+    }
+
+    /// An input is indexed by a read of the sorted indices, and then by such a gather.
+    fn takes_all_in_order(&self, Inst { op, args, .. }: &Inst) -> bool {
+        let Op::Gather { axis } = *op else { return false };
+        let extent = self.shape(args[0])[axis];
+        let is_in_order = |all: &[f64]| all.iter().map(|&index| index as usize).eq(0..extent);
+        self.shape(args[1]) == [extent] && self.numbers[args[1].0 as usize].is_some_and(is_in_order)
+    }
+
+    /// Whether a choice is by a plain mask, which may equal the grid's own on some tiles only.
+    fn has_cut_mask(&self, inst: &Inst) -> bool {
+        let is_cut = self.of(inst.args[0]).is_some_and(|test| test.layout.divided() > 0);
+        self.cuts.is_some() && is_cut && self.grid.is_some_and(|grid| !grid.has_inland())
     }
 
     /// Own nodes have the layout of padded ones, and a single one would broadcast to those.
@@ -201,11 +218,16 @@ impl Forms<'_> {
                     parted(self.shape(given), layout.divided() + after).0.iter().product();
                 let splits_rows = layout.divided() > 0 && rows.is_multiple_of(totals);
                 let total = self.subtotal(given).filter(|_| totals == 1 || splits_rows)?.0;
-                whole(hash((total, totals)))
+                whole(hash((total, totals))).filter(|_| !self.rounded.contains(&given))
             }
             Op::FinishSum { .. } => whole(hash(("sum", self.whole(inst.args[0])?))),
             op if op.communicates() => None,
-            Op::Select if let Some(form) = self.in_water(inst) => Some(form),
+            Op::Select
+                if !self.has_cut_mask(inst)
+                    && let Some(form) = self.in_water(inst) =>
+            {
+                Some(form)
+            }
             Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast | Op::StopGradient
                 if let Some(layout @ Whole { .. }) = self.joined(&inst.args) =>
             {
