@@ -210,7 +210,7 @@ def test_a_job_with_no_room_for_one_rank_warns_of_what_it_cannot_find(forward):
 def test_a_count_that_drops_cells_is_no_reference():
     def model(comm, inputs):
         cells = len(inputs["x"]) // comm.size
-        x = inputs["x"][comm.rank * cells : (comm.rank + 1) * cells]
+        x = inputs["x"][comm.rank * cells : (comm.rank + 1) * cells][::-1]
         eb.add_misfit(eb.time_loop(lambda x, n: np.sin(x), x, 10**8))
 
     with pytest.warns(UserWarning, match="but with a run on 4 ranks"):

@@ -79,7 +79,7 @@ def test_a_shared_total_counts_once_whether_or_not_it_is_compared(gradient, tota
     one = gradient(model, INPUTS, ranks=1, **options)
     for compare in True, False:
         many = gradient(eb.trace(model, INPUTS, ranks=ranks, compare=compare), INPUTS, **options)
-        assert (many.rank_check == COMPARED) == compare
+        assert many.rank_check.startswith("not compared") != (compare or total == "beside_a_tide")
         assert many.misfit == pytest.approx(one.misfit, rel=1e-13)
         np.testing.assert_allclose(many.gradient["x"], one.gradient["x"], rtol=1e-12)
 

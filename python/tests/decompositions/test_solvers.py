@@ -73,7 +73,7 @@ def aquifer(mistake=None, plain_storage=False):
 @pytest.mark.parametrize("plain_storage", [False, True])
 def test_a_right_model_is_accepted(gradient, plain_storage):
     result = gradient(aquifer(None, plain_storage), INPUTS, wrt="well", ranks=4, interpret=True)
-    assert result.provenance["rank_check"] == "compared with a run on 1 rank"
+    assert result.provenance["rank_check"] == "proved to be that of one rank"
 
 
 @pytest.mark.parametrize("plain_storage", [False, True])

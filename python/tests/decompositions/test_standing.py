@@ -164,7 +164,7 @@ def test_the_coastal_model_is_proved_with_a_table_of_gauges(ranks, mean_over):
 
 def test_a_compared_job_gives_its_own_answer(gradient):
     def model(comm, inputs):
-        x = eb.time_loop(lambda x, n: 2 * x, inputs["x"][share(comm)], 3)
+        x = eb.time_loop(lambda x, n: 2 * x[::-1], inputs["x"][share(comm)], 3)
         eb.record("ranks", comm.size)
         eb.record("total", comm.sum(x))
         eb.add_misfit(np.sqrt(x))
@@ -214,7 +214,7 @@ def test_a_model_may_lack_the_room_to_run_on_one_rank(gradient):
 
 def test_both_runs_may_stop_early(gradient):
     def model(comm, inputs):
-        x = inputs["x"][share(comm)]
+        x = inputs["x"][share(comm)][::-1]
         eb.add_misfit(eb.time_loop(lambda x, n: 2 * x, x, 1000, until=lambda x: comm.sum(x) > 200))
 
     result = gradient(model, {"x": np.ones(24)}, wrt="x", ranks=4)
@@ -274,7 +274,7 @@ def test_a_perfect_fit_needs_an_exact_sum(gradient):
     inputs = {"x": np.array([1.0] + 23 * [2.0**-53])}
     rounded = fitting(lambda comm, x: comm.allreduce(x.sum()))
     assert_refused(gradient, rounded, inputs=inputs, wrt="x", saying="fits so well.*comm.sum")
-    exact = fitting(lambda comm, x: comm.sum(x))
+    exact = fitting(lambda comm, x: comm.sum(x[::-1]))
     result = gradient(exact, inputs, wrt="x", ranks=4, interpret=True)
     assert 0 < result.misfit < 1e-28 and result.rank_check == COMPARED
 
@@ -348,7 +348,7 @@ def test_a_model_that_fails_on_fewer_ranks_says_so():
 
 def test_tracing_runs_nothing():
     def model(comm, inputs):
-        eb.add_misfit(eb.for_loop(lambda x, _: np.sin(x), inputs["x"][share(comm)], 2**30))
+        eb.add_misfit(eb.for_loop(lambda x, _: np.sin(x[::-1]), inputs["x"][share(comm)], 2**30))
 
     assert standing(model) == COMPARED
 

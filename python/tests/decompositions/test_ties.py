@@ -99,7 +99,7 @@ def assert_as_on_one_rank(gradient, model, counts=(2, 6), interpret=True, inputs
     options = {"wrt": ["f", "k"], "interpret": interpret}
     one, *others = (gradient(model, inputs, ranks=n, **options) for n in (1, *counts))
     for other in others:
-        assert other.rank_check == "compared with a run on 1 rank"
+        assert other.rank_check.startswith(("proved", "compared with a run on 1 rank"))
         for name in options["wrt"]:
             np.testing.assert_allclose(other.gradient[name], one.gradient[name], rtol=1e-13)
     return one.gradient["f"].values

@@ -32,7 +32,7 @@ fn product(seed: u64, [rows, columns]: [usize; 2], scaled: bool) -> Sweeps {
 
 #[test]
 fn sums_of_products_have_the_interpreters_bits() {
-    let sizes = |_| vec![[2, 3], [4, 16], [9, 5], [6, 23], [37, 8]];
+    let sizes = |_| vec![[3, 3], [4, 16], [9, 5], [6, 23], [37, 8]];
     for scaled in [false, true] {
         compare_batch(product, &seeds(), sizes, scaled, &Tuning::default());
     }

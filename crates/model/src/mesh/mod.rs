@@ -42,7 +42,6 @@ pub(crate) enum OnMesh {
     Interior,
     Corner(usize),
     Assemble,
-    OwnsElement,
 }
 
 /// What goes each way between this rank and another, as positions in a padded field.
@@ -211,7 +210,7 @@ impl Mesh {
     pub fn owns_element(&self) -> Traced {
         let firsts = self.local_elements.iter().step_by(self.corners);
         let owned: Vec<_> = firsts.map(|&node| f64::from(node < self.part().owned)).collect();
-        self.claim(OnMesh::OwnsElement, &[], constant(DType::Bool, &[owned.len()], &owned))
+        constant(DType::Bool, &[owned.len()], &owned)
     }
 
     /// This rank's own nodes of a global field, or of one of its records.

@@ -31,8 +31,10 @@ impl Forms<'_> {
                 let own = self.candidates_of(inst.args[0]).filter(|own| own.reduced.is_none());
                 own.map(|own| Candidates { reduced: Some(kind), ..own })
             }
-            _ => None,
+            _ => return,
         };
+        // A loop is followed again once its state has lost a form, and must not find the old one.
+        self.candidates.remove(&inst.outs[0]);
         self.candidates.extend(found.map(|found| (inst.outs[0], found)));
     }
 

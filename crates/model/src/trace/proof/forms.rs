@@ -86,8 +86,6 @@ pub(in crate::trace) struct Forms<'a> {
     /// With none, it keeps to what a block can run.
     pub(super) cuts: Option<&'a Cuts<'a>>,
     pub(super) cuts_made: FxHashSet<Cut>,
-    /// The masks from `owns_element`, with the layout of those elements.
-    pub(super) owners: FxHashMap<Value, Layout>,
     /// The subtotals whose rounding depends on the division.
     pub(super) rounded: FxHashSet<Value>,
     pub(super) candidates: FxHashMap<Value, Candidates>,
@@ -108,7 +106,7 @@ impl<'a> Forms<'a> {
         let (marks, recorder, values) =
             (&trace.marks[rank], &trace.recorders[rank], tables.types.len());
         let (forms, numbers, losses) = (vec![None; values], vec![None; values], vec![None; values]);
-        let (effects, cuts_made, owners, rounded, candidates) = Default::default();
+        let (effects, cuts_made, rounded, candidates) = Default::default();
         let mut this = Self {
             tables,
             grid,
@@ -120,7 +118,6 @@ impl<'a> Forms<'a> {
             effects,
             cuts,
             cuts_made,
-            owners,
             rounded,
             candidates,
         };

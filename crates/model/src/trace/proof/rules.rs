@@ -165,9 +165,9 @@ impl Forms<'_> {
             return self.placed(inst.args[0]);
         }
         let within = || self.cuts.filter(|_| inst.op.is_pure()).and_then(|_| self.within(inst));
-        let summed = || self.summed(inst).or_else(|| self.owned_elements(inst));
         let made = self.made(inst).map(Form::placed).or_else(within);
-        made.filter(|_| self.have_one_list(&inst.args)).or_else(|| summed().map(Form::placed))
+        made.filter(|_| self.have_one_list(&inst.args))
+            .or_else(|| self.summed(inst).map(Form::placed))
     }
 
     /// An input is indexed by a read of the sorted indices, and then by such a gather.

@@ -1,0 +1,1 @@
+"""Models of many kinds, written as scientists write them, for Ebbtide and for JAX alike."""
