@@ -122,8 +122,9 @@ fn a_solve_feels_its_matrix_and_works_from_rest() {
         })
     };
     let step = solve([1.0, 0.0]).sweeps()[0].phases[0].reverse.clone().unwrap().step;
-    // The transposed solve has a loop for its starts, and one each for its rows, its symmetry and its level.
-    assert_eq!(step.insts.iter().filter(|inst| inst.op.name() == "repeat").count(), 4);
+    // The transposed solve has a loop for its starts, and one each for its rows, its symmetry, its
+    // level and its patterns.
+    assert_eq!(step.insts.iter().filter(|inst| inst.op.name() == "repeat").count(), 5);
     solve([1.0, 0.0]).expect(0.4, &[("p", &[-0.16]), ("b", &[0.4, 0.2])]);
     solve([0.0, 0.0]).expect(0.0, &[("p", &[0.0]), ("b", &[0.4, 0.2])]);
 }
