@@ -44,4 +44,7 @@ Its hashes take 0.8 MB. Each submission lists 95,000 chunks' three copies twice,
 
 ## Times
 
-One run of `bench/data.py` at 2.5 GB, on a disk in memory, while 32 cores had a load of 190: 32.3 s for the first gradient, and 8.3 s for the next with the same forcing. That says nothing of a disk's or a link's limit, and no quiet run has been made.
+One run of `bench/data.py` at 2.5 GB, on a disk in memory, while 32 cores had a load of 190: 32.3 s for the first gradient, and 8.3 s for the next with the same forcing. That says nothing of a disk's or a link's limit.
+
+One run at 20 GB, on a quiet machine whose disk took 72.8 s to write the file, was stopped by its time limit about 195 s into the job. It gave no answer and no figures for memory. By its progress lines,
+hashing took about 75 s, sending ran at 340 MB/s, and the machine's copying at 300 MB/s. So the transfers kept up with that disk, but the three passes come one after another.
