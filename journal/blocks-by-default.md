@@ -64,10 +64,12 @@ The main job's 512 ranks took 6.6 s of processor time to trace. A block runs the
 |---|---|
 | Trace some of the 512 | Unsound: `if comm.rank == 300` passes. |
 | Trace one rank alone | A mean over a tile would silently become one over the grid. |
-| **Trace a job of seven, if the model never looks at its rank or their number** | 0.77 s for 512 ranks, and 0.78 s for 4,096. |
+| Trace a job of seven, if the model never looks at its rank or their number (5a553e26) | 0.77 s for 512 ranks, and 0.78 s for 4,096, but unsound. |
+| **Trace them all** | The time grows with the ranks, as it did before blocks. |
 
-Nearly every model has `if comm.rank == 0`, so that must not count as a look. A subclass of `int` cannot see itself used as an index. So the property reads the caller's next two instructions, and anything else is a look.
-A Rust model is traced on all its ranks, in parallel.
+The job of seven was the default at first. Any use of `comm.size`, or of `comm.rank` but to compare it with 0, counted as a look. We guessed wrongly that a model has no other way to tell its ranks apart.
+It has `grid.tile`, `grid.owner`, any field's shape, and random numbers. A sponge in the tiles of the first four rows, which only 64 ranks had, gave 354.8 as "proved", where plain ranks refuse it or, with `compare=False`, give 318.2.
+Shapes and Python's own state cannot be watched, so the sample was removed. A Rust model's ranks are traced in parallel.
 
 ## Delays
 

@@ -59,39 +59,24 @@ def test_an_obstacle_names_its_line(ranks):
     assert model.blocks in repr(model)
 
 
-def counting(calls, look=lambda comm: None):
-    def model(comm, inputs):
-        calls.append(look(comm))
-        heat(comm, inputs)
-
-    return model
-
-
-def test_a_few_ranks_stand_for_many_that_the_model_cannot_tell_apart(gradient):
-    calls, options = [], {"wrt": "start", "interpret": True}
-    many = eb.trace(counting(calls, lambda comm: comm.rank == 0), PLATE, ranks=100)
-    assert (many.ranks, many.blocks, len(calls)) == (100, "yes", 8)
-    assert many.rank_check.startswith("proved")
-    one = gradient(heat, PLATE, ranks=1, **options)
-    assert gradient(many, PLATE, **options).checksum == one.checksum
-
-
 @pytest.mark.parametrize(
     "is_odd",
     [
-        lambda comm: comm.rank == 20,
-        lambda comm: comm.size > 20,
-        lambda comm: (20 * [False] + 20 * [True])[comm.rank],
-        lambda comm: comm.rank // 20 > 0,
+        lambda grid, field: grid.comm.rank == 20,
+        lambda grid, field: grid.comm.size > 20,
+        lambda grid, field: max(cells.stop for cells in grid.tile) <= 2,
+        lambda grid, field: grid.owner(11, 13) > 20,
+        lambda grid, field: field.size < 4,
     ],
 )
-def test_a_model_that_looks_at_its_rank_is_traced_on_all(is_odd):
+def test_a_model_that_differs_only_on_many_ranks_is_not_proved_there(is_odd):
     def model(comm, inputs):
         grid = eb.Grid(comm, inputs["start"].shape)
-        eb.add_misfit(grid.read(inputs["start"]) * (3 if is_odd(comm) else 2))
+        field = grid.read(inputs["start"])
+        eb.add_misfit(field * (3 if is_odd(grid, field) else 2))
 
-    assert eb.trace(model, PLATE, ranks=20).blocks == "yes"
-    assert eb.trace(model, PLATE, ranks=40).rank_check.startswith("compared")
+    assert eb.trace(model, PLATE, ranks=7).blocks == "yes"
+    assert eb.trace(model, PLATE, ranks=64).rank_check.startswith("compared")
 
 
 SLOW = {

@@ -31,5 +31,5 @@ pub use solve::*;
 pub use state::{Carried, State};
 pub use trace::{
     Aim, Moment, attempt, gist, same_each_time, tentatively, trace, trace_for, trace_for_blocks,
-    trace_serially, vouch_anonymous,
+    trace_serially,
 };

@@ -37,8 +37,7 @@ impl model::Dataset for Dataset {
     }
 }
 
-/// `notes` is a dict, which the model may add to as it is traced. `model` returns whether its rank
-/// stayed anonymous.
+/// `notes` is a dict, which the model may add to as it is traced.
 #[pyfunction]
 pub fn trace(
     ranks: usize,
@@ -59,11 +58,7 @@ pub fn trace(
             {
                 model::Error::interrupt(e)
             }
-            outcome => {
-                if or_raise(outcome.and_then(|is_anonymous| is_anonymous.is_truthy())) {
-                    model::vouch_anonymous();
-                }
-            }
+            outcome => drop(or_raise(outcome)),
         }
     });
     let mut program = program.map_err(from_trace)?;

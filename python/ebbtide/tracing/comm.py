@@ -1,7 +1,6 @@
 """Communicators, in the style of mpi4py. Calls return arrays, and never fill buffers."""
 
 import operator
-import sys
 from collections.abc import Callable, Sequence
 from enum import Enum
 from typing import Any
@@ -9,7 +8,6 @@ from typing import Any
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.tracing.anonymity import IS_ANONYMOUS, note_rank_read
 from ebbtide.tracing.array import Array, Operand, as_shape, asarray, element_type, refuse
 from ebbtide.tracing.request import Persistent, Request, Status, deliver
 
@@ -71,16 +69,8 @@ class Comm:
 
     def __init__(self, comm: Any) -> None:
         self._comm = comm
-
-    @property
-    def rank(self) -> int:
-        note_rank_read(sys._getframe(1))
-        return self._comm.rank
-
-    @property
-    def size(self) -> int:
-        IS_ANONYMOUS.set(False)
-        return self._comm.size
+        self.rank: int = comm.rank
+        self.size: int = comm.size
 
     def __repr__(self) -> str:
         return f"<rank {self.rank} of {self.size}>"

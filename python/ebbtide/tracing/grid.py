@@ -56,7 +56,7 @@ class Grid:
         self._renews = exchange_every is not None
         self._grid = _native.Grid(comm._comm, self.shape, halo, wraps, wet, exchange_every)
         #: This rank's rows and columns, as slices of a global field.
-        self.tile = self.tile_of(comm._comm.rank)
+        self.tile = self.tile_of(comm.rank)
         self.tile_shape = tuple(cells.stop - cells.start for cells in self.tile)
         self.padded_shape = tuple(cells + 2 * halo for cells in self.tile_shape)
 

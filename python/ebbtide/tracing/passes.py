@@ -11,7 +11,6 @@ from typing import Any
 from ebbtide import _native
 from ebbtide.errors import REFUSALS, InputError, TraceError
 from ebbtide.files import Dataset
-from ebbtide.tracing.anonymity import IS_ANONYMOUS
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, is_stateless, package_of
 from ebbtide.tracing.control import NOTES
@@ -104,8 +103,7 @@ class Passes:
         is_careful: bool = False,
         looks_always: bool = False,
     ) -> Any:
-        def trace_rank(native: Any) -> bool:
-            IS_ANONYMOUS.set(True)
+        def trace_rank(native: Any) -> None:
             LARGE.get().next_rank()
             STAND_INS.set(copies := StandIns(is_careful=is_careful))
             comm = Comm(native)
@@ -114,12 +112,11 @@ class Passes:
                 self._has_parted = self._has_parted or copies.have_parted()
 
             # Ranks may share the state that their loops start from.
-            with undoing_writes(), hiding_meanwhile(), orders.rank(native.rank, native.size):
+            with undoing_writes(), hiding_meanwhile(), orders.rank(comm.rank, comm.size):
                 with _at_every_instruction(look) if looks_always else nullcontext():
                     self._call(comm)
                 look()
             self._has_copied |= bool(copies.by_copy or copies.tables)
-            return IS_ANONYMOUS.get()
 
         def trace_ranks() -> Any:
             TRACING.set(self._watched)

@@ -28,7 +28,7 @@ pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role, hash};
 
 use crate::error::{Error, fail};
 use crate::input::Usage;
-use crate::{Comm, Dataset, Grid};
+use crate::{Comm, Dataset};
 use ebbtide_ir::{Blocks, Context, MAX_RANKS, Program};
 use rayon::prelude::*;
 use std::any::Any;
@@ -36,9 +36,6 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use terms::Marks;
-
-/// The ranks that stand for many. A prime count gives tiles of several shapes.
-const SAMPLE: usize = 7;
 
 type Shared = Arc<dyn Any + Send + Sync>;
 
@@ -152,53 +149,12 @@ fn trace_job(
     if !(1..=MAX_RANKS).contains(&ranks) {
         return Err(Error::Job(format!("a job has 1 to {MAX_RANKS} ranks, not {ranks}")));
     }
-    let new_job = || {
-        let (usage, memos, notices, retraced) = Default::default();
-        Arc::new(SharedState { dataset: dataset.clone(), usage, memos, notices, retraced })
-    };
-    let traced = match by_a_sample(&new_job(), ranks, aim, round).transpose() {
-        Some(sampled) => sampled,
-        None => trace_with_reference(&new_job(), ranks, aim, round),
-    };
-    traced.map_err(|error| match error {
+    let (usage, memos, notices, retraced) = Default::default();
+    let job = Arc::new(SharedState { dataset, usage, memos, notices, retraced });
+    trace_with_reference(&job, ranks, aim, round).map_err(|error| match error {
         Error::Interrupted(cause) => Error::Foreign(cause),
         error => error,
     })
-}
-
-/// Blocks run what one rank does, and the job's ranks are traced only to show that they mean the
-/// same. A few show that as well as many, if the model cannot tell how many there are, or which it is.
-fn by_a_sample(
-    job: &Arc<SharedState>,
-    ranks: usize,
-    aim: Aim,
-    round: &mut Round,
-) -> Result<Option<Program>, Error> {
-    if !matches!(aim, Aim::Blocks(_)) || ranks <= 4 * SAMPLE {
-        return Ok(None);
-    }
-    let has_room = |grid: &Grid| grid.shape()[0] * grid.shape()[1] >= ranks;
-    let is_anonymous =
-        |rank: &Recorder| rank.is_anonymous && Grid::first_of(rank).is_some_and(has_room);
-    let round = &mut |job: &_, pending: &[usize], ranks| {
-        let one = |&rank: &usize| {
-            let traced = round(job, &[rank], ranks)?.pop().filter(is_anonymous);
-            traced.ok_or_else(|| Error::Job("the model looks at its rank".into()))
-        };
-        pending.iter().map(one).collect()
-    };
-    let Ok(mut sample) = retrace(job, SAMPLE, round)? else { return Ok(None) };
-    match standing::runs_on_blocks(&mut sample, aim, &mut |ranks| retrace(job, ranks, round)) {
-        Ok(true) => Ok(Some(only_whole(sample.program, ranks))),
-        Err(error @ Error::Interrupted(_)) => Err(error),
-        Ok(false) | Err(_) => Ok(None),
-    }
-}
-
-/// Vouches that this rank's model has asked only whether it is rank 0: not which it is, nor of how many.
-#[doc(hidden)]
-pub fn vouch_anonymous() {
-    with(|recorder| recorder.is_anonymous = true);
 }
 
 /// Blocks run none of the ranks' own instructions.

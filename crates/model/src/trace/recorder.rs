@@ -48,8 +48,6 @@ pub(crate) struct Recorder {
     pub repeating: usize,
     /// Whether the model stopped for something that a rank not yet traced will say.
     pub stalled: bool,
-    /// As [`vouch_anonymous`](super::vouch_anonymous) says.
-    pub is_anonymous: bool,
     /// Tells this trace's handles from any other's.
     serial: u32,
     caller: Option<&'static Location<'static>>,
@@ -85,7 +83,6 @@ impl Recorder {
             coasts: Vec::new(),
             repeating: 0,
             stalled: false,
-            is_anonymous: false,
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             caller: None,
             foreign_sites: false,

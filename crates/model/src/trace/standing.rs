@@ -22,24 +22,6 @@ pub(super) type Retrace<'a> = dyn FnMut(usize) -> Result<Result<Trace, String>, 
 
 /// Makes shared terms count once and ties share alike, and gives the program its reference and its note.
 pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Result<Hashes, Error> {
-    decide(job, aim, true, retrace)
-}
-
-/// The same, but it gives up on a job that would run on plain ranks.
-pub(super) fn runs_on_blocks(
-    job: &mut Trace,
-    aim: Aim,
-    retrace: &mut Retrace,
-) -> Result<bool, Error> {
-    decide(job, aim, false, retrace).map(|_| matches!(job.program.blocks, Blocks::Whole(_)))
-}
-
-fn decide(
-    job: &mut Trace,
-    aim: Aim,
-    may_be_plain: bool,
-    retrace: &mut Retrace,
-) -> Result<Hashes, Error> {
     let (ranks, [own_lines, lines]) = (job.program.ranks.len(), own::lines_of_terms(job));
     let Search { mut fewest, part, obstacle } = match own_lines.len() + lines.len() {
         0 => Search::default(),
@@ -69,7 +51,6 @@ fn decide(
     let is_whole = matches!(job.program.blocks, Blocks::Whole(_));
 
     let check = match (fewest, lines.first()) {
-        _ if !(is_whole || may_be_plain) => return Ok(hashes),
         (Some(_), Some(_)) if is_whole => Standing::Shown.saying(PROVED),
         (Some(fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
