@@ -75,6 +75,14 @@ def test_too_few_modes_are_said_to_be(calibrate, tmp_path):
     np.testing.assert_array_equal(eb.open(tmp_path / "bars.nc")["std_x"], enough.std["x"])
 
 
+@pytest.mark.parametrize("spread", [0, 1e-6, 0.02, 0.5])
+def test_many_readings_may_be_equally_good(calibrate, spread):
+    weights = np.r_[np.linspace(3, 3 + 3 * spread, 15), np.linspace(0.01, 0.2, 285)]
+    given = {"matrix": np.diag(weights), "x": np.zeros(300), "seen": weights}
+    posterior = calibrate(linear, given, prior_sigma=1, iterations=0).posterior(modes=18)
+    np.testing.assert_allclose(posterior.std["x"], (1 + weights**2) ** -0.5, rtol=0.05)
+
+
 def test_an_indefinite_hessian_gives_no_negative_variance(calibrate, cluster):
     def model(comm, inputs):
         eb.add_residuals((inputs["x"][...] ** 2 - 4) / 0.5)

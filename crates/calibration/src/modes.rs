@@ -7,6 +7,8 @@ use rayon::prelude::*;
 const ROUNDING: f64 = 1e-13;
 /// The most products that are asked for at once.
 pub const WIDEST: usize = 32;
+/// Eigenvalues within this factor are too alike for a few products to tell their modes apart.
+const ALIKE: f64 = 1.25;
 /// Jacobi's method takes about ten.
 const SWEEPS: usize = 60;
 
@@ -15,15 +17,36 @@ pub struct Mode {
     pub vector: Vector,
 }
 
-/// Up to `count` modes of a matrix that has no negative eigenvalue, by Lanczos's method in blocks.
-/// The products of a block do not depend on each other. Modes that it leaves out are zero.
+/// Up to `count` modes of a matrix that has no negative eigenvalue. Modes that it leaves out are zero.
+///
+/// A block finds no more modes of one eigenvalue than it is wide. So if it finds that many, above what is
+/// `negligible`, the search starts again with a wider one.
 pub fn leading<E>(
     size: usize,
     count: usize,
+    negligible: f64,
     mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
 ) -> Result<Vec<Mode>, E> {
-    let width = (count / 4).clamp(4, WIDEST);
-    let products = size.min(count.saturating_mul(2).saturating_add(width));
+    let mut width = (count / 4).clamp(4, WIDEST);
+    let mut products = 2 * count + width;
+    loop {
+        let modes = lanczos(size, count, [width, products.min(size)], &mut multiply)?;
+        let is_full =
+            |run: &[Mode]| run[0].value > negligible && run[0].value < ALIKE * run[width - 1].value;
+        if products >= size || !modes.windows(width).any(is_full) {
+            return Ok(modes);
+        }
+        (width, products) = (2 * width, 2 * products);
+    }
+}
+
+/// Lanczos's method in blocks. The products of a block do not depend on each other.
+fn lanczos<E>(
+    size: usize,
+    count: usize,
+    [width, products]: [usize; 2],
+    mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
+) -> Result<Vec<Mode>, E> {
     let (mut basis, mut triangle, mut images) = (Vec::new(), Vec::<Vector>::new(), Vec::new());
     let mut noises = (0..).map(|draw| each(size, |i| uneven(draw * size + i) - 0.75));
     let mut greatest = 0.0;
@@ -35,7 +58,8 @@ pub fn leading<E>(
         while basis.len() < end {
             basis.extend(rest_of(noises.next().expect("they never end"), &basis, 1e-8));
         }
-        images = multiply(&basis[start..])?;
+        let parts = basis[start..].chunks(WIDEST).map(&mut multiply);
+        images = parts.collect::<Result<Vec<_>, E>>()?.concat();
         triangle.par_extend(images.par_iter().map(|image| each(end, |k| dot(&basis[k], image))));
         let latest = images.iter().map(|image| norm(image)).fold(0.0, f64::max);
         greatest = latest.max(greatest);

@@ -68,7 +68,7 @@ impl Posterior {
         } else if controls.each.iter().any(|control| control.sigma.is_none()) {
             return Err(NeedsAllModes::NoPrior(size).into());
         }
-        let mut found = modes::leading(size, modes.saturating_add(1), whitened)?;
+        let mut found = modes::leading(size, modes + 1, NEGLIGIBLE, whitened)?;
         if found[0].value > STIFFEST {
             return Err(NeedsAllModes::TooStiff(size).into());
         }
