@@ -82,3 +82,11 @@ These are for the tutorial on 799 wet cells, with no bounds. Its truth is smooth
 | Gauss-Newton | 9 | 23 | 126 | 4627.478 |
 
 So Gauss-Newton does about twice the work, and is not the default. Its inner loop has no preconditioner but the prior. One from the earlier iterations' products was not tried.
+
+## What a review found
+
+A block of Lanczos's method finds only as many modes of one eigenvalue as it is wide, or as rounding adds. Thirty cells that were read equally well, beside weak readings of the rest, gave 24 modes of the 50 asked for,
+and an error bar of 0.75 for 0.0995. The search now starts again with twice the width whenever a block's worth of eigenvalues are within a quarter of each other. One block as wide as all the modes was not tried: it would have only two passes at today's cost.
+
+A tangent of 0 came from behind an infinite diagonal of `tridiagonal`, and from a misfit that had overflowed. Both now fail, as the gradient does. `hvp` of `abs(r)**2` at 0 is still 0. Taking the kink's side from
+the direction would mend `abs`, but not a norm, and the product would no longer be linear at a true kink.

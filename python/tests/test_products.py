@@ -42,6 +42,28 @@ def test_a_seed_on_one_rank_reaches_the_misfit(linearize, ranks):
 
 
 @pytest.mark.parametrize("interpret", [True, False])
+def test_an_infinite_diagonal_hides_no_slope(linearize, interpret):
+    model = of(lambda x: eb.tridiagonal(-eb.ones(3), 3 + 1 / x, -eb.ones(3), eb.ones(3)))
+    lin = linearize(model, {"x": [0.0, 1, 1]}, wrt="x", interpret=interpret)
+    with pytest.raises(eb.RunError, match="not finite"):
+        lin.jvp({"x": [1, 0, 0]})
+    close(lin.jvp({"x": [0, 1, 0]})["misfit"], 1 / 9)
+
+
+@pytest.mark.parametrize("terms", [np.exp, lambda x: x + np.log(1 - x)])
+def test_a_misfit_that_is_not_finite_has_no_tangent(linearize, terms):
+    with pytest.raises(eb.RunError, match="misfit is not finite"):
+        linearize(of(terms), {"x": 750.0}, wrt="x").jvp({"x": 1})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kink's slope of 0 is squared")
+@pytest.mark.parametrize("size", [np.abs, np.linalg.norm])
+def test_a_squared_size_has_its_curvature_at_zero(linearize, size):
+    lin = linearize(of(lambda x: size(x) ** 2), {"x": [0.0, 0]}, wrt="x")
+    close(lin.hvp({"x": [1, 1]})["x"], [2, 2])
+
+
+@pytest.mark.parametrize("interpret", [True, False])
 def test_a_zero_tangent_passes_an_infinite_slope(linearize, interpret):
     lin = linearize(of(np.sqrt), {"x": [0.0, 4]}, wrt="x", interpret=interpret)
     with pytest.raises(eb.RunError, match=r"not finite.*test_products\.py:\d+"):

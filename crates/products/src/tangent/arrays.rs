@@ -179,7 +179,9 @@ impl Forward<'_> {
             terms.extend(term.map(|term| -Scaled::from(term)));
         }
         let system = [args[0], args[1], args[2], self.sum(terms)];
-        self.w.apply(Op::Tridiagonal { axis, scaled: true }, &system)
+        let solution = self.w.apply(Op::Tridiagonal { axis, scaled: true }, &system);
+        let alarm = self.tangent(args[1]).map(|diagonal| self.alarm(diagonal));
+        self.sum([solution.into()].into_iter().chain(alarm))
     }
 }
 

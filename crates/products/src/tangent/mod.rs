@@ -161,6 +161,9 @@ impl Forward<'_> {
                 if *self.purpose == Purpose::GaussNewton && !self.is_of_residuals(inst) {
                     return Err(Error::NoResidual(line(self.w.tables, inst)));
                 }
+                // A term that has blown up may still have a finite tangent.
+                let (is_finite, message) = (self.w.is_finite(args[0]), "the misfit is not finite");
+                self.w.push(Op::Check { message: message.into() }, &[is_finite], None);
                 self.w.push(Op::AddMisfit, &[tangent], None);
             }
             Op::Record { output, .. } => self.record(op, output, args[0]),
