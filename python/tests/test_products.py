@@ -330,6 +330,17 @@ def test_two_adjoint_fields_cannot_share_a_name():
         eb.trace(model, {"x": 1.0})
 
 
+def test_adjoint_fields_keep_their_places_among_other_arrays(gradient):
+    def model(comm, inputs):
+        x = inputs["x"][...]
+        eb.record("a", 2 * x)
+        eb.record("z", 3 * x)
+        eb.add_misfit(5 * eb.record_adjoint("y", 4 * x))
+
+    result = gradient(model, {"x": 1.0}, wrt="x", ranks=1)
+    assert result.outputs | result.gradient == {"a": 2, "z": 3, "adjoint_y": 5, "x": 20}
+
+
 def test_a_mesh_has_adjoint_fields(gradient):
     def model(comm, inputs):
         mesh = eb.Mesh(comm, 12, inputs["elements"])

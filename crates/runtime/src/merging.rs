@@ -7,7 +7,7 @@
 use crate::comparison::{Comparison, Tally, norm};
 use crate::rank::{Contribution, Entry};
 use crate::{Ask, Error, ModelFailure, Outcome, Parcel, Plan, Share, ShareIndex, Tensor};
-use ebbtide_ir::{ExactSum, Pick, Rank, Run, add_selected, write_selected};
+use ebbtide_ir::{ExactSum, Pick, Rank, Run, add_selected, adjoint_output, write_selected};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -142,8 +142,14 @@ impl Merger {
         let runs = Vec::from_iter(plan.compared.iter().flat_map(|it| &it.runs).map(|it| it.0));
         let gradients = outline.gradients.iter().map(|each| (each, true));
         let outputs = outline.outputs.iter().filter(|(name, _)| plan.original(name) == &***name);
+        let mut all = Vec::from_iter(gradients.chain(outputs.map(|each| (each, false))));
+        // An adjoint field is merged as a gradient, but has its place among the outputs.
+        all.sort_by_key(|&((name, _), is_gradient)| match adjoint_output(name) {
+            Some(field) => (true, field),
+            None => (!is_gradient, &**name),
+        });
         let mut steps = Vec::new();
-        for ((name, shape), is_gradient) in gradients.chain(outputs.map(|each| (each, false))) {
+        for ((name, shape), is_gradient) in all {
             let (has_rows, others) = match is_gradient {
                 true => (
                     !shape.is_empty() && !added_whole.contains(&**name),
@@ -272,6 +278,12 @@ impl Merger {
         assert!(self.is_complete(), "a part of the result is missing");
         if let Some(comparison) = &self.comparison {
             comparison.conclude(&mut self.outline)?;
+        }
+        for (name, shape) in std::mem::take(&mut self.outline.gradients) {
+            match adjoint_output(&name) {
+                Some(field) => self.outline.outputs.insert(field.into(), shape),
+                None => self.outline.gradients.insert(name, shape),
+            };
         }
         Ok(self.outline)
     }
