@@ -116,7 +116,7 @@ fn a_result_past_the_memory_is_refused_by_the_name_of_its_largest_array() {
     let why = refusal(&always);
     assert!(why.starts_with("gathering and saving a result of 156.62GiB takes 4."), "{why}");
     assert!(why.contains("the output `field` takes 156.47GiB. Record fewer steps"), "{why}");
-    let endless = recording(200_000_000, |x, _| record("field", x));
+    let endless = recording(20_000_000, |x, _| record("field", x.broadcast_to(&[10, 1000])));
     assert!(refusal(&endless).contains("is past the limit of 1TiB: the output `field`"));
     let plain = prepare(&endless.program, &Options { goal: Goal::Forward, ..endless.options });
     assert!(matches!(plain, Err(Error::TooLarge(_))));
