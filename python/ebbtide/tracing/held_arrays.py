@@ -1,12 +1,14 @@
 """What can be checked of `eb.axes_rise()`: that the model brings no array which may be in a
 file's own order. Its row numbers and spacings are only numbers, and show nothing."""
 
+import types
 from typing import Any
 
 import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files.strays import stray_axis
+from ebbtide.tracing.contents import package_of
 from ebbtide.tracing.looks import WatchedDataset
 from ebbtide.tracing.reach import Reach
 
@@ -14,7 +16,13 @@ from ebbtide.tracing.reach import Reach
 def check_held_arrays(name: str, model: Any, inputs: WatchedDataset) -> None:
     labels = filter(None, map(inputs.reordered, sorted(inputs.read_names)))
     sizes = {dim: x.shape[x.dims.index(dim)] for x in labels for dim in sorted(x.reordered)}
-    for called, held in Reach({name: model}).named(_is_array) if sizes else ():
+
+    def is_whole(held: Any) -> bool:
+        """A built-in model uses only libraries, even if they lie outside `site-packages`."""
+        is_code = isinstance(held, types.FunctionType | types.ModuleType | type)
+        return _is_array(held) or (is_code and package_of(model) == "ebbtide" != package_of(held))
+
+    for called, held in Reach({name: model}).named(is_whole) if sizes else ():
         if _is_array(held) and (dim := _doubtful_axis(held, sizes, inputs)):
             raise InputError(
                 f"`{name}` calls `eb.axes_rise()`, but uses `{called}`, which was made outside it "
