@@ -4,6 +4,10 @@ use crate::Error;
 use ebbtide_adjoint::{Hoisted, Sums};
 use ebbtide_ir::{Block, ClassedProgram, Sweeps, Tables};
 
+/// The plain adjoint reverses WENO about nine times as fast. It is off because a second start may be
+/// refused for memory, and because neither the random programs nor the fault tests can make one yet.
+/// Turn it on once they do, and plans have room for both. See `journal/plain-adjoint.md`.
+const TRIES_PLAIN: bool = false;
 /// The note of a program that must have the careful one.
 const NOTE: &str = "adjoint";
 /// A plain adjoint seldom does less than this many forward steps' work.
@@ -26,6 +30,9 @@ pub(crate) fn lighter(
     write: impl Fn(bool) -> Result<(Vec<Sweeps>, Sums), Error>,
 ) -> Result<(Vec<Sweeps>, Sums), Error> {
     let careful = write(false)?;
+    if !TRIES_PLAIN {
+        return Ok(careful);
+    }
     let weight = Weight::of(&careful.0);
     if program.notes.contains_key(NOTE) || !weight.is_heavy() {
         return Ok(careful);
