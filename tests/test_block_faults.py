@@ -7,13 +7,12 @@ from cases import coastal
 from faults import Cluster, Job, send
 from harness import ebbtide
 
-# With one thread and few snapshots, each sweep is long enough for several checkpoints.
 JOB = {"ranks": 6, "memory": "5MiB", "max_recompute": 6, "threads": 1}
 
 
 @pytest.fixture(scope="module")
 def inputs(shared_desk):
-    return shared_desk.save(coastal(nx=64, ny=48, steps=150_000, gauges=4, observe_every=50))
+    return shared_desk.save(coastal(nx=64, ny=48, steps=12_000, gauges=4, observe_every=50))
 
 
 @pytest.fixture(scope="module")
@@ -28,7 +27,8 @@ def three(tmp_path):
 
 
 def submit(cluster, inputs):
-    job = cluster.ask("submit", "coastal", inputs, machines=3, **JOB)["job"]
+    # Delays give each sweep time for several checkpoints, however fast or busy the machine is.
+    job = cluster.ask("submit", "coastal", inputs, machines=3, delays=1, **JOB)["job"]
     return Job(job, cluster=cluster.folder)
 
 
