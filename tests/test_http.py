@@ -214,7 +214,7 @@ def test_a_posted_job_fails_if_a_shaping_input_has_changed(ada):
 def test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent(ada, path):
     def model(comm, inputs):
         x = inputs["x"][(comm.rank << 19) // comm.size : (comm.rank + 1 << 19) // comm.size]
-        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 4))
+        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x[::-1], 4))
 
     inputs = {"x": np.ones(8 << 16), "k": 0.5}
     files = (ada.folder / "wide.program", ada.folder / "wide.npz")
