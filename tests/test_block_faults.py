@@ -7,12 +7,17 @@ from cases import coastal
 from faults import Cluster, Job, send
 from harness import ebbtide
 
-JOB = {"ranks": 6, "memory": "5MiB", "max_recompute": 6, "threads": 1}
+# So few repeats need snapshots on disk.
+JOB = {"ranks": 6, "memory": "5MiB", "max_recompute": 2, "threads": 1}
+
+
+def sea(steps):
+    return coastal(nx=64, ny=48, steps=steps, gauges=4, observe_every=50)
 
 
 @pytest.fixture(scope="module")
 def inputs(shared_desk):
-    return shared_desk.save(coastal(nx=64, ny=48, steps=12_000, gauges=4, observe_every=50))
+    return shared_desk.save(sea(12_000))
 
 
 @pytest.fixture(scope="module")
@@ -34,6 +39,7 @@ def submit(cluster, inputs):
 
 @pytest.mark.parametrize("number", [SIGKILL, SIGSTOP], ids=["killed", "paused"])
 def test_blocks_resume_on_fewer_machines_and_on_more(three, inputs, unbroken, number):
+    assert three.ask("plan", "coastal", inputs, machines=3, **JOB)["disk_snapshots"] > 0
     job = submit(three, inputs)
     for sweep, victim in [("forward", 0), ("reverse", 1)]:
         before = job.checkpointed(sweep)
@@ -47,7 +53,10 @@ def test_blocks_resume_on_fewer_machines_and_on_more(three, inputs, unbroken, nu
     assert job.checksum() == unbroken
 
 
-def test_blocks_leave_a_drained_machine_and_grow_onto_it_again(three, inputs, unbroken):
+def test_blocks_leave_a_drained_machine_and_grow_onto_it_again(three, desk):
+    # A job that is near its end does not grow.
+    inputs = desk.save(sea(30_000))
+    unbroken = desk.gradient(inputs, **JOB).checksum
     job = submit(three, inputs)
     before = job.checkpointed("forward")
     drained = before["nodes"][2]
