@@ -64,4 +64,7 @@ def test_blocks_leave_a_drained_machine_and_grow_onto_it_again(three, desk):
     after = job.resumed(before, without=drained)
     three.ask("drain", drained, undo=True)
     assert (after["machines"], job.resumed(after)["machines"]) == (2, 3)
+    # The delays alone take minutes, so it is progress that must not stall.
+    for part in (0.4, 0.55, 0.7, 0.85):
+        job.until(lambda status, part=part: status["fraction"] >= part, "progress")
     assert job.checksum() == unbroken

@@ -349,13 +349,14 @@ def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, des
     cluster.ask("cancel", job.id)
 
 
-def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk, both_ways):
+def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk, both_ways, request):
     cluster = start_cluster()
     cases = [desk.save(coastal(seed=seed, steps=1500), f"{seed}.npz") for seed in range(4)]
     expected = [desk.gradient(case, threads=2, **SETTINGS).checksum for case in cases]
     hogs = [psutil.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(8)]
     try:
-        core = psutil.Process().cpu_affinity()[-1]
+        # The two ways may run at once, and each is meant to meet only its own hogs.
+        core = psutil.Process().cpu_affinity()[-1 if "plain" in request.node.name else 0]
         for process in hogs + [node.process for node in cluster.nodes.values()]:
             for thread in process.threads():
                 with suppress(ProcessLookupError):
