@@ -177,6 +177,8 @@ struct Strip {
     /// Where each lies in the first layer.
     cells: Vec<*mut f64>,
     layers: usize,
+    /// From one layer to the next.
+    stride: usize,
 }
 
 impl Strip {
@@ -192,11 +194,12 @@ impl Strip {
                     let first = (layout.start(y) + group as isize) * layers as isize;
                     let line = homes[need.value].wrapping_offset(first).cast::<f64>();
                     let lanes = lanes(group, &side).filter(|lane| computed >> lane & 1 == 1);
-                    cells.extend(lanes.map(|lane| line.wrapping_add(lane)));
+                    let places = lanes.map(|lane| layout.vector.place(layers, 0, lane));
+                    cells.extend(places.map(|place| line.wrapping_add(place)));
                 }
             }
         }
-        Self { cells, layers }
+        Self { cells, layers, stride: layout.vector.0 }
     }
 
     fn len(&self) -> usize {
@@ -209,7 +212,7 @@ impl Strip {
         for (first, cells) in (0..).step_by(GROUP).zip(self.cells.chunks(GROUP)) {
             for layer in 0..self.layers {
                 let places = (layer * self.cells.len() + first..).zip(cells);
-                places.for_each(|(at, cell)| visit(at, cell.wrapping_add(layer * GROUP)));
+                places.for_each(|(at, cell)| visit(at, cell.wrapping_add(layer * self.stride)));
             }
         }
     }

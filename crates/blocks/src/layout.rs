@@ -4,7 +4,7 @@ use crate::area::{self, mask};
 use crate::margin::Margin;
 use crate::{Area, Division};
 use ebbtide_ir::Frame;
-use ebbtide_kernels::rows::GROUP;
+use ebbtide_kernels::rows::{GROUP, Lanes};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -35,6 +35,8 @@ pub struct Layout {
     starts: Vec<isize>,
     /// The groups of one layer, with the slack at both ends.
     pub(crate) size: usize,
+    /// How the elements lie within a group.
+    pub(crate) vector: Lanes,
 }
 
 impl Layout {
@@ -75,6 +77,7 @@ impl Layout {
             nearest,
             starts,
             size: size + slack,
+            vector: Lanes::default(),
         }
     }
 

@@ -151,10 +151,11 @@ impl Block {
 
     fn of(
         (threads, team): (Threads, Option<Team>),
-        layout: Layout,
+        mut layout: Layout,
         library: Arc<Library>,
         tuning: Tuning,
     ) -> Self {
+        layout.vector = library.lanes;
         let (pool, queue, is_reverse, submitted, last, plans, followers, points, kinks) =
             Default::default();
         Self {

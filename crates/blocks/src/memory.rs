@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
-/// One layer of a group, which is a line of the cache.
+/// A line of the cache. A group takes one for each of its layers.
 pub type Line = [f64; GROUP];
 
 const PAGE: usize = 4096;

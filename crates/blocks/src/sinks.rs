@@ -5,7 +5,7 @@ use crate::memory::Line;
 use crate::points::Points;
 use crate::{Cells, Layout};
 use ebbtide_ir::{Array, ExactSum};
-use ebbtide_kernels::rows::GROUP;
+use ebbtide_kernels::rows::{GROUP, Lanes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -81,14 +81,17 @@ impl Sink {
         let ([rows, columns], layers) = (layout.frame, row.len() / x.len());
         let [top, left] = layout.place(y, x.start);
         let exact = layout.lanes(Cells::Exact, y, x.clone());
+        let vector = layout.vector;
+        let element = |layer, column| row.as_flattened()[vector.place(layers, layer, column)];
         match self {
             Self::Totals(totals, _) => {
                 partial.sums.resize_with(*totals, Default::default);
+                let run = layers / totals;
                 for (&lanes, lines) in exact.iter().zip(row.chunks(layers)) {
-                    let runs = lines.chunks(layers / totals);
-                    for ((sum, terms), lines) in partial.sums.iter_mut().zip(runs) {
-                        for line in lines {
-                            terms.push(if lanes == !0 { *line } else { only(lanes, line) });
+                    for (total, (sum, terms)) in partial.sums.iter_mut().enumerate() {
+                        for layer in total * run..(total + 1) * run {
+                            let line = vector.layer(lines, layer);
+                            terms.push(if lanes == !0 { line } else { only(lanes, &line) });
                             if terms.len() * GROUP == TERMS {
                                 sum.add_slice(terms.as_flattened());
                                 terms.clear();
@@ -99,14 +102,14 @@ impl Sink {
             }
             Self::Checksum(_) => {
                 let place = top * columns.div_ceil(GROUP) + left / GROUP;
-                partial.number = partial.number.wrapping_add(checksum(place, exact, row));
+                partial.number = partial.number.wrapping_add(checksum(vector, place, exact, row));
             }
-            Self::Count(_) => partial.number += count(exact, row),
+            Self::Count(_) => partial.number += count(vector, exact, row),
             Self::Sample(points, samples) => {
                 for [point, group, lane] in points.within(layout, y, x) {
                     for layer in (0..layers).filter(|_| exact[group] >> lane & 1 == 1) {
                         let (at, len) = (layer * points.len() + point, layers * points.len());
-                        samples.write(at, len, row[group * layers + layer][lane]);
+                        samples.write(at, len, element(layer, group * GROUP + lane));
                     }
                 }
             }
@@ -117,7 +120,7 @@ impl Sink {
                     for (group, &lanes) in wanted.iter().enumerate() {
                         for lane in (0..GROUP).filter(|lane| lanes >> lane & 1 == 1) {
                             let (at, len) = (first + group * GROUP + lane, layers * rows * columns);
-                            dense.write(at, len, row[group * layers + layer][lane]);
+                            dense.write(at, len, element(layer, group * GROUP + lane));
                         }
                     }
                 }
@@ -204,18 +207,24 @@ fn only<T: Copy + Default>(lanes: u8, line: &[T; GROUP]) -> [T; GROUP] {
     std::array::from_fn(|lane| if lanes >> lane & 1 == 1 { line[lane] } else { T::default() })
 }
 
+/// Those of a group, with zeros in its other lanes.
+#[inline(always)]
+fn elements(vector: Lanes, lanes: u8, group: &[Line]) -> impl Iterator<Item = f64> {
+    (0..group.len()).flat_map(move |layer| only(lanes, &vector.layer(group, layer)))
+}
+
 /// A sum over columns, in each of which every step is one to one, so that any one changed element
 /// shows. All NaNs count as one, because their bits depend on how a kernel was compiled.
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn checksum(place: usize, exact: &[u8], row: &[Line]) -> u64 {
+fn checksum(vector: Lanes, place: usize, exact: &[u8], row: &[Line]) -> u64 {
     let mut sums = [0u64; GROUP];
     for (group, (&lanes, lines)) in
         exact.iter().zip(row.chunks(row.len() / exact.len())).enumerate()
     {
         let mut hashes: [u64; GROUP] =
             std::array::from_fn(|lane| ((place + group) * GROUP + lane) as u64);
-        for line in lines {
-            for (hash, x) in hashes.iter_mut().zip(line) {
+        for layer in 0..lines.len() {
+            for (hash, x) in hashes.iter_mut().zip(vector.layer(lines, layer)) {
                 *hash =
                     hash.wrapping_add(if x.is_nan() { !0 } else { x.to_bits() }).rotate_left(23);
             }
@@ -228,13 +237,13 @@ fn checksum(place: usize, exact: &[u8], row: &[Line]) -> u64 {
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn count(exact: &[u8], row: &[Line]) -> u64 {
+fn count(vector: Lanes, exact: &[u8], row: &[Line]) -> u64 {
     let flat = row.as_flattened();
     if flat.iter().fold(0, |any, x| any | x.to_bits() << 1) == 0 {
         return 0;
     }
     let groups = exact.iter().zip(row.chunks(row.len() / exact.len()));
-    let cells = groups.flat_map(|(&lanes, lines)| lines.iter().flat_map(move |x| only(lanes, x)));
+    let cells = groups.flat_map(|(&lanes, lines)| elements(vector, lanes, lines));
     cells.filter(|&x| x != 0.0).count() as u64
 }
 
@@ -242,7 +251,7 @@ fn count(exact: &[u8], row: &[Line]) -> u64 {
 /// which is what any cotangent is there, since a later sweep could shift them onto exact cells and
 /// take them for right.
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-pub fn verify(exact: &[u8], columns: Range<i32>, row: &mut [Line]) -> bool {
+pub fn verify(vector: Lanes, exact: &[u8], columns: Range<i32>, row: &mut [Line]) -> bool {
     // The greatest exponent alone carries into the sign.
     let flagged = |x: &f64| (x.to_bits() & 0x7ff << 52) + (1 << 52);
     if row.as_flattened().iter().fold(0, |any, x| any | flagged(x)) >> 63 == 0 {
@@ -250,8 +259,7 @@ pub fn verify(exact: &[u8], columns: Range<i32>, row: &mut [Line]) -> bool {
     }
     let wanted = (0..).zip(exact).map(|(group, exact)| exact & mask(lanes(group, &columns)));
     let mut groups = wanted.zip(row.chunks(row.len() / exact.len()));
-    let is_finite =
-        groups.all(|(lanes, lines)| lines.iter().flat_map(|x| only(lanes, x)).all(f64::is_finite));
+    let is_finite = groups.all(|(lanes, lines)| elements(vector, lanes, lines).all(f64::is_finite));
     row.as_flattened_mut().iter_mut().for_each(|x| *x = if x.is_nan() { 0.0 } else { *x });
     is_finite
 }

@@ -21,6 +21,7 @@ pub enum Source {
 impl Source {
     pub fn make(&self, layout: &Layout, y: i32, x: Range<i32>, lines: &mut [Line]) {
         let layers = lines.len() / x.len();
+        let place = |layer, column| layout.vector.place(layers, layer, column);
         match self {
             Self::Dense(dense, area) => {
                 lines.fill([0.0; GROUP]);
@@ -30,21 +31,23 @@ impl Source {
                     if rows.contains(&y) && !lanes.is_empty() {
                         let column = group * GROUP as i32 + lanes.start as i32 - columns.start;
                         let first = (y - rows.start) as usize * columns.len() + column as usize;
-                        for (line, plane) in lines.iter_mut().zip(dense.chunks(area.cells())) {
-                            line[lanes.clone()].copy_from_slice(&plane[first..][..lanes.len()]);
+                        for (layer, plane) in dense.chunks(area.cells()).enumerate() {
+                            for (lane, &number) in lanes.clone().zip(&plane[first..]) {
+                                lines.as_flattened_mut()[place(layer, lane)] = number;
+                            }
                         }
                     }
                 }
             }
             Self::Profile(profile) => {
-                let numbers = profile.iter().cycle();
-                lines.iter_mut().zip(numbers).for_each(|(line, &number)| line.fill(number));
+                let vectors = lines.as_flattened_mut().chunks_mut(layout.vector.0);
+                vectors.zip(profile.iter().cycle()).for_each(|(vector, &x)| vector.fill(x));
             }
             Self::Spread(points, numbers) => {
                 lines.fill([0.0; GROUP]);
                 for [point, group, lane] in points.within(layout, y, x) {
                     for layer in 0..layers {
-                        lines[group * layers + layer][lane] +=
+                        lines.as_flattened_mut()[place(layer, group * GROUP + lane)] +=
                             numbers[layer * points.len() + point];
                     }
                 }

@@ -83,7 +83,9 @@ impl Stored {
                 (layout.start(y) + x.start as isize..).zip(lanes).zip(row.chunks_mut(GROUP));
             for ((group, &lanes), cells) in groups.filter(|((_, lanes), _)| **lanes != 0) {
                 // SAFETY: a group with a computed cell lies in the buffer, which `field` keeps.
-                let line: &Line = unsafe { &*home.add(group as usize * layers + layer) };
+                let group =
+                    unsafe { slice::from_raw_parts(home.add(group as usize * layers), layers) };
+                let line = layout.vector.layer(group, layer);
                 let wanted =
                     cells.iter_mut().enumerate().filter(|(lane, _)| lanes >> lane & 1 == 1);
                 wanted.for_each(|(lane, cell)| *cell = line[lane]);

@@ -229,7 +229,7 @@ impl<'a> Task<'a> {
                 let row = unsafe { &mut *row(value) };
                 let (wanted, first) = (&self.sweep.wanted.columns, x.start * GROUP as i32);
                 let columns = wanted.start - first..wanted.end - first;
-                return verify(layout.lanes(Cells::Exact, y, x), columns, row);
+                return verify(layout.vector, layout.lanes(Cells::Exact, y, x), columns, row);
             }
             Action::Store { value } => {
                 let Value { layers, slots, .. } = self.pipeline.values[value];

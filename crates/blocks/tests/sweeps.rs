@@ -224,14 +224,16 @@ fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
     let cases = Vec::from_iter((0..24).map(|seed| Case::new(&mut Rng::with_seed(seed))));
     let (cache, sources) =
         (tempfile::tempdir().unwrap(), Vec::from_iter(cases.iter().map(|x| &x.source)));
-    let binaries = Source::build_together(&sources, Isa::best(), cache.path()).unwrap();
-    for ((seed, case), binary) in (0..).zip(&cases).zip(binaries) {
-        let (library, mut rng) =
-            (Arc::new(binary.load(cache.path()).unwrap()), Rng::with_seed(seed));
+    let binaries = [Isa::Sse2, Isa::Avx2, Isa::Avx512]
+        .map(|isa| Source::build_together(&sources, isa.min(Isa::best()), cache.path()).unwrap());
+    for (seed, case) in (0..).zip(&cases) {
+        let libraries =
+            binaries.each_ref().map(|all| Arc::new(all[seed as usize].load(cache.path()).unwrap()));
+        let (library, mut rng) = (&libraries[2], Rng::with_seed(seed));
         let checksum = check(case, &mut Block::new(&case.frame, library.clone(), 1), seed);
         for threads in [1, 2, 3, 8] {
-            let tuning = random_tuning(&mut rng);
-            let block = &mut Block::tuned(&case.frame, library.clone(), threads, tuning);
+            let (library, tuning) = (libraries[threads % 3].clone(), random_tuning(&mut rng));
+            let block = &mut Block::tuned(&case.frame, library, threads, tuning);
             assert_eq!(check(case, block, seed), checksum, "seed {seed}");
         }
         for blocks in [2, rng.usize(3..8), rng.usize(18..40)] {
@@ -241,7 +243,7 @@ fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
             let checksums = on_blocks(&Division::new(&case.frame, &weights, depth), |peers| {
                 let rng = &mut Rng::with_seed(seed + peers.block as u64);
                 let tuning = Tuning { steps, patch_groups, ..random_tuning(rng) };
-                let (library, threads) = (library.clone(), rng.usize(1..4));
+                let (library, threads) = (libraries[peers.block % 3].clone(), rng.usize(1..4));
                 check(case, &mut Block::among(&case.frame, library, threads, tuning, peers), seed)
             });
             assert_eq!(checksums, vec![checksum; blocks], "seed {seed}");

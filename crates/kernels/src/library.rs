@@ -1,7 +1,7 @@
 //! Loads compiled kernels and calls them.
 
 use crate::emit::WIDEST;
-use crate::rows::{RowEntry, RowForm, RowKernel};
+use crate::rows::{Lanes, RowEntry, RowForm, RowKernel};
 use crate::source::{Exports, Variants};
 use crate::{Binary, Error, Isa, Verdict};
 use ebbtide_ir::{Array, Fused, SLACK};
@@ -27,6 +27,8 @@ enum Kernel {
 #[derive(Debug, Default)]
 pub struct Library {
     kernels: Vec<Kernel>,
+    /// Those of its row kernels.
+    pub lanes: Lanes,
     _loaded: Option<libloading::Library>,
 }
 
@@ -49,7 +51,7 @@ impl Binary {
             unsafe { Kernel::find(&loaded, name, exports, self.isa) }
         };
         let kernels = self.kernels.iter().enumerate().map(kernel).collect::<Result<_, _>>()?;
-        Ok(Library { kernels, _loaded: Some(loaded) })
+        Ok(Library { kernels, lanes: Lanes::default(), _loaded: Some(loaded) })
     }
 }
 

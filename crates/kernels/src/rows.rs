@@ -8,8 +8,41 @@ pub use backlog::{Backlog, Transfer};
 use crate::frame::Offset;
 use serde::{Deserialize, Serialize};
 
-/// The columns in a group. A row lies as `[x / GROUP, layer, x % GROUP]` on every processor.
+/// The columns in a group, which is one vector or several. All the layers of a group lie together.
 pub const GROUP: usize = 8;
+
+/// The columns in a vector. A row lies as `[x / lanes, layer, x % lanes]`, so that a stage reads it in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lanes(pub usize);
+
+impl Default for Lanes {
+    fn default() -> Self {
+        Self(GROUP)
+    }
+}
+
+impl Lanes {
+    /// Where an element lies in a row of so many layers. Columns may be counted from any group.
+    #[inline(always)]
+    pub fn place(self, layers: usize, layer: usize, column: usize) -> usize {
+        let lane = column & (self.0 - 1);
+        (column - lane) * layers + layer * self.0 + lane
+    }
+
+    /// One layer of a group.
+    #[inline(always)]
+    pub fn layer(self, group: &[[f64; GROUP]], layer: usize) -> [f64; GROUP] {
+        let gathered = |lanes: Self| {
+            std::array::from_fn(|x| group.as_flattened()[lanes.place(group.len(), layer, x)])
+        };
+        // Each arm is compiled to whole vectors.
+        match self.0 {
+            2 => gathered(Self(2)),
+            4 => gathered(Self(4)),
+            _ => group[layer],
+        }
+    }
+}
 
 /// Makes at least the columns `from..to`, and writes no group that has none of them. It may read a
 /// group further than its links say.

@@ -1,7 +1,7 @@
 //! Runs a kernel's row stages as a block would, with poison in every cell that no link names.
 
 use ebbtide_ir::*;
-use ebbtide_kernels::rows::{Backlog, GROUP, Link, Place, Row, RowForm, Transfer};
+use ebbtide_kernels::rows::{Backlog, GROUP, Lanes, Link, Place, Row, RowForm, Transfer};
 use ebbtide_kernels::{Library, extents};
 use fastrand::Rng;
 use std::collections::{BTreeSet, HashMap};
@@ -36,15 +36,21 @@ struct Line([f64; GROUP]);
 /// A field, with a spare group at both ends of each row, and a spare row at both ends of those.
 #[derive(Clone)]
 struct Field {
+    lanes: Lanes,
     layers: usize,
     groups: usize,
     lines: Vec<Line>,
 }
 
 impl Field {
-    fn poisoned([layers, rows, columns]: [usize; 3]) -> Self {
+    fn poisoned(lanes: Lanes, [layers, rows, columns]: [usize; 3]) -> Self {
         let groups = columns.div_ceil(GROUP) + 2;
-        Self { layers, groups, lines: vec![Line([POISON; GROUP]); (rows + 2) * groups * layers] }
+        Self {
+            lanes,
+            layers,
+            groups,
+            lines: vec![Line([POISON; GROUP]); (rows + 2) * groups * layers],
+        }
     }
 
     fn row(&mut self, y: usize) -> *mut f64 {
@@ -52,7 +58,8 @@ impl Field {
     }
 
     fn cell(&mut self, layer: usize, [y, x]: Cell) -> &mut f64 {
-        &mut self.lines[((y + 1) * self.groups + 1 + x / GROUP) * self.layers + layer].0[x % GROUP]
+        let at = self.lanes.place(self.layers, layer, ((y + 1) * self.groups + 1) * GROUP + x);
+        &mut self.lines[at / GROUP].0[at % GROUP]
     }
 
     /// Moves these cells out, and leaves poison in all of their groups.
@@ -185,7 +192,8 @@ impl Call<'_> {
 
         let mut fields = HashMap::new();
         for (index, (&param, arg)) in params.iter().zip(args).enumerate() {
-            let mut field = Field::poisoned([self.extents(param)[0], rows, columns]);
+            let mut field =
+                Field::poisoned(self.library.lanes, [self.extents(param)[0], rows, columns]);
             for &[y, x] in needed.entry(Place::Input(index)).or_default().iter() {
                 (0..field.layers)
                     .for_each(|k| *field.cell(k, [y, x]) = arg[(k * rows + y) * columns + x]);
@@ -194,11 +202,9 @@ impl Call<'_> {
         }
         let temporaries = (0..).map(Place::Temporary).zip(form.temporaries.iter().copied());
         let outputs = outputs().zip(results.iter().map(|&result| self.extents(result)[0]));
-        fields.extend(
-            temporaries
-                .chain(outputs)
-                .map(|(place, layers)| (place, Field::poisoned([layers, rows, columns]))),
-        );
+        fields.extend(temporaries.chain(outputs).map(|(place, layers)| {
+            (place, Field::poisoned(self.library.lanes, [layers, rows, columns]))
+        }));
 
         for (index, stage) in form.stages.iter().enumerate() {
             let written = stage
