@@ -56,11 +56,75 @@ def test_a_misfit_that_is_not_finite_has_no_tangent(linearize, terms):
         linearize(of(terms), {"x": 750.0}, wrt="x").jvp({"x": 1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kink's slope of 0 is squared")
-@pytest.mark.parametrize("size", [np.abs, np.linalg.norm])
-def test_a_squared_size_has_its_curvature_at_zero(linearize, size):
-    lin = linearize(of(lambda x: size(x) ** 2), {"x": [0.0, 0]}, wrt="x")
-    close(lin.hvp({"x": [1, 1]})["x"], [2, 2])
+SQUARES = {
+    "abs": lambda r: abs(r) ** 2,
+    "opposite signs": lambda r: abs(r) * abs(-r),
+    "two halves": lambda r: np.maximum(r, 0) ** 2 + np.minimum(r, 0) ** 2,
+    "a reduction": lambda r: np.stack([r, -r]).min(0) ** 2,
+    "a clipped square": lambda r: np.maximum(r * r, 0),
+    "a cosine": lambda r: abs(2 * np.cos(r) - 2),
+    "norm": lambda r: np.linalg.norm(r) ** 2,
+    "hypot": lambda r: (np.hypot(3 * r[0], 3 * r[1]) / 3) ** 2,
+    "a clipped root": lambda r: np.sqrt(np.maximum(r * r, 0)) ** 2,
+}
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("square", SQUARES)
+def test_a_squared_size_has_its_curvature_at_zero(linearize, square, interpret):
+    lin = linearize(of(SQUARES[square]), {"x": [0.0, 0]}, wrt="x", interpret=interpret)
+    for direction in np.array([[1.0, -3], [0, 1e-9]]):
+        product = lin.hvp({"x": direction})
+        close(product["x"], 2 * direction)
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda r: np.linalg.norm(r) * np.linalg.norm(2 * r),
+        lambda r: np.cos(np.linalg.norm(r)),
+        lambda r: np.sqrt(r**4),
+        lambda r: np.cbrt(r**3) ** 2,
+        lambda r: (r**6) ** (1 / 3),
+        lambda r: r @ r * np.cos(np.arctan2(r[1], r[0])) ** 2,
+    ],
+)
+def test_any_other_curvature_behind_a_root_is_refused_by_its_line(linearize, function, interpret):
+    lin = linearize(of(function), {"x": [0.0, 0]}, wrt="x", interpret=interpret)
+    line = function.__code__.co_firstlineno
+    with pytest.raises(
+        eb.RunError, match=rf"(?s)not finite.*test_products\.py:{line}.*a root of 0"
+    ):
+        lin.hvp({"x": [1, 2]})
+
+
+def test_a_true_kink_has_the_curvature_of_the_side_that_is_asked_for(linearize):
+    lin = linearize(of(lambda r: r * abs(r)), {"x": [0.0, 0, 1]}, wrt="x")
+    product = lin.hvp({"x": [1, -3, -1]})
+    assert ([*product["x"]], product.result.kinks) == ([2, 6, -2], 2)
+
+
+@pytest.mark.parametrize("plain_ranks", [True, False])
+def test_a_drag_that_starts_at_rest_has_its_hessian(linearize, plain_ranks):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (6, 8))
+        drag, push = grid.read(inputs["drag"]), grid.read(inputs["push"])
+
+        def step(u, n):
+            eb.add_residuals(u - 1)
+            return (u + push - drag * u * abs(u)) / (1 + drag * np.sqrt(u * u + (u / 2) ** 2))
+
+        eb.time_loop(step, 0 * push, 5)
+
+    drag, v, push = np.random.default_rng(1).uniform(0.1, 0.2, (3, 6, 8))
+    push[:2] = 0
+    options = {"wrt": "drag", "ranks": 2, "plain_ranks": plain_ranks, "interpret": False}
+    lin = linearize(model, {"drag": drag, "push": push}, **options)
+    above, below = (lin.at({"drag": drag + h * v}).vjp({"misfit": 1}) for h in (1e-5, -1e-5))
+    product = lin.hvp({"drag": v})
+    close(product["drag"], (above["drag"] - below["drag"]) / 2e-5, 1e-8)
+    assert product.result.kinks
 
 
 @pytest.mark.parametrize("interpret", [True, False])

@@ -110,6 +110,9 @@ impl Linearization {
         problem.inputs.extend(self.problem.inputs.clone());
         match product {
             Product::Jvp(_) => agreed(client.forward(&problem, &self.options, watch)?.loaded()?),
+            Product::Hvp => {
+                client.gradient(&problem, &self.options, watch).map_err(with_advice)?.loaded()
+            }
             _ => client.gradient(&problem, &self.options, watch)?.loaded(),
         }
     }
@@ -197,6 +200,16 @@ impl Linearization {
         let tensor = |(ty, elements): (Type, _)| Tensor { shape: ty.shape.to_vec(), elements };
         let inputs = tables.into_iter().map(|(name, x)| (name, tensor(x))).collect();
         Ok(Problem { program: program.into(), inputs, streams: self.problem.streams.clone() })
+    }
+}
+
+fn with_advice(error: Error) -> Error {
+    match error {
+        Error::Model(why) if why.contains("is not finite") => Error::Model(format!(
+            "{why}\n`hvp` finds no curvature at a root of 0 that moves. If that line has one, add a \
+             small number under it, or write the square itself"
+        )),
+        error => error,
     }
 }
 

@@ -87,11 +87,14 @@ fn transposes_agree(case: &Case, v: &Vector, rng: &mut Rng) -> Result<bool, Stop
     Ok(sides[0][0] != 0.0)
 }
 
-/// It must be symmetric. Gives whether differences of gradients confirm it, which a kink may prevent.
+/// It must be symmetric, unless the directions lead to different sides of a kink. Gives whether
+/// differences of gradients confirm it, which a kink may prevent.
 fn hessian_agrees(case: &Case, [u, v]: [&Vector; 2]) -> Result<bool, Stop> {
-    let times =
-        |x| Ok::<_, Stop>(outcome("hvp", &along(case, x, Purpose::Hessian)?, &plain_options())?);
-    let sides = [dot(u, &times(v)?.gradients), dot(v, &times(u)?.gradients)];
+    let times = |x: &Vector| {
+        Ok::<_, Stop>(outcome("hvp", &along(case, x, Purpose::Hessian)?, &plain_options())?)
+    };
+    let [times_u, times_v] = [times(u)?, times(v)?];
+    let sides = [dot(u, &times_v.gradients), dot(v, &times_u.gradients)];
     let slope = |step: f64| {
         let mut moved = variant(case, &case.program.as_classes(), []);
         for (name, direction) in v {
@@ -102,7 +105,17 @@ fn hessian_agrees(case: &Case, [u, v]: [&Vector; 2]) -> Result<bool, Stop> {
     };
     let ([above, size], [below, _]) = (slope(1e-7)?, slope(-1e-7)?);
     let sides = sides.map(|[value, terms]| [value, terms + size]);
-    ensure(are_close(sides, SYMMETRY), || format!("the Hessian is not symmetric: {sides:?}"))?;
+    if !are_close(sides, SYMMETRY) {
+        // Only where the two sides differ is the product not odd.
+        let opposite = [
+            dot(&negated(u), &times(&negated(v))?.gradients),
+            dot(&negated(v), &times(&negated(u))?.gradients),
+        ];
+        let is_odd = (0..2).all(|i| are_close([sides[i], opposite[i]], SYMMETRY));
+        ensure(times_v.kinks > 0 && !is_odd, || {
+            format!("the Hessian is not symmetric: {sides:?}")
+        })?;
+    }
     Ok(are_close([sides[0], [(above - below) / 2e-7, 0.0]], 1e-7))
 }
 
@@ -151,6 +164,12 @@ fn let_gradients_flow(block: &mut Block) {
 fn random_like(vector: &Vector, rng: &mut Rng) -> Vector {
     let mut vector = vector.clone();
     vector.values_mut().flat_map(|x| &mut x.elements).for_each(|x| *x = rng.f64() - 0.5);
+    vector
+}
+
+fn negated(vector: &Vector) -> Vector {
+    let mut vector = vector.clone();
+    vector.values_mut().flat_map(|x| &mut x.elements).for_each(|x| *x = -*x);
     vector
 }
 

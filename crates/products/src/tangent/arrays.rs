@@ -10,17 +10,25 @@ use ebbtide_ir::{Binary::*, *};
 impl Forward<'_> {
     pub fn array(&mut self, inst: &Inst) {
         let y = inst.outs[0];
-        self.w.insts.push(inst.clone());
         match &inst.op {
             Op::Const(numbers) if numbers.len() == 1 => _ = self.literals.insert(y, numbers[0]),
-            Op::StopGradient => self.begin_residual(inst.args[0], y),
-            _ if self.is_active(y) => {
-                let tangent = self.rule(inst, y);
-                let tangent = self.w.broadcast(tangent, &self.w.shape(y));
-                self.tangents.insert(y, tangent);
-            }
+            Op::StopGradient => {}
+            _ if self.is_active(y) && self.minds_kinks => return self.beside_kinks(inst),
+            _ if self.is_active(y) => return self.with_tangent(inst),
             _ => {}
         }
+        self.w.insts.push(inst.clone());
+        if inst.op == Op::StopGradient {
+            self.begin_residual(inst.args[0], y);
+        }
+    }
+
+    pub fn with_tangent(&mut self, inst: &Inst) {
+        let y = inst.outs[0];
+        self.w.insts.push(inst.clone());
+        let tangent = self.rule(inst, y);
+        let tangent = self.w.broadcast(tangent, &self.w.shape(y));
+        self.tangents.insert(y, tangent);
     }
 
     fn rule(&mut self, inst: &Inst, y: Value) -> Value {

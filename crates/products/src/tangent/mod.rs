@@ -5,6 +5,7 @@
 
 mod activity;
 mod arrays;
+mod kinks;
 mod messages;
 mod solvers;
 
@@ -61,13 +62,24 @@ pub fn tangent(
     }
     for ranks in job.divisions() {
         let activity = &Activity::new(ranks, along)?;
+        let minds_kinks = *purpose == Purpose::Hessian && kinks::may_occur(ranks, activity);
         let verdicts =
             ranks.par_iter_mut().enumerate().map(|(rank, RankProgram { tables, main })| {
                 activity.widen(&mut tables.bounds);
-                let (tangents, literals, solvers) = Default::default();
+                let (tangents, literals, squares, solvers) = Default::default();
                 let w = Writer::new(tables);
-                *main = Forward { w, rank, activity, purpose, tangents, literals, solvers }
-                    .block(main)?;
+                *main = Forward {
+                    w,
+                    rank,
+                    activity,
+                    purpose,
+                    minds_kinks,
+                    tangents,
+                    literals,
+                    squares,
+                    solvers,
+                }
+                .block(main)?;
                 ebbtide_adjoint::prune(main);
                 Ok(())
             });
@@ -82,10 +94,13 @@ struct Forward<'a> {
     rank: usize,
     activity: &'a Activity,
     purpose: &'a Purpose,
+    minds_kinks: bool,
     /// Each has its value's shape. One that is absent is zero, or is of no use.
     tangents: FxHashMap<Value, Value>,
     /// The constants that one number fills.
     literals: FxHashMap<Value, f64>,
+    /// Those of roots, found without taking the root.
+    squares: FxHashMap<Value, Value>,
     solvers: solvers::Open,
 }
 
