@@ -5,7 +5,7 @@ from signal import SIGKILL
 import numpy as np
 import pytest
 from faults import Cluster, send
-from harness import MODELS, ebbtide, workers
+from harness import MODELS, ebbtide, finish, parsed, workers
 from test_security import request
 
 import ebbtide as eb
@@ -102,3 +102,12 @@ def test_the_command_warns_of_a_comparison_that_fell_short(desk):
     where = {"out": desk.folder / "fit.npz", "dir": desk.folder / "jobs"}
     done = ebbtide("gradient", program, desk.save(inputs), wrt="x", **where)
     assert done.returncode == 0 and "warning: this result is not compared, since a" in done.stderr
+
+
+def test_the_command_can_leave_the_comparison_out(desk):
+    inputs = desk.save({"x": np.random.default_rng(0).random(48), "steps": 5, "leak": 0.1})
+    assert "changes with the rank count" in desk.failure(inputs, MODEL, ranks=6, wrt="x")
+    report = parsed(
+        finish(desk.start("gradient", MODEL, inputs, ranks=6, wrt="x", no_compare=True))
+    )
+    assert report["rank_check"] == "not compared, since the comparison was turned off"

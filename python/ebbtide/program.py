@@ -35,6 +35,8 @@ class TracedModel(Summarised):
         self.ranks: int = program.ranks
         #: Whether its answer is proved to be that of one rank, or is compared, or neither.
         self.rank_check: str = program.rank_check
+        #: If it is compared, the first line that keeps it from being proved.
+        self.unproved_at: str = program.notes.get("unproved_at", "")
         #: `yes`, or what keeps it from blocks. Empty without a grid, or with `plain_ranks=True`.
         self.blocks: str = program.blocks
         #: The shapes of the inputs that ranks read while they run.
@@ -64,6 +66,7 @@ class TracedModel(Summarised):
             "model": self.name,
             "ranks": self.ranks,
             "rank check": self.rank_check if self.ranks > 1 else "",
+            "unproved at": self.unproved_at,
             "blocks": self.blocks,
             "inputs": read,
             "shaped by": ", ".join(name for name in self.shaped_by if name in self.inputs),

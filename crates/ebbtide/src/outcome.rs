@@ -250,6 +250,9 @@ impl fmt::Display for Outcome {
         writeln!(f, "model       {model}, on {ranks} rank{plural}")?;
         if ranks > 1 {
             writeln!(f, "rank check  {}", crate::printable_line(self.rank_check()))?;
+            if let Some(line) = self.origin.notes.get(RankCheck::LOST_AT) {
+                writeln!(f, "unproved at {}", crate::printable_line(line))?;
+            }
         }
         writeln!(f, "misfit      {:?}", self.misfit)?;
         for (name, gradient) in &self.gradient {

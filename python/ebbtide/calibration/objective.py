@@ -4,7 +4,7 @@ import threading
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, Unpack
+from typing import TYPE_CHECKING, Any, Literal, Unpack
 
 import numpy as np
 from numpy.typing import NDArray
@@ -46,7 +46,7 @@ class Objective(Summarised):
         _check_wrt(self.wrt, program)
         self._dataset.detach(self.wrt)
         self._native = _native.Objective(problem(program, self._dataset, ranks, ()), parsed)
-        self._has_warned = False
+        self._has_warned = self._compares_once = False
         if options.get("series") is None:
             self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
         masks = for_each("mask", mask, self.wrt)
@@ -170,6 +170,8 @@ class Objective(Summarised):
 
     def _evaluate(self) -> tuple[float, Vector]:
         self._outcome = self._native.evaluate(self._cluster._client, self._watcher)
+        if self._compares_once:
+            self._native.set_compared(False)
         if not self._has_warned:
             self._has_warned = self._outcome.falls_short
             warn_if_unchecked("a gradient", self._outcome)
@@ -215,6 +217,7 @@ def value_and_gradient(
     *,
     ranks: int | None = None,
     plain_ranks: bool = False,
+    compare: bool | Literal["first"] = True,
     mask: Setting = None,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
@@ -225,6 +228,12 @@ def value_and_gradient(
 
     The model is traced here, once, and a call sends only the inputs that have changed. A cell is
     free if it is finite and `mask` is positive there; by default, if the model's grid has it wet.
-    Other arguments are those of `gradient`.
+    A model that is not proved is compared with a run on other ranks in every call, unless `compare`
+    is `"first"` or `False`. Other arguments are those of `gradient`.
     """
-    return Objective(model, inputs, ranks, plain_ranks, mask, cluster, dir, progress, options)
+    if compare not in (True, False, "first"):
+        raise InputError(f'`compare` is {compare!r}, but must be True, False or "first"')
+    objective = Objective(model, inputs, ranks, plain_ranks, mask, cluster, dir, progress, options)
+    objective._native.set_compared(bool(compare))
+    objective._compares_once = compare == "first"
+    return objective

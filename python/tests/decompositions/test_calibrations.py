@@ -153,3 +153,17 @@ def test_a_steep_start_hides_no_late_mistake(calibrate, wall, start, within):
         calibrate(steep(wall, 1e-4, within), {"k": start}, iterations=100)
     best = calibrate(steep(wall, 0.0), {"k": start}, iterations=100)
     assert best.converged and best.fields["k"] == pytest.approx(1, abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("compare", "wanted"), [(True, [True, True]), ("first", [True, False]), (False, [False, False])]
+)
+def test_an_objective_compares_the_calls_that_it_is_told_to(cluster, compare, wanted):
+    options = {"cluster": cluster, "progress": False, "interpret": True, "wrt": "k", "ranks": 4}
+    with eb.value_and_gradient(turning(True), INPUTS, compare=compare, **options) as objective:
+        if compare:
+            with pytest.raises(eb.RunError, match="changes with the rank count"):
+                objective([-0.1])
+        for k, is_compared in zip((0.1, 0.2), wanted, strict=True):
+            objective([k])
+            assert (objective.last.rank_check == COMPARED) == is_compared

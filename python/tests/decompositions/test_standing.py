@@ -373,3 +373,15 @@ def test_a_record_of_a_ranks_own_mean_is_refused(forward):
 
     with pytest.raises(eb.TraceError, match=r"test_standing\.py:\d+.*`mean`.*`if comm.rank == 0`"):
         forward(model, INPUTS, ranks=4)
+
+
+def test_a_compared_model_names_the_line_that_lost_the_proof(gradient):
+    def model(comm, inputs):
+        x = np.sin(eb.Grid(comm, (8, 8)).read(inputs["x"]))
+        x = x[::-1]
+        eb.add_misfit(np.cos(x) ** 2)
+
+    inputs, line = {"x": np.arange(64.0).reshape(8, 8)}, model.__code__.co_firstlineno + 2
+    traced = eb.trace(model, inputs, ranks=4)
+    assert traced.unproved_at.endswith(f"test_standing.py:{line}")
+    assert f"unproved at {traced.unproved_at}" in repr(gradient(traced, inputs, wrt="x"))

@@ -39,6 +39,8 @@ impl RankCheck {
     pub const NO_MISFIT: &str = "nothing to compare, since the model has no misfit";
     pub const ONLY_OWN: &str =
         "not compared, since the model says that its terms are each rank's own";
+    /// The note that names the first line which keeps a compared model from being proved.
+    pub const LOST_AT: &str = "unproved_at";
     /// These come before a list of outputs.
     pub const UNPROVED: &str = ", but for ";
     pub const DIFFERING: &str = ", which has other numbers for ";

@@ -54,16 +54,19 @@ pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Res
         (Some(_), Some(_)) if is_whole => Standing::Shown.saying(PROVED),
         (Some(fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
-            if let Some(outputs) = proof::prove(job, &fewest)
+            let proof = proof::prove(job, &fewest);
+            if let Ok(outputs) = &proof
                 && (outputs.is_empty() || !own::compares_outputs(job))
             {
                 reference.but_for_own(Standing::Shown.saying(match outputs.is_empty() {
                     true => PROVED.into(),
-                    false => format!("{PROVED}{}{}", RankCheck::UNPROVED, outputs_text(&outputs)),
+                    false => format!("{PROVED}{}{}", RankCheck::UNPROVED, outputs_text(outputs)),
                 }))
             } else if let Some(objection) = of_fewest {
                 return Err(refusal(objection));
             } else {
+                let loss = proof.err().flatten();
+                job.program.notes.extend(loss.map(|line| (RankCheck::LOST_AT.into(), line)));
                 let looks_wrong = objection.is_some();
                 let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
                 reference.advice = format!("{advice}. {OTHER_MODEL}").into();

@@ -197,6 +197,11 @@ pub struct Model {
     /// Run each rank's own program, even for a grid model that could run on blocks
     #[arg(long)]
     pub plain_ranks: bool,
+    // Saves a run on one rank. Off, since a mistake may act only on some inputs. Use it once the model
+    // has been compared on like inputs. See journal/proved-or-compared.md.
+    /// Leave out the run on other ranks that a model is compared with if it is not proved
+    #[arg(long)]
+    pub no_compare: bool,
     #[command(flatten)]
     pub reading: Reading,
 }

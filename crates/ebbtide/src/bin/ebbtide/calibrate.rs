@@ -68,6 +68,11 @@ struct Course {
 pub fn run(calibration @ Calibration { job, out, .. }: &Calibration) -> Result<()> {
     Destination::new(out, Some(&job.model.inputs))?;
     run::require_ranks(&job.model)?;
+    if job.model.no_compare {
+        let why = "a calibration compares only its first and last point. To do without those too, \
+            give it a program from `ebbtide trace --no-compare`";
+        return Err(Error::Input(why.into()));
+    }
     let answer = python::run("calibrate", &[keywords(calibration).to_string().as_ref()], &[])?;
     let (summary, figures): (String, _) = serde_json::from_slice(&answer)
         .map_err(|error| Error::Input(format!("Python's answer cannot be read: {error}")))?;

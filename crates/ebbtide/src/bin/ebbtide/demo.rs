@@ -33,6 +33,7 @@ pub fn run(full: bool, out: &Path, dir: Option<PathBuf>) -> Result<()> {
         inputs: inputs.clone(),
         ranks: NonZeroUsize::new(ranks),
         plain_ranks: false,
+        no_compare: false,
         reading: Reading::default(),
     };
     let asking = Asking { cluster: None, dir, json: false };

@@ -147,6 +147,14 @@ pub fn require_ranks(Model { model, ranks, .. }: &Model) -> Result<()> {
 
 /// Inputs in `wrt` are traced as floats, even if their file holds whole numbers.
 pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
+    let mut problem = as_traced(model, wrt)?;
+    if model.no_compare {
+        problem.program = problem.program.uncompared().into();
+    }
+    Ok(problem)
+}
+
+fn as_traced(model: &Model, wrt: &[String]) -> Result<Problem> {
     require_ranks(model)?;
     let Model { model, inputs, ranks, plain_ranks, .. } = model;
     inputs.metadata().map_err(Error::io("read", inputs))?;

@@ -90,20 +90,19 @@ pub(crate) struct Share {
     pub all: usize,
 }
 
-/// If the proof holds, it gives the outputs that it does not cover.
-pub(super) fn prove(job: &Trace, serial: &Trace) -> Option<Vec<Arc<str>>> {
+/// If the proof holds, it gives the outputs that it does not cover. Otherwise it gives the first line
+/// that lost it, if one is to blame.
+pub(super) fn prove(job: &Trace, serial: &Trace) -> Result<Vec<Arc<str>>, Option<Arc<str>>> {
     let judge = |both: &Effects| {
-        both.adds_up().and_then(|()| both.calls_agree()).ok()?;
-        Some(Vec::from_iter(both.unwritten().map(|(name, _)| name.clone())))
+        both.adds_up().and_then(|()| both.calls_agree()).map_err(|line| Some(line.into()))?;
+        Ok(Vec::from_iter(both.unwritten().map(|(name, _)| name.clone())))
     };
-    let narrow = judge(&Effects::of(job, serial)?);
-    if narrow.as_ref().is_some_and(Vec::is_empty) {
+    let narrow = judge(&Effects::of(job, serial).ok_or(None)?);
+    if narrow.as_ref().is_ok_and(Vec::is_empty) {
         return narrow;
     }
     match (narrow, judge(&Effects::with_all_rules(job, serial))) {
-        (Some(narrow), Some(wide)) => {
-            Some(wide.into_iter().filter(|x| narrow.contains(x)).collect())
-        }
+        (Ok(narrow), Ok(wide)) => Ok(wide.into_iter().filter(|x| narrow.contains(x)).collect()),
         (narrow, wide) => narrow.or(wide),
     }
 }
