@@ -2,7 +2,16 @@
 
 import numpy as np
 import pytest
-from divided import INPUTS, WEIGHTS, diffused, laplacian, on_grid, score_after, share
+from divided import (
+    INPUTS,
+    WEIGHTS,
+    assert_refused,
+    diffused,
+    laplacian,
+    on_grid,
+    score_after,
+    share,
+)
 
 import ebbtide as eb
 
@@ -158,3 +167,15 @@ def test_a_mistake_is_not_proved(name):
         assert "compared" in eb.trace(WRONG[name], GIVEN, ranks=4).rank_check
     except eb.TraceError as refusal:
         assert "rank" in str(refusal)
+
+
+@pytest.mark.parametrize("collects", [False, True])
+def test_a_rule_that_a_rank_with_no_gauge_would_skip_is_not_proved(gradient, collects):
+    def model(comm, inputs):
+        grid, f = on_grid(comm, inputs)
+        gauges, f = grid.gauges([1], [1]), ruled(lambda g: g + 0.1)(f)
+        samples = gauges.collect(gauges.sample(f)) if collects else gauges.sample(f)
+        if len(gauges.own):
+            eb.add_misfit(samples**2)
+
+    assert_refused(gradient, model, wrt="f")

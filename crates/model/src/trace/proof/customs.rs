@@ -11,8 +11,12 @@ impl<'a> Forms<'a> {
         self.block(forward, depth);
         let mut made = rule.insts.iter().flat_map(|inst| &inst.outs);
         let is_exact = made.any(|x| matches!(self.marks.get(x), Some(Mark::ExactRule)));
+        // A rank with no gauge may have no cotangent, and so skip a rule that is not zero for zero.
+        let may_be_skipped = matches!(inst.op, Op::Custom { role: Role::Model, .. })
+            && self.cuts.is_some_and(|cuts| cuts.lacks_gauges);
         let rule_formula = match is_exact {
             true => Some(0),
+            false if may_be_skipped => None,
             false => self.rule(inst, &forward.results, rule, depth),
         };
         for (position, (&out, &result)) in inst.outs.iter().zip(&forward.results).enumerate() {

@@ -30,6 +30,8 @@ pub(super) struct Cuts<'a> {
     wholes: &'a Wholes<'a>,
     /// On one rank a share is the whole, so only those count that the job makes too.
     only: Option<&'a FxHashSet<Cut>>,
+    /// Whether any of the job's ranks samples none of some set of gauges.
+    pub lacks_gauges: bool,
 }
 
 /// A plain array, with its type and a hash.
@@ -83,6 +85,17 @@ pub(super) fn shared_out(job: &Program) -> Vec<BTreeMap<usize, Pick>> {
     ranks
 }
 
+/// Stands for each set of gauges of which a rank samples at least one.
+pub(super) fn sampled_gauges(trace: &Trace, rank: usize) -> FxHashSet<u64> {
+    let places = |mark: &Mark| match mark {
+        Mark::Claims(claim) if let Subject::Gauges { places, share, .. } = claim.subject => {
+            (share.own > 0).then_some(places)
+        }
+        _ => None,
+    };
+    trace.marks[rank].values().filter_map(places).collect()
+}
+
 fn indices(pick: &Pick) -> impl Iterator<Item = usize> {
     (0..pick.count()).map(|position| pick.index(position))
 }
@@ -99,8 +112,10 @@ impl<'a> Cuts<'a> {
         parts: BTreeMap<usize, Pick>,
         wholes: &'a Wholes<'a>,
         only: Option<&'a FxHashSet<Cut>>,
+        lacks_gauges: bool,
     ) -> Self {
-        let mut this = Self { divisions: Vec::new(), program: &trace.program, wholes, only };
+        let program = &trace.program;
+        let mut this = Self { divisions: Vec::new(), program, wholes, only, lacks_gauges };
         grid.into_iter().for_each(|grid| this.add_grid(grid));
         for (_, mark) in BTreeMap::from_iter(&trace.marks[rank]) {
             let Mark::Claims(claim) = mark else { continue };

@@ -1,7 +1,7 @@
 //! Sets the terms, records, checks and calls of a job's ranks against those of one rank.
 
 use super::Share;
-use super::cuts::{Cuts, Wholes, shared_out};
+use super::cuts::{Cuts, Wholes, sampled_gauges, shared_out};
 use super::forms::{Effect, Forms, Kind, Part};
 use crate::Grid;
 use crate::trace::Trace;
@@ -82,8 +82,10 @@ impl<'a> Effects<'a> {
     /// For traces that [`of`](Self::of) accepts.
     pub(super) fn with_all_rules(job: &'a Trace, serial: &'a Trace) -> Self {
         let (wholes, parts) = (Wholes::of(&serial.program.ranks[0]), shared_out(&job.program));
+        let gauges = sampled_gauges(serial, 0);
+        let lacks = (0..parts.len()).any(|rank| sampled_gauges(job, rank) != gauges);
         let listed = |trace: &'a Trace, rank: usize, parts, only: Option<&FxHashSet<_>>| {
-            let cuts = Cuts::new(trace, rank, grid_of(trace, rank), parts, &wholes, only);
+            let cuts = Cuts::new(trace, rank, grid_of(trace, rank), parts, &wholes, only, lacks);
             let forms = Forms::with(trace, rank, grid_of(trace, rank), Some(&cuts));
             (Listed::new(trace, rank, forms.effects), forms.cuts_made)
         };
