@@ -41,6 +41,13 @@ def is_the_users(name: str, file: str, path: list[str]) -> bool:
     return not any(_is_installed(name, home) for home in homes if file.startswith(home + os.sep))
 
 
+def is_library(package: str) -> bool:
+    """Whether a loaded package is one, though it may lie outside the environment."""
+    file = file_of(sys.modules.get(package))
+    is_outside = is_outside_the_environment(package, file)
+    return package in IN_USE or (is_outside and not is_the_users(package, file, sys.path))
+
+
 def _is_installed(name: str, folder: str) -> bool:
     return folder.endswith(OF_LIBRARIES) or top(name) in _recorded(folder)
 

@@ -1,5 +1,8 @@
 """A model that can tell an axis's ends apart must say that it is written for rising axes."""
 
+import importlib
+import sys
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -105,6 +108,26 @@ def test_arrays_from_the_inputs_and_those_of_other_lengths_pass(forward):
 
     found = forward(rising(model), SOUTHWARDS, interpret=True).misfit
     assert found == pytest.approx(6 * float((SEA.h * np.cos(SEA.lat)).sum()))
+
+
+@pytest.mark.parametrize("is_installed", [True, False])
+def test_only_a_library_on_the_path_may_hold_arrays(forward, tmp_path, monkeypatch, is_installed):
+    source = "import numpy\nFIT = numpy.arange(6.0)\ndef density(h): return h * FIT.sum()"
+    (tmp_path / "brine.py").write_text(source)
+    if is_installed:
+        (tmp_path / "brine-1.dist-info").mkdir()
+        (tmp_path / "brine-1.dist-info/RECORD").write_text("brine.py,,")
+    monkeypatch.syspath_prepend(tmp_path)
+    brine = importlib.import_module("brine")
+    model = rising(lambda _, inputs: eb.add_misfit(brine.density(inputs["h"][0])))
+    try:
+        if is_installed:
+            assert forward(model, SOUTHWARDS, interpret=True).misfit == 15 * SEA.h[0].sum()
+        else:
+            with pytest.raises(eb.InputError, match="FIT`, which was made outside it"):
+                eb.trace(model, SOUTHWARDS)
+    finally:
+        del sys.modules["brine"]
 
 
 def test_a_mask_that_is_even_on_each_rank_needs_it_too():

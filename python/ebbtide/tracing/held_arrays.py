@@ -11,6 +11,7 @@ from ebbtide.files.strays import stray_axis
 from ebbtide.tracing.contents import package_of
 from ebbtide.tracing.looks import WatchedDataset
 from ebbtide.tracing.reach import Reach
+from ebbtide.user_modules import is_library
 
 
 def check_held_arrays(name: str, model: Any, inputs: WatchedDataset) -> None:
@@ -18,9 +19,11 @@ def check_held_arrays(name: str, model: Any, inputs: WatchedDataset) -> None:
     sizes = {dim: x.shape[x.dims.index(dim)] for x in labels for dim in sorted(x.reordered)}
 
     def is_whole(held: Any) -> bool:
-        """A built-in model uses only libraries, even if they lie outside `site-packages`."""
-        is_code = isinstance(held, types.FunctionType | types.ModuleType | type)
-        return _is_array(held) or (is_code and package_of(model) == "ebbtide" != package_of(held))
+        """A library is trusted wherever it lies, and a built-in model uses nothing else."""
+        if not isinstance(held, types.FunctionType | types.ModuleType | type):
+            return _is_array(held)
+        own, package = package_of(model), package_of(held)
+        return package != own and (own == "ebbtide" or is_library(package))
 
     for called, held in Reach({name: model}).named(is_whole) if sizes else ():
         if _is_array(held) and (dim := _doubtful_axis(held, sizes, inputs)):
