@@ -171,12 +171,23 @@ def workers(store):
     return running("worker", descendants(nodes(store)))
 
 
+def runs_ranks(worker):
+    """One that plans or merges has no thread for the network."""
+    with suppress(OSError):
+        names = Path(f"/proc/{worker.pid}/task").glob("*/comm")
+        return any(name.read_text() == "network\n" for name in names)
+    return False
+
+
 def most_workers(process, store):
-    """The most worker processes that were alive at once while a command ran."""
-    most, deadline = 0, time.monotonic() + PATIENCE_S
+    """The most processes that ran ranks at once during a command. One more may merge their rows."""
+    most, in_all, known, deadline = 0, 0, set(), time.monotonic() + PATIENCE_S
     while process.poll() is None and time.monotonic() < deadline:
-        most = max(most, len(workers(store)))
+        found = set(workers(store))
+        known |= set(filter(runs_ranks, found - known))
+        most, in_all = max(most, len(found & known)), max(in_all, len(found))
         time.sleep(0.1)
+    assert in_all <= most + 1
     return most
 
 

@@ -57,6 +57,20 @@ def forced(comm, inputs):
     eb.time_loop(step, inputs["x"][comm.rank], steps=inputs["forcing"].shape[0])
 
 
+def forced_grid(comm, inputs):
+    """The same on a grid, which blocks can run."""
+    eb.default_wrt("x")
+    grid = eb.Grid(comm, inputs["x"].shape)
+
+    def step(x, n):
+        x = grid.at(grid.exchange(np.sin(x + grid.read(inputs["forcing"], n))), y=-1)
+        eb.add_misfit(x * x)
+        eb.record("volume", grid.sum(x))
+        return x
+
+    eb.time_loop(step, grid.read(inputs["x"]), steps=inputs["forcing"].shape[0])
+
+
 def faint(comm, inputs):
     eb.add_misfit(1 + 1e-11 * share(comm, inputs["x"]))
 

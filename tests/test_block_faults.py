@@ -31,10 +31,18 @@ def three(tmp_path):
     ebbtide("down", dir=tmp_path / "cluster")
 
 
-def submit(cluster, inputs):
+def submit(cluster, inputs, **changes):
     # Delays give each sweep time for several checkpoints, however fast or busy the machine is.
-    job = cluster.ask("submit", "coastal", inputs, machines=3, delays=1, **JOB)["job"]
+    settings = JOB | {"machines": 3, "delays": 1} | changes
+    job = cluster.ask("submit", "coastal", inputs, **settings)["job"]
     return Job(job, cluster=cluster.folder)
+
+
+def checksum_of_a_long_job(job):
+    """It may take minutes on a busy machine, so it is progress that must not stall."""
+    for part in (0.4, 0.55, 0.7, 0.85):
+        job.until(lambda status, part=part: status["fraction"] >= part, "progress")
+    return job.checksum()
 
 
 @pytest.mark.parametrize("number", [SIGKILL, SIGSTOP], ids=["killed", "paused"])
@@ -53,6 +61,30 @@ def test_blocks_resume_on_fewer_machines_and_on_more(three, inputs, unbroken, nu
     assert job.checksum() == unbroken
 
 
+def test_blocks_at_full_speed_outlive_a_machine(three, desk):
+    """With no delays, sweeps are queued and halos are on their way when a checkpoint is cut."""
+    inputs, settings = desk.save(sea(30_000)), JOB | {"max_recompute": 6}
+    unbroken = desk.gradient(inputs, **settings).checksum
+    job = submit(three, inputs, delays=None, **settings)
+    before = job.checkpointed("reverse")
+    lost = before["nodes"][0]
+    three.nodes[lost].kill()
+    assert job.resumed(before, without=lost)["machines"] == 2
+    assert checksum_of_a_long_job(job) == unbroken
+
+
+def test_halos_are_kept_anew_after_a_kill(three, desk, inputs, unbroken):
+    job = submit(three, inputs)
+    before = job.checkpointed("reverse")
+    lost = before["nodes"][1]
+    three.nodes[lost].kill()
+    assert job.resumed(before, without=lost)["machines"] == 2
+    assert job.checksum() == unbroken
+    # The count starts afresh with each epoch, so these steps read the new division's halos.
+    result = three.ask("result", job.id, out=desk.out)
+    assert 0 < result["offline_steps"] <= result["recomputed_steps"]
+
+
 def test_blocks_leave_a_drained_machine_and_grow_onto_it_again(three, desk):
     # A job that is near its end does not grow.
     inputs = desk.save(sea(30_000))
@@ -64,7 +96,4 @@ def test_blocks_leave_a_drained_machine_and_grow_onto_it_again(three, desk):
     after = job.resumed(before, without=drained)
     three.ask("drain", drained, undo=True)
     assert (after["machines"], job.resumed(after)["machines"]) == (2, 3)
-    # The delays alone take minutes, so it is progress that must not stall.
-    for part in (0.4, 0.55, 0.7, 0.85):
-        job.until(lambda status, part=part: status["fraction"] >= part, "progress")
-    assert job.checksum() == unbroken
+    assert checksum_of_a_long_job(job) == unbroken

@@ -85,5 +85,4 @@ def test_512_processes_give_the_bits_of_one(desk):
     most = most_workers(process, desk.store)
     spread = desk.collect(process)
     assert spread.bits() == packed.bits()
-    # At the end, one more merges the rows that the others hold.
-    assert most in (512, 513) and spread.report["recoveries"] == 0
+    assert (most, spread.report["recoveries"]) == (512, 0)

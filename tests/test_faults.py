@@ -39,9 +39,11 @@ def inputs(shared_desk):
 
 @pytest.fixture(params=["blocks", "plain ranks"])
 def both_ways(request, monkeypatch):
-    if request.param == "plain ranks":
-        for settings in (SETTINGS, SLOWLY):
-            monkeypatch.setitem(settings, "plain_ranks", True)
+    """Puts the way into the usual settings, and gives it for any others."""
+    is_plain = request.param == "plain ranks"
+    for settings in (SETTINGS, SLOWLY):
+        monkeypatch.setitem(settings, "plain_ranks", is_plain)
+    return {"plain_ranks": is_plain}
 
 
 @pytest.fixture
@@ -144,11 +146,14 @@ def test_kept_payloads_outlive_their_workers(start_cluster, desk, inputs):
     assert cluster.ask("result", job.id, out=desk.out)["offline_steps"] > 0
 
 
-def test_a_damaged_copy_of_an_input_is_fetched_again(start_cluster, desk):
-    forcing, model = np.random.default_rng(0).random((30_000, 6, 4)), f"{MODELS}:forced"
+def test_a_damaged_copy_of_an_input_is_fetched_again(start_cluster, desk, both_ways):
+    forcing = np.random.default_rng(0).random((30_000, 6, 4))
+    model = f"{MODELS}:forced" if both_ways["plain_ranks"] else f"{MODELS}:forced_grid"
     inputs = desk.save({"x": np.ones((6, 4)), "forcing": forcing})
     unbroken = desk.gradient(inputs, model, threads=2, **SETTINGS)
     cluster = start_cluster()
+    plan = cluster.ask("plan", model, inputs, machines=3, **SETTINGS)
+    assert both_ways["plain_ranks"] or plan["block"]["count"] == 3
     job = cluster.submit(inputs, model)
     lead = cluster.nodes[job.until(lambda status: status["forward_steps"], "a step")["nodes"][0]]
     # The reverse sweep reads this record last.
@@ -266,12 +271,12 @@ def test_a_job_waits_for_the_holders_of_its_checkpoint(start_cluster, inputs, un
     assert job.checksum() == unbroken
 
 
-def test_lost_disks_and_controllers_are_replaced(start_cluster, desk):
+def test_lost_disks_and_controllers_are_replaced(start_cluster, desk, both_ways):
     cluster = start_cluster(4)
     small = desk.save(coastal())
 
     def compute():
-        return desk.gradient(small, ranks=2, cluster=cluster.folder).report
+        return desk.gradient(small, ranks=2, cluster=cluster.folder, **both_ways).report
 
     def controllers():
         return [m["address"] for m in cluster.machines() if m["controller"] and m["up"]]
@@ -349,14 +354,14 @@ def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, des
     cluster.ask("cancel", job.id)
 
 
-def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk, both_ways, request):
+def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk, both_ways):
     cluster = start_cluster()
     cases = [desk.save(coastal(seed=seed, steps=1500), f"{seed}.npz") for seed in range(4)]
     expected = [desk.gradient(case, threads=2, **SETTINGS).checksum for case in cases]
     hogs = [psutil.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(8)]
     try:
         # The two ways may run at once, and each is meant to meet only its own hogs.
-        core = psutil.Process().cpu_affinity()[-1 if "plain" in request.node.name else 0]
+        core = psutil.Process().cpu_affinity()[-1 if both_ways["plain_ranks"] else 0]
         for process in hogs + [node.process for node in cluster.nodes.values()]:
             for thread in process.threads():
                 with suppress(ProcessLookupError):

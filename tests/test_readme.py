@@ -28,8 +28,7 @@ def test_the_small_model(tmp_path, monkeypatch):
 
 def test_the_demo(desk):
     demo = start("demo", out=desk.folder, dir=desk.store)
-    # At the end, one more merges the rows that the others hold.
-    assert most_workers(demo, desk.store) in (4, 5)
+    assert most_workers(demo, desk.store) == 4
     done = finish(demo)
     assert done.returncode == 0, done.stderr
     assert np.load(desk.folder / "gradient.npz")["gradient_depth"].any()
