@@ -8,7 +8,7 @@ WENO's 2,800 operations became 39,000, and its reverse pass took 50 to 100 forwa
 | Prove divisors safe by ranges | Not built. One true division, such as `hu / h`, spoils the whole state again. It would still spare WENO its alarms. |
 | Leave more out of a kernel's quick form | Not built. The exact form must still be compiled and planned for, and a root that may be zero leaves a kernel no quick form. |
 | Branch to the careful step | Not built. The memory account would hold both, and a block cannot branch on a field. |
-| **Run a plain adjoint with alarms, and start again with care** | Built, and switched off. |
+| **Run a plain adjoint with alarms, and start again with care** | Chosen. |
 
 An alarm is a cotangent times an enlarged argument, which is three operations. Their sum is checked before a cotangent leaves its block or rank.
 The plain form is taken only if it saves a quarter of the work and 100 instructions. The choice and the alarm rest on the program and its inputs alone, so the bits do too.
@@ -23,8 +23,19 @@ The plain form is taken only if it saves a quarter of the work and 100 instructi
 
 So WENO still misses the aim of 5.
 
-**What it costs.** A job that needs care loses its first pass and part of its reverse, at every gradient, and may be refused for memory only then. Remembering that for the next job
+**What it costs.** A job that needs care loses its first pass and part of its reverse, at every gradient. Remembering that for the next job
 was rejected, since a gradient's rounding would depend on what ran before. On a block, the check makes each reverse step wait for all threads.
 
-**Why it is off.** A refusal after the start breaks the promise on budgets. And 101 random programs stopped at an alarm, since their harness cannot start a job again, so they checked nothing.
-`TRIES_PLAIN` in `compiler/src/care.rs` turns it on. Its tests were `python/tests/test_plain_adjoint.py`, which passed at 1e5ec179, where it was on.
+## What kept it from being the default
+
+It was switched off after 1e5ec179, until these were mended.
+
+| Fault | Remedy |
+|---|---|
+| The second start could be refused for memory. | Both adjoints are fused and planned, and the job keeps room for the larger. Only the one that runs is compiled. So the plain one saves time, but no memory. |
+| 101 random programs stopped at an alarm, and checked nothing. | Half of all programs now try the plain one, however little it saves, and go on with care after an alarm. With no alarm it must fail and count kinks as the careful one does. |
+| The choice weighed the run that the job is compared with, and that run could set off an alarm. The budget chooses that run, so it could have changed bits. | Only the heaviest of the job's own ranks is weighed, and the other run's alarms are ignored. If only that run needs care, the two differ and the job fails. |
+| Alarms were summed before they were tested, so an overflow could depend on the order. | Each cell is tested by itself. |
+| No fault test had a second start. | `tests/test_second_starts.py` kills workers before one, and the leading node in both sweeps after it. |
+
+The third and fourth were found by reading, and no run has shown them.

@@ -17,6 +17,7 @@ pub use activity::check_rules;
 pub use emit::{Hoisted, hoist};
 pub use lower::{lag, makes_choices, renumber};
 pub use prune::{prune, prune_repeats};
+pub use reverse::Care;
 pub use reverse::idle::tests_state;
 
 use activity::{Activity, Channels};

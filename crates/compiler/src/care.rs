@@ -1,67 +1,72 @@
 //! Chooses between the careful adjoint and the plain one, which may have to start again.
 
 use crate::Error;
-use ebbtide_adjoint::{Hoisted, Sums};
-use ebbtide_ir::{Block, ClassedProgram, Sweeps, Tables};
+use ebbtide_adjoint::{Care, Hoisted, Sums};
+use ebbtide_ir::{Block, Notes, Sweeps, Tables};
 
-/// The plain adjoint reverses WENO about nine times as fast. It is off because a second start may be
-/// refused for memory, and because neither the random programs nor the fault tests can make one yet.
-/// Turn it on once they do, and plans have room for both. See `journal/plain-adjoint.md`.
-const TRIES_PLAIN: bool = false;
-/// The note of a program that must have the careful one.
+/// The note of a program whose adjoint is settled, and its values.
 const NOTE: &str = "adjoint";
+const NAMES: [(Care, &str); 2] = [(Care::Full, "careful"), (Care::Alarms, "plain")];
 /// A plain adjoint seldom does less than this many forward steps' work.
 const USUAL_STEPS: usize = 4;
 /// It must save a quarter of the work, and this many instructions, to be worth a second start.
 const LEAST_SAVED: usize = 100;
 
-/// Whether a job that failed with this message has to start again, after [`take_care`].
+type Written = (Vec<Sweeps>, Sums);
+
+/// Whether a job that failed with this message has to start again, with [`Care::Full`].
 pub fn needs_care(message: &str) -> bool {
     message.contains(Hoisted::NEEDS_CARE)
 }
 
-pub fn take_care(program: &mut ClassedProgram) {
-    program.notes.insert(NOTE.into(), "careful".into());
+/// Settles which adjoint the program with these notes gets.
+pub fn insist_on(care: Care, notes: &mut Notes) {
+    let named = NAMES.iter().filter(|(it, _)| *it == care);
+    notes.extend(named.map(|&(_, name)| (NOTE.into(), name.into())));
 }
 
-/// `write` gives the plain adjoint or the careful one. The choice rests on the program alone.
+/// The choice rests on the job's `own_phases` alone, since its budget chooses any that follow them.
 pub(crate) fn lighter(
-    program: &ClassedProgram,
-    write: impl Fn(bool) -> Result<(Vec<Sweeps>, Sums), Error>,
-) -> Result<(Vec<Sweeps>, Sums), Error> {
-    let careful = write(false)?;
-    if !TRIES_PLAIN {
+    notes: &Notes,
+    own_phases: usize,
+    write: impl Fn(Care) -> Result<Written, Error>,
+) -> Result<(Written, Care), Error> {
+    let write = |care| Ok((write(care)?, care));
+    let is_noted = |name: &str| notes.get(NOTE).is_some_and(|note| **note == *name);
+    if let Some(&(care, _)) = NAMES.iter().find(|(_, name)| is_noted(name)) {
+        return write(care);
+    }
+    let weigh = |((classes, _), _): &(Written, Care)| {
+        classes.iter().map(|class| Weight::of(class, own_phases)).max().unwrap_or_default()
+    };
+    let careful = write(Care::Full)?;
+    let weight = weigh(&careful);
+    if !weight.is_heavy() {
         return Ok(careful);
     }
-    let weight = Weight::of(&careful.0);
-    if program.notes.contains_key(NOTE) || !weight.is_heavy() {
-        return Ok(careful);
-    }
-    let plain = write(true)?;
+    let plain = write(Care::Alarms)?;
     // Listings are those of the last one that was written.
-    if Weight::of(&plain.0).is_far_below(&weight) { Ok(plain) } else { write(false) }
+    if weigh(&plain).is_far_below(&weight) { Ok(plain) } else { write(Care::Full) }
 }
 
-/// The sizes of the reversed time loops' steps.
-#[derive(Default)]
+/// The sizes of one rank's reversed time loops' steps.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Weight {
-    forward_work: usize,
     reverse_work: usize,
+    forward_work: usize,
     /// In the longest reverse step.
     instructions: usize,
 }
 
 impl Weight {
-    fn of(ranks: &[Sweeps]) -> Self {
+    fn of(Sweeps { tables, phases }: &Sweeps, own_phases: usize) -> Self {
         let mut weight = Self::default();
-        for Sweeps { tables, phases } in ranks {
-            for phase in phases.iter().filter(|phase| phase.steps.is_some()) {
-                let Some(reverse) = &phase.reverse else { continue };
-                let (work, instructions) = size(&reverse.step, tables);
-                weight.forward_work += size(&phase.first, tables).0;
-                weight.reverse_work += work;
-                weight.instructions = weight.instructions.max(instructions);
-            }
+        for phase in phases.iter().take(own_phases).filter(|phase| phase.steps.is_some()) {
+            let Some(reverse) = &phase.reverse else { continue };
+            let (work, instructions) = size(&reverse.step, tables);
+            weight.forward_work += size(&phase.first, tables).0;
+            weight.reverse_work += work;
+            weight.instructions = weight.instructions.max(instructions);
         }
         weight
     }

@@ -18,7 +18,8 @@ mod watch;
 mod windows;
 mod writer;
 
-pub use care::{needs_care, take_care};
+pub use adjoint::Care;
+pub use care::{insist_on, needs_care};
 pub use fusion::{Call, Fusion, Unfused};
 
 use ebbtide_adjoint as adjoint;
@@ -90,6 +91,7 @@ pub struct CompiledClasses {
     pub classes: Vec<Sweeps>,
     pub ranks: Vec<Member>,
     pub source: Source,
+    pub care: Care,
 }
 
 impl CompiledClasses {
@@ -102,7 +104,7 @@ impl CompiledClasses {
 /// in the cache.
 fn differentiated(
     wrt: &[&str],
-    is_plain: bool,
+    care: Care,
     watch: &Watch,
 ) -> Result<(Vec<Sweeps>, adjoint::Sums), Error> {
     let program = watch.program;
@@ -139,17 +141,22 @@ fn differentiated(
     })?;
 
     let sums = adjoint::Sums::of(&hoisted);
-    hoisted.iter_mut().filter(|_| is_plain).for_each(adjoint::Hoisted::rely_on_alarms);
+    hoisted.iter_mut().for_each(|hoisted| hoisted.care = care);
     let ranks = adjoint::differentiate(hoisted, &program.counts(), &program.inputs, wrt, &sums)?;
     watch.all(Pass::Differentiate, &ranks)?;
     Ok((ranks, sums))
 }
 
-fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Error> {
+fn run(
+    wrt: &[&str],
+    fuses: bool,
+    own_phases: usize,
+    watch: &Watch,
+) -> Result<CompiledClasses, Error> {
     let (program, frame) = (watch.program, frame_of(watch.program));
-    let (mut ranks, sums) = care::lighter(program, |is_plain| {
+    let ((mut ranks, sums), care) = care::lighter(&program.notes, own_phases, |care| {
         watch.start_again();
-        differentiated(wrt, is_plain, watch)
+        differentiated(wrt, care, watch)
     })?;
 
     if let Some(frame) = frame {
@@ -186,7 +193,7 @@ fn run(wrt: &[&str], fuses: bool, watch: &Watch) -> Result<CompiledClasses, Erro
     let mut members = program.ranks.clone();
     bundle::bundle(&mut ranks, &mut members);
     watch.regrouped(Pass::Bundle, &ranks, &members)?;
-    Ok(CompiledClasses { classes: ranks, ranks: members, source })
+    Ok(CompiledClasses { classes: ranks, ranks: members, source, care })
 }
 
 /// The frame of a program that runs as a block.
@@ -219,8 +226,18 @@ pub fn compile_classes(
     wrt: &[impl AsRef<str>],
     fuses: bool,
 ) -> Result<CompiledClasses, Error> {
+    compile_joined(program, usize::MAX, wrt, fuses)
+}
+
+/// The same for a program in which runs to compare with follow the job's `own_phases`.
+pub fn compile_joined(
+    program: &ClassedProgram,
+    own_phases: usize,
+    wrt: &[impl AsRef<str>],
+    fuses: bool,
+) -> Result<CompiledClasses, Error> {
     let only = (!cfg!(debug_assertions)).then_some(Pass::Bundle);
-    run(&names(wrt), fuses, &Watch::new(&as_compiled(program), only, None))
+    run(&names(wrt), fuses, own_phases, &Watch::new(&as_compiled(program), only, None))
 }
 
 /// The same for every rank by itself, which is what sharing is held against.
@@ -239,7 +256,7 @@ pub fn listings(
     let program = program.as_classes();
     let program = as_compiled(&program);
     let watch = Watch::new(&program, None, Some(rank));
-    run(&names(wrt), true, &watch)?;
+    run(&names(wrt), true, usize::MAX, &watch)?;
     Ok(watch.into_listings())
 }
 

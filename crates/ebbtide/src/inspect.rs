@@ -43,10 +43,14 @@ pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspec
     let inputs = inputs.map(|(name, input)| (name.into(), local(input))).collect();
     let layout = options.layout(false);
     let local = Local { threads: layout.threads, delays: layout.delays, ..Local::default() };
-    let job = prepare(&problem.program.uncompared(), &options.planning(goal))?;
-    let record = local.record(&job, &inputs, Rank(rank))?;
-    let unfused = compile_classes(&problem.program, &job.plan.wrt, false)
-        .map_err(|error| Error::Input(error.to_string()))?;
+    let planning = options.planning(goal);
+    let (record, unfused, job) =
+        ebbtide_runtime::with_care_if_needed(&problem.program.uncompared(), |program| {
+            let job = prepare(program, &planning)?;
+            let record = local.record(&job, &inputs, Rank(rank))?;
+            Ok((record, compile_classes(program, &job.plan.wrt, false), job))
+        })?;
+    let unfused = unfused.map_err(|error| Error::Input(error.to_string()))?;
     Ok(Inspection {
         rank,
         program: program(&unfused.rank(rank as usize), &job.plan),

@@ -1,7 +1,8 @@
 //! Runs one random program in several ways, and compares the results.
 
+use crate::care::{Course, settled};
 use crate::reference::{self, Answer};
-use crate::{Case, Compiled, Trap, crashes, generate};
+use crate::{Case, Compiled, Trap, crashes};
 use ebbtide_comm::testing::SmallDisk;
 use ebbtide_ir::{AsClasses, Block, Op};
 use ebbtide_runtime::{Error, Goal, Inputs, Local, Options, Outcome, PlannedJob, prepare};
@@ -32,6 +33,9 @@ pub struct Tally {
     pub kernels: u64,
     /// Those whose Hessian product was confirmed by differences.
     pub smooth: u64,
+    /// Those that ended with the plain adjoint, and those in which it gave up.
+    pub plain: u64,
+    pub restarted: u64,
 }
 
 impl std::iter::Sum for Tally {
@@ -47,6 +51,8 @@ impl std::iter::Sum for Tally {
             refused: a.refused + b.refused,
             kernels: a.kernels + b.kernels,
             smooth: a.smooth + b.smooth,
+            plain: a.plain + b.plain,
+            restarted: a.restarted + b.restarted,
         })
     }
 }
@@ -84,6 +90,24 @@ pub(crate) fn run(what: &str, case: &Case, job: &PlannedJob, local: &Local) -> C
     Ok(outcome)
 }
 
+/// Starts again if the plain adjoint gives up, as a job does. The same budget must then do.
+pub(crate) fn run_to_the_end(
+    what: &str,
+    case: &Case,
+    options: &Options,
+    local: &Local,
+) -> Checked<Outcome> {
+    let job = plan(case, options).map_err(|why| format!("{what}: {why}"))?;
+    match run(what, case, &job, local) {
+        Err(why) if ebbtide_compiler::needs_care(&why) => {
+            let mut careful = Case { program: case.program.clone(), inputs: case.inputs.clone() };
+            ebbtide_compiler::insist_on(ebbtide_compiler::Care::Full, &mut careful.program.notes);
+            run(what, &careful, &plan(&careful, options)?, local)
+        }
+        outcome => outcome,
+    }
+}
+
 pub(crate) fn forward_options() -> Options {
     Options { goal: Goal::Forward, ..plain_options() }
 }
@@ -115,23 +139,26 @@ fn first_run(case: &Case, trap: Option<Trap>) -> Checked<Option<(PlannedJob, Out
 }
 
 impl Tally {
-    fn of(first: Option<&Outcome>) -> Self {
-        let Some(first) = first else { return Self { programs: 1, refused: 1, ..Self::default() } };
+    fn of(first: Option<&Outcome>, course: Course) -> Self {
+        let [plain, restarted] = [Course::Plain, Course::Restarted].map(|it| (it == course).into());
+        let one = Self { programs: 1, plain, restarted, ..Self::default() };
+        let Some(first) = first else { return Self { refused: 1, ..one } };
         let is_nonzero = first.gradients.values().flat_map(|g| &g.elements).any(|&x| x != 0.0);
         let has_choices = first.outputs.keys().any(|name| name.starts_with("choice"));
         let (nonzero_gradients, with_open_choices) = (is_nonzero.into(), has_choices.into());
-        Self { programs: 1, nonzero_gradients, with_open_choices, ..Self::default() }
+        Self { nonzero_gradients, with_open_choices, ..one }
     }
 }
 
 /// Only the comparison with the tape, which is what finds a wrong pass of the compiler.
 pub fn check_gradient(seed: u64, trap: Option<Trap>) -> Checked<Tally> {
-    let first = first_run(&generate(seed, trap), trap)?;
-    Ok(Tally::of(first.as_ref().map(|(_, first)| first)))
+    let (case, course) = settled(seed, trap)?;
+    let first = first_run(&case, trap)?;
+    Ok(Tally::of(first.as_ref().map(|(_, first)| first), course))
 }
 
 pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
-    let (case, mut rng) = (generate(seed, None), Rng::with_seed(!seed));
+    let ((case, course), mut rng) = (settled(seed, None)?, Rng::with_seed(!seed));
     let (inputs, plain, calm) = (inputs(&case), plain_options(), calm());
     let plan = |options: &Options| plan(&case, options);
     let run = |what: &str, job: &PlannedJob, local: &Local| run(what, &case, job, local);
@@ -143,8 +170,8 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         ..calm.clone()
     };
 
-    let Some((roomy, first)) = first_run(&case, None)? else { return Ok(Tally::of(None)) };
-    let (tally, forward) = (Tally::of(Some(&first)), plan(&forward_options())?);
+    let Some((roomy, first)) = first_run(&case, None)? else { return Ok(Tally::of(None, course)) };
+    let (tally, forward) = (Tally::of(Some(&first), course), plan(&forward_options())?);
     let same = |what: &str, job: &PlannedJob, local: &Local| {
         let outcome = run(what, job, local)?;
         same_bits(&first, &outcome, !job.plan.wrt.is_empty())
@@ -160,14 +187,15 @@ pub fn check(seed: u64, compiled: Option<Compiled>) -> Checked<Tally> {
         _ => return Err("a budget of one byte was not refused".into()),
     };
     let budget = least + roomy.plan.rank_bytes.saturating_sub(least) / 3 * rng.u64(..3);
-    let tight = plan(&Options { rank_bytes: Some(budget), ..plain.clone() })?;
+    let within_budget = Options { rank_bytes: Some(budget), ..plain.clone() };
+    let tight = plan(&within_budget)?;
     ensure(tight.plan.rank_bytes <= budget, || "the plan is over its budget".into())?;
     let recomputed = same("on a tight budget", &tight, &stormy(&mut rng))?;
 
     let mut rematched = false;
     if tally.with_open_choices > 0 {
         let local = Local { arrival_order: true, ..stormy(&mut rng) };
-        let other = run("in arrival order", &tight, &local)?;
+        let other = run_to_the_end("in arrival order", &case, &within_budget, &local)?;
         agrees_with_tape(&case, &other).map_err(|e| format!("in arrival order: {e}"))?;
         rematched = other.misfit != first.misfit;
     }

@@ -1,9 +1,9 @@
 //! Compiles several programs' kernels in one call of `rustc`, with the source and flags of a job.
 
-use crate::check::plain_options;
-use crate::generate;
+use crate::care::settled;
+use crate::check::{plain_options, plan};
 use ebbtide_kernels::{Isa, Library, Source};
-use ebbtide_runtime::{Options, PlannedJob, prepare};
+use ebbtide_runtime::{Options, PlannedJob};
 use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub fn batches(seeds: Range<u64>, most: usize) -> Vec<Vec<u64>> {
 /// Takes one of the [`batches`].
 pub fn compile(seeds: &[u64]) -> Result<Vec<Compiled>, Box<dyn Error>> {
     let options = Options { compiled: true, ..plain_options() };
-    let jobs = seeds.iter().map(|&seed| prepare(&generate(seed, None).program, &options));
+    let jobs = seeds.iter().map(|&seed| plan(&settled(seed, None)?.0, &options));
     let jobs: Vec<PlannedJob> = jobs.collect::<Result<_, _>>()?;
     let sources: Vec<&Source> = jobs.iter().map(|job| &job.source).collect();
     let (isa, folder) = (isa(seeds[0]), tempfile::tempdir()?);

@@ -1,6 +1,7 @@
 //! Seeded random programs, and what must hold for each of them. `docs/random-programs.md` says how
 //! to run more of them, and how to look into a failure.
 
+mod care;
 mod check;
 mod compile;
 mod crashes;

@@ -135,7 +135,7 @@ fn variant(
 }
 
 fn outcome(what: &str, case: &Case, options: &Options) -> Checked<Outcome> {
-    run(what, case, &plan(case, options).map_err(|why| format!("{what}: {why}"))?, &calm())
+    crate::check::run_to_the_end(what, case, options, &calm())
 }
 
 fn drop_rules(block: &mut Block) {

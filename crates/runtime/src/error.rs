@@ -41,7 +41,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the job is to start again after [`take_care`](crate::take_care), and has not failed.
+    /// Whether the job is to start again with the careful adjoint, and has not failed.
     pub fn needs_care(&self) -> bool {
         matches!(self, Self::Model(failure) if ebbtide_compiler::needs_care(&failure.message))
     }

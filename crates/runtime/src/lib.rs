@@ -26,7 +26,7 @@ pub use checkpoint::*;
 pub use comparison::Compared;
 pub use deployment::*;
 pub use ebbtide_blocks::Area;
-pub use ebbtide_compiler::take_care;
+pub use ebbtide_compiler::{Care, insist_on};
 pub use ebbtide_ir::Rank;
 pub use ebbtide_schedule::{Refusal, Size};
 pub use error::*;

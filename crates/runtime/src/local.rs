@@ -3,7 +3,7 @@
 use crate::{Error, Inputs, Options, Outcome, PlannedJob, Setup, Worker, merge, prepare};
 use ebbtide_comm::testing::{Disturbance, Loopback, SmallDisk};
 use ebbtide_comm::{self as comm, FileDisk, Volume};
-use ebbtide_ir::{AsClasses, Rank};
+use ebbtide_ir::{AsClasses, ClassedProgram, Rank};
 use ebbtide_kernels::{Isa, Library};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
@@ -56,13 +56,23 @@ pub fn run(
     options: &Options,
     local: &Local,
 ) -> Result<Outcome, Error> {
-    let outcome = local.run(&prepare(program, options)?, inputs);
+    with_care_if_needed(&program.as_classes(), |program| {
+        local.run(&prepare(program, options)?, inputs)
+    })
+}
+
+/// Does some work that runs a program, and does it again if the plain adjoint gives up.
+pub fn with_care_if_needed<T>(
+    program: &ClassedProgram,
+    work: impl Fn(&ClassedProgram) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let outcome = work(program);
     if !outcome.as_ref().is_err_and(Error::needs_care) {
         return outcome;
     }
-    let mut careful = program.as_classes().into_owned();
-    crate::take_care(&mut careful);
-    local.run(&prepare(&careful, options)?, inputs)
+    let mut careful = program.clone();
+    crate::insist_on(crate::Care::Full, &mut careful.notes);
+    work(&careful)
 }
 
 impl Local {

@@ -20,7 +20,7 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
     let fallbacks = program.fallbacks(is_gradient);
     program.fall_back(fallen_back, is_gradient);
     if is_careful {
-        ebbtide_runtime::take_care(&mut program);
+        ebbtide_runtime::insist_on(ebbtide_runtime::Care::Full, &mut program.notes);
     }
     if program.ranks.len() != ranks as usize {
         return Err(Error::Rejected(format!("the program does not have {ranks} ranks")));

@@ -9,7 +9,8 @@ pub struct Hoisted {
     /// It goes on to write the adjoint, with what it knows of the forward values.
     pub(crate) emitter: Emitter,
     pub main: Block,
-    pub(crate) care: Care,
+    /// All ranks must have the same.
+    pub care: Care,
 }
 
 pub fn hoist(rank: &RankProgram) -> Hoisted {
@@ -23,11 +24,6 @@ pub fn hoist(rank: &RankProgram) -> Hoisted {
 impl Hoisted {
     /// The message of the check with which a plain adjoint gives up.
     pub const NEEDS_CARE: &str = NEEDS_CARE;
-
-    /// Asks for the plain adjoint. All ranks must, or none.
-    pub fn rely_on_alarms(&mut self) {
-        self.care = Care::Alarms;
-    }
 
     /// For a pass that only changes the order of instructions.
     pub fn parts_mut(&mut self) -> (&mut Block, &Tables) {

@@ -59,7 +59,13 @@ impl Reverser<'_> {
     /// Must come before a cotangent leaves its block, its rank or the reverse pass.
     pub fn check_alarms(&mut self) {
         for alarms in std::mem::take(&mut self.cotangents.alarms) {
-            let total = self.e.unbroadcast(Reduction::Sum, alarms, &[]);
+            // Each cell decides alone, since a sum of them might overflow in one order only.
+            let zero_or_nan = self.e.binary(Sub, alarms, alarms);
+            // The kernel that makes them can sum their layers.
+            let shape = self.e.shape(alarms);
+            let plane = &shape[shape.len().saturating_sub(2)..];
+            let columns = self.e.unbroadcast(Reduction::Sum, zero_or_nan, plane);
+            let total = self.e.shaped(Op::Total, columns, &[]);
             let is_quiet = self.is_finite(total);
             self.e.push(Op::Check { message: NEEDS_CARE.into() }, vec![is_quiet], None);
         }

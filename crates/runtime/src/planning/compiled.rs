@@ -6,7 +6,7 @@ use super::{Goal, Graph, Output, ResultSize, backlog, gathers, limits, windows};
 use crate::code::{Sizes, check_fields};
 use crate::{Compared, Error};
 use ebbtide_comm::{Gather, MOST_STEPS};
-use ebbtide_compiler::{CompiledClasses, as_compiled, compile_classes, frame_of};
+use ebbtide_compiler::{Care, CompiledClasses, as_compiled, compile_joined, frame_of, insist_on};
 use ebbtide_ir::{
     Block, Blocks, ClassedProgram, Group, Inst, Member, Op, Rank, Reference, Run, Sweeps, Type,
 };
@@ -49,6 +49,8 @@ pub struct Summary {
     pub(super) members: Vec<Member>,
     pub(super) gathers: Vec<Vec<Gather>>,
     pub(super) graph: Graph,
+    /// That of the careful adjoint, with which a job that has the plain one may have to start again.
+    pub(super) careful: Option<Box<Self>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +67,21 @@ impl CompiledJob {
     /// `fuses` is [`Options::compiled`](super::Options::compiled).
     pub fn new(program: &ClassedProgram, goal: &Goal, fuses: bool) -> Result<Self, Error> {
         program.verify().map_err(Error::invalid)?;
+        let (mut job, care) = Self::with_one_adjoint(program, goal, fuses)?;
+        if care == Care::Alarms {
+            let mut careful = program.clone();
+            insist_on(Care::Full, &mut careful.notes);
+            let (careful, _) = Self::with_one_adjoint(&careful, goal, fuses)?;
+            job.summary.careful = Some(careful.summary.into());
+        }
+        Ok(job)
+    }
+
+    fn with_one_adjoint(
+        program: &ClassedProgram,
+        goal: &Goal,
+        fuses: bool,
+    ) -> Result<(Self, Care), Error> {
         let block_ranks = frame_of(program).map(|_| program.ranks.len() as u32);
         let obstacle = match &program.blocks {
             Blocks::Obstacle(obstacle) => Some(obstacle.clone()),
@@ -78,10 +95,11 @@ impl CompiledJob {
             program.reference.iter().flat_map(Reference::runs).filter(|&run| run != Run::Serial);
         let aliases = runs.flat_map(|run| wrt.iter().map(move |name| run.alias(name)));
         let both = Vec::from_iter(wrt.iter().cloned().chain(aliases));
+        let own_phases = program.later_runs().first().map_or(usize::MAX, |&(_, phase)| phase);
         let (teams, program) = (teams(program), &*program.joined());
-        let compiled = compile_classes(program, &both, fuses).map_err(Error::invalid)?;
+        let compiled = compile_joined(program, own_phases, &both, fuses).map_err(Error::invalid)?;
         let result = ResultSize::new(program, &compiled, &both, compared.as_ref());
-        let CompiledClasses { classes, ranks: members, source } = compiled;
+        let CompiledClasses { classes, ranks: members, source, care } = compiled;
         let phases = phases(program, &classes)?;
 
         let sizes = match frame_of(program).filter(|_| fuses) {
@@ -123,8 +141,9 @@ impl CompiledJob {
             members,
             gathers: gathers::gathers(program, &classes),
             graph: Graph::new(program),
+            careful: None,
         };
-        Ok(Self { summary, classes, source })
+        Ok((Self { summary, classes, source }, care))
     }
 }
 

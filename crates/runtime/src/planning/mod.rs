@@ -5,6 +5,7 @@ mod backlog;
 mod block;
 mod borders;
 mod bounds;
+mod care;
 mod compiled;
 mod cost;
 mod division;
@@ -202,9 +203,13 @@ impl Summary {
     /// source and its pieces' sweeps are left empty.
     pub fn plan(&self, options: &Options, machines: &Machines) -> Result<PlannedJob, Error> {
         options.check()?;
-        match self.block_ranks {
+        let own = match self.block_ranks {
             Some(ranks) => self.plan_blocks(options, ranks, machines),
             None => self.plan_pieces(options, Windows::narrow(&self.accounts), &self.accounts),
+        };
+        match &self.careful {
+            Some(careful) => care::with_room_for(own, careful.plan(options, machines)),
+            None => own,
         }
     }
 

@@ -319,6 +319,10 @@ impl Machine {
     #[cold]
     fn fail_check(&mut self, message: &str, site: Site) -> Result<(), Stop> {
         let plan = &self.around.plan;
+        // The budget chooses the later runs, so only the job's own may decide which adjoint it gets.
+        if plan.is_reference(self.step.number) && ebbtide_compiler::needs_care(message) {
+            return Ok(());
+        }
         let is_excused = plan.compared.iter().any(|it| it.excused_checks.contains(message));
         match plan.run_of(self.step.number).filter(|_| is_excused) {
             None => return Err(self.failure(message, site)),
