@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypedDict, Unpack
 
@@ -147,16 +148,21 @@ def _run(
         try:
             outcome = run(job)
         except RunError as error:
-            failure = error
-            # Only plain ranks see every value, and so where a NaN began.
-            if job.is_on_blocks:
-                with suppress(InputError, TraceError, Refused):
-                    try:
-                        run(problem(model, dataset, ranks, parsed.wrt, plain_ranks=True))
-                    except RunError as diagnosis:
-                        failure = diagnosis
-            raise failure from None
+            if not job.is_on_blocks:
+                raise
+            plain = partial(problem, model, dataset, ranks, parsed.wrt, plain_ranks=True)
+            raise diagnosed(error, lambda: run(plain())) from None
     return Result(outcome, dataset)
+
+
+def diagnosed(failure: RunError, run_on_plain_ranks: Callable[[], object]) -> RunError:
+    """For a failure on blocks. Only plain ranks see every value, and so where a NaN began."""
+    try:
+        with suppress(InputError, TraceError, Refused):
+            run_on_plain_ranks()
+    except RunError as diagnosis:
+        return diagnosis
+    return failure
 
 
 def parse(options: Options, inputs: Source) -> Any:

@@ -121,12 +121,24 @@ def test_a_kink_that_is_shifted_and_then_masked_does_not_count(gradient):
     assert gradient(model, inputs, **options).kinks == 0
 
 
-def test_a_failure_on_blocks_names_where_its_nan_began(gradient):
-    def model(comm, inputs):
-        start = eb.Grid(comm, inputs["start"].shape).read(inputs["start"])
-        eb.add_misfit(eb.time_loop(lambda x, n: np.log(x), start + 2, steps=5))
+def logarithms(comm, inputs):
+    start = eb.Grid(comm, inputs["start"].shape).read(inputs["start"])
+    eb.add_misfit(eb.time_loop(lambda x, n: np.log(x), start + 2, steps=3))
 
+
+def test_an_objective_and_a_calibration_name_where_a_nan_began(cluster, tmp_path):
+    options = {"wrt": "start", "interpret": True, "cluster": cluster, "progress": False}
+    with eb.value_and_gradient(logarithms, {"start": PLATE["start"] + 9}, **options) as objective:
+        objective(values := objective.start)
+        values[17] = 0
+        with pytest.raises(eb.RunError, match=r"began when `log`.* in cell \(1, 3\)"):
+            objective(values)
+    with pytest.raises(eb.RunError, match="began when `log`"):
+        eb.calibrate(logarithms, PLATE, logbook=tmp_path, **options)
+
+
+def test_a_failure_on_blocks_names_where_its_nan_began(gradient):
     with pytest.raises(eb.RunError, match=r"began when `log`.* in cell .*step \d.*test_lifting"):
-        gradient(model, PLATE, wrt="start", ranks=2, interpret=True)
+        gradient(logarithms, PLATE, wrt="start", ranks=2, interpret=True)
     with pytest.raises(eb.RunError, match="with `--plain-ranks`"):
-        gradient(eb.trace(model, PLATE, ranks=2), PLATE, wrt="start", interpret=True)
+        gradient(eb.trace(logarithms, PLATE, ranks=2), PLATE, wrt="start", interpret=True)

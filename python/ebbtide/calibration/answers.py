@@ -67,7 +67,9 @@ class Answers:
         entry = self._logbook.find(fingerprint)
         if entry is None or (entry.failure and entry.provenance != self._budget):
             try:
-                entry = Entry(*objective._evaluate(), objective._outcome.provenance(None))
+                # The search steps round any failure but that of its start.
+                answer = objective._evaluate(explains=not self.provenances)
+                entry = Entry(*answer, objective._outcome.provenance(None))
             except RunError as error:
                 entry = Entry(math.nan, np.empty(0), self._budget, str(error))
                 if question.tolerances:  # The user may see this one, so its lines must be current.

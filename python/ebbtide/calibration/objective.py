@@ -11,11 +11,21 @@ from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.calibration.settings import Setting, for_each, spread
-from ebbtide.errors import InputError, Refused
+from ebbtide.errors import InputError, Refused, RunError
 from ebbtide.files import Dataset, Source
 from ebbtide.program import Model, TracedModel, traced
 from ebbtide.results import Result, as_gradient, warn_if_unchecked
-from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+from ebbtide.run import (
+    Cluster,
+    Options,
+    Place,
+    Progress,
+    connected,
+    diagnosed,
+    parse,
+    problem,
+    watcher,
+)
 from ebbtide.summaries import LABEL_WIDTH, Summarised
 
 if TYPE_CHECKING:
@@ -47,6 +57,10 @@ class Objective(Summarised):
         self._dataset.detach(self.wrt)
         self._native = _native.Objective(problem(program, self._dataset, ranks, ()), parsed)
         self._has_warned = self._compares_once = False
+        self._is_on_blocks, self._values = program.blocks == "yes", dict[str, Vector]()
+        self._on_plain_ranks = lambda: _native.Objective(
+            problem(model, self._dataset, ranks, parsed.wrt, plain_ranks=True), parsed
+        )
         if options.get("series") is None:
             self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
         masks = for_each("mask", mask, self.wrt)
@@ -156,6 +170,7 @@ class Objective(Summarised):
     def _set(self, fields: Mapping[str, Vector]) -> None:
         for name, field in fields.items():
             self._native.set(name, field.ravel())
+        self._values |= fields
 
     def _whole(self, name: str, values: Mapping[str, Any]) -> Vector:
         """A field counts in all its cells that have numbers, and one number in the free cells."""
@@ -168,14 +183,25 @@ class Objective(Summarised):
         counts = self._free[name] | (is_field & np.isfinite(field) & np.isfinite(first))
         return np.where(counts, field, first)
 
-    def _evaluate(self) -> tuple[float, Vector]:
-        self._outcome = self._native.evaluate(self._cluster._client, self._watcher)
+    def _evaluate(self, *, explains: bool = True) -> tuple[float, Vector]:
+        try:
+            self._outcome = self._native.evaluate(self._cluster._client, self._watcher)
+        except RunError as error:
+            if explains and self._is_on_blocks:
+                raise diagnosed(error, self._evaluate_on_plain_ranks) from None
+            raise
         if self._compares_once:
             self._native.set_compared(False)
         if not self._has_warned:
             self._has_warned = self._outcome.falls_short
             warn_if_unchecked("a gradient", self._outcome)
         return self._outcome.misfit, self._pack(dict(self._outcome.gradient()))
+
+    def _evaluate_on_plain_ranks(self) -> None:
+        plain = self._on_plain_ranks()
+        for name, field in self._values.items():
+            plain.set(name, field.ravel())
+        plain.evaluate(self._cluster._client, self._watcher)
 
     def _gauss_newton(self, values: Vector) -> Any:
         free = [(name, cells.ravel()) for name, cells in self._free.items()]
