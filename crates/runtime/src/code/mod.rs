@@ -12,7 +12,7 @@ mod timeline;
 pub use fields::{FieldWork, check_fields, lower_on_fields};
 pub use lower::peak_bytes;
 pub use placement::part_in;
-pub use sizes::Sizes;
+pub use sizes::{Sizes, grid_cells};
 pub use timeline::{Pass, PhaseCode, RankCode, ReverseCode};
 
 use ebbtide_comm::Expected;

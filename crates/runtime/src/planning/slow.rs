@@ -1,13 +1,18 @@
 //! Finds the work that a block would do more slowly than plain ranks. It depends on the program alone.
 
 use super::cost::{operations, visit_expected};
-use crate::code::{FieldWork, Kind, Sizes, lower_on_fields};
+use crate::code::{FieldWork, Kind, Sizes, grid_cells, lower_on_fields};
+use ebbtide_blocks::Layout;
 use ebbtide_compiler::{compile_classes, frame_of};
-use ebbtide_ir::{Block, ClassedProgram, DType, Frame, Inst, Op, Phase, Program, Tables, Value};
+use ebbtide_ir::{
+    Block, Blocks, ClassedProgram, DType, Inst, Op, Phase, Program, Tables, Value, WholeGrid,
+};
 use ebbtide_kernels::rows::RowKernel;
 
 /// With fewer cells, one thread does all the work anyway.
 const LEAST_CELLS: usize = 2048;
+/// A state with less padding than this takes no time or memory to speak of.
+const LEAST_PADDING_BYTES: usize = 256 << 10;
 /// The operations for each cell of a step that pay for taking it row by row.
 const LEAST_OPERATIONS: f64 = 300.0;
 /// And those that pay for each layer that one thread copies out of the fields, while the rest wait.
@@ -18,8 +23,11 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
     let (inputs, blocks) = (inputs.clone(), blocks.clone());
     let program = ClassedProgram { inputs, blocks, ..ClassedProgram::default() };
     let frame = frame_of(&program)?;
-    let [rows, columns] = frame.shape.map(|n| n - 2 * Frame::COMPUTED_HALOS * frame.halo);
-    (rows * columns >= LEAST_CELLS).then_some(())?;
+    let Blocks::Whole(whole) = &program.blocks else { return None };
+    if let Some(line) = mostly_padding(whole) {
+        return Some(format!("{line}: plain ranks are quicker at so narrow a grid"));
+    }
+    (grid_cells(frame) >= LEAST_CELLS).then_some(())?;
     let floats = program.inputs.iter().filter(|(_, ty)| ty.dtype == DType::Float);
     let compiled = |wrt: &[_]| compile_classes(&program, wrt, false).ok();
     // The job reports a program that cannot be compiled.
@@ -45,6 +53,18 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
         "{}: plain ranks are quicker at {what}",
         sweeps.tables.sites[inst.site.line as usize]
     ))
+}
+
+/// The first time loop whose state would have more padding than cells.
+fn mostly_padding(WholeGrid { frame, program }: &WholeGrid) -> Option<&str> {
+    let (tables, layout) = (&program.tables, Layout::new(frame));
+    let is_swollen = |inst: &&Inst| {
+        let layers = inst.outs.iter().filter_map(|&out| frame.layers(&tables[out].shape)).sum();
+        let own = layers * grid_cells(frame) * size_of::<f64>();
+        layout.field_bytes(layers) > own + LEAST_PADDING_BYTES.max(own)
+    };
+    let mut loops = program.main.insts.iter().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
+    Some(&tables.sites[loops.find(is_swollen)?.site.line as usize])
 }
 
 struct Search<'a> {
