@@ -1,7 +1,7 @@
 """A model as a function of some of its inputs, which any optimiser can call."""
 
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal, Unpack
@@ -58,7 +58,7 @@ class Objective(Summarised):
         self._native = _native.Objective(problem(program, self._dataset, ranks, ()), parsed)
         self._has_warned = self._compares_once = False
         self._is_on_blocks, self._values = program.blocks == "yes", dict[str, Vector]()
-        self._on_plain_ranks = lambda: _native.Objective(
+        self._on_plain_ranks: Callable[[], Any] = lambda: _native.Objective(
             problem(model, self._dataset, ranks, parsed.wrt, plain_ranks=True), parsed
         )
         if options.get("series") is None:
