@@ -170,6 +170,29 @@ def test_a_second_derivative_has_no_special_case_at_zero(linearize, function, x,
     close(linearize(of(function), {"x": x}, wrt="x").hvp({"x": 1})["x"], wanted)
 
 
+@pytest.mark.parametrize("ranks", [1, 3])
+@pytest.mark.parametrize("columns", [1, 5000])
+def test_an_extreme_over_the_ranks_has_every_product(linearize, ranks, columns):
+    def model(comm, inputs):
+        greatest = comm.allreduce((inputs["x"][mine(comm, 4)] ** 2).max(0), eb.MAX)
+        if comm.rank == 0:
+            eb.add_residuals(greatest)
+
+    x, v = np.array([[1.0, 2, 3, 1], [1, 2, 4, 8]])[..., None] * np.ones(columns)
+    lin = linearize(model, {"x": x}, wrt="x", ranks=ranks)
+    close(lin.jvp({"x": v})["misfit"], 54 * 4 * columns)
+    close(lin.gauss_newton({"x": v})["x"], 36 * v * (x == 3))
+    close(lin.hvp({"x": v})["x"], 54 * v * (x == 3))
+
+    x = np.where(x == 1, 3, x)
+    tied = lin.at({"x": x})
+    close(tied.jvp({"x": v})["misfit"], 54 * 13 / 3 * columns)
+    close(tied.hvp({"x": 0.1})["x"], 1.8 * (x == 3))
+    if ranks > 1:
+        with pytest.raises(eb.RunError, match="the direction parts them"):
+            tied.hvp({"x": 1.0 * (v > 1)})
+
+
 def decay(comm, inputs):
     eb.add_misfit(eb.time_loop(lambda u, n: u / (1 + u), inputs["x"][...], 9))
 

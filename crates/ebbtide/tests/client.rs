@@ -2,7 +2,7 @@
 
 use ebbtide::check::{OneRank, Verdict};
 use ebbtide::{Arrays, Client, Comm, Error, Index, Options, Problem, Progress};
-use ebbtide::{add_misfit, input, time_loop};
+use ebbtide::{Linearization, Product, Tensor, add_misfit, input, time_loop};
 use std::ops::ControlFlow;
 
 const START: [f64; 4] = [1.0, 2.0, 3.0, 4.0];
@@ -44,6 +44,22 @@ fn computes_and_checks_a_gradient() {
     let check = client.check(&problem, || decay(1, 20), &options(), &mut patiently).unwrap();
     assert_eq!(check.verdict, Verdict::Right);
     assert!(matches!(check.one_rank, OneRank::Difference(difference) if difference < 1e-11));
+}
+
+#[test]
+fn gives_a_tangent_and_a_hessian_product() {
+    let (client, _dir) = embedded();
+    let model = Linearization::new(decay(4, 20).unwrap(), options()).unwrap();
+    let times = |product| {
+        let direction = Tensor { shape: vec![4], elements: vec![0.0, 1.0, 0.0, 0.0] };
+        model
+            .multiply(&client, &product, [("start".into(), direction)].into(), &mut patiently)
+            .unwrap()
+    };
+    assert!((times(Product::Jvp(None)).misfit * 201f64.powi(2) - 1.0).abs() < 1e-11);
+    for curvature in &times(Product::Hvp).gradient["start"].elements {
+        assert!((curvature * 201f64.powi(3) + 40.0).abs() < 1e-8);
+    }
 }
 
 #[test]

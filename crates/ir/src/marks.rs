@@ -5,6 +5,10 @@ use std::sync::Arc;
 /// Follows the line of the instructions that square residuals and add them to the misfit.
 pub const AS_RESIDUALS: &str = ", as residuals";
 
+/// Follows the line of the product, in the rule of an extreme over the ranks, of the sum of their
+/// cotangents and this rank's share.
+pub const AS_SHARE: &str = ", as a share of an extreme";
+
 /// An adjoint field is the gradient for an input that is added to the state. That input holds -0,
 /// which changes no bit, and is never stored. No file can give an input this name.
 pub fn adjoint_input(field: &str) -> Arc<str> {

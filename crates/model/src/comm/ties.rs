@@ -7,7 +7,7 @@ use super::Comm;
 use crate::trace::{self, Mark, emit};
 use crate::{Traced, constant, custom, index, select, stack};
 use ebbtide_ir::DType::{self, Float};
-use ebbtide_ir::{Op, Reduction};
+use ebbtide_ir::{AS_SHARE, Op, Reduction};
 
 /// Any less is the share of a number that stands for no element, beside one that does. It is dropped.
 const LEAST_SHARE: f64 = 1.0 / (1u128 << 80) as f64;
@@ -38,7 +38,7 @@ impl Comm {
             let totals = self.add_up(stack(&[cotangent, count], 0));
             let [cotangent, all] = [0, 1].map(|row| totals.get(index![row]));
             let share = count / all;
-            select(share.gt(LEAST_SHARE), cotangent * share, 0.0)
+            select(share.gt(LEAST_SHARE), trace::at_site_with(AS_SHARE, || cotangent * share), 0.0)
         })
     }
 }

@@ -280,13 +280,14 @@ pub(crate) fn keeping_site<T>(callback: impl FnOnce() -> T) -> T {
 
 /// Puts all that `write` adds at the caller's line, with these words after it.
 #[track_caller]
-pub(crate) fn at_site_with(words: &str, write: impl FnOnce()) {
+pub(crate) fn at_site_with<T>(words: &str, write: impl FnOnce() -> T) -> T {
     keeping_site(|| {
         let was_foreign = with(|recorder| {
             recorder.builder.set_site(&format!("{}{words}", recorder.site()));
             std::mem::replace(&mut recorder.foreign_sites, true)
         });
-        write();
+        let made = write();
         with(|recorder| recorder.foreign_sites = was_foreign);
-    });
+        made
+    })
 }

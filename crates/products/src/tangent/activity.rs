@@ -2,6 +2,7 @@
 //!
 //! That is found over all ranks at once, so that both ends of a message agree on what it holds.
 
+use super::extremes::sum_and_share;
 use super::solvers::is_fixed_point;
 use crate::Error;
 use crate::unfolded::{line, visit};
@@ -22,6 +23,7 @@ enum Node {
     Solver(u32, Value),
     Messages(Context, Option<u32>),
     Sum(Context),
+    Extreme(Context),
     /// Where the functions, or the solvers, that use a context meet.
     Partners(Context),
 }
@@ -34,6 +36,7 @@ pub struct Activity {
     untagged: FxHashSet<Context>,
     /// The contexts of the messages that carry tangents.
     widened: FxHashSet<Context>,
+    pub has_extremes_over_ranks: bool,
 }
 
 impl Activity {
@@ -67,7 +70,13 @@ impl Activity {
         nodes.extend(reached(needs.collect(), Node::Results));
         let context =
             |node: &Node| if let Node::Messages(context, _) = *node { Some(context) } else { None };
-        Ok(Self { widened: nodes.iter().filter_map(context).collect(), nodes, untagged })
+        let has_extremes_over_ranks = nodes.iter().any(|node| matches!(node, Node::Extreme(_)));
+        Ok(Self {
+            has_extremes_over_ranks,
+            widened: nodes.iter().filter_map(context).collect(),
+            nodes,
+            untagged,
+        })
     }
 
     pub fn value(&self, rank: usize, value: Value) -> bool {
@@ -169,6 +178,7 @@ impl Flow<'_> {
                 }
             }
             Op::Custom { forward, role, .. } => match role {
+                Role::Model if sum_and_share(self.tables, inst).is_some() => self.extreme(inst),
                 Role::Model => self.function(inst, forward),
                 Role::Solver => {}
                 Role::Solution => {
@@ -189,6 +199,16 @@ impl Flow<'_> {
             op if op.is_pure() => args.iter().for_each(|&arg| self.feed(self.node(arg), outs)),
             _ => {}
         }
+    }
+
+    fn extreme(&mut self, inst: &Inst) {
+        let (mut first, rule) = (None, inst.op.blocks().nth(1).expect("it has a rule"));
+        rule.visit(&mut |inner| first = first.or(meeting(&inner.op, self.untagged)));
+        if let Some(Node::Messages(context, _) | Node::Sum(context)) = first {
+            self.drain(&inst.args, Node::Extreme(context));
+            self.feed(Node::Extreme(context), &inst.outs);
+        }
+        self.solver(inst, &inst.outs);
     }
 
     /// Any way into such a function may lead to any way out.

@@ -14,7 +14,7 @@ const NUDGE: f64 = 1e-40;
 
 /// Whether any rank's tangent may meet a kink. A root of a number plus a positive one has none.
 pub fn may_occur(ranks: &[RankProgram], activity: &Activity) -> bool {
-    ranks.iter().enumerate().any(|(rank, program)| {
+    let has_kinks = |(rank, program): (usize, &RankProgram)| {
         let (mut guarded, mut found) = (FxHashSet::default(), false);
         program.main.visit(&mut |Inst { op, args, outs, .. }| {
             let is_guarded = |position: usize| guarded.contains(&args[position]);
@@ -31,7 +31,8 @@ pub fn may_occur(ranks: &[RankProgram], activity: &Activity) -> bool {
             }
         });
         found
-    })
+    };
+    activity.has_extremes_over_ranks || ranks.iter().enumerate().any(has_kinks)
 }
 
 impl Forward<'_> {
@@ -105,6 +106,9 @@ impl Forward<'_> {
         let rate = w.apply(best.clone(), &[rates]);
         let is_slower = w.binary(NotEqual, tangent, rate);
         let drops_out = w.binary(And, wins, is_slower);
+        if self.activity.has_extremes_over_ranks {
+            self.refuse_broken_tie(drops_out);
+        }
         let rest = self.varying(Op::Select, &[drops_out, worst, x]);
         self.restate(y, best, &[rest]);
     }

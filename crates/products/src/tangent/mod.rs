@@ -5,6 +5,7 @@
 
 mod activity;
 mod arrays;
+mod extremes;
 mod kinks;
 mod messages;
 mod solvers;

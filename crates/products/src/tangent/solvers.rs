@@ -1,6 +1,7 @@
 //! The tangent of a solution solves an equation of the same kind, and is written as the library writes
 //! any such solve. Its own gradient is then exact too, and never goes through an iteration.
 
+use super::extremes::sum_and_share;
 use super::{Forward, Purpose};
 use crate::Error;
 use crate::unfolded::{line, retain};
@@ -75,6 +76,9 @@ impl Forward<'_> {
                         Ok(Vec::new())
                     })?;
                 }
+            }
+            Role::Model if is_needed && let Some(parts) = sum_and_share(self.w.tables, inst) => {
+                self.over_ranks(inst, rule, parts);
             }
             Role::Model | Role::Solver | Role::Solution => {}
         }
