@@ -1,5 +1,6 @@
 //! The Gauss-Newton matrix of the cells that a calibration may change.
 
+use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Linearization, Product, Result, Tensor, Tensors, Watch};
 use ebbtide_calibration::{Controls, NeedsAllModes, Posterior};
 use std::sync::Arc;
@@ -8,16 +9,24 @@ use std::sync::Arc;
 pub type Free = Vec<(Arc<str>, Vec<bool>)>;
 
 pub struct GaussNewton {
-    compared: Linearization,
-    uncompared: Linearization,
+    /// One for each event, whose matrices are added up.
+    compared: Vec<Linearization>,
+    uncompared: Vec<Linearization>,
     free: Free,
 }
 
 impl GaussNewton {
     /// At a vector of values. The other cells keep those of `model`.
     pub fn new(model: &Linearization, free: Free, values: &[f64]) -> Result<Self> {
-        let compared = model.at(unpack(model, &free, values, |kept| kept)?)?;
-        Ok(Self { uncompared: compared.uncompared()?, compared, free })
+        Self::of_events(&[model], free, values)
+    }
+
+    /// The same for the sum of several models' misfits.
+    pub fn of_events(models: &[&Linearization], free: Free, values: &[f64]) -> Result<Self> {
+        let moved = models.iter().map(|model| model.at(unpack(model, &free, values, |kept| kept)?));
+        let compared: Vec<_> = moved.collect::<Result<_>>()?;
+        let uncompared = compared.iter().map(Linearization::uncompared).collect::<Result<_>>()?;
+        Ok(Self { compared, uncompared, free })
     }
 
     /// It is not compared with other ranks, since it only steers a search.
@@ -44,6 +53,23 @@ impl GaussNewton {
     }
 
     fn products(
+        &self,
+        events: &[Linearization],
+        client: &Client,
+        directions: &[Vec<f64>],
+        watch: Watch,
+    ) -> Result<Vec<Vec<f64>>> {
+        let each = side_by_side(events, watch, |model, watch| {
+            self.of_one(model, client, directions, watch)
+        })?;
+        let add = |mut sums: Vec<Vec<f64>>, more: Vec<Vec<f64>>| {
+            sums.iter_mut().flatten().zip(more.iter().flatten()).for_each(|(sum, x)| *sum += x);
+            sums
+        };
+        each.into_iter().reduce(add).ok_or_else(|| Error::Input("there are no events".into()))
+    }
+
+    fn of_one(
         &self,
         model: &Linearization,
         client: &Client,

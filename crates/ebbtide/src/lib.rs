@@ -36,6 +36,7 @@ mod printable;
 mod problem;
 pub mod profile;
 mod progress;
+mod side_by_side;
 
 pub use client::{Client, Watch, plan};
 pub use ebbtide_calibration as calibration;

@@ -1,11 +1,10 @@
 //! Products with a model's Jacobian and Hessian at one point. Each is an ordinary job.
 
+use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Tensors, Watch};
 use ebbtide_ir::{DType, RankCheck, ShapeText, Type};
 use ebbtide_products::{Purpose, Weighted, direction_of, tangent, weighted, weights_of};
 use std::collections::BTreeMap;
-use std::ops::ControlFlow::{Break, Continue};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
 /// What a vector is multiplied by.
@@ -117,7 +116,7 @@ impl Linearization {
         }
     }
 
-    /// Runs the jobs of several products side by side. `watch` is told of the first, and stops all.
+    /// Runs the jobs of several products side by side.
     pub fn multiply_all(
         &self,
         client: &Client,
@@ -125,20 +124,7 @@ impl Linearization {
         vectors: Vec<Tensors>,
         watch: Watch,
     ) -> Result<Vec<Outcome>> {
-        let (mut vectors, has_failed) = (vectors.into_iter(), AtomicBool::new(false));
-        let Some(first) = vectors.next() else { return Ok(Vec::new()) };
-        let unwatched = |vector| {
-            let heed = &mut |_: &_| if has_failed.load(Relaxed) { Break(()) } else { Continue(()) };
-            self.multiply(client, product, vector, heed)
-        };
-        std::thread::scope(|scope| {
-            let others = Vec::from_iter(vectors.map(|vector| scope.spawn(|| unwatched(vector))));
-            let first = self.multiply(client, product, first, watch);
-            let others = others.into_iter().map(|other| other.join().expect("no job panics"));
-            let outcomes: Result<Vec<_>> = [first].into_iter().chain(others).collect();
-            has_failed.store(outcomes.is_err(), Relaxed);
-            outcomes
-        })
+        side_by_side(vectors, watch, |vector, watch| self.multiply(client, product, vector, watch))
     }
 
     fn residuals(&self) -> Result<&Option<(Box<Self>, Names)>> {

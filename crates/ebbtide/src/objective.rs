@@ -1,6 +1,7 @@
 //! Many gradients of one problem, as an optimiser asks for them.
 
-use crate::{Error, Options, Problem, Program, Result};
+use crate::side_by_side::side_by_side;
+use crate::{Client, Error, Options, Outcome, Problem, Program, Result, Tensor, Watch};
 use ebbtide_client::{Given, Memo, Traffic};
 use ebbtide_ir::{Block, RankProgram, Reference};
 use ebbtide_protocol::{Upload, stored};
@@ -82,18 +83,27 @@ impl Objective {
         self.problem.wrt(&self.options.gradient_goal()).to_vec()
     }
 
-    /// Gives an input of `wrt` new elements, in row-major order.
+    /// Gives new elements, in row-major order, to an input that did not shape the program.
     pub fn set(&mut self, name: &str, elements: &[f64]) -> Result<()> {
-        let is_wrt = self.wrt().iter().any(|wanted| **wanted == *name);
-        let Some(input) = self.problem.inputs.get_mut(name).filter(|_| is_wrt) else {
-            return Err(Error::Input(format!("`{name}` is not among the inputs of `wrt`")));
+        let Problem { program, inputs, .. } = &mut self.problem;
+        let Some((name, ty)) = program.given_inputs().find(|(known, _)| ***known == *name) else {
+            return Err(Error::Input(format!("the model reads no input `{name}`")));
         };
-        let (held, given) = (input.elements.len(), elements.len());
+        if program.shaped_by.contains_key(name) {
+            return Err(Error::Input(format!("`{name}` shaped the program, so it cannot change")));
+        }
+        let (held, given) = (ty.elements(), elements.len());
         if held != given {
             return Err(Error::Input(format!("`{name}` has {held} elements, not {given}")));
         }
-        if input.elements.iter().zip(elements).any(|(old, new)| old.to_bits() != new.to_bits()) {
-            input.elements.copy_from_slice(elements);
+        let is_same = |old: &Tensor| {
+            old.elements.iter().zip(elements).all(|(a, b)| a.to_bits() == b.to_bits())
+        };
+        if !inputs.get(name).is_some_and(is_same) {
+            inputs.insert(
+                name.clone(),
+                Tensor { shape: ty.shape.to_vec(), elements: elements.into() },
+            );
             self.memo.forget(name);
         }
         Ok(())
@@ -122,6 +132,11 @@ impl Objective {
         let instructions = Vec::from_iter(self.instructions.iter().chain(comparison));
         let all = (version, instructions, &program.inputs, values, self.wrt());
         stored::name_of(&all).to_string()
+    }
+
+    /// The gradients of several, from jobs that run side by side.
+    pub fn evaluate_all(all: &[&Self], client: &Client, watch: Watch) -> Result<Vec<Outcome>> {
+        side_by_side(all, watch, |objective, watch| client.evaluate(objective, watch))
     }
 
     pub fn traffic(&self) -> Traffic {

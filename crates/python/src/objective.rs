@@ -52,17 +52,34 @@ impl Objective {
         (traffic.hashed_bytes, traffic.sent_bytes)
     }
 
+    #[staticmethod]
     fn gauss_newton(
-        &self,
+        events: Vec<PyRef<Self>>,
         free: Vec<(String, PyReadonlyArray1<bool>)>,
         values: PyReadonlyArray1<f64>,
     ) -> PyResult<GaussNewton> {
         let free = free.into_iter().map(|(name, cells)| (name.into(), cells.as_array().to_vec()));
-        let (model, values) = (self.0.linearization().map_err(from_job)?, values.as_slice()?);
-        ebbtide::GaussNewton::new(&model, free.collect(), values).map(GaussNewton).map_err(from_job)
+        let models = events.iter().map(|event| event.0.linearization().map_err(from_job));
+        let models: Vec<_> = models.collect::<PyResult<_>>()?;
+        ebbtide::GaussNewton::of_events(
+            &Vec::from_iter(&models),
+            free.collect(),
+            values.as_slice()?,
+        )
+        .map(GaussNewton)
+        .map_err(from_job)
     }
 
-    fn evaluate(&self, py: Python, client: &Client, watcher: Watcher) -> PyResult<Outcome> {
-        watcher.wait(py, |watch| client.0.evaluate(&self.0, watch)).map(Outcome)
+    #[staticmethod]
+    fn evaluate(
+        py: Python,
+        events: Vec<PyRef<Self>>,
+        client: &Client,
+        watcher: Watcher,
+    ) -> PyResult<Vec<Outcome>> {
+        let events = Vec::from_iter(events.iter().map(|event| &event.0));
+        let outcomes = watcher
+            .wait(py, |watch| ebbtide::Objective::evaluate_all(&events, &client.0, watch))?;
+        Ok(outcomes.into_iter().map(Outcome).collect())
     }
 }

@@ -76,10 +76,10 @@ class Answers:
                     return entry
                 stats.computed += 1
             else:
-                job = json.loads(objective._outcome.stats)
-                if not job["reused"]:
-                    stats.computed += 1
-                    stats.sweeps_s += job["forward_s"] + job["reverse_s"]
+                jobs = [json.loads(outcome.stats) for outcome in objective._outcomes]
+                jobs = [job for job in jobs if not job["reused"]]
+                stats.computed += bool(jobs)
+                stats.sweeps_s += sum(job["forward_s"] + job["reverse_s"] for job in jobs)
             self._logbook.keep(fingerprint, entry)
         stats.gradients += 1
         stats.failed += bool(entry.failure)

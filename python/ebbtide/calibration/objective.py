@@ -1,31 +1,20 @@
 """A model as a function of some of its inputs, which any optimiser can call."""
 
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from functools import cached_property
+from functools import cached_property, reduce
 from typing import TYPE_CHECKING, Any, Literal, Unpack
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide import _native
+from ebbtide.calibration.events import Events, Sources
 from ebbtide.calibration.settings import Setting, for_each, spread
 from ebbtide.errors import InputError, Refused, RunError
-from ebbtide.files import Dataset, Source
-from ebbtide.program import Model, TracedModel, traced
+from ebbtide.program import Model
 from ebbtide.results import Result, as_gradient, warn_if_unchecked
-from ebbtide.run import (
-    Cluster,
-    Options,
-    Place,
-    Progress,
-    connected,
-    diagnosed,
-    parse,
-    problem,
-    watcher,
-)
+from ebbtide.run import Cluster, Options, Place, Progress, connected, diagnosed, watcher
 from ebbtide.summaries import LABEL_WIDTH, Summarised
 
 if TYPE_CHECKING:
@@ -41,7 +30,7 @@ class Objective(Summarised):
     def __init__(
         self,
         model: Model,
-        inputs: Source,
+        inputs: Sources,
         ranks: int | None,
         plain_ranks: bool,
         mask: Setting,
@@ -50,37 +39,35 @@ class Objective(Summarised):
         progress: Progress,
         options: Options,
     ) -> None:
-        parsed, self._dataset = parse(options, inputs), Dataset(inputs)
-        program = traced(model, self._dataset, ranks, parsed.wrt, plain_ranks)
-        self.wrt: list[str] = list(dict.fromkeys(parsed.wrt or program.default_wrt))
-        _check_wrt(self.wrt, program)
-        self._dataset.detach(self.wrt)
-        self._native = _native.Objective(problem(program, self._dataset, ranks, ()), parsed)
+        self._native = Events(model, inputs, ranks, plain_ranks, options)
+        self.wrt, self._dataset = self._native.wrt, self._native.datasets[0]
+        #: The inputs that the latest call gave other data.
+        self._replaced: list[str] = []
         self._has_warned = self._compares_once = False
-        self._is_on_blocks, self._values = program.blocks == "yes", dict[str, Vector]()
-        self._on_plain_ranks: Callable[[], Any] = lambda: _native.Objective(
-            problem(model, self._dataset, ranks, parsed.wrt, plain_ranks=True), parsed
-        )
+        self._is_on_blocks = any(program.blocks == "yes" for program in self._native.programs)
+        self._values: dict[str, Vector] = {}
         if options.get("series") is None:
             self._native.set_series(f"gradients-{self._native.fingerprint()[:16]}")
         masks = for_each("mask", mask, self.wrt)
-        self._wet = {name: program.wet(self._dataset[name].shape[-2:]) for name in self.wrt}
+        self._wet = {name: self._native.wet(name) for name in self.wrt}
         self._free = {name: self._free_cells(name, masks[name]) for name in self.wrt}
         #: For each input of `wrt`, the cells that may change, laid out as it is stored.
         self.free = {name: self._as_stored(name, free) for name, free in self._free.items()}
-        self._outcome: Any = None
+        self._outcomes: list[Any] = []
         self._turn = threading.Lock()
         self._watcher, self._stack = watcher(progress), ExitStack()
         self._place = cluster, dir
         self._cluster = self._stack.enter_context(connected(cluster, dir))
 
-    def __call__(self, values: Any) -> tuple[float, Any]:
+    def __call__(self, values: Any, *, data: Mapping[str, Any] | None = None) -> tuple[float, Any]:
+        """`data` has other values, for this call alone, of some inputs outside `wrt`."""
         if isinstance(values, Mapping):
             unknown = set(values) - set(self.wrt)
             if unknown:
                 raise InputError(f"`{unknown.pop()}` is not in `wrt`: {', '.join(self.wrt)}")
             fields = {name: self._whole(name, values) for name in self.wrt}
             with self._turn:
+                self._set_data(data or {})
                 self._set(fields)
                 misfit, gradient = self._evaluate()
             notes, slopes = self._outcome.notes, self._unpack(gradient, elsewhere=0.0)
@@ -89,6 +76,7 @@ class Objective(Summarised):
                 for name, x in slopes.items()
             }
         with self._turn:  # Some optimisers call from several threads.
+            self._set_data(data or {})
             self._move_to(self._in_models_order(values))
             misfit, gradient = self._evaluate()
         return misfit, gradient[self._order]
@@ -107,8 +95,17 @@ class Objective(Summarised):
 
     @property
     def last(self) -> Result | None:
-        """The latest call's result, with the model's outputs."""
+        """The latest call's result, with the model's outputs. Of several events, the first's."""
         return None if self._outcome is None else Result(self._outcome, self._dataset)
+
+    @property
+    def last_of_each(self) -> list[Result]:
+        """The latest call's result for each event."""
+        return [*map(Result, self._outcomes, self._native.datasets)]
+
+    @property
+    def _outcome(self) -> Any:
+        return next(iter(self._outcomes), None)
 
     @property
     def traffic(self) -> dict[str, int]:
@@ -172,6 +169,25 @@ class Objective(Summarised):
             self._native.set(name, field.ravel())
         self._values |= fields
 
+    def _set_data(self, data: Mapping[str, Any]) -> None:
+        program, *others = self._native.programs
+        if not isinstance(data, Mapping) or (data and others):
+            raise InputError(
+                "`data` must be a dict of arrays by name, for an objective of one event"
+            )
+        for name in data:
+            if name in self.wrt:
+                raise InputError(f"`{name}` is in `wrt`, so give it among the values")
+            if name in program.shaped_by:
+                raise InputError(f"`{name}` shaped the program, so it needs a new objective")
+            if name not in program.inputs:
+                raise InputError(f"the model reads no input `{name}`")
+        fields = {name: np.asarray(self._dataset[name], float) for name in self._replaced}
+        fields |= {name: spread("data", x, name, self._dataset) for name, x in data.items()}
+        self._replaced = [*fields]
+        self._set(fields)
+        self._replaced = [*data]
+
     def _whole(self, name: str, values: Mapping[str, Any]) -> Vector:
         """A field counts in all its cells that have numbers, and one number in the free cells."""
         first = self._dataset[name]
@@ -185,20 +201,24 @@ class Objective(Summarised):
 
     def _evaluate(self, *, explains: bool = True) -> tuple[float, Vector]:
         try:
-            self._outcome = self._native.evaluate(self._cluster._client, self._watcher)
+            self._outcomes = self._native.evaluate(self._cluster._client, self._watcher)
         except RunError as error:
             if explains and self._is_on_blocks:
                 raise diagnosed(error, self._evaluate_on_plain_ranks) from None
             raise
         if self._compares_once:
             self._native.set_compared(False)
-        if not self._has_warned:
-            self._has_warned = self._outcome.falls_short
-            warn_if_unchecked("a gradient", self._outcome)
-        return self._outcome.misfit, self._pack(dict(self._outcome.gradient()))
+        for outcome in self._outcomes:
+            if not self._has_warned:
+                self._has_warned = outcome.falls_short
+                warn_if_unchecked("a gradient", outcome)
+        # In order and with plain rounding, as a search in the cluster adds them.
+        misfit = reduce(np.add, [outcome.misfit for outcome in self._outcomes])
+        gradients = (self._pack(dict(outcome.gradient())) for outcome in self._outcomes)
+        return float(misfit), reduce(np.add, gradients)
 
     def _evaluate_on_plain_ranks(self) -> None:
-        plain = self._on_plain_ranks()
+        plain = self._native.on_plain_ranks()
         for name, field in self._values.items():
             plain.set(name, field.ravel())
         plain.evaluate(self._cluster._client, self._watcher)
@@ -228,18 +248,9 @@ class Objective(Summarised):
         return fields
 
 
-def _check_wrt(wrt: list[str], program: TracedModel) -> None:
-    read = ", ".join(name for name in program.inputs if name not in program.shaped_by)
-    if not wrt:
-        raise InputError(f"`wrt` must name the inputs to vary. The model reads {read}")
-    for name in wrt:
-        if name not in program.inputs:
-            raise InputError(f"`wrt` names `{name}`, but the model reads only {read}")
-
-
 def value_and_gradient(
     model: Model,
-    inputs: Source,
+    inputs: Sources,
     *,
     ranks: int | None = None,
     plain_ranks: bool = False,
@@ -255,7 +266,8 @@ def value_and_gradient(
     The model is traced here, once, and a call sends only the inputs that have changed. A cell is
     free if it is finite and `mask` is positive there; by default, if the model's grid has it wet.
     A model that is not proved is compared with a run on other ranks in every call, unless `compare`
-    is `"first"` or `False`. Other arguments are those of `gradient`.
+    is `"first"` or `False`. A list of inputs gives the sum over those events. Other arguments are
+    those of `gradient`.
     """
     if compare not in (True, False, "first"):
         raise InputError(f'`compare` is {compare!r}, but must be True, False or "first"')

@@ -63,7 +63,7 @@ class Posterior(Summarised):
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        save_result(self.to_dataset(), path, self._objective._dataset.sources())
+        save_result(self.to_dataset(), path, self._objective._native.sources())
 
     def plot(self) -> "Figure":
         """Draws the eigenvalues, and each field's error bars. Of layers, it draws the first."""

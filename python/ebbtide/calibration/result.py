@@ -132,7 +132,7 @@ class Calibration:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        save_result(self.to_dataset(), path, self._objective._dataset.sources())
+        save_result(self.to_dataset(), path, self._objective._native.sources())
 
     def plot(self, axes: Any = None) -> "Figure":
         """Draws the cost of each iteration, on Matplotlib axes or on a new figure."""

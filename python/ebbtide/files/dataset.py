@@ -75,6 +75,11 @@ class Dataset:
 
     @one_at_a_time()
     def __init__(self, source: Source) -> None:
+        if not isinstance(source, Mapping | str | os.PathLike):
+            raise InputError(
+                f"the inputs must be a dataset, a dict or a file, not {type(source).__name__}. "
+                "Only a calibration or an objective takes a list of events"
+            )
         #: The arrays' file. A dataset in memory names none: it may have changed since it was read.
         self.path = None if isinstance(source, Mapping) else str(Path(source).absolute())
         self._version = Version(Path(self.path)) if self.path else None
