@@ -8,17 +8,12 @@ import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files import Source
-from ebbtide.linearization import Linearization, linearize
 from ebbtide.program import Model
+from ebbtide.wrapping import Wrapped
 
 
-class Function:
+class Function(Wrapped):
     """Call it with a dict of new values for some inputs. It gives `"misfit"` and the outputs."""
-
-    def __init__(self, linearization: Linearization) -> None:
-        self._linearization = linearization
-        outputs = linearization.result.outputs
-        self._shapes = {"misfit": ()} | {name: x.shape for name, x in outputs.items()}
 
     def __call__(self, values: Mapping[str, Any]) -> dict[str, Any]:
         import jax
@@ -26,16 +21,6 @@ class Function:
         results = jax.custom_jvp(self._results)
         results.defjvp(self._with_tangents, symbolic_zeros=True)
         return results({name: jax.numpy.asarray(x) for name, x in values.items()})
-
-    def close(self) -> None:
-        """Ends the cluster connection, unless it is the caller's."""
-        self._linearization.close()
-
-    def __enter__(self) -> "Function":
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
 
     def _types(self) -> dict[str, Any]:
         """In JAX's order, which is by name."""
@@ -45,11 +30,7 @@ class Function:
         return {name: jax.core.ShapedArray(x, dtype) for name, x in sorted(self._shapes.items())}
 
     def _results(self, values: Any) -> dict[str, Any]:
-        def run(values: Any) -> Any:
-            result = self._linearization.at(values).result
-            return {"misfit": result.misfit} | result.outputs
-
-        return _outside(run, self._types(), values)
+        return _outside(self._results_at, self._types(), values)
 
     def _with_tangents(self, primals: Any, tangents: Any) -> Any:
         import jax
@@ -59,43 +40,26 @@ class Function:
             return not is_zero and x.dtype != jax.dtypes.float0
 
         values, direction = primals[0], {name: x for name, x in tangents[0].items() if varies(x)}
-        for name in direction.keys() - self._linearization.wrt:
-            raise InputError(f"JAX asks for the derivative for `{name}`, which is not in `wrt`")
+        self._require_in_wrt(direction)
         arrays = *values.values(), *direction.values()
         changes = _tangent().bind(*arrays, function=self, given=(*values,), along=(*direction,))
         return self(values), dict(zip(self._types(), changes, strict=True))
 
 
 def _jvp(*arrays: Any, function: Function, given: Any, along: Any) -> list[Any]:
-    def run(values: Any, direction: Any) -> Any:
-        nowhere = {function._linearization.wrt[0]: 0.0}
-        return function._linearization.at(values).jvp(direction or nowhere)
-
     values, direction = _by_name(arrays, given, along)
-    return [*_outside(run, function._types(), values, direction).values()]
+    return [*_outside(function._jvp_at, function._types(), values, direction).values()]
 
 
 def _vjp(cotangents: Any, *arrays: Any, function: Function, given: Any, along: Any) -> list[Any]:
     from jax.interpreters import ad
 
-    def run(values: Any, weights: Any) -> Any:
-        weights = {name: x for name, x in weights.items() if np.any(x)} or {"misfit": 0.0}
-        gradient = function._linearization.at(values).vjp(weights)
-        return {name: _summed_to(gradient[name].values, values[name].shape) for name in along}
-
     values, direction = _by_name(arrays, given, along)
     named = zip(function._types(), cotangents, strict=True)
     weights = {name: x for name, x in named if not isinstance(x, ad.Zero)}
     types = {name: x.aval for name, x in direction.items() if ad.is_undefined_primal(x)}
-    gradient = _outside(run, types, values, weights)
+    gradient = _outside(partial(function._vjp_at, along=along), types, values, weights)
     return [None] * len(given) + [gradient.get(name) for name in along]
-
-
-def _summed_to(array: Any, shape: tuple[int, ...]) -> Any:
-    """Undoes a broadcast, as of one number that was given for a field."""
-    added = array.ndim - len(shape)
-    axes = *range(added), *(added + axis for axis, extent in enumerate(shape) if extent == 1)
-    return array.sum(axes).reshape(shape)
 
 
 def _by_name(arrays: Any, given: Any, along: Any) -> tuple[dict[str, Any], dict[str, Any]]:
@@ -154,5 +118,4 @@ def _refuse(*_: Any, **names: Any) -> Any:
 def function(model: Model, inputs: Source, **options: Any) -> Function:
     """The model as a function of its inputs, for `jit`, `vmap`, `grad` and `jvp`. It runs once
     here, to find the shapes of its outputs. Arguments are those of `gradient`."""
-    options.setdefault("progress", False)
-    return Function(linearize(model, inputs, **options))
+    return Function(model, inputs, options)
