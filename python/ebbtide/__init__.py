@@ -6,6 +6,7 @@ traces it once for each rank, and runs it forward and in reverse.
 
 from ebbtide import _native
 from ebbtide import jax as jax
+from ebbtide import torch as torch
 from ebbtide.calibration.objective import Objective, value_and_gradient
 from ebbtide.calibration.posterior import Posterior
 from ebbtide.calibration.result import Calibration
@@ -15,6 +16,7 @@ from ebbtide.files.opening import open as open
 from ebbtide.gauges import read_gauges, with_gauges
 from ebbtide.jobs import Job, list_jobs, submit
 from ebbtide.linearization import Linearization, linearize
+from ebbtide.observations import with_observations
 from ebbtide.profiling import Profile, profile
 from ebbtide.program import TracedModel, load, trace
 from ebbtide.results import Result
@@ -51,6 +53,7 @@ from ebbtide.tracing.numerics import (
     shift,
     tridiagonal,
 )
+from ebbtide.tracing.observations import Observations
 from ebbtide.tracing.positions import axes_rise
 from ebbtide.tracing.readings import Readings
 from ebbtide.tracing.request import Request, Status, waitall, waitany, waitsome
@@ -79,6 +82,7 @@ __all__ = [
     "Linearization",
     "Mesh",
     "Objective",
+    "Observations",
     "Posterior",
     "Profile",
     "Readings",
@@ -134,5 +138,6 @@ __all__ = [
     "when",
     "while_loop",
     "with_gauges",
+    "with_observations",
     "zeros",
 ]

@@ -28,6 +28,7 @@ DOCS = Path(__file__).parents[2] / "docs"
         "calibration.md",
         "first-steps.md",
         "products.md",
+        "observations.md",
     ],
 )
 def test_the_code_runs(page, tmp_path, monkeypatch):

@@ -358,6 +358,10 @@ impl Block {
     }
 
     fn points(&mut self, cells: Arc<[usize]>) -> Arc<Points> {
+        // A list that nobody else holds cannot come again.
+        if Arc::strong_count(&cells) == 1 {
+            return Points::new(cells).into();
+        }
         self.points
             .entry(cells.as_ptr().addr())
             .or_insert_with(|| Points::new(cells).into())

@@ -161,6 +161,7 @@ pub enum Op {
     /// is summed exactly.
     Total,
     /// `(x) -> y`: one axis takes the place of the last two, with these row-major cells of them.
+    /// `(x, cells) -> y` takes a list of integers in their place, as `Spread` does too.
     Sample { cells: Arc<[usize]> },
     /// `(x) -> y`, of floats: zeros, to which the elements are added in order, where `Sample`
     /// would read them.

@@ -106,10 +106,10 @@ pub fn output_types(
             require!(even, Shape, "{x} does not divide into {totals} sums of equal length");
             stated()?.with_dtype(Float)
         }
-        (Op::Sample { cells }, [x]) => sampled(x, cells)?,
-        (Op::Spread { cells }, [x]) => {
+        (Op::Sample { cells }, [x, traced @ ..]) => sampled(x, cells, traced)?,
+        (Op::Spread { cells }, [x, traced @ ..]) => {
             let field = stated()?.with_dtype(Float);
-            stores(&field, x, &sampled(&field, cells)?.shape, true)?
+            stores(&field, x, &sampled(&field, cells, traced)?.shape, true)?
         }
         (Op::EmptyStack, []) => stated()?.clone(),
         (Op::Push, [stack, index, _]) => {
@@ -310,12 +310,17 @@ fn taken(x: &Type, indices: &Type, axis: usize) -> Result<Type, Problem> {
     Ok(Type::new(x.dtype, &[&x.shape[..axis], &indices.shape, &x.shape[axis + 1..]].concat()))
 }
 
-fn sampled(x: &Type, cells: &[usize]) -> Result<Type, Problem> {
+fn sampled(x: &Type, cells: &[usize], traced: &[&Type]) -> Result<Type, Problem> {
     let [layers @ .., rows, columns] = &*x.shape else {
         return Err(Problem::Shape(format!("{x} has no rows and columns")));
     };
     cells.iter().try_for_each(|&cell| check_index(cell as i128, layers.len(), rows * columns))?;
-    Ok(Type::new(x.dtype, &[layers, &[cells.len()]].concat()))
+    let count = match traced {
+        [] => cells.len(),
+        [list] if cells.is_empty() && list.dtype == Int && list.shape.len() == 1 => list.elements(),
+        _ => return Err(Problem::Shape("the cells must be one list of integers".into())),
+    };
+    Ok(Type::new(x.dtype, &[layers, &[count]].concat()))
 }
 
 /// The type of `base` once `part` is written to a place of the given shape.

@@ -87,6 +87,10 @@ impl Grid {
         traced(py, || self.0.at(padded.get(), y, x))
     }
 
+    fn sample(&self, py: Python, field: Operand, y: Operand, x: Operand) -> Answer {
+        traced(py, || self.0.sample(field.get(), y.get(), x.get()))
+    }
+
     fn average(&self, py: Python, padded: Operand, from: &str, to: &str) -> Answer {
         traced(py, || self.0.average(padded.get(), point(from), point(to)))
     }

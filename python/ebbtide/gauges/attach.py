@@ -86,7 +86,7 @@ def with_gauges(
         units = {"units": "m"} if quantity == "eta" else {}
         prefix = "observed_" if name == quantity else SIGMAS
         new[prefix + quantity] = "reading", readings[name].to_numpy(float), units
-    return _merged(dataset, new, _old_readings(dataset, new, mask))
+    return merged(dataset, new, _old_readings(dataset, new, mask))
 
 
 def _seconds(times: "pandas.Series", start: Any, zone: str | None) -> tuple[Any, dict[str, str]]:
@@ -159,7 +159,7 @@ def _plain(variable: Any, valid_range: str | None) -> Any:
 
 
 @one_at_a_time()
-def _merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
+def merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
     import xarray
 
     source: Any = dataset.source

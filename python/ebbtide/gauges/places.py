@@ -74,7 +74,7 @@ class Chart:
     ) -> Placed:
         """One on land goes to the nearest wet cell, if that is `within` reach. All that cannot be
         placed are named."""
-        centres, gauges = self._points(self.y, self.x), self._points(y, x)
+        centres, gauges = self.points(self.y, self.x), self.points(y, x)
         known = np.isfinite(centres).all(axis=-1)
         if not (known & self.wet).any():
             raise InputError(f"`{self.mask}` has no wet cell with a position")
@@ -95,10 +95,10 @@ class Chart:
 
         faults = []
         for gauge in np.flatnonzero(outside | unknown | (moved > within)).tolist():
-            where = f"gauge `{names[gauge]}` at {self._text(f'{y[gauge]:g}', f'{x[gauge]:g}')}"
+            where = f"gauge `{names[gauge]}` at {self.text(f'{y[gauge]:g}', f'{x[gauge]:g}')}"
             if outside[gauge]:
                 spans = (f"{np.nanmin(z):g} to {np.nanmax(z):g}" for z in (self.y, self.x))
-                faults.append(f"{where} is off the grid, which spans {self._text(*spans)}")
+                faults.append(f"{where} is off the grid, which spans {self.text(*spans)}")
             elif unknown[gauge]:
                 faults.append(
                     f"{where} is in no cell that has a position, and some wet cells have none: "
@@ -106,7 +106,7 @@ class Chart:
                     "range if that has made them"
                 )
             elif not is_measured:
-                wet = self._text(*(f"{z[*cells[gauge]]:g}" for z in (self.y, self.x)))
+                wet = self.text(*(f"{z[*cells[gauge]]:g}" for z in (self.y, self.x)))
                 faults.append(
                     f"{where} is on land, where `{self.mask}` is not positive. The nearest wet "
                     f"cell is at {wet}: put it there, since `within` needs coordinates in metres"
@@ -140,10 +140,10 @@ class Chart:
             cells[moves, axis] = holds[moves].argmax(axis=1)
         sites[is_held.all(axis=1)] = "inside"
 
-    def _text(self, y: str, x: str) -> str:
+    def text(self, y: str, x: str) -> str:
         return f"lat {y}, lon {x}" if self.geographic else f"y {y}, x {x}"
 
-    def _points(self, y: NDArray[Any], x: NDArray[Any]) -> NDArray[Any]:
+    def points(self, y: NDArray[Any], x: NDArray[Any]) -> NDArray[Any]:
         """On the sphere these are in three dimensions, where longitude has no seam."""
         if not self.geographic:
             return np.stack([y, x], axis=-1).astype(float)

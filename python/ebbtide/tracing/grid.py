@@ -157,6 +157,12 @@ class Grid:
         note_rows(f"adjoint_{name}")
         return self._grid.record_adjoint(name, field, count_of(every, "steps between rows"))
 
+    def sample(self, field: Any, y: Any, x: Any) -> Array:
+        """A field's values in the cells with these rows and columns, which may be traced. Every
+        rank gives all the cells, and gets all the values. Land and all past an edge have zero."""
+        note_position("row numbers")
+        return self._grid.sample(field, y, x)
+
     def gauges(self, y: Any, x: Any) -> "Gauges":
         """Gauges on the cells with these rows and columns, which shape the program."""
         y, x = _positions(y, x)

@@ -23,8 +23,8 @@ SYMMETRIC = {
     *(np.nansum, np.nanmean, np.nanmin, np.nanmax, np.any, np.all, np.count_nonzero),
     *(np.shape, np.ndim, np.size, np.copy, np.astype, np.zeros_like, np.ones_like, np.full_like),
 }
-#: It places readings by their coordinates.
-READINGS = os.path.join(os.path.dirname(__file__), "readings.py")
+#: They place readings by their coordinates.
+READINGS = [os.path.join(os.path.dirname(__file__), x) for x in ("readings.py", "observations.py")]
 
 
 def axes_rise() -> None:
@@ -42,7 +42,7 @@ def note_position(what: str) -> None:
         return
     frame: FrameType = sys._getframe(1)
     while frame.f_back and frame.f_code.co_filename.startswith(tuple(LIBRARY_PATHS)):
-        if frame.f_code.co_filename == READINGS:
+        if frame.f_code.co_filename in READINGS:
             return
         frame = frame.f_back
     inputs.first_position = f"{frame.f_code.co_filename}:{frame.f_lineno} uses {what}"

@@ -196,7 +196,7 @@ impl Emitter {
             Op::Binary(Binary::Add) | Op::Reduce { kind: Reduction::Sum, .. } => all(args),
             Op::Broadcast | Op::Reshape | Op::Transpose { .. } => all(args),
             Op::Window { .. } | Op::Slice(_) | Op::Update { .. } => all(args),
-            ebbtide_ir::frame_ops!() => all(args),
+            ebbtide_ir::frame_ops!() => all(&args[..1]),
             _ => false,
         }
     }

@@ -82,10 +82,13 @@ impl Reverser<'_> {
             Op::Tridiagonal { axis, .. } => return self.tridiagonal(args, axis, y, g),
             Op::Total => g.on(self.over_runs(g.value, &shape)),
             Op::Sample { ref cells } => {
-                g.on(self.e.shaped(Op::Spread { cells: cells.clone() }, g.value, &shape))
+                let args = [vec![g.value], self.primal.all(&args[1..])].concat();
+                let field = ebbtide_ir::Type::new(ebbtide_ir::DType::Float, &shape);
+                g.on(self.e.expression(Op::Spread { cells: cells.clone() }, args, field))
             }
             Op::Spread { ref cells } => {
-                g.on(self.e.apply(Op::Sample { cells: cells.clone() }, &[g.value]))
+                let args = [vec![g.value], self.primal.all(&args[1..])].concat();
+                g.on(self.e.apply(Op::Sample { cells: cells.clone() }, &args))
             }
             Op::Const(_) | Op::StopGradient | Op::Fused(_) | stack_ops!() | impure_ops!() => {
                 unreachable!("`{}` is never active", op.name())

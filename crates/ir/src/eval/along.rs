@@ -182,7 +182,7 @@ fn fold_rows(out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64) {
 /// Adding 2^52 leaves an index in the low bits, which is quicker than a conversion. Negative
 /// numbers and NaNs come out as huge ones.
 #[inline(always)]
-fn position(index: f64, extent: usize) -> Result<usize, EvalError> {
+pub fn position(index: f64, extent: usize) -> Result<usize, EvalError> {
     const SHIFT: f64 = (1u64 << 52) as f64;
     let position = (index + SHIFT).to_bits().wrapping_sub(SHIFT.to_bits()) as usize;
     if position < extent { Ok(position) } else { Err(EvalError::Index { index, extent }) }

@@ -268,20 +268,32 @@ impl Prepared {
                 }
             }
             Work::Sample(layer, cells) => {
-                out.iter_mut().zip(places(*layer, cells)).for_each(|(y, at)| *y = args[0][at]);
+                let places = places(*layer, cells, args.get(1).map(|list| &list[..]))?;
+                out.iter_mut().zip(places).for_each(|(y, at)| *y = args[0][at]);
             }
             Work::Spread(layer, cells) => {
                 out.fill(0.0);
-                args[0].iter().zip(places(*layer, cells)).for_each(|(x, at)| out[at] += x);
+                let places = places(*layer, cells, args.get(1).map(|list| &list[..]))?;
+                args[0].iter().zip(places).for_each(|(x, at)| out[at] += x);
             }
         }
         Ok(())
     }
 }
 
-/// Where these cells are in one layer after another.
-fn places(layer: usize, cells: &[usize]) -> impl Iterator<Item = usize> {
-    (0..).map(move |index| index / cells.len() * layer + cells[index % cells.len()])
+/// Where the fixed cells, or else the traced ones, are in one layer after another.
+fn places(
+    layer: usize,
+    fixed: &Arc<[usize]>,
+    traced: Option<&[f64]>,
+) -> Result<impl Iterator<Item = usize> + use<>, EvalError> {
+    let cells = match traced {
+        Some(list) => {
+            list.iter().map(|&cell| along::position(cell, layer)).collect::<Result<_, _>>()?
+        }
+        None => fixed.clone(),
+    };
+    Ok((0..).map(move |index| index / cells.len() * layer + cells[index % cells.len()]))
 }
 
 /// A copy of the box where the window and the array overlap.

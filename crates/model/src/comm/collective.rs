@@ -442,7 +442,7 @@ impl Comm {
     }
 
     /// Folds up the tree, and gives every rank the result.
-    fn all_fold<const N: usize>(
+    pub(crate) fn all_fold<const N: usize>(
         &self,
         mut own: [Traced; N],
         fold: impl Fn([Traced; N], [Traced; N]) -> [Traced; N],

@@ -8,6 +8,7 @@ mod gauges;
 mod grouping;
 mod halo;
 mod marks;
+mod sampling;
 mod tiling;
 
 pub use gauges::Gauges;

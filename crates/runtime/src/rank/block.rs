@@ -19,6 +19,7 @@ use crate::code::{FieldWork, part_in};
 use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, STEPS_AHEAD, Tuning};
 use ebbtide_comm::Pass;
 use ebbtide_ir::{Array, BlockError, Frame, Rank, selection_runs};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use witnesses::Witnesses;
 
@@ -156,10 +157,12 @@ impl OnBlock {
             }
             FieldWork::Total { totals } => Array::holding(engine.total(field(first()), *totals)),
             FieldWork::Sample(cells) => {
-                Array::holding(engine.sample(field(first()), cells.clone()))
+                let field = field(first());
+                Array::holding(engine.sample(field, traced_or(args.next(), cells)))
             }
             FieldWork::Spread { cells, layers } => {
-                Array::holding(engine.spread(cells.clone(), first().clone(), *layers))
+                let values = first().clone();
+                Array::holding(engine.spread(traced_or(args.next(), cells), values, *layers))
             }
             FieldWork::CountKinks => {
                 engine.count_kinks(field(first()));
@@ -186,6 +189,10 @@ impl OnBlock {
         };
         Ok(vec![made])
     }
+}
+
+fn traced_or(traced: Option<&Array>, fixed: &Arc<[usize]>) -> Arc<[usize]> {
+    traced.map_or_else(|| fixed.clone(), |list| list.iter().map(|&cell| cell as usize).collect())
 }
 
 /// Replaces the fields among these by dense arrays.

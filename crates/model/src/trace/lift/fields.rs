@@ -63,6 +63,11 @@ impl Writer<'_> {
                 let field = self.get(field, Held::Field)?;
                 (Held::AsWritten, self.emit(Op::Sample { cells }, &[field], &ty)?)
             }
+            Call::SampleAt([field, y, x]) => {
+                let field = self.get(field, Held::Field)?;
+                let args = [self.zero_outside(Cells::Wet, field)?, self.places([y, x])?];
+                (Held::AsWritten, self.emit(Op::Sample { cells: [].into() }, &args, &ty)?)
+            }
             Call::Collect(samples) => (Held::AsWritten, self.get(samples, Held::AsWritten)?),
             Call::Sum(x) => {
                 let totals = self.total(x, &ty.shape)?;
@@ -72,6 +77,24 @@ impl Writer<'_> {
                 (if is_flat { Held::Flat } else { Held::AsWritten }, totals)
             }
         })
+    }
+
+    /// The row-major places of some cells. Those that are off the grid come to its margin.
+    fn places(&mut self, cells: [Value; 2]) -> Built<Value> {
+        let mut place = self.b.zeros(&Type::scalar(DType::Int))?;
+        for (list, extent) in cells.into_iter().zip(self.framing.shape) {
+            let list = self.get(list, Held::AsWritten)?;
+            let mut with = |f, x, number: usize| {
+                let number = self.b.constant(&Type::scalar(DType::Int), &[number as f64])?;
+                self.b.binary(f, x, number)
+            };
+            let list = with(Binary::Add, list, self.framing.margin)?;
+            let list = with(Binary::Max, list, 0)?;
+            let list = with(Binary::Min, list, extent - 1)?;
+            let before = with(Binary::Mul, place, extent)?;
+            place = self.b.binary(Binary::Add, before, list)?;
+        }
+        Ok(place)
     }
 
     fn read(

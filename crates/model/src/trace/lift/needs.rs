@@ -9,9 +9,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 /// What the library made a value from, by whichever instructions.
 #[derive(Clone, Copy)]
 pub enum Call<'a> {
-    Read { input: &'a Input, record: Option<Traced>, fill: Option<Traced> },
+    Read {
+        input: &'a Input,
+        record: Option<Traced>,
+        fill: Option<Traced>,
+    },
     Exchange(Value),
     Sample(Value, &'a [[usize; 2]]),
+    /// A field, and the traced rows and columns.
+    SampleAt([Value; 3]),
     Collect(Value),
     Sum(Value),
 }
@@ -31,11 +37,13 @@ impl<'a> Needs<'a> {
         }));
         calls.extend(recorder.samples.iter().map(|(x, of, cells)| (*x, Call::Sample(*of, cells))));
         for mark in trace.marks[0].values() {
-            if let Mark::Claims(claim) = mark
-                && let Subject::Gauges { how: How::Collected, .. } = claim.subject
-            {
-                calls.insert(claim.result, Call::Collect(claim.args[0]));
-            }
+            let Mark::Claims(claim) = mark else { continue };
+            let call = match (&claim.subject, &claim.args[..]) {
+                (Subject::Gauges { how: How::Collected, .. }, &[x]) => Call::Collect(x),
+                (Subject::Sampled, &[field, y, x]) => Call::SampleAt([field, y, x]),
+                _ => continue,
+            };
+            calls.insert(claim.result, call);
         }
         main.visit(&mut |inst| match inst.op {
             Op::StartSum { keys: 0, .. } => _ = summed.insert(inst.outs[0], inst.args[0]),
@@ -85,6 +93,7 @@ impl<'a> Needs<'a> {
                     Some(Call::Exchange(x) | Call::Sample(x, _) | Call::Collect(x) | Call::Sum(x)),
                     _,
                 ) => vec![x],
+                (Some(Call::SampleAt(args)), _) => args.to_vec(),
                 (None, Op::When { then, otherwise }) => {
                     let [a, b] = [then, otherwise].map(|way| self.carried(inst, &way.results));
                     [a, b, inst.args.clone()].concat()

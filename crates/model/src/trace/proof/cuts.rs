@@ -138,7 +138,10 @@ impl<'a> Cuts<'a> {
                         }));
                     }
                 }
-                Subject::Extreme { .. } | Subject::OverRanks { .. } | Subject::Found => {}
+                Subject::Extreme { .. }
+                | Subject::OverRanks { .. }
+                | Subject::Found
+                | Subject::Sampled => {}
             }
         }
         for (all, pick) in parts {

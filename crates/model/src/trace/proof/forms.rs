@@ -245,6 +245,7 @@ impl<'a> Forms<'a> {
                 self.losses[claim.result.0 as usize] = Some(self.loss(&claim.args, site));
                 // Each rank may have filled its tile with another number.
                 if let Subject::Extreme { .. }
+                | Subject::Sampled
                 | Subject::OverRanks { .. }
                 | Subject::Mesh { call: OnMesh::Exchange, .. } = claim.subject
                 {
@@ -292,6 +293,11 @@ impl<'a> Forms<'a> {
                 let Form { formula, layout } =
                     self.of_gauges(how, args, Layout::Gauges { places, own, share })?;
                 Some(Form { formula: hash((formula, places)), layout })
+            }
+            Subject::Sampled => {
+                let cells = [self.whole(args[1])?, self.whole(args[2])?];
+                let formula = hash(("sampled", self.as_field(args[0])?.formula, cells));
+                Some(Form { formula, layout: Layout::Whole { flat: 0 } })
             }
             Subject::Extreme { kind, is_index } => {
                 let formula = hash(("extreme", kind, is_index, self.as_field(args[0])?.formula));

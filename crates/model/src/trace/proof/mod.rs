@@ -62,6 +62,8 @@ impl Claim {
 pub(crate) enum Subject {
     /// `places` stands for where all the gauges are, and `own` lists the rank's own.
     Gauges { how: How, places: u64, own: Arc<[usize]>, share: Share },
+    /// A tile's values on the whole grid, at the rows and the columns in two lists.
+    Sampled,
     /// A field's least or greatest value on the whole grid, or the first cell that has it.
     Extreme { kind: Reduction, is_index: bool },
     /// The least or the greatest of what all the job's ranks give.

@@ -1,0 +1,68 @@
+//! The Gauss-Newton matrix of the cells that a calibration may change.
+
+use crate::{Client, Error, Linearization, Product, Result, Tensor, Tensors, Watch};
+use ebbtide_calibration::{Controls, NeedsPrior, Posterior};
+use std::sync::Arc;
+
+/// For each input in turn, which of its cells are free. A *vector* holds those cells, end to end.
+pub type Free = Vec<(Arc<str>, Vec<bool>)>;
+
+pub struct GaussNewton {
+    compared: Linearization,
+    uncompared: Linearization,
+    free: Free,
+}
+
+impl GaussNewton {
+    /// At a vector of values. The other cells keep those of `model`.
+    pub fn new(model: &Linearization, free: Free, values: &[f64]) -> Result<Self> {
+        let compared = model.at(unpack(model, &free, values, |kept| kept)?)?;
+        Ok(Self { uncompared: compared.uncompared()?, compared, free })
+    }
+
+    /// It is not compared with other ranks, since it only steers a search.
+    pub fn multiply(&self, client: &Client, direction: &[f64], watch: Watch) -> Result<Vec<f64>> {
+        Ok(self.products(&self.uncompared, client, &[direction.to_vec()], watch)?.remove(0))
+    }
+
+    /// Its products run side by side. If the model is not proved, the first is compared.
+    pub fn posterior(&self, client: &Client, controls: Arc<Controls>, modes: usize, watch: Watch) -> Result<Posterior> {
+        let mut compared = 1;
+        Posterior::new(controls, modes, |directions| {
+            // Going first, it also compiles the kernels for all.
+            let (first, rest) = directions.split_at(std::mem::take(&mut compared));
+            let mut products = self.products(&self.compared, client, first, watch)?;
+            products.extend(self.products(&self.uncompared, client, rest, watch)?);
+            Ok(products)
+        })
+    }
+
+    fn products(&self, model: &Linearization, client: &Client, directions: &[Vec<f64>], watch: Watch) -> Result<Vec<Vec<f64>>> {
+        let vectors = directions.iter().map(|direction| unpack(model, &self.free, direction, |_| 0.0));
+        let outcomes = model.multiply_all(client, &Product::GaussNewton, vectors.collect::<Result<_>>()?, watch)?;
+        let pack = |fields: &Tensors| {
+            let cells = self.free.iter().flat_map(|(name, free)| fields[name].elements.iter().zip(free));
+            cells.filter_map(|(&x, &is_free)| is_free.then_some(x)).collect()
+        };
+        Ok(outcomes.iter().map(|outcome| pack(&outcome.gradient)).collect())
+    }
+}
+
+/// Whole fields from a vector. `other` gives each cell that is not free, from the model's value there.
+fn unpack(model: &Linearization, free: &Free, vector: &[f64], other: fn(f64) -> f64) -> Result<Tensors> {
+    let mut vector = vector.iter().copied();
+    let field = |(name, free): &(Arc<str>, Vec<bool>)| {
+        let Tensor { shape, elements } = model.problem.inputs.get(name).filter(|x| x.elements.len() == free.len())?;
+        let cell = |(&x, &is_free): (&f64, &bool)| if is_free { vector.next() } else { Some(other(x)) };
+        let elements = elements.iter().zip(free).map(cell).collect::<Option<_>>()?;
+        Some((name.clone(), Tensor { shape: shape.clone(), elements }))
+    };
+    let fields = free.iter().map(field).collect::<Option<_>>().filter(|_| vector.len() == 0);
+    fields.ok_or_else(|| Error::Input("the vector does not fit the inputs' free cells".into()))
+}
+
+impl From<NeedsPrior> for Error {
+    fn from(error: NeedsPrior) -> Self {
+        Self::Input(error.to_string())
+    }
+}

@@ -1,0 +1,103 @@
+"""The error bars of a calibration."""
+
+import os
+import warnings
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from ebbtide.calibration.objective import Objective, Vector
+from ebbtide.errors import InputError
+from ebbtide.files import save_result
+from ebbtide.results import as_dataset
+from ebbtide.summaries import LABEL_WIDTH, Summarised
+
+if TYPE_CHECKING:
+    import xarray
+    from matplotlib.figure import Figure
+
+
+class Posterior(Summarised):
+    """A Gaussian round the best inputs, which takes no account of their `bounds`."""
+
+    def __init__(
+        self, native: Any, objective: Objective, best: Vector, provenance: dict[str, Any]
+    ) -> None:
+        self._native, self._objective, self._best = native, objective, best
+        #: For each mode, how many times more the readings say of it than the prior does.
+        self.eigenvalues: Vector = native.eigenvalues()
+        #: If not, `std` is wider than it need be.
+        self.has_enough_modes: bool = native.has_enough_modes()
+        self.provenance = provenance | {"modes": self._modes()}
+        if not self.has_enough_modes:
+            warnings.warn(f"`modes` is {self._modes()}", stacklevel=3)
+
+    @cached_property
+    def mean(self) -> "dict[str, xarray.DataArray]":
+        """The calibrated fields."""
+        return self._objective._fields(self._best)
+
+    @cached_property
+    def std(self) -> "dict[str, xarray.DataArray]":
+        """Each cell's standard deviation: zero if it was not free, and infinite if nothing bounds it."""
+        dataset, fields = self._objective._dataset, self._objective._unpack(self._native.std(), 0.0)
+        return {
+            name: dataset.labelled(name, np.where(np.isnan(dataset[name]), np.nan, x))
+            for name, x in fields.items()
+        }
+
+    def sample(self, n: int, *, seed: Any = None) -> "dict[str, xarray.DataArray]":
+        """`n` draws of the fields, along a first axis `sample`. `seed` is as for NumPy's generators."""
+        import xarray
+
+        if not isinstance(n, int | np.integer) or n < 1:
+            raise InputError(f"`n` is {n!r}, but must be an integer, 1 or more")
+        noises = np.random.default_rng(seed).standard_normal((n, self._best.size))
+        draws = [self._objective._fields(self._best + self._native.draw(x)) for x in noises]
+        return {name: xarray.concat([x[name] for x in draws], "sample") for name in self.mean}
+
+    def to_dataset(self) -> "xarray.Dataset":
+        """The fields under their own names, their error bars as `std_NAME`, and `eigenvalues`."""
+        import xarray
+
+        bars = {f"std_{name}": x for name, x in self.std.items()}
+        spectrum = {"eigenvalues": xarray.DataArray(self.eigenvalues, dims="mode")}
+        return as_dataset(self.mean | bars | spectrum, self.provenance)
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
+        save_result(self.to_dataset(), path, self._objective._dataset.sources())
+
+    def plot(self) -> "Figure":
+        """Draws the eigenvalues, and each field's error bars. Of a map with layers, it draws the first."""
+        from matplotlib.figure import Figure
+
+        figure = Figure(figsize=(4 * (1 + len(self.std)), 3), layout="constrained")
+        first, *others = figure.subplots(1, 1 + len(self.std))
+        first.plot(1 + np.arange(self.eigenvalues.size), self.eigenvalues, ".-")
+        first.axhline(1, color="grey", linestyle=":")
+        first.set(xlabel="mode", ylabel="eigenvalue", yscale="log")
+        for axes, (name, field) in zip(others, self.std.items(), strict=True):
+            field = field.where(self._objective.free[name])[(0,) * (field.ndim - 2)]
+            if field.ndim == 2:
+                field.plot.pcolormesh(ax=axes)
+            else:
+                axes.plot(np.atleast_1d(field), ".")
+            axes.set_title(f"Standard deviation of {name}")
+        return figure
+
+    def __repr__(self) -> str:
+        rows = [("modes", self._modes())]
+        for name, field in self.std.items():
+            cells = field.values[self._objective.free[name]]
+            rows += [("std", f"{name} {cells.min():.3g}" + f" to {cells.max():.3g}" * (cells.size > 1))]
+        return "\n".join(f"{label:<{LABEL_WIDTH}}{text}" for label, text in rows)
+
+    def _modes(self) -> str:
+        if self.has_enough_modes:
+            return f"{self.eigenvalues.size}, which is enough"
+        return (
+            f"{self.eigenvalues.size}, which is too few: the next eigenvalue is about "
+            f"{self._native.first_left_out():.2g}, so the error bars are wider than they need be"
+        )

@@ -1,0 +1,90 @@
+"""Observations as inputs of a model: placed, sorted by time, and in rows that a job streams."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset, Source
+from ebbtide.gauges.attach import merged
+from ebbtide.gauges.places import Chart
+from ebbtide.observations.placing import landmarks, place
+from ebbtide.observations.points import Points, read_points
+
+#: After a set's name, these name its inputs.
+PARTS = "time", "row", "column", "depth", "chart"
+OBSERVED, SIGMA = "observed_", "sigma_"
+
+
+def with_observations(
+    inputs: Source,
+    name: str,
+    observations: Any,
+    *,
+    start: Any = None,
+    mask: str = "mask",
+    drop_outside: bool = False,
+) -> Any:
+    """The inputs with a set of observations in place of any of that name, for `eb.Observations`.
+
+    `observations` is a dataset, its file, a dict or a DataFrame. It has `time`, either `lat` and
+    `lon` or the map's own `y` and `x`, and perhaps `depth`. Every other variable is a quantity, or
+    as `NAME_sigma` its standard error. `start` is the date and time at which the run begins. A
+    point on land or off the grid is refused, or left out with `drop_outside`.
+    """
+    import xarray
+
+    if not isinstance(name, str) or not name.isidentifier():
+        raise InputError("give the observations a name such as `casts`, as the second argument")
+    dataset, points = Dataset(inputs), read_points(observations, start)
+    chart = Chart(dataset, mask, geographic=points.is_geographic)
+    for unit in () if points.is_geographic else points.units:
+        chart.check_unit(unit)
+    kept = _with_values(points)
+    kept = kept[np.argsort(points.places["time"][kept], kind="stable")]
+    y, x = (points.places[key][kept] for key in "yx")
+    at = place(chart, y, x)
+    cells = np.minimum(np.nan_to_num(at + 0.5).astype(int).T, np.subtract(chart.wet.shape, 1)).T
+    is_inside = np.isfinite(at[0]) & chart.wet[*cells]
+    if not (is_inside.any() if drop_outside else is_inside.all()):
+        first = is_inside.argmin()
+        raise InputError(
+            f"{np.count_nonzero(~is_inside)} of the {len(kept)} points of `{name}` are on land or "
+            f"off the grid, such as that at {chart.text(f'{y[first]:g}', f'{x[first]:g}')}"
+            + ": `drop_outside=True` leaves them out"
+            * bool(is_inside.any())
+        )
+    kept, at = kept[is_inside], at[:, is_inside]
+
+    lists = {key: z for key, z in points.places.items() if key in PARTS}
+    lists |= {OBSERVED + key: z for key, z in points.values.items()}
+    lists |= {SIGMA + key: z for key, z in points.sigmas.items()}
+    lists = {key: z[kept] for key, z in lists.items()} | {"row": at[0], "column": at[1]}
+    dims = f"{name}_batch", f"{name}_point"
+    new = xarray.Dataset({f"{name}_{key}": (dims, _in_rows(z)) for key, z in lists.items()})
+    new[f"{name}_chart"] = f"{name}_landmark", landmarks(chart)
+    old = {x for x in dataset.names if x.startswith((f"{name}_{OBSERVED}", f"{name}_{SIGMA}"))}
+    old |= {f"{name}_{part}" for part in PARTS} & {*dataset.names}
+    if old and f"{name}_chart" not in old:
+        raise InputError(f"`{min(old)}` is an input already: give the observations another name")
+    return merged(dataset, new, old)
+
+
+def _with_values(points: Points) -> NDArray[np.intp]:
+    """The points at which anything was observed."""
+    has_value = np.any([~np.isnan(z) for z in points.values.values()], axis=0)
+    if not np.any(has_value):
+        raise InputError("the observations have no values, besides their times and positions")
+    for key, z in points.places.items():
+        if lacking := np.count_nonzero(has_value & ~np.isfinite(z)):
+            what = "position" if key in "yx" else key
+            raise InputError(f"{lacking} of the observations have a value, but no {what}")
+    return np.flatnonzero(has_value)
+
+
+def _in_rows(values: NDArray[Any]) -> NDArray[Any]:
+    """NaN fills the last."""
+    width = math.isqrt(len(values)) + 1
+    return np.append(values, np.full(-len(values) % width, np.nan)).reshape(-1, width)

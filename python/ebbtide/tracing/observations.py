@@ -1,0 +1,186 @@
+"""Comparing a model with observations, each at its own time, position and depth."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.errors import InputError
+from ebbtide.files import Dataset
+from ebbtide.gauges.places import Chart
+from ebbtide.observations.attach import OBSERVED, SIGMA
+from ebbtide.observations.placing import landmarks
+from ebbtide.tracing.array import Array, asarray, refuse, zeros
+from ebbtide.tracing.control import check, for_loop, when
+from ebbtide.tracing.grid import Grid
+from ebbtide.tracing.inputs import Inputs, native_input
+from ebbtide.tracing.looks import TRACING
+
+# A step's points are padded by less than this factor, to one of a few sizes that are each traced.
+PADDING = 4
+
+
+class Schedule(NamedTuple):
+    shaped_by: list[str]
+    #: For each step that has points: its number, its first point, and their count.
+    steps: NDArray[Any]
+    firsts: NDArray[Any]
+    counts: NDArray[Any]
+    #: The least and the greatest count of each group of steps.
+    sizes: list[tuple[int, int]]
+
+
+#: All ranks of a trace share one.
+SCHEDULES: WeakKeyDictionary[Dataset, dict[Any, Schedule]] = WeakKeyDictionary()
+
+
+class Observations:
+    """The set that `eb.with_observations` put among the inputs under this name, for a run of
+    `steps` steps of `dt` seconds. Each point belongs to the step in which its time falls. Those
+    from before or after the run are left out."""
+
+    def __init__(
+        self, grid: Grid, inputs: Inputs, name: str, *, dt: float, steps: int, mask: str = "mask"
+    ) -> None:
+        if f"{name}_chart" not in inputs:
+            raise InputError(
+                f"the inputs have no observations `{name}`: add them with `eb.with_observations`"
+            )
+        dataset, run = TRACING.get(), (name, mask, float(dt), steps)
+        known = SCHEDULES.setdefault(dataset, {})
+        schedule = known[run] = known.get(run) or _schedule(dataset, *run)
+        for input in schedule.shaped_by:
+            native_input(inputs[input]).shape_program()
+        self._grid, self._inputs, self._name, self._sizes = grid, inputs, name, schedule.sizes
+        self._steps, self._firsts, self._counts = map(asarray, schedule[1:4])
+        self._dt = float(dt)
+        self._wet = np.where(grid.read(inputs[mask]) > 0, 1.0, 0.0)
+
+    def when_due(self, n: Array, compare: Callable[["Points"], object]) -> None:
+        """Calls `compare(points)` on every rank, if step `n` has any."""
+        at: Any = np.minimum(np.searchsorted(self._steps, n), len(self._steps) - 1)
+        first, count = self._firsts[at], np.where(self._steps[at] == n, self._counts[at], 0)
+
+        def branch(size: int) -> None:
+            compare(Points(self, n, first, count, size))
+
+        for least, most in self._sizes:
+            when((least <= count) & (count <= most), partial(branch, most))
+
+
+class Points:
+    """The points of one step. Every rank has them all, and their number is padded."""
+
+    def __init__(self, of: Observations, n: Array, first: Any, count: Any, size: int) -> None:
+        self._of, self._n, self._first, self._size = of, n, first, size
+        numbers: Any = np.cumsum(zeros(size, int) + 1) - 1
+        self._is_real = numbers < count
+        # The padding repeats the first point.
+        self._offsets = np.where(self._is_real, numbers, 0)
+        row, column = self._read("row"), self._read("column")
+        down, along = np.array([[0], [0], [1], [1]]), np.array([[0], [1], [0], [1]])
+        self._cells = np.floor(row).astype(int) + down, np.floor(column).astype(int) + along
+        weights = (1 - abs(row - self._cells[0])) * (1 - abs(column - self._cells[1]))
+        weights = weights * of._grid.sample(of._wet, *self._cells)
+        # Water that touches only at a corner is on the other side of the land.
+        is_apart = (weights[[1, 0, 0, 1]] + weights[[2, 3, 3, 2]] == 0) & (weights < weights[::-1])
+        weights = np.where(is_apart, 0.0, weights)
+        check(
+            weights.sum(0) > 0, f"a point of `{of._name}` is on land: add them to the inputs again"
+        )
+        self._weights = weights / weights.sum(0)
+
+    def _read(self, part: str) -> Any:
+        input = self._of._inputs[f"{self._of._name}_{part}"]
+        length, width = input.shape
+        top, count = self._first // width, min((self._size + width - 2) // width + 1, length)
+
+        def read(rows: Any, turn: Any) -> Any:
+            return rows.at[turn].set(input[np.minimum(top + turn, length - 1)])
+
+        rows = for_loop(read, zeros((count, width)), count)
+        return rows.ravel()[self._first % width + self._offsets]
+
+    def _has(self, part: str) -> bool:
+        return f"{self._of._name}_{part}" in self._of._inputs
+
+    def interpolate(self, field: Any, after: Any = None, *, depths: Any = None) -> Any:
+        """A field of the cells' centres, at each point. With `after`, the field is that at the
+        step's start, and is blended with that at its end. Layers need their `depths`, in metres
+        downward, as a list or a field. Beyond the outermost, the field is taken to be level."""
+        at_corners = self._at_corners(field)
+        if after is not None:
+            passed = self._read("time") / self._of._dt - self._n
+            at_corners = at_corners + passed * (self._at_corners(after) - at_corners)
+        if depths is not None:
+            at_corners = self._at_depth(at_corners, asarray(depths))
+        elif at_corners.ndim > 2:
+            refuse("a field with layers needs their `depths`. Or give one layer, as `field[0]`")
+        return np.where(self._weights > 0, self._weights * at_corners, 0.0).sum(0)
+
+    def _at_corners(self, field: Any) -> Any:
+        return self._of._grid.sample(field, *self._cells)
+
+    def _at_depth(self, columns: Any, depths: Any) -> Any:
+        if not self._has("depth"):
+            refuse(f"the points of `{self._of._name}` have no `depth`: give one layer of the field")
+        if columns.ndim != 3 or depths.ndim not in (1, 3) or len(depths) != len(columns):
+            refuse(f"`depths` has shape {depths.shape}, but the layers have {columns.shape[:-2]}")
+        is_field = depths.size > len(depths)
+        depths = self._at_corners(depths) if is_field else depths.reshape(-1, 1, 1)
+        gaps = np.diff(depths, axis=0)
+        in_order = (gaps > 0).all(0) | (gaps < 0).all(0) | (self._weights == 0)
+        check(in_order, "the `depths` of the layers must all rise, or all fall")
+        passed = (self._read("depth") - depths[:-1]) / np.where(abs(gaps) > 0, gaps, 1.0)
+        changes = np.where(passed < 1, passed, 1.0) * np.diff(columns, axis=0)
+        return columns[0] + np.where(passed >= 0, changes, 0.0).sum(0)
+
+    def observed(self, name: str) -> Any:
+        """A quantity's values, with NaN where a point has none."""
+        if not self._has(OBSERVED + name):
+            raise InputError(f"the observations `{self._of._name}` have no `{name}`")
+        return np.where(self._is_real, self._read(OBSERVED + name), np.nan)
+
+    def residuals(self, name: str, modelled: Any, *, sigma: float | None = None) -> Any:
+        """The modelled values less the observed, over their standard errors, or 0 where there is
+        none. `sigma` serves the points that have no standard error of their own."""
+        observed, default = self.observed(name), np.nan if sigma is None else sigma
+        if np.shape(modelled) != observed.shape:
+            refuse(f"`residuals` takes what `interpolate` gives, not shape {np.shape(modelled)}")
+        if sigma is None and not self._has(SIGMA + name):
+            raise InputError(f"the observations have no `{name}_sigma`: give `residuals` a `sigma`")
+        is_absent = np.isnan(observed)
+        sigmas = self._read(SIGMA + name) if self._has(SIGMA + name) else asarray(default)
+        sigmas = np.where(is_absent, 1.0, np.where(np.isnan(sigmas), default, sigmas))
+        check((sigmas > 0) & np.isfinite(sigmas), f"a value of `{name}` has no positive `sigma`")
+        return np.where(is_absent, 0.0, modelled - observed) / sigmas
+
+
+def _schedule(dataset: Dataset, name: str, mask: str, dt: float, steps: int) -> Schedule:
+    placed_on = dataset[f"{name}_chart"]
+    chart = Chart(dataset, mask, geographic=bool(placed_on[0]))
+    if not np.allclose(landmarks(chart), placed_on, rtol=0, atol=1e-12 * abs(placed_on).max()):
+        raise InputError(
+            f"the observations `{name}` were placed on another map than `{mask}`: add them again"
+        )
+    times = dataset[f"{name}_time"].ravel()
+    # A time at a step's very end belongs to that step, and the run's start to the first.
+    ends = np.searchsorted(times, dt * np.arange(1, steps + 1) * (1 + 1e-14), "right")
+    firsts = np.append(np.searchsorted(times, 0.0), ends[:-1])
+    due = np.flatnonzero(ends > firsts)
+    if not due.size:
+        raise InputError(
+            f"no point of `{name}` falls within the run, which lasts {steps * dt:g} s. They are "
+            f"from {times[0]:g} to {np.nanmax(times):g} s after its start: check `start`"
+        )
+    counts = left = (ends - firsts)[due]
+    sizes = []
+    while left.size:
+        sizes.append((int(left.max()) // PADDING + 1, int(left.max())))
+        left = left[left < sizes[-1][0]]
+    return Schedule(
+        [*chart.names, f"{name}_chart", f"{name}_time"], due, firsts[due], counts, sizes
+    )

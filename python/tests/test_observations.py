@@ -1,0 +1,225 @@
+"""Observations that each have their own time, position and depth."""
+
+import numpy as np
+import pandas
+import pytest
+import xarray
+
+import ebbtide as eb
+
+SHAPE, STEPS, DT = (14, 18), 6, 60.0
+LAT, LON = 50 + 0.1 * np.arange(14), -1 + 0.2 * np.arange(18)
+DEPTHS = np.array([2.0, 10, 30])
+START = np.datetime64("2024-03-01T06:00", "ns")
+WAYS = {
+    "one rank": {"ranks": 1, "plain_ranks": True},
+    "plain ranks": {"ranks": 5, "plain_ranks": True},
+    "a block": {"ranks": 4},
+    "an interpreted block": {"ranks": 4, "interpret": True},
+    "two blocks": {"ranks": 4, "ranks_per_process": 2},
+}
+
+
+def sea(land=0):
+    """Its salt is linear in latitude, longitude and depth."""
+    mask = np.add.outer(np.arange(14), np.arange(18)) >= land
+    salt = np.where(mask, 3 * LAT[:, None] + 2 * LON + 0.1 * DEPTHS[:, None, None], np.nan)
+    maps = {"mask": (("lat", "lon"), 1.0 * mask), "salt": (("layer", "lat", "lon"), salt)}
+    return xarray.Dataset(maps | {"rate": 0.5}, {"lat": LAT, "lon": LON})
+
+
+def casts(count=300):
+    rng = np.random.default_rng(0)
+    # Steps have very different numbers of points, and one has none.
+    time = DT * (rng.choice([0, 1, 3, 5], count, p=[0.85, 0.1, 0.03, 0.02]) + rng.random(count))
+    lat, lon = rng.uniform(50, 51.3, count), rng.uniform(-1, 2.4, count)
+    depth = rng.uniform(0, 40, count)
+    salt = 3 * lat + 2 * lon + 0.1 * depth.clip(2, 30) + 0.5 * time / DT
+    return {"time": time, "lat": lat, "lon": lon, "depth": depth, "salt": salt}
+
+
+def warming(comm, inputs, depths=lambda salt: DEPTHS, spreading=0.0, **options):
+    eb.axes_rise()
+    grid = eb.Grid(comm, inputs["mask"].shape, wet=inputs["mask"], **options)
+    observations = eb.Observations(grid, inputs, "casts", dt=DT, steps=STEPS)
+    wet = grid.read_padded(inputs["mask"]) > 0
+
+    def step(salt, n):
+        def compare(points):
+            modelled = points.interpolate(salt, new, depths=depths(new))
+            eb.add_residuals(points.residuals("salt", modelled, sigma=0.5))
+
+        mixed = spreading * np.sin(eb.shift(salt, 0, 1) - eb.shift(salt, -1, 0))
+        new = grid.exchange(np.where(wet, salt + inputs["rate"][...] + mixed, 0.0))
+        observations.when_due(n, compare)
+        return new
+
+    eb.time_loop(step, np.where(wet, grid.read_padded(inputs["salt"]), 0.0), STEPS)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_linear_field_is_interpolated_exactly(gradient, way):
+    points = casts()
+    off = np.random.default_rng(1).normal(size=300)
+    inputs = eb.with_observations(sea(), "casts", points | {"salt": points["salt"] - off})
+    result = gradient(warming, inputs, wrt="rate,salt", **WAYS[way])
+    assert result.misfit == pytest.approx(2 * off @ off, rel=1e-11)
+    assert result.gradient["rate"] == pytest.approx(4 * off @ points["time"] / DT, rel=1e-10)
+    assert (result.gradient["salt"] * inputs.lon).sum() == pytest.approx(4 * off @ points["lon"])
+    assert way == "one rank" or result.rank_check == "proved to be that of one rank"
+    assert "block" not in way or not eb.trace(warming, inputs, ranks=4).blocks.startswith("none")
+
+
+@pytest.mark.parametrize("way", [*WAYS, "grouped steps"])
+def test_moving_layers_beside_a_coast_have_every_product(cluster, way):
+    def model(comm, inputs):
+        def depths(salt):
+            return DEPTHS[:, None, None] * (1 + 0.1 * np.sin(salt[0]))
+
+        warming(comm, inputs, depths, 0.3, exchange_every=2 if way == "grouped steps" else None)
+
+    inputs = eb.with_observations(sea(land=9), "casts", casts(), drop_outside=True)
+    same = {"wrt": "salt", "cluster": cluster, "progress": False}
+    serial = eb.linearize(model, inputs, interpret=True, **same, **WAYS["one rank"])
+    lin = eb.linearize(model, inputs, **same, **WAYS.get(way, WAYS["plain ranks"]))
+    v = np.random.default_rng(2).normal(size=(3, *SHAPE))
+    above, below = (serial.at({"salt": inputs.salt + h * v}) for h in (1e-6, -1e-6))
+    slope = (above.result.misfit - below.result.misfit) / 2e-6
+    assert lin.jvp({"salt": v})["misfit"] == pytest.approx(slope, rel=1e-6)
+    assert (lin.vjp({"misfit": 1})["salt"] * v).sum() == pytest.approx(slope, rel=1e-6)
+    curved = (above.vjp({"misfit": 1})["salt"] - below.vjp({"misfit": 1})["salt"]) / 2e-6
+    np.testing.assert_allclose(lin.hvp({"salt": v})["salt"], curved, atol=1e-5)
+    found, wanted = (x.gauss_newton({"salt": v})["salt"] for x in (lin, serial))
+    np.testing.assert_allclose(found, wanted, atol=1e-11)
+
+
+def one_point(forward, inputs, **point):
+    """The modelled value, which is positive."""
+    point = {"time": 0.0, "depth": 2.0, "salt": 0.0} | point
+    inputs = eb.with_observations(inputs, "casts", point)
+    return np.sqrt(forward(warming, inputs, ranks=3, interpret=True).misfit / 2)
+
+
+def test_only_the_water_on_a_points_own_side_counts(forward):
+    inputs = sea()
+    inputs["mask"][4, 6] = 0
+    at = {"lat": 50.425, "lon": 0.05}
+    salt = inputs.salt.values[0]
+    wanted = (9 * salt[4, 5] + 3 * salt[5, 5] + salt[5, 6]) / 13
+    assert one_point(forward, inputs, **at) == pytest.approx(wanted, rel=1e-12)
+    inputs["mask"][5, 5] = 0
+    assert one_point(forward, inputs, **at) == pytest.approx(salt[4, 5], rel=1e-12)
+    assert one_point(forward, inputs, lat=49.96, lon=2.49) == pytest.approx(salt[0, -1], rel=1e-12)
+
+
+def as_saved(points, path):
+    """With dates, other names and units, and a fill value."""
+    ds = xarray.Dataset({name: ("obs", x) for name, x in points.items()})
+    ds["time"] = "obs", points["time"] / 3600 + 6, {"units": "hours since 2024-03-01"}
+    ds["depth"] = "obs", 100 * points["depth"], {"units": "cm"}
+    ds = ds.assign(lon=ds.lon % 360).rename(lat="LATITUDE", lon="LONGITUDE")
+    ds.to_netcdf(path, encoding={"salt": {"_FillValue": -999.0}})
+    return path
+
+
+def as_table(points, path):
+    table = pandas.DataFrame(points | {"ship": "Tern"})
+    dates = START + pandas.to_timedelta(table["time"], "s")
+    return table.assign(time=dates.dt.tz_localize("UTC").dt.tz_convert("+02:00")).set_index("time")
+
+
+def undecoded(points, path):
+    return xarray.load_dataset(as_saved(points, path), decode_cf=False)
+
+
+@pytest.mark.parametrize("form", [as_saved, as_table, undecoded])
+def test_any_form_of_the_files_gives_the_same_misfit(forward, tmp_path, form):
+    points = casts()
+    points["salt"] += 1
+    points["salt"][:10], points["time"][10:20] = np.nan, [-1, 361] * 5
+    points["salt_sigma"] = np.where(np.arange(300) < 200, np.nan, 0.25)
+    turned = sea().isel(lat=slice(None, None, -1)).transpose("layer", "lon", "lat")
+    inputs = eb.with_observations(turned, "casts", casts(7))
+    inputs = eb.with_observations(inputs, "casts", form(points, tmp_path / "c.nc"), start=START)
+    inputs.to_netcdf(tmp_path / "inputs.nc")
+    result = forward(warming, tmp_path / "inputs.nc", interpret=True)
+    assert result.misfit == pytest.approx(180 * 2 + 100 * 8, rel=1e-7)
+
+
+def test_profiles_share_their_times_and_positions(forward):
+    coords = {"time": ("cast", [60.0, 360]), "lat": ("cast", [50.5, 51]), "lon": 0.0}
+    ds = xarray.Dataset(coords=coords | {"depth": [5.0, 10, 20]})
+    ds["salt"] = 0.1 * ds.depth + 3 * ds.lat + 0.5 * ds.time / DT + 1
+    inputs = eb.with_observations(sea(), "casts", ds)
+    assert forward(warming, inputs, interpret=True).misfit == pytest.approx(12)
+
+
+def test_a_curved_grid_across_the_date_line_has_its_rows_and_columns():
+    def position(row, column):
+        return 60 + 0.01 * row + 2e-4 * column**2, (359.9 + 0.02 * column - 0.01 * row) % 360 - 180
+
+    maps = dict(zip(["lat", "lon"], position(*np.indices(SHAPE)), strict=True))
+    at = np.random.default_rng(0).uniform(-0.4, [13.4, 17.4], (500, 2)).T
+    points = dict(zip(["lat", "lon"], position(*at), strict=True)) | {"time": 0, "eta": at[0]}
+    inputs = eb.with_observations(maps | {"mask": np.ones(SHAPE)}, "swath", points)
+    found = [inputs[name].values.ravel()[:500] for name in ("swath_row", "swath_column")]
+    # Past the last centre, a chord leaves this curve by 0.011 rows.
+    np.testing.assert_allclose(found, at, atol=0.012)
+    with pytest.raises(eb.InputError, match="500 of the 500 points"):
+        far = {"lat": -points["lat"], "lon": points["lon"] + 180}
+        eb.with_observations(inputs, "swath", points | far)
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"lat": [50.0, 51]}, "1 of the 2 points .* lat 50, lon 0: `drop_outside=True`"),
+        ({"lat": [np.nan, 51]}, "1 of the observations have a value, but no position"),
+        ({"time": START}, "give `start`"),
+        ({"depth": -5.0}, "must count downward"),
+        ({"lon": [0.0, 1, 2]}, "do not fit together"),
+        ({"salt": 1.0}, "would count several times"),
+        ({"latitude": 51.0}, "both `lat` and `latitude`"),
+        ({"time": 999.0}, "no point of `casts` falls within the run, which lasts 360 s"),
+        ({"salt_sigma": 0.0}, "no positive `sigma`"),
+    ],
+)
+def test_bad_observations_are_refused(forward, change, message):
+    points = {"time": 0.0, "lat": [51.0, 51], "lon": 0.0, "depth": 1.0, "salt": [1.0, 2]}
+    with pytest.raises(eb.Error, match=message):
+        forward(warming, eb.with_observations(sea(9), "casts", points | change), interpret=True)
+
+
+def test_observations_do_not_outlive_their_map_or_their_times(forward):
+    inputs = eb.with_observations(sea(), "casts", casts())
+    with pytest.raises(eb.InputError, match="placed on another map"):
+        eb.trace(warming, inputs.assign_coords(lon=LON + 0.01))
+    with pytest.raises(eb.RunError, match="is on land"):
+        forward(warming, inputs.assign(mask=sea(9).mask), interpret=True)
+    with pytest.raises(eb.InputError, match="casts_time"):
+        forward(eb.trace(warming, inputs), inputs.assign(casts_time=inputs.casts_time / 2))
+
+
+@pytest.mark.parametrize("periodic", [False, True])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_grid_is_sampled_at_traced_cells(gradient, way, periodic):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, SHAPE, periodic=periodic)
+        found = grid.sample(grid.read(inputs["f"]) + 1, inputs["rows"][...], 3)
+        eb.record("found", found)
+        eb.add_misfit(found)
+
+    f, rows = np.arange(252.0).reshape(SHAPE), np.array([-99, -1, 0, 13, 13, 14])
+    result = gradient(model, {"f": f, "rows": rows}, wrt="f", **WAYS[way])
+    exists = periodic | (rows == rows % 14)
+    np.testing.assert_array_equal(result.outputs["found"], exists * (f[rows % 14, 3] + 1))
+    np.testing.assert_array_equal(result.gradient["f"][:, 3], np.bincount(rows % 14, exists))
+
+
+def test_ranks_that_give_different_cells_are_not_proved(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, SHAPE)
+        eb.add_misfit(grid.sample(grid.read(inputs["f"]), 13 - comm.rank, 17))
+
+    with pytest.raises(eb.Error, match="rank"):
+        gradient(model, {"f": np.arange(252.0).reshape(SHAPE)}, wrt="f", ranks=2, interpret=True)
