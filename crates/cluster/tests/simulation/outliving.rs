@@ -16,7 +16,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 32] = [
+pub const SCENES: [(&str, fn()); 33] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -49,6 +49,7 @@ pub const SCENES: [(&str, fn()); 32] = [
     ("lifted", a_merger_brings_back_no_retention),
     ("up and known", what_a_witness_knows_is_known_once_it_is_up),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
+    ("stale transcript", a_stale_transcript_goes_though_the_ledger_is_idle),
 ];
 
 /// Each ends in a wrong answer, since a node cannot tell it from a story in which that answer is due.
@@ -503,6 +504,27 @@ impl Contents {
     }
 }
 
+/// The controller's last term begins while the node with the old transcript is away.
+fn a_stale_transcript_goes_though_the_ledger_is_idle() {
+    let mut lab = Lab::new(3, 1);
+    let first = lab.save();
+    lab.storm.pass(SETTLING);
+    lab.storm.hold(Fault::Crash(1 + chance::below(2)));
+    lab.user.machines = vec![0];
+    lab.storm.world.cut_power(0);
+    let second = lab.save();
+    lab.storm.pass(SETTLING);
+    lab.storm.world.cut_power(0);
+    lab.storm.pass(SETTLING);
+    assert_eq!(lab.transcripts_on_disks(), 2);
+
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    assert_eq!(lab.transcripts_on_disks(), 1, "a stale transcript stays");
+    lab.boot_with(0, Contents::default());
+    [first, second].iter().for_each(|kept| lab.assert_has("user", kept));
+}
+
 struct Lab {
     storm: Storm,
     user: User,
@@ -541,9 +563,17 @@ impl Lab {
     }
 
     fn results_on_disks(&self) -> usize {
+        self.folders_with(is_result)
+    }
+
+    fn transcripts_on_disks(&self) -> usize {
+        self.folders_with(|path| path.starts_with("log."))
+    }
+
+    fn folders_with(&self, is_wanted: fn(&str) -> bool) -> usize {
         let files = (0..self.user.disks.len()).flat_map(|machine| self.disk(machine).files);
-        let results = files.filter(|(path, _)| is_result(path));
-        let folders = results.map(|(path, _)| path.split('/').next().map(String::from));
+        let wanted = files.filter(|(path, _)| is_wanted(path));
+        let folders = wanted.map(|(path, _)| path.split('/').next().map(String::from));
         std::collections::BTreeSet::from_iter(folders).len()
     }
 

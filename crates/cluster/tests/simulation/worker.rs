@@ -273,9 +273,7 @@ async fn merge(order: Merging, mut line: Line) -> Option<()> {
         line.events.send(Event::ParcelsDue).await.ok()?;
         let Order::Parcels(parcels) = line.next_order().await? else { panic!("it is out of turn") };
         let mut events = Vec::new();
-        if let Err(error) = open.add(parcels, |event| events.push(event)) {
-            merge = Err(error);
-        }
+        open.add(parcels, |event| events.push(event)).expect("no fault spoils a parcel");
         for event in events {
             line.events.send(event).await.ok()?;
         }
