@@ -124,3 +124,50 @@ def test_only_a_calibration_that_has_finished_says_so(grant, operator, tmp_path)
     assert [name for name in found if found[name]["finished"]] == ["whole"]
     assert found["broken"]["refusal"] is None and "quota" in found["too large"]["refusal"]
     assert get(fay, "series/jobs?owner=fay&name=whole")[-1]["finished"]
+
+
+def test_a_cancellation_stands_if_the_result_is_shared_or_removed(grant, held):
+    gus, hal, x = grant("gus"), grant("hal"), np.arange(5.0)
+    specs = [user.specify(x) for user in (gus, hal)]
+    held(True)
+    (job,) = {user.submit(spec)[1]["job"] for user, spec in zip((gus, hal), specs, strict=True)}
+    told = gus.ask("DELETE", f"/v1/jobs/{job}")[1]
+    held(False)
+    eventually(lambda: get(hal, f"jobs/{job}")["stage"] == "Saved", "the result")
+    for change in ({"Share": {"with": "gus", "access": "Read"}}, {"Remove": {"job": job}}):
+        assert hal.ask("POST", "/v1/changes", change)[0] == 200
+        assert [get(gus, f"jobs/{job}")] == get(gus, "listing")["jobs"] == [told]
+        assert get(gus, "jobs") == [told]
+    assert gus.run(gus.specify(x))["stage"] == "Saved"
+
+
+def test_the_ledger_has_a_calibrations_own_curve(grant, tmp_path):
+    ivy, inputs = grant("ivy"), {"x": np.full(1000, 0.123)}
+    options = {"wrt": "x", "series": "tides", "tolerance": 0, "scale": 1e-3, "progress": False}
+
+    def calibrate(iterations, **more):
+        more = {"cluster": ivy.file, "logbook": tmp_path / "book"} | more
+        return eb.calibrate(hilly, inputs, iterations=iterations, **options | more)
+
+    def interrupt(best):
+        if best.iterations == 3:
+            raise KeyboardInterrupt
+
+    def shown():
+        (series,) = get(ivy, "series")["series"]
+        curve = get(ivy, "series/iterates?owner=ivy&name=tides")
+        assert [series["start"], series["reached"]] == [curve[0], curve[-1]]
+        return [point["misfit"] for point in curve], series["finished"]
+
+    misfits = list(calibrate(3, cluster=None, dir=tmp_path, logbook=None).history.misfit.values)
+    calibrate(2, cluster=None, dir=tmp_path)
+    with pytest.raises(KeyboardInterrupt):
+        calibrate(9, callback=interrupt)
+    assert shown() == (misfits, False)
+    calibrate(1)
+    assert shown() == (misfits, False)
+    calibrate(2, fresh=True)
+    assert shown() == (misfits[:3], True)
+    eb.submit_calibration(hilly, inputs, iterations=3, cluster=ivy.file, **options).wait(False)
+    assert shown() == (misfits, True)
+    assert get(grant("jo"), "series/iterates?owner=ivy&name=tides") == []

@@ -136,7 +136,7 @@ def test_the_manuals_changes_are_taken(ada, cluster):
     ask("wait", job, cluster=ada.file)
     address = ada.get("/v1/machines")[0]["address"]
     changes = re.findall(r"^\| `(\{.*\})` \|", MANUAL, re.MULTILINE)
-    assert len(changes) == 8
+    assert len(changes) == 9
     for change in changes:
         change = change.replace("ID", job).replace("ADDRESS", address)
         change = change.replace('"undo": false', '"undo": true')

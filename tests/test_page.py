@@ -277,3 +277,20 @@ def test_a_calibration_whose_last_job_failed_says_so(browser, cluster, desk):
         desk.gradient(file, f"{MODELS}:squares", **options)
         browser.counts(".failure", 0)
         browser.sees("Failed jobs1", ".figures")
+
+
+def test_a_search_shows_its_iterations_and_an_unknown_name_nothing(browser, cluster, desk):
+    di, file = grant("di", cluster, desk.folder), desk.save(with_land())
+    options = {"ranks": 2, "iterations": 2, "series": "tides", "cluster": di}
+    job = ask("calibrate", "coastal", file, detach=True, **options)["job"]
+    with link(cluster=di) as url:
+        browser.open(f"{url}#/calibrations?owner=di&name=tides")
+        browser.sees("finished", ".title")
+        browser.sees("Iterations2", ".figures")
+        browser.counts("circle", 3)
+        browser.counts("canvas[role=img]", 3)
+        browser.open(f"{url}#/jobs/{job}")
+        browser.sees("searching", ".legend")
+        browser.open(f"{url}#/calibrations?owner=di&name=tidse")
+        browser.sees("There is no calibration")
+        assert browser.complaints() == []

@@ -7,6 +7,7 @@ traces it once for each rank, and runs it forward and in reverse.
 from ebbtide import _native
 from ebbtide import jax as jax
 from ebbtide import torch as torch
+from ebbtide.calibration.detached import submit_calibration
 from ebbtide.calibration.objective import Objective, value_and_gradient
 from ebbtide.calibration.posterior import Posterior
 from ebbtide.calibration.result import Calibration
@@ -128,6 +129,7 @@ __all__ = [
     "shift",
     "stop_gradient",
     "submit",
+    "submit_calibration",
     "time_loop",
     "trace",
     "tridiagonal",

@@ -13,7 +13,8 @@ from typing import Any, BinaryIO, cast
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.calibration.command import calibrate
+from ebbtide.calibration.command import calibrate, save_and_report
+from ebbtide.calibration.saved import SavedCalibration, is_calibration
 from ebbtide.errors import Error, InputError, Refused
 from ebbtide.files import Dataset, write_whole
 from ebbtide.files.opening import open as open_file
@@ -74,9 +75,14 @@ def arrange(kind: str, vector: str, inputs: str) -> bytes:
     return _native.Problem(program._program, flat(arrays)).to_bytes()
 
 
-def save(result: str, inputs: str, out: str) -> None:
+def save(result: str, out: str, inputs: str = "") -> bytes:
     unloaded, _, held = Path(result).read_bytes().partition(b"\n")
-    fetched(_native.Outcome.from_bytes(held), Dataset(as_inputs(inputs)), unloaded).save(out)
+    dataset = Dataset(as_inputs(inputs) if inputs else {})
+    saved = fetched(_native.Outcome.from_bytes(held), dataset, unloaded)
+    if is_calibration(saved):
+        return save_and_report(SavedCalibration(saved), out)
+    saved.save(out)
+    return b""
 
 
 def gauges(arguments: str) -> bytes:

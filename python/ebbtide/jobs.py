@@ -5,6 +5,7 @@ from datetime import datetime
 from typing import Any, Unpack
 
 from ebbtide import _native
+from ebbtide.calibration.saved import SavedCalibration, is_calibration
 from ebbtide.errors import Error
 from ebbtide.files import Dataset, Outline, Source
 from ebbtide.program import Model
@@ -57,7 +58,8 @@ class JobList(list[JobReport]):
 
 
 class Job(Summarised):
-    """A submitted gradient. Another program reaches it by its `id`, on the same cluster.
+    """A submitted gradient, forward run or calibration. Another program reaches it by its `id`, on
+    the same cluster.
 
     `inputs` only gives the result its coordinates. They must be the job's own.
     """
@@ -89,13 +91,15 @@ class Job(Summarised):
         """Returns once the job is saved, and raises its error if it fails."""
         return JobReport(*self._ask(_native.wait_for_job, watcher(progress)))
 
-    def result(self, progress: Progress = True) -> Result:
-        """Waits for the result, and fetches it."""
+    def result(self, progress: Progress = True) -> Any:
+        """Waits for the `Result`, or for the `Calibration`, and fetches it."""
         self.wait(progress)
         outcome = self._ask(_native.result)
         if isinstance(self._inputs, Outline):
-            return Result(outcome, self._inputs)
-        return fetched(outcome, Dataset(self._inputs))
+            result = Result(outcome, self._inputs)
+        else:
+            result = fetched(outcome, Dataset(self._inputs))
+        return SavedCalibration(result) if is_calibration(result) else result
 
     def cancel(self) -> JobReport:
         return JobReport(*self._ask(_native.cancel))
@@ -119,15 +123,17 @@ def submit(
     *,
     ranks: int | None = None,
     plain_ranks: bool = False,
+    forward: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
     **options: Unpack[Options],
 ) -> Job:
-    """Queues a gradient and returns at once. Arguments are those of `gradient`."""
+    """Queues a gradient, or a plain run if `forward`, and returns at once. Other arguments are
+    those of `gradient`."""
     parsed, dataset = parse(options, inputs), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt, plain_ranks)
     with connected(cluster, dir) as connection:
-        id = _native.submit(connection._client, job, parsed)
+        id = _native.submit(connection._client, job, parsed, forward)
     submitted = Job(id, cluster=cluster, dir=dir)
     submitted._inputs = dataset.outline()
     return submitted

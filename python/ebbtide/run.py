@@ -140,6 +140,12 @@ def _run(
 ) -> Result:
     parsed, dataset = parse(options, inputs), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt, plain_ranks)
+
+    def outputs_until_failure() -> dict[str, Any]:
+        with connected(cluster, dir) as connection:
+            outcome = connection._client.until_failure(job, parsed, watcher(progress))
+        return {} if outcome is None else Result(outcome, dataset).outputs
+
     with connected(cluster, dir) as connection:
 
         def run(job: Any) -> Any:
@@ -148,10 +154,10 @@ def _run(
         try:
             outcome = run(job)
         except RunError as error:
-            if not job.is_on_blocks:
-                raise
             plain = partial(problem, model, dataset, ranks, parsed.wrt, plain_ranks=True)
-            raise diagnosed(error, lambda: run(plain())) from None
+            failure = diagnosed(error, lambda: run(plain())) if job.is_on_blocks else error
+            failure._run_again = outputs_until_failure
+            raise failure from None
     return Result(outcome, dataset)
 
 

@@ -9,7 +9,7 @@ const ROUNDING: f64 = 1e-9;
 
 /// What a user says of one input. `free` and `wet` cover the whole field, in row-major order, and
 /// the vectors cover its free cells.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Settings {
     pub name: String,
     pub shape: Vec<usize>,
@@ -124,6 +124,15 @@ pub struct Control {
     in_sigmas: Option<Vector>,
 }
 
+/// How far an input's free cells have gone from their start.
+#[derive(Serialize)]
+pub struct Departure {
+    /// The first cell's start.
+    pub first: f64,
+    pub rms: f64,
+    pub on_bounds: usize,
+}
+
 impl Control {
     pub fn new(settings: Settings) -> Result<Self, Invalid> {
         let count = settings.start.len();
@@ -183,9 +192,14 @@ impl Control {
         each(slopes.len(), |i| self.gain[i] * smooth[i] * self.weight(i))
     }
 
-    pub fn count_on_bounds(&self, values: &[f64]) -> usize {
+    fn departure(&self, values: &[f64]) -> Departure {
         let gap = |i: usize| (values[i] - self.lower[i]).min(self.upper[i] - values[i]);
-        (0..values.len()).filter(|&i| gap(i) <= ROUNDING * self.scale[i]).count()
+        let count = values.len();
+        Departure {
+            first: self.start[0],
+            rms: norm(&each(count, |i| values[i] - self.start[i])) / (count as f64).sqrt(),
+            on_bounds: (0..count).filter(|&i| gap(i) <= ROUNDING * self.scale[i]).count(),
+        }
     }
 
     /// How far the raw field moves for each unit of `z`.
@@ -245,6 +259,10 @@ impl Controls {
             gradient.append(&mut own);
         }
         (prior, gradient)
+    }
+
+    pub fn departures(&self, values: &[f64]) -> Vec<Departure> {
+        self.split(values).map(|(control, own)| control.departure(own)).collect()
     }
 
     /// Each input with its part of a vector.

@@ -24,6 +24,10 @@ pub struct Curvature {
 }
 
 impl Curvature {
+    pub fn most_rows(variables: usize) -> usize {
+        2 * (MOST_NUMBERS / (2 * variables.max(1))).clamp(FEWEST_STEPS, MOST_STEPS)
+    }
+
     /// A step over which the cost does not curve upwards is left out.
     pub fn remember(&mut self, from: &Point, to: &Point) {
         let count = from.z.len();
@@ -33,7 +37,7 @@ impl Curvature {
         if !(product.is_finite() && product > f64::EPSILON * dot(&from.gradient, &step).abs()) {
             return;
         }
-        if self.rows.len() == 2 * (MOST_NUMBERS / (2 * count)).clamp(FEWEST_STEPS, MOST_STEPS) {
+        if self.rows.len() == Self::most_rows(count) {
             self.rows.drain(..2);
             self.products.drain(..2);
             self.products.iter_mut().for_each(|row| drop(row.drain(..2)));

@@ -16,13 +16,15 @@ mod line;
 mod modes;
 mod posterior;
 mod probes;
+mod request;
 mod search;
 mod smoothing;
 mod terrain;
 pub mod vector;
 
-pub use controls::{Control, Controls, Invalid, Settings};
+pub use controls::{Control, Controls, Departure, Invalid, Settings};
 pub use posterior::{NeedsAllModes, Posterior};
+pub use request::Request;
 pub use search::{End, Limits, Search, Step};
 pub use smoothing::Smoother;
 pub use terrain::{Comparison, Failure, Point};

@@ -123,6 +123,16 @@ impl Search {
         }
     }
 
+    /// About the most that a search of so many variables holds, with its caller's copies of a point.
+    pub fn bytes(variables: usize) -> usize {
+        const OTHER_VECTORS: usize = 64;
+        size_of::<f64>() * variables * (Curvature::most_rows(variables) + OTHER_VECTORS)
+    }
+
+    pub fn controls(&self) -> &Controls {
+        &self.controls
+    }
+
     /// Has it find its steps from products with the Gauss-Newton matrix.
     // Gains far fewer iterations. Off, since they take more jobs in all, and need residuals. Turn it on
     // to compare with incremental 4D-Var, or for a few inputs of very unequal weight. See

@@ -95,6 +95,19 @@ impl Client {
         Ok(self.post(&self.pack(submission, true)?, false, &mut |_| ControlFlow::Continue(()))?.job)
     }
 
+    /// Submits a calibration, given its first gradient, those of any further problems, and its
+    /// settings in their [stored form](ebbtide_protocol::CALIBRATION).
+    pub fn submit_search(
+        &self,
+        first: &Submission,
+        others: &[Submission],
+        settings: &[u8],
+    ) -> Result<JobId> {
+        let others = others.iter().map(|other| self.pack(other, true)).collect::<Result<_>>()?;
+        let job = self.pack(first, true)?.into_search(others, settings)?;
+        Ok(self.post(&job, false, &mut |_| ControlFlow::Continue(()))?.job)
+    }
+
     pub fn status(&self, job: JobId) -> Result<Status> {
         self.runtime.block_on(self.link.get(&format!("/v1/jobs/{job}"), CLIENT_PATIENCE))
     }

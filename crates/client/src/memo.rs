@@ -78,7 +78,7 @@ impl Memo {
         self.traffic.lock().unwrap().sent_bytes += bytes.len() as u64;
     }
 
-    fn hash(&self, bytes: &[u8]) -> Arc<Hashed> {
+    pub(super) fn hash(&self, bytes: &[u8]) -> Arc<Hashed> {
         let (len, all) = (bytes.len() as u64, bytes.par_chunks(PART_BYTES as usize));
         self.traffic.lock().unwrap().hashed_bytes += len;
         let digest = match all.len() {

@@ -3,7 +3,9 @@
 use crate::memo::Hashed;
 use crate::{Memo, Stream};
 use ebbtide_ir::ClassedProgram;
-use ebbtide_protocol::{Error, InputSpec, Layout, Names, Result, Spec, Streamed, random};
+use ebbtide_protocol::{
+    Case, Error, InputSpec, Layout, Names, Result, Search, Spec, Streamed, random,
+};
 use ebbtide_runtime::{Options, Tensor};
 use ebbtide_store::Hash;
 use rayon::prelude::*;
@@ -64,6 +66,21 @@ impl<'a> EncodedJob<'a> {
             Body::Streamed(..) => None,
         })
     }
+
+    /// Makes it the calibration with these settings, of its own problem and those of `others`.
+    pub(crate) fn into_search(mut self, others: Vec<Self>, settings: &'a [u8]) -> Result<Self> {
+        let hashed = self.memo.hash(settings);
+        let mut search =
+            Search { settings: hashed.digest.upload, others: Vec::new(), owner: String::new() };
+        let content = Content { name: "the settings".into(), hashed, body: Body::Held(settings) };
+        self.contents.insert(search.settings.hash, content);
+        for Self { spec: Spec { program, ranks, inputs, .. }, contents, .. } in others {
+            search.others.push(Case { program, ranks, inputs });
+            self.contents.extend(contents);
+        }
+        self.spec.search = Some(search);
+        self.spec.check().map(|()| self)
+    }
 }
 
 impl<'a> Submission<'a> {
@@ -111,6 +128,8 @@ impl<'a> Submission<'a> {
             names: Names::fitted(program.notes.get("model").map(|name| &**name), *inputs_name),
             numerics: ebbtide_runtime::NUMERICS_VERSION,
             planned_bytes: 0,
+            search: None,
+            asked_by: None,
         };
         spec.check()?;
         let contents = contents.into_iter().chain([Content {

@@ -327,6 +327,9 @@ impl Controller {
                 saved.sort();
                 let mut jobs = saved.split_off(saved.len().saturating_sub(SAVED_LISTED));
                 jobs.extend(ledger.jobs.iter().map(|(id, job)| (job.submitted, id)));
+                let is_gone = |id| !ledger.jobs.contains_key(id) && !ledger.saved.contains_key(id);
+                let left = ledger.results.left.iter().filter(|(id, _)| is_gone(*id));
+                jobs.extend(left.filter_map(|(id, it)| Some((it.former.get(&user)?.asked(), id))));
                 jobs.sort();
                 let jobs = jobs.iter().filter_map(|(_, id)| self.status(&ledger, &user, **id).ok());
                 wire::encode(&jobs.collect::<Vec<_>>())
@@ -561,7 +564,8 @@ impl Controller {
     }
 
     fn result(&self, ledger: &Ledger, user: &str, job: JobId) -> Result<Option<Blob>> {
-        if !ledger.jobs.contains_key(&job) && !ledger.saved.contains_key(&job) {
+        let has_left = ledger.results.left.get(&job).is_some_and(|it| it.former.contains_key(user));
+        if !ledger.jobs.contains_key(&job) && !ledger.saved.contains_key(&job) && !has_left {
             return Ok(None);
         }
         let status = self.status(ledger, user, job)?;

@@ -6,7 +6,7 @@ use super::clock::Time;
 use super::ledger::{Claim, Job, Ledger, Owners, Stamp, State};
 use super::status::{former_claim, known, left_to_others};
 use super::telemetry::{longest_wait_s, queued, seconds};
-use ebbtide_protocol::{Error, JobId, Result, Status};
+use ebbtide_protocol::{Access, Error, Iterate, JobId, Result, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -22,6 +22,7 @@ pub enum DashboardQuery {
     Jobs(Filter),
     Series(Filter),
     Curve(Series),
+    Iterates(Series),
     History(JobId),
 }
 
@@ -62,6 +63,8 @@ struct Entry<'a> {
     ended: Option<Stamp>,
     misfit: Option<f64>,
     failure: Option<&'a Error>,
+    /// Whether it is a calibration in the cluster, and not one of its gradients.
+    is_search: bool,
 }
 
 /// The ledger, as one user may see it.
@@ -84,6 +87,9 @@ impl Controller {
             DashboardQuery::Seats => viewer.seats(),
             DashboardQuery::Series(filter) => viewer.series(&filter),
             DashboardQuery::Curve(series) => viewer.curve(&series),
+            DashboardQuery::Iterates(Series { owner, name }) => {
+                json!(viewer.iterates(&owner, &name))
+            }
             _ => viewer.cluster(self.time(viewer.ledger)),
         })
     }
@@ -113,16 +119,24 @@ impl Controller {
         for attempt in &mut attempts {
             (attempt.began, attempt.ended) = (date(attempt.began), attempt.ended.map(date));
         }
-        Ok(json!({ "status": status, "reverses": reverses, "attempts": attempts }))
+        let searches =
+            status.search.is_some() || ledger.saved.get(&id).is_some_and(|it| it.is_of_search());
+        Ok(
+            json!({ "status": status, "reverses": reverses, "searches": searches, "attempts": attempts }),
+        )
     }
 }
 
 impl<'a> Entry<'a> {
     /// As it stands in a series, which may have asked for it long after it was saved.
-    fn within(self, series: &str, claim: &'a Claim) -> Self {
+    /// A calibration itself stands there only until it is saved, and stands last if it has stopped.
+    fn within(self, series: &str, claim: &'a Claim) -> Option<Self> {
         let entry = self.under(Some(claim));
         let submitted = claim.entry_into(series).unwrap_or(entry.submitted);
-        Self { submitted, ended: entry.ended.map(|ended| ended.max(submitted)), ..entry }
+        let submitted = entry.ended.filter(|_| self.is_search).unwrap_or(submitted);
+        let entry =
+            Self { submitted, ended: entry.ended.map(|ended| ended.max(submitted)), ..entry };
+        (!self.is_search || self.category != Category::Saved).then_some(entry)
     }
 
     /// As it stands for the owner of this claim.
@@ -228,11 +242,11 @@ impl<'a> Viewer<'a> {
         for entry in &entries {
             for (owner, claim) in self.claims(entry) {
                 for name in claim.all_series() {
-                    all.entry((owner, name)).or_default().push(entry.within(name, claim));
+                    all.entry((owner, name)).or_default().extend(entry.within(name, claim));
                 }
             }
         }
-        all.retain(|(owner, name), _| mentions(owner, [*name], &find));
+        all.retain(|(owner, name), jobs| !jobs.is_empty() && mentions(owner, [*name], &find));
         let latest = |jobs: &[Entry]| jobs.iter().map(|job| job.submitted).max().unwrap_or(0);
         let mut all = Vec::from_iter(all);
         all.sort_by_cached_key(|(_, jobs)| Stamp::MAX - latest(jobs));
@@ -243,6 +257,8 @@ impl<'a> Viewer<'a> {
             json!({
                 "owner": owner,
                 "name": name,
+                "start": self.iterates(owner, name).first(),
+                "reached": self.iterates(owner, name).last(),
                 "saved": saved().count(),
                 "unfinished": jobs.iter().filter(|job| job.ended.is_none()).count(),
                 "failure": last.and_then(|job| job.failure).map(Error::to_string),
@@ -257,10 +273,16 @@ impl<'a> Viewer<'a> {
         json!({ "matching": all.len(), "series": Vec::from_iter(page) })
     }
 
+    fn iterates(&self, owner: &str, name: &str) -> &'a [Iterate] {
+        let course = self.ledger.course(owner, name);
+        let course = course.filter(|_| self.ledger.allows(owner, self.user, Access::Read));
+        course.map_or(&[], |course| &course.iterates)
+    }
+
     fn curve(&self, Series { owner, name }: &Series) -> Value {
         let mut jobs = Vec::from_iter(self.entries().filter_map(|entry| {
             let (_, claim) = self.claims(&entry).find(|(by, _)| *by == owner)?;
-            claim.all_series().any(|its| its == name).then(|| entry.within(name, claim))
+            claim.all_series().any(|its| its == name).then(|| entry.within(name, claim))?
         }));
         jobs.sort_by_key(|job| job.submitted);
         let latest = jobs[jobs.len().saturating_sub(CURVE_POINTS)..].iter();
@@ -295,8 +317,18 @@ impl<'a> Viewer<'a> {
             };
             let ended = (category == Category::Failed).then_some(job.changed);
             let (submitted, former, misfit) = (job.submitted, None, None);
-            Entry { id, category, owners, former, submitted, ended, misfit, failure }
-                .under(left_to_others(ledger, user, job))
+            Entry {
+                id,
+                category,
+                owners,
+                former,
+                submitted,
+                ended,
+                misfit,
+                failure,
+                is_search: job.is_search(),
+            }
+            .under(left_to_others(ledger, user, job))
         });
         let saved = ledger.saved.iter().map(move |(&id, receipt)| {
             Entry {
@@ -308,10 +340,30 @@ impl<'a> Viewer<'a> {
                 ended: Some(receipt.ended),
                 misfit: Some(receipt.misfit),
                 failure: None,
+                is_search: receipt.is_of_search(),
             }
             .under(former_claim(ledger, user, receipt))
         });
-        unsaved.chain(saved).filter(|entry| self.claims(entry).next().is_some())
+        let own_end = move |id: &JobId| ledger.results.left.get(id)?.former.get(user);
+        let left = ledger.results.left.iter().filter_map(move |(&id, left)| {
+            let (category, owners, submitted, is_search) =
+                (Category::Failed, &left.former, 0, false);
+            let (former, ended, misfit, failure) = (None, None, None, None);
+            let entry = Entry {
+                id,
+                category,
+                owners,
+                former,
+                submitted,
+                ended,
+                misfit,
+                failure,
+                is_search,
+            };
+            Some(entry.under(Some(own_end(&id)?)))
+        });
+        let others = unsaved.chain(saved).filter(move |entry| own_end(&entry.id).is_none());
+        others.chain(left).filter(|entry| self.claims(entry).next().is_some())
     }
 
     fn claims(&self, entry: &Entry<'a>) -> impl Iterator<Item = (&'a String, &'a Claim)> {

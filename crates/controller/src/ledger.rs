@@ -10,6 +10,7 @@ mod calendar;
 mod checkpoints;
 mod claim;
 mod command;
+mod courses;
 mod epochs;
 mod fates;
 mod history;
@@ -20,6 +21,7 @@ mod members;
 mod merger;
 mod recount;
 mod results;
+mod searches;
 mod tokens;
 mod uploads;
 
@@ -95,7 +97,7 @@ pub struct Ledger {
 impl Ledger {
     pub fn apply(&mut self, proposed: Stamp, command: Command) -> Result<Applied> {
         self.stamp = proposed.max(self.stamp + 1);
-        let now = self.stamp;
+        let (now, may_end_a_search) = (self.stamp, command.may_end_a_search());
         match command {
             Command::Join(member) => self.join(member),
             Command::CarryDrain(address) => {
@@ -147,6 +149,9 @@ impl Ledger {
                 self.once(job, Some(request), |ledger| ledger.restore(job, *receipt, searched))?
             }
         }
+        if may_end_a_search {
+            self.end_orphans();
+        }
         Ok(Applied::Done)
     }
 
@@ -158,6 +163,7 @@ impl Ledger {
             let wanted = job.epoch().is_some() || (job.is_live() && job.spec.detached);
             wanted || within(job.changed, STOPPED_JOBS_KEPT)
         });
+        self.results.left.retain(|_, left| within(left.removed, STOPPED_JOBS_KEPT));
         let live = self.jobs.values().filter(|job| job.is_live());
         let needed = live.flat_map(|job| job.spec.uploads()).map(|upload| upload.hash);
         let pages = self.results.pages.values().map(|page| page.hash);

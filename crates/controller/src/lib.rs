@@ -26,6 +26,7 @@ mod restoring;
 mod roster;
 mod schedule;
 mod scribe;
+mod searches;
 mod shares;
 mod status;
 mod telemetry;

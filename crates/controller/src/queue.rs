@@ -71,7 +71,8 @@ impl Queue {
         mut offers: Vec<Offer<'a>>,
     ) -> Vec<(JobId, Placing)> {
         self.note_the_time(now, ledger);
-        let is_crowded = ready.len() + ledger.epochs().count() > 1;
+        let is_crowded =
+            ready.len() + ledger.epochs().filter(|epoch| !epoch.is_search()).count() > 1;
         let machine_cores = offers.iter().map(|o| o.member.capacity.cores).max().unwrap_or(1);
         let whole = placement::total(offers.iter().map(|offer| &offer.member.capacity));
         let mut chosen: Vec<(JobId, Placing)> = Vec::new();

@@ -8,11 +8,11 @@ use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, take, total, usual_round_trip};
 use super::queue::{Queue, is_small};
 use super::raft::{Raft, Vote};
-use super::{Beat, Controller, EpochStatus, StoreStatus};
+use super::{Beat, Controller, EpochStatus, StoreStatus, searches};
 use crate::metrics::METRICS;
 use ebbtide_protocol::timeouts::{
     ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, INPUTS_SOUGHT,
-    LONGEST_BACKOFF, MACHINES_AWAITED, RESUMED, SHUNNED, TICK, Ticks, UNATTENDED,
+    LONGEST_BACKOFF, MACHINES_AWAITED, RESUMED, SETTLED, SHUNNED, TICK, Ticks, UNATTENDED,
 };
 use ebbtide_protocol::{Error, JobId, Stage};
 use ebbtide_store::Backlog;
@@ -185,7 +185,7 @@ impl SoftState {
     fn learn(&mut self, ledger: &Ledger) {
         for (job, epoch) in ledger.jobs.values().filter_map(|job| Some((job, job.epoch()?))) {
             // It shares its cores with another job.
-            let Some(status) = self.epoch_status.get(&epoch.id).filter(|_| !epoch.is_express())
+            let Some(status) = self.epoch_status.get(&epoch.id).filter(|_| epoch.cores() > 0)
             else {
                 continue;
             };
@@ -231,7 +231,15 @@ impl SoftState {
         if let Some(command) = self.expire(ledger) {
             return vec![command];
         }
-        self.start(ledger, &queue)
+        let starts = self.start(ledger, &queue);
+        let has_waited = |id, job: &Job| {
+            self.queued.get(&(id, job.changed)).is_some_and(|at| self.detector.now - at >= SETTLED)
+        };
+        if starts.is_empty() {
+            Vec::from_iter(searches::make_way(ledger, has_waited))
+        } else {
+            starts
+        }
     }
 
     /// A short retention needs it more often, and receipts are filed only once it has dated them.
@@ -264,7 +272,7 @@ impl SoftState {
         {
             self.disks.note(self.detector.now, job);
         }
-        let offers = self.offers(ledger);
+        let mut offers = self.offers(ledger);
         self.settled_for.take_if(|up| *up != offers.len());
         let are_all_full = self.disks.are_all_full(&offers);
         let has_sick = self.has_sick(ledger);
@@ -296,7 +304,7 @@ impl SoftState {
                 Verdict::GiveUp(reason) => return vec![Command::Stop(id, Error::Full(reason))],
             }
             let machines = job.spec.layout.machines.unwrap_or(1).min(job.spec.ranks as usize);
-            if machines > offers.len() && job.epochs == 0 {
+            if machines > offers.len() && job.epochs == 0 && !job.is_search() {
                 let short =
                     format!("{machines} machines were asked for, and {} are up", offers.len());
                 let are_known = machines <= ledger.members.len();
@@ -314,6 +322,13 @@ impl SoftState {
             };
             self.waits.insert(id, wait.into());
             ready.push((id, job));
+        }
+        let searches = Vec::from_iter(ready.extract_if(.., |(_, job)| job.is_search()));
+        if !searches.is_empty()
+            && let starts = searches::start(ledger, searches, &mut offers)
+            && !starts.is_empty()
+        {
+            return starts;
         }
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first. That
         // does a small one no harm, while a node that has died would keep it waiting. After a loss

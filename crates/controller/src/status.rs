@@ -2,11 +2,17 @@
 
 use super::Controller;
 use super::ledger::{Claim, Epoch, Job, Ledger, Owners, Receipt, Stamp, State};
-use ebbtide_protocol::{Access, Error, JobId, Result, Stage, Status, Times};
+use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::{Access, Error, JobId, Result, Searching, Stage, Status, Times};
 use ebbtide_runtime::Progress;
 
 impl Controller {
     pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
+        if let Some(left) = ledger.results.left.get(&id)
+            && let Some(claim) = left.former.get(user)
+        {
+            return Ok(of_ended_claim(ledger, user, id, &left.former, claim, left.ranks));
+        }
         match (ledger.saved.get(&id), ledger.jobs.get(&id)) {
             (Some(receipt), _) if let Some(claim) = former_claim(ledger, user, receipt) => {
                 Ok(of_ended_claim(ledger, user, id, &receipt.former, claim, receipt.ranks))
@@ -87,6 +93,9 @@ impl Controller {
             resumed_from: job.epoch().and_then(Epoch::resumed_from),
             note,
             cores: job.epoch().map_or(0, Epoch::cores_used),
+            search: job
+                .is_search()
+                .then(|| Searching { job: ledger.awaited_by(job).map(|it| it.0), ..job.search }),
             express: job.epoch().is_some_and(Epoch::is_express),
             ..bare(ledger, user, id, &owners, job.spec.ranks, times)
         }
@@ -110,7 +119,10 @@ pub(super) fn former_claim<'a>(
     user: &str,
     receipt: &'a Receipt,
 ) -> Option<&'a Claim> {
-    last_claim(ledger, user, &receipt.former).filter(|_| !ledger.may_see(user, &receipt.owners))
+    // The operator must be able to fetch and remove any result.
+    let is_own = user != ADMIN && receipt.former.contains_key(user);
+    last_claim(ledger, user, &receipt.former)
+        .filter(|_| is_own || !ledger.may_see(user, &receipt.owners))
 }
 
 fn last_claim<'a>(ledger: &Ledger, user: &str, owners: &'a Owners) -> Option<&'a Claim> {
@@ -178,6 +190,7 @@ fn bare(
         cores: 0,
         misfit: None,
         reused: false,
+        search: None,
     }
 }
 

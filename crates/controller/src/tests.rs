@@ -34,6 +34,8 @@ fn spec(ranks: u32) -> Spec {
         names: Default::default(),
         numerics: 3,
         planned_bytes: 0,
+        search: None,
+        asked_by: None,
     }
 }
 

@@ -4,8 +4,9 @@ use crate::objective::Objective;
 use crate::progress::Pace;
 use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, Result, Verified};
 use ebbtide_backup as backup;
+use ebbtide_calibration::Request;
 use ebbtide_client::{Memo, Submission};
-use ebbtide_protocol::{Capacity, Saved};
+use ebbtide_protocol::{CALIBRATION, Capacity, Saved};
 use ebbtide_runtime::{Goal, MachineShare, Machines};
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -52,6 +53,35 @@ impl Client {
         self.run(problem, options, Goal::Forward, watch)
     }
 
+    /// For a model that fails: a plain run that stops short of the failing step, if any can. It is no
+    /// result, and only its outputs mean anything.
+    pub fn until_failure(
+        &self,
+        problem: &Problem,
+        options: &Options,
+        watch: Watch,
+    ) -> Result<Option<Outcome>> {
+        let (started, options) = (Instant::now(), Options { series: None, ..options.clone() });
+        let mut run = |program: crate::Program| {
+            let problem = Problem { program: program.into(), ..problem.clone() };
+            with_submission(&problem, &options, Goal::Forward, false, |job| {
+                match self.see_through(job, watch) {
+                    Err(ebbtide_protocol::Error::Job(ebbtide_runtime::Error::Model(failure))) => {
+                        Ok(Err(failure.step))
+                    }
+                    saved => Ok(Ok(Outcome::new(saved?, started))),
+                }
+            })
+        };
+        let whole = problem.program.uncompared();
+        let step = match run(whole.clone())? {
+            Ok(outcome) => return Ok(Some(outcome)),
+            Err(step) => step,
+        };
+        let mut beginnings = ebbtide_products::beginnings(&whole, step);
+        beginnings.find_map(|program| run(program).map(Result::ok).transpose()).transpose()
+    }
+
     /// Computes a gradient, even if one is saved, and tells where the time went.
     pub fn profile(&self, problem: &Problem, options: &Options, watch: Watch) -> Result<Profile> {
         self.run_profiled(problem, options, options.gradient_goal(), watch)
@@ -87,6 +117,17 @@ impl Client {
 
     pub fn change(&self, change: &crate::Change) -> Result<()> {
         Ok(self.0.change(change)?)
+    }
+
+    /// Tells the cluster, for its page, of the points that a calibration has come to.
+    pub fn note_iterates(&self, series: &str, all: &[crate::Iterate], fresh: bool) -> Result<()> {
+        all.chunks(ebbtide_protocol::limits::ITERATES as usize).try_for_each(|some| {
+            self.change(&crate::Change::Reach {
+                series: series.into(),
+                iterates: some.into(),
+                fresh,
+            })
+        })
     }
 
     /// Voids all the files that the user has been granted so far.
@@ -125,6 +166,28 @@ impl Client {
     /// Queues a gradient, which goes on after this client has gone.
     pub fn submit(&self, problem: &Problem, options: &Options) -> Result<JobId> {
         with_submission(problem, options, options.gradient_goal(), false, |job| self.0.submit(job))
+    }
+
+    /// The same for a plain run.
+    pub fn submit_forward(&self, problem: &Problem, options: &Options) -> Result<JobId> {
+        with_submission(problem, options, Goal::Forward, false, |job| self.0.submit(job))
+    }
+
+    /// The same for a whole calibration, of the sum of the objectives' misfits. The first one's
+    /// options hold for all. Its result has the calibrated inputs and the history as its outputs.
+    pub fn submit_calibration(
+        &self,
+        objectives: &[&Objective],
+        request: &Request,
+    ) -> Result<JobId> {
+        let all = objectives.iter().map(|Objective { problem, options, memo, .. }| {
+            let goal = options.gradient_goal();
+            submission(problem, options, goal, false, memo)
+        });
+        let all = all.collect::<Result<Vec<_>>>()?;
+        let none = || crate::Error::Input("a calibration needs a problem".into());
+        let (first, others) = all.split_first().ok_or_else(none)?;
+        Ok(self.0.submit_search(first, others, &CALIBRATION.encode(request))?)
     }
 
     pub fn status(&self, job: JobId) -> Result<Progress> {

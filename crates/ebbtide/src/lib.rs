@@ -45,8 +45,8 @@ pub use ebbtide_ir as ir;
 pub use ebbtide_ir::ClassedProgram as Program;
 pub use ebbtide_model::{Error as TraceError, *};
 pub use ebbtide_protocol::{
-    Access, Allowance, Backlog, Capacity, Change, Drain, JobId, Machine, OnDisk, Origin, Precision,
-    Terms, Times, Unloaded, Usage, Users, Vectors,
+    Access, Allowance, Backlog, Capacity, Change, Drain, Iterate, JobId, Machine, OnDisk, Origin,
+    Precision, Terms, Times, Unloaded, Usage, Users, Vectors,
 };
 pub use ebbtide_runtime::{Plan, Source, Tensor};
 pub use error::{Error, Result};

@@ -3,7 +3,7 @@
 use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Options, Outcome, Problem, Program, Result, Tensor, Watch};
 use ebbtide_client::{Given, Memo, Traffic};
-use ebbtide_ir::{Block, RankProgram, Reference};
+use ebbtide_ir::{Block, RankProgram};
 use ebbtide_protocol::{Upload, stored};
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -60,11 +60,8 @@ impl Objective {
 
     /// Compares the gradients from now on, within these tolerances where the program's own are less.
     pub fn compare_within(&mut self, misfit: f64, gradient: f64) {
-        let mut program = Program::clone(&self.given);
-        if let Some(Reference { tolerance, .. }) = &mut program.reference {
-            tolerance.misfit = tolerance.misfit.max(misfit);
-            tolerance.gradient = tolerance.gradient.max(gradient);
-            self.problem.program = program.into();
+        if self.given.reference.is_some() {
+            self.problem.program = self.given.compared_within(misfit, gradient).into();
             self.memo.forget_program();
         }
     }

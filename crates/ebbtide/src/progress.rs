@@ -1,7 +1,7 @@
 //! How far a job has come, and how long the rest will take.
 
 use crate::JobId;
-use ebbtide_protocol::{Names, Stage, Status, Times};
+use ebbtide_protocol::{Names, Searching, Stage, Status, Times};
 use serde::Serialize;
 use std::fmt;
 use std::time::Instant;
@@ -10,7 +10,7 @@ use std::time::Instant;
 pub struct Progress {
     pub job: JobId,
     /// One of `queued`, `starting`, `forward`, `reverse`, `saving`, `saved`, `cancelled`, `failed`,
-    /// or `lost` for a saved result that has no copy left.
+    /// `lost` for a saved result that has no copy left, or `searching` for a calibration.
     pub stage: &'static str,
     /// The time steps of one sweep.
     pub steps: u64,
@@ -43,6 +43,8 @@ pub struct Progress {
     pub cores: usize,
     /// Known once it is saved.
     pub misfit: Option<f64>,
+    /// Of a calibration, until it is saved.
+    pub search: Option<Searching>,
 }
 
 impl From<&Status> for Progress {
@@ -51,6 +53,7 @@ impl From<&Status> for Progress {
         let stage = match &status.stage {
             Stage::Queued => "queued",
             Stage::Starting => "starting",
+            Stage::Running if status.search.is_some() => "searching",
             Stage::Running if status.progress.reversed_steps == 0 => "forward",
             Stage::Running => "reverse",
             Stage::Saving => "saving",
@@ -87,6 +90,7 @@ impl From<&Status> for Progress {
             ranks: status.ranks,
             cores: status.cores,
             misfit: status.misfit,
+            search: status.search,
         }
     }
 }
@@ -120,6 +124,12 @@ impl fmt::Display for Progress {
         if let Some((_, done)) = sweeps.iter().find(|(stage, _)| *stage == self.stage) {
             let percent = (100.0 * self.fraction).floor();
             write!(f, ", step {done} of {}, {percent}% of the job", self.steps)?;
+        }
+        if let Some(Searching { reached, job }) = self.search {
+            if let Some(at) = reached {
+                write!(f, ", iteration {}, misfit {:.6e}", at.iteration, at.misfit)?;
+            }
+            job.iter().try_for_each(|job| write!(f, ", waiting for job {job}"))?;
         }
         if let Some(seconds) = self.seconds_left.map(|seconds| seconds.ceil() as u64) {
             write!(f, ", {}:{:02}:{:02} left", seconds / 3600, seconds / 60 % 60, seconds % 60)?;

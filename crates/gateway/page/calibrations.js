@@ -1,4 +1,4 @@
-// Calibrations: the series of jobs that share a name.
+// Calibrations. Ours tell the ledger of their iterates. Of another optimiser's, only the jobs are known.
 
 import { get } from "./api.js";
 import { chart } from "./chart.js";
@@ -30,9 +30,9 @@ export function calibrations(refresh) {
         ["Name", ".prose", ({ owner, name }) => seriesLink(owner, name)],
         ["User", ".text", ({ owner }) => owner],
         ["State", "", (series) => h("span", { title: series.refusal ?? series.failure }, state(series.unfinished > 0, series))],
-        ["Gradients", ".number", ({ saved }) => count(saved)],
-        ["First misfit", ".number.wide", ({ first_misfit }) => misfit(first_misfit)],
-        ["Least misfit", ".number", ({ least_misfit }) => misfit(least_misfit)],
+        ["Gradients", ".number", ({ reached, saved }) => count(reached?.gradients ?? saved)],
+        ["First misfit", ".number.wide", ({ start, first_misfit }) => misfit(start?.misfit ?? first_misfit)],
+        ["Least misfit", ".number", ({ reached, least_misfit }) => misfit(reached?.misfit ?? least_misfit)],
         ["Last submitted", ".number.wide", ({ latest }) => moment(latest)],
       );
       list.show(matching, rows, "There are no calibrations yet. `ebbtide calibrate` starts one.");
@@ -44,30 +44,44 @@ export function calibration({ owner, name }) {
   const [body, maps] = [h("div.stack"), new Maps()];
   return {
     nodes: [body, maps.node],
-    load: () => get("series/jobs", { owner, name }),
-    draw(jobs) {
+    load: () => Promise.all(["jobs", "iterates"].map((what) => get(`series/${what}`, { owner, name }))),
+    draw([jobs, iterates]) {
+      if (!jobs.length && !iterates.length) {
+        maps.of(null);
+        return show(body, h("p.card", `There is no calibration "${name}" of ${owner}'s here.`));
+      }
+      const reached = iterates.at(-1);
       const saved = jobs.filter((job) => job.misfit != null);
-      const best = saved.reduce((a, b) => (b.misfit < a.misfit ? b : a), saved[0]);
+      const least = saved.reduce((a, b) => (b.misfit < a.misfit ? b : a), saved[0]);
+      const best = reached ? saved.findLast((job) => job.misfit === reached.misfit) : least;
+      const [first, end] = [iterates[0] ?? saved[0], reached ?? least];
       const current = jobs.findLast((job) => job.ended == null);
       const [last, failed] = [jobs.at(-1), jobs.filter((job) => job.failure)];
       const refusal = !current && last?.refusal && h("p.failure", "Its next job was refused: ", last.refusal);
       const failure = !current && !last?.finished && last?.failure && h("p.failure", "Its last job, ", jobLink(last.job), ", failed: ", last.failure);
       const facts = figures(
         ["User", owner],
-        ["Gradients", count(saved.length)],
+        reached && ["Iterations", count(reached.iteration)],
+        ["Gradients", count(reached?.gradients ?? saved.length)],
         failed.length > 0 && ["Failed jobs", count(failed.length), jobLink(failed.at(-1).job)],
-        best && ["First misfit", misfit(saved[0].misfit)],
-        best && ["Least misfit", misfit(best.misfit), jobLink(best.job)],
-        best && ["Took", duration(Math.max(...saved.map((job) => job.ended)) - saved[0].submitted)],
+        first && ["First misfit", misfit(first.misfit)],
+        end && ["Least misfit", misfit(end.misfit), best && jobLink(best.job)],
+        least && ["Took", duration(Math.max(...saved.map((job) => job.ended)) - saved[0].submitted)],
         current && ["Under way", jobLink(current.job)],
       );
       // A card's padding and borders take the rest.
       const width = body.clientWidth - 34;
       const title = h("div.row.title", h("h1", name), state(current, last));
-      show(body, title, h("section.card", facts, refusal || failure), best && card("Misfit", curve(saved, width), h("p.faint", REMARK)));
+      const fall = reached ? card("Misfit", descent(iterates, width)) : least && card("Misfit", curve(saved, width), h("p.faint", REMARK));
+      show(body, title, h("section.card", facts, refusal || failure), fall);
       maps.of(best?.job, "The gradient at the least misfit");
     },
   };
+}
+
+function descent(iterates, width) {
+  const line = iterates.map(({ iteration, misfit }) => ({ x: iteration, y: misfit, title: `Iteration ${iteration}: ${real(misfit, 7)}` }));
+  return chart({ width, height: 280, line, points: line, across: "iteration", mayBeLogarithmic: true });
 }
 
 /** A line search tries points that are worse, so the line follows the least misfit so far. */

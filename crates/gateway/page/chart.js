@@ -24,7 +24,7 @@ export function chart({ width, height, line, points = [], across, mayBeLogarithm
   const numbers = multiples(stride, Math.ceil(first / stride), Math.floor(last / stride));
   const dot = (point) => {
     const link = document.createElementNS("http://www.w3.org/2000/svg", "a");
-    link.setAttribute("href", point.href);
+    if (point.href) link.setAttribute("href", point.href);
     const r = points.length > width / 8 ? 2 : 3.5;
     link.append(h(point.worse ? "circle.worse" : "circle", { cx: x(point.x), cy: y(point.y), r }, h("title", point.title)));
     return link;

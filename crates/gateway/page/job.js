@@ -13,6 +13,7 @@ const MEANINGS = {
   starting: "Starting workers and reading a checkpoint",
   forward: "The first pass",
   reverse: "The adjoint, with its recomputation",
+  searching: "A calibration's search, and its gradients",
   saving: "Merging and storing the result",
   lost: "After the last checkpoint of an attempt that ended early",
   other: "Attempts that are no longer listed",
@@ -27,7 +28,7 @@ export function job(id) {
       const { status } = history;
       const saved = status.stage === "Saved";
       show(body, title(status), facts(history, now), sweeps(history), time(history, now), attempts(history, now));
-      maps.of(saved ? status.job : null);
+      maps.of(saved && !history.searches ? status.job : null);
     },
   };
 }
@@ -94,11 +95,11 @@ function place({ forward_steps, reversed_steps }) {
 }
 
 /** The job's whole life as `[kind, seconds]`, in order. */
-function spans({ status: { times, stage }, attempts }, now) {
+function spans({ status: { times, stage }, attempts, searches }, now) {
   const all = [];
   let at = times.submitted;
   const reach = (kind, end) => {
-    if (end > at) all.push([kind, end - at]);
+    if (end > at) all.push([searches && kind === "forward" ? "searching" : kind, end - at]);
     at = Math.max(at, end);
   };
   if (times.started) reach("queued", times.started);

@@ -46,9 +46,10 @@ export function summary({ running, queued, longest_wait_s, machines_up, machines
 export const nameOf = ({ names }) => [names.model, names.inputs].filter(Boolean).join(" on ");
 
 /** The word for a job's stage. */
-export function stageOf({ stage, progress, misfit }) {
+export function stageOf({ stage, progress, misfit, search }) {
   if (stage.Failed?.Lost && misfit !== null) return "lost";
   if (stage.Failed) return stage.Failed.Job === "Cancelled" ? "cancelled" : "failed";
+  if (stage === "Running" && search) return "searching";
   if (stage === "Running") return progress.reversed_steps || progress.recomputed_steps ? "reverse" : "forward";
   return stage.toLowerCase();
 }

@@ -45,6 +45,10 @@ pub fn routes() -> Router<Arc<Node>> {
             get(|node, user, Query(s)| query(node, user, DashboardQuery::Curve(s))),
         )
         .route(
+            "/v1/series/iterates",
+            get(|node, user, Query(s)| query(node, user, DashboardQuery::Iterates(s))),
+        )
+        .route(
             "/v1/jobs/{job}/history",
             get(|node, user, Path(job): Path<JobId>| {
                 query(node, user, DashboardQuery::History(job))

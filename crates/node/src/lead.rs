@@ -8,6 +8,7 @@ mod fallback;
 mod inputs;
 mod merging;
 mod preparation;
+mod search;
 mod speeds;
 mod stragglers;
 mod tasks;
@@ -144,6 +145,9 @@ impl Lead {
     }
 
     async fn attempt(&self) -> Result<Report, EpochError> {
+        if let Some(search) = &self.allocation.spec.search {
+            return Box::pin(self.search(&search.owner)).await;
+        }
         let compute = async {
             let (ready, resume) = futures::try_join!(self.prepare_in_time(), self.manifests())?;
             let ready = self.deal_at_start(ready).await?;

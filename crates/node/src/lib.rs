@@ -32,6 +32,7 @@ mod readings;
 mod revocations;
 mod rivals;
 mod screening;
+mod searches;
 mod service;
 mod spool;
 mod tree;

@@ -54,7 +54,10 @@ impl Node {
 
     async fn offer(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
         let numerics = ebbtide_runtime::NUMERICS_VERSION;
-        let mut spec = Spec { numerics, planned_bytes: 0, ..spec };
+        let mut spec = Spec { numerics, planned_bytes: 0, asked_by: None, ..spec };
+        if let Some(search) = &mut spec.search {
+            (search.owner, spec.detached) = (user.into(), true);
+        }
         let owns = LeaderRequest::Owns(user.into(), Box::new(spec.clone()));
         let blobs = match self.uploads_of(user, &spec).await {
             // Its owner has sent them once, and may have no room to send them again.
@@ -64,17 +67,7 @@ impl Node {
         if let Some(&program) = blobs.last() {
             spec.planned_bytes = self.screen(user, &spec, program, is_followed).await?;
         }
-        let command = Command::Submit {
-            user: user.into(),
-            spec: Box::new(spec),
-            blobs,
-            searched: None,
-            owned: None,
-        };
-        let status = match self.ask_leader(LeaderRequest::Commit(command)).await? {
-            Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await?,
-            other => unreachable!("a submission gave {other:?}"),
-        };
+        let status = self.enter(user, spec, blobs).await?;
         // Only reading shows damage. The next try finds the result, or has it computed again.
         if status.misfit.is_some() {
             let (job, blob) = (status.job, self.result_blob(user, status.job).await?);
@@ -84,6 +77,15 @@ impl Node {
             }
         }
         Ok(status)
+    }
+
+    pub(super) async fn enter(&self, user: &str, spec: Spec, blobs: Vec<Blob>) -> Result<Status> {
+        let (spec, searched, owned) = (Box::new(spec), None, None);
+        let command = Command::Submit { user: user.into(), spec, blobs, searched, owned };
+        match self.ask_leader(LeaderRequest::Commit(command)).await? {
+            Applied::Submitted(job) => self.status(user, job, Duration::ZERO).await,
+            other => unreachable!("a submission gave {other:?}"),
+        }
     }
 
     /// Reading a large result would outlast its client's patience. Its fetching finds any damage.

@@ -114,7 +114,11 @@ impl Node {
         Ok(self.reservations(user, &[Upload { hash, len: 0 }]).await?[0])
     }
 
-    async fn reservations(&self, user: &str, uploads: &[Upload]) -> Result<Vec<Reservation>> {
+    pub(super) async fn reservations(
+        &self,
+        user: &str,
+        uploads: &[Upload],
+    ) -> Result<Vec<Reservation>> {
         self.ready().await?;
         let hashes = uploads.iter().map(|upload| upload.hash).collect();
         let all: Option<_> = self.ask_leader(LeaderRequest::Pinned(user.into(), hashes)).await?;

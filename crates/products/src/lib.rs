@@ -3,6 +3,7 @@
 //! A forward run or a gradient of that program gives the product. So schedules, checkpoints,
 //! recovery and the comparison with one rank cover it, and know nothing of it.
 
+mod beginnings;
 mod coverage;
 mod residuals;
 mod tangent;
@@ -10,6 +11,7 @@ mod unfolded;
 mod weights;
 mod writer;
 
+pub use beginnings::beginnings;
 pub use coverage::unchecked_outputs;
 pub use ebbtide_adjoint::check_input;
 pub use residuals::with_residuals_recorded;

@@ -104,6 +104,12 @@ pub enum Change {
         series: String,
         refusal: Option<String>,
     },
+    /// The asker's calibration has come to these points. A `fresh` one starts its curve anew.
+    Reach {
+        series: String,
+        iterates: Vec<crate::Iterate>,
+        fresh: bool,
+    },
 }
 
 impl Change {
@@ -147,6 +153,10 @@ impl Change {
                 limits::check("bytes in a series' name", series.len() as u64, limits::NAME_BYTES)?;
                 let bytes = refusal.as_ref().map_or(0, |words| words.len() as u64);
                 limits::check("bytes in a refusal", bytes, limits::REFUSAL_BYTES as u64)
+            }
+            Self::Reach { series, iterates, .. } => {
+                limits::check("bytes in a series' name", series.len() as u64, limits::NAME_BYTES)?;
+                limits::check("iterates", iterates.len() as u64, limits::ITERATES)
             }
             Self::Remove { .. } | Self::RemoveOlder { user: None, .. } => Ok(()),
         }

@@ -1,7 +1,7 @@
 //! A job as its user sees it: what is asked for, and how it stands.
 
 use crate::stored::name_of;
-use crate::{Error, Precision, Result, Slabs, limits};
+use crate::{Asker, Error, Precision, Result, Search, Searching, Slabs, limits};
 use ebbtide_ir::{ABSENT, Reshaped, check_unchanged, shaping_hash};
 use ebbtide_kernels::Isa;
 use ebbtide_runtime::{Forecast, Goal, Options, Progress};
@@ -235,6 +235,9 @@ pub struct Spec {
     /// cluster fills it in when it has planned the job.
     #[serde(default)]
     pub planned_bytes: u64,
+    pub search: Option<Search>,
+    /// Only the cluster sets it.
+    pub asked_by: Option<Asker>,
 }
 
 /// Those of the first release, whose specifications did not say.
@@ -256,7 +259,9 @@ impl Spec {
         let name = name_of(&(self.numerics, self.program, self.ranks, inputs, &self.options.goal));
         // A job with none keeps the id that it had before there were any.
         let streamed = Vec::from_iter(self.inputs.values().map(|input| input.streamed));
-        if streamed.iter().any(Option::is_some) { name_of(&(name, streamed)) } else { name }
+        let name =
+            if streamed.iter().any(Option::is_some) { name_of(&(name, streamed)) } else { name };
+        self.search.as_ref().map_or(name, |search| name_of(&(name, search)))
     }
 
     /// Tells apart jobs of one identity that cannot share a run. It names each setting, so that a
@@ -269,16 +274,27 @@ impl Spec {
         name_of(&(self.identity(), options, spread, l.delays, l.checkpoint_interval_s, l.profile))
     }
 
+    /// The inputs come first, and the program last.
     pub fn uploads(&self) -> impl Iterator<Item = Upload> {
-        self.inputs.values().map(|input| input.upload).chain([self.program])
+        let settings = self.search.iter().map(|search| search.settings);
+        let of_search = settings.chain(self.others().flat_map(|case| case.uploads()));
+        self.inputs.values().map(|input| input.upload).chain(of_search).chain([self.program])
     }
 
     /// What a quota counts for its result. Until it is planned, that is the size of its gradients,
     /// or more if the model chooses them.
     pub fn result_bytes(&self) -> u64 {
-        let Goal::Gradient { wrt } = &self.options.goal else { return self.planned_bytes };
+        match self.search {
+            // The fields, and which of their cells were free.
+            Some(_) => 2 * self.gradient_bytes(),
+            None => self.planned_bytes.max(self.gradient_bytes()),
+        }
+    }
+
+    pub(crate) fn gradient_bytes(&self) -> u64 {
+        let Goal::Gradient { wrt } = &self.options.goal else { return 0 };
         let inputs = self.inputs.iter().filter(|(name, _)| wrt.is_empty() || wrt.contains(name));
-        self.planned_bytes.max(inputs.map(|(_, x)| x.upload.len / x.element_bytes() * 8).sum())
+        inputs.map(|(_, x)| x.upload.len / x.element_bytes() * 8).sum()
     }
 
     /// About the bytes that its lists take in the ledger. All else in it has a bounded size.
@@ -291,13 +307,21 @@ impl Spec {
             Goal::Forward => 0,
         };
         let sent = self.forecast.as_ref().map_or(0, |f| size_of_val(&f.sent_bytes[..]));
-        (self.inputs.iter().map(input).sum::<usize>() + wrt + sent) as u64
+        let inputs = self.inputs.iter().chain(self.others().flat_map(|case| &case.inputs));
+        let programs = self.others().count() * size_of::<Upload>();
+        (inputs.map(input).sum::<usize>() + programs + wrt + sent) as u64
     }
 
     pub fn check(&self) -> Result<()> {
         limits::check("ranks", self.ranks.into(), limits::RANKS)?;
         limits::check("inputs", self.inputs.len() as u64, limits::INPUTS)?;
         limits::check("bytes in a job's names, shapes and lists", self.bulk(), limits::SPEC_BYTES)?;
+        if self.search.is_some() {
+            if self.options.goal == Goal::Forward {
+                return Err(Error::rejected("a calibration needs gradients, and not forward runs"));
+            }
+            self.cases().try_for_each(|case| case.check())?;
+        }
         if let Some(Forecast { work_s, longest_s, crossings, sent_bytes, .. }) = &self.forecast {
             // One for each doubling of the machines.
             let most = limits::RANKS.ilog2().into();
@@ -402,6 +426,8 @@ pub struct Status {
     pub misfit: Option<f64>,
     /// Whether the asker has submitted it since it was saved, so that nothing ran.
     pub reused: bool,
+    /// Of a calibration, until it is saved.
+    pub search: Option<Searching>,
 }
 
 impl Status {
@@ -429,6 +455,7 @@ impl Status {
             cores: 0,
             misfit: None,
             reused: false,
+            search: None,
         }
     }
 

@@ -16,6 +16,7 @@ pub mod parts;
 mod result;
 pub mod scaling;
 pub mod sealed;
+mod search;
 mod slabs;
 pub mod stored;
 pub mod timeouts;
@@ -32,6 +33,7 @@ pub use job::{
 pub use machine::{Capacity, Drain, Machine};
 pub use part::{PART_BYTES, Part};
 pub use result::{Frame, Laps, OnDisk, Origin, Profile, Saved, Unloaded, Verified};
+pub use search::{Asker, CALIBRATION, Case, Iterate, Search, Searching};
 pub use slabs::{Precision, Slabs};
 
 pub fn random() -> u64 {

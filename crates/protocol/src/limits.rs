@@ -33,6 +33,8 @@ pub const SPEC_BYTES_OF_A_USER: u64 = 32 << 20;
 pub const MESSAGE_BYTES: usize = 16 << 10;
 /// Of the refusal that stopped a calibration.
 pub const REFUSAL_BYTES: usize = 400;
+/// Those that a calibration tells of at once.
+pub const ITERATES: u64 = 1000;
 pub const THREADS: u64 = 4096;
 
 /// The other end would hang up on a larger one, which looks like a crash and would be tried again.

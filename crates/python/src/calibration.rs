@@ -12,7 +12,7 @@ type Vector<'py, T = f64> = Bound<'py, PyArray1<T>>;
 #[pyclass]
 pub struct Controls(pub Arc<calibration::Controls>);
 
-fn control(given: &Bound<PyAny>) -> PyResult<Control> {
+pub fn settings(given: &Bound<PyDict>) -> PyResult<calibration::Settings> {
     fn vector<T: numpy::Element + Copy>(
         given: &Bound<PyAny>,
         key: &str,
@@ -20,7 +20,8 @@ fn control(given: &Bound<PyAny>) -> PyResult<Control> {
         let array: Option<PyReadonlyArray1<T>> = given.get_item(key)?.extract()?;
         Ok(array.map(|array| array.as_array().to_vec()))
     }
-    let settings = calibration::Settings {
+    let given = given.as_any();
+    Ok(calibration::Settings {
         name: given.get_item("name")?.extract()?,
         shape: given.get_item("shape")?.extract()?,
         free: vector(given, "free")?.unwrap_or_default(),
@@ -32,15 +33,18 @@ fn control(given: &Bound<PyAny>) -> PyResult<Control> {
         prior_mean: vector(given, "prior_mean")?,
         prior_sigma: vector(given, "prior_sigma")?,
         smoothing: vector(given, "smoothing")?.unwrap_or_default(),
-    };
-    Control::new(settings).map_err(|invalid| InputError::new_err(invalid.to_string()))
+    })
+}
+
+fn control(given: &Bound<PyDict>) -> PyResult<Control> {
+    Control::new(settings(given)?).map_err(|invalid| InputError::new_err(invalid.to_string()))
 }
 
 #[pymethods]
 impl Controls {
     #[new]
     fn new(each: Vec<Bound<PyDict>>) -> PyResult<Self> {
-        let each = each.iter().map(|given| control(given)).collect::<PyResult<_>>()?;
+        let each = each.iter().map(control).collect::<PyResult<_>>()?;
         Ok(Self(calibration::Controls::new(each).into()))
     }
 
@@ -63,8 +67,9 @@ impl Controls {
         Ok((prior, PyArray1::from_vec(slopes.py(), gradient)))
     }
 
-    fn count_on_bounds(&self, input: usize, values: PyReadonlyArray1<f64>) -> PyResult<usize> {
-        Ok(self.0.each[input].count_on_bounds(values.as_slice()?))
+    /// For each input, as JSON.
+    fn departures(&self, values: PyReadonlyArray1<f64>) -> PyResult<String> {
+        Ok(serde_json::json!(self.0.departures(values.as_slice()?)).to_string())
     }
 }
 

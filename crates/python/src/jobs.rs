@@ -1,10 +1,14 @@
 //! Jobs that outlive their clients.
 
+use crate::calibration::settings;
 use crate::errors::from_job;
+use crate::objective::Objective;
 use crate::options::Options;
 use crate::run::{Client, Outcome, Problem, Report, Watcher, report};
 use ebbtide::JobId;
+use ebbtide::calibration::Request;
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 
 fn job(id: &str) -> ebbtide::Result<JobId> {
     Ok(id.parse()?)
@@ -16,8 +20,27 @@ pub fn submit(
     client: &Client,
     problem: &Problem,
     options: &Options,
+    forward: bool,
 ) -> PyResult<String> {
-    Ok(py.detach(|| client.0.submit(&problem.0, &options.0)).map_err(from_job)?.to_string())
+    let submit = if forward { ebbtide::Client::submit_forward } else { ebbtide::Client::submit };
+    Ok(py.detach(|| submit(&client.0, &problem.0, &options.0)).map_err(from_job)?.to_string())
+}
+
+#[pyfunction]
+pub fn submit_calibration(
+    py: Python,
+    client: &Client,
+    objectives: Vec<PyRef<Objective>>,
+    controls: Vec<Bound<PyDict>>,
+    text: String,
+    course: (usize, f64, bool),
+) -> PyResult<String> {
+    let controls = controls.iter().map(settings).collect::<PyResult<_>>()?;
+    let (iterations, tolerance, is_gauss_newton) = course;
+    let request = Request { controls, iterations, tolerance, is_gauss_newton, text };
+    let objectives = Vec::from_iter(objectives.iter().map(|objective| &objective.0));
+    let id = py.detach(|| client.0.submit_calibration(&objectives, &request));
+    Ok(id.map_err(from_job)?.to_string())
 }
 
 #[pyfunction]

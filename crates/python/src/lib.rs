@@ -47,7 +47,9 @@ mod _native {
     #[pymodule_export]
     use crate::grid::Grid;
     #[pymodule_export]
-    use crate::jobs::{cancel, list_jobs, remove, result, status, submit, verify, wait_for_job};
+    use crate::jobs::{
+        cancel, list_jobs, remove, result, status, submit, submit_calibration, verify, wait_for_job,
+    };
     #[pymodule_export]
     use crate::mesh::Mesh;
     #[pymodule_export]

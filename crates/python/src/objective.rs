@@ -8,7 +8,7 @@ use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 
 #[pyclass]
-pub struct Objective(ebbtide::Objective);
+pub struct Objective(pub ebbtide::Objective);
 
 #[pymethods]
 impl Objective {
@@ -40,6 +40,25 @@ impl Objective {
     /// Tells the cluster how the series has ended. Only its page shows that, so a failure is no error.
     fn conclude(&self, py: Python, client: &Client, series: String, refusal: Option<String>) {
         _ = py.detach(|| client.0.change(&ebbtide::Change::conclude(series, refusal)));
+    }
+
+    /// The same for the points that it has come to.
+    fn reach(
+        &self,
+        py: Python,
+        client: &Client,
+        series: &str,
+        all: Vec<(u64, f64, f64, u64)>,
+        fresh: bool,
+    ) {
+        let iterate = |(iteration, misfit, prior, gradients)| ebbtide::Iterate {
+            iteration,
+            misfit,
+            prior,
+            gradients,
+        };
+        let iterates = Vec::from_iter(all.into_iter().map(iterate));
+        _ = py.detach(|| client.0.note_iterates(series, &iterates, fresh));
     }
 
     fn fingerprint(&self) -> String {

@@ -234,6 +234,18 @@ impl Client {
         watcher.wait(py, |watch| self.0.gradient(&problem.0, &options.0, watch)).map(Outcome)
     }
 
+    fn until_failure(
+        &self,
+        py: Python,
+        problem: &Problem,
+        options: &Options,
+        watcher: Watcher,
+    ) -> PyResult<Option<Outcome>> {
+        Ok(watcher
+            .wait(py, |watch| self.0.until_failure(&problem.0, &options.0, watch))?
+            .map(Outcome))
+    }
+
     fn forward(
         &self,
         py: Python,

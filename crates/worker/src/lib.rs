@@ -8,6 +8,7 @@ mod prepare;
 mod protocol;
 mod ranks;
 mod saver;
+mod search;
 mod shared_count;
 
 pub use dealing::deal;
@@ -160,6 +161,7 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
             }
             link.send(&Event::merged(merge.finish()?));
         }
+        Order::Search(calibration) => search::run(*calibration, &settings.scratch, link, &orders)?,
         _ => return Err(out_of_turn()),
     }
     Ok(())

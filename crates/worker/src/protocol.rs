@@ -3,8 +3,11 @@
 
 use bytes::Bytes;
 use ebbtide_ir::Rank;
-use ebbtide_protocol::{Capacity, Error, JobId, Layout, Profile, Reached, Spent, Vectors};
+use ebbtide_protocol::{
+    Capacity, Error, Iterate, JobId, Layout, Profile, Reached, Spec, Spent, Upload, Vectors,
+};
 use ebbtide_runtime::{Area, Boundary, Goal, Lines, MachineShare, Options, Part, Progress};
+use ebbtide_store::Blob;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -46,6 +49,13 @@ pub enum Order {
     Merge(Merging),
     /// The answer to an [`Event::ParcelsDue`]: all the workers' answers to the next batch.
     Parcels(Vec<Bytes>),
+    /// Answered by [`Event::Errand`]s, and by the [`Event::Elements`] of the whole stored result
+    /// before the last of them.
+    Search(Box<Calibration>),
+    /// The answer to an [`Errand::Read`].
+    Part(Bytes),
+    /// The answer to an [`Errand::Run`].
+    Ran(Ran),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,6 +85,7 @@ pub enum Event {
     Elements(Bytes),
     /// The rest of the result, its misfit, and its sweeps' figures.
     Merged(Vec<ebbtide_protocol::Frame>, f64, ebbtide_runtime::Statistics),
+    Errand(Errand),
     Failed(Error),
     /// The link to this worker broke or stalled.
     LinkFailed(u32, String),
@@ -254,4 +265,33 @@ pub struct Merging {
     /// What earlier epochs spent on the way to the checkpoint that this one went on from.
     pub earlier: Spent,
     pub profile: Option<Profile>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Calibration {
+    pub job: JobId,
+    pub spec: Spec,
+    /// Of its uploads.
+    pub blobs: Vec<Blob>,
+    pub recoveries: u32,
+}
+
+/// What a calibration's search has its node do.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Errand {
+    /// Reads these chunks.
+    Read(Blob, std::ops::Range<u64>),
+    /// Sees a job to its end, given those of its uploads that are not the calibration's own.
+    Run(Box<Spec>, Vec<(Upload, Bytes)>),
+    Note(Iterate),
+    /// With the misfit.
+    Save(f64),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ran {
+    /// The job's result, or the model's failure.
+    pub end: Result<Blob, Error>,
+    /// How long after the calibration's submission it ended. Less than zero, if it was saved before.
+    pub after_s: f64,
 }

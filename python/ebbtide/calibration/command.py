@@ -6,6 +6,8 @@ from collections.abc import Callable
 from typing import Any
 
 from ebbtide.calibration import search
+from ebbtide.calibration.detached import submit_calibration
+from ebbtide.calibration.result import Calibration
 from ebbtide.calibration.settings import OTHERS
 from ebbtide.errors import InputError
 
@@ -23,9 +25,15 @@ def calibrate(keywords: str, as_inputs: Callable[[str], Any]) -> bytes:
         for setting in texts:
             input, has_input, text = setting.rpartition("=")
             given.setdefault(name, {})[input if has_input else OTHERS] = SETTINGS[name](text)
-    out, given["inputs"] = given.pop("out"), as_inputs(given["inputs"])
+    out, given["inputs"] = given.pop("out", None), as_inputs(given["inputs"])
     modes = given.pop("modes", None)
-    best = search.calibrate(**given)
+    if out is None:
+        job = submit_calibration(**given)
+        return json.dumps([job.id, {"job": job.id}]).encode()
+    return save_and_report(search.calibrate(**given), out, modes)
+
+
+def save_and_report(best: Calibration, out: str, modes: int | None = None) -> bytes:
     best.save(out)
     summary, figures = repr(best), best._figures()
     if modes:

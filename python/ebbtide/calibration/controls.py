@@ -2,8 +2,7 @@
 
 import hashlib
 import json
-import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -26,15 +25,16 @@ class Controls:
         wet: Mapping[str, Any] | None = None,
         **settings: Setting,
     ) -> None:
-        self._dataset, self._free = dataset, free
+        self._dataset, self._free, self._wet = dataset, free, wet
         given = {key: for_each(key, setting, list(free)) for key, setting in settings.items()}
-        each, self.digest = [], b""
-        for name, cells in free.items():
-            vectors = self._vectors(name, {key: given[key][name] for key in given})
-            vectors["wet"] = np.full(cells.shape, wet[name] if wet else True, bool).ravel()
-            for vector in vectors.values():
-                self.digest += hashlib.sha256(b"" if vector is None else vector).digest()
-            each.append(vectors | {"name": name, "shape": cells.shape})
+        self._given = given
+        each = self.each()
+        self.digest = b"".join(
+            hashlib.sha256(b"" if vector is None else vector).digest()
+            for vectors in each
+            for key, vector in vectors.items()
+            if key not in ("name", "shape")
+        )
         self.native = _native.Controls(each)
         #: The settings as text, for a result to say how it was made.
         self.settings = json.dumps(
@@ -42,21 +42,12 @@ class Controls:
             default=lambda x: np.asarray(x).tolist() if np.size(x) <= 3 else "an array",
         )
 
-    def describe(self, vector: Vector) -> Iterator[str]:
-        """A line for each input."""
-        for index, (name, free) in enumerate(self._free.items()):
-            start = self._dataset[name][free]
-            values, vector = np.split(vector, [start.size])
-            if not free.ndim:
-                text = f"{name} {values[0]:.8g}, from {start[0]:.8g}"
-            else:
-                change = math.sqrt(np.mean((values - start) ** 2))
-                text = (
-                    f"{name} {list(free.shape)}, {values.size} free, "
-                    f"{values.min():.4g} to {values.max():.4g}, changed by {change:.3g} rms"
-                )
-            bound = self.native.count_on_bounds(index, values)
-            yield f"{text}, {bound} on a bound" if bound else text
+    def each(self) -> list[dict[str, Any]]:
+        """For each input, its settings as the native layer takes them."""
+        return [
+            self._vectors(name, {key: each[name] for key, each in self._given.items()})
+            for name in self._free
+        ]
 
     def _vectors(self, name: str, given: Mapping[str, Any]) -> dict[str, Any]:
         free = self._free[name]
@@ -81,4 +72,7 @@ class Controls:
             "upper": cells("bounds", bounds[1]),
             **{key: cells(key, given[key]) for key in ("scale", "prior_mean", "prior_sigma")},
             "smoothing": smoothing,
+            "wet": np.full(free.shape, self._wet[name] if self._wet else True, bool).ravel(),
+            "name": name,
+            "shape": free.shape,
         }

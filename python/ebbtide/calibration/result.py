@@ -3,9 +3,11 @@
 import base64
 import hashlib
 import io
+import json
+import math
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
@@ -67,14 +69,26 @@ class Calibration:
         made_by: dict[str, Any],
     ) -> None:
         self._objective, self._controls = objective, controls
+        self._free, self._settings = objective._free, controls.settings
+        stats = replace(stats, total_s=time.monotonic() - stats.began, **objective.traffic)
+        self._record(values, history, stats, logbook, made_by)
+
+    def _record(
+        self,
+        values: Vector,
+        history: Sequence[Iteration],
+        stats: Stats,
+        logbook: Path | None,
+        made_by: dict[str, Any],
+    ) -> None:
         self._values, self._history = values, list(history)
         self._made_by = made_by
         self.misfit, self.iterations = history[-1].misfit, len(history) - 1
         #: The misfit and the prior's term together.
         self.cost = history[-1].misfit + history[-1].prior
         self.converged, self.reason = False, "it is still running"
-        self.stats = replace(stats, total_s=time.monotonic() - stats.began, **objective.traffic)
-        #: The folder that holds the finished gradients.
+        self.stats = stats
+        #: The folder that holds the finished gradients, unless the search ran in the cluster.
         self.logbook = logbook
 
     @cached_property
@@ -102,8 +116,8 @@ class Calibration:
     @property
     def provenance(self) -> dict[str, Any]:
         """That of the job that ran with these fields, with the calibration's own."""
-        path = self._objective._dataset.path
-        own = {"checksum": self.checksum, "settings": self._controls.settings, "end": self._end()}
+        path, _ = self._files()
+        own = {"checksum": self.checksum, "settings": self._settings, "end": self._end()}
         # A job's id may differ from run to run, and a resumed calibration saves the same file.
         jobs = {name: text for name, text in self._made_by.items() if name != "job"}
         return jobs | own | ({"inputs": path} if path else {})
@@ -132,7 +146,29 @@ class Calibration:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
-        save_result(self.to_dataset(), path, self._objective._native.sources())
+        save_result(self.to_dataset(), path, self._files()[1])
+
+    def _files(self) -> tuple[str | None, set[str]]:
+        """The inputs' file, and all that they are known to be from."""
+        return self._objective._dataset.path, self._objective._native.sources()
+
+    def _departures(self) -> list[dict[str, Any]]:
+        return list(json.loads(self._controls.native.departures(self._values)))
+
+    def _describe_fields(self) -> Iterator[str]:
+        vector = self._values
+        for (name, free), gone in zip(self._free.items(), self._departures(), strict=True):
+            values, vector = np.split(vector, [np.count_nonzero(free)])
+            # JSON has no infinity.
+            change = math.inf if gone["rms"] is None else gone["rms"]
+            if not free.ndim:
+                text = f"{name} {values[0]:.8g}, from {gone['first']:.8g}"
+            else:
+                text = (
+                    f"{name} {list(free.shape)}, {values.size} free, "
+                    f"{values.min():.4g} to {values.max():.4g}, changed by {change:.3g} rms"
+                )
+            yield f"{text}, {gone['on_bounds']} on a bound" if gone["on_bounds"] else text
 
     def plot(self, axes: Any = None) -> "Figure":
         """Draws the cost of each iteration, on Matplotlib axes or on a new figure."""
@@ -179,7 +215,7 @@ class Calibration:
         rows = [("model", self._made_by["model"])]
         rows += [("misfit", f"{self.misfit:.8g}, from {self._history[0].misfit:.8g}")]
         rows += [("prior", f"{prior:.8g}")] if prior else []
-        rows += [("field", line) for line in self._controls.describe(self._values)]
+        rows += [("field", line) for line in self._describe_fields()]
         saved = stats.gradients - stats.computed
         notes = [f"{saved} already saved"] if saved else []
         notes += [f"{stats.failed} where the model failed"] if stats.failed else []
@@ -190,7 +226,7 @@ class Calibration:
             ("gradients", ", ".join([str(stats.gradients), *notes])),
             ("wait", f"{stats.total_s:.1f} s, {stats.sweeps_s:.1f} of them in the sweeps"),
             ("checksum", self.checksum),
-            ("logbook", _as_text(self.logbook)),
+            *([("logbook", _as_text(self.logbook))] if self.logbook else []),
         ]
 
     def _figures(self) -> dict[str, Any]:
@@ -201,7 +237,7 @@ class Calibration:
             **{name: getattr(self, name) for name in names},
             **counted,
             "history": [row._asdict() for row in self._history],
-            "logbook": _as_text(self.logbook),
+            "logbook": self.logbook and _as_text(self.logbook),
         }
 
 

@@ -61,13 +61,8 @@ def calibrate(
     `StopIteration`. Finished gradients are kept in the folder `logbook`. Other arguments are those
     of `gradient`.
     """
-    if not isinstance(iterations, int | np.integer) or iterations < 0:
-        raise InputError(f"`iterations` is {iterations!r}, but must be an integer, 0 or more")
-    if not 0 <= tolerance < 1:
-        raise InputError(f"`tolerance` is {tolerance!r}, but must be at least 0 and under 1")
-    if str(method).lower() not in ("l-bfgs-b", "gauss-newton"):
-        raise InputError(f"`method` is {method!r}, but must be 'l-bfgs-b' or 'gauss-newton'")
-    stats, is_gauss_newton = Stats(), method.lower() == "gauss-newton"
+    iterations, tolerance, is_gauss_newton = course(method, iterations, tolerance)
+    stats = Stats()
     with (
         Objective(
             model, inputs, ranks, plain_ranks, mask, cluster, dir, progress, options
@@ -86,18 +81,20 @@ def calibrate(
         )
         is_compared = objective._native.is_compared()
         search = _native.Search(
-            controls.native, min(iterations, sys.maxsize), tolerance, is_compared, is_gauss_newton
+            controls.native, iterations, tolerance, is_compared, is_gauss_newton
         )
-        # A comparison changes no bit, so a calibration that failed one goes on without it.
-        objective._native.set_compared(False)
-        digest = objective._native.fingerprint().encode() + controls.digest
-        identity = hashlib.sha256(digest).hexdigest()[:16]
         shelf = default_shelf(dir) if logbook is None else Path(logbook)
-        book = Logbook(shelf, identity, options.get("fresh", False))
+        book = Logbook(shelf, identify(objective, controls), options.get("fresh", False))
         series = options.get("series") or book.folder.name
         stack.enter_context(objective._series(series))
         answers = Answers(objective, book, stats, options)
         history: list[Iteration] = []
+        untold: list[tuple[int, float, float, int]] = []
+
+        def tell_cluster() -> None:
+            client, is_fresh = objective._cluster._client, bool(options.get("fresh"))
+            objective._native.reach(client, series, untold, is_fresh)
+            untold.clear()
 
         def report(point: Any) -> Calibration:
             made_by = json.loads(answers.provenances[point.answer]) | {"series": series}
@@ -107,6 +104,9 @@ def calibrate(
 
         while not (point := answers.next_iterate(search)).end:
             history.append(Iteration(point.misfit, point.prior, point.steepness, stats.gradients))
+            untold.append((len(history) - 1, point.misfit, point.prior, stats.gradients))
+            if objective._outcome is not None:  # Until then the logbook answers, in no time.
+                tell_cluster()
             best = report(point)
             if progress is True:
                 print(best._latest_line(), file=sys.stderr, flush=True)
@@ -115,4 +115,24 @@ def calibrate(
                     callback(best)
             except StopIteration:
                 search.stop()
+        tell_cluster()
         return report(point)._ended(*point.end)
+
+
+def course(method: str, iterations: int, tolerance: float) -> tuple[int, float, bool]:
+    """The limits as a search takes them, and whether it is by Gauss-Newton."""
+    if not isinstance(iterations, int | np.integer) or iterations < 0:
+        raise InputError(f"`iterations` is {iterations!r}, but must be an integer, 0 or more")
+    if not 0 <= tolerance < 1:
+        raise InputError(f"`tolerance` is {tolerance!r}, but must be at least 0 and under 1")
+    if str(method).lower() not in ("l-bfgs-b", "gauss-newton"):
+        raise InputError(f"`method` is {method!r}, but must be 'l-bfgs-b' or 'gauss-newton'")
+    return min(iterations, sys.maxsize), tolerance, method.lower() == "gauss-newton"
+
+
+def identify(objective: Objective, controls: Controls) -> str:
+    """Names a calibration, and leaves its comparison off. That changes no bit, so a calibration
+    that failed one goes on without it."""
+    objective._native.set_compared(False)
+    digest = objective._native.fingerprint().encode() + controls.digest
+    return hashlib.sha256(digest).hexdigest()[:16]

@@ -69,6 +69,15 @@ class Outline(NamedTuple):
     sources: set[str]
 
 
+def as_input(name: str, values: NDArray[Any], label: Label | None) -> "xarray.DataArray":
+    import xarray
+
+    if label is None:
+        return xarray.DataArray(values, name=name)
+    units = {"units": label.units} if label.units else {}
+    return label.restore(values).rename(name).assign_attrs(units)
+
+
 class Dataset:
     """Named arrays of numbers, in the layout that a model sees. Each is loaded when first asked
     for, and only once. A job streams a large one whose values nobody has asked for."""
@@ -194,13 +203,7 @@ class Dataset:
 
     def labelled(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         """Values in the model's layout, with the layout, coordinates and units of an input."""
-        import xarray
-
-        label = self.label(name)
-        if label is None:
-            return xarray.DataArray(values, name=name)
-        units = {"units": label.units} if label.units else {}
-        return label.restore(values).rename(name).assign_attrs(units)
+        return as_input(name, values, self.label(name))
 
     def arranged(self, name: str, given: Any) -> NDArray[Any]:
         """An array that goes with an input, such as its bounds, in the model's layout. Named axes

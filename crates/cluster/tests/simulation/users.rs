@@ -152,6 +152,8 @@ pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
         names: Default::default(),
         numerics: runtime::NUMERICS_VERSION,
         planned_bytes: 0,
+        search: None,
+        asked_by: None,
     };
     Work { spec, uploads, expected }
 }

@@ -1,5 +1,6 @@
 //! What users are allowed, who may see whose jobs, and the operator's other decisions.
 
+use super::courses::Course;
 use super::{Boot, Job, Ledger, Member, Owners, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{
@@ -21,6 +22,8 @@ pub struct Account {
     /// How its latest calibrations have ended, by their series.
     #[serde(default)]
     pub(super) conclusions: BTreeMap<String, Conclusion>,
+    #[serde(default)]
+    pub(super) courses: BTreeMap<String, Course>,
 }
 
 const CONCLUSIONS_KEPT: usize = 500;
@@ -64,6 +67,19 @@ impl Ledger {
     /// A series has none if its `latest` job came after that.
     pub fn conclusion(&self, user: &str, series: &str, latest: Stamp) -> Option<&Conclusion> {
         self.accounts.get(user)?.conclusions.get(series).filter(|end| end.at > latest)
+    }
+
+    /// A look at how far a calibration has come does not finish it.
+    pub(super) fn conclude(&mut self, user: &str, series: String, refusal: Option<String>) {
+        if refusal.is_none() && self.course(user, &series).is_some_and(|course| course.is_behind) {
+            return;
+        }
+        let (at, all) = (self.stamp, &mut self.account(user).conclusions);
+        all.insert(series, Conclusion { at, refusal });
+        if all.len() > CONCLUSIONS_KEPT {
+            let oldest = all.values().map(|conclusion| conclusion.at).min();
+            all.retain(|_, conclusion| Some(conclusion.at) != oldest);
+        }
     }
 
     pub fn is_drained(&self, member: &Member) -> bool {
@@ -118,7 +134,8 @@ impl Ledger {
 
     pub(super) fn change(&mut self, asker: &str, change: Change) -> Result<()> {
         let is_own = match &change {
-            Change::Share { .. } | Change::Remove { .. } | Change::Conclude { .. } => true,
+            Change::Share { .. } | Change::Remove { .. } => true,
+            Change::Conclude { .. } | Change::Reach { .. } => true,
             Change::RemoveOlder { user, .. } => user.as_ref().is_none_or(|user| user == asker),
             _ => false,
         };
@@ -161,13 +178,9 @@ impl Ledger {
             }
             Change::Share { with, access: None } => _ = self.account(asker).guests.remove(&with),
             Change::Remove { job, saved_by } => self.remove(asker, job, saved_by)?,
-            Change::Conclude { series, refusal } => {
-                let all = &mut self.account(asker).conclusions;
-                all.insert(series, Conclusion { at: now, refusal });
-                if all.len() > CONCLUSIONS_KEPT {
-                    let oldest = all.values().map(|conclusion| conclusion.at).min();
-                    all.retain(|_, conclusion| Some(conclusion.at) != oldest);
-                }
+            Change::Conclude { series, refusal } => self.conclude(asker, series, refusal),
+            Change::Reach { series, iterates, fresh } => {
+                iterates.into_iter().for_each(|iterate| self.reach(asker, &series, iterate, fresh))
             }
             Change::RemoveOlder { user, age_s } => {
                 let before = self.claimed_before(Duration::from_secs(age_s));

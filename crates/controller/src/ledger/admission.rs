@@ -123,7 +123,8 @@ impl Ledger {
                 return Ok(id);
             }
         }
-        let id = self.admit(user, spec, blobs, searched, owned)?;
+        let id = self.admit(user.clone(), spec, blobs, searched, owned)?;
+        self.results.left.entry(id).and_modify(|left| _ = left.former.remove(&user));
         self.requests.extend(key.map(|key| (key, id, self.results.lived)));
         self.requests.drain(..self.requests.len().saturating_sub(REQUESTS_KEPT));
         Ok(id)
@@ -158,7 +159,12 @@ impl Ledger {
         if self.page_for(id).is_some_and(|page| searched != Some((id, page))) {
             return Err(Error::unavailable("the archive changed while the job was submitted"));
         }
-        let claim = Claim::new(spec.series.clone(), spec.names.clone(), now);
+        if self.has_answered(&user, id, &spec)? {
+            self.adopt_uploads(&user, &spec, blobs);
+            return Ok(id);
+        }
+        let mut claim = Claim::new(spec.series.clone(), spec.names.clone(), now);
+        claim.search = spec.asked_by.map(|asker| asker.job);
         if self.saved.contains_key(&id) {
             self.claim_result(id, user.clone(), claim)?;
             self.adopt_uploads(&user, &spec, blobs);
@@ -175,6 +181,7 @@ impl Ledger {
         }
         self.adopt_uploads(&user, &spec, blobs);
         self.account(&user);
+        self.await_job(spec.asked_by, id);
         if !self.jobs.contains_key(&id) {
             self.forget_stopped();
             let predecessor = self.predecessors.remove(&line(&user, &claim, &spec));
@@ -242,6 +249,10 @@ impl Ledger {
     }
 
     fn check_room(&self, user: &str, spec: &Spec) -> Result<()> {
+        if spec.asked_by.is_some() {
+            // Its calibration has been given a place in the queue.
+            return self.check_storage(user, spec.uploads(), spec.result_bytes());
+        }
         let (own, limit) = (self.unfinished(user).count() as u64, self.terms(user).jobs);
         if own >= limit {
             return Err(Error::Refused(format!(
@@ -264,7 +275,26 @@ impl Ledger {
         uploads: impl Iterator<Item = Upload>,
         result_bytes: u64,
     ) -> Result<()> {
-        let Some(quota) = self.terms(user).storage_bytes else { return Ok(()) };
+        match self.excess(user, uploads, result_bytes) {
+            None => Ok(()),
+            Some([quota, saved, more]) => Err(Error::Refused(format!(
+                "{user} would pass a storage quota of {}, with {} of saved results and {} for \
+                 unfinished jobs and this one: `ebbtide remove` makes room",
+                Size(quota),
+                Size(saved),
+                Size(more),
+            ))),
+        }
+    }
+
+    /// If a quota would be passed: its bytes, those that are saved, and those to come.
+    pub(super) fn excess(
+        &self,
+        user: &str,
+        uploads: impl Iterator<Item = Upload>,
+        result_bytes: u64,
+    ) -> Option<[u64; 3]> {
+        let quota = self.terms(user).storage_bytes?;
         let saved = self.accounts.get(user).map_or(0, |account| account.result_bytes);
         let read = self.unfinished(user).flat_map(|job| job.spec.uploads());
         let read =
@@ -272,16 +302,7 @@ impl Ledger {
         let read: u64 = read.collect::<BTreeMap<_, _>>().into_values().sum();
         let written = self.unfinished(user).map(|job| job.spec.result_bytes());
         let more = written.chain([result_bytes]).fold(read, u64::saturating_add);
-        if saved.saturating_add(more) > quota {
-            return Err(Error::Refused(format!(
-                "{user} would pass a storage quota of {}, with {} of saved results and {} for \
-                 unfinished jobs and this one: `ebbtide remove` makes room",
-                Size(quota),
-                Size(saved),
-                Size(more),
-            )));
-        }
-        Ok(())
+        (saved.saturating_add(more) > quota).then_some([quota, saved, more])
     }
 
     /// Notes how large a job's result will be, and fails the job if nobody may keep that much.
@@ -350,6 +371,11 @@ impl Ledger {
 }
 
 impl Receipt {
+    /// Only a calibration holds no cores.
+    pub fn is_of_search(&self) -> bool {
+        self.cores == 0
+    }
+
     /// A repeated copy of the submission that started the job leaves the claim as it was.
     pub fn is_reused_by(&self, user: &str) -> bool {
         self.owners.get(user).is_some_and(|claim| claim.asked > self.ended)
@@ -384,6 +410,7 @@ impl Job {
             setbacks: Vec::new(),
             blames: Vec::new(),
             pardons: 0,
+            search: Default::default(),
             seated: predecessor
                 .iter()
                 .flat_map(|predecessor| &predecessor.seats)

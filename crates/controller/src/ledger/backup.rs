@@ -101,6 +101,10 @@ impl Ledger {
                     };
                 }
             }
+            for (series, mut course) in theirs.courses {
+                course.changed = course.changed.min(self.stamp);
+                self.account(&user).courses.entry(series).or_insert(course);
+            }
             for (series, mut conclusion) in theirs.conclusions {
                 conclusion.at = self.stamp_at(conclusion.at);
                 self.account(&user).conclusions.entry(series).or_insert(conclusion);

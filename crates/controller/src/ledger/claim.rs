@@ -1,7 +1,7 @@
 //! Who has asked for a job, and in which series.
 
 use super::{Era, Moment, Stamp};
-use ebbtide_protocol::{Error, Names};
+use ebbtide_protocol::{Error, JobId, Names};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,6 +42,8 @@ pub struct Claim {
     pub(super) token: Option<u64>,
     /// When it came back from a backup. Its age counts from then.
     restored: Option<Stamp>,
+    /// The calibration that asked for it last, unless the user has asked for it too.
+    pub(super) search: Option<JobId>,
 }
 
 impl Claim {
@@ -61,11 +63,13 @@ impl Claim {
             kept_from: None,
             token: None,
             restored: None,
+            search: None,
         }
     }
 
     /// Takes the place of a user's former claim, and stays in its series.
     pub(super) fn after(mut self, former: Option<&Self>) -> Self {
+        self.search.take_if(|_| former.is_some_and(|it| it.search.is_none() && !it.is_withdrawn));
         let others = former.into_iter().flat_map(Self::all_series);
         let mut others =
             Vec::from_iter(others.filter(|&s| self.series.as_ref() != Some(s)).cloned());

@@ -1,7 +1,7 @@
 //! The entries of the Raft log.
 
 use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
-use ebbtide_protocol::{Change, Error, JobId, Spec, Spent, Upload, abridge, limits};
+use ebbtide_protocol::{Change, Error, Iterate, JobId, Spec, Spent, Upload, abridge, limits};
 use ebbtide_store::{Blob, Hash};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -89,6 +89,18 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether a calibration may be over once it is applied, other than by being saved.
+    pub(super) fn may_end_a_search(&self) -> bool {
+        matches!(
+            self,
+            Self::Cancel(..)
+                | Self::Stop(..)
+                | Self::Report(.., Report::Failed(_) | Report::Interrupted(_))
+                | Self::Change(_, Change::Revoke { .. }, _)
+                | Self::Expire(_)
+        )
+    }
+
     /// Cuts the texts that a model or a machine has worded, before they enter the log.
     pub(crate) fn abridge(&mut self) {
         match self {
@@ -119,6 +131,8 @@ pub enum Report {
     Interrupted(Setback),
     /// No client waits for the job, and it was not meant to outlive them.
     Unattended,
+    /// A calibration has come this far.
+    Reached(Iterate),
     /// Only in older logs, from when late messages needed another plan.
     Outgrown(Outgrowth),
 }

@@ -55,7 +55,12 @@ impl Epoch {
     }
 
     pub fn is_express(&self) -> bool {
-        self.cores() == 0
+        self.cores() == 0 && !self.is_search()
+    }
+
+    /// Whether it is a calibration's, which has no ranks.
+    pub fn is_search(&self) -> bool {
+        self.seats.iter().all(|seat| seat.share.cores + seat.borrowed_cores == 0)
     }
 
     pub fn resumed_from(&self) -> Option<Progress> {
@@ -138,6 +143,7 @@ impl Ledger {
                 }
             }
             Report::Sized(bytes) => self.foresee(id, bytes),
+            Report::Reached(iterate) => self.advance(id, iterate),
             Report::Shed => keep_last(&mut job.checkpoints, 1),
             Report::Saved { result, steps, misfit, spent } => {
                 let mut attempts = std::mem::take(&mut job.attempts);
@@ -172,7 +178,10 @@ impl Ledger {
                     self.pins.entry(upload.hash).and_modify(|pin| pin.used = now);
                 }
                 let job = self.jobs.remove(&id).ok_or_else(ended)?;
-                self.record_predecessor(&job);
+                match job.is_search() {
+                    true => self.finish_search(&job.spec),
+                    false => self.record_predecessor(&job),
+                }
                 self.save(id, receipt);
             }
             Report::Failed(error) => job.stop(State::Failed(error), now),

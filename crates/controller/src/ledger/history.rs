@@ -104,7 +104,7 @@ impl Command {
             Change::Revoke { .. } | Change::Void { .. } => true,
             Change::Share { access, .. } => access.is_none(),
             Change::Allow { .. } | Change::List(_) => false,
-            Change::Drain { .. } | Change::Conclude { .. } => false,
+            Change::Drain { .. } | Change::Conclude { .. } | Change::Reach { .. } => false,
         }
     }
 }
@@ -163,8 +163,12 @@ impl Ledger {
         self.history.eras.entry(RELEASED).or_insert(self.stamp);
         (self.history.era, self.history.index) = (era, index);
         let (bearing, is_withdrawal) = (Bearing::of(&command), command.is_withdrawal());
-        let applied = apply(self, command)?;
+        let (shed, applied) = (self.results.shed, apply(self, command));
         let now = Moment { era, stamp: self.stamp };
+        if self.results.shed != shed {
+            self.note_change(now, None);
+        }
+        let applied = applied?;
         if is_withdrawal {
             self.history.withdrawn = now;
         }

@@ -2,7 +2,7 @@
 
 use super::{Boot, Epoch, Owners, Seat, Stamp, checkpoints};
 use crate::telemetry::seconds;
-use ebbtide_protocol::{Attempt, Error, Reached, Spec};
+use ebbtide_protocol::{Attempt, Error, Reached, Searching, Spec};
 use ebbtide_runtime::Boundary;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,9 @@ pub struct Job {
     pub pardons: u32,
     /// The machines of its latest epoch, or of the job that it follows, by seat.
     pub seated: Vec<Boot>,
+    /// Empty unless it is a calibration.
+    #[serde(default)]
+    pub search: Searching,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 /// Four days of a busy laboratory, in about 2 MB.
 const LISTED: u64 = 8192;
+const LEFT_KEPT: usize = 2000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
@@ -69,6 +70,19 @@ pub struct Results {
     /// Those that are on their way back from a backup.
     #[serde(default)]
     pub(super) awaited: BTreeMap<JobId, Blob>,
+    /// How many of calibrations' gradients have given way to a quota.
+    #[serde(default)]
+    pub(super) shed: u64,
+    #[serde(default)]
+    pub left: BTreeMap<JobId, Left>,
+}
+
+/// Those for whom a job had ended before others saved it, and then removed it. It stays ended for them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Left {
+    pub former: Owners,
+    pub ranks: u32,
+    pub(super) removed: Stamp,
 }
 
 /// What is to move from the ledger to one page: receipts, and with `None` their removal.
@@ -229,6 +243,7 @@ impl Ledger {
             )));
         }
         self.release(id, |_, owner, _| user == ADMIN || owner == user);
+        self.release_gradients_of(id);
         Ok(())
     }
 
@@ -298,7 +313,7 @@ impl Ledger {
     }
 
     /// The one way in which a result goes: with its last claim.
-    fn release(&mut self, id: JobId, goes: impl Fn(&Self, &str, &Claim) -> bool) {
+    pub(super) fn release(&mut self, id: JobId, goes: impl Fn(&Self, &str, &Claim) -> bool) {
         let Some(receipt) = self.saved.get(&id) else { return };
         let leaving = receipt.owners.iter().filter(|(user, claim)| goes(self, user, claim));
         let (leaving, result) = (Vec::from_iter(leaving.map(|(u, _)| u.clone())), receipt.result);
@@ -309,7 +324,11 @@ impl Ledger {
             receipt.touched = self.stamp;
         }
         if self.saved[&id].owners.is_empty() {
-            self.unsave(id);
+            let Receipt { mut former, ranks, .. } = self.unsave(id).expect("it was just read");
+            former.extend(self.results.left.remove(&id).into_iter().flat_map(|it| it.former));
+            if !former.is_empty() && self.results.left.len() < LEFT_KEPT {
+                self.results.left.insert(id, Left { former, ranks, removed: self.stamp });
+            }
             self.results.erased.insert(id, self.stamp);
             self.bury(result.group.lease);
         }

@@ -124,7 +124,8 @@ impl Ledger {
         Vec::from_iter(stranded.map(|(hash, hold)| Upload { hash, len: hold.len }))
     }
 
-    /// Drops what the user has abandoned, if the quota has no room for it beside a new job.
+    /// Drops what the user has abandoned, and then calibrations' gradients, if the quota has no room
+    /// for them beside a new job.
     pub(super) fn make_way(&mut self, user: &str, wanted: &[Upload], result_bytes: u64) {
         if self.check_storage(user, wanted.iter().copied(), result_bytes).is_ok() {
             return;
@@ -140,6 +141,10 @@ impl Ledger {
             }
             !(goes && pin.holds.is_empty() && pin.loose.is_some())
         });
+        if let Some([quota, saved, more]) = self.excess(user, wanted.iter().copied(), result_bytes)
+        {
+            self.shed_gradients(user, saved.saturating_add(more) - quota);
+        }
     }
 
     pub(super) fn reserve_for_anyone(&mut self, user: &str, uploads: &[Upload]) -> Result<()> {

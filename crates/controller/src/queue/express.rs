@@ -64,7 +64,8 @@ struct Lane<'a> {
 impl<'a> Lane<'a> {
     fn new(round: &'a Round<'a>, starting: &[(JobId, Placing)]) -> Self {
         let jobs = &round.ledger.jobs;
-        let running = jobs.values().filter_map(|job| Some((job, &job.epoch()?.seats)));
+        let running = jobs.values().filter(|job| !job.is_search());
+        let running = running.filter_map(|job| Some((job, &job.epoch()?.seats)));
         let starting = starting.iter().map(|(id, placing)| (&jobs[id], &placing.seats));
         let mut lane = Self { round, lent: BTreeMap::new(), least_s: BTreeMap::new(), most_s: 0.0 };
         for (job, seats) in running.chain(starting) {

@@ -132,6 +132,6 @@ impl Round<'_> {
     /// Those that hold cores.
     fn running(&self) -> impl Iterator<Item = (&Job, &Epoch)> {
         let running = self.ledger.jobs.values().filter_map(|job| Some((job, job.epoch()?)));
-        running.filter(|(_, epoch)| !epoch.is_express())
+        running.filter(|(_, epoch)| epoch.cores() > 0)
     }
 }

@@ -157,4 +157,14 @@ impl ClassedProgram {
         }
         program
     }
+
+    /// The same program, with these tolerances for its comparison where its own are less.
+    pub fn compared_within(&self, misfit: f64, gradient: f64) -> Self {
+        let mut program = self.clone();
+        if let Some(Reference { tolerance, .. }) = &mut program.reference {
+            tolerance.misfit = tolerance.misfit.max(misfit);
+            tolerance.gradient = tolerance.gradient.max(gradient);
+        }
+        program
+    }
 }

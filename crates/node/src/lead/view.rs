@@ -10,9 +10,9 @@ use bytes::Bytes;
 use ebbtide_controller::ledger::{Applied, Boot, Command, Member, Stamp};
 use ebbtide_controller::{LeaderRequest, Roster};
 use ebbtide_protocol::backoff::Backoff;
-use ebbtide_protocol::{Capacity, Spec};
+use ebbtide_protocol::{Capacity, JobId, Spec, Upload};
 use ebbtide_store::{Blob, Copies, Store};
-use ebbtide_worker::Order;
+use ebbtide_worker::{Order, Ran};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -99,6 +99,20 @@ impl NodeView {
 
     pub fn shelves_up(&self) -> usize {
         self.0.shelves_up()
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        *self.0.leaving.borrow()
+    }
+
+    pub async fn run_for_search(
+        &self,
+        user: &str,
+        calibration: JobId,
+        spec: &Spec,
+        new: &[(Upload, Bytes)],
+    ) -> ebbtide_protocol::Result<Ran> {
+        self.0.run_for_search(user, calibration, spec, new).await
     }
 
     pub fn shares_disk(&self) -> bool {

@@ -21,6 +21,14 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// The note that only a calibration's result has: its figures, as JSON.
+    pub const CALIBRATION: &str = "calibration";
+
+    /// The note with the checksum that an input had before it was calibrated.
+    pub fn start_of(input: &str) -> Arc<str> {
+        format!("start of {input}").into()
+    }
+
     pub fn new(spec: &Spec, notes: Notes) -> Self {
         let inputs = spec.inputs.iter().map(|(name, x)| (name.clone(), x.checksum().to_string()));
         Self {
@@ -35,7 +43,9 @@ impl Origin {
     /// Whether the job's input of this name had these elements.
     pub fn was_given(&self, name: &str, elements: &[f64]) -> bool {
         let bytes: Vec<u8> = elements.iter().flat_map(|x| x.to_le_bytes()).collect();
-        self.inputs.get(name) == Some(&Upload::of(&bytes).hash.to_string())
+        let start = self.notes.get(&Self::start_of(name)).map(|checksum| &**checksum);
+        let given = start.or(self.inputs.get(name).map(String::as_str));
+        given == Some(&Upload::of(&bytes).hash.to_string())
     }
 
     pub fn model(&self) -> &str {

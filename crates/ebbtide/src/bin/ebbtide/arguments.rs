@@ -80,6 +80,9 @@ pub enum Command {
     Submit {
         #[command(flatten)]
         job: JobArgs,
+        /// Queue a plain run in place of a gradient
+        #[arg(long)]
+        forward: bool,
     },
     /// Show how far a job has come, or list all jobs
     Status {
@@ -234,7 +237,7 @@ impl Command {
             | Self::Check { job }
             | Self::Inspect { job, .. }
             | Self::Profile(Profiling { job, .. })
-            | Self::Submit { job } => Some(&job.model.reading),
+            | Self::Submit { job, .. } => Some(&job.model.reading),
             Self::Product(it) => Some(&it.arguments().job.model.reading),
             Self::Trace { model, .. } => Some(&model.reading),
             Self::Gauges(gauges) => Some(&gauges.reading),
@@ -248,7 +251,7 @@ impl Command {
         if let Self::Gradient { job, .. }
         | Self::Forward { job, .. }
         | Self::Check { job }
-        | Self::Submit { job }
+        | Self::Submit { job, .. }
         | Self::Profile(Profiling { job, .. }) = &mut self
         {
             let file = job.model.inputs.file_name().map(|name| name.to_string_lossy().into());

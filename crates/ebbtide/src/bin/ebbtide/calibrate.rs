@@ -1,4 +1,5 @@
-//! `ebbtide calibrate`. Python reads the settings' fields and keeps the logbook, so it drives the search.
+//! `ebbtide calibrate`. Python reads the settings' fields and keeps the logbook, so it drives the search,
+//! or hands it to the cluster.
 
 use crate::arguments::JobArgs;
 use crate::output::{Destination, print};
@@ -13,8 +14,11 @@ pub struct Calibration {
     #[command(flatten)]
     pub job: JobArgs,
     /// Where to save the calibrated inputs and the history: .npz, .nc or .zarr
-    #[arg(long, value_name = "FILE")]
-    pub out: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "detach")]
+    pub out: Option<PathBuf>,
+    /// Run the search in the cluster, print its id for `wait` and `result`, and return
+    #[arg(long, conflicts_with_all = ["out", "modes", "logbook"])]
+    detach: bool,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
@@ -66,7 +70,9 @@ struct Course {
 }
 
 pub fn run(calibration @ Calibration { job, out, .. }: &Calibration) -> Result<()> {
-    Destination::new(out, Some(&job.model.inputs))?;
+    if let Some(out) = out {
+        Destination::new(out, Some(&job.model.inputs))?;
+    }
     run::require_ranks(&job.model)?;
     if job.model.no_compare {
         let why = "a calibration compares only its first and last point. To do without those too, \
@@ -74,14 +80,19 @@ pub fn run(calibration @ Calibration { job, out, .. }: &Calibration) -> Result<(
         return Err(Error::Input(why.into()));
     }
     let answer = python::run("calibrate", &[keywords(calibration).to_string().as_ref()], &[])?;
-    let (summary, figures): (String, _) = serde_json::from_slice(&answer)
+    print_answer(job.asking.json, &answer)
+}
+
+/// Prints the summary or the figures that Python has given.
+pub fn print_answer(json: bool, answer: &[u8]) -> Result<()> {
+    let (summary, figures): (String, _) = serde_json::from_slice(answer)
         .map_err(|error| Error::Input(format!("Python's answer cannot be read: {error}")))?;
-    print(job.asking.json, summary, figures)
+    print(json, summary, figures)
 }
 
 /// Those of Python's `calibrate`, as JSON. That has no infinity, and a path need not be text, so
 /// floats go as text and paths as bytes.
-fn keywords(Calibration { job, out, settings, course }: &Calibration) -> Value {
+fn keywords(Calibration { job, out, settings, course, .. }: &Calibration) -> Value {
     let JobArgs { model, options, asking } = job;
     let float = |x: Option<f64>| x.map(|x| x.to_string());
     let bytes = |path: &PathBuf| path.as_os_str().as_bytes().to_vec();
@@ -102,7 +113,7 @@ fn keywords(Calibration { job, out, settings, course }: &Calibration) -> Value {
         },
         "paths": {
             "inputs": bytes(&model.inputs),
-            "out": bytes(out),
+            "out": out.as_ref().map(bytes),
             "cluster": asking.cluster.as_ref().map(bytes),
             "dir": asking.dir.as_ref().map(bytes),
             "logbook": course.logbook.as_ref().map(bytes),

@@ -3,18 +3,22 @@
 use crate::arguments::{Asking, JobArgs};
 use crate::clusters::{connect, repair, zones};
 use crate::output::{Destination, has_suffix, print, print_outcome};
-use crate::run;
+use crate::{calibrate, run};
 use ebbtide::files::npz;
-use ebbtide::{JobId, Progress, Result, printable_line};
+use ebbtide::{Client, JobId, Origin, Progress, Result, printable_line};
 use serde_json::json;
 use std::array;
 use std::iter::once;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-pub fn submit(job: &JobArgs) -> Result<()> {
+pub fn submit(job: &JobArgs, is_forward: bool) -> Result<()> {
+    if is_forward {
+        run::note_unused_forward(&job.options);
+    }
+    let submit = if is_forward { Client::submit_forward } else { Client::submit };
     let (client, problem) = run::connect_and_load(job)?;
-    let id = client.submit(&problem, &job.options)?;
+    let id = submit(&client, &problem, &job.options)?;
     print(job.asking.json, id, json!({ "job": id }))
 }
 
@@ -42,6 +46,9 @@ pub fn result(id: JobId, out: &Path, inputs: Option<&Path>, asking: &Asking) -> 
     let outcome = connect(asking)?.result(id)?;
     if let Some(inputs) = inputs.filter(|inputs| has_suffix(inputs, "npz")) {
         check_inputs(inputs, &outcome)?;
+    }
+    if outcome.origin.notes.contains_key(Origin::CALIBRATION) {
+        return calibrate::print_answer(asking.json, &destination.save_by_python(&outcome)?);
     }
     destination.save(&outcome)?;
     print_outcome(asking.json, &outcome)

@@ -64,7 +64,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Trace { model, out } => run::trace(&model, &out),
         Command::Gauges(gauges) => gauges::run(&gauges),
         Command::Demo { full, out, dir } => demo::run(full, &out, dir),
-        Command::Submit { job } => jobs::submit(&job),
+        Command::Submit { job, forward } => jobs::submit(&job, forward),
         Command::Status { id, asking } => jobs::status(id, &asking),
         Command::Wait { id, asking } => jobs::wait(id, &asking),
         Command::Result { id, out, inputs, asking, .. } => {

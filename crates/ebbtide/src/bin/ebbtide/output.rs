@@ -73,30 +73,34 @@ impl<'a> Destination<'a> {
     }
 
     pub fn save(self, outcome: &Outcome) -> Result<()> {
-        drop(self.reservation);
         // An `.npz` of inputs has no coordinates to pass on, so no Python is needed.
         let is_plain = |inputs| has_suffix(inputs, "npz") && has_suffix(self.path, "npz");
-        match self.inputs.filter(|&inputs| !is_plain(inputs)) {
-            None => outcome.save_npz(self.path, self.inputs),
-            // Another case may have the same values, and differ only in its coordinates.
-            Some(inputs) if last_written(inputs) != self.inputs_written => {
-                Err(Error::Input(format!(
-                    "{} was written during the run, so it cannot give the result its coordinates. \
-                     The result is saved: `ebbtide result {}` fetches it, with the job's own --inputs",
-                    inputs.display(),
-                    outcome.job
-                )))
-            }
-            Some(inputs) => {
-                // A line says where the large arrays are, and then come the others.
-                let Unloaded { gradient, outputs } = &outcome.unloaded;
-                let mut result =
-                    format!("{}\n", json!([gradient, outputs].map(OnDisk::places))).into_bytes();
-                let held = Outcome { unloaded: Unloaded::default(), ..outcome.clone() };
-                held.write(&mut result).map_err(Error::io("write", self.path))?;
-                let arguments = ["/dev/stdin".as_ref(), inputs.as_ref(), self.path.as_ref()];
-                python::run("save", &arguments, &result).map(drop)
-            }
+        if self.inputs.is_none_or(is_plain) {
+            drop(self.reservation);
+            return outcome.save_npz(self.path, self.inputs);
         }
+        self.save_by_python(outcome).map(drop)
+    }
+
+    /// Gives what Python has to say of it.
+    pub fn save_by_python(self, outcome: &Outcome) -> Result<Vec<u8>> {
+        drop(self.reservation);
+        // Another case may have the same values, and differ only in its coordinates.
+        if let Some(inputs) = self.inputs.filter(|it| last_written(it) != self.inputs_written) {
+            return Err(Error::Input(format!(
+                "{} was written during the run, so it cannot give the result its coordinates. \
+                 The result is saved: `ebbtide result {}` fetches it, with the job's own --inputs",
+                inputs.display(),
+                outcome.job
+            )));
+        }
+        // A line says where the large arrays are, and then come the others.
+        let Unloaded { gradient, outputs } = &outcome.unloaded;
+        let mut result =
+            format!("{}\n", json!([gradient, outputs].map(OnDisk::places))).into_bytes();
+        let held = Outcome { unloaded: Unloaded::default(), ..outcome.clone() };
+        held.write(&mut result).map_err(Error::io("write", self.path))?;
+        let files = [Path::new("/dev/stdin"), self.path].into_iter().chain(self.inputs);
+        python::run("save", &Vec::from_iter(files.map(Path::as_os_str)), &result)
     }
 }

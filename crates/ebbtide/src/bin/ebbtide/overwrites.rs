@@ -13,7 +13,7 @@ pub fn check(command: &Command) -> Result<Vec<PathBuf>> {
             let crate::products::Arguments { job, vector, out } = it.arguments();
             ([of_job(job), vec![vector.clone()]].concat(), vec![out])
         }
-        Command::Calibrate(it) => (of_job(&it.job), vec![&it.out]),
+        Command::Calibrate(it) => (of_job(&it.job), it.out.iter().collect()),
         Command::Profile(it) => (of_job(&it.job), it.out.iter().chain(&it.trace).collect()),
         Command::Trace { model, out } => (of_model(model), vec![out]),
         Command::Gauges(it) => (it.sources(), vec![&it.out]),

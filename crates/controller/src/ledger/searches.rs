@@ -1,0 +1,116 @@
+//! The jobs that calibrations submit. Such a job is its user's like any other, but for as long as
+//! only calibrations have asked for it, it ends with them, and its result gives way to a quota.
+
+use super::{Claim, Job, Ledger, State};
+use ebbtide_protocol::{Asker, Error, Iterate, JobId, Result, Spec};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+impl Job {
+    pub fn is_search(&self) -> bool {
+        self.spec.search.is_some()
+    }
+}
+
+impl Ledger {
+    /// A calibration that begins again passes the same points.
+    pub(super) fn advance(&mut self, id: JobId, iterate: Iterate) {
+        let job = self.jobs.get_mut(&id).expect("its epoch has reported");
+        if job.search.reached.is_none_or(|old| old.iteration < iterate.iteration) {
+            job.search.reached = Some(iterate);
+            job.setbacks.clear();
+            let is_fresh = job.spec.fresh.is_some();
+            if let Some((owner, series)) = owner_and_series(&job.spec) {
+                self.reach(&owner, &series, iterate, is_fresh);
+            }
+        }
+    }
+
+    pub(super) fn finish_search(&mut self, search: &Spec) {
+        if let Some((owner, series)) = owner_and_series(search) {
+            self.conclude(&owner, series, None);
+        }
+    }
+
+    /// Whether the job has already given the calibration that submits it a failure of the model. It
+    /// is not run again, since its failure may have hung on its plan, and the search has gone on from it.
+    pub(super) fn has_answered(&self, user: &str, id: JobId, spec: &Spec) -> Result<bool> {
+        let Some(Asker { job, epoch }) = spec.asked_by else { return Ok(false) };
+        let search = self.jobs.get(&job).filter(|it| it.epoch().is_some_and(|it| it.id == epoch));
+        let search = search.ok_or_else(|| Error::Rejected(format!("epoch {epoch} has ended")))?;
+        Ok(self.jobs.get(&id).is_some_and(|job| {
+            matches!(job.state, State::Failed(Error::Job(ebbtide_runtime::Error::Model(_))))
+                && job.changed > search.submitted
+                && job.claimants().any(|owner| owner == user)
+        }))
+    }
+
+    pub(super) fn await_job(&mut self, asker: Option<Asker>, id: JobId) {
+        if let Some(search) = asker.and_then(|asker| self.jobs.get_mut(&asker.job)) {
+            search.search.job = Some(id);
+        }
+    }
+
+    /// The unfinished job that a calibration waits for.
+    pub fn awaited_by(&self, search: &Job) -> Option<(JobId, &Job)> {
+        let id = search.search.job?;
+        self.jobs.get(&id).filter(|job| job.is_live()).map(|job| (id, job))
+    }
+
+    /// Each unfinished calibration's owner, with its latest job.
+    fn wanted_by_searches(&self) -> BTreeSet<(String, JobId)> {
+        let wanted = |job: &Job| Some((job.spec.search.as_ref()?.owner.clone(), job.search.job?));
+        self.jobs.values().filter(|job| job.is_live()).filter_map(wanted).collect()
+    }
+
+    /// Cancels the jobs that no calibration waits for any more.
+    pub(super) fn end_orphans(&mut self) {
+        let wanted = self.wanted_by_searches();
+        for (&id, job) in self.jobs.iter_mut().filter(|(_, job)| job.is_live()) {
+            let is_orphan = |user: &String, claim: &Claim| {
+                claim.search.is_some() && !wanted.contains(&(user.clone(), id))
+            };
+            if job.owners.iter().any(|(user, claim)| !claim.is_withdrawn && is_orphan(user, claim))
+            {
+                job.withdraw(self.stamp, is_orphan);
+            }
+        }
+    }
+
+    /// For a calibration that has been removed.
+    pub(super) fn release_gradients_of(&mut self, search: JobId) {
+        let is_its = |claim: &Claim| claim.search == Some(search);
+        let own = self.saved.iter().filter(|(_, receipt)| receipt.owners.values().any(is_its));
+        for id in Vec::from_iter(own.map(|(&id, _)| id)) {
+            self.release(id, |_, _, claim| is_its(claim));
+        }
+    }
+
+    /// Frees so much of a quota, if the gradients of the user's calibrations are enough for that.
+    /// Those of unfinished ones go last, and the latest first, since a search reads from its start.
+    pub(super) fn shed_gradients(&mut self, user: &str, mut bytes: u64) {
+        let wanted = self.wanted_by_searches();
+        let mut spare = Vec::from_iter(self.saved.iter().filter_map(|(&id, receipt)| {
+            let is_needed =
+                self.jobs.get(&receipt.owners.get(user)?.search?).is_some_and(Job::is_live);
+            let entry = (is_needed, Reverse(receipt.ended), id, receipt.result.len);
+            (!wanted.contains(&(user.into(), id))).then_some(entry)
+        }));
+        if spare.iter().map(|&(.., len)| len).sum::<u64>() >= bytes {
+            spare.sort();
+            // A submission makes way before it is stamped, and nodes hear of removals by their stamps.
+            self.stamp += 1;
+            for (.., id, len) in spare {
+                if bytes > 0 {
+                    self.release(id, |_, owner, _| owner == user);
+                    bytes = bytes.saturating_sub(len);
+                    self.results.shed += 1;
+                }
+            }
+        }
+    }
+}
+
+fn owner_and_series(spec: &Spec) -> Option<(String, String)> {
+    Some((spec.search.as_ref()?.owner.clone(), spec.series.clone()?))
+}

@@ -1,0 +1,128 @@
+//! Leading an epoch of a calibration: a worker searches, and this runs its errands.
+
+use super::Lead;
+use crate::epoch_error::EpochError;
+use crate::spool::Spool;
+use bytes::Bytes;
+use ebbtide_controller::Allocation;
+use ebbtide_controller::ledger::{Cause, Report};
+use ebbtide_protocol::backoff::Backoff;
+use ebbtide_protocol::timeouts::LEADING_HOLD;
+use ebbtide_protocol::{Asker, Error, Spec, Stage, Upload};
+use ebbtide_store::Blob;
+use ebbtide_worker::{Calibration, Errand, Event, Order, Ran};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// So often is a job submitted again because its inputs or its result have gone.
+const MOST_LOSSES: usize = 5;
+
+impl Lead {
+    pub async fn search(&self, owner: &str) -> Result<Report, EpochError> {
+        let leaving = async {
+            while !self.node.is_leaving() && self.worker_group.move_reason.lock().unwrap().is_none()
+            {
+                tokio::time::sleep(LEADING_HOLD).await;
+            }
+            format!("node {} is being stopped or drained", self.node.me().address)
+        };
+        tokio::select! {
+            biased;
+            reason = leaving => Err(EpochError::setback(Cause::Departure, reason)),
+            ended = self.run_errands(owner) => match ended {
+                // These are its gradients' ends, which no other plan or machine of its own would change.
+                Err(EpochError::Fatal(error @ (Error::Job(_) | Error::Refused(_)))) => Ok(Report::Failed(error)),
+                other => other,
+            },
+        }
+    }
+
+    async fn run_errands(&self, owner: &str) -> Result<Report, EpochError> {
+        let Allocation { job, spec, blobs, recoveries, .. } = self.allocation.clone();
+        let order = Order::Search(Calibration { job, spec, blobs, recoveries }.into());
+        let (mut worker, mut result) = (self.node.start_worker(order)?, Spool::default());
+        self.tell(|status| status.stage = Stage::Running);
+        let misfit = loop {
+            let answer = match worker.answer().await? {
+                Event::Errand(Errand::Read(blob, chunks)) => {
+                    Order::Part(self.read(blob, chunks).await?)
+                }
+                // A gradient may take hours, and a worker that dies meanwhile can catch up in them.
+                Event::Errand(Errand::Run(spec, new)) => tokio::select! {
+                    biased;
+                    ran = self.see_through(owner, *spec, &new) => Order::Ran(ran?),
+                    event = worker.answer() => return event.and(Err(EpochError::out_of_turn())),
+                },
+                Event::Errand(Errand::Note(iterate)) => {
+                    self.report(Report::Reached(iterate)).await;
+                    continue;
+                }
+                Event::Elements(bytes) => {
+                    result.add(self.node.host(), bytes)?;
+                    continue;
+                }
+                Event::Errand(Errand::Save(misfit)) => break misfit,
+                _ => return Err(EpochError::out_of_turn()),
+            };
+            _ = worker.0.orders.send(answer);
+        };
+        drop(worker);
+        self.tell(|status| status.stage = Stage::Saving);
+        Ok(Report::Saved {
+            result: self.save(result).await?,
+            steps: 0,
+            misfit,
+            spent: self.spent(),
+        })
+    }
+
+    async fn read(&self, blob: Blob, chunks: Range<u64>) -> Result<Bytes, EpochError> {
+        let (membership, mut all) = (self.node.membership(), BTreeMap::new());
+        let take = |index, chunk| Ok::<_, Error>(_ = all.insert(index, chunk));
+        match self.node.epochs_store().read_chunks(blob, &Vec::from_iter(chunks), take).await {
+            Ok(()) => Ok(Vec::from_iter(all.into_values()).concat().into()),
+            Err(error) if self.allocation.blobs.contains(&blob) => Err(membership.on_input(error)),
+            // If it is gone for good, the next epoch has it computed again.
+            Err(error) => Err(EpochError::setback(
+                membership.unanswered(),
+                format_args!("cannot read a gradient: {error}"),
+            )),
+        }
+    }
+
+    /// Only a failure of the model is an answer. To step round a refusal would make the result
+    /// depend on the budget.
+    async fn see_through(
+        &self,
+        owner: &str,
+        spec: Spec,
+        new: &[(Upload, Bytes)],
+    ) -> Result<Ran, EpochError> {
+        let asker = Asker { job: self.allocation.job, epoch: self.worker_group.epoch };
+        let spec = Spec { asked_by: Some(asker), detached: true, request: None, ..spec };
+        let (mut pause, mut losses) = (Backoff::default(), 0);
+        loop {
+            let trouble = match self.node.run_for_search(owner, asker.job, &spec, new).await {
+                Ok(ran) => {
+                    self.tell(|status| status.note = None);
+                    match &ran.end {
+                        Ok(_) | Err(Error::Job(ebbtide_runtime::Error::Model(_))) => {
+                            return Ok(ran);
+                        }
+                        Err(lost @ Error::Lost(_)) => lost.clone(),
+                        Err(other) => return Err(EpochError::Fatal(other.clone())),
+                    }
+                }
+                Err(error) => error,
+            };
+            match trouble {
+                Error::Unavailable(_) | Error::Full(_) => {}
+                // A result that has been removed is no job of its user's.
+                Error::Lost(_) | Error::Rejected(_) if losses < MOST_LOSSES => losses += 1,
+                _ => return Err(EpochError::Fatal(trouble)),
+            }
+            self.tell(|status| status.note = Some(trouble.to_string()));
+            self.node.back_off(&mut pause).await;
+        }
+    }
+}

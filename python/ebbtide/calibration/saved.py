@@ -1,0 +1,56 @@
+"""The result of a calibration whose search ran in the cluster."""
+
+import json
+from typing import Any, NoReturn
+
+import numpy as np
+
+from ebbtide import _native
+from ebbtide.calibration.result import Calibration, Iteration, Stats
+from ebbtide.errors import InputError
+from ebbtide.files.dataset import as_input
+from ebbtide.files.unloaded import labelled
+from ebbtide.results import Result
+from ebbtide.run import Cluster, Place
+
+NOTE = "calibration"
+
+
+def is_calibration(result: Result) -> bool:
+    return NOTE in result._outcome.notes
+
+
+class SavedCalibration(Calibration):
+    """It has no model, so any program can fetch it."""
+
+    def __init__(self, result: Result) -> None:
+        figures, self._inputs = json.loads(result._outcome.notes[NOTE]), result._inputs
+        arrays = dict(result._outcome.outputs())
+        arrays |= {name: labelled(x, None).values for name, x in result._outputs_on_disk.items()}
+        self._gone, self._settings = dict(figures["departures"]), figures["settings"]
+        self._free = {
+            name: np.full(arrays[name].shape, arrays.get(f"free cells of {name}", True), bool)
+            for name in self._gone
+        }
+        self.fields = {k: as_input(k, arrays[k], self._inputs.labels.get(k)) for k in self._free}
+        columns = [arrays[f"history of {name}"].tolist() for name in Iteration._fields]
+        self._record(
+            np.concatenate([arrays[name][free] for name, free in self._free.items()]),
+            [Iteration(a, b, c, int(count)) for a, b, c, count in zip(*columns, strict=True)],
+            Stats(**figures["stats"]),
+            None,
+            result.provenance | {"series": figures["series"]},
+        )
+        self._ended(figures["converged"], _native.printable(figures["reason"]))
+
+    def posterior(self, modes: int = 50, *, cluster: Cluster | Place | None = None) -> NoReturn:
+        raise InputError(
+            "error bars need the model. Call `eb.calibrate` with the same arguments, which finds "
+            "the gradients saved on the cluster, and ask its result for them"
+        )
+
+    def _files(self) -> tuple[str | None, set[str]]:
+        return self._inputs.path, self._inputs.sources
+
+    def _departures(self) -> list[dict[str, Any]]:
+        return list(self._gone.values())

@@ -1,0 +1,66 @@
+"""`error.outputs` has what a failed run had recorded."""
+
+import pickle
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import ebbtide as eb
+
+START = xr.DataArray(np.ones((16, 16)), {"y": np.arange(16.0), "x": np.arange(16.0)})
+
+
+def doubling(limits):
+    """Each loop has eight steps, and the last limit is checked after them all."""
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (16, 16))
+        level = grid.read(inputs["start"])
+        grid.record("first", level)
+        for number, limit in enumerate(limits[:-1]):
+
+            def step(level, n, number=number, limit=limit):
+                grid.record(f"level{number}", level)
+                eb.check(level < limit, "it blew up")
+                return 2 * level
+
+            level = eb.time_loop(step, level, 8)
+        eb.check(level < limits[-1], "it blew up")
+        eb.add_misfit(level)
+
+    return model
+
+
+@pytest.mark.parametrize("plain_ranks", [False, True])
+@pytest.mark.parametrize(
+    ("limits", "rows"),
+    [
+        ((2**5, 1e9), [5]),
+        ((1, 1e9), []),
+        ((2**3, 1e9, 1e9), [3]),
+        ((1e9, 2**11, 1e9), [8, 3]),
+        ((1e9, 1e9, 1), [8, 8]),
+    ],
+)
+def test_they_end_before_the_failing_step(tmp_path, limits, rows, plain_ranks):
+    options = {"ranks": 2, "plain_ranks": plain_ranks, "wrt": "start", "progress": False}
+    with pytest.raises(eb.RunError, match="it blew up") as caught:
+        eb.gradient(doubling(limits), {"start": START}, dir=tmp_path, **options)
+    outputs = dict(caught.value.outputs)
+    assert outputs.pop("first").equals(START)
+    assert [len(x) for x in outputs.values()] == rows
+    levels = [row for x in outputs.values() for row in x.values]
+    assert all((row == 2**n).all() for n, row in enumerate(levels))
+
+
+def test_a_failure_of_the_reverse_pass_leaves_them_whole(tmp_path):
+    def model(comm, inputs):
+        eb.record("root", root := np.sqrt(inputs["x"][...]))
+        eb.add_misfit(root)
+
+    with pytest.raises(eb.RunError) as caught:
+        eb.gradient(model, {"x": [0.0, 4.0]}, wrt="x", dir=tmp_path, progress=False)
+    copy = pickle.loads(pickle.dumps(caught.value))
+    assert str(copy) == str(caught.value) and not hasattr(copy, "outputs")
+    assert caught.value.outputs["root"].values.tolist() == [0, 2]

@@ -1,0 +1,286 @@
+"""Calibrations whose search runs in the cluster. Each must have the bits of `eb.calibrate`."""
+
+import signal
+from functools import partial
+
+import cases
+import numpy as np
+import pytest
+import xarray as xr
+from by_hand import await_up, free_address
+from faults import Cluster, Job, send
+from harness import ask, ebbtide, eventually, workers
+from test_calibrate import SETTINGS
+
+import ebbtide as eb
+
+CELLS = 2000
+CHAIN = {"x": np.linspace(-1.2, 0.5, CELLS), "limit": 1.5}
+KEYWORDS = {"wrt": "x", "scale": 4.0, "mask": np.arange(CELLS) % 7 > 0, "progress": False}
+#: So many iterations outlast any test.
+ENDLESS = {"iterations": 10**6, "tolerance": 0}
+
+
+def valley(comm, inputs):
+    """Rosenbrock's, which fails on a long step."""
+    x = inputs["x"][...]
+    eb.check(np.max(x) < inputs["limit"][...], "x is past its limit")
+    eb.add_misfit(np.sum(100 * (x[1:] - x[:-1] ** 2) ** 2 + (1 - x[:-1]) ** 2))
+
+
+def slow(comm, inputs):
+    """No gradient of it ends in a test."""
+    x = eb.time_loop(lambda x, n: np.sin(x), inputs["x"][...], 10**7)
+    eb.add_misfit(np.sum(x**2))
+
+
+def wide(comm, inputs):
+    """Its gradient takes 92 MiB."""
+    x = inputs["x"][...]
+    eb.add_misfit(np.cumsum(np.sin(x[:, None] * x), axis=0) ** 2)
+
+
+def stiff(comm, inputs):
+    """It needs thousands of iterations."""
+    x = inputs["x"][...]
+    eb.check(np.max(x) < inputs["limit"][...], "x is past its limit")
+    eb.add_misfit(np.sum(np.logspace(0, 8, CELLS) * (x - 1) ** 2))
+
+
+@pytest.fixture
+def three(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", 3)
+    yield cluster
+    cluster.down()
+
+
+@pytest.fixture
+def grant(cluster, tmp_path):
+    def grant(user):
+        assert ebbtide("grant", user, cluster=cluster, out=tmp_path / user).returncode == 0
+        return tmp_path / user
+
+    return grant
+
+
+def usage(file):
+    (own,) = ask("users", cluster=file)["users"].values()
+    return own
+
+
+def assert_same(found, expected):
+    assert (found.checksum, found.reason) == (expected.checksum, expected.reason)
+    xr.testing.assert_identical(found.to_dataset(), expected.to_dataset())
+    for name in ("gradients", "failed", "products"):
+        assert getattr(found.stats, name) == getattr(expected.stats, name)
+
+
+def iteration(status):
+    return (status["search"]["reached"] or {"iteration": -1})["iteration"]
+
+
+def goes_on(job, by=3):
+    first = iteration(job.status())
+
+    def has_gone_on(status):
+        return status["stage"] == "searching" and iteration(status) >= first + by
+
+    return job.until(has_gone_on, "more iterations")
+
+
+def test_the_command_saves_the_file_that_it_would_without_detaching(desk, cluster):
+    inputs, attached = desk.save(cases.with_land()), desk.folder / "attached.nc"
+    line, options = ("calibrate", "coastal", inputs, *SETTINGS), {"ranks": 2, "iterations": 3}
+    job = ebbtide(*line, detach=True, cluster=cluster, **options).stdout.strip()
+    expected = ask(*line, out=attached, dir=desk.store, **options)
+    assert ask("wait", job, cluster=cluster)["misfit"] == expected["misfit"]
+    found = ask("result", job, cluster=cluster, inputs=inputs, out=desk.folder / "detached.nc")
+    assert all(found[key] == expected[key] for key in ("checksum", "history", "cost", "reason"))
+    xr.testing.assert_identical(*map(xr.load_dataset, (desk.folder / "detached.nc", attached)))
+
+    assert "changed by" in ebbtide("result", job, cluster=cluster, out=desk.out).stdout
+    assert (np.load(desk.out)["depth"] == xr.load_dataset(attached).depth).all()
+    other = desk.save(cases.with_land() | {"depth": np.load(desk.out)["depth"]}, "other.npz")
+    done = ebbtide("result", job, cluster=cluster, inputs=other, out=desk.out)
+    assert "`depth` differs" in done.stderr
+    assert "cannot be used with" in ebbtide(*line, detach=True, out=desk.out).stderr
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("method", ["l-bfgs-b", "gauss-newton"])
+def test_a_compared_model_and_gauss_newton_have_their_bits(desk, cluster, ranks, method):
+    def model(comm, inputs):
+        own = slice(comm.rank * 8 // comm.size, (comm.rank + 1) * 8 // comm.size)
+        eb.add_residuals(np.exp(inputs["x"][own]) - np.arange(1.0, 9)[own])
+
+    options = {"wrt": "x", "ranks": ranks, "method": method, "iterations": 4, "progress": False}
+    inputs = xr.Dataset({"x": ("z", np.ones(8), {"units": "m"})}, {"z": np.arange(8.0)})
+    expected = eb.calibrate(model, inputs, dir=desk.store, **options)
+    job = eb.submit_calibration(model, inputs, cluster=cluster, **options)
+    assert_same(job.result(progress=False), expected)
+    assert_same(eb.Job(job.id, cluster=cluster, inputs=inputs).result(), expected)
+    assert bool(expected.stats.products) == (method == "gauss-newton")
+    again = eb.calibrate(model, inputs, cluster=cluster, logbook=desk.folder, **options)
+    assert again.stats.computed == 0
+
+
+@pytest.mark.parametrize("method", ["l-bfgs-b", "gauss-newton"])
+def test_several_events_have_their_bits(desk, cluster, method):
+    def model(comm, inputs):
+        eb.check(inputs["x"][...] < inputs["limit"][...], "x is past its limit")
+        eb.add_residuals(np.sinh(inputs["matrix"][...] @ inputs["x"][...]) - 1)
+
+    rng = np.random.default_rng(0)
+    storms = [
+        {"x": np.zeros(5), "matrix": rng.random((rows, 5)), "limit": limit}
+        for rows, limit in ((2, 99.0), (4, 0.9), (3, 99.0))
+    ]
+    options = {"wrt": "x", "method": method, "iterations": 3, "interpret": True, "progress": False}
+    expected = eb.calibrate(model, storms, dir=desk.store, **options)
+    assert_same(eb.submit_calibration(model, storms, cluster=cluster, **options).result(), expected)
+    assert expected.stats.failed or expected.stats.products
+
+
+def test_it_outlives_every_machine_and_a_power_cut(three, desk):
+    options = KEYWORDS | {"iterations": 400}
+    submitted = eb.submit_calibration(stiff, CHAIN, cluster=three.folder, **options)
+    job = Job(submitted.id, cluster=three.folder)
+
+    def searcher():
+        return three.nodes[goes_on(job)["nodes"][0]]
+
+    for number in (signal.SIGKILL, signal.SIGSTOP):
+        with three.without(searcher(), number):
+            goes_on(job)
+    with three.without(three.leader(), signal.SIGKILL):
+        goes_on(job)
+    send(workers(three.folder), signal.SIGKILL)
+    searcher().destroy()
+    three.up()
+    goes_on(job)
+    for node in three.nodes.values():
+        node.signal(signal.SIGSTOP)
+    for node in three.nodes.values():
+        node.kill()
+    three.up()
+    assert goes_on(job)["recoveries"] >= 5
+
+    found = submitted.result(progress=False)
+    assert_same(found, eb.calibrate(stiff, CHAIN, dir=desk.store, **options))
+    assert found.stats.failed
+    assert usage(three.folder)["results"] == found.stats.gradients - found.stats.failed + 1
+
+
+def test_a_drain_moves_it_and_a_cancelled_one_goes_on_where_it_was(three):
+    submit = partial(eb.submit_calibration, stiff, CHAIN, cluster=three.folder, **KEYWORDS)
+    job = Job(submit(**ENDLESS).id, cluster=three.folder)
+    (first,) = goes_on(job, 10)["nodes"]
+    three.ask("drain", first)
+    assert goes_on(job)["nodes"] != [first]
+    assert three.ask("cancel", job.id)["stage"] == "cancelled"
+    assert submit(iterations=8).result(progress=False).iterations == 8
+    assert submit(**ENDLESS).id == job.id
+    goes_on(job)
+
+
+def test_cancelling_it_ends_its_gradient_unless_that_was_asked_for_too(grant):
+    place = {"cluster": grant("ada"), "wrt": "x", "max_recompute": 20}
+    for is_asked_for in (False, True):
+        job = eb.submit_calibration(slow, CHAIN, **place)
+        gradient = eventually(lambda: job.status().search["job"], "a gradient")  # noqa: B023
+        assert f"waiting for job {gradient}" in repr(job)
+        if is_asked_for:
+            assert eb.submit(slow, CHAIN, **place).id == gradient
+        assert job.cancel().stage == "cancelled"
+        stage = eb.Job(gradient, cluster=place["cluster"]).status().stage
+        assert (stage != "cancelled") == is_asked_for
+    job = eb.submit_calibration(slow, CHAIN, **place)
+    eventually(lambda: job.status().stage == "searching", "the search")
+    eventually(
+        lambda: ask("cancel", gradient, cluster=place["cluster"]) and job.status().times["ended"],
+        "the calibration to end with its gradient",
+    )
+    assert job.status().stage == "cancelled"
+
+
+def test_its_gradients_give_way_to_a_quota_and_go_with_it(cluster, grant, desk):
+    bob, options = grant("bob"), KEYWORDS | {"iterations": 30}
+    own = eb.submit(valley, CHAIN, wrt="x", cluster=bob)
+    own.wait(progress=False)
+    ask("limit", "bob", storage="250kB", jobs=1, cluster=cluster)
+    job = eb.submit_calibration(valley, CHAIN, cluster=bob, **options)
+    assert_same(job.result(progress=False), eb.calibrate(valley, CHAIN, dir=desk.store, **options))
+    assert 3 < usage(bob)["results"] < 15 and usage(bob)["result_bytes"] < 250_000
+    job.remove()
+    assert usage(bob)["results"] == 1 and own.result().misfit > 0
+    ask("limit", "bob", storage="40kB", cluster=cluster)
+    with pytest.raises(eb.Refused, match="storage quota"):
+        eb.submit_calibration(valley, CHAIN, cluster=bob, **options)
+
+
+def test_its_memory_holds_up_no_job_for_good(node):
+    address = free_address()
+    assert ebbtide("init", "admin.json", controllers=address).returncode == 0
+    node("only", address, memory="128MiB", cluster="admin.json")
+    await_up("admin.json", 1)
+    submit = partial(eb.submit_calibration, cluster="admin.json")
+    job = Job(submit(stiff, CHAIN, **KEYWORDS, **ENDLESS).id, cluster="admin.json")
+    goes_on(job)
+    whole = eb.submit(wide, CHAIN, wrt="x", cluster="admin.json")
+    eventually(lambda: whole.status().stage == "saved", "the job that needs the whole machine")
+    assert goes_on(job)["recoveries"] >= 1
+    with pytest.raises(eb.Refused, match=r"the search needs .* the largest has 128"):
+        submit(valley, CHAIN | {"x": np.zeros(50_000)}, wrt="x").wait(progress=False)
+
+
+def test_users_share_its_gradients_and_not_the_calibration(grant):
+    cy, di = grant("cy"), grant("di")
+    submit = partial(eb.submit_calibration, valley, CHAIN | {"limit": 99.0}, **KEYWORDS)
+    first = submit(iterations=5, cluster=cy)
+    best = first.result(progress=False)
+    assert best.stats.computed == best.stats.gradients
+    with pytest.raises(eb.InputError, match="no job"):
+        eb.Job(first.id, cluster=di).status()
+    second = submit(iterations=5, cluster=di)
+    assert second.id != first.id and second.result(progress=False).stats.computed == 0
+    first.remove()
+    longer = submit(iterations=7, cluster=di).result(progress=False)
+    assert longer.stats.computed == longer.stats.gradients - best.stats.gradients
+    fresh = submit(iterations=5, cluster=di, fresh=True).result(progress=False)
+    assert (fresh.checksum, fresh.stats.computed) == (best.checksum, best.stats.gradients)
+
+
+def test_a_backup_has_its_result_and_its_gradients(three, tmp_path):
+    submit = partial(eb.submit_calibration, valley, CHAIN | {"limit": 77.0}, **KEYWORDS)
+    job = submit(iterations=4, cluster=three.folder)
+    best = job.result(progress=False)
+    three.ask("backup", tmp_path / "backup")
+    for node in three.nodes.values():
+        node.destroy()
+    three.up()
+    three.ask("restore", tmp_path / "backup")
+    assert_same(job.result(), best)
+    longer = submit(iterations=6, cluster=three.folder).result(progress=False)
+    assert longer.stats.computed == longer.stats.gradients - best.stats.gradients
+
+
+def test_what_stops_a_calibration_stops_a_detached_one(empty_desk):
+    submit = partial(eb.submit_calibration, valley, dir=empty_desk.store, **KEYWORDS)
+    with pytest.raises(eb.RunError, match="x is past its limit"):
+        submit(CHAIN | {"limit": 0.0}).result(progress=False)
+    with pytest.raises(eb.Refused):
+        submit(CHAIN, memory="1KiB")
+    with pytest.raises(eb.InputError, match="no `callback`"):
+        submit(CHAIN, callback=print)
+    with pytest.raises(eb.InputError, match="within the `bounds`"):
+        submit(CHAIN, bounds=(0, 1))
+    with pytest.raises(eb.InputError, match="error bars need the model"):
+        submit(CHAIN, iterations=1).result(progress=False).posterior()
+
+
+def test_a_plain_run_can_be_submitted(desk):
+    inputs = desk.save(cases.coastal())
+    job = ask("submit", "coastal", inputs, ranks=2, forward=True, dir=desk.store)["job"]
+    assert eb.submit("coastal", inputs, ranks=2, forward=True, dir=desk.store).id == job
+    result = eb.Job(job, dir=desk.store).result(progress=False)
+    assert not result.gradient and result.checksum == desk.forward(inputs, ranks=2).checksum
