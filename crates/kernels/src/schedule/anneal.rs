@@ -5,6 +5,7 @@
 
 use super::Storage;
 use super::cycles::cycles;
+use super::prices::Prices;
 use super::regions::Regions;
 use super::stages::{Choice, Layout};
 use crate::graph::{Graph, Kind};
@@ -66,7 +67,11 @@ pub fn anneal(graph: &Graph, regions: &Regions, is_hurried: bool) -> Layout {
     let (chains, moves) = if is_hurried { (1, MOVES / 4) } else { (CHAINS, MOVES) };
     let moves = (moves * this.workers.len()).min(EFFORT / count);
     let found: Vec<_> = (0..chains).into_par_iter().map(|chain| this.run(chain, moves)).collect();
-    found.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are chains").1
+    let (least, best) =
+        found.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are chains");
+    let layout = this.layout(&best);
+    assert_eq!(cycles(&layout), least, "the search has priced another layout");
+    layout
 }
 
 struct Random(u64);
@@ -83,18 +88,19 @@ impl Random {
 }
 
 impl Annealing<'_> {
-    fn layout(&self, choice: &Choice, most_steps: usize) -> Option<(f64, Layout)> {
-        let layout = Layout::new(self.graph, self.regions, Storage::Rows, choice, most_steps)?;
-        Some((cycles(&layout), layout))
+    fn layout(&self, choice: &Choice) -> Layout {
+        Layout::new(self.graph, self.regions, Storage::Rows, choice, usize::MAX)
+            .expect("no limit was set")
     }
 
-    fn run(&self, seed: u64, moves: usize) -> (f64, Layout) {
+    fn run(&self, seed: u64, moves: usize) -> (f64, Choice) {
         let (mut random, mut choice) = (Random(FxBuildHasher.hash_one(seed)), self.start.clone());
-        let mut best = self.layout(&choice, usize::MAX).expect("no limit was set");
+        let mut best = (cycles(&self.layout(&choice)), choice.clone());
+        let mut prices = Prices::new(self.graph, self.regions, 8 * self.graph.nodes.len());
         let mut now = best.0;
         for done in 0..moves {
             let Some((trial, id)) = self.changed(&choice, &mut random) else { continue };
-            let Some((cycles, layout)) = self.layout(&trial, 8 * self.graph.nodes.len()) else {
+            let Some(cycles) = prices.cycles(&trial) else {
                 continue;
             };
             let cooling = (1.0 - 1.2 * done as f64 / moves as f64).max(0.0).powi(2);
@@ -102,7 +108,7 @@ impl Annealing<'_> {
             if cycles <= now - HEAT * scale * cooling * (1.0 - random.unit()).ln() {
                 (now, choice) = (cycles, trial);
                 if cycles < best.0 {
-                    best = (cycles, layout);
+                    best = (cycles, choice.clone());
                 }
             }
         }

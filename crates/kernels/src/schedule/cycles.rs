@@ -2,6 +2,7 @@
 //! through it abreast. The prices were fitted to measurements: see `journal/row-kernels.md`.
 
 use super::column::{Action, Buffer, Column, Layer, Step};
+use super::passes::Passes;
 use super::stages::{Layout, Stage};
 use ebbtide_ir::cost::DIVISION;
 use rustc_hash::FxHashSet;
@@ -50,7 +51,16 @@ pub fn cycles(layout: &Layout) -> f64 {
 }
 
 pub fn gait(stage: &Stage) -> Gait {
-    let work = Work::of(stage);
+    best_gait(&stage.column, &stage.passes)
+}
+
+/// Those of the stage that has this column.
+pub fn column_cycles(column: &Column) -> f64 {
+    best_gait(column, &Passes::of(column)).cycles
+}
+
+fn best_gait(column: &Column, passes: &Passes) -> Gait {
+    let work = Work::of(column, passes);
     let most = if work.loops.iter().any(|each| each.chain > ADDITION) { MOST_ABREAST } else { 1 };
     let gaits = (1..=most).map(|abreast| work.gait(abreast));
     gaits.min_by(|a, b| a.cycles.total_cmp(&b.cycles)).expect("one vector can go alone")
@@ -98,7 +108,7 @@ struct Work {
 }
 
 impl Work {
-    fn of(Stage { column, passes, .. }: &Stage) -> Self {
+    fn of(column: &Column, passes: &Passes) -> Self {
         let loops =
             passes.passes.iter().map(|pass| Loop { layers: pass.layers, ..Loop::default() });
         let mut this = Self { loops: loops.collect(), cycles: STAGE, ..Self::default() };

@@ -68,6 +68,18 @@ impl Expansion<'_> {
         Some(made)
     }
 
+    /// Computes a node, and says whether it had to be stored. An output's rows serve as its ring.
+    pub fn write(&mut self, id: usize, buffer: Buffer) -> Option<bool> {
+        let value = self.value(id, [0, 0])?.step;
+        let is_there = self.storage == Storage::Rows
+            && buffer == Buffer::Ring(id)
+            && self.graph.outputs.contains(&id);
+        if !is_there {
+            self.column.push(Action::Store(buffer), &[value], self.graph.nodes[id].layers);
+        }
+        Some(!is_there)
+    }
+
     /// Whether a ring has zeros wherever the stage reads past its cells.
     fn stays_in_margins(&self, cells: Bounds, offset: Offset) -> bool {
         let reach = self.bounds.moved(offset);

@@ -7,6 +7,7 @@ mod cost;
 pub mod cycles;
 pub mod expansion;
 pub mod passes;
+mod prices;
 pub mod regions;
 mod search;
 pub mod stages;

@@ -76,19 +76,11 @@ impl Layout {
         most_steps: usize,
     ) -> Option<Self> {
         let (levels, stored) = (levels(graph, choice), &choice.stored);
-        let mut roots: BTreeMap<usize, Vec<(usize, Buffer)>> = BTreeMap::new();
-        let rings = (0..stored.len()).filter(|&id| stored[id]).map(|id| (id, Buffer::Ring(id)));
-        let outputs = graph.outputs.iter().enumerate().map(|(at, &id)| (id, Buffer::Output(at)));
-        let checks = graph.checks.iter().enumerate().map(|(at, &(id, _))| (id, Buffer::Check(at)));
-        for (id, buffer) in rings.chain(outputs).chain(checks) {
-            roots.entry(levels[id]).or_default().push((id, buffer));
-        }
-
         // Last stage first, since readers decide which rings exist and how far ahead they run.
         let mut layout =
             Self { stages: Vec::new(), rings: BTreeMap::new(), copies: vec![0; stored.len()] };
         let mut rows_read: BTreeMap<usize, [i32; 2]> = BTreeMap::new();
-        for (level, mut roots) in roots.into_iter().rev() {
+        for (level, mut roots) in roots(graph, stored, &levels).into_iter().rev() {
             roots.retain(|(id, buffer)| {
                 !matches!(buffer, Buffer::Ring(_)) || rows_read.contains_key(id)
             });
@@ -110,15 +102,7 @@ impl Layout {
                 most_steps,
             };
             for &(id, buffer) in &roots {
-                let value = stage.value(id, [0, 0])?.step;
-                if storage == Storage::Rows
-                    && buffer == Buffer::Ring(id)
-                    && graph.outputs.contains(&id)
-                {
-                    continue;
-                }
-                stage.column.push(Action::Store(buffer), &[value], graph.nodes[id].layers);
-                if let Buffer::Ring(_) = buffer {
+                if stage.write(id, buffer)? && buffer == Buffer::Ring(id) {
                     let rows = (lead - rows_read[&id][0] + 1) as usize;
                     layout.rings.insert(
                         id,
@@ -151,11 +135,27 @@ impl Layout {
     }
 }
 
+/// By stage, the nodes that it may have to write, and where to.
+pub fn roots(
+    graph: &Graph,
+    stored: &[bool],
+    levels: &[usize],
+) -> BTreeMap<usize, Vec<(usize, Buffer)>> {
+    let mut roots = BTreeMap::<_, Vec<_>>::new();
+    let rings = (0..stored.len()).filter(|&id| stored[id]).map(|id| (id, Buffer::Ring(id)));
+    let outputs = graph.outputs.iter().enumerate().map(|(at, &id)| (id, Buffer::Output(at)));
+    let checks = graph.checks.iter().enumerate().map(|(at, &(id, _))| (id, Buffer::Check(at)));
+    for (id, buffer) in rings.chain(outputs).chain(checks) {
+        roots.entry(levels[id]).or_default().push((id, buffer));
+    }
+    roots
+}
+
 /// The first stage that can compute each node. A stored value can be read at an offset only once
 /// its own stage has finished the row. Work that needs no pass over the layers gets stages of its
 /// own, the even ones. It often covers more cells or reads further ahead, and would drag the costly
 /// work along.
-fn levels(graph: &Graph, Choice { stored, is_late }: &Choice) -> Vec<usize> {
+pub fn levels(graph: &Graph, Choice { stored, is_late }: &Choice) -> Vec<usize> {
     let count = graph.nodes.len();
     let (mut in_place, mut at_offset) = (vec![0; count], vec![0; count]);
     let (mut needs_pass, mut levels) = (vec![false; count], vec![0; count]);
