@@ -57,7 +57,11 @@ impl Hash for Expression {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (std::mem::discriminant(&self.op), &self.args).hash(state);
         match &self.op {
-            Op::Const(numbers) => bits(numbers).for_each(|x| x.swap_bytes().hash(state)),
+            // A sample tells most masks apart, and `eq` the rest.
+            Op::Const(numbers) => {
+                let sample = numbers.iter().step_by((numbers.len() >> 12) | 1);
+                sample.for_each(|x| x.to_bits().swap_bytes().hash(state))
+            }
             Op::Unary(f) => f.hash(state),
             Op::Binary(f) => f.hash(state),
             Op::Window { offset } => offset.hash(state),

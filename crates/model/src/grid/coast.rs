@@ -3,7 +3,7 @@
 //! The grid is cut into upright strips whose padded rows are whole vectors, and each strip into
 //! tiles of any height, which shrink to the water that they hold.
 
-use super::tiling::{self, BLOCK, LANES, Tile, lined, work};
+use super::tiling::{self, BLOCK, LANES, Tile, lined, tallest, work};
 use std::ops::Range;
 
 /// How many widths a strip may have.
@@ -145,17 +145,23 @@ impl Coast {
     fn cut(&self, x: &Range<usize>, most: usize, halo: usize) -> Option<Vec<Tile>> {
         let (ny, mut tiles) = (self.shape[0], Vec::<Tile>::new());
         let rows = self.starts[x.start * ny..][..ny].iter().zip(&self.ends[(x.end - 1) * ny..]);
-        for (y, (&start, &end)) in rows.enumerate().filter(|(_, (start, end))| start < end) {
-            let row = Tile { y: y..y + 1, x: start as usize..end as usize };
-            let grown = |tile: &Tile| Tile {
-                y: tile.y.start..y + 1,
-                x: tile.x.start.min(row.x.start)..tile.x.end.max(row.x.end),
-            };
-            match tiles.last_mut() {
-                Some(last) if work(grown(last).shape(), halo) <= most => *last = grown(last),
-                _ if work(row.shape(), halo) <= most => tiles.push(row),
-                _ => return None,
-            }
+        let mut rows = rows.enumerate().filter(|(_, (start, end))| start < end);
+        let mut next = rows.next();
+        while let Some((top, (&start, &end))) = next {
+            let (mut x, mut last) = (start..end, top);
+            let mut limit = top + tallest(x.len(), halo, most);
+            (limit > top).then_some(())?;
+            next = rows.find(|&(y, (&start, &end))| {
+                let wider = x.start.min(start)..x.end.max(end);
+                if wider != x {
+                    limit = top + tallest(wider.len(), halo, most);
+                }
+                if y < limit {
+                    (x, last) = (wider, y);
+                }
+                y >= limit
+            });
+            tiles.push(Tile { y: top..last + 1, x: x.start as usize..x.end as usize });
         }
         Some(tiles)
     }

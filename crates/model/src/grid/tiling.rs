@@ -82,6 +82,12 @@ pub fn work([height, width]: [usize; 2], halo: usize) -> usize {
     (vectors + overhead) * (height + halo) + 3 * vectors
 }
 
+/// The most rows that a tile so wide can have, with at most this much work.
+pub fn tallest(width: usize, halo: usize, most: usize) -> usize {
+    let [empty, one] = [0, 1].map(|height| work([height, width], halo));
+    most.saturating_sub(empty) / (one - empty)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
