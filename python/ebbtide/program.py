@@ -121,9 +121,11 @@ def traced(
                 refuse_stale_bytecode()
             return _traced(model, dataset, ranks, wrt, plain_ranks)
     name, wrt = os.fspath(model), [*wrt]
-    if ":" not in name:
-        return _traced(_find(name), dataset, ranks, wrt, plain_ranks)
-    return afresh(name, lambda: _traced(_find(name), dataset, ranks, wrt, plain_ranks), _are_same)
+
+    def named() -> TracedModel:
+        return _traced(_find(name), dataset, ranks, wrt, plain_ranks, is_named=True)
+
+    return afresh(name, named, _are_same) if ":" in name else named()
 
 
 def _are_same(*models: TracedModel) -> bool:
@@ -136,6 +138,7 @@ def _traced(
     ranks: int | None,
     wrt: Iterable[str],
     plain_ranks: bool,
+    is_named: bool = False,
 ) -> TracedModel:
     if isinstance(found, TracedModel):
         if ranks not in (None, found.ranks):
@@ -153,7 +156,7 @@ def _traced(
     wrt = [*wrt]
 
     def passes(inputs: Dataset) -> Passes:
-        return Passes(found, _name_of(found), inputs, count, wrt, bool(plain_ranks))
+        return Passes(found, _name_of(found), inputs, count, wrt, bool(plain_ranks), is_named)
 
     program = TracedModel((first := passes(dataset)).program())
     first.check_positions()

@@ -60,6 +60,11 @@ impl Usage {
         *land = land.iter().zip(wet).map(|(&land, &wet)| land && !wet).collect();
     }
 
+    /// It changes whenever a model uses an input in a new way.
+    pub fn extent(&self) -> (usize, usize, Vec<Arc<str>>) {
+        (self.types.len(), self.shaping.len(), self.default_wrt.clone())
+    }
+
     /// A program with all but its ranks.
     pub fn describe(&self) -> Program {
         let mut program = Program { default_wrt: self.default_wrt.clone(), ..Program::default() };

@@ -9,6 +9,7 @@ use ebbtide_model::{self as model, Cause, DType, Pick, Type};
 use pyo3::exceptions::{PyException, PyMemoryError};
 use pyo3::prelude::*;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// An `ebbtide.files.Dataset`, which has opened any array that the library asks about.
@@ -37,6 +38,29 @@ impl model::Dataset for Dataset {
     }
 }
 
+/// An `ebbtide.tracing.forked.Forks`.
+struct Forks<'py>(Bound<'py, PyAny>);
+
+impl model::Forks for Forks<'_> {
+    fn fork(&self, ranks: Range<usize>) -> Result<Option<Range<usize>>, model::Error> {
+        let own = self.0.call_method1("fork", (ranks.start, ranks.end));
+        let own: Option<_> = own.and_then(|own| own.extract()).map_err(interrupted)?;
+        Ok(own.map(|(start, end)| start..end))
+    }
+
+    fn report(&self, digests: Option<Vec<model::Digest>>) -> ! {
+        unreachable!("the process did not end: {:?}", self.0.call_method1("report", (digests,)))
+    }
+
+    fn collect(&self) -> Result<Vec<model::Digest>, model::Error> {
+        self.0.call_method0("collect").and_then(|all| all.extract()).map_err(interrupted)
+    }
+}
+
+fn interrupted(error: PyErr) -> model::Error {
+    model::Error::Interrupted(error.into())
+}
+
 /// `notes` is a dict, which the model may add to as it is traced.
 #[pyfunction]
 pub fn trace(
@@ -45,11 +69,14 @@ pub fn trace(
     dataset: Bound<PyAny>,
     model: Bound<PyAny>,
     notes: Bound<PyAny>,
+    forks: Option<Bound<PyAny>>,
 ) -> PyResult<Program> {
     let names = dataset.getattr("names")?.extract()?;
     let dataset = Arc::new(Dataset { arrays: dataset.unbind(), names });
     let aim = if plain_ranks { model::Aim::PlainRanks } else { ebbtide::Problem::BLOCKS };
-    let program = model::trace_serially(ranks, aim, dataset, |comm| {
+    let forks = forks.map(Forks);
+    let forks = forks.as_ref().map(|forks| forks as _);
+    let program = model::trace_serially(ranks, aim, dataset, forks, |comm| {
         let py = model.py();
         match model.call1((Comm(comm.clone()),)) {
             Err(e)

@@ -64,6 +64,9 @@ class WatchedDataset(Dataset):
         self._note_read(name)
         return self._dataset.kind(name)
 
+    def noted(self) -> object:
+        return {**self.notes}, {*self.read_names}, {*self._floats}, self.first_position, self.stray
+
     def _note_read(self, name: str) -> None:
         if name not in self.read_names and self._dataset.has_layers_last(name):
             self.notes[LAYERS_LAST + name] = ""

@@ -79,6 +79,9 @@ class OpenOrders:
         if self._rank in self._open_ranks:
             self._gists[self._rank] = _native.gist([])
 
+    def noted(self) -> object:
+        return {**self._gists}
+
     def choose(self, place: Place, usual: Orders, other: Orders, cause: str) -> Orders:
         """An order that the first trace never had at a place stems from a departure, and is taken
         so that it gets as far as it can."""

@@ -2,6 +2,7 @@
 plain Python."""
 
 import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from contextvars import copy_context
@@ -14,6 +15,7 @@ from ebbtide.files import Dataset
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, is_stateless, package_of
 from ebbtide.tracing.control import NOTES
+from ebbtide.tracing.forked import Forks
 from ebbtide.tracing.held_arrays import check_held_arrays
 from ebbtide.tracing.in_place import undoing_writes
 from ebbtide.tracing.inputs import Inputs
@@ -33,9 +35,12 @@ class Passes:
         ranks: int,
         wrt: Iterable[str],
         plain_ranks: bool,
+        is_named: bool,
     ) -> None:
+        """The caller holds no object of a model that `is_named`, and so misses nothing that it
+        does in another process."""
         self._model, self._name, self._dataset, self._ranks = model, name, dataset, ranks
-        self._plain_ranks = plain_ranks
+        self._plain_ranks, self._is_named = plain_ranks, is_named
         self._notes = {"model": name}
         self._watched = WatchedDataset(dataset, self._notes)
         self._watched.widen(wrt)
@@ -104,6 +109,7 @@ class Passes:
         looks_always: bool = False,
     ) -> Any:
         def trace_rank(native: Any) -> None:
+            forks.next_rank()
             LARGE.get().next_rank()
             STAND_INS.set(copies := StandIns(is_careful=is_careful))
             comm = Comm(native)
@@ -123,11 +129,18 @@ class Passes:
             NOTES.set(self._notes)
             LARGE.set(large or LargeArrays(trusts_earlier_ranks=False))
             OWN_PACKAGES.set({package_of(self._model)})
+            # Another thread may hold a lock, or be in a library that cannot bear a fork.
+            usable = forks if self._is_named and threading.active_count() == 1 else None
             return _native.trace(
-                self._ranks, self._plain_ranks, self._dataset, trace_rank, self._notes
+                self._ranks, self._plain_ranks, self._dataset, trace_rank, self._notes, usable
             )
 
-        return copy_context().run(trace_ranks)
+        def noted() -> object:
+            flags = self._has_copied, self._has_parted, LARGE.get().has_changed()
+            return flags, self._watched.noted(), orders.noted()
+
+        with Forks(noted) as forks:
+            return copy_context().run(trace_ranks)
 
     def _call(self, comm: Comm) -> None:
         refusals: list[TraceError] = []

@@ -3,6 +3,7 @@
 mod agreement;
 mod coverage;
 mod custom;
+mod forked;
 mod gist;
 mod lift;
 mod own;
@@ -15,7 +16,9 @@ mod standing;
 mod terms;
 
 pub(crate) use agreement::Calls;
+pub use forked::Forks;
 pub use gist::gist;
+pub use proof::Digest;
 pub(crate) use proof::{Claim, How, Share, Subject};
 pub use recorder::attempt;
 pub(crate) use recorder::{
@@ -29,7 +32,7 @@ pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role, hash};
 use crate::error::{Error, fail};
 use crate::input::Usage;
 use crate::{Comm, Dataset};
-use ebbtide_ir::{Blocks, Context, MAX_RANKS, Program};
+use ebbtide_ir::{Blocks, Builder, Context, MAX_RANKS, Program};
 use rayon::prelude::*;
 use std::any::Any;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -66,6 +69,29 @@ struct Trace {
     program: Program,
     marks: Vec<Marks>,
     recorders: Vec<Recorder>,
+}
+
+impl Trace {
+    /// Gives a `program` that has no ranks those of these recorders.
+    fn of(mut program: Program, mut recorders: Vec<Recorder>) -> Result<Self, Error> {
+        let mut marks = Vec::new();
+        for recorder in &mut recorders {
+            let rank = std::mem::take(&mut recorder.builder).finish();
+            program.ranks.push(rank.map_err(|error| Error::Job(error.to_string()))?);
+            marks.push(std::mem::take(&mut recorder.marks));
+        }
+        Ok(Self { program, marks, recorders })
+    }
+
+    /// Undoes [`of`](Self::of).
+    fn reopen(self) -> Vec<Recorder> {
+        let Self { program, marks, mut recorders } = self;
+        for ((recorder, rank), marks) in recorders.iter_mut().zip(program.ranks).zip(marks) {
+            (recorder.builder, recorder.marks) = (Builder::resume(rank.tables), marks);
+            rank.main.insts.into_iter().for_each(|inst| recorder.builder.append(inst));
+        }
+        recorders
+    }
 }
 
 /// Traces `model` for every rank, on all cores. It is also traced on fewer ranks, whose answer the
@@ -105,21 +131,22 @@ pub fn trace_for(
     dataset: Arc<dyn Dataset>,
     model: &(dyn Fn(&Comm) + Sync),
 ) -> Result<Program, Error> {
-    trace_job(ranks, aim, dataset, &mut |job, pending, ranks| {
+    trace_job(ranks, aim, dataset, None, &mut |job, pending, ranks| {
         let traces: Vec<_> =
             pending.par_iter().map(|&rank| trace_rank(job, rank, ranks, model)).collect();
         traces.into_iter().collect()
     })
 }
 
-/// Traces `model` for every rank in turn, on this thread.
+/// Traces `model` for every rank in turn, on this thread or in its `forks`.
 pub fn trace_serially(
     ranks: usize,
     aim: Aim,
     dataset: Arc<dyn Dataset>,
+    forks: Option<&dyn Forks>,
     mut model: impl FnMut(&Comm),
 ) -> Result<Program, Error> {
-    trace_job(ranks, aim, dataset, &mut |job, pending, ranks| {
+    trace_job(ranks, aim, dataset, forks, &mut |job, pending, ranks| {
         pending.iter().map(|&rank| trace_rank(job, rank, ranks, &mut model)).collect()
     })
 }
@@ -144,6 +171,7 @@ fn trace_job(
     ranks: usize,
     aim: Aim,
     dataset: Arc<dyn Dataset>,
+    forks: Option<&dyn Forks>,
     round: &mut Round,
 ) -> Result<Program, Error> {
     if !(1..=MAX_RANKS).contains(&ranks) {
@@ -151,7 +179,7 @@ fn trace_job(
     }
     let (usage, memos, notices, retraced) = Default::default();
     let job = Arc::new(SharedState { dataset, usage, memos, notices, retraced });
-    trace_with_reference(&job, ranks, aim, round).map_err(|error| match error {
+    trace_with_reference(&job, ranks, aim, forks, round).map_err(|error| match error {
         Error::Interrupted(cause) => Error::Foreign(cause),
         error => error,
     })
@@ -166,9 +194,13 @@ fn trace_with_reference(
     job: &Arc<SharedState>,
     ranks: usize,
     aim: Aim,
+    forks: Option<&dyn Forks>,
     round: &mut Round,
 ) -> Result<Program, Error> {
-    let mut trace = trace_in_rounds(job, ranks, round)?;
+    let mut trace = match forked::trace(job, ranks, aim, round, forks)? {
+        Ok(program) => return Ok(only_whole(program, ranks)),
+        Err(first) => trace_in_rounds(job, ranks, first, round)?,
+    };
     let hashes = standing::establish(&mut trace, aim, &mut |ranks| retrace(job, ranks, round))?;
     let Trace { mut program, recorders, .. } = trace;
     if let (Aim::Blocks(_), Blocks::Whole(_)) = (aim, &program.blocks) {
@@ -185,29 +217,30 @@ fn retrace(
     round: &mut Round,
 ) -> Result<Result<Trace, String>, Error> {
     lock(&job.notices).clear();
-    match catch_unwind(AssertUnwindSafe(|| trace_in_rounds(job, ranks, round))) {
+    match catch_unwind(AssertUnwindSafe(|| trace_in_rounds(job, ranks, Vec::new(), round))) {
         Ok(Err(error @ Error::Interrupted(_))) => Err(error),
         Ok(outcome) => Ok(outcome.map_err(|error| error.to_string())),
         Err(_) => Ok(Err("it panicked".into())),
     }
 }
 
-/// A rank that asks for a notice that has not been given yet is traced again in the next round.
+/// A rank that asks for a notice that has not been given yet is traced again in the next round. The
+/// `first` ranks have had their first round.
 fn trace_in_rounds(
     job: &Arc<SharedState>,
     ranks: usize,
+    mut first: Vec<Recorder>,
     round: &mut Round,
 ) -> Result<Trace, Error> {
     let (mut traces, mut stalled) = (Vec::new(), Vec::<Recorder>::new());
-    let mut pending: Vec<_> = (0..ranks).collect();
+    let (mut pending, mut notices) = (Vec::from_iter(first.len()..ranks), 0);
     while !pending.is_empty() {
-        let notices = lock(&job.notices).len();
         let finished: Vec<_>;
         (stalled, finished) =
-            round(job, &pending, ranks)?.into_iter().partition(|trace| trace.stalled);
+            first.drain(..).chain(round(job, &pending, ranks)?).partition(|trace| trace.stalled);
         traces.extend(finished);
         pending = stalled.iter().map(|trace| trace.rank).collect();
-        if lock(&job.notices).len() == notices {
+        if std::mem::replace(&mut notices, lock(&job.notices).len()) == notices {
             break;
         }
     }
@@ -218,14 +251,9 @@ fn trace_in_rounds(
     if let Some((rank, site)) = stuck {
         return Err(Error::Job(format!("{site}: rank {rank} waits for a call that no rank makes")));
     }
-    let (mut program, mut marks) = (job.usage().describe(), Vec::new());
-    for trace in &mut traces {
-        let rank = std::mem::take(&mut trace.builder).finish();
-        program.ranks.push(rank.map_err(|error| Error::Job(error.to_string()))?);
-        marks.push(std::mem::take(&mut trace.marks));
-    }
-    program.ranks.par_iter().try_for_each(crate::adjoint_fields::check_names)?;
-    Ok(Trace { program, marks, recorders: traces })
+    let trace = Trace::of(job.usage().describe(), traces)?;
+    trace.program.ranks.par_iter().try_for_each(crate::adjoint_fields::check_names)?;
+    Ok(trace)
 }
 
 /// Computes a value once for the whole job. `key` must cover all that it depends on.

@@ -112,7 +112,7 @@ fn blocks(job: &Trace, fewest: Option<&Trace>, retrace: &mut Retrace) -> Result<
 
 /// Makes the reference's shared terms count once, and gives any objection to them. A doubt is none,
 /// since the comparison checks what comes of it.
-fn settle(fewest: &mut Trace) -> Result<Option<String>, Error> {
+pub(super) fn settle(fewest: &mut Trace) -> Result<Option<String>, Error> {
     let Findings { edits, objection, .. } = terms::examine(fewest, None, None)?;
     edits.apply(&mut fewest.program);
     Ok(objection)
@@ -125,7 +125,7 @@ fn share_a_team(job: &Trace, fewest: &Trace) -> bool {
 }
 
 const SAME_TEAM: &str = "nor with another size of one of its teams";
-const PROVED: &str = "proved to be that of one rank";
+pub(super) const PROVED: &str = "proved to be that of one rank";
 const ONLY_A_PART: &str = "which does only a part of the model";
 const ROWS_LEFT_OVER: &str = "each rank takes the row with its number, and rows are left over, so the misfit \
     changes with the rank count. Run one rank for each row, or share the rows out";

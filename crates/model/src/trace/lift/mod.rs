@@ -43,7 +43,7 @@ fn whole_grid(job: &Trace, serial: &Trace) -> Result<WholeGrid, String> {
 }
 
 /// The first thing that a rank does of which the proof says nothing.
-fn first_stray(trace: &Trace, rank: usize) -> Option<String> {
+pub(super) fn first_stray(trace: &Trace, rank: usize) -> Option<String> {
     let (RankProgram { tables, main }, recorder) =
         (&trace.program.ranks[rank], &trace.recorders[rank]);
     let exchanges = recorder.origins.values().filter_map(|(_, origin)| match origin {

@@ -1,5 +1,10 @@
 //! Sets the terms, records, checks and calls of a job's ranks against those of one rank.
 
+mod digests;
+
+pub use digests::Digest;
+pub(in crate::trace) use digests::Wanted;
+
 use super::Share;
 use super::cuts::{Cuts, Wholes, sampled_gauges, shared_out};
 use super::forms::{Effect, Forms, Kind, Part};
@@ -25,6 +30,11 @@ struct Listed<'a> {
 impl<'a> Listed<'a> {
     fn new(trace: &'a Trace, rank: usize, effects: Vec<Effect>) -> Self {
         Self { effects, lines: &trace.program.ranks[rank].tables.sites }
+    }
+
+    /// By the rules for what a block can run.
+    fn narrow(trace: &'a Trace, rank: usize) -> Self {
+        Self::new(trace, rank, Forms::new(trace, rank, grid_of(trace, rank)).effects)
     }
 
     fn placed(&self, effect: &Effect) -> Placed<'a> {
@@ -70,12 +80,12 @@ impl<'a> Effects<'a> {
             }
             (grid, whole) => grid.is_none() && whole.is_none(),
         };
-        let listed = |trace: &'a Trace, rank: usize| {
-            Listed::new(trace, rank, Forms::new(trace, rank, grid_of(trace, rank)).effects)
-        };
         is_like_serial.then(|| Self {
-            ranks: (0..job.recorders.len()).into_par_iter().map(|rank| listed(job, rank)).collect(),
-            serial: listed(serial, 0),
+            ranks: (0..job.recorders.len())
+                .into_par_iter()
+                .map(|rank| Listed::narrow(job, rank))
+                .collect(),
+            serial: Listed::narrow(serial, 0),
         })
     }
 

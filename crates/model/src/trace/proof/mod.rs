@@ -21,7 +21,8 @@ use super::{Mark, Trace};
 use crate::mesh::OnMesh;
 use crate::{Grid, Mesh, Traced, constant};
 use ebbtide_ir::{DType, Reduction, Value};
-pub(super) use effects::Effects;
+pub use effects::Digest;
+pub(super) use effects::{Effects, Wanted};
 pub(super) use forms::{Forms, Layout};
 use std::sync::Arc;
 
