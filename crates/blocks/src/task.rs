@@ -59,7 +59,12 @@ impl<'a> Task<'a> {
         let used = pipeline.scratch.div_ceil(GROUP);
         let blank: usize = pipeline.classes.iter().map(|&layers| row(layers)).sum();
         let leaving = pipeline.results().filter(|&layers| streams && layers > 1);
-        let outflow = Outflow::new(leaving.clone().count(), leaving.clone().sum(), pipeline.work());
+        let outflow = Outflow::new(
+            leaving.clone().count(),
+            leaving.clone().sum(),
+            pipeline.work(),
+            sweep.layout.vector,
+        );
         let rows = pipeline.ringed.iter().map(ring).chain(leaving.map(row));
         let most = used + blank + rows.sum::<usize>();
         if rings.capacity < most {
@@ -109,6 +114,24 @@ impl<'a> Task<'a> {
         let (Tile { y: rows, x }, [west, east]) = (self.tile, margin.groups());
         let is_within = rows.start - margin.0[0][0] <= y && y < rows.end + margin.0[0][1];
         if is_within { self.layout.trimmed(y, x.start - west..x.end + east) } else { 0..0 }
+    }
+
+    /// The columns of those groups that lie within the margin.
+    #[inline]
+    fn columns(&self, margin: Margin, x: &Range<i32>) -> Range<isize> {
+        let ([west, east], cells) = (margin.0[1], |x: i32| x as isize * GROUP as isize);
+        cells(x.start).max(cells(self.tile.x.start) - west as isize)
+            ..cells(x.end).min(cells(self.tile.x.end) + east as isize)
+    }
+
+    /// The lines of a row that hold the vectors with these columns.
+    #[inline]
+    fn lines(&self, layers: usize, columns: Range<isize>) -> Range<usize> {
+        if columns.is_empty() || layers == 0 {
+            return 0..0;
+        }
+        let line = |layer, x: isize| self.layout.vector.place(layers, layer, x as usize) / GROUP;
+        line(0, columns.start)..line(layers - 1, columns.end - 1) + 1
     }
 
     /// Gives up if a quick form's result is not finite.
@@ -178,12 +201,15 @@ impl<'a> Task<'a> {
         }
         for &(value, is_asked) in &call.fetches {
             let y = turn + self.rows(value)[1] + 1;
-            let wanted = self.groups(values[value].margin.unwrap_or_default(), y);
-            let asked = if is_asked && !x.is_empty() { x.clone() } else { 0..0 };
+            let Value { layers, margin, slots, .. } = values[value];
+            let lines = |margin, x: &Range<i32>| self.lines(layers, self.columns(margin, x));
+            let margin = margin.unwrap_or_default();
+            let wanted = lines(margin, &self.groups(margin, y));
+            let asked = if is_asked { lines(call.margin, &x) } else { 0..0 };
             let before = wanted.start..asked.start.min(wanted.end);
-            for x in [before, asked.end.max(wanted.start)..wanted.end] {
-                let lines = self.part(value, self.table[values[value].slots.at(y)], &x);
-                for line in (0..lines.len()).map(|at| lines.cast::<Line>().wrapping_add(at)) {
+            let row = self.table[slots.at(y)];
+            for lines in [before, asked.end.max(wanted.start)..wanted.end] {
+                for line in lines.map(|at| row.wrapping_add(at)) {
                     // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
                     unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
                 }
@@ -204,10 +230,7 @@ impl<'a> Task<'a> {
                 let Work::Kernel(kernel, _) = &works[node] else { unreachable!("it has stages") };
                 pointers.clear();
                 pointers.extend(call.pointers.iter().map(|(at, dy)| self.table[at.at(y + dy)]));
-                let ([west, east], cells) =
-                    (call.margin.0[1], |x: i32| x as isize * GROUP as isize);
-                let from = cells(x.start).max(cells(self.tile.x.start) - west as isize);
-                let to = cells(x.end).min(cells(self.tile.x.end) + east as isize);
+                let Range { start: from, end: to } = self.columns(call.margin, &x);
                 let (rows, numbers) = (pointers.as_ptr().cast(), kernel.numbers.as_ptr());
                 // SAFETY: rings have room for the overhang, and stored fields for a row's length,
                 // beyond the groups that are made. The scratch memory is as long as any stage asks.

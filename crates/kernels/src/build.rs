@@ -1,6 +1,7 @@
 //! Builds a [`Source`] with `rustc`, through a cache named by content.
 
 use crate::emit::strips::MOST_ARGUMENTS;
+use crate::rows::Lanes;
 use crate::source::{Exports, Source};
 use crate::{Compiler, Error};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,14 @@ impl Isa {
             true => Self::Avx2,
             false => Self::Sse2,
         }
+    }
+
+    pub(crate) fn lanes(self) -> Lanes {
+        Lanes(match self {
+            Self::Sse2 => 2,
+            Self::Avx2 => 4,
+            Self::Avx512 => 8,
+        })
     }
 
     fn features(self) -> &'static str {

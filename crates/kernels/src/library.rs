@@ -51,7 +51,7 @@ impl Binary {
             unsafe { Kernel::find(&loaded, name, exports, self.isa) }
         };
         let kernels = self.kernels.iter().enumerate().map(kernel).collect::<Result<_, _>>()?;
-        Ok(Library { kernels, lanes: Lanes::default(), _loaded: Some(loaded) })
+        Ok(Library { kernels, lanes: self.isa.lanes(), _loaded: Some(loaded) })
     }
 }
 

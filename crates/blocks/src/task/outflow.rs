@@ -2,7 +2,7 @@
 //! stages that follow take a few of its lines at a time.
 
 use crate::memory::Line;
-use ebbtide_kernels::rows::{Backlog, GROUP, Transfer};
+use ebbtide_kernels::rows::{Backlog, GROUP, Lanes, Transfer};
 use std::arch::x86_64::*;
 use std::cell::UnsafeCell;
 use std::ptr::null_mut;
@@ -15,11 +15,13 @@ pub struct Outflow {
     /// Each with the ring's row that it reads.
     transfers: Vec<(UnsafeCell<Transfer>, *mut Line)>,
     oldest: usize,
+    /// Whether stages copy any. Otherwise each row leaves at once.
+    is_drained: bool,
 }
 
 impl Outflow {
     /// For turns that store so many `rows`, of so many `layers` together, and do this `work` on a group.
-    pub fn new(rows: usize, layers: usize, work: usize) -> Self {
+    pub fn new(rows: usize, layers: usize, work: usize, vector: Lanes) -> Self {
         let idle = || Transfer { from: null_mut(), to: null_mut(), lines: 0, next: null_mut() };
         let transfers = Vec::from_iter((0..rows).map(|_| (UnsafeCell::new(idle()), null_mut())));
         for (nth, (transfer, _)) in transfers.iter().enumerate() {
@@ -28,7 +30,12 @@ impl Outflow {
         }
         let current = transfers.first().map_or(null_mut(), |first| first.0.get());
         let pace = (HASTE * (layers * Backlog::WORK / (GROUP * work.max(1))) as f64) as usize;
-        Self { backlog: Backlog { current, pace }.into(), transfers, oldest: 0 }
+        Self {
+            backlog: Backlog { current, pace }.into(),
+            transfers,
+            oldest: 0,
+            is_drained: vector.0 == GROUP,
+        }
     }
 
     pub fn backlog(&self) -> *mut Backlog {
@@ -52,8 +59,7 @@ impl Outflow {
         finish(transfer);
         (transfer.from, transfer.to, transfer.lines) = (from.cast(), to.cast(), from.len());
         *own = row;
-        // Stages lost a fifth by this work on a processor with narrower stores: journal/a-blocks-time.md.
-        if !is_x86_feature_detected!("avx512f") {
+        if !self.is_drained {
             finish(transfer);
         }
         self.oldest = (self.oldest + 1) % self.transfers.len();

@@ -1,4 +1,4 @@
-// What the stages of a kernel on a block's fields call. A row lies as `[x / GROUP, layer, x % GROUP]`.
+// What the stages of a kernel on a block's fields call. A row lies as `[x / LANES, layer, x % LANES]`.
 
 use crate::prelude::*;
 
@@ -15,18 +15,8 @@ pub fn floor(column: isize) -> isize {
 /// Where layer `k` lies of the vector that has the column `by` to the right of `x`.
 #[inline(always)]
 pub fn locate(x: isize, by: isize, layers: isize, k: isize) -> isize {
-    if LANES == GROUP {
-        // All the rows of one height then share an index.
-        return index(x * layers + k * GROUP) + floor(by) * layers;
-    }
-    let x = x + floor(by);
-    index((x & -GROUP) * layers + (x & (GROUP - 1)) + k * GROUP)
-}
-
-/// Goes through a row in the order of its addresses, so that narrow vectors ask at an even pace too.
-#[inline(always)]
-pub unsafe fn ask(row: *mut f64, x: isize, layers: isize, k: isize) {
-    prefetch(at(row, index(x * layers + k * LANES)))
+    // All the rows of one height share an index.
+    index(x * layers + k * LANES) + floor(by) * layers
 }
 
 /// Asks for a line in the first-level cache.
@@ -39,6 +29,10 @@ pub unsafe fn fetch(address: *mut f64) {
 /// Streams as many lines as can leave during so many operations on vectors.
 #[inline(always)]
 pub unsafe fn drain(backlog: *mut f64, operations: usize) {
+    // Narrower stores lose by it: journal/a-blocks-time.md.
+    if LANES < GROUP {
+        return;
+    }
     let backlog = &mut *backlog.cast::<Backlog>();
     let Some(Transfer { from, to, lines, next }) = backlog.current.as_mut() else { return };
     let count = (*lines).min(operations * LANES as usize * backlog.pace / Backlog::WORK + 1);
@@ -49,9 +43,7 @@ pub unsafe fn drain(backlog: *mut f64, operations: usize) {
     }
     let mut line = 0;
     while line < end {
-        for vector in 0..GROUP / LANES {
-            stream(at(target, line + vector * LANES), load(at(source, line + vector * LANES)));
-        }
+        stream(at(target, line), load(at(source, line)));
         line = index(line + GROUP);
     }
 }

@@ -55,8 +55,8 @@ pub fn emit(graph: &Graph, numbers: &[Option<f64>]) -> RowCode {
     let (mut text, mut shared) = (String::from("use crate::rows::RowEntry;\n"), BTreeMap::new());
     let mut form = |name: &str, context: Context| {
         let (mut stages, mut entries) = (Vec::new(), String::new());
-        for stage in &context.layout.stages {
-            let (stage, code) = stage::emit(&context, stage);
+        for (stage, prefetches) in context.layout.stages.iter().zip(stage::prefetches(&context)) {
+            let (stage, code) = stage::emit(&context, stage, &prefetches);
             let module = format!("row_{:.16}", blake3::hash(code.as_bytes()).to_hex());
             line!(entries, "{} => super::{module}::run,", stages.len());
             shared.insert(module, code);

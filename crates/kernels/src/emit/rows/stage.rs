@@ -8,31 +8,50 @@ use crate::rows::{GROUP, Link, Row, RowStage};
 use crate::schedule::column::{Action, Buffer};
 use crate::schedule::cycles::{Gait, gait};
 use crate::schedule::stages::Stage;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// A pass prefetches one row for each of these counts of steps that it reaches.
-const PREFETCHING: [usize; 3] = [12, 30, 60];
+/// The part of a kernel's inputs that it can prefetch. In a sweep, the rest come from other kernels.
+const STORED_INPUTS: f64 = 0.66;
 /// The rows without layers that a stage with passes prefetches.
 const FLAT_PREFETCHES: usize = 2;
 
+/// The layered steps of each pass.
+fn steps(Stage { column, passes, .. }: &Stage) -> impl Iterator<Item = usize> {
+    let layered = || column.steps.iter().zip(&passes.place).filter(|(step, _)| step.layers > 1);
+    (0..passes.passes.len()).map(move |pass| layered().filter(|step| *step.1 == Some(pass)).count())
+}
+
+/// By stage and pass, how many rows it prefetches. Passes share the inputs of their height by their work.
+pub fn prefetches(Context { graph, layout, .. }: &Context) -> Vec<Vec<usize>> {
+    fn loads(stage: &Stage) -> impl Iterator<Item = (usize, usize)> {
+        stage.passes.passes.iter().map(|pass| pass.layers).zip(steps(stage))
+    }
+    let (mut all, mut done) = (BTreeMap::new(), BTreeMap::new());
+    for (layers, steps) in layout.stages.iter().flat_map(loads) {
+        *all.entry(layers).or_insert(0) += steps;
+    }
+    let mut share = |(layers, steps): (usize, usize)| {
+        let fields = (0..graph.inputs).filter(|&id| !Buffer::Input(id).is_profile(graph));
+        let fields = fields.filter(|&id| graph.nodes[id].layers == layers).count();
+        let (rows, all) = ((fields as f64 * STORED_INPUTS).ceil() as usize, all[&layers].max(1));
+        let (due, done) = (|steps| (steps * rows + all / 2) / all, done.entry(layers).or_insert(0));
+        *done += steps;
+        due(*done) - due(*done - steps)
+    };
+    layout.stages.iter().map(|stage| loads(stage).map(&mut share).collect()).collect()
+}
+
 /// Also gives the inside of a module, whose `run` performs the stage.
-pub fn emit(context: &Context, stage: &Stage) -> (RowStage, String) {
+pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage, String) {
     let Stage { column, passes, .. } = stage;
-    let placed = || column.steps.iter().zip(&passes.place).filter(|(_, place)| place.is_some());
-    let steps =
-        |pass| placed().filter(|(step, place)| step.layers > 1 && **place == Some(pass)).count();
+    let steps = Vec::from_iter(steps(stage));
     let mut rows = Vec::new();
     let mut ask = |layers: usize, k: &str| {
         rows.push(Row::Ahead(layers));
-        format!("ask(*rows.add({}), x{EACH}, {layers}, {k});\n", rows.len() - 1)
+        format!("prefetch(at(*rows.add({}), locate(x{EACH}, 0, {layers}, {k})));\n", rows.len() - 1)
     };
-    let in_pass = passes.passes.iter().enumerate().map(|(pass, shape)| {
-        PREFETCHING
-            .iter()
-            .filter(|&&least| steps(pass) >= least)
-            .map(|_| ask(shape.layers, "k"))
-            .collect()
-    });
+    let in_pass = passes.passes.iter().zip(prefetches);
+    let in_pass = in_pass.map(|(pass, &count)| (0..count).map(|_| ask(pass.layers, "k")).collect());
     let in_pass: Vec<String> = in_pass.collect();
     let flat = if passes.passes.is_empty() { 0 } else { FLAT_PREFETCHES };
     let mut flat: String = (0..flat).map(|_| ask(1, "0")).collect();
@@ -41,7 +60,7 @@ pub fn emit(context: &Context, stage: &Stage) -> (RowStage, String) {
     // The guarded form seldom runs, and is not worth compiling several times.
     let abreast = if context.is_guarded { 1 } else { abreast };
     let operations = |pass: usize| {
-        steps(pass) * passes.passes[pass].layers * if together[pass] { abreast } else { 1 }
+        steps[pass] * passes.passes[pass].layers * if together[pass] { abreast } else { 1 }
     };
     let operations = (0..passes.passes.len()).map(operations).collect();
     let memory =
@@ -50,8 +69,8 @@ pub fn emit(context: &Context, stage: &Stage) -> (RowStage, String) {
     let kept = body.column_elements;
     // The processor foresees no lone line, and the passes would wait for each.
     for [nth, layers, k] in body.memory.lone.iter().filter(|_| !passes.passes.is_empty()) {
-        let (by, line) = (abreast * GROUP, k * GROUP);
-        line!(flat, "fetch(at(*rows.add({nth}), locate(x{EACH}, {by}, {layers}, 0) + {line}));");
+        let next = format!("locate(x{EACH}, {abreast} * LANES, {layers}, 0)");
+        line!(flat, "fetch(at(*rows.add({nth}), {next} + {k} * LANES));");
     }
 
     let mut text = String::from("use crate::*;\nuse crate::rows::*;\n");
@@ -73,7 +92,8 @@ pub fn emit(context: &Context, stage: &Stage) -> (RowStage, String) {
     }
     line!(text, "{}{statements}x = index(x + {abreast} * LANES);\n}}}}", for_each(&flat, abreast));
 
-    let work = placed().map(|(step, _)| step.layers).sum();
+    let placed = column.steps.iter().zip(&passes.place).filter(|(_, place)| place.is_some());
+    let work = placed.map(|(step, _)| step.layers).sum();
     let (rows, links) = (body.memory.rows, links(context, stage));
     (RowStage { rows, links, scratch: abreast * kept, work }, text)
 }
@@ -130,10 +150,9 @@ impl Rows<'_> {
         let pointer = self.pointer(row, k);
         let nth = position(&mut self.rows, row);
         self.lone.extend(k.parse().map(|k| [nth, layers, k]));
-        match k.parse::<usize>() {
-            Ok(k) => format!("at({pointer}, locate(x{EACH}, {by}, {layers}, 0) + {})", k * GROUP),
-            Err(_) => format!("at({pointer}, locate(x{EACH}, {by}, {layers}, {k}))"),
-        }
+        // All that a pass reads is then at constant offsets from one index.
+        let base = if k.parse::<usize>().is_ok() { "0" } else { "k" };
+        format!("at({pointer}, locate(x{EACH}, {by}, {layers}, {base}) + ({k} - {base}) * LANES)")
     }
 }
 
