@@ -170,6 +170,20 @@ def test_a_curved_grid_across_the_date_line_has_its_rows_and_columns():
         eb.with_observations(inputs, "swath", points | far)
 
 
+def test_a_channel_may_bend_back_on_itself():
+    def position(row, column):
+        return {"y": (30 + row) * np.sin(0.05 * column), "x": (30 + row) * np.cos(0.05 * column)}
+
+    maps = position(*np.indices((5, 120))) | {"mask": np.ones((5, 120))}
+    maps = xarray.Dataset({name: (("j", "i"), x) for name, x in maps.items()})
+    at = np.random.default_rng(0).uniform(0, [4, 119], (500, 2)).T
+    at[0, 400:] -= 9
+    points = position(*at) | {"time": 0, "eta": at[0]}
+    inputs = eb.with_observations(maps, "swath", points, drop_outside=True)
+    found = np.array([inputs[name].values.ravel() for name in ("swath_row", "swath_column")])
+    np.testing.assert_allclose(found[:, np.isfinite(found[0])], at[:, :400], atol=0.011)
+
+
 @pytest.mark.parametrize(
     ("change", "message"),
     [

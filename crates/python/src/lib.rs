@@ -14,6 +14,7 @@ mod mesh;
 mod objective;
 mod operand;
 mod options;
+mod placing;
 mod posterior;
 mod products;
 mod profile;
@@ -56,6 +57,8 @@ mod _native {
     use crate::objective::Objective;
     #[pymodule_export]
     use crate::options::Options;
+    #[pymodule_export]
+    use crate::placing::among_centres;
     #[pymodule_export]
     use crate::products::{Linearization, add_residuals, compare_outputs, record_adjoint};
     #[pymodule_export]
