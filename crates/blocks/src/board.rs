@@ -60,7 +60,7 @@ impl Board {
     pub fn add(&mut self, sweep: Sweep, followers: Followers) {
         let number = self.first + self.sweeps.len() as u64;
         let patches = sweep.exchange.as_ref().map_or(&[][..], |x| &x.borders.patches);
-        let mut awaited = [vec![0; patches.len()], vec![0; sweep.plan.tiles.len()]];
+        let mut awaited = [vec![0; patches.len()], vec![0; sweep.tiling.tiles.len()]];
         let mut note = |part: Part, indices: &[u32]| {
             indices.iter().for_each(|&index| awaited[part as usize][index as usize] += 1);
         };
@@ -69,13 +69,13 @@ impl Board {
             for (tile, _) in tiles.filter(|(_, awaited)| awaited.is_some()) {
                 note(Part::Tile, &followers[tile]);
                 if !patches.is_empty() {
-                    note(Part::Patch, &last.sweep.plan.patches_on[tile]);
+                    note(Part::Patch, &last.sweep.tiling.patches_on[tile]);
                 }
             }
             last.followers = Some(followers);
         }
         for (index, patch) in (0..).zip(patches) {
-            note(Part::Tile, &sweep.plan.tiles_beside[index as usize]);
+            note(Part::Tile, &sweep.tiling.tiles_beside[index as usize]);
             let label = sweep.exchange.as_ref().and_then(|exchange| exchange.awaited(patch));
             if let Some(label) = label.filter(|label| !self.mail.contains_key(label)) {
                 note(Part::Patch, &[index]);
@@ -113,18 +113,18 @@ impl Board {
         let (running, index) = (self.running(ticket), ticket.index as usize);
         running.awaited[ticket.part as usize][index] = None;
         running.left -= 1;
-        let (plan, followers) = (running.sweep.plan.clone(), running.followers.clone());
+        let (tiling, followers) = (running.sweep.tiling.clone(), running.followers.clone());
         let (is_last, next) = (running.left == 0, Ticket { sweep: ticket.sweep + 1, ..ticket });
         let has_patches = followers.is_some() && self.running(next).sweep.exchange.is_some();
         let mut release = |like: Ticket, part, indices: &[u32]| {
             indices.iter().for_each(|&index| self.release(Ticket { part, index, ..like }));
         };
         match (ticket.part, followers) {
-            (Part::Patch, _) => release(ticket, Part::Tile, &plan.tiles_beside[index]),
+            (Part::Patch, _) => release(ticket, Part::Tile, &tiling.tiles_beside[index]),
             (Part::Tile, Some(followers)) => {
                 release(next, Part::Tile, &followers[index]);
                 if has_patches {
-                    release(next, Part::Patch, &plan.patches_on[index]);
+                    release(next, Part::Patch, &tiling.patches_on[index]);
                 }
             }
             (Part::Tile, None) => {}

@@ -58,7 +58,7 @@ use sources::Source;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
-use sweep::{Plan, Sweep};
+use sweep::{Plan, Sweep, Tiling};
 use team::Team;
 use threads::Threads;
 
@@ -110,9 +110,9 @@ pub struct Block {
     /// Whether its steps are.
     is_reverse: bool,
     submitted: u64,
-    last: Option<Arc<Plan>>,
+    last: Option<Arc<Tiling>>,
     plans: FxHashMap<Pattern, Arc<Plan>>,
-    /// By the numbers of two plans.
+    /// By the numbers of two tilings.
     followers: FxHashMap<[usize; 2], Followers>,
     /// By the address of their cells.
     points: FxHashMap<usize, Arc<Points>>,
@@ -399,15 +399,15 @@ impl Block {
         if batch.works.is_empty() {
             return;
         }
-        let (plan, followers) = self.plan(&batch.pattern);
+        let plan = self.plan(&batch.pattern);
         let prepare =
             |team: &mut Team| team.prepare((&batch, &plan), self.submitted, self.is_reverse);
         let (surplus, exchange) = self.team.as_mut().map(prepare).unwrap_or_default();
         let (Batch { works, homes, .. }, layout) = (batch, self.layout.clone());
         let wanted = layout.own.grown(surplus).meet(&Area::whole(layout.shape));
-        let is_reverse = self.is_reverse;
-        self.threads
-            .submit(Sweep { is_reverse, plan, layout, works, homes, wanted, exchange }, followers);
+        let (is_reverse, (tiling, followers)) = (self.is_reverse, self.tiling(&plan));
+        let sweep = Sweep { is_reverse, plan, tiling, layout, works, homes, wanted, exchange };
+        self.threads.submit(sweep, followers);
         self.submitted += 1;
         let is_due = |team: &&mut Team| {
             team.rounds.closed + ROUND_SWEEPS <= self.submitted
@@ -421,23 +421,30 @@ impl Block {
         _ = self.advance(ended, merged);
     }
 
-    /// With the followers of the last sweep's tiles.
-    fn plan(&mut self, pattern: &Pattern) -> (Arc<Plan>, Followers) {
+    fn plan(&mut self, pattern: &Pattern) -> Arc<Plan> {
         if self.plans.len() >= MOST_PLANS {
             self.plans.clear();
             self.followers.clear();
         }
-        let plan = self.plans.get(pattern).cloned().unwrap_or_else(|| {
-            let (number, code) = (self.submitted as usize, (&*self.layout, &*self.library));
-            let borders = self.team.as_ref().map(|team| &*team.borders);
-            let plan =
-                Plan::new(number, pattern, code, self.threads.count(), &self.tuning, borders);
+        self.plans.get(pattern).cloned().unwrap_or_else(|| {
+            let plan = Plan::new(pattern, &self.layout, &self.library, &self.tuning);
             self.plans.entry(pattern.clone()).or_insert(plan.into()).clone()
+        })
+    }
+
+    /// With the followers of the last sweep's tiles.
+    fn tiling(&mut self, plan: &Plan) -> (Arc<Tiling>, Followers) {
+        let Self { layout, threads, tuning, team, .. } = &*self;
+        let next = plan.tiling(false, |pipeline| {
+            let threads = threads.count().max(1 + usize::from(team.is_some()));
+            let tiles = tiling::tiles(layout, tiling::extents(layout, pipeline, threads, tuning));
+            let borders = team.as_ref().map(|team| &*team.borders);
+            Tiling::new(self.submitted as usize, tiles, plan.reach, borders)
         });
-        let last = self.last.replace(plan.clone()).unwrap_or_else(|| plan.clone());
-        let followers = self.followers.entry([last.number, plan.number]).or_insert_with(|| {
-            tiling::followers((&last.tiles, last.reach), (&plan.tiles, plan.reach)).into()
+        let last = self.last.replace(next.clone()).unwrap_or_else(|| next.clone());
+        let followers = self.followers.entry([last.number, next.number]).or_insert_with(|| {
+            tiling::followers((&last.tiles, last.reach), (&next.tiles, next.reach)).into()
         });
-        (plan, followers.clone())
+        (next, followers.clone())
     }
 }

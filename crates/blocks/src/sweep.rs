@@ -7,44 +7,56 @@ use crate::pipeline::Pipeline;
 use crate::queue::{Pattern, Work};
 use crate::spans::{Shares, shares};
 use crate::task::{Rings, Task};
-use crate::tiling::{self, Tile, Tuning};
+use crate::tiling::{Tile, Tuning};
 use crate::{Area, Layout};
 use ebbtide_kernels::Library;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 pub struct Plan {
-    /// Tells it from the block's other plans.
-    pub number: usize,
-    pub tiles: Vec<Tile>,
     /// The stored values that it reads, and what a task needs of each.
     pub inputs: Vec<(usize, Margin)>,
     /// What it needs of any of those, and of any value at all.
     pub reach: Margin,
     pub span: Margin,
-    /// By tile, the patches of halo that have any of its cells.
-    pub patches_on: Vec<Vec<u32>>,
-    /// By patch, the tiles that wait for it.
-    pub tiles_beside: Vec<Vec<u32>>,
     pub kernels: Shares,
     usual: Pipeline,
     /// If the usual one has quick forms.
     guarded: Option<Pipeline>,
-    /// By tile, whether those have failed there.
-    is_careful: Vec<AtomicBool>,
     streams: bool,
+    /// For a sweep that waits for no network, and for one that does.
+    tilings: [OnceLock<Arc<Tiling>>; 2],
+}
+
+pub struct Tiling {
+    /// Tells it from the block's others.
+    pub number: usize,
+    pub tiles: Vec<Tile>,
+    pub reach: Margin,
+    /// By tile, the patches of halo that have any of its cells.
+    pub patches_on: Vec<Vec<u32>>,
+    /// By patch, the tiles that wait for it.
+    pub tiles_beside: Vec<Vec<u32>>,
+    /// By tile, whether quick forms have failed there.
+    is_careful: Vec<AtomicBool>,
+}
+
+impl Tiling {
+    pub fn new(number: usize, tiles: Vec<Tile>, reach: Margin, borders: Option<&Borders>) -> Self {
+        let beside =
+            |reach| borders.map(|borders| borders.tiles(&tiles, reach)).unwrap_or_default();
+        let (tiles_beside, mut patches_on) = (beside(reach), vec![Vec::new(); tiles.len()]);
+        for (patch, under) in (0..).zip(beside(Margin::default())) {
+            under.into_iter().for_each(|tile| patches_on[tile as usize].push(patch));
+        }
+        let is_careful = tiles.iter().map(|_| AtomicBool::new(false)).collect();
+        Self { number, tiles, reach, patches_on, tiles_beside, is_careful }
+    }
 }
 
 impl Plan {
-    pub fn new(
-        number: usize,
-        pattern: &Pattern,
-        (layout, library): (&Layout, &Library),
-        threads: usize,
-        tuning: &Tuning,
-        borders: Option<&Borders>,
-    ) -> Self {
+    pub fn new(pattern: &Pattern, layout: &Layout, library: &Library, tuning: &Tuning) -> Self {
         let usual = Pipeline::new(pattern, library, true);
         let guarded = usual.is_quick.then(|| Pipeline::new(pattern, library, false));
         let (mut inputs, mut span) = (BTreeMap::<usize, Margin>::new(), Margin::default());
@@ -56,41 +68,21 @@ impl Plan {
             }
         }
         let reach = inputs.values().copied().fold(Margin::default(), Margin::max);
-        // Even a lone thread needs several tasks, to work on some while the others' halos cross.
-        let threads = if borders.is_some() { threads.max(2) } else { threads };
-        let mut tiles = tiling::tiles(layout, tiling::extents(layout, &usual, threads, tuning));
-        let is_inner = |area: Area| area.meet(&Area::whole(layout.shape)) == area.meet(&layout.own);
-        tiles.sort_by_key(|tile| is_inner(Area::from(tile).grown(reach)));
-        let beside =
-            |reach| borders.map(|borders| borders.tiles(&tiles, reach)).unwrap_or_default();
-        let (tiles_beside, mut patches_on) = (beside(reach), vec![Vec::new(); tiles.len()]);
-        for (patch, under) in (0..).zip(beside(Margin::default())) {
-            under.into_iter().for_each(|tile| patches_on[tile as usize].push(patch));
-        }
         let layers: usize = pattern.kept.iter().map(|&value| pattern.layers[value]).sum();
         let streams = layers * layout.size * size_of::<Line>() > tuning.cached_bytes;
-        let is_careful = tiles.iter().map(|_| AtomicBool::new(false)).collect();
-        let inputs = inputs.into_iter().collect();
-        Self {
-            number,
-            tiles,
-            inputs,
-            reach,
-            span,
-            patches_on,
-            tiles_beside,
-            kernels: shares(pattern, library),
-            usual,
-            guarded,
-            is_careful,
-            streams,
-        }
+        let (inputs, kernels) = (inputs.into_iter().collect(), shares(pattern, library));
+        Self { inputs, reach, span, kernels, usual, guarded, streams, tilings: Default::default() }
+    }
+
+    pub fn tiling(&self, waits: bool, make: impl FnOnce(&Pipeline) -> Tiling) -> Arc<Tiling> {
+        self.tilings[usize::from(waits)].get_or_init(|| make(&self.usual).into()).clone()
     }
 }
 
 pub struct Sweep {
     pub is_reverse: bool,
     pub plan: Arc<Plan>,
+    pub tiling: Arc<Tiling>,
     pub layout: Arc<Layout>,
     pub works: Vec<Work>,
     pub homes: Vec<*mut Line>,
@@ -108,7 +100,8 @@ unsafe impl Sync for Sweep {}
 impl Sweep {
     /// A task changes nothing that it reads, so it can be run again.
     pub fn run(&self, tile: usize, rings: &mut Rings) {
-        let Plan { tiles, usual, guarded, is_careful, streams, .. } = &*self.plan;
+        let Plan { usual, guarded, streams, .. } = &*self.plan;
+        let Tiling { tiles, is_careful, .. } = &*self.tiling;
         let area = Area::from(&tiles[tile]).meet(&self.wanted);
         if area.is_empty() {
             return;
