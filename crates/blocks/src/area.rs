@@ -35,6 +35,19 @@ impl Area {
         Self { rows: meet(&self.rows, &other.rows), columns: meet(&self.columns, &other.columns) }
     }
 
+    /// The least that covers both.
+    pub(crate) fn join(&self, other: &Self) -> Self {
+        let join = |a: &Range<i32>, b: &Range<i32>| a.start.min(b.start)..a.end.max(b.end);
+        match (self.is_empty(), other.is_empty()) {
+            (_, true) => self.clone(),
+            (true, _) => other.clone(),
+            _ => Self {
+                rows: join(&self.rows, &other.rows),
+                columns: join(&self.columns, &other.columns),
+            },
+        }
+    }
+
     /// Nothing grows to nothing.
     pub(crate) fn grown(&self, Margin([y, x]): Margin) -> Self {
         let grow = |own: &Range<i32>, by: [i32; 2]| own.start - by[0]..own.end + by[1];

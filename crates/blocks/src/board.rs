@@ -3,6 +3,7 @@
 //! A tile waits for its neighbours in the sweep before, and for the patches of halo beside it. A
 //! patch waits for the tiles under it in the sweep before, and for its message.
 
+use crate::halos::Exchange;
 use crate::post::Label;
 use crate::sweep::Sweep;
 use rustc_hash::FxHashMap;
@@ -13,24 +14,25 @@ use std::sync::Arc;
 /// By tile.
 pub type Followers = Arc<Vec<Vec<u32>>>;
 
-/// Other blocks wait for patches, so those go first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     Patch,
     Tile,
+    /// Writing what the patches have brought to disk.
+    Keep,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
-    pub part: Part,
     sweep: u64,
+    pub part: Part,
     pub index: u32,
 }
 
 struct Running {
     sweep: Arc<Sweep>,
     /// By part and index, how many things each still waits for, or `None` once it has ended.
-    awaited: [Vec<Option<u32>>; 2],
+    awaited: [Vec<Option<u32>>; 3],
     left: usize,
     /// In the next sweep, once there is one.
     followers: Option<Followers>,
@@ -41,7 +43,8 @@ pub struct Board {
     /// The number of the first of `sweeps`.
     first: u64,
     sweeps: VecDeque<Running>,
-    ready: BinaryHeap<Reverse<Ticket>>,
+    /// Other blocks wait for patches, so those go first.
+    ready: BinaryHeap<(bool, Reverse<Ticket>)>,
     pub mail: FxHashMap<Label, Vec<u8>>,
     expected: FxHashMap<Label, Ticket>,
 }
@@ -60,7 +63,9 @@ impl Board {
     pub fn add(&mut self, sweep: Sweep, followers: Followers) {
         let number = self.first + self.sweeps.len() as u64;
         let patches = sweep.exchange.as_ref().map_or(&[][..], |x| &x.borders.patches);
-        let mut awaited = [vec![0; patches.len()], vec![0; sweep.tiling.tiles.len()]];
+        let keeps = sweep.exchange.as_ref().is_some_and(Exchange::keeps);
+        let keeping = vec![patches.len() as u32; keeps.into()];
+        let mut awaited = [vec![0; patches.len()], vec![0; sweep.tiling.tiles.len()], keeping];
         let mut note = |part: Part, indices: &[u32]| {
             indices.iter().for_each(|&index| awaited[part as usize][index as usize] += 1);
         };
@@ -82,10 +87,9 @@ impl Board {
                 self.expected.insert(label, Ticket { part: Part::Patch, sweep: number, index });
             }
         }
-        for part in [Part::Patch, Part::Tile] {
+        for part in [Part::Patch, Part::Tile, Part::Keep] {
             let free = (0..).zip(&awaited[part as usize]).filter(|(_, count)| **count == 0);
-            self.ready
-                .extend(free.map(|(index, _)| Reverse(Ticket { part, sweep: number, index })));
+            free.for_each(|(index, _)| self.offer(Ticket { part, sweep: number, index }));
         }
         let left = awaited.iter().map(Vec::len).sum();
         let awaited = awaited.map(|counts| counts.into_iter().map(Some).collect());
@@ -100,7 +104,7 @@ impl Board {
 
     /// The most urgent task, with the message that it has waited for.
     pub fn take(&mut self) -> Option<(Ticket, Arc<Sweep>, Option<Vec<u8>>)> {
-        let Reverse(ticket) = self.ready.pop()?;
+        let (_, Reverse(ticket)) = self.ready.pop()?;
         let sweep = self.running(ticket).sweep.clone();
         let exchange = sweep.exchange.as_ref().filter(|_| ticket.part == Part::Patch);
         let label = exchange.and_then(|x| x.awaited(&x.borders.patches[ticket.index as usize]));
@@ -115,19 +119,23 @@ impl Board {
         running.left -= 1;
         let (tiling, followers) = (running.sweep.tiling.clone(), running.followers.clone());
         let (is_last, next) = (running.left == 0, Ticket { sweep: ticket.sweep + 1, ..ticket });
+        let keeping = &[0][..running.awaited[Part::Keep as usize].len()];
         let has_patches = followers.is_some() && self.running(next).sweep.exchange.is_some();
         let mut release = |like: Ticket, part, indices: &[u32]| {
             indices.iter().for_each(|&index| self.release(Ticket { part, index, ..like }));
         };
         match (ticket.part, followers) {
-            (Part::Patch, _) => release(ticket, Part::Tile, &tiling.tiles_beside[index]),
+            (Part::Patch, _) => {
+                release(ticket, Part::Tile, &tiling.tiles_beside[index]);
+                release(ticket, Part::Keep, keeping);
+            }
             (Part::Tile, Some(followers)) => {
                 release(next, Part::Tile, &followers[index]);
                 if has_patches {
                     release(next, Part::Patch, &tiling.patches_on[index]);
                 }
             }
-            (Part::Tile, None) => {}
+            (Part::Tile, None) | (Part::Keep, _) => {}
         }
         is_last
     }
@@ -147,7 +155,11 @@ impl Board {
         let awaited = awaited[ticket.index as usize].as_mut().expect("it waits");
         *awaited -= 1;
         if *awaited == 0 {
-            self.ready.push(Reverse(ticket));
+            self.offer(ticket);
         }
+    }
+
+    fn offer(&mut self, ticket: Ticket) {
+        self.ready.push((ticket.part == Part::Patch, Reverse(ticket)));
     }
 }

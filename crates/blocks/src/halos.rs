@@ -107,9 +107,33 @@ pub struct Exchange {
     pub needs: Vec<Need>,
     pub sweep: u64,
     pub digest: u64,
+    /// The strips that have come and are yet to be kept, each with its patch.
+    unwritten: Mutex<Vec<(Arc<Kept>, usize, Array)>>,
 }
 
 impl Exchange {
+    pub fn new(borders: Arc<Borders>, needs: Vec<Need>, sweep: u64, digest: u64) -> Self {
+        Self { borders, needs, sweep, digest, unwritten: Mutex::default() }
+    }
+
+    /// Whether it waits for another machine.
+    pub fn is_slow(&self) -> bool {
+        let Borders { patches, peers } = &*self.borders;
+        !self.is_offline() && patches.iter().any(|patch| !peers.post.is_near(patch.peer))
+    }
+
+    pub fn keeps(&self) -> bool {
+        self.needs.iter().any(|need| matches!(need.way, Way::Fetched(Some(_))))
+    }
+
+    /// Follows all of its patches. No tile waits for it.
+    pub fn keep(&self) {
+        let keep = self.borders.peers.keep.as_deref().expect("only then is anything kept");
+        for (kept, patch, strip) in std::mem::take(&mut *self.unwritten.lock()) {
+            kept.write(keep, patch, &strip);
+        }
+    }
+
     /// The message that a patch waits for, if any.
     pub fn awaited(&self, patch: &Patch) -> Option<Label> {
         let label = Label { from: patch.peer, sweep: self.sweep, part: patch.part };
@@ -147,15 +171,15 @@ impl Exchange {
             for (Need { route, way, .. }, strip) in strips {
                 let dense = match way {
                     Way::Read(kept) => kept.read(keep(), index, strip.len())?,
-                    Way::Fetched(kept) => {
-                        let dense = histories.read(*route, strip.len(), &mut rest);
-                        let dense = dense.ok_or(Fault::Diverged)?;
-                        kept.iter().for_each(|kept| kept.write(keep(), index, &dense));
-                        dense
+                    Way::Fetched(_) => {
+                        histories.read(*route, strip.len(), &mut rest).ok_or(Fault::Diverged)?
                     }
                 };
                 // SAFETY: the tasks that wrote these cells have ended, and their readers wait.
                 strip.visit(|at, cell| unsafe { cell.write(dense[at]) });
+                if let Way::Fetched(Some(kept)) = way {
+                    self.unwritten.lock().push((kept.clone(), index, dense));
+                }
             }
         } else if self.crosses(patch) {
             let mut message = header.bytes().to_vec();

@@ -22,6 +22,7 @@ mod points;
 mod post;
 mod queue;
 mod reach;
+mod rim;
 mod rounds;
 mod sinks;
 mod sources;
@@ -48,10 +49,12 @@ pub use tiling::Tuning;
 use board::Followers;
 use ebbtide_ir::{Array, Frame, Fused};
 use ebbtide_kernels::Library;
+use halos::Exchange;
 use margin::Margin;
 use memory::Pool;
 use points::Points;
 use queue::{Batch, Pattern, Queue, Work};
+use rim::Cutter;
 use rustc_hash::FxHashMap;
 use sinks::{Dense, Sink};
 use sources::Source;
@@ -59,7 +62,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use sweep::{Plan, Sweep, Tiling};
-use team::Team;
+use team::{Extent, Team};
 use threads::Threads;
 
 /// The steps of a sweep, forward and in reverse.
@@ -204,7 +207,7 @@ impl Block {
         }
     }
 
-    /// The steps whose halos all came from disk.
+    /// The repeated steps that needed no halos but those on disk.
     pub fn offline_steps(&self) -> u64 {
         self.team.as_ref().map_or(0, |team| team.offline_steps)
     }
@@ -402,11 +405,15 @@ impl Block {
         let plan = self.plan(&batch.pattern);
         let prepare =
             |team: &mut Team| team.prepare((&batch, &plan), self.submitted, self.is_reverse);
-        let (surplus, exchange) = self.team.as_mut().map(prepare).unwrap_or_default();
+        let Extent { surplus, further, exchange } =
+            self.team.as_mut().map(prepare).unwrap_or_default();
         let (Batch { works, homes, .. }, layout) = (batch, self.layout.clone());
         let wanted = layout.own.grown(surplus).meet(&Area::whole(layout.shape));
-        let (is_reverse, (tiling, followers)) = (self.is_reverse, self.tiling(&plan));
-        let sweep = Sweep { is_reverse, plan, tiling, layout, works, homes, wanted, exchange };
+        let waits = exchange.as_ref().is_some_and(Exchange::is_slow);
+        let (is_reverse, (tiling, followers)) =
+            (self.is_reverse, self.tiling(&plan, &wanted, waits));
+        let sweep =
+            Sweep { is_reverse, plan, tiling, layout, works, homes, wanted, further, exchange };
         self.threads.submit(sweep, followers);
         self.submitted += 1;
         let is_due = |team: &&mut Team| {
@@ -433,11 +440,18 @@ impl Block {
     }
 
     /// With the followers of the last sweep's tiles.
-    fn tiling(&mut self, plan: &Plan) -> (Arc<Tiling>, Followers) {
+    fn tiling(&mut self, plan: &Plan, wanted: &Area, waits: bool) -> (Arc<Tiling>, Followers) {
         let Self { layout, threads, tuning, team, .. } = &*self;
-        let next = plan.tiling(false, |pipeline| {
-            let threads = threads.count().max(1 + usize::from(team.is_some()));
-            let tiles = tiling::tiles(layout, tiling::extents(layout, pipeline, threads, tuning));
+        let next = plan.tiling(waits, |pipeline| {
+            let cutter = || Cutter::new((layout, wanted), pipeline, threads.count(), tuning);
+            let tiles = match team {
+                Some(_) if waits => cutter().rimmed(),
+                Some(_) => cutter().plain(),
+                None => tiling::tiles(
+                    layout,
+                    tiling::extents(layout, pipeline, threads.count(), tuning),
+                ),
+            };
             let borders = team.as_ref().map(|team| &*team.borders);
             Tiling::new(self.submitted as usize, tiles, plan.reach, borders)
         });

@@ -20,6 +20,8 @@ pub struct Plan {
     /// What it needs of any of those, and of any value at all.
     pub reach: Margin,
     pub span: Margin,
+    /// The values that it stores, and how far its later stages need each.
+    pub results: Vec<(usize, Margin)>,
     pub kernels: Shares,
     usual: Pipeline,
     /// If the usual one has quick forms.
@@ -68,10 +70,25 @@ impl Plan {
             }
         }
         let reach = inputs.values().copied().fold(Margin::default(), Margin::max);
+        let made = |&value: &usize| {
+            let margin = |it: &Pipeline| it.values[value].margin.unwrap_or_default();
+            (value, margin(&usual).zip(margin(guarded.as_ref().unwrap_or(&usual)), i32::min))
+        };
+        let results = pattern.kept.iter().map(made).collect();
         let layers: usize = pattern.kept.iter().map(|&value| pattern.layers[value]).sum();
         let streams = layers * layout.size * size_of::<Line>() > tuning.cached_bytes;
         let (inputs, kernels) = (inputs.into_iter().collect(), shares(pattern, library));
-        Self { inputs, reach, span, kernels, usual, guarded, streams, tilings: Default::default() }
+        Self {
+            inputs,
+            reach,
+            span,
+            results,
+            kernels,
+            usual,
+            guarded,
+            streams,
+            tilings: Default::default(),
+        }
     }
 
     pub fn tiling(&self, waits: bool, make: impl FnOnce(&Pipeline) -> Tiling) -> Arc<Tiling> {
@@ -88,6 +105,8 @@ pub struct Sweep {
     pub homes: Vec<*mut Line>,
     /// The cells whose results count. Tiles cover the whole halo, so that their waits chain there.
     pub wanted: Area,
+    /// The results that are stored so much beyond those.
+    pub further: Vec<(usize, Margin)>,
     pub exchange: Option<Exchange>,
 }
 
@@ -98,15 +117,20 @@ unsafe impl Send for Sweep {}
 unsafe impl Sync for Sweep {}
 
 impl Sweep {
+    #[inline]
+    pub fn further(&self, value: usize) -> Margin {
+        self.further.iter().find(|it| it.0 == value).map(|it| it.1).unwrap_or_default()
+    }
+
     /// A task changes nothing that it reads, so it can be run again.
     pub fn run(&self, tile: usize, rings: &mut Rings) {
         let Plan { usual, guarded, streams, .. } = &*self.plan;
         let Tiling { tiles, is_careful, .. } = &*self.tiling;
-        let area = Area::from(&tiles[tile]).meet(&self.wanted);
-        if area.is_empty() {
+        let most = self.further.iter().fold(Margin::default(), |most, it| most.max(it.1));
+        if Area::from(&tiles[tile]).meet(&self.wanted.grown(most)).is_empty() {
             return;
         }
-        let mut run = |pipeline| Task::new(self, pipeline, &area.tile(), *streams, rings).run();
+        let mut run = |pipeline| Task::new(self, pipeline, &tiles[tile], *streams, rings).run();
         if is_careful[tile].load(Relaxed) || !run(usual) {
             is_careful[tile].store(true, Relaxed);
             run(guarded.as_ref().expect("only quick forms give up"));

@@ -2,6 +2,7 @@
 
 mod outflow;
 
+use crate::area::meet;
 use crate::margin::Margin;
 use crate::memory::{Line, Lines};
 use crate::pipeline::{Action, Call, Pipeline, Value};
@@ -28,7 +29,10 @@ pub struct Task<'a> {
     sweep: &'a Sweep,
     layout: &'a Layout,
     pipeline: &'a Pipeline,
-    tile: &'a Tile,
+    /// Its part of the wanted cells. If it has none, this lies flat on their edge.
+    tile: Tile,
+    /// What no other task may store to.
+    bounds: &'a Tile,
     streams: bool,
     outflow: Outflow,
     rings: &'a mut Rings,
@@ -47,10 +51,15 @@ impl<'a> Task<'a> {
     pub fn new(
         sweep: &'a Sweep,
         pipeline: &'a Pipeline,
-        tile: &'a Tile,
+        bounds: &'a Tile,
         streams: bool,
         rings: &'a mut Rings,
     ) -> Self {
+        let clamp = |own: &Range<i32>, to: Range<i32>| {
+            own.start.clamp(to.start, to.end)..own.end.clamp(to.start, to.end)
+        };
+        let Tile { y, x } = sweep.wanted.tile();
+        let tile = Tile { y: clamp(&bounds.y, y), x: clamp(&bounds.x, x) };
         let row = |layers: usize| (tile.x.len() + 2 * pipeline.overhang as usize) * layers + 1;
         let ring = |&value: &usize| {
             let Value { layers, rows, .. } = pipeline.values[value];
@@ -76,6 +85,7 @@ impl<'a> Task<'a> {
             layout: &sweep.layout,
             pipeline,
             tile,
+            bounds,
             streams,
             outflow,
             rings,
@@ -111,7 +121,7 @@ impl<'a> Task<'a> {
     /// The groups of a row that lie within a margin of the tile.
     #[inline]
     fn groups(&self, margin: Margin, y: i32) -> Range<i32> {
-        let (Tile { y: rows, x }, [west, east]) = (self.tile, margin.groups());
+        let (Tile { y: rows, x }, [west, east]) = (&self.tile, margin.groups());
         let is_within = rows.start - margin.0[0][0] <= y && y < rows.end + margin.0[0][1];
         if is_within { self.layout.trimmed(y, x.start - west..x.end + east) } else { 0..0 }
     }
@@ -194,8 +204,14 @@ impl<'a> Task<'a> {
         for &made in &call.made {
             self.table[values[made].slots.at(y)] = self.new_row(values[made].class);
         }
-        let x = self.groups(call.margin, y);
-        let x = if let Action::Sink { .. } = call.action { self.layout.owned(y, &x) } else { x };
+        let x = match call.action {
+            Action::Sink { .. } => self.layout.owned(y, &self.groups(call.margin, y)),
+            Action::Store { .. } | Action::Verify { .. } if !self.bounds.y.contains(&y) => 0..0,
+            Action::Store { value } | Action::Verify { value } => {
+                meet(&self.groups(self.sweep.further(value), y), &self.bounds.x)
+            }
+            Action::Stage { .. } | Action::Source { .. } => self.groups(call.margin, y),
+        };
         if !x.is_empty() && !self.act(call, y, x.clone(), pointers) {
             return false;
         }
@@ -250,7 +266,10 @@ impl<'a> Task<'a> {
             Action::Verify { value } => {
                 // SAFETY: as for a sink. A stage has made the value, so it lies in this task's ring.
                 let row = unsafe { &mut *row(value) };
-                let (wanted, first) = (&self.sweep.wanted.columns, x.start * GROUP as i32);
+                let (wanted, first) = (
+                    self.sweep.wanted.grown(self.sweep.further(value)).columns,
+                    x.start * GROUP as i32,
+                );
                 let columns = wanted.start - first..wanted.end - first;
                 return verify(layout.vector, layout.lanes(Cells::Exact, y, x), columns, row);
             }

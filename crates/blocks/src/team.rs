@@ -26,6 +26,8 @@ pub struct Team {
     pub digest: u64,
     /// How far the forward sweeps of loops have reached.
     span: Margin,
+    /// By a field's place in the state, the deepest halo that a sweep has wanted of it.
+    deepest: FxHashMap<usize, Margin>,
     /// By the field's name, and its halo before and after.
     kept: FxHashMap<(Name, [Margin; 2]), Arc<Kept>>,
     /// Those of which not all blocks may know yet whether they are whole. `None` once one was not.
@@ -33,10 +35,21 @@ pub struct Team {
     /// Those of the round that is open.
     pub steps: usize,
     pub offline_steps: u64,
+    /// That at which any sweep has begun.
+    latest_step: u64,
     /// Forward and in reverse, the last sweep, with its steps and those of the one before it.
     last: [(u64, [usize; 2]); 2],
     /// By kernel and output.
     reaches: FxHashMap<u32, FxHashMap<usize, Reach>>,
+}
+
+/// How far a sweep goes beyond the block's own cells.
+#[derive(Default)]
+pub struct Extent {
+    pub surplus: Margin,
+    /// As in [`Sweep`](crate::sweep::Sweep).
+    pub further: Vec<(usize, Margin)>,
+    pub exchange: Option<Exchange>,
 }
 
 impl Team {
@@ -48,10 +61,12 @@ impl Team {
             depth: peers.division.depth,
             digest: FxBuildHasher.hash_one((&peers.division, tuning.patch_groups)),
             span: Margin::default(),
+            deepest: FxHashMap::default(),
             kept: FxHashMap::default(),
             doubtful: peers.keep.as_ref().map(|_| VecDeque::new()),
             steps: 0,
             offline_steps: 0,
+            latest_step: 0,
             last: Default::default(),
             reaches: FxHashMap::default(),
         }
@@ -97,8 +112,6 @@ impl Team {
         (0..outputs).map(|output| after(output).unwrap_or_default()).collect()
     }
 
-    /// Gives the margin that a sweep computes beyond the block's own cells, and what it must fetch.
-    ///
     /// A loop that will be reversed computes its states with the halos that the adjoint needs.
     /// Fetching those would take more bytes than all other halos together.
     pub fn prepare(
@@ -106,7 +119,7 @@ impl Team {
         (batch, plan): (&Batch, &Plan),
         sweep: u64,
         is_reverse: bool,
-    ) -> (Margin, Option<Exchange>) {
+    ) -> Extent {
         assert!(plan.span.widest() <= self.depth, "a sweep reaches beyond the halo");
         let name = |value: usize| batch.fields[value].name().get().filter(|_| !is_reverse);
         let mut surplus = Margin::default();
@@ -122,7 +135,13 @@ impl Team {
         let mut needs = Vec::<Need>::new();
         for &(value, margin) in &plan.inputs {
             let field = &batch.fields[value];
-            let (has, wants) = field.deepen(margin + surplus);
+            let (has, mut wants) = field.deepen(margin + surplus);
+            if let Some((_, place)) = name(value).filter(|_| has != wants) {
+                // A short sweep then finds what a long one has kept.
+                let deepest = self.deepest.entry(*place).or_default();
+                wants = field.deepen(*deepest).1;
+                *deepest = wants;
+            }
             let first = Route { is_reverse, layers: field.layers(), has, wants, nth: 0 };
             let nth = needs.iter().filter(|need| Route { nth: 0, ..need.route } == first).count();
             let follows = field.sweep().get() == Some(&before) && steps[0] == steps[1];
@@ -132,9 +151,19 @@ impl Team {
                 needs.push(Need { value, route: Route { nth, ..first }, follows, way });
             }
         }
-        for field in batch.pattern.kept.iter().map(|&value| &batch.fields[value]) {
+        // Repeats start from the states that are stored without their successors. With all the
+        // halo that this sweep computes, those need no more until its end.
+        let step = |value| name(value).map(|&(step, _)| step);
+        let steps = Vec::from_iter(plan.results.iter().filter_map(|&(value, _)| step(value)));
+        let mut further = Vec::new();
+        for &(value, margin) in &plan.results {
+            let field = &batch.fields[value];
             field.deepen(surplus);
             field.sweep().get_or_init(|| sweep);
+            if step(value).is_some_and(|step| !steps.contains(&(step + 1))) {
+                field.deepen(surplus + margin);
+                further.push((value, margin));
+            }
         }
         for (node, work) in batch.pattern.nodes.iter().zip(&batch.works) {
             if let (Kind::Sink, Work::Sink(sink)) = (node.kind, work) {
@@ -143,10 +172,14 @@ impl Team {
         }
         self.digest = FxBuildHasher.hash_one((self.digest, &batch.pattern, &needs));
         let (borders, digest) = (self.borders.clone(), self.digest);
-        let exchange = (!needs.is_empty()).then_some(Exchange { borders, needs, sweep, digest });
-        if exchange.as_ref().is_some_and(Exchange::is_offline) {
+        let exchange = (!needs.is_empty()).then(|| Exchange::new(borders, needs, sweep, digest));
+        let start = plan.inputs.iter().filter_map(|&(value, _)| step(value)).max();
+        let is_repeat = start.is_some_and(|start| start < self.latest_step);
+        self.latest_step = self.latest_step.max(start.unwrap_or(0));
+        if is_repeat && !self.kept.is_empty() && exchange.as_ref().is_none_or(Exchange::is_offline)
+        {
             self.offline_steps += batch.steps as u64;
         }
-        (surplus, exchange)
+        Extent { surplus, further, exchange }
     }
 }

@@ -77,11 +77,15 @@ impl Shared {
             if let Some((ticket, sweep, message)) = state.board.take() {
                 self.pass_on(&state);
                 let (started, peak, rings_used) = (Instant::now(), rings.peak, &mut *rings);
-                let is_noted = state.spans.is_some() && !matches!(ticket.part, Part::Patch);
+                let is_noted = state.spans.is_some() && ticket.part == Part::Tile;
                 let kernels = is_noted.then(|| sweep.plan.kernels.clone());
                 let is_reverse = Some(sweep.is_reverse);
                 let run = AssertUnwindSafe(move || match (ticket.part, &sweep.exchange) {
                     (Part::Patch, Some(x)) => x.cross(&sweep, ticket.index as usize, message),
+                    (Part::Keep, Some(exchange)) => {
+                        exchange.keep();
+                        Ok(())
+                    }
                     _ => {
                         sweep.run(ticket.index as usize, rings_used);
                         Ok(())

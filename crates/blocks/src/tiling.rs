@@ -53,6 +53,36 @@ pub struct Tile {
     pub x: Range<i32>,
 }
 
+/// What the shape of a tile costs a sweep.
+#[derive(Clone, Copy)]
+pub struct Prices {
+    /// A column wastes half of so many rows.
+    pub overlap: usize,
+    /// In groups: one at each end, and the row's calls.
+    pub row_waste: usize,
+    /// The most groups whose rings fit.
+    pub widest: usize,
+    work: usize,
+}
+
+impl Prices {
+    pub fn of(pipeline: &Pipeline, tuning: &Tuning) -> Self {
+        let fitting = tuning.ring_bytes / (pipeline.live_lines().max(1) * size_of::<Line>());
+        Self {
+            overlap: pipeline.reach.0[0].iter().sum::<i32>() as usize,
+            row_waste: 2 + CALL_WORK * pipeline.calls.len() / pipeline.work().max(1),
+            widest: fitting.max(tuning.least_groups),
+            work: pipeline.work(),
+        }
+    }
+
+    pub fn tasks(&self, layout: &Layout, threads: usize, tuning: &Tuning) -> usize {
+        let wanted =
+            if threads == 1 { 1 } else { (threads as f64 * tuning.tasks_a_thread) as usize };
+        wanted.min(self.work * layout.size / tuning.least_work).max(1)
+    }
+}
+
 /// The most rows and groups of a tile.
 pub fn extents(
     layout: &Layout,
@@ -60,12 +90,8 @@ pub fn extents(
     threads: usize,
     tuning: &Tuning,
 ) -> [usize; 2] {
-    let fitting = tuning.ring_bytes / (pipeline.live_lines().max(1) * size_of::<Line>());
-    let wanted = if threads == 1 { 1 } else { (threads as f64 * tuning.tasks_a_thread) as usize };
-    let tasks = wanted.min(pipeline.work() * layout.size / tuning.least_work).max(1);
-    let overlap = pipeline.reach.0[0].iter().sum::<i32>() as usize;
-    // A row wastes a group at each end, and its calls. A column wastes half of the overlap.
-    let row_waste = 2 + CALL_WORK * pipeline.calls.len() / pipeline.work().max(1);
+    let prices @ Prices { overlap, row_waste, widest: fitting, .. } = Prices::of(pipeline, tuning);
+    let tasks = prices.tasks(layout, threads, tuning);
     let balanced = (layout.size / tasks * 2 * row_waste).checked_div(overlap).map(usize::isqrt);
     let groups = balanced.map_or(fitting, |balanced| balanced.min(fitting));
     let groups = groups.max(tuning.least_groups).min(layout.groups);

@@ -1,12 +1,12 @@
 //! Random stencils on random coasts have the interpreter's bits, however blocks, sweeps and tasks are cut.
 
 use ebbtide_blocks::{
-    Block, Cells, Division, Fault, Field, Inbox, Operand, Peers, Post, Tuning, halo_depth,
+    Block, Cells, Division, Fault, Field, Inbox, Keep, Operand, Peers, Post, Tuning, halo_depth,
 };
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Source, fuse_on};
 use fastrand::Rng;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 const STEPS: usize = 24;
 
@@ -251,6 +251,86 @@ fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
     }
 }
 
+#[derive(Default)]
+struct Disk(Mutex<Vec<u8>>);
+
+impl Keep for Disk {
+    fn write(&self, bytes: &[u8]) -> Option<u64> {
+        let mut held = self.0.lock().unwrap();
+        held.extend_from_slice(bytes);
+        Some((held.len() - bytes.len()) as u64)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
+        bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
+        Ok(())
+    }
+}
+
+/// Gives the checksums of some repeated states, and how many steps made them.
+fn repeat(case: &Case, block: &mut Block, seed: u64) -> (Vec<u64>, u64) {
+    let (mut rng, first) = (Rng::with_seed(seed), &case.sweeps.phases[0].first);
+    let [inst @ Inst { op: Op::Fused(call), .. }] = &first.insts[..] else { panic!("{first:?}") };
+    let weight = |&is_near| if is_near { rng.f64() } else { f64::NAN };
+    let [weights, near] = [
+        Vec::from_iter(case.near.iter().map(weight)),
+        Vec::from_iter(case.near.iter().map(|&x| f64::from(x))),
+    ]
+    .map(|dense| block.import(dense[..].into()));
+    let start = block.fill(Array::filled(case.layers, 0.1));
+    block.drain().unwrap();
+    let advance = |block: &mut Block, state: Field, n: u64| {
+        block.name_state(n, [&state]);
+        block.begin_step(false).unwrap();
+        let fields = [state, start.clone(), weights.clone(), near.clone()];
+        let operand = |arg| match fields.get(first.params.iter().position(|x| x == arg).unwrap()) {
+            Some(field) => Operand::Field(field.clone()),
+            None => Operand::Whole(Array::scalar((n as f64).sin())),
+        };
+        block.kernel(call, inst.args.iter().map(operand).collect(), &[case.layers]).remove(0)
+    };
+    let (mut state, mut snapshots) = (start.clone(), Vec::new());
+    for n in 0..160 {
+        snapshots.extend((n % 7 == 0 && (14..60).contains(&n)).then(|| (n, state.clone())));
+        state = advance(block, state, n);
+    }
+    let (mut checksums, mut repeats) = (Vec::new(), 0);
+    for (from, snapshot) in snapshots {
+        block.drain().unwrap();
+        let steps = rng.u64(1..14);
+        let state = (from..from + steps).fold(snapshot, |state, n| advance(block, state, n));
+        let checksum = block.checksum(&state);
+        checksums.push(block.wait(&checksum).unwrap()[0].to_bits());
+        repeats += steps;
+    }
+    (checksums, repeats)
+}
+
+#[test]
+fn repeats_from_any_snapshot_need_no_network() {
+    let cases = Vec::from_iter((0..12).map(|seed| Case::new(&mut Rng::with_seed(seed))));
+    let (cache, sources) =
+        (tempfile::tempdir().unwrap(), Vec::from_iter(cases.iter().map(|x| &x.source)));
+    let binaries = Source::build_together(&sources, Isa::best(), cache.path()).unwrap();
+    for ((seed, case), binary) in (0..).zip(&cases).zip(binaries) {
+        let (library, mut rng) =
+            (Arc::new(binary.load(cache.path()).unwrap()), Rng::with_seed(seed));
+        let alone = repeat(case, &mut Block::new(&case.frame, library.clone(), 1), seed);
+        for blocks in [2, rng.usize(3..8), rng.usize(18..40)] {
+            let division = Division::new(&case.frame, &vec![1.0; blocks], 16);
+            let (steps, patch_groups) = ([rng.usize(2..5), 1], rng.usize(1..6));
+            on_blocks(&division, |peers| {
+                let rng = &mut Rng::with_seed(seed + peers.block as u64);
+                let tuning = Tuning { steps, patch_groups, ..random_tuning(rng) };
+                let peers = Peers { keep: Some(Arc::new(Disk::default())), ..peers };
+                let block = &mut Block::among(&case.frame, library.clone(), 2, tuning, peers);
+                assert_eq!(repeat(case, block, seed), alone, "seed {seed}");
+                assert_eq!(block.offline_steps(), alone.1, "seed {seed}");
+            });
+        }
+    }
+}
+
 fn sea(shape: [usize; 2]) -> Frame {
     Frame { shape, halo: 1, near: [0, shape[0] * shape[1]].into() }
 }
@@ -258,7 +338,7 @@ fn sea(shape: [usize; 2]) -> Frame {
 #[test]
 fn blocks_that_are_asked_for_other_work_give_no_result() {
     let frame = sea([20, 20]);
-    let inboxes = std::sync::Mutex::new(Vec::new());
+    let inboxes = Mutex::new(Vec::new());
     let totals = on_blocks(&Division::new(&frame, &[1.0; 2], 8), |peers| {
         inboxes.lock().unwrap().push(peers.inbox.clone());
         let layers = 1 + peers.block;

@@ -2,21 +2,20 @@
 
 use ebbtide_blocks::Keep;
 use ebbtide_comm::{Allotment, Volume};
+use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// A disk that takes more of the time than this costs more than fetching the halos again.
-const MOST_SHARE: f64 = 0.5;
+/// A slower disk costs more than fetching the halos again, though it is written behind the work.
+const LEAST_BYTES_PER_S: f64 = 100e6;
 /// So that one slow write is not taken for a slow disk.
 const GRACE: Duration = Duration::from_secs(2);
 
 pub struct KeptHalos {
     allotment: Option<Allotment>,
-    end: AtomicU64,
-    started: Instant,
-    writing_ns: AtomicU64,
+    /// The bytes so far, and how long the disk took over them.
+    written: Mutex<(u64, Duration)>,
 }
 
 impl KeptHalos {
@@ -24,7 +23,7 @@ impl KeptHalos {
         // An earlier epoch had another division.
         let volume = volume.inspect(|volume| volume.clear());
         let allotment = volume.map(|volume| Allotment::new(volume, most_bytes, 0));
-        Self { allotment, end: 0.into(), started: Instant::now(), writing_ns: 0.into() }
+        Self { allotment, written: Mutex::default() }
     }
 
     pub fn give_way(&self) {
@@ -34,11 +33,11 @@ impl KeptHalos {
 
 impl Keep for KeptHalos {
     fn write(&self, bytes: &[u8]) -> Option<u64> {
-        let (now, spent) = (Instant::now(), Duration::from_nanos(self.writing_ns.load(Relaxed)));
-        let is_quick = spent <= GRACE + (now - self.started).mul_f64(MOST_SHARE);
-        let offset = self.end.fetch_add(bytes.len() as u64, Relaxed);
+        let mut written = self.written.lock();
+        let (now, (offset, spent)) = (Instant::now(), *written);
+        let is_quick = spent <= GRACE + Duration::from_secs_f64(offset as f64 / LEAST_BYTES_PER_S);
         self.allotment.as_ref().filter(|_| is_quick)?.write(offset, bytes).ok()?;
-        self.writing_ns.fetch_add(now.elapsed().as_nanos() as u64, Relaxed);
+        *written = (offset + bytes.len() as u64, spent + now.elapsed());
         Some(offset)
     }
 
