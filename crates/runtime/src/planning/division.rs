@@ -7,7 +7,7 @@ use ebbtide_schedule::Refusal;
 use serde::{Deserialize, Serialize};
 
 /// Between machines, a crossing takes longer than the usual sweep of a block of the main job.
-const LONG_PERIOD: usize = 2;
+pub(super) const LONG_PERIOD: usize = 2;
 /// With halos that make the fields larger than this, it costs more work and snapshots than it saves.
 const MOST_SWELLING: f64 = 1.6;
 
@@ -115,7 +115,7 @@ impl Summary {
         let share = |(block, seat): (usize, &mut BlockSeat)| {
             let layout = Layout::of(frame, &division, block);
             // Cuts fall between rows and groups, and that rounding must not be taken for a speed.
-            seat.weight = layout.own_work().max(1) as f64;
+            seat.weight = division.work(block).max(1) as f64;
             self.sizes.share_of(&layout)
         };
         let field_shares = seats.iter_mut().enumerate().map(share).collect();

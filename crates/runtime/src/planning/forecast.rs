@@ -2,6 +2,7 @@
 //! chosen before anything is planned, so this is rough: it is to tell one from eight, or from sixty.
 
 use super::cost::{fused_time, visit_expected};
+use super::division::LONG_PERIOD;
 use super::{Goal, Graph, Options};
 use ebbtide_blocks::{SWEEP_STEPS, THREAD_BYTES};
 use ebbtide_compiler::{as_compiled, frame_of};
@@ -21,8 +22,8 @@ const BYTES_A_ROUND_TRIP: f64 = 4.0 * 400e3;
 const ROUND_TRIPS_OUTSIDE: f64 = 100.0;
 /// Every step waits for its slowest machine, so each doubling adds this part to the network's time.
 const STRAGGLING: f64 = 0.15;
-/// How deep the halo is that a block usually sends.
-const HALO_CELLS: f64 = 5.0;
+/// How deep a halo a block usually sends for each step.
+const HALO_CELLS: f64 = 1.25;
 
 /// What a whole job asks of its machines and their network.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,12 +133,11 @@ fn sent_bytes(graph: &Graph) -> impl Iterator<Item = f64> {
     })
 }
 
-/// The crossings and the sent bytes of up to `most` blocks. Each of their sweeps exchanges the state's
-/// halo once, and a reversed one the adjoint's too.
+/// The crossings and the sent bytes of up to `most` blocks. Each of their sweeps exchanges one
+/// halo, unless it is repeated.
 fn halos(whole: &RankProgram, frame: &Frame, most: usize, is_gradient: bool) -> (f64, Vec<f64>) {
-    let [forward, reverse] = SWEEP_STEPS.map(|steps| 1.0 / steps as f64);
-    let [sweeps, states] =
-        [1.0, 2.0].map(|n| if is_gradient { 2.0 * forward + n * reverse } else { forward });
+    let [forward, reverse] = SWEEP_STEPS.map(|steps| 1.0 / (LONG_PERIOD * steps) as f64);
+    let (sweeps, states) = if is_gradient { (forward + reverse, GRADIENT_SWEEPS) } else { (forward, 1.0) };
     let layer_steps = |inst: &ebbtide_ir::Inst| {
         let layers = inst.outs.iter().filter_map(|&out| frame.layers(&whole.tables[out].shape));
         steps(inst) * layers.sum::<usize>() as f64
