@@ -137,7 +137,8 @@ fn sent_bytes(graph: &Graph) -> impl Iterator<Item = f64> {
 /// halo, unless it is repeated.
 fn halos(whole: &RankProgram, frame: &Frame, most: usize, is_gradient: bool) -> (f64, Vec<f64>) {
     let [forward, reverse] = SWEEP_STEPS.map(|steps| 1.0 / (LONG_PERIOD * steps) as f64);
-    let (sweeps, states) = if is_gradient { (forward + reverse, GRADIENT_SWEEPS) } else { (forward, 1.0) };
+    let (sweeps, states) =
+        if is_gradient { (forward + reverse, GRADIENT_SWEEPS) } else { (forward, 1.0) };
     let layer_steps = |inst: &ebbtide_ir::Inst| {
         let layers = inst.outs.iter().filter_map(|&out| frame.layers(&whole.tables[out].shape));
         steps(inst) * layers.sum::<usize>() as f64

@@ -78,8 +78,10 @@ impl Timeline {
                 return Ok(state);
             }
             match self.next_action(work) {
-                Some(action) => self.act(work, action, Some(after)).await?,
-                None => assert!(!work.ready.is_empty(), "a step is left"),
+                Some(action) if work.ready.is_empty() => {
+                    self.act(work, action, Some(after)).await?
+                }
+                _ => assert!(!work.ready.is_empty(), "a step is left"),
             }
         }
     }
