@@ -175,8 +175,9 @@ impl Machine {
                     };
                     let mut lent = [&slots[outs[0]]; 4];
                     lent.iter_mut().zip(args).for_each(|(lent, &arg)| *lent = &slots[arg]);
-                    let out =
-                        prepared.eval(base, &lent).map_err(|error| self.failure(error, site))?;
+                    let out = prepared
+                        .eval(base, &lent[..args.len()])
+                        .map_err(|error| self.failure(error, site))?;
                     match *watched {
                         Some(watched) => self.put_watched(watched, args, outs, out),
                         None => self.slots.put(outs[0], out),
