@@ -32,6 +32,7 @@ pub struct Team {
     kept: FxHashMap<(Name, [Margin; 2]), Arc<Kept>>,
     /// Those of which not all blocks may know yet whether they are whole. `None` once one was not.
     doubtful: Option<VecDeque<Arc<Kept>>>,
+    has_kept: bool,
     /// Those of the round that is open.
     pub steps: usize,
     pub offline_steps: u64,
@@ -64,6 +65,7 @@ impl Team {
             deepest: FxHashMap::default(),
             kept: FxHashMap::default(),
             doubtful: peers.keep.as_ref().map(|_| VecDeque::new()),
+            has_kept: false,
             steps: 0,
             offline_steps: 0,
             latest_step: 0,
@@ -83,6 +85,7 @@ impl Team {
         while let Some(kept) =
             self.doubtful.as_mut().and_then(|all| all.pop_front_if(|x| is_known(x)))
         {
+            self.has_kept |= kept.is_whole();
             self.doubtful.take_if(|_| !kept.is_whole());
         }
         match (self.kept.get(&key), &mut self.doubtful) {
@@ -176,8 +179,7 @@ impl Team {
         let start = plan.inputs.iter().filter_map(|&(value, _)| step(value)).max();
         let is_repeat = start.is_some_and(|start| start < self.latest_step);
         self.latest_step = self.latest_step.max(start.unwrap_or(0));
-        if is_repeat && !self.kept.is_empty() && exchange.as_ref().is_none_or(Exchange::is_offline)
-        {
+        if is_repeat && self.has_kept && exchange.as_ref().is_none_or(Exchange::is_offline) {
             self.offline_steps += batch.steps as u64;
         }
         Extent { surplus, further, exchange }
