@@ -211,8 +211,15 @@ fn blocks_repeat_steps_from_kept_halos_whatever_becomes_of_their_disks() {
     job.plan.division = job.plan.division.map(|division| division.with_period(2));
     assert!(offline(&job, u64::MAX) > 100);
 
-    let volumes = volumes();
-    let damage = |_: &[Worker]| volumes[2].write(100_000, &[1; 8]).unwrap();
-    let failure = case.run_in_turns(&job, &on(&volumes), None, damage);
-    assert!(matches!(failure, Err(Error::Machine(why)) if why.contains("damaged")));
+    // Only the first pass ends a sweep at each record, so about half of its halos are never read.
+    let is_found = |offset: u64| {
+        let volumes = volumes();
+        let damage = |_: &[Worker]| volumes[2].write(offset, &[1; 8]).unwrap();
+        match case.run_in_turns(&job, &on(&volumes), None, damage) {
+            Err(Error::Machine(why)) if why.contains("damaged") => return true,
+            outcome => assert_eq!(outcome.unwrap().checksum(), expected.checksum()),
+        }
+        false
+    };
+    assert!([100_000, 107_000].map(is_found).contains(&true));
 }
