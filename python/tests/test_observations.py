@@ -154,6 +154,31 @@ def test_profiles_share_their_times_and_positions(forward):
     assert forward(warming, inputs, interpret=True).misfit == pytest.approx(12)
 
 
+def test_a_swath_may_run_south_and_have_one_time_for_each_line(forward):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, SHAPE)
+        swath = eb.Observations(grid, inputs, "swath", dt=DT, steps=1)
+
+        def compare(points):
+            surface = points.interpolate(grid.read(inputs["salt"])[0])
+            eb.add_residuals(points.residuals("salt", surface))
+
+        swath.when_due(0, compare)
+
+    ds = xarray.Dataset(coords={"time": START + np.array([30, 20, 20], "timedelta64[s]")})
+    ds["lat"] = ("time", "pixel"), 51 - 0.1 * np.arange(6).reshape(3, 2)
+    ds["lon"] = "pixel", [1.5, 0.25]
+    ds["salt"] = (3 * ds.lat + 2 * ds.lon + 1.2).T.assign_attrs(units="1e-3")
+    ds["salt_sigma"] = "pixel", [1, 0.5]
+    inputs = eb.with_observations(sea(), "swath", ds, start=START)
+    assert forward(model, inputs, interpret=True).misfit == pytest.approx(7.5)
+    with pytest.raises(eb.TraceError, match="these points have depths"):
+        eb.trace(model, eb.with_observations(sea(), "swath", ds.assign(depth=20), start=START))
+    ds["salt_sigma"].attrs["units"] = "1"
+    with pytest.raises(eb.InputError, match="different units"):
+        eb.with_observations(sea(), "swath", ds, start=START)
+
+
 def test_a_curved_grid_across_the_date_line_has_its_rows_and_columns():
     def position(row, column):
         return 60 + 0.01 * row + 2e-4 * column**2, (359.9 + 0.02 * column - 0.01 * row) % 360 - 180
@@ -192,6 +217,8 @@ def test_a_channel_may_bend_back_on_itself():
         ({"time": START}, "give `start`"),
         ({"depth": -5.0}, "must count downward"),
         ({"lon": [0.0, 1, 2]}, "do not fit together"),
+        ({"salt": np.ones((2, 2))}, "all need names"),
+        ({"depth": xarray.DataArray(5.0, attrs={"positive": "up"})}, "must count downward"),
         ({"salt": 1.0}, "would count several times"),
         ({"latitude": 51.0}, "both `lat` and `latitude`"),
         ({"time": 999.0}, "no point of `casts` falls within the run, which lasts 360 s"),
@@ -208,6 +235,8 @@ def test_observations_do_not_outlive_their_map_or_their_times(forward):
     inputs = eb.with_observations(sea(), "casts", casts())
     with pytest.raises(eb.InputError, match="placed on another map"):
         eb.trace(warming, inputs.assign_coords(lon=LON + 0.01))
+    with pytest.raises(eb.InputError, match="no longer in order"):
+        eb.trace(warming, inputs.isel(casts_batch=slice(None, None, -1)))
     with pytest.raises(eb.RunError, match="is on land"):
         forward(warming, inputs.assign(mask=sea(9).mask), interpret=True)
     with pytest.raises(eb.InputError, match="casts_time"):

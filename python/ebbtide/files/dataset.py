@@ -299,6 +299,10 @@ class Dataset:
         finally:
             self.let_go()
 
+    def as_stored(self, name: str) -> Any:
+        """A variable's numbers in its own layout, whose axes may be in any order."""
+        return self._read(name, partial(self._numbers, name))
+
     def _numbers(self, name: str, given: Any) -> Any:
         if not hasattr(given, "coords") and not hasattr(given, "encoding"):
             check_needs_no_decoding(given)

@@ -54,7 +54,9 @@ def read_points(source: Any, start: Any) -> Points:
     units = {str(places[key].attrs.get("units", "")).lower() for key in "yx"} - {""}
     places["time"] = _seconds(places["time"], dataset.variables[found["time"]], start)
     if found["depth"]:
-        places["depth"] = _metres_down(_array(dataset, found["depth"]))
+        places["depth"] = _metres_down(
+            _array(dataset, found["depth"]), dataset.variables[found["depth"]]
+        )
     others = {*found.values(), *getattr(dataset.source, "coords", ())}
     quantities = {
         name: _array(dataset, name)
@@ -62,8 +64,10 @@ def read_points(source: Any, start: Any) -> Points:
         if name not in others and _holds_numbers(dataset.variables[name])
     }
     arrays = [*places.values(), *quantities.values()]
+    is_labelled = all(not x.ndim or hasattr(dataset.variables[x.name], "dims") for x in arrays)
+    if not is_labelled and len({x.dims for x in arrays if x.ndim}) > 1:
+        raise InputError("the observations have different axes, so all need names: use xarray")
     try:
-        is_labelled = all(not x.ndim or dataset.label(x.name) for x in arrays)
         alike = xarray.broadcast(*arrays) if is_labelled else np.broadcast_arrays(*arrays)
     except ValueError as error:
         shapes = ", ".join(f"`{x.name}` {x.shape}" for x in arrays)
@@ -71,6 +75,9 @@ def read_points(source: Any, start: Any) -> Points:
     lists = [np.asarray(x, float).ravel() for x in alike]
     values = dict(zip(quantities, lists[len(places) :], strict=True))
     sigmas = {name: values.pop(name + SIGMA) for name in quantities if name + SIGMA in values}
+    for name in sigmas:
+        if len({quantities[x].attrs.get("units") for x in (name, name + SIGMA)} - {None}) > 1:
+            raise InputError(f"`{name}` and `{name}{SIGMA}` state different units: convert one")
     for name in (name for name in values if quantities[name].size < alike[0].size):
         raise InputError(
             f"`{name}` has shape {quantities[name].shape}, but the points have {alike[0].shape}, "
@@ -100,8 +107,13 @@ def _holds_numbers(variable: Any) -> bool:
 
 
 def _array(dataset: Dataset, name: str) -> Any:
-    array = dataset.labelled(name, dataset[name])
-    return array.drop_vars(list(array.coords))
+    import xarray
+
+    array = dataset.as_stored(name)
+    if not _holds_numbers(array):
+        raise InputError(f"`{name}` must hold numbers, or times as `datetime64`")
+    dims, attrs = getattr(array, "dims", None), getattr(array, "attrs", {})
+    return xarray.DataArray(np.asarray(array, float), dims=dims, name=name, attrs=attrs)
 
 
 def _seconds(times: Any, stored: Any, start: Any) -> Any:
@@ -133,10 +145,11 @@ def _seconds(times: Any, stored: Any, start: Any) -> Any:
     return times.copy(data=exact / np.timedelta64(1, "s"))
 
 
-def _metres_down(depths: Any) -> Any:
+def _metres_down(depths: Any, stored: Any) -> Any:
     unit = str(depths.attrs.get("units", "m")).lower()
     if unit not in METRES:
         raise InputError(f"`{depths.name}` is in `{unit}`: convert it to metres")
-    if (depths < 0).sum() > (depths > 0).sum():
-        raise InputError(f"`{depths.name}` is mostly negative, but depths must count downward")
+    is_up = str(getattr(stored, "attrs", {}).get("positive")).lower() == "up"
+    if is_up or (depths < 0).sum() > (depths > 0).sum():
+        raise InputError(f"`{depths.name}` counts upward, but depths must count downward")
     return depths * METRES[unit]

@@ -119,6 +119,8 @@ class Points:
             at_corners = self._at_depth(at_corners, asarray(depths))
         elif at_corners.ndim > 2:
             refuse("a field with layers needs their `depths`. Or give one layer, as `field[0]`")
+        elif self._has("depth"):
+            refuse("these points have depths: give layers and their `depths`, or drop the `depth`")
         return np.where(self._weights > 0, self._weights * at_corners, 0.0).sum(0)
 
     def _at_corners(self, field: Any) -> Any:
@@ -167,6 +169,8 @@ def _schedule(dataset: Dataset, name: str, mask: str, dt: float, steps: int) -> 
             f"the observations `{name}` were placed on another map than `{mask}`: add them again"
         )
     times = dataset[f"{name}_time"].ravel()
+    if not ((times[1:] >= times[:-1]) | np.isnan(times[1:])).all():
+        raise InputError(f"`{name}_time` is no longer in order: add the observations again")
     # A time at a step's very end belongs to that step, and the run's start to the first.
     ends = np.searchsorted(times, dt * np.arange(1, steps + 1) * (1 + 1e-14), "right")
     firsts = np.append(np.searchsorted(times, 0.0), ends[:-1])
