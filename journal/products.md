@@ -54,6 +54,16 @@ which was too little, so it has no figure. Nor did JAX finish the larger grid he
 | 128 x 96 x 8 | 2.42 | 1.59 | 2.08 |
 | The same, in JAX | 2.75 | | 2.33 |
 
+A second try on 1024 x 1024 x 16 cells, with 200 steps and 105 s, ran out too. So it was measured by the CPU time of all processes, on eight threads of a heavily loaded machine, with one run each.
+The difference between the two rows leaves out what a job does only once. The tangent misses its aim, and why it is so much dearer than on the smaller grids was not found.
+
+| Steps | Forward | Gradient | `jvp` | `gauss_newton` | `hvp` |
+|---|---|---|---|---|---|
+| 20 | 4.8 s | 23.1 s | 8.3 s | 35.4 s | 75.1 s |
+| 200 | 16.1 s | 105.1 s | 49.8 s | 158.8 s | 328.8 s |
+| Ratio for 200 | | | 3.1 | 1.51 | 3.1 |
+| Ratio of the differences | | | 3.7 | 1.50 | 3.1 |
+
 On 16 plain ranks, with 256 x 256 x 16 cells and two threads of the loaded machine, one run gave 1.98, 1.54 and 2.87.
 
 ## Random programs
@@ -88,5 +98,6 @@ So Gauss-Newton does about twice the work, and is not the default. Its inner loo
 A block of Lanczos's method finds only as many modes of one eigenvalue as it is wide, or as rounding adds. Thirty cells that were read equally well, beside weak readings of the rest, gave 24 modes of the 50 asked for,
 and an error bar of 0.75 for 0.0995. The search now starts again with twice the width whenever a block's worth of eigenvalues are within a quarter of each other. One block as wide as all the modes was not tried: it would have only two passes at today's cost.
 
-A tangent of 0 came from behind an infinite diagonal of `tridiagonal`, and from a misfit that had overflowed. Both now fail, as the gradient does. `hvp` of `abs(r)**2` at 0 is still 0. Taking the kink's side from
-the direction would mend `abs`, but not a norm, and the product would no longer be linear at a true kink.
+A tangent of 0 came from behind an infinite diagonal of `tridiagonal`, and from a misfit that had overflowed. Both now fail, as the gradient does. `hvp` found [no curvature behind a kink](bugs/curvature-behind-a-kink.md).
+
+`allreduce` of an extreme had no tangent, since its rule passed for a model's own. Writing it without a rule would add a collective to every forward step, so the tangent transposes the rule instead.
