@@ -5,6 +5,7 @@ python bench/data.py FOLDER --gigabytes 2
 
 import argparse
 import os
+import resource
 import shutil
 import subprocess
 import sys
@@ -18,6 +19,8 @@ import numpy as np
 import psutil
 
 SIDE = 1024
+#: What each process may allocate.
+MOST_BYTES = 2 << 30
 COMMAND = Path(sys.executable).with_name("ebbtide")
 MODELS = """
 import ebbtide as eb
@@ -101,5 +104,6 @@ if __name__ == "__main__":
     parser.add_argument("--gigabytes", type=float, default=2)
     parser.add_argument("--nodes", type=int, default=1)
     arguments = parser.parse_args()
+    resource.setrlimit(resource.RLIMIT_DATA, (MOST_BYTES, MOST_BYTES))
     with tempfile.TemporaryDirectory(dir=arguments.folder) as made:
         measure(Path(made), round(arguments.gigabytes * 1e9 / (4 * SIDE**2)), arguments.nodes)
