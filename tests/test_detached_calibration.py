@@ -1,5 +1,6 @@
 """Calibrations whose search runs in the cluster. Each must have the bits of `eb.calibrate`."""
 
+import random
 import signal
 from functools import partial
 
@@ -169,6 +170,23 @@ def test_it_outlives_every_machine_and_a_power_cut(three, desk):
     assert_same(found, eb.calibrate(stiff, CHAIN, dir=desk.store, **options))
     assert found.stats.failed
     assert usage(three.folder)["results"] == found.stats.gradients - found.stats.failed + 1
+
+
+def test_many_at_once_outlive_faults_and_a_stop(three, desk):
+    starts = [CHAIN | {"x": CHAIN["x"] - number / 10} for number in range(6)]
+    options, rng = KEYWORDS | {"iterations": 100}, random.Random(0)
+    jobs = [eb.submit_calibration(stiff, x, cluster=three.folder, **options) for x in starts]
+    for number in (signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL):
+        job = Job(rng.choice(jobs).id, cluster=three.folder)
+        with three.without(three.nodes[goes_on(job, 1)["nodes"][0]], number):
+            goes_on(job, 1)
+    three.down()
+    three.up()
+    assert any(job.status().stage != "saved" for job in jobs)
+    with eb.Cluster(dir=desk.store) as calm:
+        for job, x in zip(jobs, starts, strict=True):
+            expected = eb.calibrate(stiff, x, cluster=calm, logbook=desk.folder, **options)
+            assert_same(job.result(progress=False), expected)
 
 
 def test_a_drain_moves_it_and_a_cancelled_one_goes_on_where_it_was(three):
