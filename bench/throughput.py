@@ -42,7 +42,7 @@ def main() -> None:
     saved: list[Any] = []
 
     with tempfile.TemporaryDirectory() as folder:
-        file = Path(folder, "arrays.npz")
+        file, out = Path(folder, "inputs.npz"), Path(folder, "result.npz")
         try:
             while len(saved) < options.count:
                 jobs = [job for job in ask("status", *place)["jobs"] if job["job"] in ours]
@@ -51,8 +51,8 @@ def main() -> None:
                 for job in (job for job in jobs if job["stage"] == "saved"):
                     ours.remove(job["job"])
                     saved.append(job)
-                    sweeps = ask("result", job["job"], "--out", file, *place)
-                    result = dict(np.load(file))
+                    sweeps = ask("result", job["job"], "--out", out, *place)
+                    result = dict(np.load(out))
                     answer = answer or result
                     check(result, answer, job["job"])
                     print(

@@ -23,7 +23,8 @@ Users still share the gradients.
 | A log of the answers | 21 MB more, three times over | Not built. More `iterations` could not go on from a finished one. |
 | **Nothing: the gradients are saved results** | Nothing more | A new epoch searches from the start, and each question's job is found by its identity. |
 
-It costs a replay, whose time grows with the iterations so far. A gradient that was under way runs on meanwhile.
+It costs a replay, whose time grows with the iterations so far: 1.3 s for 41 gradients of 2,000 values, which took 7.9 s to compute, at a load average of 140. I have not timed it on the main job.
+A gradient that was under way runs on meanwhile.
 It also makes the gradients a cache. One that is gone is computed again with the same bits, so a quota can take them without a word, where refusing would have
 ended the search after hours, for good. The latest go first: a replay reads from the start, and would otherwise evict each just before it is needed.
 
@@ -33,6 +34,10 @@ A failure of the model is an answer too. It is not run again within one calibrat
 
 The seat reserves the search's memory, since [no byte is given out twice](queue.md). That can deadlock: a job that needs a whole machine has it kept free,
 the search's gradient cannot start, and so the search never ends. A search therefore gives up its seat if its gradient has waited while its own machine stands idle.
+
+## The page
+
+A calibration tells the ledger of each iterate, wherever its search runs. For `eb.calibrate` that is one more commit for each iteration: 27 ms, beside 172 ms for the smallest gradient, at the same load.
 
 ## What is not done
 

@@ -87,6 +87,18 @@ Against release 0.2.0, whose search was SciPy's, with all the probes:
 **A lower cost is not always a truer field.** In the tutorial's invented sea, 35 iterations now reach the cost of SciPy's 60. The other 25 fit more of the gauges' noise,
 and the drag's error ends at 0.081 where it was 0.055. In Øresund it ends at 0.119, where it was 0.117.
 
+The error belongs to the cost's least, and not to either search. Given more iterations, SciPy goes the same way. Each entry is the cost, and then the drag's error:
+
+| Iterations | SciPy | Now | Now, from readings with no noise |
+|---|---|---|---|
+| 40 | 4653.5, 0.063 | 4633.0, 0.055 | 12.7, 0.040 |
+| 60 | 4637.7, 0.055 | 4622.1, 0.081 | 10.2, 0.027 |
+| 70 | 4634.0, 0.054 | 4621.1, 0.083 | |
+| 110 | 4622.6, 0.080 | 4620.8, 0.087 | |
+| 130 | 4622.1, 0.081 | | |
+
+The true drag has a misfit of 4653.3, and the least has 4602.8. SciPy's 0.055 came from stopping early, near the best moment, which only the hidden truth could tell. The tutorial keeps its 60 iterations.
+
 For 2.6 million smoothed and bounded values, the search alone takes 1.24 s of processor time and 0.69 s of waiting for each gradient, and holds 1.0 GB. It took 1.50 s, 1.49 s and 2.4 GB.
 That is one run of each, side by side on a busy machine.
 
