@@ -1,10 +1,11 @@
 """Measures what losing a machine adds to a gradient's wait.
 
-    losses.py [--losses N | --every SECONDS] [--machines N] [--cluster FILE] -- PROGRAM INPUTS ...
+    losses.py [--losses N [--apart] | --every SECONDS] [--machines N] [--cluster FILE] -- JOB ...
 
 The job runs unbroken, and then again while machines are lost at even intervals. Without
 `--cluster`, they are nodes on this machine, with one to spare: a victim goes silent, and comes back
 with an empty disk. With it, the losses are the caller's to cause, once `losing` is printed.
+A job's first loss costs it the most, so `--apart` gives each loss a run of its own.
 
 A loss *stalls* the job while it is detected, while the next epoch starts, and while the lost steps
 are done again. It *adds* the growth of the job's lag behind the unbroken run, from that loss to the
@@ -84,6 +85,11 @@ class LocalMachines:
             self.losses, self.last_s = self.losses + 1, status["time"]
             self.local.signal(self.lost[0], signal.SIGSTOP)
 
+    def once(self, fraction: float) -> Callable[[dict[str, Any]], None]:
+        """A watch for a run with one loss."""
+        before = self.losses
+        return lambda at: self.tend(at, self.losses == before and at["fraction"] > fraction)
+
 
 def reached(trace: Trace, place: int) -> float:
     return float(next(status["time"] for status in trace if status["place"] >= place))
@@ -120,17 +126,21 @@ def costs(unbroken: Trace, broken: Trace) -> list[dict[str, Any]]:
     return [cost(was, rest, end[1], after - before) for was, rest, end, (before, after) in each]
 
 
-def report(unbroken: Trace, broken: Trace, wanted: int) -> None:
-    losses, wait, longer = costs(unbroken, broken), unbroken[-1]["time"], broken[-1]["time"]
-    print(*map(json.dumps, losses), sep="\n")
-    print(f"unbroken {wait:.1f} s, with {unbroken[-1]['recoveries']} recoveries")
-    print(f"with {len(losses)} losses {longer:.1f} s, or {longer / wait:.2f} times as long")
-    repeats = [trace[-1]["recomputed_steps"] for trace in (unbroken, broken)]
-    print("repeated steps: {} unbroken, and {} besides the work that was lost".format(*repeats))
-    if unbroken[-1]["checksum"] != broken[-1]["checksum"]:
-        raise SystemExit("the losses changed the result")
-    if unbroken[-1]["recoveries"] or len(losses) < wanted:
-        raise SystemExit(f"no recovery was expected in the first run, and {wanted} in the second")
+def report(unbroken: Trace, broken: list[Trace], wanted: int) -> None:
+    usual, losses = unbroken[-1], list[dict[str, Any]]()
+    print(f"unbroken {usual['time']:.1f} s, with {usual['recomputed_steps']} repeated steps")
+    for run in broken:
+        own, end = costs(unbroken, run), run[-1]
+        losses += own
+        print(*map(json.dumps, own), sep="\n")
+        print(
+            f"with {len(own)} losses {end['time']:.1f} s, or {end['time'] / usual['time']:.2f} times"
+            f" as long, and {end['recomputed_steps']} repeated steps besides the work that was lost"
+        )
+        if usual["checksum"] != end["checksum"]:
+            raise SystemExit("the losses changed the result")
+    if usual["recoveries"] or len(losses) < wanted:
+        raise SystemExit(f"no recovery was expected in the first run, and {wanted} after it")
     for key in list(losses[0])[2:]:
         figures = [loss[key] for loss in losses]
         print(f"{key}: median {median(figures):.1f}, worst {max(figures):.1f}")
@@ -140,6 +150,7 @@ def main() -> None:
     parser = nodes.parser(__doc__)
     add = parser.add_argument
     add("--losses", type=int, default=10)
+    add("--apart", action="store_true", help="a run for each loss of a local node")
     add("--machines", type=int, default=4, help="those that hold ranks")
     add("--every", type=float, help="the seconds between losses, instead of their number")
     add("--cluster", type=Path, help="real machines, which have compiled the job before")
@@ -150,13 +161,15 @@ def main() -> None:
         bench = Bench(given, given.cluster)
         unbroken = bench.run(options)
         print("losing", flush=True)
-        broken = bench.run(options)
+        broken = [bench.run(options)]
     else:
         with nodes.running(given, given.machines + 1) as local:
             bench = Bench(given, local.file)
             # The first run compiles the kernels.
             _, unbroken = bench.run(options), bench.run(options)
-            broken = bench.run(options, LocalMachines(local).watch)
+            machines = LocalMachines(local)
+            each = (machines.once((loss + 0.5) / given.losses) for loss in range(given.losses))
+            broken = [bench.run(options, it) for it in (each if given.apart else [machines.watch])]
     if given.json:
         given.json.write_text(json.dumps({"unbroken": unbroken, "broken": broken}))
     report(unbroken, broken, 1 if given.every else given.losses)
