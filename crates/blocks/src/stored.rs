@@ -5,6 +5,7 @@ use crate::sources::Source;
 use crate::{Area, Block, Cells, Fault, Field, Layout};
 use ebbtide_ir::Array;
 use ebbtide_kernels::rows::GROUP;
+use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 
@@ -72,7 +73,13 @@ impl Stored {
 
     /// As `[rows, columns]` of that area.
     pub fn layer(&self, layer: usize, cells: Cells) -> Array {
-        let (layout, layers, own) = (&*self.layout, self.layers(), &self.layout.own);
+        self.rows(self.area().rows, layer, cells)
+    }
+
+    /// The same for some of its rows.
+    pub fn rows(&self, rows: Range<i32>, layer: usize, cells: Cells) -> Array {
+        let (layout, layers) = (&*self.layout, self.layers());
+        let own = Area { rows, ..self.area() }.within(&layout.held).meet(&layout.own);
         assert!(layer < layers);
         let (home, mut dense, x) =
             (self.field.home(), Array::filled(own.cells(), 0.0), own.tile().x);

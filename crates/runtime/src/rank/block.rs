@@ -2,6 +2,7 @@
 //!
 //! A field in a slot is a handle, and so is what has been asked of one and is not yet known.
 
+mod bands;
 mod halos;
 mod later;
 mod links;
@@ -11,7 +12,7 @@ mod witnesses;
 
 pub use halos::KeptHalos;
 pub use links::Links;
-pub use shards::{Shards, write_shard};
+pub use shards::{read_shards, write_shard};
 pub use stored::{read, write};
 
 use super::{Counters, Stop, Surroundings};

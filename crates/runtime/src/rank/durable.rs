@@ -3,7 +3,6 @@
 use super::block;
 use super::ledger::Ledger;
 use super::link::Crossing;
-use super::machine::Machine;
 use super::saved::{Reader, Saved, Tally};
 use super::timeline::{Snapshot, Timeline, Trail};
 use super::{Stop, Surroundings};
@@ -109,16 +108,16 @@ impl Timeline {
     pub fn resume(&mut self, from: Boundary, plans: &[PhasePlan]) -> Result<Resumed, Stop> {
         let around = self.machine.around.clone();
         let mut resume = || {
-            let fixed = &mut self.open(&around, from, Part::Fixed)?;
-            let fixed = block::read(fixed, self.machine.block.as_deref_mut())?;
+            let fixed = &mut self.open(&around, from, Part::Fixed, false)?;
+            let fixed = block::read(fixed)?;
             self.machine.slots.0.iter_mut().zip(fixed).for_each(|(slot, array)| *slot = array);
-            let moving = &mut self.open(&around, from, Part::Moving)?;
-            let Machine { link, block, .. } = &mut self.machine;
-            let (values, crossing) = moving.snapshot(link, block.as_deref_mut())?;
-            let adjoint = block::read(moving, block.as_deref_mut())?;
+            let moving = &mut self.open(&around, from, Part::Moving, false)?;
+            let link = &self.machine.link;
+            let (values, crossing) = moving.snapshot(link)?;
+            let adjoint = block::read(moving)?;
             let Tally { steps, counts, ledger } = items::take(moving)?;
             let trail = |(steps, plan)| {
-                let kept = block::read(moving, block.as_deref_mut())?;
+                let kept = block::read(moving)?;
                 Ok(Trail { steps, kept, ..Trail::new(plan, link.read_crossing(moving)?) })
             };
             self.trails = steps.into_iter().zip(plans).map(trail).collect::<io::Result<_>>()?;
@@ -153,24 +152,25 @@ impl Timeline {
         let boundary = self.stored().find(|at| at.state() == Some(state)).expect("it is stored");
         let around = self.machine.around.clone();
         let mut load = || {
-            let (values, crossing) = self
-                .open(&around, boundary, Part::Moving)?
-                .snapshot(&self.machine.link, self.machine.block.as_deref_mut())?;
+            let (values, crossing) =
+                self.open(&around, boundary, Part::Moving, true)?.snapshot(&self.machine.link)?;
             Ok(Snapshot { values: values.ok_or_else(|| damaged("it has no state"))?, crossing })
         };
         load().map_err(|error| failed_to_resume(boundary, error))
     }
 
     fn open<'a>(
-        &self,
+        &mut self,
         around: &'a Surroundings,
         at: Boundary,
         part: Part,
+        only_state: bool,
     ) -> io::Result<Reader<'a>> {
         let resume = around.resume.get().expect("only a resumed job reads checkpoints");
         let own = std::slice::from_ref(&self.machine.rank);
         let writers = resume.writers.get(&at).map_or(own, Vec::as_slice);
-        Reader::open(&*resume.source, (at, writers, part), self.durable.fingerprint)
+        let (fingerprint, block) = (self.durable.fingerprint, self.machine.block.as_deref_mut());
+        Reader::open(&*resume.source, (at, writers, part), fingerprint, block, only_state)
     }
 }
 

@@ -6,7 +6,7 @@
 //! adjoint state, a [`Tally`], what each phase kept and what crossed its start, the record of
 //! messages and the ledger's rows on disk follow.
 
-use super::block::{self, OnBlock, Shards};
+use super::block::{self, OnBlock};
 use super::ledger::Ledger;
 use super::link::{Crossing, Link};
 use crate::{BUILD, Boundary, CheckpointSource, Part};
@@ -15,9 +15,9 @@ use ebbtide_comm::{Disk, SavedRecord};
 use ebbtide_ir::{Array, Rank};
 use ebbtide_persist::damaged;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 
 pub struct Saved {
@@ -59,12 +59,12 @@ impl Saved {
     pub fn write(&self, part: Part, disk: &dyn Disk, out: &mut dyn io::Write) -> io::Result<()> {
         put(&(BUILD, self.fingerprint), out)?;
         if part == Part::Fixed {
-            block::write_shard(self.fixed.iter(), &self.columns, out)?;
+            block::write_shard(&[], self.fixed.iter(), &self.columns, out)?;
             return block::write(&self.fixed, out);
         }
         let kept = self.phases.iter().map(|(kept, _)| kept);
-        let arrays = self.values.iter().chain([&self.adjoint]).chain(kept).flatten();
-        block::write_shard(arrays, &self.columns, out)?;
+        let others = [&self.adjoint].into_iter().chain(kept).flatten();
+        block::write_shard(self.values.as_deref().unwrap_or_default(), others, &self.columns, out)?;
         put(&self.values.is_some(), out)?;
         self.crossing.write(out)?;
         self.values.iter().chain([&self.adjoint]).try_for_each(|each| block::write(each, out))?;
@@ -79,17 +79,16 @@ impl Saved {
 }
 
 /// One stored part, of which it holds one piece.
-#[derive(Clone)]
 pub struct Reader<'a> {
     source: &'a dyn CheckpointSource,
     of: (Boundary, Rank, Part),
     /// With its number.
-    piece: (u32, Rc<Vec<u8>>),
+    piece: (u32, Vec<u8>),
     /// Those of each piece but the last.
     piece_bytes: usize,
     offset: usize,
-    /// Where a block's fields are.
-    pub shards: Shards<'a>,
+    /// A block's, until the lists that they belong to are read.
+    pub fields: VecDeque<Array>,
 }
 
 impl<'a> Reader<'a> {
@@ -98,35 +97,30 @@ impl<'a> Reader<'a> {
         source: &'a dyn CheckpointSource,
         (boundary, writers, part): (Boundary, &[Rank], Part),
         fingerprint: [u8; 32],
+        block: Option<&mut OnBlock>,
+        only_state: bool,
     ) -> io::Result<Self> {
-        let (mut first, mut shards) = (None, Shards::default());
-        for &rank in writers {
-            let piece = source.read(boundary, rank, part, 0)?;
-            let mut reader = Self {
-                source,
-                of: (boundary, rank, part),
-                piece_bytes: piece.len().max(1),
-                piece: (0, piece.into()),
-                offset: 0,
-                shards: Shards::default(),
-            };
-            if take::<(u64, [u8; 32])>(&mut reader)? != (BUILD, fingerprint) {
-                return Err(damaged("it was written by another program or another build"));
+        let open = |&rank| {
+            let (of, piece) = ((boundary, rank, part), source.read(boundary, rank, part, 0)?);
+            let (piece_bytes, fields) = (piece.len().max(1), VecDeque::new());
+            let mut reader = Self { source, of, piece_bytes, piece: (0, piece), offset: 0, fields };
+            match take::<(u64, [u8; 32])>(&mut reader)? == (BUILD, fingerprint) {
+                true => Ok(reader),
+                false => Err(damaged("it was written by another program or another build")),
             }
-            shards.add(&mut reader)?;
-            first.get_or_insert(reader);
+        };
+        let mut readers = writers.iter().map(open).collect::<io::Result<Vec<_>>>()?;
+        if readers.is_empty() {
+            return Err(damaged("it has no part for this block"));
         }
-        Ok(Self { shards, ..first.ok_or_else(|| damaged("it has no part for this block"))? })
+        let fields = block::read_shards(&mut readers, block, only_state)?;
+        Ok(Self { fields, ..readers.swap_remove(0) })
     }
 
     /// What a moving part starts with.
-    pub fn snapshot(
-        &mut self,
-        link: &Link,
-        block: Option<&mut OnBlock>,
-    ) -> io::Result<(Option<Vec<Array>>, Crossing)> {
+    pub fn snapshot(&mut self, link: &Link) -> io::Result<(Option<Vec<Array>>, Crossing)> {
         let (has_values, crossing) = (take::<bool>(self)?, link.read_crossing(self)?);
-        Ok((has_values.then(|| block::read(self, block)).transpose()?, crossing))
+        Ok((has_values.then(|| block::read(self)).transpose()?, crossing))
     }
 
     /// Whole pieces that it passes over are never fetched.
@@ -141,8 +135,8 @@ impl<'a> Reader<'a> {
     fn rest_of_piece(&mut self) -> io::Result<&[u8]> {
         let ((boundary, rank, part), number) = (self.of, (self.offset / self.piece_bytes) as u32);
         if self.piece.0 != number {
-            self.piece.1 = Rc::default();
-            self.piece = (number, self.source.read(boundary, rank, part, number)?.into());
+            self.piece.1 = Vec::new();
+            self.piece = (number, self.source.read(boundary, rank, part, number)?);
         }
         Ok(self.piece.1.get(self.offset % self.piece_bytes..).unwrap_or_default())
     }

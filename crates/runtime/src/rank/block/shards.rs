@@ -1,93 +1,111 @@
 //! A block's fields in a checkpoint, in the coordinates of the frame.
 //!
-//! Each block writes a *shard*: its area, and every layer of every field there, without the land at
-//! the rows' ends. Any other division finds its cells by their offsets, in the shards that meet it.
+//! Each block writes a *shard*. That names its area, its [bands](super::bands) and its fields. Each
+//! field follows as the lengths of its bands, and then their bytes. So any other division reads the
+//! shards that meet it from start to end, and passes over the bands that it does not need.
 
+use super::{OnBlock, bands};
 use crate::rank::saved::Reader;
-use ebbtide_blocks::{Area, Cells, Stored};
+use ebbtide_blocks::{Area, Stored};
 use ebbtide_comm::items::{put, take};
 use ebbtide_ir::Array;
 use ebbtide_persist::damaged;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
+#[derive(Serialize, Deserialize)]
+struct Shard {
+    area: Area,
+    bands: Vec<Area>,
+    /// By field.
+    layers: Vec<usize>,
+    /// How many fields, from the first, are the state's.
+    of_state: usize,
+}
+
 /// `columns` are those to write of each row.
 pub fn write_shard<'a>(
-    arrays: impl Iterator<Item = &'a Array>,
+    state: &'a [Array],
+    others: impl Iterator<Item = &'a Array>,
     columns: &[Range<i32>],
     out: &mut dyn Write,
 ) -> io::Result<()> {
-    let fields = Vec::from_iter(arrays.filter_map(Array::held::<Stored>));
+    let mut fields = Vec::from_iter(state.iter().filter_map(Array::held::<Stored>));
+    let of_state = fields.len();
+    fields.extend(others.filter_map(Array::held::<Stored>));
     let area = fields.first().map(|field| field.area()).unwrap_or_default();
-    put(&(&area, columns, fields.iter().map(|field| field.layers()).sum::<usize>()), out)?;
-    for (field, n) in fields.iter().flat_map(|field| (0..field.layers()).map(move |n| (field, n))) {
-        let layer = field.layer(n, Cells::Computed);
-        for (y, x) in area.rows.clone().zip(columns).filter(|(_, x)| !x.is_empty()) {
-            out.write_all(bytemuck::cast_slice(&layer[place(&area, y, x)]))?;
-        }
-    }
-    Ok(())
+    let layers = fields.iter().map(|field| field.layers()).collect();
+    let shard = Shard { bands: bands::cut(&area, columns), area, layers, of_state };
+    put(&shard, out)?;
+    fields.into_iter().try_for_each(|field| {
+        let written = Vec::from_iter(shard.bands.iter().map(|band| bands::write(field, band)));
+        put(&Vec::from_iter(written.iter().map(Vec::len)), out)?;
+        written.iter().try_for_each(|bytes| out.write_all(bytes))
+    })
 }
 
-/// Of some cells of a row, in one dense layer of an area.
-fn place(area: &Area, y: i32, x: &Range<i32>) -> Range<usize> {
-    let start =
-        (area.rows.start..y).len() * area.columns.len() + (area.columns.start..x.start).len();
-    start..start + x.len()
-}
-
-fn bytes(columns: &Range<i32>) -> usize {
-    size_of::<f64>() * columns.len()
-}
-
+/// Reads the shards that the `readers` have come to, and leaves the first reader after its own.
 /// Gives the fields in the order in which they were written.
-#[derive(Clone, Default)]
-pub struct Shards<'a>(Vec<Shard<'a>>);
-
-#[derive(Clone)]
-struct Shard<'a> {
-    area: Area,
-    columns: Vec<Range<i32>>,
-    reader: Reader<'a>,
-}
-
-impl<'a> Shards<'a> {
-    /// Takes in the shard that a reader has come to, and leaves the reader after it.
-    pub fn add(&mut self, reader: &mut Reader<'a>) -> io::Result<()> {
-        let (area, columns, layers): (Area, Vec<_>, usize) = take(reader)?;
-        let length = layers * columns.iter().map(bytes).sum::<usize>();
-        self.0.extend((layers > 0).then(|| Shard { area, columns, reader: reader.clone() }));
-        reader.skip(length);
-        Ok(())
-    }
-
-    /// As `[layers, rows, columns]` of `own`.
-    pub fn next(&mut self, own: &Area, layers: usize) -> io::Result<Array> {
-        let covered = self.0.iter().map(|shard| shard.area.meet(own).cells()).sum::<usize>();
-        if layers > 0 && covered != own.cells() {
+pub fn read_shards(
+    readers: &mut [Reader],
+    mut block: Option<&mut OnBlock>,
+    only_state: bool,
+) -> io::Result<VecDeque<Array>> {
+    let shards =
+        readers.iter_mut().map(|reader| take(reader)).collect::<io::Result<Vec<Shard>>>()?;
+    let Shard { layers, of_state, .. } = &shards[0];
+    let mut fields = VecDeque::new();
+    for (nth, &layers) in layers.iter().enumerate() {
+        if only_state && nth >= *of_state {
+            shards[0].fill(&mut readers[0], &Area::default(), &mut [])?;
+            continue;
+        }
+        let block = block.as_deref_mut().ok_or_else(|| damaged("it has a block's fields"))?;
+        let own = &block.own;
+        if shards.iter().map(|shard| shard.area.meet(own).cells()).sum::<usize>() != own.cells() {
             return Err(damaged("its shards do not cover the block"));
         }
-        let mut field = Array::filled(layers * own.cells(), 0.0);
-        for layer in field.make_mut().chunks_mut(own.cells().max(1)) {
-            self.0.iter_mut().try_for_each(|shard| shard.fill(own, layer))?;
+        let mut dense = Array::filled(layers * own.cells(), 0.0);
+        for (shard, reader) in shards.iter().zip(&mut *readers) {
+            shard.fill(reader, own, dense.make_mut())?;
         }
-        Ok(field)
+        let field = block.engine.restore(dense, layers).map_err(io::Error::other)?;
+        fields.push_back(Array::holding(field));
     }
+    Ok(fields)
 }
 
-impl Shard<'_> {
-    /// Passes over its next layer, and reads what lies in `own`.
-    fn fill(&mut self, own: &Area, layer: &mut [f64]) -> io::Result<()> {
-        for (y, x) in self.area.rows.clone().zip(&self.columns) {
-            let wanted = x.start.max(own.columns.start)..x.end.min(own.columns.end);
-            if own.rows.contains(&y) && !wanted.is_empty() {
-                self.reader.skip(bytes(&(x.start..wanted.start)));
-                self.reader
-                    .read_exact(bytemuck::cast_slice_mut(&mut layer[place(own, y, &wanted)]))?;
-                self.reader.skip(bytes(&(wanted.end..x.end)));
-            } else {
-                self.reader.skip(bytes(x));
+impl Shard {
+    /// Passes over its next field, and puts what lies in `own` into `[layers, rows, columns]` of that.
+    fn fill(&self, reader: &mut Reader, own: &Area, dense: &mut [f64]) -> io::Result<()> {
+        let lengths: Vec<usize> = take(reader)?;
+        // The rows that are left of each layer start at `top`.
+        let (mut left, mut top) =
+            (Vec::from_iter(dense.chunks_mut(own.cells().max(1))), own.rows.start);
+        let all = Vec::from_iter(self.bands.iter().zip(lengths));
+        for some in all.chunks(rayon::current_num_threads()) {
+            let mut wanted = Vec::new();
+            for &(band, length) in some {
+                let shared = band.meet(own);
+                if shared.is_empty() {
+                    reader.skip(length);
+                    continue;
+                }
+                let mut bytes = Vec::new();
+                reader.take(length as u64).read_to_end(&mut bytes)?;
+                let into = Area { rows: top..shared.rows.end, ..own.clone() };
+                let rows = left.iter_mut().filter_map(|layer| layer.split_off_mut(..into.cells()));
+                top = shared.rows.end;
+                wanted.push((Vec::from_iter(rows), into, band, bytes));
             }
+            // All the block's threads are waiting.
+            let read = wanted.into_par_iter().try_for_each(|(mut layers, into, band, bytes)| {
+                bands::read(&bytes, band, &into, &mut layers)
+            });
+            read.ok_or_else(|| damaged("a field's rows cannot be read"))?;
         }
         Ok(())
     }

@@ -34,18 +34,17 @@ impl OnBlock {
 }
 
 pub fn write(arrays: &[Array], out: &mut dyn Write) -> io::Result<()> {
-    let fields = || arrays.iter().enumerate().filter_map(|(at, x)| Some((at, x.held::<Stored>()?)));
-    put(&Vec::from_iter(fields().map(|(at, field)| (at, field.layers()))), out)?;
+    let is_field = |&at: &usize| arrays[at].held::<Stored>().is_some();
+    put(&Vec::from_iter((0..arrays.len()).filter(is_field)), out)?;
     packed::write(arrays, out)
 }
 
-pub fn read(from: &mut Reader, mut block: Option<&mut OnBlock>) -> io::Result<Vec<Array>> {
-    let (fields, mut arrays) = (take::<Vec<(usize, usize)>>(from)?, packed::read(from)?);
-    let wrong = || damaged("a field is not one of this block's");
-    for (at, layers) in fields {
-        let (block, place) = block.as_deref_mut().zip(arrays.get_mut(at)).ok_or_else(wrong)?;
-        let field = block.engine.restore(from.shards.next(&block.own, layers)?, layers);
-        *place = Array::holding(field.map_err(io::Error::other)?);
+pub fn read(from: &mut Reader) -> io::Result<Vec<Array>> {
+    let (fields, mut arrays) = (take::<Vec<usize>>(from)?, packed::read(from)?);
+    for at in fields {
+        let found = arrays.get_mut(at).zip(from.fields.pop_front());
+        let (place, field) = found.ok_or_else(|| damaged("a field is in no shard"))?;
+        *place = field;
     }
     Ok(arrays)
 }
