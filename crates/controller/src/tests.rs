@@ -88,7 +88,7 @@ fn checkpoint(lease: Stamp, serial: u64) -> Report {
     let manifest = Blob { group: Group { lease, serial }, hash: Hash([0; 32]), len: 0, home: None };
     let reached = Reached { boundary: Boundary(serial), stage: 0, progress: Default::default() };
     Report::Checkpoint(
-        Checkpoint { manifest, fixed: Group { lease, serial: 1 }, reached },
+        Checkpoint { manifest, fixed: Group { lease, serial: 1 }, reached, anchors: None },
         Default::default(),
     )
 }

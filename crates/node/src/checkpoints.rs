@@ -1,26 +1,24 @@
 //! How a node writes and reads its workers' parts of durable checkpoints.
 
+mod reading;
+
+pub use reading::Stored;
+
 use super::Node;
 use super::epoch_error::EpochError;
 use super::worker_group::{BLOBS_AT_ONCE, WorkerGroup};
-use bytes::Bytes;
 use ebbtide_protocol::{Error, Reached, Result, scaling};
 use ebbtide_runtime::{Area, Boundary, Part, Rank, writers_for};
 use ebbtide_store::{Blob, Copies, Group};
-use ebbtide_worker::{Event, Need, Order, Portion};
+use ebbtide_worker::{Event, Order, Portion};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
 use tokio::time::Instant;
-
-/// How many pieces are read ahead of one shard, and of all together.
-const PIECES_AHEAD: usize = 4;
-const MOST_AHEAD: usize = 24;
 
 /// The pieces of one part, by rank.
 pub type Pieces = BTreeMap<u32, Vec<Blob>>;
@@ -84,10 +82,13 @@ impl Node {
 }
 
 impl WorkerGroup {
-    pub(super) async fn propose(&self) -> Result<Option<Boundary>, EpochError> {
+    pub(super) async fn locate(
+        &self,
+        order: fn() -> Order,
+    ) -> Result<Option<Boundary>, EpochError> {
         let mut handles = self.handles.lock().await;
         let proposals = try_join_all(handles.iter_mut().map(|handle| async {
-            handle.order(Order::Propose);
+            handle.order(order());
             match handle.answer().await {
                 Event::Proposed(boundary) => Ok(boundary),
                 _ => Err(EpochError::out_of_turn()),
@@ -184,73 +185,6 @@ pub fn excerpts(manifests: &Manifests, portions: &BTreeMap<u32, Portion>) -> Man
     };
     let each = manifests.iter();
     each.map(|(&at, read)| (at, read.as_ref().map(excerpt).map_err(EpochError::clone))).collect()
-}
-
-/// The checkpoints that an epoch began with, read as its ranks come to need them.
-pub struct Stored {
-    node: Weak<Node>,
-    manifests: Manifests,
-    impatient: bool,
-    room: Semaphore,
-    /// The pieces that are fetched before they are asked for, oldest first.
-    ahead: Mutex<VecDeque<(Need, JoinSet<Option<Bytes>>)>>,
-}
-
-impl Stored {
-    pub fn new(node: Weak<Node>, manifests: Manifests, impatient: bool) -> Self {
-        Self {
-            node,
-            manifests,
-            impatient,
-            room: Semaphore::new(BLOBS_AT_ONCE),
-            ahead: Mutex::default(),
-        }
-    }
-
-    pub async fn read(&self, need: Need) -> Result<Bytes, EpochError> {
-        let node = self.node.upgrade().ok_or_else(EpochError::out_of_turn)?;
-        let manifest = self.manifests.get(&need.boundary).ok_or_else(EpochError::out_of_turn)?;
-        let manifest = manifest.as_ref().map_err(EpochError::clone)?;
-        let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
-        let rest = pieces.get(&need.rank).and_then(|pieces| pieces.get(need.piece as usize..));
-        let Some((&piece, later)) = rest.and_then(<[_]>::split_first) else {
-            return Ok(Bytes::new());
-        };
-        let depth = PIECES_AHEAD.min(MOST_AHEAD / pieces.len());
-        // A failure is met again below, where its meaning can be told.
-        if let Some(mut fetching) = self.read_ahead(&node, need, later, depth)
-            && let Some(Ok(Some(bytes))) = fetching.join_next().await
-        {
-            return Ok(bytes);
-        }
-        let (membership, _turn) = (node.membership(), self.room.acquire().await);
-        let read = node.epochs_store().get(piece).await;
-        read.map_err(|error| membership.on_checkpoint(need.boundary, error.into(), self.impatient))
-    }
-
-    /// A block asks for one piece at a time, while all its threads wait. So this starts on the `later`
-    /// ones, and gives the fetch of the one that is needed now, if that has begun.
-    fn read_ahead(
-        &self,
-        node: &Node,
-        need: Need,
-        later: &[Blob],
-        depth: usize,
-    ) -> Option<JoinSet<Option<Bytes>>> {
-        let mut ahead = self.ahead.lock().unwrap();
-        let begun = ahead.iter().position(|(it, _)| *it == need).and_then(|at| ahead.remove(at));
-        for (piece, &blob) in (need.piece + 1..).zip(later).take(depth) {
-            let need = Need { piece, ..need };
-            if ahead.iter().all(|(it, _)| *it != need) {
-                let (store, mut fetch) = (node.epochs_store(), JoinSet::new());
-                fetch.spawn(async move { store.get(blob).await.ok() });
-                ahead.push_back((need, fetch));
-            }
-        }
-        let surplus = ahead.len().saturating_sub(MOST_AHEAD);
-        ahead.drain(..surplus);
-        begun.map(|(_, fetch)| fetch)
-    }
 }
 
 #[test]

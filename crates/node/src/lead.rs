@@ -44,7 +44,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep};
 use view::NodeView;
 
@@ -60,6 +60,7 @@ struct Lead {
     /// On the wall clock.
     began: Duration,
     born: Instant,
+    manifests: OnceCell<Manifests>,
     /// Whether the job has a checkpoint to go on from.
     has_checkpoint: AtomicBool,
     /// That of the compiled job, once it is ready.
@@ -97,6 +98,7 @@ impl Node {
             turns: AtomicU64::new(0),
             began: self.host.wall_clock(),
             born: Instant::now(),
+            manifests: OnceCell::new(),
             has_checkpoint: (!allocation.resume.is_empty()).into(),
             fallen_back: AtomicU32::new(0),
             is_careful: AtomicBool::new(false),
@@ -157,7 +159,7 @@ impl Lead {
                 .map_err(EpochError::Fatal)?;
             self.check_room(ready.compiled.result_bytes).await?;
             self.charge_for(ready.compiled.result_bytes).await;
-            futures::join!(self.start(&ready, &resume), self.give_back_memory(&ready.planned)).0?;
+            futures::join!(self.start(&ready, resume), self.give_back_memory(&ready.planned)).0?;
             let mut seat_statuses = self.seat_statuses.subscribe();
             tokio::select! {
                 biased;

@@ -57,6 +57,8 @@ pub enum Task {
     Retain(Hash, Deal),
     /// Gives the earliest boundary that all the workers can still capture, if any.
     Propose,
+    /// Gives the same, and holds no rank up.
+    Locate,
     /// Stores a checkpoint, and gives what it wrote or why it could not.
     Capture(Capture),
     /// Tells the node how fast its cores have been, if it had ranks. A usual one has 1.
@@ -215,7 +217,8 @@ impl WorkerGroup {
                 node.deals.retain(key, deal);
                 wire::encode(&Ok::<_, EpochError>(()))
             }
-            Task::Propose => wire::encode(&self.propose().await),
+            Task::Propose => wire::encode(&self.locate(|| Order::Propose).await),
+            Task::Locate => wire::encode(&self.locate(|| Order::Locate).await),
             Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
             Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().indices)),
             Task::Parcels(number, asks) => {

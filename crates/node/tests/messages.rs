@@ -57,7 +57,10 @@ fn checkpoint(lease: Stamp) -> Report {
     let group = |serial| Group { lease, serial };
     let manifest = Blob { group: group(2), hash: Hash([0; 32]), len: 0, home: None };
     let reached = Reached { boundary: Boundary(2), stage: 0, progress: Default::default() };
-    Report::Checkpoint(Checkpoint { manifest, fixed: group(1), reached }, Default::default())
+    Report::Checkpoint(
+        Checkpoint { manifest, fixed: group(1), reached, anchors: None },
+        Default::default(),
+    )
 }
 
 /// Whatever a damaged message decodes to, it does so without a panic or a huge allocation.

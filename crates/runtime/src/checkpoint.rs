@@ -192,6 +192,11 @@ impl Checkpoints {
         round.unwritten == 0 && round.ended.elapsed() >= rest
     }
 
+    /// The first that no rank has reached.
+    pub fn next_boundary(&self) -> Boundary {
+        Boundary::at_place(self.reached.iter().map(|it| it.0.load(SeqCst)).fold(0, u64::max))
+    }
+
     /// The earliest boundary that this worker can still save. Its ranks stop there until
     /// [`decide`](Self::decide). `None` while the last checkpoint is under way, since the budget
     /// has room for only one.
@@ -202,8 +207,7 @@ impl Checkpoints {
         }
         // A rank notes its boundary and then reads the flag, so it is seen here or it sees this.
         self.is_open.store(true, SeqCst);
-        let places = self.reached.iter().map(|reached| reached.0.load(SeqCst));
-        let earliest = Boundary::at_place(places.max()?);
+        let earliest = self.next_boundary();
         (round.order, round.started) = (Order::HoldAt(earliest), Instant::now());
         Some(earliest)
     }

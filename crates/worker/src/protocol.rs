@@ -37,6 +37,8 @@ pub enum Order {
     Run(Box<Assignment>),
     /// Answered by [`Event::Proposed`]. No rank passes the proposal until the next order.
     Propose,
+    /// Answered in the same way, but it holds no rank up.
+    Locate,
     /// Answered by [`Event::Piece`]s, then [`Event::Captured`]. With no boundary it only lets the
     /// ranks go on, and is not answered. The fixed parts of `stored_stage` are not sent again.
     Capture { from: Option<Boundary>, stored_stage: Option<usize> },

@@ -31,6 +31,7 @@ impl Saver {
     pub fn obey(&mut self, order: Order, send: Send) {
         match order {
             Order::Propose => send(Event::Proposed(self.checkpoints.propose())),
+            Order::Locate => send(Event::Proposed(Some(self.checkpoints.next_boundary()))),
             Order::Capture { from, stored_stage } => {
                 self.checkpoints.decide(from);
                 (self.awaited, self.stored_stage) = (from.map_or(0, |_| self.ranks), stored_stage);

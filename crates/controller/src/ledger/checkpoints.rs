@@ -8,7 +8,12 @@ use ebbtide_runtime::Boundary;
 
 /// The newest, and one to fall back to.
 const LATEST_KEPT: usize = 2;
+/// Unless a job asks for more.
 const ANCHORS_KEPT: usize = 30;
+
+fn most_anchors(newest: &Checkpoint) -> usize {
+    ANCHORS_KEPT.max(newest.anchors.map_or(0, usize::from))
+}
 
 /// One that was taken among repeats stands where the first pass made its state.
 fn place(checkpoint: &Checkpoint) -> u64 {
@@ -26,11 +31,21 @@ pub fn keep(kept: &mut Vec<Checkpoint>, new: Checkpoint) -> bool {
     kept.push(new);
     let latest = kept.split_off(kept.len().saturating_sub(LATEST_KEPT));
     kept.retain(|older| older.reached.boundary.state().is_some());
-    if kept.len() > ANCHORS_KEPT {
-        kept.remove((0..kept.len() - 1).min_by_key(|&i| gap(kept, i)).unwrap_or(0));
-    }
+    // The ledgers of releases, whose jobs named no number, kept what the reverse pass had left behind.
+    let fallback = Some(latest[0].reached.boundary).filter(|_| new.anchors.is_some());
+    let is_passed = |it: &mut Checkpoint| {
+        fallback.is_some_and(|at| at.is_reverse() && place(it) > at.step() + 1)
+    };
+    while kept.len() > most_anchors(&new) && kept.pop_if(is_passed).is_some() {}
+    thin(kept, most_anchors(&new));
     kept.extend(latest);
     has_gained
+}
+
+fn thin(anchors: &mut Vec<Checkpoint>, most: usize) {
+    while anchors.len() > most {
+        anchors.remove((0..anchors.len() - 1).min_by_key(|&i| gap(anchors, i)).unwrap_or(0));
+    }
 }
 
 /// Room is made where the reverse pass has been, or else where a gap costs least for how far off it
@@ -41,7 +56,7 @@ fn keep_anchor(kept: &mut Vec<Checkpoint>, new: Checkpoint) -> bool {
         return false;
     }
     kept.insert(at, new);
-    if kept.len() > ANCHORS_KEPT + LATEST_KEPT {
+    if kept.len() > most_anchors(&new) + LATEST_KEPT {
         let reversed = kept[kept.len() - 1].reached.boundary.step() + 1;
         let worth = |i: usize| match reversed.checked_sub(place(&kept[i])) {
             Some(distance) => gap(kept, i) as f64 / (distance + 1) as f64,
@@ -58,7 +73,37 @@ fn gap(kept: &[Checkpoint], i: usize) -> u64 {
     place(&kept[i + 1]) - i.checked_sub(1).map_or(0, |before| place(&kept[before]))
 }
 
+/// Whatever destroyed one checkpoint may have destroyed many, and it takes an epoch to find each.
 pub fn lose(kept: &mut Vec<Checkpoint>, at: Boundary) {
     kept.retain(|checkpoint| checkpoint.reached.boundary != at);
     while kept.pop_if(|last| last.reached.boundary.is_repeat()).is_some() {}
+    let latest = kept.split_off(kept.len().saturating_sub(LATEST_KEPT));
+    thin(kept, ANCHORS_KEPT);
+    kept.extend(latest);
+}
+
+#[test]
+fn a_job_keeps_the_anchors_that_it_asks_for_until_it_has_passed_them() {
+    use ebbtide_store::{Blob, Group, Hash};
+    let at = |boundary, anchors| {
+        let fixed = Group { lease: 0, serial: 0 };
+        let manifest = Blob { group: fixed, hash: Hash([0; 32]), len: 0, home: None };
+        let reached =
+            ebbtide_protocol::Reached { boundary, stage: 0, progress: Default::default() };
+        Checkpoint { manifest, fixed, reached, anchors }
+    };
+    let [usual, mut kept] = [None, Some(100)].map(|anchors| {
+        let mut kept = Vec::new();
+        (1..=90).for_each(|n| _ = keep(&mut kept, at(Boundary(10 * n), anchors)));
+        kept
+    });
+    assert_eq!([usual.len(), kept.len()], [32, 90]);
+
+    keep(&mut kept, at(Boundary::reverse(499), Some(100)));
+    keep(&mut kept, at(Boundary::reverse(300), Some(50)));
+    let states = kept.iter().filter_map(|it| it.reached.boundary.state());
+    assert!(states.eq((1..=50).map(|n| 10 * n)));
+
+    lose(&mut kept, Boundary(10));
+    assert_eq!((kept.len(), kept[31].reached.boundary), (32, Boundary::reverse(300)));
 }

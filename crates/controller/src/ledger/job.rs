@@ -57,6 +57,8 @@ pub struct Checkpoint {
     /// The fixed parts, which an epoch's checkpoints of one stage share.
     pub fixed: Group,
     pub reached: Reached,
+    /// How many anchors the job has use and room for, if that is more than any job may keep.
+    pub anchors: Option<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use ebbtide_protocol::{Error, Result, Spent, stored};
 use ebbtide_runtime::{BUILD, Boundary};
 use ebbtide_store::Group;
 use ebbtide_worker::Portion;
-use futures::future::join_all;
+use futures::future::{FutureExt, join_all};
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -36,7 +36,7 @@ struct Fixed {
 impl Lead {
     /// Those of the checkpoints that the epoch begins with. Each lists every rank, so they are read
     /// once, and not by every machine.
-    pub async fn manifests(&self) -> Result<Manifests, EpochError> {
+    pub async fn manifests(&self) -> Result<&Manifests, EpochError> {
         let reads = self.allocation.resume.iter().map(|checkpoint| async move {
             let (at, membership) = (checkpoint.reached.boundary, self.node.membership());
             let read =
@@ -48,7 +48,8 @@ impl Lead {
                 }),
             )
         });
-        let manifests: Manifests = join_all(reads.collect::<Vec<_>>()).await.into_iter().collect();
+        let reads = join_all(reads.collect::<Vec<_>>());
+        let manifests = self.manifests.get_or_init(|| reads.map(Manifests::from_iter)).await;
         if manifests.values().flatten().any(|manifest| manifest.build != BUILD) {
             let reason = "another version of Ebbtide took its checkpoints, so it starts again";
             return Err(EpochError::setback(Cause::Upgrade, reason));
@@ -179,7 +180,11 @@ impl Lead {
         let copies = self.node.checkpoint_copies();
         let blob =
             self.node.store().put_here(capture.moving, stored::encode(&manifest), copies).await?;
-        self.report(Report::Checkpoint(Checkpoint { manifest: blob, fixed, reached }, spent)).await;
+        self.report(Report::Checkpoint(
+            Checkpoint { manifest: blob, fixed, reached, anchors: None },
+            spent,
+        ))
+        .await;
         self.has_checkpoint.store(true, Relaxed);
         // The ledger may drop any other at once, and its groups are then dead for good.
         if !reached.boundary.is_repeat() {

@@ -1,0 +1,85 @@
+//! Supplies workers with the pieces of stored checkpoints, and fetches those that they will need next.
+
+use super::Manifests;
+use crate::Node;
+use crate::epoch_error::EpochError;
+use crate::worker_group::BLOBS_AT_ONCE;
+use bytes::Bytes;
+use ebbtide_runtime::Part;
+use ebbtide_store::Blob;
+use ebbtide_worker::Need;
+use std::collections::VecDeque;
+use std::sync::{Mutex, Weak};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+/// How many pieces are read ahead of one shard, and of all together.
+const PIECES_AHEAD: usize = 4;
+const MOST_AHEAD: usize = 24;
+
+/// The checkpoints that an epoch began with, read as its ranks come to need them.
+pub struct Stored {
+    node: Weak<Node>,
+    manifests: Manifests,
+    impatient: bool,
+    room: Semaphore,
+    /// The pieces that are fetched before they are asked for, oldest first.
+    ahead: Mutex<VecDeque<(Need, JoinSet<Option<Bytes>>)>>,
+}
+
+impl Stored {
+    pub fn new(node: Weak<Node>, manifests: Manifests, impatient: bool) -> Self {
+        Self {
+            node,
+            manifests,
+            impatient,
+            room: Semaphore::new(BLOBS_AT_ONCE),
+            ahead: Mutex::default(),
+        }
+    }
+
+    pub async fn read(&self, need: Need) -> Result<Bytes, EpochError> {
+        let node = self.node.upgrade().ok_or_else(EpochError::out_of_turn)?;
+        let manifest = self.manifests.get(&need.boundary).ok_or_else(EpochError::out_of_turn)?;
+        let manifest = manifest.as_ref().map_err(EpochError::clone)?;
+        let pieces = if need.part == Part::Fixed { &manifest.fixed } else { &manifest.moving };
+        let rest = pieces.get(&need.rank).and_then(|pieces| pieces.get(need.piece as usize..));
+        let Some((&piece, later)) = rest.and_then(<[_]>::split_first) else {
+            return Ok(Bytes::new());
+        };
+        let depth = PIECES_AHEAD.min(MOST_AHEAD / pieces.len());
+        // A failure is met again below, where its meaning can be told.
+        if let Some(mut fetching) = self.read_ahead(&node, need, later, depth)
+            && let Some(Ok(Some(bytes))) = fetching.join_next().await
+        {
+            return Ok(bytes);
+        }
+        let (membership, _turn) = (node.membership(), self.room.acquire().await);
+        let read = node.epochs_store().get(piece).await;
+        read.map_err(|error| membership.on_checkpoint(need.boundary, error.into(), self.impatient))
+    }
+
+    /// A block asks for one piece at a time, while all its threads wait. So this starts on the `later`
+    /// ones, and gives the fetch of the one that is needed now, if that has begun.
+    fn read_ahead(
+        &self,
+        node: &Node,
+        need: Need,
+        later: &[Blob],
+        depth: usize,
+    ) -> Option<JoinSet<Option<Bytes>>> {
+        let mut ahead = self.ahead.lock().unwrap();
+        let begun = ahead.iter().position(|(it, _)| *it == need).and_then(|at| ahead.remove(at));
+        for (piece, &blob) in (need.piece + 1..).zip(later).take(depth) {
+            let need = Need { piece, ..need };
+            if ahead.iter().all(|(it, _)| *it != need) {
+                let (store, mut fetch) = (node.epochs_store(), JoinSet::new());
+                fetch.spawn(async move { store.get(blob).await.ok() });
+                ahead.push_back((need, fetch));
+            }
+        }
+        let surplus = ahead.len().saturating_sub(MOST_AHEAD);
+        ahead.drain(..surplus);
+        begun.map(|(_, fetch)| fetch)
+    }
+}
