@@ -47,9 +47,16 @@ pub struct History {
     payloads: usize,
     recipe: Recipe,
     next_trial: usize,
+    /// If they need not be found by trial.
+    layers: Option<usize>,
 }
 
 impl History {
+    /// For payloads that are known to have so many layers.
+    pub fn in_layers(layers: usize, width: usize) -> Self {
+        Self { len: layers * width, layers: Some(layers), ..Self::default() }
+    }
+
     pub fn elements(&self) -> usize {
         self.len
     }
@@ -77,7 +84,8 @@ impl History {
         let is_due = self.past.len() == DEPTH && self.payloads >= self.next_trial;
         if is_due || self.payloads < 2 {
             self.next_trial = if is_due { self.payloads + TRIAL_INTERVAL } else { 0 };
-            let layers = (1..=MOST_LAYERS).filter(|&layers| self.len.is_multiple_of(layers));
+            let layers = self.layers.map_or(1..=MOST_LAYERS, |known| known..=known);
+            let layers = layers.filter(|&layers| self.len.is_multiple_of(layers));
             let first =
                 self.best(layers.map(|layers| Recipe { order: 0, layers, above: 1 }), payload);
             self.recipe = self.best((1..=DEPTH).map(|above| Recipe { above, ..first }), payload);
