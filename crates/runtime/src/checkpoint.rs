@@ -51,6 +51,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Whether the worker's ranks have ended, so that writing more would only keep the result waiting.
+    pub fn is_late(&self) -> bool {
+        self.owner.scheduler.is_finished()
+    }
+
     /// Streams a part out in many small writes, so `out` should buffer.
     pub fn write(&self, part: Part, out: &mut dyn io::Write) -> io::Result<()> {
         let started = Instant::now();

@@ -57,6 +57,9 @@ impl Saver {
         let fixed = (self.stored_stage != Some(stage)).then_some(Part::Fixed);
         let mut parts = fixed.into_iter().chain([Part::Moving]);
         if let Err(error) = parts.try_for_each(|part| write(&checkpoint, part, send)) {
+            if checkpoint.is_late() {
+                return self.work(within, true, send);
+            }
             return send(Event::Failed(ebbtide_protocol::Error::unavailable(error)));
         }
         drop(checkpoint);
@@ -69,14 +72,14 @@ impl Saver {
 }
 
 fn write(checkpoint: &Checkpoint, part: Part, send: Send) -> io::Result<()> {
-    let mut pieces = Pieces { piece: Vec::new(), rank: checkpoint.rank.0, part, send };
+    let mut pieces = Pieces { piece: Vec::new(), checkpoint, part, send };
     checkpoint.write(part, &mut pieces)?;
     pieces.flush()
 }
 
 struct Pieces<'a> {
     piece: Vec<u8>,
-    rank: u32,
+    checkpoint: &'a Checkpoint,
     part: Part,
     send: Send<'a>,
 }
@@ -92,7 +95,11 @@ impl Write for Pieces<'_> {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        (self.send)(Event::Piece(self.rank, self.part, std::mem::take(&mut self.piece).into()));
+        if self.checkpoint.is_late() {
+            return Err(io::Error::other("the ranks have ended"));
+        }
+        let piece = std::mem::take(&mut self.piece).into();
+        (self.send)(Event::Piece(self.checkpoint.rank.0, self.part, piece));
         Ok(())
     }
 }
