@@ -1,11 +1,11 @@
 //! Supplies workers with the pieces of stored checkpoints, and fetches those that they will need next.
 
-use super::Manifests;
+use super::{Manifest, Manifests};
 use crate::Node;
 use crate::epoch_error::EpochError;
 use crate::worker_group::BLOBS_AT_ONCE;
 use bytes::Bytes;
-use ebbtide_runtime::Part;
+use ebbtide_runtime::{Boundary, Part};
 use ebbtide_store::Blob;
 use ebbtide_worker::Need;
 use std::collections::VecDeque;
@@ -60,7 +60,7 @@ impl Stored {
     }
 
     /// A block asks for one piece at a time, while all its threads wait. So this starts on the `later`
-    /// ones, and gives the fetch of the one that is needed now, if that has begun.
+    /// ones and then on the next anchor, and gives the fetch of the one that is needed now, if any.
     fn read_ahead(
         &self,
         node: &Node,
@@ -68,18 +68,39 @@ impl Stored {
         later: &[Blob],
         depth: usize,
     ) -> Option<JoinSet<Option<Bytes>>> {
-        let mut ahead = self.ahead.lock().unwrap();
+        let (mut ahead, anchor) = (self.ahead.lock().unwrap(), self.anchor_before(need.boundary));
+        ahead.retain(|(it, _)| it.boundary == need.boundary || Some(it.boundary) == anchor);
         let begun = ahead.iter().position(|(it, _)| *it == need).and_then(|at| ahead.remove(at));
-        for (piece, &blob) in (need.piece + 1..).zip(later).take(depth) {
-            let need = Need { piece, ..need };
-            if ahead.iter().all(|(it, _)| *it != need) {
+        let own =
+            (need.piece + 1..).zip(later).map(|(piece, &blob)| (Need { piece, ..need }, blob));
+        let next = anchor.filter(|_| later.len() <= depth).into_iter();
+        for (wanted, blob) in own.take(depth).chain(next.flat_map(|at| self.first_pieces(at))) {
+            let has_room = wanted.boundary == need.boundary || ahead.len() < MOST_AHEAD;
+            if has_room && ahead.iter().all(|(it, _)| *it != wanted) {
                 let (store, mut fetch) = (node.epochs_store(), JoinSet::new());
                 fetch.spawn(async move { store.get(blob).await.ok() });
-                ahead.push_back((need, fetch));
+                ahead.push_back((wanted, fetch));
             }
         }
         let surplus = ahead.len().saturating_sub(MOST_AHEAD);
         ahead.drain(..surplus);
         begun.map(|(_, fetch)| fetch)
+    }
+
+    /// The one that a reverse pass loads after this checkpoint.
+    fn anchor_before(&self, at: Boundary) -> Option<Boundary> {
+        let end = at.state().unwrap_or(at.step() + 2);
+        let earlier =
+            self.manifests.keys().filter(|it| it.state().is_some_and(|state| state < end));
+        earlier.max_by_key(|it| it.state()).copied()
+    }
+
+    fn first_pieces(&self, boundary: Boundary) -> impl Iterator<Item = (Need, Blob)> {
+        self.manifests[&boundary].iter().flat_map(move |Manifest { moving, .. }| {
+            moving.iter().flat_map(move |(&rank, blobs)| {
+                let need = move |piece| Need { boundary, rank, part: Part::Moving, piece };
+                (0..).map(need).zip(blobs.iter().copied()).take(MOST_AHEAD / moving.len())
+            })
+        })
     }
 }
