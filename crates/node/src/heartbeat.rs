@@ -11,6 +11,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::time::Instant;
 
+/// In a cluster of up to so many, working nodes beat as often as leads, and so are missed sooner.
+const MOST_WATCHED: usize = 50;
+
 impl Node {
     pub(super) async fn beat(self: Arc<Self>) {
         let (mut pause, mut leaving) = (Backoff::default(), self.leaving.subscribe());
@@ -28,6 +31,8 @@ impl Node {
                     .worker_groups
                     .values()
                     .any(|worker_group| worker_group.epoch_status().is_some());
+                let is_watched = !known.worker_groups.is_empty()
+                    && known.up.is_some_and(|up| up <= MOST_WATCHED);
                 let store_status = *self.store_status.lock().unwrap();
                 Beat {
                     member: self.me.clone(),
@@ -51,7 +56,11 @@ impl Node {
                     wall_clock: self.host.wall_clock(),
                     round_trip: self.host.round_trip(),
                     speed: self.rating.speed(),
-                    hold: if leads || *self.leaving.borrow() { LEADING_HOLD } else { hold },
+                    hold: if leads || is_watched || *self.leaving.borrow() {
+                        LEADING_HOLD
+                    } else {
+                        hold
+                    },
                 }
             };
             let (asked, patience) = (Instant::now(), beat.hold + LEADER_PATIENCE * slack);
