@@ -134,7 +134,7 @@ def report(unbroken: Trace, broken: list[Trace], wanted: int) -> None:
         losses += own
         print(*map(json.dumps, own), sep="\n")
         print(
-            f"with {len(own)} losses {end['time']:.1f} s, or {end['time'] / usual['time']:.2f} times"
+            f"with {len(own)} losses {end['time']:.1f} s, {end['time'] / usual['time']:.2f} times"
             f" as long, and {end['recomputed_steps']} repeated steps besides the work that was lost"
         )
         if usual["checksum"] != end["checksum"]:

@@ -71,6 +71,8 @@ pub struct Captured {
     /// For how long pieces were being stored. The wait for ranks that lag is no part of that.
     pub took: Duration,
     pub written: Manifest,
+    /// Of the node's disk.
+    pub free_bytes: u64,
     /// By worker.
     pub reached: Vec<Option<Reached>>,
 }
@@ -105,9 +107,10 @@ impl WorkerGroup {
         let Capture { from, stored_stage, fixed, moving } = capture;
         let mut handles = self.handles.lock().await;
         handles.iter().for_each(|handle| handle.order(Order::Capture { from, stored_stage }));
+        let free_bytes = node.store_status.lock().unwrap().scratch.free_bytes;
         if from.is_none() {
             let (took, written) = Default::default();
-            return Ok(Ok(Captured { took, written, reached: vec![None] }));
+            return Ok(Ok(Captured { took, written, free_bytes, reached: vec![None] }));
         }
         let copies = node.checkpoint_copies();
         let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
@@ -136,7 +139,7 @@ impl WorkerGroup {
             pieces.entry(rank).or_default().push(blob?);
             Ok(())
         });
-        Ok(listed.map(|()| Captured { took, written, reached }))
+        Ok(listed.map(|()| Captured { took, written, free_bytes, reached }))
     }
 }
 
@@ -176,15 +179,18 @@ pub fn writers(manifests: &Manifests, portion: &Portion) -> BTreeMap<Boundary, V
 
 /// Cuts the manifests down to what some workers read.
 pub fn excerpts(manifests: &Manifests, portions: &BTreeMap<u32, Portion>) -> Manifests {
-    let excerpt = |whole: &Manifest| {
+    let excerpt = |at: &Boundary, whole: &Manifest| {
         let ranks = Vec::from_iter(portions.values().flat_map(|portion| whole.writers(portion)));
         let of = |all: &Pieces| {
             ranks.iter().filter_map(|r| Some((r.0, all.get(&r.0)?.clone()))).collect()
         };
-        Manifest { fixed: of(&whole.fixed), moving: of(&whole.moving), areas: Vec::new(), ..*whole }
+        let is_resumed = manifests.keys().rfind(|it| !it.is_repeat()) == Some(at);
+        let fixed = if is_resumed { of(&whole.fixed) } else { Pieces::new() };
+        Manifest { fixed, moving: of(&whole.moving), areas: Vec::new(), ..*whole }
     };
     let each = manifests.iter();
-    each.map(|(&at, read)| (at, read.as_ref().map(excerpt).map_err(EpochError::clone))).collect()
+    each.map(|(at, read)| (*at, read.as_ref().map(|it| excerpt(at, it)).map_err(EpochError::clone)))
+        .collect()
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod checkpoints;
 mod fallback;
 mod inputs;
 mod merging;
+mod pacing;
 mod preparation;
 mod search;
 mod speeds;

@@ -130,6 +130,7 @@ pub fn plan(planning: Planning) -> Result<Planned> {
     Ok(Planned {
         plan: wire::encode(&job.plan),
         steps: job.plan.steps,
+        anchors: job.plan.anchors(),
         saving_bytes: job.plan.result.held_bytes,
         rank_bytes: job.plan.rank_bytes,
         workers,

@@ -191,6 +191,7 @@ pub struct Dealing {
 pub struct Planned {
     pub plan: Bytes,
     pub steps: u64,
+    pub anchors: Option<ebbtide_runtime::Anchors>,
     /// The memory that the first seat needs for the result, once the ranks have ended.
     pub saving_bytes: u64,
     /// What the fullest rank will hold.

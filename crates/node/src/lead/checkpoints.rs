@@ -1,27 +1,30 @@
 //! When an epoch takes a durable checkpoint, and how it commits one.
 
 use super::Lead;
+use super::pacing::{Pacing, Taken};
 use super::preparation::PreparedJob;
 use super::stragglers::Move;
 use crate::checkpoints::{Capture, Captured, Manifest, Manifests, Pieces, latest};
 use crate::epoch_error::EpochError;
-use crate::worker_group::Task;
+use crate::worker_group::{SeatStatus, Task, slowest};
 use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
 use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART};
 use ebbtide_protocol::{Error, Result, Spent, stored};
-use ebbtide_runtime::{BUILD, Boundary};
+use ebbtide_runtime::{Anchors, BUILD, Boundary};
 use ebbtide_store::Group;
 use ebbtide_worker::Portion;
 use futures::future::{FutureExt, join_all};
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-/// Across machines a checkpoint fills the links, and slows the ranks. So the job rests this
-/// many times as long as most machines took to store the last, which costs it about 2%.
-const REST_ACROSS_MACHINES: u32 = 16;
+/// The ledger lists a job's anchors, and each new lead reads all their manifests.
+const MOST_ANCHORS: u64 = 256;
+const MOST_PIECES: u64 = 1 << 16;
+/// Anchors take at most one in so many of the bytes that are free on any of the job's disks.
+const DISK_SHARE: u64 = 4;
 
 /// One in so many of a job's steps. The checkpoints that the first pass leaves are about that close.
 const NEAR: u64 = 16;
@@ -63,17 +66,27 @@ impl Lead {
             (self.seat_statuses.subscribe(), pin!(self.find_move(ready)));
         let least =
             Duration::from_secs(self.allocation.spec.layout.checkpoint_interval_s.unwrap_or(0));
-        let (mut fixed, mut took) = (None, [Duration::ZERO; 2]);
+        let is_fault = |cause: &Cause| !matches!(cause, Cause::Moved | Cause::Redealt);
+        let fault = self.allocation.causes.iter().any(is_fault).then_some(self.born);
+        let (mut fixed, mut pacing) = (None, Pacing::new(ready.planned.anchors, fault));
         let mut stored_at: Option<Instant> = None;
         for number in 1.. {
-            // One slow checkpoint, as when a disk hesitates, must not leave a long stretch with none.
-            let rest =
-                took[0].min(took[1]) * if self.spans_machines() { REST_ACROSS_MACHINES } else { 0 };
+            let rest = match self.spans_machines() {
+                true => pacing.rest(self.node.slack()),
+                false => CHECKPOINT_SETTLING,
+            };
             let due = async {
-                tokio::time::sleep(CHECKPOINT_SETTLING.max(least).max(rest)).await;
-                _ = seat_statuses
-                    .wait_for(|all| all.iter().all(|seat_status| seat_status.due))
-                    .await;
+                let has_begun = |all: &Vec<SeatStatus>| {
+                    let progress = slowest(all.iter().filter_map(|it| it.progress));
+                    progress.is_some_and(|at| at.fraction > 0.0)
+                };
+                if self.has_own_disks() {
+                    _ = seat_statuses.wait_for(has_begun).await;
+                    return sleep(rest.max(least)).await;
+                }
+                // On one disk, the workers know best what a checkpoint costs.
+                sleep(rest.max(least)).await;
+                _ = seat_statuses.wait_for(|all| all.iter().all(|it| it.due)).await;
             };
             let ending = tokio::select! {
                 biased;
@@ -87,7 +100,9 @@ impl Lead {
                 return EpochError::setback(Cause::Redealt, why);
             }
             let spoilt = match self.checkpoint(ready, number, &mut fixed, ending.is_some()).await {
-                Ok(taken) => taken.map(|latest| took = [took[1], latest]).err(),
+                Ok(taken) => {
+                    taken.map(|taken| taken.into_iter().for_each(|it| pacing.note(it))).err()
+                }
                 Err(failure) => return failure,
             };
             stored_at = spoilt.is_none().then(Instant::now);
@@ -106,20 +121,22 @@ impl Lead {
         unreachable!("numbers do not run out")
     }
 
-    /// Gives the time that the median machine took. A failure of the store spoils the checkpoint,
-    /// not the epoch.
+    /// A failure of the store spoils the checkpoint, not the epoch.
     async fn checkpoint(
         &self,
         ready: &PreparedJob,
         number: u64,
         fixed: &mut Option<Fixed>,
         is_last: bool,
-    ) -> Result<Result<Duration>, EpochError> {
+    ) -> Result<Result<Option<Taken>>, EpochError> {
+        let began = Instant::now();
         let from = latest(self.ask_all(|_| Task::Propose).await?);
+        let (held, stride) = (began.elapsed(), ready.planned.anchors.map_or(1, |it| it.stride));
         let capture = Capture {
-            from: from.map(|from| match is_last || self.are_repeats_ending(from, number) {
-                true => from.next_resumable(),
-                false => from,
+            from: from.map(|from| match from.is_reverse() {
+                false if !is_last => Boundary(from.next_resumable().0.next_multiple_of(stride)),
+                true if !is_last && !self.are_repeats_ending(from, number) => from,
+                _ => from.next_resumable(),
             }),
             stored_stage: fixed.as_ref().map(|fixed| fixed.stage),
             fixed: self.group(2 * number - 1),
@@ -127,15 +144,40 @@ impl Lead {
         };
         let spent = self.spent();
         let captured = self.ask_all::<Result<Captured>>(|_| Task::Capture(capture)).await?;
-        Ok(async {
-            let mut captured = captured.into_iter().collect::<Result<Vec<_>>>()?;
-            captured.sort_by_key(|worker_group| worker_group.took);
-            let took = captured[captured.len() / 2].took;
-            self.commit(&ready.planned.workers, capture, spent, captured, fixed)
-                .await
-                .map(|()| took)
-        }
-        .await)
+        let mut captured = match captured.into_iter().collect::<Result<Vec<_>>>() {
+            Ok(captured) => captured,
+            Err(spoilt) => return Ok(Err(spoilt)),
+        };
+        captured.sort_by_key(|worker_group| worker_group.took);
+        let (stored, anchors) = (captured[captured.len() / 2].took, self.anchors(ready, &captured));
+        let workers = &ready.planned.workers;
+        let committed = self.commit(workers, capture, spent, captured, anchors, fixed).await;
+        let is_measured = self.spans_machines() && from.is_some_and(|from| !from.is_reverse());
+        let ended = Instant::now();
+        let to = if is_measured { latest(self.ask_all(|_| Task::Locate).await?) } else { from };
+        let taken =
+            |(from, to)| Taken { began: (began, from), ended: (ended, to), held, stored, anchors };
+        Ok(committed.map(|()| from.zip(to).map(taken)))
+    }
+
+    fn has_own_disks(&self) -> bool {
+        self.spans_machines() && !self.node.shares_disk()
+    }
+
+    /// How many the job should keep, if each is like this checkpoint.
+    fn anchors(&self, ready: &PreparedJob, captured: &[Captured]) -> Option<u16> {
+        let Anchors { steps, apart, .. } =
+            ready.planned.anchors.filter(|_| self.has_own_disks())?;
+        let at = captured.iter().flat_map(|it| &it.reached).flatten().next()?.boundary;
+        let left = if at.is_reverse() { steps.min(at.step()) } else { steps };
+        let pieces = || captured.iter().map(|it| it.written.moving.values().flatten());
+        let bytes: u64 = pieces().map(|own| own.map(|piece| piece.len).sum()).max()?;
+        let free_bytes = captured.iter().map(|it| it.free_bytes).min()?;
+        let room = free_bytes / DISK_SHARE / self.node.checkpoint_copies().wanted as u64;
+        let listed = MOST_PIECES.checked_div(pieces().flatten().count() as u64)?;
+        // The ledger thins them unevenly, and leaves some gaps twice as long as others.
+        let useful = 2 * left / apart;
+        Some(useful.min(room.checked_div(bytes)?).min(listed).min(MOST_ANCHORS) as u16)
     }
 
     /// A checkpoint among repeats saves none of the steps that have been reversed, so their end is
@@ -154,6 +196,7 @@ impl Lead {
         capture: Capture,
         spent: Spent,
         captured: Vec<Captured>,
+        anchors: Option<u16>,
         stored: &mut Option<Fixed>,
     ) -> Result<()> {
         let mut all = captured.iter().flat_map(|worker_group| &worker_group.reached);
@@ -180,11 +223,8 @@ impl Lead {
         let copies = self.node.checkpoint_copies();
         let blob =
             self.node.store().put_here(capture.moving, stored::encode(&manifest), copies).await?;
-        self.report(Report::Checkpoint(
-            Checkpoint { manifest: blob, fixed, reached, anchors: None },
-            spent,
-        ))
-        .await;
+        let checkpoint = Checkpoint { manifest: blob, fixed, reached, anchors };
+        self.report(Report::Checkpoint(checkpoint, spent)).await;
         self.has_checkpoint.store(true, Relaxed);
         // The ledger may drop any other at once, and its groups are then dead for good.
         if !reached.boundary.is_repeat() {

@@ -1,6 +1,7 @@
 //! What is done before a job runs: it is `compiled` once, and then planned for the memory at hand.
 
 pub(crate) mod account;
+mod anchors;
 mod backlog;
 mod block;
 mod borders;
@@ -22,6 +23,7 @@ pub(crate) mod results;
 mod slow;
 mod windows;
 
+pub use anchors::Anchors;
 pub use block::BlockPlan;
 pub use compiled::{CompiledJob, Summary};
 pub use division::{BlockSeat, Machines};

@@ -1,0 +1,34 @@
+//! The checkpoints of the first pass that a job needs, to do without its snapshots after a loss.
+
+use super::Plan;
+use ebbtide_blocks::SWEEP_STEPS;
+use serde::{Deserialize, Serialize};
+
+/// A resumed reverse pass stores all the states from one anchor to the next, if it has snapshots
+/// enough. It then repeats each step only once.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Anchors {
+    /// Those of the loops that are reversed.
+    pub steps: u64,
+    /// Closer ones would spare no steps.
+    pub apart: u64,
+    /// At multiples of this, a checkpoint cuts none of the blocks' sweeps in two.
+    pub stride: u64,
+    /// The first pass's part of the job's time.
+    pub first_pass: f64,
+}
+
+impl Plan {
+    /// `None` if no loop is reversed.
+    pub fn anchors(&self) -> Option<Anchors> {
+        let reversed = || self.phases.iter().filter(|it| it.is_loop && it.schedule.steps > 0);
+        let snapshots = reversed().max_by_key(|phase| phase.steps)?.schedule.snapshots;
+        Some(Anchors {
+            steps: reversed().map(|phase| phase.steps).sum(),
+            // They are asked for by the clock, and so come a little early or late.
+            apart: (snapshots * 7 / 8).max(1),
+            stride: self.division.as_ref().map_or(1, |it| SWEEP_STEPS[0] * it.period) as u64,
+            first_pass: self.progress([self.steps, 0, 0]).fraction,
+        })
+    }
+}
