@@ -142,3 +142,26 @@ def test_a_failure_on_blocks_names_where_its_nan_began(gradient):
         gradient(logarithms, PLATE, wrt="start", ranks=2, interpret=True)
     with pytest.raises(eb.RunError, match="with `--plain-ranks`"):
         gradient(eb.trace(logarithms, PLATE, ranks=2), PLATE, wrt="start", interpret=True)
+
+
+@pytest.mark.parametrize("ranks_per_process", [None, 1])
+def test_a_test_of_the_courant_number_runs_on_blocks(gradient, ranks_per_process):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["start"].shape[1:])
+
+        def step(u, n):
+            eb.check(grid.max(abs(u)) * 2 / 5.0 < inputs["limit"], "too fast")
+            return 1.1 * u + 0.001 * np.tanh(grid.at(grid.exchange(u), x=1))
+
+        eb.add_misfit(eb.time_loop(step, grid.read(inputs["start"]), steps=30) ** 2)
+
+    inputs = {"start": np.random.default_rng(0).random((40, 32, 64)), "limit": 99.0}
+    both = [eb.trace(model, inputs, ranks=3, plain_ranks=x) for x in (False, True)]
+    assert both[0].blocks == "yes"
+    options = {"wrt": "start", "ranks_per_process": ranks_per_process}
+    np.testing.assert_allclose(
+        *(gradient(x, inputs, **options).gradient["start"] for x in both), rtol=1e-12
+    )
+    for program in both:
+        with pytest.raises(eb.RunError, match=r"too fast.*step 11"):
+            gradient(program, inputs | {"limit": 1.1}, **options)

@@ -428,7 +428,9 @@ impl Grid {
     /// The best of the tiles' `own`, which the library vouches to be that of one rank.
     #[track_caller]
     fn locate(&self, kind: Reduction, tile: Traced, own: Located) -> Located {
-        let found = self.comm.locate(kind, tile, own);
+        let start = Moment::now();
+        let (found, end) = (self.comm.locate(kind, tile, own), Moment::now());
+        trace::with(|recorder| recorder.collections.push(start.0..end.0));
         Claim::make(self, Subject::Extreme { kind, is_index: false }, &[tile], found.value);
         // Infinite water ties with land, whose first cell may be in no tile.
         if self.layout.wet.is_none() {

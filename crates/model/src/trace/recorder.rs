@@ -27,7 +27,7 @@ pub(crate) struct Recorder {
     pub origins: Origins,
     /// Each array that gauges have picked from a field, with that field and the grid's cells.
     pub samples: Vec<(Value, Value, Vec<[usize; 2]>)>,
-    /// The numbers of the values that each collection of samples made.
+    /// The numbers of the values that each collection of samples, or of tiles' extremes, made.
     pub collections: Vec<std::ops::Range<u32>>,
     /// The messages of the model's own checks.
     pub checks: rustc_hash::FxHashSet<Arc<str>>,

@@ -3,6 +3,7 @@
 //! A field is right only where the proof shows that the ranks' are: on the near cells, and in their
 //! fresh halos. So all that leaves the fields is first selected to those, or discards the rest.
 
+use super::bounds::ONLY_COMPARED;
 use super::frame::Cells;
 use super::needs::Call;
 use super::writer::{Held, Writer};
@@ -68,6 +69,10 @@ impl Writer<'_> {
                 let args = [self.zero_outside(Cells::Wet, field)?, self.places([y, x])?];
                 (Held::AsWritten, self.emit(Op::Sample { cells: [].into() }, &args, &ty)?)
             }
+            Call::Extreme(Some(kind), tile) if ty.dtype == DType::Float => {
+                (Held::Extreme(kind), self.get(tile, Held::Field)?)
+            }
+            Call::Extreme(..) => return self.refuse(ONLY_COMPARED),
             Call::Collect(samples) => (Held::AsWritten, self.get(samples, Held::AsWritten)?),
             Call::Sum(x) => {
                 let totals = self.total(x, &ty.shape)?;
@@ -210,10 +215,7 @@ impl Writer<'_> {
                 let (holds, cells) =
                     (self.held(x).1, if self.pad(x) > 0 { Cells::Padded } else { Cells::Near });
                 let fails = self.b.unary(Unary::Not, holds)?;
-                let fails = self.b.binary(Binary::And, self.mask(cells), fails)?;
-                let failures = self.emit(Op::Total, &[fails], &Type::scalar(DType::Float))?;
-                let zero = self.b.float(0.0);
-                self.b.binary(Binary::Equal, failures, zero).and_then(|x| self.b.check(x, message))
+                self.none_of(cells, fails).and_then(|x| self.b.check(x, message))
             }
             Op::Record { output, shape, selection } => {
                 let grid = self.framing.grid;

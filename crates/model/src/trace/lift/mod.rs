@@ -4,6 +4,7 @@
 //! finds the instructions that matter, `writer` and `fields` write them again by their forms, and
 //! `frame` has the cells that they then work on.
 
+mod bounds;
 mod fields;
 mod frame;
 mod needs;
@@ -58,7 +59,7 @@ pub(super) fn first_stray(trace: &Trace, rank: usize) -> Option<String> {
         let given =
             std::mem::replace(&mut last, inst.outs.first()).map(|x| trace.marks[rank].get(x));
         let what = match &inst.op {
-            Op::StartSum { keys: 1.., .. } => "an extreme over the ranks",
+            Op::StartSum { keys: 1.., .. } if !is_grids(inst) => "an extreme over the ranks",
             Op::StartSum { group: Group::All, .. }
                 if matches!(given, Some(Some(super::Mark::Gives { .. }))) =>
             {

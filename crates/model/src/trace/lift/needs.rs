@@ -20,6 +20,8 @@ pub enum Call<'a> {
     SampleAt([Value; 3]),
     Collect(Value),
     Sum(Value),
+    /// With no kind, the cell that has it.
+    Extreme(Option<Reduction>, Value),
 }
 
 pub struct Needs<'a> {
@@ -41,6 +43,9 @@ impl<'a> Needs<'a> {
             let call = match (&claim.subject, &claim.args[..]) {
                 (Subject::Gauges { how: How::Collected, .. }, &[x]) => Call::Collect(x),
                 (Subject::Sampled, &[field, y, x]) => Call::SampleAt([field, y, x]),
+                (&Subject::Extreme { kind, is_index }, &[x]) => {
+                    Call::Extreme(Some(kind).filter(|_| !is_index), x)
+                }
                 _ => continue,
             };
             calls.insert(claim.result, call);
@@ -93,6 +98,7 @@ impl<'a> Needs<'a> {
                     Some(Call::Exchange(x) | Call::Sample(x, _) | Call::Collect(x) | Call::Sum(x)),
                     _,
                 ) => vec![x],
+                (Some(Call::Extreme(_, x)), _) => vec![x],
                 (Some(Call::SampleAt(args)), _) => args.to_vec(),
                 (None, Op::When { then, otherwise }) => {
                     let [a, b] = [then, otherwise].map(|way| self.carried(inst, &way.results));

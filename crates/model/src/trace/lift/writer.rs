@@ -1,5 +1,6 @@
 //! Writes one rank's instructions again: its loops, its branches, and all that has no field.
 
+use super::bounds::ONLY_COMPARED;
 use super::frame::{Cells, Framing};
 use super::needs::Needs;
 use crate::Grid;
@@ -19,6 +20,8 @@ pub enum Held {
     Field,
     /// As the sum of its elements, which is all that is known of a subtotal.
     Sum,
+    /// As a field, of whose near cells it is the least or the greatest.
+    Extreme(Reduction),
 }
 
 pub struct Writer<'a> {
@@ -92,7 +95,7 @@ impl Writer<'_> {
             Held::AsWritten => cells.to_vec(),
             Held::Flat => cells.iter().map(|&extent| extent.min(1)).collect(),
             Held::Field => self.framing.shape.to_vec(),
-            Held::Sum => return Type::scalar(DType::Float),
+            Held::Sum | Held::Extreme(_) => return Type::scalar(DType::Float),
         };
         Type::new(*dtype, &[layers, &cells].concat())
     }
@@ -106,8 +109,8 @@ impl Writer<'_> {
                 self.b.constant(&ty, &[number])
             }
             Held::Flat => self.b.broadcast(x, &ty.shape),
-            _ => self
-                .refuse("work on a field that is not the same in every cell, such as an extreme"),
+            Held::Extreme(_) => self.refuse(ONLY_COMPARED),
+            _ => self.refuse("work on a field that is not the same in every cell"),
         }
     }
 
@@ -137,7 +140,9 @@ impl Writer<'_> {
                 result_ops!() => self.effect(inst),
                 _ => {
                     let (out, (held, made)) = (inst.outs[0], self.made(inst)?);
-                    if *self.b.type_of(made) != self.ty(out, held) {
+                    if *self.b.type_of(made) != self.ty(out, held)
+                        && !matches!(held, Held::Extreme(_))
+                    {
                         return self.refuse("this operation, which changes a field's type");
                     }
                     self.values.insert(out, (held, made));
@@ -152,6 +157,8 @@ impl Writer<'_> {
         let ty = self.ty(out, held);
         if let Some(call) = self.needs.call(inst) {
             return self.called(call, out);
+        } else if let Some(made) = self.on_extreme(inst) {
+            return made;
         } else if held == Held::Field {
             return Ok((held, self.on_field(inst, &ty)?));
         } else if let Some(sum) = self.subtotal(inst)? {

@@ -38,3 +38,33 @@ fn random_stencils_are_lifted_rightly_or_not_at_all() {
     }
     assert!((20..55).contains(&lifted), "{lifted} were lifted");
 }
+
+/// Values are rounded so that they often tie with their limits, and some are NaN or infinite.
+#[test]
+fn random_tests_of_extremes_come_out_as_on_plain_ranks() {
+    for seed in 0..30 {
+        assert_lifts(&|comm| {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let grid =
+                grid(comm, rng.usize(1..3), [None, Some("bay"), Some("shore")][rng.usize(..3)]);
+            let k = grid.read(&input("k"));
+            let u = time_loop(3, grid.read(&input("x")), |u, n| {
+                let (mut rng, mut u) = (rng.clone(), diffuse(&grid, u, k));
+                for test in 0..12 {
+                    let odd = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY, 0.5][rng.usize(..4)];
+                    let x = select(k.gt(2.0 * rng.f64()), odd, (2.0 * u).round());
+                    let x = if rng.bool() { x } else { x.get(index![0]) };
+                    let x = if rng.bool() { grid.max(x) } else { grid.min(x) }.value;
+                    let x = [x, 0.5 * x, x * 3.0 / 1.5][rng.usize(..3)];
+                    let limit = n + if rng.u8(..5) == 0 { odd } else { rng.i8(-2..2).into() };
+                    let holds =
+                        [x.lt(limit), x.le(limit), x.gt(limit), x.ge(limit)][rng.usize(..4)];
+                    record(&format!("test{test}"), holds);
+                    u = select(holds, u, 0.9 * u);
+                }
+                u
+            });
+            add_misfit(grid.sum(u * u));
+        });
+    }
+}
