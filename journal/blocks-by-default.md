@@ -104,3 +104,17 @@ The main grid, with 200 steps, ran once each way under `ebbtide profile`. The ai
 | New values, 512 ranks | 2.9 | 1.9 | | |
 
 The command starts Python and traces again for new values. Without that it would take 1.0 s.
+
+## A later look
+
+[Padding](padding.md) and [tracing in forks](tracing-in-forks.md) have entries of their own. These are single runs on one thread of a loaded machine, in seconds of the processor, at 70a49c6c.
+
+| Model | Gradient on plain ranks | On a block | The block's reverse pass, in forward runs | `plan`'s estimate |
+|---|---|---|---|---|
+| Coastal, 64 x 32 x 3, 8,000 steps | 2.33 | 2.90 | 4.2 | 4.2 |
+| Coastal, 200 x 150 x 12, 600 steps | 7.41 | 5.03 | 3.3 | 4.2 |
+| The port, likewise | 9.73 | 6.81 | 4.7 | 4.8 |
+
+For the main grid the estimate is 4.2, and 4.3 to 4.7 were measured. That is no worse than on plain ranks, so blocks got no table of costs of their own.
+
+The smallest grid's kernels took 1.87 s on a block and 1.70 s on plain ranks, at 5e1a7e22. The task's own loop added 0.72 s, of which about a third went in prefetching and a fifth in listing rows' pointers. Neither has been changed.
