@@ -37,7 +37,7 @@ All three are within the noise, and it changes the model's rounding, so it is no
 
 ## What failed
 
-Commit LOST has the kernels' and tasks' switches as a patch, with that pressure. Each row is from one trial, and gives the time of all sweeps for a step.
+Commit c12d0d7f has the kernels' and tasks' switches as a patch, with that pressure. Each row is from one trial, and gives the time of all sweeps for a step.
 
 | Tried | Processor | Without | With |
 |---|---|---|---|
