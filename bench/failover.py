@@ -23,6 +23,7 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -36,14 +37,14 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 import load_model
+import nodes
 import numpy as np
 import outages
 import psutil
+from outages import WATCHED_S
 
 CONTROLLERS = 3
 INSTALLED = Path(sys.executable).with_name("ebbtide")
-# A new leader gives up on the nodes of a thousand that it has not heard after 16 s.
-WATCHED_S = 22
 CALLERS_A_PROCESS = 1000
 
 
@@ -234,7 +235,9 @@ def run_wide(cluster: Cluster, scene: str) -> None:
 
     def send(number: int) -> None:
         for machine in silent:
-            os.killpg(cluster.nodes[cluster.addresses.index(machine["address"])].pid, number)
+            nodes.signal_tree(
+                cluster.nodes[cluster.addresses.index(machine["address"])].pid, number
+            )
 
     def note(news: object) -> None:
         print(f"{time.monotonic() - began:.1f}", json.dumps(news), file=sys.stderr)
@@ -278,6 +281,7 @@ def main() -> None:
     add("--scenes", nargs="*", choices=scenes, default=scenes[:2])
     add("--patience", type=float, default=70, help="the seconds after which a scene is given up")
     add("--elsewhere", default="/dev/shm", help="for the folders of all but the controllers")
+    add("--logs", type=Path, help="a folder that keeps the nodes' logs")
     add("--ebbtide", default=INSTALLED, help="the command")
     given = parser.parse_args()
     if "zone" in given.scenes and given.zones < 3:
@@ -293,6 +297,10 @@ def main() -> None:
                 play(cluster, scene)
         finally:
             cluster.kill()
+            if given.logs:
+                given.logs.mkdir(parents=True, exist_ok=True)
+                for log in Path(folder).glob("*.log"):
+                    shutil.copy(log, given.logs)
 
 
 if __name__ == "__main__":

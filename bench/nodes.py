@@ -27,6 +27,17 @@ def ask(*words: object) -> Any:
     return json.loads(subprocess.check_output([*map(str, words), "--json"]))
 
 
+def signal_tree(node: int, number: int) -> None:
+    """Hits a node and its workers."""
+    pids = [node]
+    for file in Path(f"/proc/{node}/task").glob("*/children"):
+        with suppress(OSError):  # Its thread has ended.
+            pids += map(int, file.read_text().split())
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 def parser(usage: str | None) -> argparse.ArgumentParser:
     made = argparse.ArgumentParser(usage=usage)
     add = made.add_argument
@@ -76,15 +87,7 @@ class Nodes:
         )
 
     def signal(self, address: str, number: int) -> None:
-        """Hits a node and its workers."""
-        node = self.nodes[address].pid
-        pids = [node]
-        for file in Path(f"/proc/{node}/task").glob("*/children"):
-            with suppress(OSError):  # Its thread has ended.
-                pids += map(int, file.read_text().split())
-        for pid in pids:
-            with suppress(ProcessLookupError):
-                os.kill(pid, number)
+        signal_tree(self.nodes[address].pid, number)
 
     def replace(self, address: str) -> None:
         """It comes back with an empty disk."""
