@@ -1,7 +1,7 @@
 //! Spreading blobs over the nodes' shelves, and reading them back.
 
-use crate::ranking::{USUAL_HOLDERS, ranked};
-use crate::silence::Watched;
+use crate::ranking::{USUAL_HOLDERS, extra_copies, ranked};
+use crate::silence::{Unanswered, Watched};
 use crate::{
     Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Home, Reply, Request, Result, Zones, blocking,
 };
@@ -18,6 +18,8 @@ use tokio::time::timeout;
 const CHUNKS_AT_ONCE: usize = 8;
 /// After this long without an answer, one more node is asked as well.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// So many may be asked at once in place of nodes that have been silent for that long already.
+const MOST_STAND_INS: usize = 2;
 
 #[async_trait]
 pub trait Peers: Send + Sync {
@@ -71,11 +73,12 @@ pub struct Store {
     /// This node, which reads from its own shelf where it can.
     pub(crate) me: String,
     silence: Option<Duration>,
+    unanswered: Arc<Unanswered>,
 }
 
 impl Store {
     pub fn new(peers: Arc<dyn Peers>, me: String) -> Self {
-        Self { peers, me, silence: None }
+        Self { peers, me, silence: None, unanswered: Arc::default() }
     }
 
     /// The same store for a reader that has somewhere else to go. A chunk's read fails once all the
@@ -375,7 +378,7 @@ impl Store {
     /// Gives the payload and its hash.
     pub(crate) async fn get_chunk(&self, id: ChunkId) -> Result<(Bytes, Hash)> {
         let mut nodes = self.ranked(id);
-        let usual = USUAL_HOLDERS.min(nodes.len());
+        let usual = (USUAL_HOLDERS + extra_copies(nodes.len())).min(nodes.len());
         let holders = &mut nodes[..usual];
         if id.home.is_none() {
             // A job's machines all read its inputs at once, and so share out the holders.
@@ -432,20 +435,35 @@ impl Store {
         request: Request,
         copies: Copies,
     ) -> Gathered {
-        // Each is a task, so that the copies that are only wanted go on after this returns.
-        let mut ask_next = |got: &Gathered| {
+        let (patience, mut stand_ins) = (PATIENCE * self.peers.slack(), 0..MOST_STAND_INS);
+        let mut next = |got: &Gathered| {
             let known = zones.zip(got.nodes.first());
             let apart = known.and_then(|(it, yes)| unasked.iter().position(|n| it.differ(n, yes)));
             let any = (got.nodes.len() < copies.required && !unasked.is_empty()).then_some(0);
-            let node = unasked.remove(apart.or(any)?);
-            let (peers, request) = (self.peers.clone(), request.clone());
-            Some(tokio::spawn(async move { (peers.ask(&node, request).await, node) }))
+            Some(unasked.remove(apart.or(any)?))
         };
-        let mut got = Gathered::default();
-        let mut open =
-            FuturesUnordered::from_iter((0..copies.wanted).map_while(|_| ask_next(&got)));
+        // Each is a task, so that the copies that are only wanted go on after this returns.
+        let mut ask_next = |got: &Gathered| {
+            let mut tasks = Vec::new();
+            while let Some(node) = next(got) {
+                let is_silent = self.unanswered.silence_of(&node) >= patience;
+                let (Self { peers, unanswered, .. }, request) = (self.clone(), request.clone());
+                tasks.push(tokio::spawn(async move {
+                    (unanswered.awaiting(&node, peers.ask(&node, request)).await, node)
+                }));
+                // If many seem silent, it is this node's own link that is slow.
+                if !is_silent || stand_ins.next().is_none() {
+                    break;
+                }
+            }
+            tasks
+        };
+        let (mut got, mut wait) = (Gathered::default(), patience);
+        let mut open = FuturesUnordered::from_iter((0..copies.wanted).flat_map(|_| ask_next(&got)));
         while got.nodes.len() < copies.required || zones.is_some_and(|it| !it.part(&got.nodes)) {
-            match timeout(PATIENCE * self.peers.slack(), open.next()).await {
+            match timeout(wait, open.next()).await {
+                // Holders are slow when many read from them, and each further request adds to that.
+                Err(_) if matches!(request, Request::Get(_)) => wait *= 2,
                 Ok(None) | Err(_) => {}
                 Ok(Some(Ok((Ok(Reply::Missing), _)))) => open.extend(ask_next(&got)),
                 Ok(Some(Ok((Ok(reply), node)))) => {

@@ -9,10 +9,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// Silence is counted in these, so that a pause of this node is not put down to the others.
 const TICK: Duration = Duration::from_secs(1);
+
+/// Since when each node has owed an answer, and given none to any request.
+///
+/// A submission goes to the store several times. Without this, it would wait for a silent node each
+/// time, until the leader has given up on that.
+#[derive(Default)]
+pub(crate) struct Unanswered(Mutex<BTreeMap<String, Instant>>);
+
+impl Unanswered {
+    pub async fn awaiting<T>(&self, node: &str, reply: impl Future<Output = T>) -> T {
+        self.0.lock().unwrap().entry(node.into()).or_insert_with(Instant::now);
+        let reply = reply.await;
+        self.0.lock().unwrap().remove(node);
+        reply
+    }
+
+    pub fn silence_of(&self, node: &str) -> Duration {
+        self.0.lock().unwrap().get(node).map_or(Duration::ZERO, Instant::elapsed)
+    }
+}
 
 /// The peers of one read, or of any other long call.
 pub struct Watched {

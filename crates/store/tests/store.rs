@@ -26,6 +26,7 @@ struct Nodes {
     zones: Mutex<usize>,
     /// Whether the network flips a bit of each chunk that is sent, and of each that is fetched.
     garbles: Mutex<(bool, bool)>,
+    requests: Mutex<usize>,
 }
 
 #[async_trait]
@@ -51,6 +52,7 @@ impl Peers for Nodes {
 
     async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
         let node = node.parse().unwrap();
+        *self.requests.lock().unwrap() += 1;
         if *self.paused.lock().unwrap() == Some(node) {
             std::future::pending::<()>().await;
         }
@@ -79,8 +81,8 @@ impl Nodes {
         let root = tempfile::tempdir().unwrap();
         let disk = |n: usize| Arc::new(FileDisk::open(&root.path().join(n.to_string())).unwrap());
         let shelves = (0..count).map(|n| Arc::new(Shelf::new(disk(n), n.to_string()))).collect();
-        let (down, paused, delay, draining, zones, garbles) = Default::default();
-        Arc::new(Self { root, shelves, down, paused, delay, draining, zones, garbles })
+        let (down, paused, delay, draining, zones, garbles, requests) = Default::default();
+        Arc::new(Self { root, shelves, down, paused, delay, draining, zones, garbles, requests })
     }
 
     fn store(self: &Arc<Self>, node: usize) -> Store {
@@ -567,4 +569,29 @@ async fn nodes_that_trim_at_once_do_not_count_on_one_another() {
     });
     futures::future::join_all(trims).await;
     assert!((0..5).map(|node| nodes.files(node).len()).sum::<usize>() >= 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_holder_is_waited_for_only_once() {
+    let nodes = Nodes::new(3);
+    let (store, mut blobs) = (nodes.store(0), Vec::new());
+    for len in 1..20 {
+        blobs.push(store.put(GROUP, content(len), THREE).await.unwrap());
+    }
+    *nodes.paused.lock().unwrap() = Some(1);
+    let start = tokio::time::Instant::now();
+    for blob in blobs {
+        assert_eq!(store.copies(blob.chunks(), 2).await, 2);
+    }
+    assert_eq!(start.elapsed().as_secs(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_does_not_keep_adding_to_the_load_of_slow_holders() {
+    let nodes = Nodes::new(10);
+    let blob = nodes.store(0).put(GROUP, content(9), THREE).await.unwrap();
+    *nodes.delay.lock().unwrap() = Duration::from_millis(6500);
+    *nodes.requests.lock().unwrap() = 0;
+    assert_eq!(nodes.store(0).get(blob).await.unwrap(), content(9));
+    assert_eq!(*nodes.requests.lock().unwrap(), 3);
 }
