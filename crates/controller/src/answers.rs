@@ -10,7 +10,7 @@ use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
-use ebbtide_protocol::timeouts::{ROSTER_CALM, TURN_PATIENCE};
+use ebbtide_protocol::timeouts::{HINT_KEPT, ROSTER_CALM, TURN_PATIENCE};
 use ebbtide_protocol::{
     Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Upload, Users, wire,
 };
@@ -250,7 +250,7 @@ impl Controller {
             LeaderRequest::Ping => wire::encode(&()),
             LeaderRequest::Beat(beat) => wire::encode(&self.beat(beat).await?),
             LeaderRequest::Missed(boots) => {
-                self.miss(&boots);
+                self.miss(&boots, HINT_KEPT);
                 wire::encode(&())
             }
             LeaderRequest::Commit(command) => wire::encode(&self.carry_out(by, command).await?),

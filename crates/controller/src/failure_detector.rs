@@ -11,6 +11,7 @@ use ebbtide_protocol::timeouts::{
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -31,8 +32,9 @@ pub struct FailureDetector {
     /// How many members are up.
     up: usize,
     heard: BTreeMap<Boot, Heard>,
-    /// When the leader was first told that each does not answer another node.
-    missed: BTreeMap<Boot, Ticks>,
+    /// When the leader was first told that each does not answer another node, and until when that
+    /// holds. A busy leader may be slow to hear a node, so one late answer must not condemn it.
+    missed: BTreeMap<Boot, Range<Ticks>>,
     /// When a large cluster gave up on a node, if that may yet prove to be the first of several.
     first_loss: Option<Ticks>,
     /// Their machines answer that nothing listens, which no load can cause.
@@ -82,12 +84,13 @@ impl FailureDetector {
     }
 
     /// Tells whether that is news. The node's heartbeat is then due at once.
-    fn miss(&mut self, boot: Boot) -> bool {
+    fn miss(&mut self, boot: Boot, kept: Ticks) -> bool {
         if let Some(heard) = self.heard.get_mut(&boot) {
             heard.next_by = heard.next_by.min(self.now + LATE);
         }
         let is_news = !self.is_missed(boot);
-        self.missed.entry(boot).or_insert(self.now);
+        let span = self.missed.entry(boot).or_insert(self.now..self.now);
+        span.end = span.end.max(self.now.saturating_add(kept));
         is_news
     }
 
@@ -163,13 +166,14 @@ impl FailureDetector {
     /// is mostly the node's neighbours who tell.
     pub fn of(&self, boot: Boot) -> Ticks {
         let (at, slack) = self.heard.get(&boot).map_or((0, 1), |heard| (heard.at, heard.slack));
-        let missed = self.missed.get(&boot).map_or(0, |told| self.now - told + MISSED);
+        let missed = self.missed.get(&boot).map_or(0, |told| self.now - told.start + MISSED);
         ((self.now - at) / Ticks::from(slack.max(self.slack()))).max(missed)
     }
 
     /// A node that others have found silent, and for longer, is not given the full time again.
     pub fn take_down(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Vec<Command> {
         self.up = ledger.up().count();
+        self.missed.retain(|_, span| span.contains(&self.now));
         let is_accused = |boot| {
             let mut latest = ledger.jobs.values().filter_map(|job| job.setbacks.last());
             latest.any(|s| matches!(s.cause, Cause::Blame { by, on } if on == boot && by != on))
@@ -236,9 +240,9 @@ impl FailureDetector {
 }
 
 impl Controller {
-    pub(super) fn miss(&self, boots: &[Boot]) {
+    pub(super) fn miss(&self, boots: &[Boot], kept: Ticks) {
         let detector = &mut self.soft_state.lock().unwrap().detector;
-        if boots.iter().filter(|&&boot| detector.miss(boot)).count() > 0 {
+        if boots.iter().filter(|&&boot| detector.miss(boot, kept)).count() > 0 {
             self.misses.notify_waiters();
         }
     }
@@ -246,7 +250,7 @@ impl Controller {
     /// Returns once the node has shown that it is sound, or is down. Then its epochs are over, and
     /// so no link to it is blamed.
     pub(super) async fn check_on(&self, boot: Boot) {
-        self.miss(&[boot]);
+        self.miss(&[boot], Ticks::MAX);
         let start = Instant::now();
         let is_in_doubt = || {
             let is_up = self.ledger.borrow().up().any(|member| member.boot == boot);
@@ -307,19 +311,41 @@ impl Controller {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use ebbtide_protocol::timeouts::HINT_KEPT;
     use ebbtide_protocol::{Capacity, Vectors};
 
-    #[test]
-    fn a_new_leader_calls_a_node_that_is_missed_and_keeps_it_if_it_answers() {
-        let (mut ledger, mut detector) = (Ledger::default(), FailureDetector::default());
+    fn large_cluster() -> Ledger {
+        let mut ledger = Ledger::default();
         let capacity = Capacity { cores: 1, memory_bytes: 1, vectors: Vectors::Sse2 };
         for id in 1..=1000 {
             let address = format!("{id}:1");
             let member = Member { id, boot: id, address, capacity, down_since: None, zone: None };
             ledger.apply(id, Command::Join(member)).unwrap();
         }
+        ledger
+    }
+
+    #[test]
+    fn a_node_is_given_up_only_if_its_neighbours_go_on_missing_it() {
+        let (ledger, mut detector) = (large_cluster(), FailureDetector::default());
+        let (late, lost) = (7, 8);
+        detector.miss(late, HINT_KEPT);
+        let verdict = loop {
+            detector.miss(lost, HINT_KEPT);
+            detector.now += MISSED / 2;
+            match detector.take_down(&ledger, &BTreeSet::new()) {
+                none if none.is_empty() => assert!(detector.now < DOWN),
+                verdict => break verdict,
+            }
+        };
+        assert!(matches!(verdict[..], [Command::Down(boot)] if boot == lost), "{verdict:?}");
+    }
+
+    #[test]
+    fn a_new_leader_calls_a_node_that_is_missed_and_keeps_it_if_it_answers() {
+        let (ledger, mut detector) = (large_cluster(), FailureDetector::default());
         let (sound, lost) = (7, 8);
-        assert!(detector.miss(sound) && detector.miss(lost));
+        assert!(detector.miss(sound, Ticks::MAX) && detector.miss(lost, Ticks::MAX));
         let called = ledger.up().filter(|member| detector.is_late(member));
         assert_eq!(Vec::from_iter(called.map(|member| member.boot)), [sound, lost]);
         detector.reach(sound);

@@ -21,6 +21,7 @@ mod parting;
 mod placement;
 mod queue;
 mod raft;
+mod read_index;
 mod rejoin;
 mod restoring;
 mod roster;
@@ -55,12 +56,12 @@ use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::{
-    ELECTION_PATIENCE, QUORUM_PATIENCE, REJOIN_GRACE, SURVEY_INTERVAL,
+    ELECTION_PATIENCE, QUORUM_PATIENCE, REJOIN_GRACE, ROUND_INTERVAL, SURVEY_INTERVAL,
 };
 use ebbtide_protocol::{Error, Result};
 use ledger::{Applied, Command, Ledger, Life, NodeId, Stamp};
+use openraft::BasicNode;
 use openraft::storage::RaftLogStorage;
-use openraft::{BasicNode, ReadPolicy};
 use raft::{Proposal, Raft};
 use schedule::SoftState;
 use std::collections::BTreeMap;
@@ -87,6 +88,7 @@ pub struct Controller {
     /// How many voters to keep.
     voters: usize,
     raft: OnceLock<Raft>,
+    read_index: read_index::ReadIndex,
     /// No vote goes to a log that ends before this.
     floor: Mutex<Option<LogId>>,
     /// The last whose log was found to have parted from this one.
@@ -128,6 +130,7 @@ impl Controller {
             node,
             voters,
             raft: OnceLock::new(),
+            read_index: Default::default(),
             floor: Mutex::default(),
             refused_leader: Mutex::default(),
             remedy: watch::Sender::default(),
@@ -272,7 +275,8 @@ impl Controller {
     async fn confirm_lead(&self) -> Result<()> {
         let raft = self.raft()?;
         let asked = Instant::now();
-        with_quorum(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        let gap = if self.slack() > 1 { ROUND_INTERVAL } else { Duration::ZERO };
+        self.read_index.next_round(raft, gap).await?;
         METRICS.confirming.observe(asked.elapsed().as_secs_f64());
         let term = self.log.vote();
         let mut soft_state = self.soft_state.lock().unwrap();

@@ -14,17 +14,19 @@ use std::sync::Arc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-/// Ids are random, so when ten of a thousand go, one goes with all its watchers once in 100,000 times.
-/// It is then found by those who take their places.
 const WATCHED: usize = 3;
+/// With one of three zones, one node in 27 goes together with all its watchers. So a node watches one
+/// more for each that it misses, up to this many.
+const MOST_WATCHED: usize = 12;
 
 impl Node {
     pub(super) async fn watch_neighbours(self: Arc<Self>) {
         // A call stays open until it is answered, so that a slow handshake is not begun again.
         let (mut pings, mut telling) = (BTreeMap::<Boot, JoinSet<bool>>::new(), JoinSet::new());
+        let mut watched = WATCHED;
         self.until_large().await;
         loop {
-            let (neighbours, mut missed) = (self.neighbours(), Vec::new());
+            let (neighbours, mut missed) = (self.neighbours(watched), Vec::new());
             pings.retain(|boot, _| neighbours.contains_key(boot));
             for (boot, address) in neighbours {
                 let ping = pings.entry(boot).or_default();
@@ -38,6 +40,7 @@ impl Node {
                     });
                 }
             }
+            watched = MOST_WATCHED.min(WATCHED + missed.len());
             _ = telling.try_join_next();
             let leader = self.leader.borrow().clone();
             if let Some(leader) = leader.filter(|_| !missed.is_empty() && telling.is_empty()) {
@@ -56,11 +59,11 @@ impl Node {
     }
 
     /// The next nodes that are up, round the roster, with their addresses.
-    fn neighbours(&self) -> BTreeMap<Boot, String> {
+    fn neighbours(&self, count: usize) -> BTreeMap<Boot, String> {
         let members = &self.known.borrow().roster.members;
         let (before, after) = members.split_at(members.partition_point(|m| m.id <= self.me.id));
         let others =
             after.iter().chain(before).filter(|m| m.down_since.is_none() && m.id != self.me.id);
-        others.take(WATCHED).map(|member| (member.boot, member.address.clone())).collect()
+        others.take(count).map(|member| (member.boot, member.address.clone())).collect()
     }
 }

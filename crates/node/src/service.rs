@@ -101,7 +101,8 @@ impl Node {
         self.ask_leader(LeaderRequest::Status {
             user: user.into(),
             job,
-            hold: hold.min(STATUS_HOLD),
+            // Like heartbeats, the polls of a large cluster's clients are further apart.
+            hold: hold.saturating_mul(self.slack()).min(STATUS_HOLD),
         })
         .await
     }

@@ -25,6 +25,8 @@ pub const RAFT_REPLY_PATIENCE: Duration = secs(3);
 pub const SNAPSHOT_PATIENCE: Duration = secs(30);
 /// How long a new voter may take to copy the ledger.
 pub const LEARNER_PATIENCE: Duration = secs(30);
+/// In a large cluster, between the rounds that confirm the lead. Requests that come meanwhile share one.
+pub const ROUND_INTERVAL: Duration = ms(25);
 /// How long the leader waits for a majority.
 pub const QUORUM_PATIENCE: Duration = secs(5);
 /// How long a restarted node waits for every controller, before it settles for most of them.
@@ -84,6 +86,8 @@ pub const LATE: Ticks = ticks(ms(200));
 pub const PING_INTERVAL: Duration = ms(500);
 /// When it tells the leader that one has not answered, its last answer is this old.
 pub const MISSED: Ticks = 2 * ticks(PING_INTERVAL);
+/// That hint lapses after this long, unless it is repeated.
+pub const HINT_KEPT: Ticks = 3 * ticks(PING_INTERVAL);
 /// After such a loss, the longest that jobs wait for every node to be heard from or missed, so that
 /// one recovery does for all that went together.
 pub const LOSSES_GATHERED: Ticks = ticks(secs(3));
@@ -284,6 +288,8 @@ pub const HANDSHAKE_PATIENCE: Duration = secs(10);
 /// A shared connection whose packets get nowhere for this long is replaced. A busy or paused node's
 /// system still takes them, so only a cut does that, after which TCP would pause for as long again.
 pub const UNACKNOWLEDGED: Duration = secs(2);
+/// A caller that takes longer over a large reply no longer keeps others waiting for theirs.
+pub const REPLY_TURN: Duration = secs(1);
 /// A connection between nodes that brings no request for this long is closed.
 pub const IDLE_LIMIT: Duration = mins(10);
 /// After a port has failed to accept, most likely for want of file descriptors.

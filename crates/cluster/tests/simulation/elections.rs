@@ -10,11 +10,28 @@ use ebbtide_protocol::timeouts::LEASE;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 3] = [
+pub const SCENES: [(&str, fn()); 4] = [
     ("waiting clients", clients_that_wait_for_an_election_make_no_calls),
     ("departed", machines_that_have_gone_stretch_no_time_out),
     ("dark crowd", a_large_cluster_waits_quietly_for_its_controllers),
+    ("busy leader", a_large_cluster_spares_its_controllers_and_finds_lost_neighbours),
 ];
+
+fn a_large_cluster_spares_its_controllers_and_finds_lost_neighbours() {
+    let mut scene = crowd(260);
+    let (leader, network) = (scene.leader(), scene.storm.world.network.clone());
+    network.shared().calls.clear();
+    scene.storm.pass(Duration::from_secs(4));
+    let calls = network.shared().calls[&(leader, (leader + 1) % 3)] / 4;
+    tell(format_args!("{calls} calls a second to a follower"));
+    assert!(calls < 75, "{calls} calls a second to a follower");
+
+    // They follow one another in the roster, so most lose all their watchers.
+    let others = scene.machines().into_iter().filter(|machine| !machine.controller);
+    others.take(7).for_each(|it| scene.storm.hold(Fault::Pause(machine_at(&it.address))));
+    scene.storm.pass(Duration::from_millis(6500));
+    assert_eq!(scene.machines().iter().filter(|machine| !machine.up).count(), 7);
+}
 
 fn a_large_cluster_waits_quietly_for_its_controllers() {
     const MACHINES: usize = 260;
