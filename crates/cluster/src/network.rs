@@ -6,7 +6,7 @@ use ebbtide_controller::Turnstile;
 use ebbtide_node::{Lane, Node};
 use ebbtide_protocol::credentials::{CONTROL_PROTOCOL, Credentials, NODE_PROTOCOL, RAFT_PROTOCOL};
 use ebbtide_protocol::timeouts::{
-    ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, TRANSFER_PATIENCE, UNACKNOWLEDGED,
+    ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, REPLY_TURN, TRANSFER_PATIENCE, UNACKNOWLEDGED,
 };
 use ebbtide_protocol::tls::{Connection, dial, limit_unacknowledged, tuned};
 use ebbtide_protocol::wire::{read_frame, write_frame};
@@ -14,16 +14,24 @@ use ebbtide_protocol::{At, Result, http};
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::AsFd;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 const MOST_DIALS: u32 = 4;
 const IDLE_FOR_EACH_PEER: usize = 16;
+/// A reply of this size waits for its turn on the link, and its caller says when it has arrived.
+const LARGE_REPLY_BYTES: usize = 256 << 10;
+/// Hundreds of machines ask an input's holders at once. If all were answered at once, a heartbeat
+/// would queue for seconds behind their packets.
+const LARGE_REPLIES_AT_ONCE: usize = 6;
 
 /// A bulk request has a connection to itself, so that a report never waits behind a chunk.
 pub struct Pool {
@@ -106,6 +114,9 @@ impl Pool {
         let asked = Instant::now();
         write_frame(&mut connection, request).await?;
         let reply = read_frame(&mut connection).await?;
+        if reply.len() >= LARGE_REPLY_BYTES {
+            write_frame(&mut connection, &[]).await?;
+        }
         let socket = connection.get_ref().0.get_ref();
         if socket.peer_addr().is_ok_and(|peer| !peer.ip().is_loopback()) {
             self.note_round_trip(asked.elapsed());
@@ -127,6 +138,7 @@ pub fn accept(
     raft: Handle,
 ) -> Result<impl Future<Output = ()> + use<>> {
     let tls = (credentials.node_server_tls()?, Arc::new(Turnstile::default()));
+    let link = Arc::new(Semaphore::new(LARGE_REPLIES_AT_ONCE));
     listener.set_nonblocking(true).at("the node's port")?;
     let listener = TcpListener::from_std(listener).at("the node's port")?;
     Ok(async move {
@@ -136,6 +148,7 @@ pub fn accept(
                     tokio::spawn(answer(
                         stream,
                         tls.clone(),
+                        link.clone(),
                         node.clone(),
                         routes.clone(),
                         raft.clone(),
@@ -154,6 +167,7 @@ fn is_a_nodes(protocol: &[u8]) -> bool {
 async fn answer(
     stream: TcpStream,
     (tls, handshakes): (Arc<ServerConfig>, Arc<Turnstile>),
+    link: Arc<Semaphore>,
     node: Arc<Node>,
     routes: axum::Router,
     raft: Handle,
@@ -201,8 +215,28 @@ async fn answer(
     }
     loop {
         let request = timeout(IDLE_LIMIT, read_frame(&mut stream)).await??;
-        write_frame(&mut stream, &node.serve(request).await).await?;
+        send_reply(&mut stream, &node.serve(request).await, &link).await?;
     }
+}
+
+async fn send_reply(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    reply: &[u8],
+    link: &Semaphore,
+) -> io::Result<()> {
+    if reply.len() < LARGE_REPLY_BYTES {
+        return write_frame(stream, reply).await;
+    }
+    let turn = link.acquire().await;
+    let mut sending = pin!(async {
+        write_frame(stream, reply).await?;
+        read_frame(stream).await.map(drop)
+    });
+    if let Ok(sent) = timeout(REPLY_TURN, &mut sending).await {
+        return sent;
+    }
+    drop(turn);
+    timeout(IDLE_LIMIT, sending).await?
 }
 
 /// Whether two addresses differ only in their spelling. Two host names that both stand for a
@@ -214,4 +248,18 @@ pub fn are_one_place(one: &str, other: &str) -> bool {
     let is_shared =
         |at: &SocketAddr| (is_literal || !at.ip().is_loopback()) && places(other).contains(at);
     one == other || places(one).iter().any(is_shared)
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_replies_take_turns_and_silent_callers_keep_none_for_long() {
+    let (link, start) = (Semaphore::new(2), tokio::time::Instant::now());
+    let sizes = [LARGE_REPLY_BYTES, LARGE_REPLY_BYTES, LARGE_REPLY_BYTES, 1];
+    let arrivals = sizes.map(async |size| {
+        let (mut node, mut caller) = tokio::io::duplex(2 * LARGE_REPLY_BYTES);
+        let reply = vec![0; size];
+        let arrival = async { read_frame(&mut caller).await.map(|_| start.elapsed()).unwrap() };
+        tokio::join!(send_reply(&mut node, &reply, &link), arrival).1
+    });
+    let at_once = Duration::ZERO;
+    assert_eq!(futures::future::join_all(arrivals).await, [at_once, at_once, REPLY_TURN, at_once]);
 }
