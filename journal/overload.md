@@ -49,8 +49,3 @@ A zone takes longer than a tenth, since an election comes first, and the last of
 With the leader and one more node silent at the peak of 400 users, light users' worst 1% waited 7.13 s for a start, against a target of 7 s. In the queue alone it was 1.63 s. All 1,144 answers were right.
 With 100 users on a busy machine, jobs that came during the loss were accepted 5.5 s after it. The election takes about 3.5 s. The rest is most likely the check that an upload is whole, which is made
 twice, asks two holders, and turns to the third only after 1 s. Asking all three at once is left to try. Two earlier runs, with longer large jobs, were cut off before they had ended, and gave no figures.
-
-## The question for real machines
-
-Does all this hold when each node has a core and a link of its own, and so can retry faster? `outages.py prepare` makes the jobs and their checksums beforehand, and
-`outages.py watch` and `crowd.py` need only the command and Python's standard library.
