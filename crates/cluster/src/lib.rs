@@ -4,7 +4,7 @@
 //! leader gives each job an epoch on some machines. This crate puts those parts together.
 
 mod ballast;
-mod keepsake;
+mod bootstrap;
 mod local;
 mod logs;
 mod multiplex;
@@ -20,6 +20,7 @@ pub use local::{LocalNode, down, up};
 
 use async_trait::async_trait;
 use ballast::{Ballast, Ballasted};
+use bootstrap::BootstrapFile;
 use bytes::Bytes;
 use ebbtide_controller::Log;
 use ebbtide_controller::ledger::Life;
@@ -30,7 +31,6 @@ use ebbtide_protocol::local::{Folder, announce, close_inherited_files};
 use ebbtide_protocol::timeouts::{FOLDER_POLL, LOG_PATIENCE, RESTART_PAUSE, SHUTDOWN_PATIENCE};
 use ebbtide_protocol::{At, Capacity, Error, Result, random};
 use ebbtide_worker::Settings;
-use keepsake::KeepsakeFile;
 use std::cell::Cell;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
@@ -278,7 +278,7 @@ impl<'a> Process<'a> {
         let listener = self.listener.try_clone().at(&self.address)?;
         let routes = routes(node.clone(), credentials.clone(), self.folder.part("scratch")?);
         tokio::spawn(network::accept(listener, &credentials, node.clone(), routes, raft.clone())?);
-        if let Some(file) = self.keepsake(&credentials) {
+        if let Some(file) = self.bootstrap(&credentials) {
             tokio::spawn(file.keep(node.clone()));
         }
         tracing::info!(event = "node_listening", address = self.address, version = VERSION);
@@ -369,7 +369,7 @@ impl<'a> Process<'a> {
             raft_log: self.folder.raft_log(),
             processes: processes::Launcher::new(&settings),
         };
-        let keepsake = self.keepsake(credentials).map_or(Ok(None), |file| file.read())?;
+        let bootstrap = self.bootstrap(credentials).map_or(Ok(None), |file| file.read())?;
         let declared = options.life.map(Declared::Life);
         let declared = options.restored.then_some(Declared::Restored).or(declared);
         Node::new(Setup {
@@ -386,7 +386,7 @@ impl<'a> Process<'a> {
             shared_disk: options.cluster.is_none(),
             place: format!("{} on {}", self.folder, self.address),
             log: hold.map_or(Ok(None), |hold| self.open_log(hold, waited))?,
-            keepsake,
+            bootstrap,
             // A life that began again within this process would part from the others.
             declared: declared
                 .filter(|it| !(matches!(it, Declared::Restored) && self.has_lived.get())),
@@ -420,12 +420,12 @@ impl<'a> Process<'a> {
     }
 
     /// Only a first controller can found a ledger.
-    fn keepsake(&self, credentials: &Credentials) -> Option<KeepsakeFile> {
+    fn bootstrap(&self, credentials: &Credentials) -> Option<BootstrapFile> {
         let file = self.options.cluster.as_ref()?;
         credentials
             .addresses
             .contains(&self.address)
-            .then(|| KeepsakeFile::beside(file, credentials))
+            .then(|| BootstrapFile::beside(file, credentials))
     }
 }
 

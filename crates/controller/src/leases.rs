@@ -85,7 +85,7 @@ impl Controller {
     }
 
     pub(super) fn bulletin(&self) -> Bulletin {
-        Bulletin { era: self.scribe.borrow().era, number: *self.bulletins.borrow() }
+        Bulletin { era: self.transcription.borrow().era, number: *self.bulletins.borrow() }
     }
 
     /// Gives the number of the last bulletin that the node has had from this leader.

@@ -26,7 +26,6 @@ mod rejoin;
 mod restoring;
 mod roster;
 mod schedule;
-mod scribe;
 mod searches;
 mod shares;
 mod status;
@@ -34,6 +33,7 @@ mod telemetry;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod transcription;
 mod turnstile;
 mod voters;
 
@@ -98,7 +98,7 @@ pub struct Controller {
     remedy: watch::Sender<Option<parting::Remedy>>,
     ledger: watch::Sender<Ledger>,
     soft_state: Mutex<SoftState>,
-    scribe: watch::Sender<scribe::Scribe>,
+    transcription: watch::Sender<transcription::Transcription>,
     rosters: Mutex<roster::Rosters>,
     leases: watch::Sender<leases::Leases>,
     /// How many it has issued.
@@ -136,7 +136,7 @@ impl Controller {
             remedy: watch::Sender::default(),
             ledger: watch::Sender::default(),
             soft_state: Mutex::default(),
-            scribe: watch::Sender::default(),
+            transcription: watch::Sender::default(),
             rosters: Mutex::default(),
             leases: watch::Sender::default(),
             bulletins: watch::Sender::default(),
@@ -283,8 +283,10 @@ impl Controller {
         if soft_state.term != term {
             tracing::info!(event = "leading");
             *soft_state = SoftState::new(term);
-            self.scribe
-                .send_replace(scribe::Scribe::new(self.node.random().max(1), self.voters == 1));
+            self.transcription.send_replace(transcription::Transcription::new(
+                self.node.random().max(1),
+                self.voters == 1,
+            ));
             self.leases.send_replace(leases::Leases::default());
         }
         drop(soft_state);
@@ -311,7 +313,7 @@ impl Controller {
     async fn propose(&self, stamp: Stamp, command: Command, by: Option<Bearer>) -> Result<Applied> {
         let _timer = METRICS.committing.with_label_values(&[<&str>::from(&command)]).start_timer();
         let news = telemetry::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
-        let era = Some(self.scribe.borrow().era).filter(|&era| era > 0);
+        let era = Some(self.transcription.borrow().era).filter(|&era| era > 0);
         let era = Some(era.ok_or_else(Error::no_leader)?);
         let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command, by, era }));
         let applied = written.await?.data?;

@@ -44,7 +44,7 @@ pub struct SoftState {
     /// Since when each job has shunned this many machines and links.
     shunning: BTreeMap<(JobId, usize), Ticks>,
     pub disks: Disks,
-    pub pupils: super::voters::Pupils,
+    pub followers: super::voters::Followers,
     last_expiry: Option<Ticks>,
     /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
     /// do not wait, or each gradient of a calibration would.

@@ -12,14 +12,14 @@ use tokio::time::timeout;
 
 /// How other nodes have kept up with the leader's log. One whose disk hangs still sends heartbeats.
 #[derive(Default)]
-pub struct Pupils {
+pub struct Followers {
     /// The entry that each has yet to store, and since when.
     owed: BTreeMap<NodeId, (Option<u64>, Ticks)>,
     /// When each last took too long, unless it has caught up since.
     failed: BTreeMap<NodeId, Ticks>,
 }
 
-impl Pupils {
+impl Followers {
     fn note(&mut self, now: Ticks, last: Option<u64>, stored: &BTreeMap<NodeId, Option<u64>>) {
         self.owed.retain(|id, _| stored.contains_key(id));
         for (&id, &stored) in stored {
@@ -67,7 +67,7 @@ impl SoftState {
             let best = able.iter().filter(|id| !chosen.contains(*id)).min_by_key(|id| {
                 let neighbours = chosen.iter().filter(|other| zone(other) == zone(id)).count();
                 // Each that has failed gets its next try after all the others.
-                (should_go(id), self.pupils.failed.get(id), is_full_spare(id), neighbours)
+                (should_go(id), self.followers.failed.get(id), is_full_spare(id), neighbours)
             });
             chosen.extend(best.or(lost.iter().find(|id| !chosen.contains(*id))).copied());
         }
@@ -103,7 +103,7 @@ impl Controller {
                 let ledger = self.ledger.borrow();
                 let mut soft_state = self.soft_state.lock().unwrap();
                 let now = soft_state.detector.now;
-                soft_state.pupils.note(now, metrics.last_log_index, &stored);
+                soft_state.followers.note(now, metrics.last_log_index, &stored);
                 let wanted = soft_state.voters(&ledger, &current, self.voters);
                 let address = |id: &NodeId| (*id, BasicNode::new(&ledger.members[id].address));
                 let newcomers: Vec<_> = wanted.difference(&current).map(address).collect();
@@ -120,9 +120,9 @@ impl Controller {
                     have_learnt &= matches!(learnt, Ok(Ok(_)));
                     if learnt.is_err() {
                         tracing::warn!(event = "spare_has_not_learnt");
-                        let SoftState { pupils, detector, .. } =
+                        let SoftState { followers, detector, .. } =
                             &mut *self.soft_state.lock().unwrap();
-                        pupils.failed.insert(id, detector.now);
+                        followers.failed.insert(id, detector.now);
                     }
                 }
                 // A node renews its lease by asking the controllers, so it must know who they may be.
@@ -143,11 +143,11 @@ impl Controller {
 
 #[test]
 fn a_voter_fails_by_storing_nothing_and_not_by_being_behind() {
-    let mut pupils = Pupils::default();
+    let mut followers = Followers::default();
     for now in 1..1000 {
-        pupils.note(now, Some(now), &[(1, Some(now.saturating_sub(20))), (2, Some(5))].into());
+        followers.note(now, Some(now), &[(1, Some(now.saturating_sub(20))), (2, Some(5))].into());
     }
-    assert!(pupils.failed.keys().eq(&[2]));
-    pupils.note(1000, Some(1000), &[(2, Some(1000))].into());
-    assert!(pupils.failed.is_empty());
+    assert!(followers.failed.keys().eq(&[2]));
+    followers.note(1000, Some(1000), &[(2, Some(1000))].into());
+    assert!(followers.failed.is_empty());
 }

@@ -1,7 +1,7 @@
 //! Requests between nodes.
 
 use super::Node;
-use super::identity::{Letter, Reply, are_strangers};
+use super::identity::{Envelope, Reply, are_strangers};
 use super::worker_group::Task;
 use crate::{Host, Lane};
 use async_trait::async_trait;
@@ -104,8 +104,8 @@ impl Calls {
         patience: Duration,
     ) -> Result<T> {
         let node = self.node()?;
-        let letter = Letter { ledger: None, ..node.letter(address, request) };
-        let reply = tokio::time::timeout(patience, self.post(&node, letter)).await;
+        let envelope = Envelope { ledger: None, ..node.envelope(address, request) };
+        let reply = tokio::time::timeout(patience, self.post(&node, envelope)).await;
         wire::decode(&reply.map_err(Error::unavailable)??.answer?)
     }
 
@@ -128,21 +128,21 @@ impl Calls {
     ) -> futures::future::BoxFuture<'a, Result<Bytes>> {
         Box::pin(async move {
             let node = self.node()?;
-            let post = |letter| self.post(&node, letter);
+            let post = |envelope| self.post(&node, envelope);
             node.exchange(address, request, post).await
         })
     }
 
-    async fn transmit(&self, letter: &Letter) -> std::io::Result<Bytes> {
-        self.host.call(&letter.to, letter.request.lane(), wire::encode(letter)).await
+    async fn transmit(&self, envelope: &Envelope) -> std::io::Result<Bytes> {
+        self.host.call(&envelope.to, envelope.request.lane(), wire::encode(envelope)).await
     }
 
-    async fn post(&self, node: &Node, letter: Letter) -> Result<Reply> {
-        if letter.to == self.address {
-            return Ok(node.answer(letter).await);
+    async fn post(&self, node: &Node, envelope: Envelope) -> Result<Reply> {
+        if envelope.to == self.address {
+            return Ok(node.answer(envelope).await);
         }
-        let reply = self.transmit(&letter).await;
-        wire::decode(&reply.at(format_args!("node {}", letter.to))?)?
+        let reply = self.transmit(&envelope).await;
+        wire::decode(&reply.at(format_args!("node {}", envelope.to))?)?
     }
 }
 
@@ -198,15 +198,15 @@ impl Environment for Calls {
         patience: Duration,
     ) -> Probe {
         let Ok(node) = self.node() else { return Probe::Unanswered };
-        let letter = node.letter(address, request.into());
+        let envelope = node.envelope(address, request.into());
         let is_stranger = |reply: &[u8]| match wire::decode::<Result<Reply>>(reply) {
             Ok(Ok(reply)) => {
-                are_strangers(reply.ledger, letter.ledger)
+                are_strangers(reply.ledger, envelope.ledger)
                     || (reply.ledger.is_some() && node.is_apart_from(reply.life))
             }
             _ => false,
         };
-        let reply = tokio::time::timeout(patience, self.transmit(&letter));
+        let reply = tokio::time::timeout(patience, self.transmit(&envelope));
         match reply.await {
             Ok(Ok(reply)) if is_stranger(&reply) => Probe::Refused,
             Ok(Ok(_)) => Probe::Answered,

@@ -1,7 +1,7 @@
 //! Founding a ledger, and keeping a second from being founded.
 //!
 //! A first controller with an empty disk cannot tell a new cluster from one whose disk it has lost.
-//! Two things tell it: the greetings of that cluster's nodes, and the [`Keepsake`] that it left
+//! Two things tell it: the greetings of that cluster's nodes, and the [`BootstrapRecord`] that it left
 //! outside its folder.
 
 use super::revocations::Revoked;
@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep};
 
 /// What a first controller must know of its cluster if it comes back with nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Keepsake {
+#[serde(rename = "Keepsake")]
+pub struct BootstrapRecord {
     pub(super) members: BTreeSet<String>,
     pub(super) revoked: Revoked,
 }
@@ -35,10 +36,10 @@ pub struct Greeting {
 
 impl Node {
     /// `None` until the node has heard who the members are.
-    pub fn keepsake(&self) -> Option<Keepsake> {
+    pub fn bootstrap(&self) -> Option<BootstrapRecord> {
         let known = self.known.borrow();
         let members = known.record.members.iter().cloned().collect();
-        known.heard.map(|_| Keepsake { members, revoked: self.revocations.all() })
+        known.heard.map(|_| BootstrapRecord { members, revoked: self.revocations.all() })
     }
 
     pub(super) async fn greet_founders(self: Arc<Self>) {

@@ -135,8 +135,8 @@ pub struct Setup {
     /// Without a log of its own, a node cannot become a controller.
     pub log: Option<Log>,
     /// What the node last gave out, if that has been kept.
-    pub keepsake: Option<crate::Keepsake>,
-    /// Whether the cluster is known to have no nodes but those in the keepsake, so that a founder
+    pub bootstrap: Option<crate::BootstrapRecord>,
+    /// Whether the cluster is known to have no nodes but those in the bootstrap, so that a founder
     /// need not wait to be greeted.
     pub knows_all: bool,
     pub declared: Option<crate::Declared>,

@@ -54,7 +54,7 @@ pub struct Identity {
 
 /// A request, as it travels.
 #[derive(Serialize, Deserialize)]
-pub struct Letter {
+pub struct Envelope {
     pub ledger: Option<LedgerId>,
     pub life: Life,
     /// Whether its sender follows any ledger at that address, which is its lone controller's.
@@ -69,7 +69,7 @@ pub struct Letter {
 pub struct Reply {
     pub ledger: Option<LedgerId>,
     pub life: Life,
-    /// Whether it comes from a leader whose log lacks the letter's entry, as on an old disk.
+    /// Whether it comes from a leader whose log lacks the envelope's entry, as on an old disk.
     pub has_forgotten: bool,
     /// If it comes from a leader, that one's term or a later one.
     pub term: Option<u64>,
@@ -183,23 +183,23 @@ impl Node {
         }
     }
 
-    pub(super) fn letter(&self, to: &str, request: Request) -> Letter {
+    pub(super) fn envelope(&self, to: &str, request: Request) -> Envelope {
         let committed = self.known.borrow().record.committed;
         let follows = self.voters == 1 && self.founders == [to] && self.logged_ledger().is_none();
         let (ledger, life) = (self.ledger(), self.life());
-        Letter { ledger, life, follows, committed, to: to.into(), request }
+        Envelope { ledger, life, follows, committed, to: to.into(), request }
     }
 
-    pub(super) async fn answer(&self, letter: Letter) -> Reply {
+    pub(super) async fn answer(&self, envelope: Envelope) -> Reply {
         let (committed, is_for_leader) =
-            (letter.committed, matches!(letter.request, Request::Leader(_)));
+            (envelope.committed, matches!(envelope.request, Request::Leader(_)));
         let leader = self.controller.as_ref().filter(|_| is_for_leader);
         let answer = async {
-            self.admit(&letter)?;
+            self.admit(&envelope)?;
             if let Some((controller, entry)) = leader.zip(committed) {
                 controller.check_memory(entry).await;
             }
-            self.handle(letter.request).await
+            self.handle(envelope.request).await
         };
         let answer = answer.await;
         let leader = leader.filter(|_| answer.is_ok());
@@ -208,7 +208,7 @@ impl Node {
         Reply { ledger: self.ledger(), life: self.life(), has_forgotten, term, answer }
     }
 
-    fn admit(&self, Letter { ledger, life, follows, to, request, .. }: &Letter) -> Result<()> {
+    fn admit(&self, Envelope { ledger, life, follows, to, request, .. }: &Envelope) -> Result<()> {
         if are_strangers(*ledger, self.ledger()) {
             match request {
                 Request::Greet(greeting) => self.yield_to(greeting),
@@ -246,16 +246,16 @@ impl Node {
         &self,
         from: &str,
         request: Request,
-        post: impl FnOnce(Letter) -> F,
+        post: impl FnOnce(Envelope) -> F,
     ) -> Result<Bytes> {
         let is_from_leader = matches!(request, Request::Leader(_));
-        let letter = self.letter(from, request);
+        let envelope = self.envelope(from, request);
         if let Some(life) = self.identity.wanted {
             return Err(Error::Unavailable(format!("this node has yet to find the life {life}")));
         }
-        let (committed, follows) = (letter.committed, letter.follows);
+        let (committed, follows) = (envelope.committed, envelope.follows);
         let last = self.controller.as_ref().and_then(|controller| controller.log.last());
-        let reply = post(letter).await?;
+        let reply = post(envelope).await?;
         let Some(theirs) = reply.ledger else { return reply.answer };
         if are_strangers(reply.ledger, self.ledger()) {
             if follows && (reply.life == self.life() || self.life().precedes(reply.life)) {

@@ -43,7 +43,7 @@ mod worker_group;
 mod worker_process;
 
 pub use calls::Request;
-pub use founding::Keepsake;
+pub use founding::BootstrapRecord;
 pub use host::{Host, Lane, ScratchFile, Setup, Unnamed, WorkerLink};
 pub use life::Declared;
 pub use tree::FAN_OUT;
@@ -69,7 +69,7 @@ ebbtide_protocol::stored_roots! {
     "manifest": checkpoints::Manifest,
     "list of revoked users": revocations::Revoked,
     "allegiance": identity::Allegiance,
-    "keepsake": Keepsake,
+    "keepsake": BootstrapRecord,
 }
 
 pub struct Node {
@@ -135,7 +135,7 @@ impl Node {
             shared_disk,
             place,
             log,
-            keepsake,
+            bootstrap,
             knows_all,
             declared,
         } = setup;
@@ -146,7 +146,7 @@ impl Node {
         });
         let is_alone = founders == [&*address] && log.as_ref().is_some_and(|l| l.last().is_none());
         let revocations = revocations::Revocations::read(&*disk, &place, is_alone)?;
-        let Keepsake { members: mut acquaintances, revoked } = keepsake.unwrap_or_default();
+        let BootstrapRecord { members: mut acquaintances, revoked } = bootstrap.unwrap_or_default();
         acquaintances.extend(record.members.iter().cloned());
         revocations.add(revoked, None)?;
         let (boot, voters) = (host.random(), record.voters(founders.len()));

@@ -6,7 +6,7 @@ use crate::worker::{self, Workers};
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_controller::Log;
-use ebbtide_node::{Host, Keepsake, Lane, Node, ScratchFile, Setup, WorkerLink};
+use ebbtide_node::{BootstrapRecord, Host, Lane, Node, ScratchFile, Setup, WorkerLink};
 use ebbtide_protocol::{Capacity, Vectors, stored};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -232,7 +232,7 @@ pub struct Machine {
     has_failed: bool,
     process: Option<Process>,
     /// Most scenes do without, as a machine does that has been installed afresh.
-    keepsake: Option<Keepsake>,
+    bootstrap: Option<BootstrapRecord>,
     /// The addresses in its nodes' file, if that differs from the others'.
     pub founders: Option<Vec<String>>,
     /// When it first failed to open its disk.
@@ -300,7 +300,7 @@ impl World {
             shared_disk: false,
             place: format!("machine {machine}"),
             log: (!self.machines[machine].lacks_log).then_some(log),
-            keepsake: self.machines[machine].keepsake.clone(),
+            bootstrap: self.machines[machine].bootstrap.clone(),
             knows_all: false,
             declared: self.machines[machine].declared,
         });
@@ -319,8 +319,8 @@ impl World {
     }
 
     pub fn leave_keepsake(&mut self, machine: usize) {
-        let Machine { process, keepsake, .. } = &mut self.machines[machine];
-        *keepsake = process.as_ref().and_then(|process| process.node.keepsake());
+        let Machine { process, bootstrap, .. } = &mut self.machines[machine];
+        *bootstrap = process.as_ref().and_then(|process| process.node.bootstrap());
     }
 
     pub fn cut_power(&mut self, machine: usize) {

@@ -1,6 +1,6 @@
 //! What a first controller keeps beside the nodes' file, where the loss of its folder leaves it.
 
-use ebbtide_node::{Keepsake, Node};
+use ebbtide_node::{BootstrapRecord, Node};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
 use ebbtide_protocol::local::durable;
 use ebbtide_protocol::timeouts::FOLDER_POLL;
@@ -11,20 +11,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::time::sleep;
 
-pub struct KeepsakeFile {
+pub struct BootstrapFile {
     path: PathBuf,
     /// Starts the file, so that a new cluster whose file has the old name is not misled.
     cluster: Hash,
 }
 
-impl KeepsakeFile {
+impl BootstrapFile {
     pub fn beside(file: &Path, credentials: &Credentials) -> Self {
         let mut path = if file.is_dir() { file.join(FILE_NAME) } else { file.into() };
         path.as_mut_os_string().push(".keepsake");
         Self { path, cluster: Hash::of(credentials.certificate.as_bytes()) }
     }
 
-    pub fn read(&self) -> Result<Option<Keepsake>> {
+    pub fn read(&self) -> Result<Option<BootstrapRecord>> {
         let file = match std::fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             // It is another user's, whose node shares the nodes' file.
@@ -54,15 +54,15 @@ impl KeepsakeFile {
 }
 
 struct Keeper {
-    file: KeepsakeFile,
+    file: BootstrapFile,
     node: Arc<Node>,
-    kept: Option<Keepsake>,
+    kept: Option<BootstrapRecord>,
 }
 
 impl Keeper {
     fn write(&mut self) -> io::Result<()> {
-        if let Some(now) = self.node.keepsake().filter(|now| self.kept.as_ref() != Some(now)) {
-            let KeepsakeFile { path, cluster } = &self.file;
+        if let Some(now) = self.node.bootstrap().filter(|now| self.kept.as_ref() != Some(now)) {
+            let BootstrapFile { path, cluster } = &self.file;
             durable::write(path, &[&cluster.0[..], &stored::seal(&now)].concat())?;
             self.kept = Some(now);
         }

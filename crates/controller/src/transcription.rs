@@ -21,7 +21,7 @@ const ENTRIES_OF_A_TRANSCRIPT: u64 = 200;
 
 /// Lasts for one term.
 #[derive(Default)]
-pub struct Scribe {
+pub struct Transcription {
     pub era: Era,
     /// Whether users must wait, because the ledger may be about to learn what it has lost.
     is_closed: bool,
@@ -39,7 +39,7 @@ pub struct Scribe {
     forgotten: BTreeSet<u64>,
 }
 
-impl Scribe {
+impl Transcription {
     /// No other log vouches for a lone controller's, so it first looks at what the store has.
     pub fn new(era: Era, is_lone: bool) -> Self {
         Self { era, is_closed: is_lone, ..Self::default() }
@@ -57,12 +57,12 @@ struct Draft {
 
 impl Controller {
     pub(super) async fn keep_transcripts(&self, raft: &Raft) -> Infallible {
-        let (mut scribe, mut era) = (self.scribe.subscribe(), 0);
+        let (mut state, mut era) = (self.transcription.subscribe(), 0);
         // Until then the nodes with its transcripts may be of another life, and refuse it.
         _ = self.life.clone().wait_for(|life| !life.is_pending()).await;
-        _ = scribe.wait_for(|scribe| scribe.era != era).await;
+        _ = state.wait_for(|state| state.era != era).await;
         loop {
-            era = self.scribe.borrow().era;
+            era = self.transcription.borrow().era;
             let term = async {
                 if self.voters == 1 {
                     self.consult_the_store(raft).await;
@@ -71,7 +71,7 @@ impl Controller {
             };
             tokio::select! {
                 biased;
-                _ = async { scribe.wait_for(|scribe| scribe.era != era).await.map(drop) } => {}
+                _ = async { state.wait_for(|state| state.era != era).await.map(drop) } => {}
                 (never, _) = term => match never {},
             }
         }
@@ -87,9 +87,9 @@ impl Controller {
     pub async fn check_memory(&self, committed: LogId) {
         let lacks = || self.log.lacks(committed);
         if lacks() && self.confirm_lead().await.is_ok() && lacks() {
-            self.scribe.send_if_modified(|scribe| {
-                let is_news = scribe.forgotten.insert(committed.leader_id.term);
-                scribe.is_closed |= is_news;
+            self.transcription.send_if_modified(|state| {
+                let is_news = state.forgotten.insert(committed.leader_id.term);
+                state.is_closed |= is_news;
                 is_news
             });
         }
@@ -97,8 +97,8 @@ impl Controller {
 
     /// Returns once users may be answered.
     pub(super) async fn until_open(&self) -> Result<()> {
-        let mut scribe = self.scribe.subscribe();
-        let open = timeout(QUORUM_PATIENCE, scribe.wait_for(|scribe| !scribe.is_closed)).await;
+        let mut state = self.transcription.subscribe();
+        let open = timeout(QUORUM_PATIENCE, state.wait_for(|state| !state.is_closed)).await;
         open.map(drop)
             .map_err(|_| Error::unavailable("the controllers are recovering their ledger"))
     }
@@ -110,13 +110,13 @@ impl Controller {
         if u128::from(age) > RESULT_AWAITED.as_micros() {
             return Ok(());
         }
-        let mut scribe = self.scribe.subscribe();
-        let settled = scribe.wait_for(|scribe| scribe.written >= stamp || scribe.failure.is_some());
+        let mut state = self.transcription.subscribe();
+        let settled = state.wait_for(|state| state.written >= stamp || state.failure.is_some());
         _ = timeout(SEARCH_PATIENCE, settled).await;
-        match &*self.scribe.borrow() {
-            scribe if scribe.written >= stamp => Ok(()),
-            Scribe { failure: Some(Error::Full(_)), .. } => Ok(()),
-            Scribe { failure, .. } => Err(Error::Unavailable(format!(
+        match &*self.transcription.borrow() {
+            state if state.written >= stamp => Ok(()),
+            Transcription { failure: Some(Error::Full(_)), .. } => Ok(()),
+            Transcription { failure, .. } => Err(Error::Unavailable(format!(
                 "the ledger is yet to be copied to the store{}",
                 failure.as_ref().map_or(String::new(), |why| format!(": {why}"))
             ))),
@@ -133,7 +133,7 @@ impl Controller {
     pub(super) async fn result_transcribed(&self, job: JobId) -> Result<()> {
         let saved = self.ledger.borrow().saved.get(&job).map(|receipt| receipt.ended);
         // Most controllers have what an earlier leader saved, and so most likely has its transcript.
-        let is_earlier = self.voters > 1 && self.scribe.borrow().current.is_none();
+        let is_earlier = self.voters > 1 && self.transcription.borrow().current.is_none();
         self.transcribed(saved.unwrap_or(0))
             .await
             .or_else(|why| is_earlier.then_some(()).ok_or(why))
@@ -143,9 +143,9 @@ impl Controller {
     pub(super) fn note_strays(&self, node: &str, held: &[(Group, Stamp)]) {
         for &(group, stamp) in held {
             if !self.ledger.borrow().knows(Moment { era: group.lease, stamp }) {
-                self.scribe.send_if_modified(|scribe| {
-                    let is_news = scribe.strays.insert((node.into(), group, stamp));
-                    scribe.is_closed |= is_news;
+                self.transcription.send_if_modified(|state| {
+                    let is_news = state.strays.insert((node.into(), group, stamp));
+                    state.is_closed |= is_news;
                     is_news
                 });
             }
@@ -161,9 +161,10 @@ impl Controller {
     ) -> Vec<(Group, Fate)> {
         self.note_strays(node, held);
         for &(group, _) in held {
-            self.scribe.send_if_modified(|it| it.current.is_none() && it.earlier.insert(group));
+            self.transcription
+                .send_if_modified(|it| it.current.is_none() && it.earlier.insert(group));
         }
-        let Scribe { current, written, .. } = *self.scribe.borrow();
+        let Transcription { current, written, .. } = *self.transcription.borrow();
         let ledger = self.ledger.borrow();
         let current = current.filter(|_| written >= ledger.history.withdrawn.stamp);
         let judge = |&(group, stamp): &(Group, Stamp)| {
@@ -178,15 +179,15 @@ impl Controller {
     }
 
     async fn transcribe(&self, raft: &Raft, era: Era) -> Infallible {
-        let (mut ledger, mut scribe) = (self.ledger.subscribe(), self.scribe.subscribe());
+        let (mut ledger, mut state) = (self.ledger.subscribe(), self.transcription.subscribe());
         let mut last = None;
         loop {
-            let written = self.scribe.borrow().written;
-            let has_surplus = |it: &Scribe| it.current.is_none() && it.earlier.len() > 1;
+            let written = self.transcription.borrow().written;
+            let has_surplus = |it: &Transcription| it.current.is_none() && it.earlier.len() > 1;
             tokio::select! {
                 biased;
                 _ = async { ledger.wait_for(|it| it.is_noted_after(written)).await.map(drop) } => {}
-                _ = async { scribe.wait_for(has_surplus).await.map(drop) } => {}
+                _ = async { state.wait_for(has_surplus).await.map(drop) } => {}
             }
             let draft = self.persist(raft, || self.draft(era, last.as_ref())).await;
             let Draft { group, stamp, bytes, .. } = &draft;
@@ -198,11 +199,11 @@ impl Controller {
                 _ = timeout(SURVEY_PATIENCE, store.append(*group, *stamp, bytes.clone(), all))
                     .await;
             }
-            self.scribe.send_if_modified(|scribe| {
-                if scribe.era == era {
-                    (scribe.current, scribe.written, scribe.failure) = (Some(*group), *stamp, None);
+            self.transcription.send_if_modified(|state| {
+                if state.era == era {
+                    (state.current, state.written, state.failure) = (Some(*group), *stamp, None);
                 }
-                scribe.era == era
+                state.era == era
             });
             last = Some(Draft { bytes: Bytes::new(), ..draft });
         }
@@ -216,7 +217,9 @@ impl Controller {
             if raft.is_leader() {
                 match attempt().await {
                     Ok(done) => return done,
-                    Err(error) => self.scribe.send_modify(|scribe| scribe.failure = Some(error)),
+                    Err(error) => {
+                        self.transcription.send_modify(|state| state.failure = Some(error))
+                    }
                 }
             }
             sleep(ARCHIVE_INTERVAL).await;
@@ -277,21 +280,21 @@ impl Controller {
         if found.len() > 1 {
             _ = self.commit(Command::Mark).await;
         }
-        self.scribe.send_modify(|scribe| {
-            scribe.is_closed = !scribe.strays.is_empty();
-            scribe.written = if is_written { noted.stamp } else { 0 };
+        self.transcription.send_modify(|state| {
+            state.is_closed = !state.strays.is_empty();
+            state.written = if is_written { noted.stamp } else { 0 };
         });
     }
 
     async fn take_in_strays(&self, raft: &Raft) -> Infallible {
-        let (mut scribe, mut tried, mut sought) = (self.scribe.subscribe(), 0, 0);
+        let (mut state, mut tried, mut sought) = (self.transcription.subscribe(), 0, 0);
         loop {
-            _ = scribe.wait_for(|s| s.strays.len() > tried || s.forgotten.len() > sought).await;
-            let forgotten = self.scribe.borrow().forgotten.len();
+            _ = state.wait_for(|s| s.strays.len() > tried || s.forgotten.len() > sought).await;
+            let forgotten = self.transcription.borrow().forgotten.len();
             if std::mem::replace(&mut sought, forgotten) < forgotten {
                 self.search_the_store(raft).await;
             }
-            let strays = self.scribe.borrow().strays.clone();
+            let strays = self.transcription.borrow().strays.clone();
             let is_known = |&(_, group, stamp): &(String, Group, Stamp)| {
                 self.ledger.borrow().knows(Moment { era: group.lease, stamp })
             };
@@ -299,13 +302,13 @@ impl Controller {
             let nodes = BTreeSet::from_iter(unknown.map(|(node, ..)| node.clone()));
             let logs = self.find_logs(|| Vec::from_iter(nodes.clone()), SEARCH_PATIENCE).await;
             let taken = self.take_in_all(raft, &logs).await;
-            self.scribe.send_modify(|scribe| {
-                scribe.is_closed =
-                    scribe.forgotten.len() > sought || scribe.strays.len() > strays.len();
+            self.transcription.send_modify(|state| {
+                state.is_closed =
+                    state.forgotten.len() > sought || state.strays.len() > strays.len();
             });
             match strays.iter().all(is_known) || (logs.is_complete() && taken.is_ok()) {
                 true => tried = strays.len(),
-                false => _ = timeout(SEARCH_INTERVAL, scribe.wait_for(|s| s.is_closed)).await,
+                false => _ = timeout(SEARCH_INTERVAL, state.wait_for(|s| s.is_closed)).await,
             }
         }
     }
@@ -326,7 +329,7 @@ impl Controller {
                     let why = "a transcript is of another life of an earlier version, and is left";
                     return Err(Error::rejected(why));
                 }
-                self.scribe.send_modify(|scribe| scribe.is_closed = true);
+                self.transcription.send_modify(|state| state.is_closed = true);
                 self.take_in(&theirs).await
             };
             if let Err(error) = taken.await {
