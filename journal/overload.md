@@ -39,8 +39,9 @@ The job has a rank on each of 1,000 nodes in three zones, while four users run s
 | The leader's zone | 7.4 s | 14.5 s | 2 | 13.8 s | **1**, 28 s after the loss |
 | The same, once nodes' handshakes waited their turn | 7.5 s | 14.9 s | 1 | 9.0 s | 0 |
 
-The log of the node that was given up was not kept. The guess is that it had just been made a controller, and was called by 665 nodes while it shared its cores with
-dozens of others. One run without that does not prove it. The script now prints what such a node has logged.
+The log of the node that was given up was not kept. The guess was that it had just been made a controller, and was called by 665 nodes while it shared its cores with dozens of others.
+To test that, two of 660 idle nodes were held to 3% of a core: the spare that was next in line, and a bystander. Then the leader was paused. Without turns for nodes' handshakes, the spare
+was given up 23 s later, 4 s after it had become a learner. With them it was as busy, but stayed, and got its vote. The bystander stayed in both runs.
 
 A zone takes longer than a tenth, since an election comes first, and the last of 334 nodes were given up only 9 to 10 s after it.
 
@@ -48,4 +49,9 @@ A zone takes longer than a tenth, since an election comes first, and the last of
 
 With the leader and one more node silent at the peak of 400 users, light users' worst 1% waited 7.13 s for a start, against a target of 7 s. In the queue alone it was 1.63 s. All 1,144 answers were right.
 With 100 users on a busy machine, jobs that came during the loss were accepted 5.5 s after it. The election takes about 3.5 s. The rest is most likely the check that an upload is whole, which is made
-twice, asks two holders, and turns to the third only after 1 s. Asking all three at once is left to try. Two earlier runs, with longer large jobs, were cut off before they had ended, and gave no figures.
+twice, asks two holders, and turns to the third only after 1 s. Two earlier runs, with longer large jobs, were cut off before they had ended, and gave no figures.
+
+Asking all three at once would read half as much again in every check, and was not built. A node now remembers who has owed it an answer for 1 s, and then asks the next holder at once. In a test, 19 checks beside a silent
+holder wait 1 s in all. **The target has not been measured again**, for want of an idle machine. At a load average over 200, two full runs did not end in 220 s. With 70 users, the worst 1% were 35 and 28 s without the change, and 32 and 18 s with it, which is noise.
+
+[Real machines](a-thousand-machines.md) then showed three more ways to give up a sound node.

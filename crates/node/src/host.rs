@@ -136,7 +136,7 @@ pub struct Setup {
     pub log: Option<Log>,
     /// What the node last gave out, if that has been kept.
     pub bootstrap: Option<crate::BootstrapRecord>,
-    /// Whether the cluster is known to have no nodes but those in the bootstrap, so that a founder
+    /// Whether the cluster is known to have no nodes but those in its bootstrap record, so that a founder
     /// need not wait to be greeted.
     pub knows_all: bool,
     pub declared: Option<crate::Declared>,
