@@ -293,7 +293,8 @@ fn places(
         }
         None => fixed.clone(),
     };
-    Ok((0..).map(move |index| index / cells.len() * layer + cells[index % cells.len()]))
+    let end = if cells.is_empty() { 0 } else { usize::MAX };
+    Ok((0..end).map(move |index| index / cells.len() * layer + cells[index % cells.len()]))
 }
 
 /// A copy of the box where the window and the array overlap.
