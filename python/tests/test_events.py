@@ -74,6 +74,31 @@ def test_events_must_share_their_start_and_their_map(run):
         eb.gradient(linear, STORMS, **run)
 
 
+def test_events_must_have_their_cells_in_one_order(run):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["x"][...] * inputs["slope"][...])
+
+    def on(*dims):
+        maps = {"x": (dims, np.ones((2, 2))), "slope": (dims, [[1.0, 2], [3, 4]])}
+        return xarray.Dataset(maps, {dim: [10.0, 20] for dim in dims})
+
+    def plain(event):
+        return {name: x.values for name, x in event.variables.items()}
+
+    layers, sea = on("depth", "tracer"), on("lat", "lon")
+    flipped = sea.isel(lat=[1, 0])
+    with eb.value_and_gradient(model, [sea, flipped.transpose(), plain(sea)], **run) as objective:
+        assert_allclose(objective({})[1]["x"], 3 * sea.slope)
+    for events in [
+        [layers, layers.isel(depth=[1, 0])],
+        [layers, layers.transpose()],
+        [plain(sea), plain(flipped)],
+        [sea, plain(flipped)],
+    ]:
+        with pytest.raises(eb.InputError, match="not on the first event's map"):
+            eb.value_and_gradient(model, events, **run)
+
+
 def test_new_data_counts_for_one_call(run):
     matrix, seen = STORMS[1]["matrix"], STORMS[1]["seen"]
     with eb.value_and_gradient(linear, STORMS[1], **run) as objective:

@@ -12,6 +12,8 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import Error, InputError
 from ebbtide.files import Dataset, Source
+from ebbtide.files.grids import same_cells
+from ebbtide.files.roles import is_geographic
 from ebbtide.program import Model, TracedModel, traced
 from ebbtide.run import Options, parse, problem
 
@@ -53,16 +55,8 @@ class Events:
         if wrt != self.wrt:
             raise InputError("the model has another default for `wrt` than in the first: give one")
         for name in wrt:
-            own = dataset[name]
-            labels = [x.label(name) for x in (first, dataset)]
-            try:
-                # This compares the coordinates, since a uniform field would fit any map.
-                seen = first.arranged(name, dataset.labelled(name, own)) if all(labels) else own
-            except (InputError, ValueError) as error:
-                raise InputError(f"`{name}` is not on the first event's map: {error}") from error
-            if not all(labels) and any(label and label.is_rearranged for label in labels):
-                raise InputError(f"`{name}` must have named axes in all the events, or in none")
-            if not all(np.array_equal(x, first[name], equal_nan=True) for x in (own, seen)):
+            _require_same_cells(name, first, dataset)
+            if not np.array_equal(dataset[name], first[name], equal_nan=True):
                 raise InputError(f"`{name}` is shared, so it must start as in the first event")
 
     def __getattr__(self, name: str) -> Any:
@@ -119,6 +113,28 @@ class Events:
     def evaluate(self, client: Any, watcher: Any) -> Any:
         """Their outcomes, from jobs that run side by side."""
         return _native.Objective.evaluate(self.each, client, watcher)
+
+
+def _require_same_cells(name: str, first: Dataset, other: Dataset) -> None:
+    """Events share an input's elements by position, and uniform values would fit any map."""
+    labels = [x.label(name) for x in (first, other)]
+    fault = f"`{name}` is not on the first event's map"
+    if all(labels):
+        cells = np.arange(other[name].size).reshape(other[name].shape)
+        try:
+            seen = first.arranged(name, other.labelled(name, cells))
+        except (InputError, ValueError) as error:
+            raise InputError(f"{fault}: {error}") from error
+        if not np.array_equal(seen, cells):
+            raise InputError(f"{fault}: give its axes the same order, and the same directions")
+    elif any(label and label.is_rearranged for label in labels):
+        raise InputError(f"`{name}` must have named axes in all the events, or in none")
+    elif first[name].ndim > 1:
+        for key in (key for key in first.names if key in other.names):
+            is_place = key in ("y", "x") or any(is_geographic(role, key, None) for role in "yx")
+            fits = is_place and key != name and {*first[key].shape} & {*first[name].shape}
+            if fits and not same_cells(first[key], other[key]):
+                raise InputError(f"{fault}: their `{key}` differ")
 
 
 @contextmanager
