@@ -112,6 +112,15 @@ def test_only_the_water_on_a_points_own_side_counts(forward):
     assert one_point(forward, inputs, lat=49.96, lon=2.49) == pytest.approx(salt[0, -1], rel=1e-12)
 
 
+@pytest.mark.parametrize("tide", [0, 3])
+def test_heights_do_not_pass_for_depths(forward, tide):
+    def model(comm, inputs):
+        warming(comm, inputs, lambda salt: tide - DEPTHS)
+
+    with pytest.raises(eb.RunError, match="must count downward"):
+        forward(model, eb.with_observations(sea(), "casts", casts()), interpret=True)
+
+
 def as_saved(points, path):
     """With dates, other names and units, and a fill value."""
     ds = xarray.Dataset({name: ("obs", x) for name, x in points.items()})
@@ -132,7 +141,11 @@ def undecoded(points, path):
     return xarray.load_dataset(as_saved(points, path), decode_cf=False)
 
 
-@pytest.mark.parametrize("form", [as_saved, as_table, undecoded])
+def as_masked(points, path):
+    return points | {"salt": np.ma.masked_equal(np.nan_to_num(points["salt"], nan=-999), -999)}
+
+
+@pytest.mark.parametrize("form", [as_saved, as_table, undecoded, as_masked])
 def test_any_form_of_the_files_gives_the_same_misfit(forward, tmp_path, form):
     points = casts()
     points["salt"] += 1
@@ -152,6 +165,8 @@ def test_profiles_share_their_times_and_positions(forward):
     ds["salt"] = 0.1 * ds.depth + 3 * ds.lat + 0.5 * ds.time / DT + 1
     inputs = eb.with_observations(sea(), "casts", ds)
     assert forward(warming, inputs, interpret=True).misfit == pytest.approx(12)
+    inputs = eb.with_observations(sea(), "casts", ds.assign_coords(salt_sigma=("cast", [1, 1])))
+    assert forward(warming, inputs, interpret=True).misfit == pytest.approx(3)
 
 
 def test_a_swath_may_run_south_and_have_one_time_for_each_line(forward):
@@ -219,9 +234,11 @@ def test_a_channel_may_bend_back_on_itself():
         ({"lon": [0.0, 1, 2]}, "do not fit together"),
         ({"salt": np.ones((2, 2))}, "all need names"),
         ({"depth": xarray.DataArray(5.0, attrs={"positive": "up"})}, "must count downward"),
+        ({"lat": pandas.Series([51, 51.1]), "salt": pandas.Series([1, 2])[::-1]}, "another order"),
         ({"salt": 1.0}, "would count several times"),
         ({"latitude": 51.0}, "both `lat` and `latitude`"),
         ({"time": 999.0}, "no point of `casts` falls within the run, which lasts 360 s"),
+        ({"salt_sigma": ["0.1", "-"]}, "`salt_sigma`.* numbers"),
         ({"salt_sigma": 0.0}, "no positive `sigma`"),
     ],
 )

@@ -301,6 +301,8 @@ class Dataset:
 
     def as_stored(self, name: str) -> Any:
         """A variable's numbers in its own layout, whose axes may be in any order."""
+        if name not in self._labelled:
+            return self[name]
         return self._read(name, partial(self._numbers, name))
 
     def _numbers(self, name: str, given: Any) -> Any:

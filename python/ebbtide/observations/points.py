@@ -63,6 +63,9 @@ def read_points(source: Any, start: Any) -> Points:
         for name in dataset.names
         if name not in others and _holds_numbers(dataset.variables[name])
     }
+    # These count even as coordinates, and must not be passed over as text.
+    errors = [name + SIGMA for name in quantities if name + SIGMA in dataset.names]
+    quantities |= {name: _array(dataset, name) for name in errors if name not in quantities}
     arrays = [*places.values(), *quantities.values()]
     is_labelled = all(not x.ndim or hasattr(dataset.variables[x.name], "dims") for x in arrays)
     if not is_labelled and len({x.dims for x in arrays if x.ndim}) > 1:

@@ -136,7 +136,14 @@ class Points:
         gaps = np.diff(depths, axis=0)
         in_order = (gaps > 0).all(0) | (gaps < 0).all(0) | (self._weights == 0)
         check(in_order, "the `depths` of the layers must all rise, or all fall")
-        passed = (self._read("depth") - depths[:-1]) / np.where(abs(gaps) > 0, gaps, 1.0)
+        depth = self._read("depth")
+        # Heights would give every point the top layer's value. A flooded bank has a few of them.
+        are_heights = (depths.sum(0) < 0) & (depths < depth).all(0) & (depth > 0)
+        check(
+            (~are_heights & (self._weights > 0)).any(0),
+            "the layers' `depths` are negative, but must count downward from the surface",
+        )
+        passed = (depth - depths[:-1]) / np.where(abs(gaps) > 0, gaps, 1.0)
         changes = np.where(passed < 1, passed, 1.0) * np.diff(columns, axis=0)
         return columns[0] + np.where(passed >= 0, changes, 0.0).sum(0)
 
