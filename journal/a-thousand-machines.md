@@ -62,5 +62,5 @@ not do, since the system takes 4 MB for each socket. Readers use all five holder
 - The node that the second build gave up was a slow machine: it was 20% busy when idle, where another was 2%. Its core was full, and its neighbours missed it too. Workers have the same priority as their node.
 - **A chunk is too coarse for a wide job.** A block needs 1/500 of each field, and fetches at least a quarter. The holders would have to cut out the rows. The coastal job also took 19 s to be accepted, since a controller's one core
   plans it first.
-- The coastal job took 27 to 37 s to save. The merger took every block to send whole gradients, though only the first has any. By reckoning that made some 370 batches, each a call to all machines.
+- The coastal job took 27 to 37 s to save. The merger took every block to send whole gradients, though only the first has any. By reckoning that made some 370 batches, each a call to all machines. Only the first is counted now, which has not been timed.
 - Every heat job moved its ranks once, to the faster machines, which cost it about 3 s.

@@ -128,7 +128,9 @@ impl Merger {
     ) -> Vec<(Step, usize)> {
         let Self { outline, ranks, arrays, .. } = self;
         let (mut loads, mut added_whole) = (BTreeMap::new(), BTreeSet::new());
-        for (rank, contribution) in ranks.iter().enumerate() {
+        // Of blocks, only the first keeps results. Each batch is a call to every machine.
+        let keepers = if plan.block.is_some() { 1 } else { ranks.len() };
+        for (rank, contribution) in ranks.iter().enumerate().take(keepers) {
             for target in &contribution.targets {
                 let all = loads.entry((&*target.name, target.is_gradient));
                 let load: usize = target.selection.iter().map(Pick::count).product();
