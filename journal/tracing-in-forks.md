@@ -38,3 +38,17 @@ Forks are a hazard in a process that is not ours, so there are four limits.
 Expanding and sorting stages took 1.07 s of processor time for the main job, and now 0.22 s. I had first blamed SipHash, but the maps already used a quick hash.
 
 **Cutting strips** for 512 tiles worked out a tile's cost for every row. It now does so when the width changes, which took 0.17 s in place of 0.40.
+
+## What they gain
+
+The main grid ran for 6 steps under `ebbtide profile`, three times in turn, on a virtual machine with 32 AMD EPYC cores. The host withheld cores from the second runs, and from the third before the change, which made two of them time out.
+Checksums and saved programs were the same before and after.
+
+| Seconds | 2c7853ba | 3508e3d1 |
+|---|---|---|
+| `ebbtide trace` on 512 ranks | 5.0, none, 7.7 | 2.0, 2.9, 2.1 |
+| On 4,096 | 23.6, 37.5, 33.4 | 3.0, 4.7, 3.1 |
+| Differentiating and fusing, which anneals | 1.4, 2.3, 2.3 | 0.8, 0.9, 0.9 |
+| Outside the sweeps, with nothing cached | 7.7, 14.1, 13.9 | 4.5, 6.4, 4.8 |
+| For new values, traced again | 5.4, 8.8, 8.9 | 2.8, 3.3, 3.0 |
+| For new values of a saved program | 0.9, none, none | 0.8, 1.1, 0.9 |
