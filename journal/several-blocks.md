@@ -63,7 +63,5 @@ The longer sweeps have not shown that they pay for their memory.
 
 ## What is left
 
-- Threads are busy for only 13 of those 30 s, so they wait for over half of the time, where the aim is 15%. Even with no waiting, blocks would be 2.1 times as fast as the release, and not 2.5.
-- Keeping saves about 5 s in reverse, and seems to cost 3 in the first pass. A strip is written, unpacked, by the task that its tiles wait for. It should be written behind them.
-- A reversed sweep takes about 6 ms of work and should hide its crossing, yet does not. Whether that is the hosts' stolen time, checkpoints on the same links, or the wait for gauges at each turn of the schedule is not known. A profile on real machines would tell.
+- Threads were busy for only 13 of those 30 s. [A trace](where-blocks-wait.md) later showed why.
 - One block may have lost by these changes. On 32 Zen 3 cores, 2,400 steps reversed in 49 to 53 s before them, and in 55 to 60 s at 1958c65b, while the release took 70 to 79 s and 69 to 82 s. The long runs [were not the cause](narrow-rows.md#the-seeming-regression).

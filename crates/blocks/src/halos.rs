@@ -116,12 +116,6 @@ impl Exchange {
         Self { borders, needs, sweep, digest, unwritten: Mutex::default() }
     }
 
-    /// Whether it waits for another machine.
-    pub fn is_slow(&self) -> bool {
-        let Borders { patches, peers } = &*self.borders;
-        !self.is_offline() && patches.iter().any(|patch| !peers.post.is_near(patch.peer))
-    }
-
     pub fn keeps(&self) -> bool {
         self.needs.iter().any(|need| matches!(need.way, Way::Fetched(Some(_))))
     }

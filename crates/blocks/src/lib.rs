@@ -11,6 +11,7 @@
 mod area;
 mod board;
 mod collect;
+mod cutter;
 mod division;
 mod halos;
 mod kept;
@@ -22,7 +23,6 @@ mod points;
 mod post;
 mod queue;
 mod reach;
-mod rim;
 mod rounds;
 mod sinks;
 mod sources;
@@ -47,14 +47,13 @@ pub use stored::Stored;
 pub use tiling::Tuning;
 
 use board::Followers;
+use cutter::Cutter;
 use ebbtide_ir::{Array, Frame, Fused};
 use ebbtide_kernels::Library;
-use halos::Exchange;
 use margin::Margin;
 use memory::Pool;
 use points::Points;
 use queue::{Batch, Pattern, Queue, Work};
-use rim::Cutter;
 use rustc_hash::FxHashMap;
 use sinks::{Dense, Sink};
 use sources::Source;
@@ -409,9 +408,7 @@ impl Block {
             self.team.as_mut().map(prepare).unwrap_or_default();
         let (Batch { works, homes, .. }, layout) = (batch, self.layout.clone());
         let wanted = layout.own.grown(surplus).meet(&Area::whole(layout.shape));
-        let waits = exchange.as_ref().is_some_and(Exchange::is_slow);
-        let (is_reverse, (tiling, followers)) =
-            (self.is_reverse, self.tiling(&plan, &wanted, waits));
+        let (is_reverse, (tiling, followers)) = (self.is_reverse, self.tiling(&plan, &wanted));
         let sweep =
             Sweep { is_reverse, plan, tiling, layout, works, homes, wanted, further, exchange };
         self.threads.submit(sweep, followers);
@@ -440,13 +437,11 @@ impl Block {
     }
 
     /// With the followers of the last sweep's tiles.
-    fn tiling(&mut self, plan: &Plan, wanted: &Area, waits: bool) -> (Arc<Tiling>, Followers) {
+    fn tiling(&mut self, plan: &Plan, wanted: &Area) -> (Arc<Tiling>, Followers) {
         let Self { layout, threads, tuning, team, .. } = &*self;
-        let next = plan.tiling(waits, |pipeline| {
-            let cutter = || Cutter::new((layout, wanted), pipeline, threads.count(), tuning);
+        let next = plan.tiling(|pipeline| {
             let tiles = match team {
-                Some(_) if waits => cutter().rimmed(),
-                Some(_) => cutter().plain(),
+                Some(_) => Cutter::new((layout, wanted), pipeline, threads.count(), tuning).tiles(),
                 None => tiling::tiles(
                     layout,
                     tiling::extents(layout, pipeline, threads.count(), tuning),

@@ -27,8 +27,8 @@ pub struct Plan {
     /// If the usual one has quick forms.
     guarded: Option<Pipeline>,
     streams: bool,
-    /// For a sweep that waits for no network, and for one that does.
-    tilings: [OnceLock<Arc<Tiling>>; 2],
+    /// Its first sweep decides which cells are work.
+    tiling: OnceLock<Arc<Tiling>>,
 }
 
 pub struct Tiling {
@@ -87,12 +87,12 @@ impl Plan {
             usual,
             guarded,
             streams,
-            tilings: Default::default(),
+            tiling: Default::default(),
         }
     }
 
-    pub fn tiling(&self, waits: bool, make: impl FnOnce(&Pipeline) -> Tiling) -> Arc<Tiling> {
-        self.tilings[usize::from(waits)].get_or_init(|| make(&self.usual).into()).clone()
+    pub fn tiling(&self, make: impl FnOnce(&Pipeline) -> Tiling) -> Arc<Tiling> {
+        self.tiling.get_or_init(|| make(&self.usual).into()).clone()
     }
 }
 
