@@ -2,6 +2,7 @@
 
 use crate::users::{Plan, Work, work_of};
 use crate::{chance, faults, speeds};
+use ebbtide_ir::Program;
 use ebbtide_model::*;
 use ebbtide_runtime::{Goal, Options};
 use std::cell::Cell;
@@ -24,6 +25,10 @@ fn on_blocks(scene: fn()) {
 
 /// The interpreter gives the expected bits, on the whole grid.
 pub fn work(plan: Plan, ranks: usize, steps: u64) -> Work {
+    work_and_program(plan, ranks, steps).0
+}
+
+pub fn work_and_program(plan: Plan, ranks: usize, steps: u64) -> (Work, Program) {
     let mut x = Vec::from_iter((0..SHAPE[0] * SHAPE[1]).map(|_| chance::below(1000) as f64 / 1e3));
     x[0] = if plan == Plan::Fail { 0.5 } else { 1.0 };
     let inputs = Arc::new(Arrays::default().with("x", &SHAPE, &x[..]));
@@ -52,7 +57,8 @@ pub fn work(plan: Plan, ranks: usize, steps: u64) -> Work {
         compiled: false,
         ..Options::default()
     };
-    let mut work = work_of(&program.unwrap(), x, options);
+    let program = program.unwrap();
+    let mut work = work_of(&program, x, options);
     work.spec.options.compiled = true;
-    work
+    (work, program)
 }

@@ -7,6 +7,7 @@
 //! `EBBTIDE_SEED=7 cargo test ... -- --ignored --nocapture` tells the story of one, or with
 //! `EBBTIDE_SCENE=pause` that of a scene.
 
+mod anchors;
 mod blocks;
 mod chance;
 mod crowds;
@@ -70,6 +71,8 @@ fn one_seed() {
         let scene = std::env::var(SCENE).unwrap_or(STORM.into());
         let named = scenes::SCENES
             .into_iter()
+            .chain(anchors::SCENES)
+            .chain([anchors::DEAR])
             .chain(blocks::SCENES)
             .chain(crowds::SCENES)
             .chain(elections::SCENES)
@@ -104,6 +107,19 @@ fn the_promises_hold_on_blocks() {
     for ((scene, _), all) in blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4"]) {
         assert_all_pass(scene, seeds(all));
     }
+}
+
+#[test]
+fn anchors_stand_in_for_lost_snapshots() {
+    for (scene, _) in anchors::SCENES {
+        assert_all_pass(scene, seeds("0..3"));
+    }
+}
+
+#[test]
+#[should_panic = " repeats"]
+fn so_they_do_in_a_job_that_can_afford_few() {
+    assert_all_pass(anchors::DEAR.0, 0..3);
 }
 
 #[test]
