@@ -1,7 +1,7 @@
 //! How long a job on several machines rests between its checkpoints.
 //!
-//! One costs from almost nothing, where cores and links have slack, to more than its own duration.
-//! So the first pass measures that, by the steps that it takes during each and between them.
+//! A checkpoint's cost is guessed from its duration, but can be far more where cores are few. So
+//! the first pass measures it too, by the steps that it takes during each and between them.
 
 use ebbtide_protocol::timeouts::CHECKPOINT_SETTLING;
 use ebbtide_runtime::{Anchors, Boundary};
@@ -17,8 +17,8 @@ const SLOWING: f64 = 1.0 / 3.0;
 const GUESSES_KEPT: usize = 9;
 /// The guess weighs as much as so many measurements which scatter by as much as the guess itself.
 const GUESS_WEIGHT: f64 = 2.0;
-/// The least and the most of it that is believed. Some costs, such as deleting, come too late to be seen.
-const BELIEVED: (f64, f64) = (0.125, 4.0);
+/// The least and the most of it that is believed. Measurements miss some costs: see `journal/anchors.md`.
+const BELIEVED: (f64, f64) = (1.0, 4.0);
 /// Ranks advance in bursts, so fewer steps tell nothing of their pace.
 const LEAST_STEPS: u64 = 8;
 /// Faults come in runs. After one, the next is expected as long from now as that was ago, or in this time.
@@ -134,7 +134,7 @@ mod tests {
     const STEPS: u64 = 40_000;
     const STEP_S: f64 = 0.005;
     const STORED: Duration = Duration::from_millis(300);
-    const ANCHORS: Anchors = Anchors { steps: STEPS, apart: 200, stride: 1, first_pass: 0.2 };
+    const ANCHORS: Anchors = Anchors { steps: STEPS, apart: 400, stride: 1, first_pass: 0.2 };
 
     /// A first pass in which checkpoints cost the given times, in turn. Gives their number, and their part of its time.
     fn run(mut pacing: Pacing, costs_s: &[f64], room: u16) -> (usize, f64) {
@@ -153,7 +153,7 @@ mod tests {
 
     #[test]
     fn checkpoints_take_their_share_whatever_each_costs() {
-        for cost_s in [0.025, 0.1, 0.3] {
+        for cost_s in [0.1, 0.2, 0.3] {
             let share = run(Pacing::default(), &[cost_s], 0).1;
             assert!((0.017..0.028).contains(&share), "{share} at {cost_s} s");
         }
@@ -162,18 +162,19 @@ mod tests {
     #[test]
     fn anchors_come_as_closely_as_they_are_of_use_and_can_be_kept_and_afforded() {
         let with = |cost_s, room| run(Pacing::new(Some(ANCHORS), None), &[cost_s], room);
-        let [useful, kept] = [256, 100].map(|room| with(0.04, room).0);
-        assert!(useful.abs_diff(200) <= 5 && kept.abs_diff(100) <= 5, "{useful} and {kept}");
+        let [useful, kept] = [256, 50].map(|room| with(0.1, room).0);
+        assert!(useful.abs_diff(100) <= 5 && kept.abs_diff(50) <= 5, "{useful} and {kept}");
         assert!((0.06..0.075).contains(&with(0.2, 256).1));
     }
 
     #[test]
     fn a_pace_that_wavers_is_not_believed() {
-        // Eight measurements whose mean is no cost at all.
+        // Eight measurements whose mean is three times the guess.
         let [steady, wavering] = [0.1f64, 2.0].map(|scatter| {
-            Pacing { moments: [8.0, 0.0, 8.0 * scatter.powi(2)], ..Pacing::default() }.correction()
+            Pacing { moments: [8.0, 24.0, 8.0 * (9.0 + scatter.powi(2))], ..Pacing::default() }
+                .correction()
         });
-        assert!(steady == BELIEVED.0 && wavering > 0.5, "{steady} and {wavering}");
+        assert!(steady > 2.9 && wavering < 2.0, "{steady} and {wavering}");
     }
 
     #[test]
