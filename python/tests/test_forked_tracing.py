@@ -6,11 +6,13 @@ import sys
 import pytest
 
 MODEL = """
-import os, sys, threading
+import os, sys, threading, atexit
 import numpy as np
 import ebbtide as eb
 
 noise, table = np.random.default_rng(0), open(__file__, "rb", buffering=0)
+log = open(1, "w", closefd=False)
+atexit.register(log.flush)
 
 def model(comm, inputs):
     with open("calls", "a") as calls:
@@ -90,6 +92,7 @@ def test_the_coastal_model_is_the_same_program(tmp_path):
         ("odd and comm.send(x, 0)", "a message that is not the grid's"),
         ("assert not odd, 'no good'", "no good"),
         ("odd and print('hello')", "hello"),
+        ("odd and log.write('hello')", "hello"),
         ("odd and float(inputs['scale'])", "shaped by   scale"),
         ("inputs['scale']; odd and float(inputs['scale'])", "shaped by   scale"),
         ("odd and inputs['start'].units", "blocks      yes"),

@@ -18,6 +18,7 @@ from typing import Any, BinaryIO, NoReturn, Self
 #: A copy may wait for ever for a library's threads, which it lacks. It ends if a rank takes so many
 #: seconds more than all did that came before the copy.
 PATIENCE = 2.0
+BUFFERED = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
 
 
 class Forks:
@@ -47,11 +48,18 @@ class Forks:
         self._patience = PATIENCE + time.monotonic() - self._started
         self._before = self._noted()
         # Ranks that get no process are missing from the reports.
-        with suppress(OSError):
+        with suppress(OSError, ValueError):
+            self._files = [x for x in gc.get_objects() if type(x) in BUFFERED and not x.closed]
+            self._flush()
             for ranks in pairwise(start + (end - start) * i // count for i in range(count + 1)):
                 if self._is_new_copy():
                     return ranks
         return None
+
+    def _flush(self) -> None:
+        """In a copy, this fails if the model has written to a file that was open already."""
+        for file in self._files:
+            file.flush()
 
     def _is_new_copy(self) -> bool:
         source, self._sink = os.pipe()
@@ -76,6 +84,7 @@ class Forks:
 
     def report(self, digests: list[Any] | None) -> NoReturn:
         try:
+            self._flush()
             if digests and not self._printed.tell() and self._noted() == self._before:
                 with os.fdopen(self._sink, "wb") as pipe:
                     pipe.write(marshal.dumps(digests))
