@@ -1,6 +1,7 @@
 //! Cuts a block into kernels, with its other instructions between them in their own order.
 
 mod fusable;
+mod network;
 mod reasons;
 mod repeat;
 mod rounds;
@@ -210,7 +211,7 @@ impl<'a> Cutter<'a> {
 
     fn kernel(&mut self, group: &[usize], wanted: &FxHashSet<Value>) -> Inst {
         let (mut body, mut args, mut inner) = (Block::default(), Vec::new(), FxHashMap::default());
-        for at in self.with_repeats(group, wanted) {
+        for at in self.with_repeats(&self.still_needed(group, wanted), wanted) {
             self.copy_in(&self.insts[at], &mut body, &mut args, &mut inner);
         }
         let outs = group.iter().map(|&at| self.insts[at].outs[0]);
@@ -220,6 +221,23 @@ impl<'a> Cutter<'a> {
             args.iter().chain(&outs).map(|&value| self.tables[value].elements()).collect();
         let fused = Fused { body, kernel: 0, numbers: Vec::new(), lengths, scratch: 0 };
         Inst { op: Op::Fused(Arc::new(fused)), args, outs, site: self.insts[group[0]].site }
+    }
+
+    /// The group without what later kernels have taken over, so that it reads nothing for that.
+    fn still_needed(&self, group: &[usize], wanted: &FxHashSet<Value>) -> Group {
+        let (mut read, mut needed) = (FxHashSet::default(), Vec::new());
+        for &at in group.iter().rev() {
+            let out = self.insts[at].outs[0];
+            if wanted.contains(&out)
+                || read.contains(&out)
+                || may_fail(&self.insts[at], self.tables)
+            {
+                read.extend(self.sources(at));
+                needed.push(at);
+            }
+        }
+        needed.reverse();
+        needed
     }
 
     /// Adds an instruction to a kernel's body under fresh names, after the views and literals

@@ -1,17 +1,20 @@
 //! Lets a kernel compute again what earlier ones would have to hand it through memory.
 //!
-//! An adjoint that plain instructions part would otherwise pass on every intermediate array.
-//! Stencils are left alone, since their own schedule decides what to compute twice.
+//! An adjoint that plain instructions part, as the exchanges of a step's stages do, would otherwise
+//! pass on every intermediate array. What to repeat is a least cut between the two costs.
 
 use super::Cutter;
 use super::fusable::{Role, table};
+use super::network::{Network, UNLIMITED};
 use ebbtide_ir::{Op, Value};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
 
 /// Arrays with fewer elements stay in the cache, where handing them on is as cheap as arithmetic.
 const UNCACHED: usize = 16 << 10;
-/// The most instructions that one kernel repeats, which keeps cutting linear.
+/// A stencil's own schedule decides what to compute twice, unless it is handed this many arrays.
+const MANY_HANDED: usize = 16;
+/// The most instructions that are weighed beyond a few times a kernel's own, which keeps cutting linear.
 const MOST_REPEATED: usize = 200;
 /// The cost of reading and of writing an element, in additions.
 const READ: usize = 10;
@@ -21,32 +24,62 @@ impl Cutter<'_> {
     /// The group, with the earlier work that it had better repeat. Whatever is `wanted` goes to
     /// memory in any case.
     pub(super) fn with_repeats(&self, group: &[usize], wanted: &FxHashSet<Value>) -> Vec<usize> {
-        let cells = self.tables[self.insts[group[0]].outs[0]].elements();
-        if cells < UNCACHED || !group.iter().all(|&at| self.is_pointwise(at)) {
+        let own = BTreeSet::from_iter(group.iter().copied());
+        let makers = |user| self.sources(user).filter_map(move |x| self.fusable_maker(x, user));
+        let handed = group.iter().flat_map(|&user| makers(user)).filter(|at| !own.contains(at));
+        let handed = BTreeSet::from_iter(handed);
+        let cells = group.first().map_or(0, |&at| self.tables[self.insts[at].outs[0]].elements());
+        // On a block, a repeated stencil would need a deeper halo.
+        let takes_stencils = handed.len() >= MANY_HANDED && self.field.is_none();
+        if !takes_stencils && (cells < UNCACHED || !group.iter().all(|&at| self.is_pointwise(at))) {
             return group.to_vec();
         }
-        let own: BTreeSet<usize> = group.iter().copied().collect();
-        let (mut all, mut pending) = (own.clone(), group.to_vec());
-        while let Some(user) = pending.pop().filter(|_| all.len() < own.len() + MOST_REPEATED) {
-            let makers = self.sources(user).filter_map(|source| self.fusable_maker(source, user));
-            pending.extend(makers.filter(|&maker| self.can_repeat(maker) && all.insert(maker)));
+        let can_repeat = |at| (takes_stencils || self.is_pointwise(at)) && self.can_move(at);
+        let (mut earlier, mut pending) = (handed.clone(), handed.clone());
+        let mut open = BTreeSet::new();
+        while let Some(at) =
+            pending.pop_last().filter(|_| open.len() < MOST_REPEATED + 2 * own.len())
+        {
+            if can_repeat(at) {
+                open.insert(at);
+                pending.extend(makers(at).filter(|&maker| earlier.insert(maker)));
+            }
         }
-        let cost = |work: &BTreeSet<usize>| {
-            let maker = |source: &Value| self.made_by.get(source).copied();
-            let sources = work.iter().flat_map(|&at| self.sources(at));
-            let read: FxHashSet<Value> = sources
-                .filter(|source| maker(source).is_none_or(|at| !work.contains(&at)))
-                .collect();
-            let traffic = read.iter().map(|source| {
-                let is_ours = maker(source).is_some() && !wanted.contains(source);
-                self.tables[*source].elements() * (READ + if is_ours { WRITE } else { 0 })
-            });
-            let arithmetic = work.iter().map(|&at| cells * self.insts[at].op.cost());
-            traffic.chain(arithmetic).sum::<usize>()
-        };
+
+        // Each has a node for being needed, and then one for being repeated.
+        let earlier = Vec::from_iter(earlier);
+        let (node, sink) = (|at| 2 * earlier.partition_point(|&x| x < at), 2 * earlier.len());
+        let mut network = Network::new(sink + 1);
+        let read = FxHashSet::from_iter(group.iter().flat_map(|&at| self.sources(at)));
+        let mut others = rustc_hash::FxHashMap::default();
+        for &at in &earlier {
+            let (out, needed) = (self.insts[at].outs[0], node(at));
+            let size = self.tables[out].elements();
+            let handing = READ + if wanted.contains(&out) { 0 } else { WRITE };
+            network.link(needed, needed + 1, size * handing);
+            if !open.contains(&at) {
+                network.link(needed + 1, sink, UNLIMITED);
+                continue;
+            }
+            network.link(needed + 1, sink, size * self.insts[at].op.cost());
+            for source in self.sources(at) {
+                let to = match self.fusable_maker(source, at) {
+                    Some(maker) => node(maker),
+                    None if read.contains(&source) => continue,
+                    None => *others.entry(source).or_insert_with(|| {
+                        let reading = network.new_node();
+                        network.link(reading, sink, self.tables[source].elements() * READ);
+                        reading
+                    }),
+                };
+                network.link(needed + 1, to, UNLIMITED);
+            }
+        }
+        let stays = network.least_cut(&Vec::from_iter(handed.into_iter().map(node)), sink);
+        let repeated = earlier.iter().copied().filter(|&at| stays[node(at) + 1]);
+        let all = BTreeSet::from_iter(repeated.chain(own));
         let mut tables = all.iter().filter_map(|&at| self.made_by.get(&table(&self.insts[at])?));
-        let is_possible = !tables.any(|maker| all.contains(maker));
-        Vec::from_iter(if is_possible && cost(&all) < cost(&own) { all } else { own })
+        if tables.any(|maker| all.contains(maker)) { group.to_vec() } else { Vec::from_iter(all) }
     }
 
     fn is_pointwise(&self, at: usize) -> bool {
@@ -61,7 +94,7 @@ impl Cutter<'_> {
     }
 
     /// Reading an array later than before would make an update in between copy it.
-    fn can_repeat(&self, at: usize) -> bool {
-        self.is_pointwise(at) && !self.sources(at).any(|source| self.overwritten.contains(&source))
+    fn can_move(&self, at: usize) -> bool {
+        !self.sources(at).any(|source| self.overwritten.contains(&source))
     }
 }

@@ -398,6 +398,30 @@ fn a_long_stretch_is_split_and_a_parted_one_repeats_its_work() {
 }
 
 #[test]
+fn a_parted_stencil_repeats_cheap_work_and_is_handed_what_is_costly() {
+    let (mut b, shape) = (Builder::new(), [2, 9, 21]);
+    let [x] = b.open(&[Type::new(DType::Float, &shape)])[..] else { unreachable!() };
+    let mut terms = vec![b.unary(Unary::Tanh, x).unwrap()];
+    for i in 0..20 {
+        let beside = b.window(terms[0], &[0, i as isize % 3 - 1, 1], &shape).unwrap();
+        terms.push(b.binary(Binary::Add, terms[i], beside).unwrap());
+    }
+    let sum = b.cumsum(terms[20], 2, false).unwrap();
+    let sum = terms.iter().fold(sum, |sum, &term| b.binary(Binary::Sub, term, sum).unwrap());
+    let results = [b.bool(true), sum];
+    let plain = sweeps(b, &results);
+    let mut ranks = [plain.clone()];
+    let (source, dir) = (fuse(&mut ranks), tempfile::tempdir().unwrap());
+    assert_eq!(ranks[0].phases[0].first.insts.iter().map(|inst| inst.outs.len()).max(), Some(2));
+
+    let library = source.build(Isa::best(), dir.path()).unwrap().load(dir.path()).unwrap();
+    let args = vec![Array::from(&Vec::from_iter((0..378).map(|i| f64::from(i).sin()))[..])];
+    let found = run_compiled(&ranks[0], &library, &args, &mut 0).unwrap();
+    let expected = PreparedBlock::new(&plain.phases[0].first, &plain.tables).eval(args).unwrap();
+    assert!(found[1][..] == expected[1][..]);
+}
+
+#[test]
 fn a_damaged_cache_entry_is_built_again() {
     let (source, dir) = (fuse(&mut [stencil(1, [4, 9], false)]), tempfile::tempdir().unwrap());
     let whole = source.build(Isa::Sse2, dir.path()).unwrap();

@@ -1,0 +1,82 @@
+//! The least cut of a network, by shortest augmenting paths.
+
+use std::collections::VecDeque;
+
+pub const UNLIMITED: usize = usize::MAX / 2;
+
+pub struct Network {
+    /// Each edge's end and the room that it has left. Its opposite is beside it.
+    edges: Vec<(usize, usize)>,
+    leaving: Vec<Vec<usize>>,
+}
+
+impl Network {
+    pub fn new(nodes: usize) -> Self {
+        Self { edges: Vec::new(), leaving: vec![Vec::new(); nodes] }
+    }
+
+    pub fn new_node(&mut self) -> usize {
+        self.leaving.push(Vec::new());
+        self.leaving.len() - 1
+    }
+
+    pub fn link(&mut self, from: usize, to: usize, capacity: usize) {
+        for (from, edge) in [(from, (to, capacity)), (to, (from, 0))] {
+            self.leaving[from].push(self.edges.len());
+            self.edges.push(edge);
+        }
+    }
+
+    /// For each node, whether it stays with the sources. Of equal cuts, this is the nearest to them.
+    pub fn least_cut(mut self, sources: &[usize], sink: usize) -> Vec<bool> {
+        let mut stays = vec![false; self.leaving.len()];
+        for &source in sources {
+            while !stays[source] {
+                let (mut came_by, mut open) = (vec![None; stays.len()], VecDeque::from([source]));
+                while let Some(node) = open.pop_front().filter(|_| came_by[sink].is_none()) {
+                    for &edge in &self.leaving[node] {
+                        let (to, room) = self.edges[edge];
+                        if room > 0 && to != source && !stays[to] && came_by[to].is_none() {
+                            came_by[to] = Some(edge);
+                            open.push_back(to);
+                        }
+                    }
+                }
+                let before = |&edge: &usize| came_by[self.edges[edge ^ 1].0];
+                let path = Vec::from_iter(std::iter::successors(came_by[sink], before));
+                let Some(flow) = path.iter().map(|&edge| self.edges[edge].1).min() else {
+                    stays.iter_mut().zip(came_by).for_each(|(stays, by)| *stays |= by.is_some());
+                    stays[source] = true;
+                    break;
+                };
+                for edge in path {
+                    self.edges[edge].1 -= flow;
+                    self.edges[edge ^ 1].1 += flow;
+                }
+            }
+        }
+        stays
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_cut_is_cheaper() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..300 {
+            let edges = [(); 20].map(|()| (rng.usize(..8), rng.usize(..8), rng.usize(..9)));
+            let price = |stays: &dyn Fn(usize) -> bool| {
+                edges.iter().filter(|x| stays(x.0) && !stays(x.1)).map(|x| x.2).sum::<usize>()
+            };
+            let mut network = Network::new(8);
+            edges.iter().for_each(|&(from, to, capacity)| network.link(from, to, capacity));
+            let stays = network.least_cut(&[0, 1], 7);
+            let least = (0..128).map(|set: usize| price(&|node| (set | 3) >> node & 1 == 1)).min();
+            assert!(stays[0] && stays[1] && !stays[7]);
+            assert_eq!(Some(price(&|node| stays[node])), least);
+        }
+    }
+}
