@@ -213,7 +213,13 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     let most =
         round_trip.and_then(|time| worthwhile(job, &offers[..most], time, wish)).unwrap_or(most);
     let (most_cores, most_bytes) = total(&idle[..most]);
-    let most_cores = most_cores.min(ranks);
+    // Threads beyond the ranks share their large operations. That is less efficient, so it is only
+    // for a job that has a cluster of one machine to itself.
+    let spare = match offers[..] {
+        [(only, _)] if allowed.is_none() => only.free.cores.min(useful_threads(spec)),
+        _ => 0,
+    };
+    let most_cores = most_cores.min(ranks.max(spare));
 
     // A bound that is far past what the machines have says nothing of what the job needs.
     let ample = spec.forecast.as_ref().map(|forecast| forecast.ample_bytes);
@@ -246,6 +252,13 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     };
     let bytes = bytes.min(total(&idle[..machines]).1);
     Some(Size { offers, machines, cores, bytes, is_shrunk: cores < most_cores || spares_full })
+}
+
+/// How many threads its arrays could keep busy, going by its largest input.
+fn useful_threads(spec: &Spec) -> usize {
+    const ELEMENTS_A_THREAD: usize = 16 << 10;
+    let elements = |shape: &[usize]| shape.iter().copied().fold(1, usize::saturating_mul);
+    spec.inputs.values().map(|input| elements(&input.shape)).max().unwrap_or(0) / ELEMENTS_A_THREAD
 }
 
 /// It has twice been given too little memory. Now it waits for whole machines, on which a refusal is final.

@@ -23,6 +23,7 @@ mod program;
 mod reference;
 mod selection;
 mod shaping;
+pub mod sharing;
 mod sweeps;
 mod text;
 mod types;

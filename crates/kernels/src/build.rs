@@ -82,7 +82,7 @@ impl Source {
     pub fn row_kernels(&self) -> impl Iterator<Item = &crate::rows::RowKernel> {
         self.kernels.iter().filter_map(|kernel| match kernel {
             Exports::Rows(kernel) => Some(kernel),
-            Exports::Whole(_) | Exports::Product => None,
+            Exports::Whole(..) | Exports::Product => None,
         })
     }
 

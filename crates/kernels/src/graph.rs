@@ -220,11 +220,11 @@ impl Graph {
         scaled
     }
 
-    /// How many columns to the left and to the right an output depends on.
-    pub fn reach(&self) -> [usize; 2] {
+    /// How many cells before and after it, along an axis, an output depends on.
+    pub fn reach(&self, axis: usize) -> [usize; 2] {
         let mut reach = vec![[0; 2]; self.nodes.len()];
         for (id, node) in self.nodes.iter().enumerate().rev() {
-            let ([left, right], [_, by]) = (reach[id], node.offset());
+            let ([left, right], by) = (reach[id], node.offset()[axis]);
             for &arg in &node.args {
                 reach[arg] = [reach[arg][0].max(left - by), reach[arg][1].max(right + by)];
             }

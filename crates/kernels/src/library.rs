@@ -2,23 +2,28 @@
 
 use crate::emit::WIDEST;
 use crate::rows::{Lanes, RowEntry, RowForm, RowKernel};
-use crate::source::{Exports, Variants};
+use crate::source::{Exports, Sharing, Variants};
 use crate::{Binary, Error, Isa, Verdict};
+use ebbtide_ir::sharing::{Share, Shared, share_out};
 use ebbtide_ir::{Array, Fused, SLACK};
 use smallvec::SmallVec;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io::Write;
 use std::path::Path;
+use std::sync::Mutex;
 
-/// Takes the arguments then the outputs, scratch memory, and the call's numbers.
-type Entry = unsafe extern "C" fn(*const *mut f64, *mut f64, *const f64) -> Verdict;
+/// Takes the arguments then the outputs, scratch memory, the call's numbers, and which share of how many.
+type Entry = unsafe extern "C" fn(*const *mut f64, *mut f64, *const f64, usize, usize) -> Verdict;
+
+/// Does a share of a call, in this scratch memory. A kernel that is too small to share does all of it.
+pub type Form<'a> = dyn Fn(&mut [f64], Share) -> Verdict + Sync + 'a;
 
 type StageFinder = unsafe extern "C" fn(usize) -> RowEntry;
 
 #[derive(Debug)]
 enum Kernel {
     /// Its quick and guarded forms. It has at least one.
-    Whole([Option<Entry>; 2]),
+    Whole([Option<Entry>; 2], Sharing),
     /// The stages of its exact and quick forms.
     Rows(RowKernel, [Vec<RowEntry>; 2]),
     Product(Isa),
@@ -76,8 +81,8 @@ impl Kernel {
         };
         Ok(match exports {
             Exports::Product => Self::Product(isa),
-            Exports::Whole(Variants { quick, guarded }) => {
-                Self::Whole([entry(*quick, "quick")?, entry(*guarded, "guarded")?])
+            Exports::Whole(Variants { quick, guarded }, sharing) => {
+                Self::Whole([entry(*quick, "quick")?, entry(*guarded, "guarded")?], *sharing)
             }
             Exports::Rows(kernel) => {
                 let exact = stages("exact", &kernel.exact)?;
@@ -94,7 +99,7 @@ impl Library {
     pub fn row_kernel(&self, kernel: u32) -> Option<&RowKernel> {
         match &self.kernels[kernel as usize] {
             Kernel::Rows(kernel, _) => Some(kernel),
-            Kernel::Whole(_) | Kernel::Product(_) => None,
+            Kernel::Whole(..) | Kernel::Product(_) => None,
         }
     }
 
@@ -114,27 +119,60 @@ impl Library {
         call: &Fused,
         args: &[&Array],
         outs: &mut [Array],
-        scratch: &mut [f64],
         careful: &mut bool,
     ) -> Verdict {
+        self.run_by(call, args, outs, careful, |form| {
+            let Kernel::Whole(_, sharing) = self.kernels[call.kernel as usize] else {
+                unreachable!()
+            };
+            let size = (call.numbers[0] * call.numbers[1]) as usize * sharing.column_size;
+            let worst = Mutex::new(Verdict::Finite);
+            share_out(size, sharing.most, |share| {
+                let verdict = with_scratch(call, |scratch| form(scratch, share));
+                if verdict != Verdict::Finite {
+                    let mut worst = worst.lock().unwrap();
+                    *worst = verdict.max(*worst);
+                }
+            });
+            worst.into_inner().unwrap()
+        })
+    }
+
+    /// The same, given a way to do all the shares of one form, which gives their worst verdict.
+    /// Two forms may cut their shares in different places.
+    pub fn run_by(
+        &self,
+        call: &Fused,
+        args: &[&Array],
+        outs: &mut [Array],
+        careful: &mut bool,
+        in_shares: impl Fn(&Form) -> Verdict,
+    ) -> Verdict {
         let lengths = args.iter().map(|arg| arg.len()).chain(outs.iter().map(|out| out.len()));
-        assert!(lengths.eq(call.lengths.iter().copied()) && scratch.len() >= call.scratch);
+        assert!(lengths.eq(call.lengths.iter().copied()));
         if let Kernel::Product(isa) = self.kernels[call.kernel as usize] {
             let (factors, out) = ([&args[0][..], &args[1][..]], outs[0].make_mut());
-            return crate::product::perform(isa, &call.numbers, factors, out, scratch, careful);
+            return with_scratch(call, |scratch| {
+                crate::product::perform(isa, &call.numbers, factors, out, scratch, careful)
+            });
         }
         let mut copies = COPIES.take();
         let inputs = with_slack(args, &mut copies);
-        let arrays: SmallVec<[_; 64]> =
+        let mut arrays: SmallVec<[_; 64]> =
             inputs.chain(outs.iter_mut().map(|out| out.make_mut().as_mut_ptr())).collect();
-        let scratch = scratch.as_mut_ptr();
-        let scratch = scratch.wrapping_add(scratch.align_offset(WIDEST * size_of::<f64>()));
-        // SAFETY: the arrays have the lengths that the kernel was cut for. It writes only within
-        // the outputs and the scratch memory, and reads no further than the inputs' slack.
-        let perform =
-            |entry: Entry| unsafe { entry(arrays.as_ptr(), scratch, call.numbers.as_ptr()) };
+        let (arrays, numbers) = (Shared(arrays.as_mut_ptr()), &call.numbers);
+        let perform = |entry: Entry| {
+            in_shares(&|scratch, Share { nth, count }| {
+                assert!(scratch.len() >= call.scratch && nth < count);
+                let scratch = scratch.as_mut_ptr();
+                let scratch = scratch.wrapping_add(scratch.align_offset(WIDEST * size_of::<f64>()));
+                // SAFETY: the arrays have the lengths that the kernel was cut for. It writes only within
+                // its share of the outputs and the scratch memory, and reads no further than the inputs' slack.
+                unsafe { entry(arrays.get(), scratch, numbers.as_ptr(), nth, count) }
+            })
+        };
 
-        let Kernel::Whole([quick, guarded]) = self.kernels[call.kernel as usize] else {
+        let Kernel::Whole([quick, guarded], _) = self.kernels[call.kernel as usize] else {
             panic!("kernel {} runs only on a block", call.kernel)
         };
         let verdict = quick.filter(|_| !*careful).map(perform);
@@ -150,7 +188,18 @@ impl Library {
     }
 }
 
+fn with_scratch<T>(call: &Fused, work: impl FnOnce(&mut [f64]) -> T) -> T {
+    SCRATCH.with_borrow_mut(|scratch| {
+        if scratch.len() < call.scratch {
+            *scratch = vec![0.0; call.scratch];
+        }
+        work(scratch)
+    })
+}
+
 thread_local! {
+    /// Kernels' working memory belongs to the thread, so that it stays in the cache.
+    static SCRATCH: RefCell<Vec<f64>> = const { RefCell::new(Vec::new()) };
     static COPIES: Cell<Vec<f64>> = const { Cell::new(Vec::new()) };
 }
 

@@ -1,6 +1,6 @@
 //! Gathers the kernels of all ranks into one library's source.
 
-use crate::emit::{Code, PARAMETERS, direct, rows, strips};
+use crate::emit::{Code, PARAMETERS, SHARE, direct, rows, strips};
 use crate::graph::{Graph, Kind};
 use crate::product::UNPLACED;
 use crate::quick::quick_form;
@@ -23,11 +23,22 @@ pub struct Source {
 /// What a library has for one kernel.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Exports {
-    Whole(Variants),
+    Whole(Variants, Sharing),
     Rows(RowKernel),
     /// Nothing, since its loops are built in.
     Product,
 }
+
+/// How far a kernel's calls may be shared among threads.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Sharing {
+    pub most: usize,
+    /// The time for each column of its frame, in elements that are copied.
+    pub column_size: usize,
+}
+
+/// About so many operations of a kernel take as long as copying an element.
+const OPERATIONS_A_COPY: usize = 8;
 
 enum Written {
     Whole(Vec<(Variants, Code)>),
@@ -58,6 +69,17 @@ pub(crate) struct Calls {
     pub frame: [usize; 2],
 }
 
+impl Calls {
+    pub fn is_large(&self, tuning: &Tuning) -> bool {
+        self.frame[0] * self.frame[1] >= tuning.least_shared
+    }
+
+    /// Into how many runs of rows it may be cut, if each starts so many turns early.
+    pub fn most_bands(&self, warm_up: i32, tuning: &Tuning) -> usize {
+        if self.is_large(tuning) { (self.frame[0] / (1 + warm_up as usize)).max(2) } else { 1 }
+    }
+}
+
 /// The thresholds that choose a kernel's shape. None changes a bit of a result.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
@@ -67,11 +89,13 @@ pub struct Tuning {
     pub ring_bytes: usize,
     /// The most columns that it walks down together.
     pub widest_block: usize,
+    /// With this many columns in its frame, it is written so that threads can share it.
+    pub least_shared: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { least_work: 48, ring_bytes: 2 << 20, widest_block: 512 }
+        Self { least_work: 48, ring_bytes: 2 << 20, widest_block: 512, least_shared: 8 << 10 }
     }
 }
 
@@ -148,7 +172,7 @@ fn gather(ranks: &mut [Sweeps], tuning: &Tuning, field: Option<[usize; 2]>) -> S
         match written {
             Written::Whole(mut codes) => {
                 codes.iter_mut().for_each(|(_, code)| shared.append(&mut code.shared));
-                source.add_whole(&codes);
+                source.add_whole(&kernels[index].0.0, &codes);
             }
             Written::Rows(code) => {
                 shared.extend(code.shared);
@@ -180,7 +204,7 @@ impl Source {
         }
     }
 
-    fn add_whole(&mut self, codes: &[(Variants, Code)]) {
+    fn add_whole(&mut self, graph: &Graph, codes: &[(Variants, Code)]) {
         let (index, mut entries) = (self.kernels.len(), String::new());
         for (nth, (variants, code)) in codes.iter().enumerate() {
             self.text += &format!("mod code{index}_{nth} {{\nuse crate::*;\n{}}}\n", code.text);
@@ -188,18 +212,22 @@ impl Source {
                 if wanted {
                     entries += &format!(
                         "#[export_name = concat!(module_path!(), \"::{name}\")]\n\
-                         unsafe extern \"C\" fn {name}({PARAMETERS}) -> Verdict {{\n\
-                         super::code{index}_{nth}::walk::<{}>(arrays, scratch, numbers)\n}}\n",
+                         unsafe extern \"C\" fn {name}({PARAMETERS}, {SHARE}) -> Verdict {{\n\
+                         super::code{index}_{nth}::walk::<{}>(arrays, scratch, numbers, nth, shares)\n}}\n",
                         name == "guarded",
                     );
                 }
             }
         }
         self.text += &format!("mod kernel{index} {{\nuse crate::*;\n{entries}}}\n");
-        self.kernels.push(Exports::Whole(Variants {
+        let variants = Variants {
             quick: codes.iter().any(|(variants, _)| variants.quick),
             guarded: codes.iter().any(|(variants, _)| variants.guarded),
-        }));
+        };
+        let [copied, work] = copied_and_work(graph);
+        let most = codes.iter().map(|(_, code)| code.most_shares).min().unwrap_or(1);
+        let column_size = copied / 2 + work / OPERATIONS_A_COPY;
+        self.kernels.push(Exports::Whole(variants, Sharing { most, column_size }));
     }
 }
 
@@ -222,12 +250,19 @@ fn code(graph: &Graph, calls: &Calls, variants: Variants, tuning: &Tuning) -> Co
     let layout = |storage| schedule(graph, &regions, storage);
     let in_strips = suits_strips(graph, tuning)
         .then(|| strips::emit(graph, &regions, &layout(Storage::Strips), calls, variants, tuning));
-    let direct = || direct::emit(graph, &regions, &layout(Storage::Direct), &calls.numbers);
+    let direct = || direct::emit(graph, &regions, &layout(Storage::Direct), calls, tuning);
     in_strips.flatten().unwrap_or_else(direct)
 }
 
 /// Strips pay where there is much work for the copying. They have no place for a check.
 fn suits_strips(graph: &Graph, tuning: &Tuning) -> bool {
+    let [copied, work] = copied_and_work(graph);
+    let is_stencil = graph.nodes.iter().any(|node| node.offset() != [0, 0]);
+    work >= tuning.least_work * copied && is_stencil && graph.checks.is_empty()
+}
+
+/// For each column, the elements of its arrays and the operations on them.
+fn copied_and_work(graph: &Graph) -> [usize; 2] {
     let arrays = (0..graph.inputs).chain(graph.outputs.iter().copied()).map(|id| &graph.nodes[id]);
     let copied = arrays.filter(|node| !node.bounds.is_broadcast(1)).map(|node| node.layers);
     let work = graph.nodes.iter().map(|node| match node.kind {
@@ -235,9 +270,7 @@ fn suits_strips(graph: &Graph, tuning: &Tuning) -> bool {
         Kind::Tridiagonal { .. } => 10 * node.layers,
         _ => 0,
     });
-    let is_heavy = work.sum::<usize>() >= tuning.least_work * copied.sum::<usize>();
-    let is_stencil = graph.nodes.iter().any(|node| node.offset() != [0, 0]);
-    is_heavy && is_stencil && graph.checks.is_empty()
+    [copied.sum(), work.sum()]
 }
 
 /// The calls whose code is to be written.

@@ -1,7 +1,7 @@
 // Kernels include this text.
 
 /// What a kernel says of its outputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(u8)]
 pub enum Verdict {
     Finite,

@@ -135,7 +135,7 @@ impl Local {
                 payloads: self.payloads.get(worker.0 as usize).cloned().or_else(temporary),
                 snapshots: self.snapshots.get(worker.0 as usize).cloned().or_else(temporary),
                 parts_bytes: parts_bytes.clone(),
-                threads: self.threads.unwrap_or(cores / count),
+                threads: self.threads.unwrap_or(cores.min(job.plan.ranks as usize) / count),
             };
             let ranks = Worker::new(
                 &job.plan,

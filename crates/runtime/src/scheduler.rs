@@ -3,18 +3,20 @@
 //! Every rank has a home thread, whose queue it joins when it is woken. A thread takes the rank
 //! that was woken last, because that one's neighbour has only just run, but first any that feed
 //! other workers, and last any that have given way. A thread with nothing to do borrows from a busy
-//! one, then spins, then sleeps.
+//! one, then spins, then sleeps. Meanwhile it does shares of the others' large operations.
 
+use crate::profile::{self, Slice};
 use crate::{Error, ModelFailure};
 use ebbtide_blocks::Inbox;
 use ebbtide_comm::{Exchange, Halt, Host};
 use ebbtide_ir::Rank;
+use ebbtide_ir::sharing::{Chore, Crew};
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::task::Poll;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -49,6 +51,9 @@ struct Lane {
     queued: AtomicUsize,
     is_busy: AtomicBool,
     is_asleep: AtomicBool,
+    is_recruited: AtomicBool,
+    chore: Mutex<Option<(Chore, Option<Slice>)>>,
+    helped_ns: AtomicU64,
     thread: OnceLock<Thread>,
     spins_from: Mutex<Option<Instant>>,
 }
@@ -94,6 +99,11 @@ impl Scheduler {
 
     pub fn threads(&self) -> usize {
         self.lanes.len()
+    }
+
+    /// The time that threads have spent on shares of each other's operations.
+    pub fn helped_s(&self) -> f64 {
+        self.lanes.iter().map(|lane| lane.helped_ns.load(Relaxed) as f64 * 1e-9).sum()
     }
 
     /// Stops every rank. Only the first reason counts.
@@ -267,6 +277,9 @@ impl Scheduler {
             if found.is_some() || self.is_finished() {
                 break found;
             }
+            if own.do_chore() {
+                since = Instant::now();
+            }
             let now = Instant::now();
             if now - since < SPIN && *own.spins_from.lock() <= Some(now) {
                 // Where threads outnumber cores, this hands the core to one that has work.
@@ -281,7 +294,7 @@ impl Scheduler {
             self.spinning.0.fetch_sub(1, SeqCst);
             self.sleeping.0.fetch_add(1, SeqCst);
             own.is_asleep.store(true, SeqCst);
-            if own.queued.load(SeqCst) > 0 || self.is_finished() {
+            if own.queued.load(SeqCst) > 0 || own.is_recruited.load(SeqCst) || self.is_finished() {
                 self.rouse(own);
             }
             while own.is_asleep.load(SeqCst) {
@@ -294,7 +307,38 @@ impl Scheduler {
     }
 }
 
+impl Crew for Scheduler {
+    /// The threads that run ranks get equal parts of the rest.
+    fn recruit(&self, most: usize) -> Vec<usize> {
+        let fair = self.lanes.len() / self.working.0.load(Relaxed).clamp(1, self.lanes.len()) - 1;
+        let is_won = |&lane: &usize| {
+            let Lane { is_busy, queued, is_recruited, .. } = &self.lanes[lane];
+            !is_busy.load(Relaxed) && queued.load(Relaxed) == 0 && !is_recruited.swap(true, SeqCst)
+        };
+        (0..self.lanes.len()).filter(is_won).take(most.min(fair)).collect()
+    }
+
+    fn hand(&self, lane: usize, chore: Chore) {
+        *self.lanes[lane].chore.lock() = Some((chore, profile::doing()));
+        self.rouse(&self.lanes[lane]);
+    }
+
+    fn dismiss(&self, lane: usize) {
+        self.lanes[lane].is_recruited.store(false, SeqCst);
+    }
+}
+
 impl Lane {
+    /// Says whether it had one.
+    fn do_chore(&self) -> bool {
+        let chore = self.is_recruited.load(Relaxed).then(|| self.chore.lock().take());
+        let Some((chore, with)) = chore.flatten() else { return false };
+        let began = Instant::now();
+        profile::help(with, || chore.perform());
+        self.helped_ns.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+        true
+    }
+
     fn take(&self, pop: impl FnOnce(&mut Queues) -> Option<usize>) -> Option<usize> {
         if self.queued.load(SeqCst) == 0 {
             return None;

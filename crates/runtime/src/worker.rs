@@ -123,9 +123,11 @@ impl Worker {
             parts_bytes,
             threads,
         } = setup;
-        let threads = threads.clamp(1, plan.block.map_or(pieces.len(), |block| block.threads));
-        let lanes = threads.min(pieces.len());
-        let scheduler = Arc::new(Scheduler::new(seats(&pieces, lanes), lanes));
+        let threads = threads.clamp(1, plan.block.map_or(usize::MAX, |block| block.threads));
+        let homes = threads.min(pieces.len());
+        // A block has threads of its own.
+        let lanes = if plan.block.is_some() { homes } else { threads };
+        let scheduler = Arc::new(Scheduler::new(seats(&pieces, homes), lanes));
         // Blocks keep in step through their halos, so each takes its turns alone.
         let (links, transport, placement) = match transport {
             Some(transport) if plan.block.is_some() => {
@@ -279,6 +281,7 @@ impl Worker {
 
     fn serve(&self, lane: usize) -> Option<Recorder> {
         let scheduler = &self.around.scheduler;
+        ebbtide_ir::sharing::join(scheduler.clone());
         let serve = || scheduler.serve(lane, &self.exchange, |task| self.poll(task));
         if self.profile.is_none() {
             serve();
@@ -305,7 +308,8 @@ impl Worker {
     pub fn progress(&self) -> Progress {
         let counters = || self.around.counters.iter();
         let steps = counters().map(|counters| counters.steps.each_ref().map(|n| n.load(Relaxed)));
-        let busy_s = counters().map(Counters::busy_s).sum();
+        let busy_s =
+            counters().map(Counters::busy_s).sum::<f64>() + self.around.scheduler.helped_s();
         Progress { busy_s, ..self.around.plan.progress(steps.min().unwrap_or_default()) }
     }
 

@@ -83,7 +83,12 @@ impl Dealer {
         }
         Portion {
             seat,
-            threads: threads.min(ranks.len()),
+            // Threads beyond its ranks share their large operations.
+            threads: if ranks.len() == self.classes.len() {
+                threads
+            } else {
+                threads.min(ranks.len())
+            },
             work: loads().map(|load| load.work).sum(),
             longest: loads().map(|load| load.work).fold(0.0, f64::max),
             bytes: loads().map(|load| load.bytes).sum(),

@@ -3,6 +3,7 @@
 use super::EvalError;
 use super::strided::{Axis, Nest, View, moved};
 use crate::array::prefetch;
+use crate::sharing::share_items;
 use crate::{Array, Type};
 
 /// A dense array seen as `[outer, extent, inner]` around one of its axes.
@@ -30,15 +31,22 @@ impl Along {
         }
         let slabs = out.chunks_exact_mut(indices.len() * self.inner);
         for (out, x) in slabs.zip(x.chunks_exact(self.extent * self.inner)) {
-            if self.inner == 1 {
-                for (y, &index) in out.iter_mut().zip(indices) {
-                    *y = x[position(index, x.len())?];
-                }
-                continue;
+            let part = |own, _, out: &mut [f64]| self.gather_slab(out, x, &indices[own]);
+            let parts = share_items(out.len(), (out, indices.len()), |at| at * self.inner, part);
+            parts.into_iter().collect::<Result<(), _>>()?;
+        }
+        Ok(())
+    }
+
+    fn gather_slab(self, out: &mut [f64], x: &[f64], indices: &[f64]) -> Result<(), EvalError> {
+        if self.inner == 1 {
+            for (y, &index) in out.iter_mut().zip(indices) {
+                *y = x[position(index, x.len())?];
             }
-            for (out, &index) in out.chunks_exact_mut(self.inner).zip(indices) {
-                out.copy_from_slice(&x[position(index, self.extent)? * self.inner..][..self.inner]);
-            }
+            return Ok(());
+        }
+        for (out, &index) in out.chunks_exact_mut(self.inner).zip(indices) {
+            out.copy_from_slice(&x[position(index, self.extent)? * self.inner..][..self.inner]);
         }
         Ok(())
     }
@@ -72,7 +80,7 @@ impl Along {
     }
 
     /// As `fold`, for a least or greatest element, which can be sought in any order.
-    pub fn extreme(self, out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64 + Copy) {
+    pub fn extreme(self, out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64 + Copy + Sync) {
         if self.inner != 1 || self.extent < 2 * EXTREME_LANES {
             return self.fold(out, x, f);
         }
@@ -86,7 +94,15 @@ impl Along {
     }
 
     /// Starts from what `out` holds.
-    pub fn fold(self, out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64) {
+    pub fn fold(self, out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64 + Sync) {
+        let slab = self.extent * self.inner;
+        let part = |own: std::ops::Range<usize>, _, out: &mut [f64]| {
+            self.fold_slabs(out, &x[own.start * slab..own.end * slab], &f)
+        };
+        share_items(x.len(), (out, self.outer), |at| at * self.inner, part);
+    }
+
+    fn fold_slabs(self, out: &mut [f64], x: &[f64], f: impl Fn(f64, f64) -> f64) {
         if x.is_empty() {
             return;
         }

@@ -4,6 +4,7 @@
 //! They keep their order, and so the sum keeps its bits.
 
 use crate::Array;
+use crate::sharing::{Shared, share_out};
 
 const MOST_TERMS: usize = 6;
 
@@ -13,6 +14,8 @@ pub struct Assembly {
     pub groups: Array,
     /// How many groups there are with 1, 2 and more terms.
     counts: [usize; MOST_TERMS],
+    /// Whether some element has several of the longest groups.
+    repeats_elements: bool,
     extent: usize,
     terms: usize,
 }
@@ -28,6 +31,7 @@ impl Assembly {
         let mut order: Vec<_> = indices.iter().map(|&index| index as u32).zip(0u32..).collect();
         order.sort_unstable();
         let elements = order.chunk_by(|a, b| a.0 == b.0);
+        let repeats_elements = elements.clone().any(|terms| terms.len() >= 2 * MOST_TERMS);
         let mut groups: Vec<_> = elements.flat_map(|terms| terms.chunks(MOST_TERMS)).collect();
         // Only an element's last group can be short. Otherwise they follow the terms, for the cache.
         groups.sort_unstable_by_key(|group| (MOST_TERMS - group.len(), group[0].1));
@@ -40,7 +44,7 @@ impl Assembly {
         }
         words.resize(words.len().next_multiple_of(2), 0);
         let groups = Array::from_bytes(bytemuck::cast_slice(&words))?;
-        Some(Self { groups, counts, extent, terms: indices.len() })
+        Some(Self { groups, counts, repeats_elements, extent, terms: indices.len() })
     }
 
     /// Along the last axis of both arrays.
@@ -63,13 +67,21 @@ impl Assembly {
         part: &[f64],
     ) -> &'a [u32] {
         let (groups, rest) = words.split_at(self.counts[N - 1] * (N + 1));
-        for group in groups.chunks_exact(N + 1) {
-            // SAFETY: `new` checked the positions against the lengths that `add` cuts.
-            unsafe {
-                let y = base.get_unchecked_mut(group[0] as usize);
-                *y = group[1..].iter().fold(*y, |y, &term| y + part.get_unchecked(term as usize));
+        let (base, count) = (Shared(base.as_mut_ptr()), self.counts[N - 1]);
+        let most_shares = if N == MOST_TERMS && self.repeats_elements { 1 } else { count };
+        share_out(groups.len(), most_shares, |share| {
+            let (own, base) = (share.of(count), base.get());
+            for group in groups[own.start * (N + 1)..own.end * (N + 1)].chunks_exact(N + 1) {
+                // SAFETY: `new` checked the positions against the lengths that `add` cuts, and no
+                // other share has this element.
+                unsafe {
+                    let y = base.add(group[0] as usize);
+                    *y = group[1..]
+                        .iter()
+                        .fold(*y, |y, &term| y + part.get_unchecked(term as usize));
+                }
             }
-        }
+        });
         rest
     }
 }

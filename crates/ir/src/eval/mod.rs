@@ -19,6 +19,7 @@ use crate::*;
 use along::{Along, Systems};
 use assembly::Assembly;
 use loops::Rows;
+use sharing::share_items;
 use std::sync::Arc;
 use strided::{Nest, View};
 
@@ -228,19 +229,27 @@ impl Prepared {
     fn write(&self, out: &mut [f64], args: &[&Array]) -> Result<(), EvalError> {
         // An integer that grows too large on the way to a result must not come back in range.
         let sticky = |x: f64| if x.abs() <= MAX_INT { x } else { f64::NAN };
-        let whole = self.checked.is_some();
+        let (whole, len) = (self.checked.is_some(), out.len());
         match &self.work {
             Work::Constant(_) | Work::Keep | Work::Push { .. } | Work::Row => {}
-            Work::Fill(x) => out.fill(*x),
+            Work::Fill(x) => _ = share_items(len, (out, len), |at| at, |_, _, out| out.fill(*x)),
             Work::Unary(f) => (f.definition().value)(out, args[0]),
-            Work::Binary(f, nest) => {
+            Work::Binary(f, nest) => nest.in_shares(out, |nest, out| {
                 (f.definition().value)(Rows { nest: Some(nest), out, a: args[0], b: args[1] })
-            }
+            }),
             Work::Select(nest) => loops::select(nest, out, args[0], args[1], args[2]),
-            Work::Copy { nest, pads: false } => nest.copy(out, args[0]),
-            Work::Copy { nest, pads: true } => nest.pad(out, args[0]),
-            Work::Update { nest, add: false } => nest.overwrite(out, args[1]),
-            Work::Update { nest, add: true } => nest.add(out, args[1]),
+            Work::Copy { nest, pads: false } => {
+                nest.in_shares(out, |nest, out| nest.copy(out, args[0]))
+            }
+            Work::Copy { nest, pads: true } => {
+                nest.in_shares(out, |nest, out| nest.pad(out, args[0]))
+            }
+            Work::Update { nest, add: false } => {
+                nest.in_shares(out, |nest, out| nest.overwrite(out, args[1]))
+            }
+            Work::Update { nest, add: true } => {
+                nest.in_shares(out, |nest, out| nest.add(out, args[1]))
+            }
             Work::Gather(along) => along.gather(out, args[0], args[1])?,
             Work::Scatter { along, add } => match add {
                 false => along.scatter(out, args[1], args[2], |_, x| x)?,

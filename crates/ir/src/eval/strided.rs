@@ -1,6 +1,7 @@
 //! Loops over several arrays in step, with the index arithmetic worked out beforehand.
 
 use super::transfer::{Rows, transfer};
+use crate::sharing::{LEAST_SHARE, share_items};
 use crate::{MAX_AXES, Span};
 use smallvec::SmallVec;
 
@@ -82,6 +83,31 @@ impl<const N: usize> Nest<N> {
             std::mem::swap(&mut self.row, &mut self.rows);
         }
         self
+    }
+
+    /// Works on `out`, which is the first array, in shares of its outermost axis.
+    #[inline]
+    pub fn in_shares(&self, out: &mut [f64], work: impl Fn(&Self, &mut [f64]) + Sync) {
+        if out.len() < 2 * LEAST_SHARE {
+            return work(self, out);
+        }
+        let axes = || self.outer.iter().chain([&self.rows, &self.row]);
+        let long = || axes().enumerate().filter(|(_, axis)| axis.len > 1);
+        let rises = long().all(|(_, axis)| axis.strides[0] > 0);
+        let (Some((at, axis)), true) = (long().max_by_key(|(_, axis)| axis.strides[0]), rises)
+        else {
+            return work(self, out);
+        };
+        let start = |index: usize| moved(self.start, axis.strides, index as isize);
+        let part = |own: std::ops::Range<usize>, first: usize, out: &mut [f64]| {
+            let mut part = Self { start: start(own.start), ..self.clone() };
+            part.start[0] -= first;
+            let cut = part.outer.iter_mut().chain([&mut part.rows, &mut part.row]).nth(at);
+            cut.expect("it has the same axes").len = own.len();
+            work(&part, out)
+        };
+        let size = axes().map(|axis| axis.len).product();
+        share_items(size, (out, axis.len), |index| start(index)[0], part);
     }
 
     /// Whether every position in one of the arrays is below `len`.

@@ -43,6 +43,18 @@ impl ExactSum {
     }
 
     pub fn add_slice(&mut self, terms: &[f64]) {
+        if terms.len() < 2 * crate::sharing::LEAST_SHARE {
+            return self.add_alone(terms);
+        }
+        let total = std::sync::Mutex::new(self);
+        crate::sharing::share_out(terms.len(), usize::MAX, |share| {
+            let mut own = Self::default();
+            own.add_alone(&terms[share.of(terms.len())]);
+            total.lock().unwrap().merge(&own);
+        });
+    }
+
+    fn add_alone(&mut self, terms: &[f64]) {
         for run in terms.chunks(slices::RUN) {
             if run.len() <= 4 {
                 run.iter().for_each(|&x| self.add(x));

@@ -25,6 +25,14 @@ pub const WIDEST: usize = 8;
 
 pub const PARAMETERS: &str = "arrays: *const *mut f64, scratch: *mut f64, numbers: *const f64";
 
+/// A walk is also told which share of how many it does. A share has a run of the walk's turns.
+pub const SHARE: &str = "nth: isize, shares: isize";
+
+/// How many turns early a share starts, to fill the rings of tasks with these leads.
+fn warm_up(graph: &crate::graph::Graph, leads: impl Iterator<Item = i32> + Clone) -> i32 {
+    graph.reach(0)[0] as i32 + leads.clone().max().unwrap_or(0) - leads.min().unwrap_or(0)
+}
+
 /// A kernel's items, and the scratch memory that they use. `walk` performs it.
 pub struct Code {
     pub text: String,
@@ -33,6 +41,8 @@ pub struct Code {
     /// The scratch memory is so many elements, and so many lines that are each a pitch long.
     elements: usize,
     lines: usize,
+    /// The most shares that are worth their overlap.
+    pub most_shares: usize,
 }
 
 impl Code {

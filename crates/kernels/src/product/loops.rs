@@ -2,7 +2,9 @@
 //! run along the results, and a few rows of those stay in registers.
 
 use crate::{Isa, Verdict};
+use ebbtide_ir::sharing::share_items;
 use smallvec::SmallVec;
+use std::ops::Range;
 
 /// The rows of results that share each load of a factor.
 const ROWS: usize = 4;
@@ -10,6 +12,8 @@ const ROWS: usize = 4;
 const STREAMS: usize = 16;
 /// Otherwise they take so many that the factors' parts stay in the cache.
 const RUN: usize = 256;
+/// About so many terms take as long as copying an element.
+const TERMS_A_COPY: usize = 4;
 
 /// One loop, with its strides in the two factors and in the result.
 #[derive(Clone, Copy)]
@@ -20,6 +24,7 @@ struct Axis {
 
 const IDLE: Axis = Axis { extent: 1, strides: [0; 3] };
 
+#[derive(Clone)]
 pub struct Nest {
     is_scaled: bool,
     /// The summed one, and then those of the result, outermost first. It has at least two of those.
@@ -124,32 +129,57 @@ pub fn perform(
         factors.swap(0, 1);
         nest.axes.iter_mut().for_each(|axis| axis.strides.swap(0, 1));
     }
-    let [summed, ref outer @ .., rows, columns] = nest.axes[..] else { unreachable!() };
-    let is_far = summed.strides[..2].iter().all(|&stride| stride > RUN);
-    let run = if is_far { STREAMS } else { RUN };
-    loop {
-        out.fill(0.0);
-        let is_guarded = nest.is_scaled && *careful;
-        for first in (0..summed.extent).step_by(run) {
-            let terms = Axis { extent: run.min(summed.extent - first), ..summed };
-            each_start(outer, moved([0; 3], summed, first), &mut |start| {
-                let [a, b] = factors.map(<[f64]>::as_ptr);
-                let matrix =
-                    Matrix { a, b, out: out.as_mut_ptr(), terms, rows, columns, is_guarded };
-                // SAFETY: the strides are those of arrays of these lengths, and `isa` was checked.
-                unsafe {
-                    match isa {
-                        Isa::Avx512 => matrix.add_with_avx512(start),
-                        Isa::Avx2 => matrix.add_with_avx2(start),
-                        Isa::Sse2 => matrix.add::<4>(start),
+    // Threads share the result's outermost axis.
+    let at = (1..nest.axes.len()).find(|&at| nest.axes[at].extent > 1).unwrap_or(1);
+    let (shared, terms) = (nest.axes[at], nest.axes.iter().map(|axis| axis.extent));
+    let part = |own: Range<usize>, _, out: &mut [f64]| {
+        let (mut nest, mut careful) = (nest.clone(), *careful);
+        nest.axes[at].extent = own.len();
+        let [a, b, _] = moved([0; 3], shared, own.start);
+        // SAFETY: the strides are those of arrays of these lengths, and `isa` was checked.
+        (unsafe { nest.sum(isa, [&factors[0][a..], &factors[1][b..]], out, &mut careful) }, careful)
+    };
+    let size = terms.product::<usize>() / TERMS_A_COPY;
+    let parts = share_items(size, (out, shared.extent), |index| index * shared.strides[2], part);
+    *careful = parts.iter().any(|&(_, careful)| careful);
+    if parts.iter().all(|&(is_finite, _)| is_finite) { Verdict::Finite } else { Verdict::NotFinite }
+}
+
+impl Nest {
+    /// Says whether all the results are finite. The loops must stay within the arrays.
+    unsafe fn sum(
+        &self,
+        isa: Isa,
+        factors: [&[f64]; 2],
+        out: &mut [f64],
+        careful: &mut bool,
+    ) -> bool {
+        let [summed, ref outer @ .., rows, columns] = self.axes[..] else { unreachable!() };
+        let is_far = summed.strides[..2].iter().all(|&stride| stride > RUN);
+        let run = if is_far { STREAMS } else { RUN };
+        loop {
+            out.fill(0.0);
+            let is_guarded = self.is_scaled && *careful;
+            for first in (0..summed.extent).step_by(run) {
+                let terms = Axis { extent: run.min(summed.extent - first), ..summed };
+                each_start(outer, moved([0; 3], summed, first), &mut |start| {
+                    let [a, b] = factors.map(<[f64]>::as_ptr);
+                    let matrix =
+                        Matrix { a, b, out: out.as_mut_ptr(), terms, rows, columns, is_guarded };
+                    // SAFETY: the caller vouches for the reach and for `isa`.
+                    unsafe {
+                        match isa {
+                            Isa::Avx512 => matrix.add_with_avx512(start),
+                            Isa::Avx2 => matrix.add_with_avx2(start),
+                            Isa::Sse2 => matrix.add::<4>(start),
+                        }
                     }
-                }
-            });
-        }
-        if out.iter().fold(true, |all, x| all & x.is_finite()) {
-            return Verdict::Finite;
-        } else if !nest.is_scaled || std::mem::replace(careful, true) {
-            return Verdict::NotFinite;
+                });
+            }
+            let is_finite = out.iter().fold(true, |all, x| all & x.is_finite());
+            if is_finite || !self.is_scaled || std::mem::replace(careful, true) {
+                return is_finite;
+            }
         }
     }
 }

@@ -155,6 +155,13 @@ impl Findings {
     }
 }
 
+/// The `nth` of so many even parts of `first..end`.
+#[inline(always)]
+pub fn share_of([first, end]: [isize; 2], [nth, shares]: [isize; 2]) -> [isize; 2] {
+    let cut = |nth: isize| first + (end - first) * nth / shares.max(1);
+    [cut(nth), cut(nth + 1)]
+}
+
 /// The columns that vectors span to cover `low..end`. They line up with `origin` if that takes no
 /// more of them.
 #[inline(always)]

@@ -28,6 +28,8 @@ pub struct Pipeline {
     pub reach: [isize; 2],
     pub least_vectors: isize,
     pub walks: [isize; 2],
+    /// How many turns early a share starts.
+    pub warm_up: isize,
     /// Where the prefetching queue and the rings start in scratch memory.
     pub queue: isize,
     pub rings: isize,
@@ -148,9 +150,11 @@ struct Row {
 
 impl Pipeline {
     #[inline(never)]
-    pub unsafe fn run(&self, guarded: bool, arrays: *const *mut f64, scratch: *mut f64, numbers: *const f64) -> Verdict {
+    pub unsafe fn run(&self, guarded: bool, arrays: *const *mut f64, scratch: *mut f64, numbers: *const f64, share: [isize; 2]) -> Verdict {
         let frame = [*numbers as isize, *numbers.add(1) as isize];
         let queue = at(scratch, self.queue).cast::<*mut f64>();
+        let [own, last] = share_of([self.walks[0], frame[0] - self.walks[1]], share);
+        let start = self.walks[0].max(own - self.warm_up);
         let overlap = self.reach[0] + self.reach[1];
         let inner = (frame[1] - overlap).max(1);
         let blocks = (inner - 1) / (self.capacity - overlap).max(1) + 1;
@@ -167,12 +171,14 @@ impl Pipeline {
                 if first + step >= inner { frame[1] } else { end - self.reach[1] },
             ];
             let block = Block { frame, first, kept, arrays, rings: at(scratch, self.rings), call };
-            let mut ahead = Lookahead { walk: self.walks[0], next: 0, row: scratch, plane: 0, layers: 0, asked: 0, copied: 0 };
-            for walk in self.walks[0]..frame[0] - self.walks[1] {
+            let mut ahead = Lookahead { walk: start, next: 0, row: scratch, plane: 0, layers: 0, asked: 0, copied: 0 };
+            for walk in start..last {
                 for task in self.tasks {
                     let j = walk + task.lead;
-                    if block.has(task.wanted, j) {
-                        self.perform(&block, task, j, guarded, &mut ahead, &mut found);
+                    match &task.work {
+                        _ if !block.has(task.wanted, j) => {}
+                        Work::Store(port) if walk < own => ahead.copied += port.ring.layers,
+                        _ => self.perform(&block, task, j, guarded, &mut ahead, &mut found),
                     }
                 }
             }

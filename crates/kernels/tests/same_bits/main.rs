@@ -5,6 +5,7 @@ mod products;
 mod rows;
 mod steps;
 
+use ebbtide_ir::sharing::Share;
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_on, fuse_with};
 use fastrand::Rng;
@@ -66,12 +67,20 @@ fn run_compiled(
         // Poison shows any cell that a kernel fails to write, or reads before writing.
         let poison = |&out: &Value| Array::filled(sweeps.tables[out].elements(), 1e300);
         let mut outs: Vec<Array> = inst.outs.iter().map(poison).collect();
-        let (args, mut scratch) = (Vec::from_iter(args), vec![f64::NAN; call.scratch]);
-        let verdict = library.run(call, &args, &mut outs, &mut scratch, &mut false);
-        // A NaN only sends a kernel to its guarded form, which finds the scratch memory written.
+        let run = |outs: &mut [Array], poison: f64, count: usize| {
+            library.run_by(call, &Vec::from_iter(args), outs, &mut false, |form| {
+                // Shares go in either order, so that what one writes in another's cells would stay.
+                let shares =
+                    (0..count).map(|nth| if *calls % 4 < 3 { nth } else { count - 1 - nth });
+                let each =
+                    shares.map(|nth| form(&mut vec![poison; call.scratch], Share { nth, count }));
+                each.max().unwrap()
+            })
+        };
+        let verdict = run(&mut outs, f64::NAN, 1);
+        // A NaN only sends a kernel to its guarded form, so a number is tried too.
         let mut again: Vec<Array> = inst.outs.iter().map(poison).collect();
-        scratch.fill(12345.0);
-        library.run(call, &args, &mut again, &mut scratch, &mut false);
+        assert_eq!(run(&mut again, 12345.0, 1 + *calls % 3), verdict);
         let is_same = |(a, b): (&f64, &f64)| a == b || (a.is_nan() && b.is_nan());
         let all_same = outs.iter().zip(&again).all(|(a, b)| a.iter().zip(b.iter()).all(is_same));
         assert!(all_same || verdict == Verdict::Failed, "it reads scratch memory unwritten");
@@ -120,7 +129,8 @@ fn compare(generate: Generator, sizes: Sizes, scaled: bool) {
         let direct = Tuning { least_work: 1 << 20, ..Tuning::default() };
         let strips = Tuning { least_work: 0, ..Tuning::default() };
         let (whole, in_blocks) = seeds.split_at(seeds.len() / 2);
-        compare_batch(generate, seeds, sizes, scaled, &direct);
+        compare_batch(generate, whole, sizes, scaled, &direct);
+        compare_batch(generate, in_blocks, sizes, scaled, &Tuning { least_shared: 0, ..direct });
         compare_batch(generate, whole, sizes, scaled, &strips);
         compare_batch(generate, in_blocks, sizes, scaled, &Tuning { widest_block: 24, ..strips });
     }
@@ -290,9 +300,8 @@ fn marks_for_infinities_do_not_keep_an_adjoint_from_its_quick_form() {
         let Op::Fused(call) = &inst.op else { continue };
         let filled = |&x: &Value| Array::filled(tables[x].elements(), 0.5);
         let args = Vec::from_iter(inst.args.iter().map(filled));
-        let (mut outs, mut scratch) =
-            (Vec::from_iter(inst.outs.iter().map(filled)), vec![0.0; call.scratch]);
-        library.run(call, &Vec::from_iter(&args), &mut outs, &mut scratch, &mut careful);
+        let mut outs = Vec::from_iter(inst.outs.iter().map(filled));
+        library.run(call, &Vec::from_iter(&args), &mut outs, &mut careful);
         calls += 1;
     }
     assert!(calls > 0 && !careful);

@@ -60,6 +60,9 @@ impl Divided {
     }
 }
 
+/// Blocks may have more threads than ranks, if each has this many columns of the grid.
+const COLUMNS_A_THREAD: usize = 4096;
+
 impl Summary {
     /// Prefers blocks that end together, then blocks that fit the machines' memory, and then fewer,
     /// whose halos take less of the budget.
@@ -72,9 +75,11 @@ impl Summary {
         // The interpreter has only whole arrays.
         let most = self.sizes.frame.as_ref().map_or(1, |_| ranks as usize);
         let blocks = ranks_per_block.map(|each| most.div_ceil(each));
+        let cells = self.sizes.frame.as_ref().map_or(0, |frame| frame.cells());
+        let most_threads = most.max(cells / COLUMNS_A_THREAD);
         let on = |machines: &[MachineShare]| {
             let by = |rooms: &[MachineShare], weight: fn(&MachineShare) -> f64| {
-                let seats = seats(rooms, weight, blocks, most);
+                let seats = seats(rooms, weight, blocks, most_threads);
                 let plan = |divided: Divided| self.plan_within(options, ranks, &divided, machines);
                 let is_roomy = |job: &PlannedJob| job.plan.block.is_some_and(|it| !it.is_eager);
                 let long =
@@ -184,12 +189,12 @@ fn seats(
     machines: &[MachineShare],
     weight: fn(&MachineShare) -> f64,
     blocks: Option<usize>,
-    ranks: usize,
+    most_threads: usize,
 ) -> Vec<BlockSeat> {
     let Some(blocks) = blocks else {
         let seat = |(machine, share): (usize, &MachineShare)| BlockSeat {
             machine,
-            threads: share.cores.clamp(1, ranks),
+            threads: share.cores.clamp(1, most_threads),
             weight: weight(share),
         };
         return machines.iter().enumerate().map(seat).collect();
@@ -204,7 +209,7 @@ fn seats(
     }
     let of_machine = |(machine, count): (usize, usize)| {
         let threads =
-            machines[machine].cores.div_ceil(count.max(1)).clamp(1, ranks.div_ceil(blocks));
+            machines[machine].cores.div_ceil(count.max(1)).clamp(1, most_threads.div_ceil(blocks));
         vec![BlockSeat { machine, threads, weight: 1.0 }; count]
     };
     counts.into_iter().enumerate().flat_map(of_machine).collect()

@@ -2,7 +2,7 @@
 
 mod recorder;
 
-pub(crate) use recorder::{Recorder, begin_step, follow, kernel, turn};
+pub(crate) use recorder::{Recorder, begin_step, doing, follow, help, kernel, turn};
 
 use crate::CompiledJob;
 use ebbtide_ir::{Inst, Op};

@@ -62,6 +62,21 @@ pub fn kernel<T>(kernel: u32, run: impl FnOnce() -> T) -> T {
     verdict
 }
 
+/// What this thread is doing, for those that [`help`] it.
+pub fn doing() -> Option<Slice> {
+    RECORDER.with_borrow(|recorder| recorder.as_ref().map(|recorder| recorder.open))
+}
+
+pub fn help(with: Option<Slice>, run: impl FnOnce()) {
+    let Some(Slice { activity, place, .. }) = with else { return run() };
+    record(|recorder| {
+        recorder.switch(activity);
+        recorder.open.place = place;
+    });
+    run();
+    record(|recorder| recorder.switch(Activity::Waiting));
+}
+
 #[inline]
 pub fn begin_step(step: Step) {
     record(|recorder| {

@@ -12,18 +12,12 @@ use ebbtide_comm::{Endpoint, Pass, Step};
 use ebbtide_ir::{Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Run, Site, Tables};
 use ebbtide_kernels::Verdict;
 use smallvec::SmallVec;
-use std::cell::RefCell;
 use std::fmt::Display;
 use std::future::poll_fn;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, ready};
-
-thread_local! {
-    /// Kernels' working memory belongs to the thread, so that it stays in the cache.
-    static SCRATCH: RefCell<Vec<f64>> = const { RefCell::new(Vec::new()) };
-}
 
 pub struct Slots(pub Vec<Array>);
 
@@ -350,15 +344,12 @@ impl Machine {
     ) -> Result<(), Stop> {
         self.link.with(Endpoint::flush);
         self.staged.extend(outputs.iter().map(|&(len, room)| Array::roomy_scratch(len, room)));
-        let verdict = SCRATCH.with_borrow_mut(|scratch| {
-            if scratch.len() < call.scratch {
-                *scratch = vec![0.0; call.scratch];
-            }
+        let verdict = {
             let inputs: SmallVec<[&Array; 64]> = args.iter().map(|&arg| &self.slots[arg]).collect();
             let (library, careful) = (&self.around.library, &mut self.careful[watched]);
-            let run = || library.run(call, &inputs, &mut self.staged, scratch, careful);
+            let run = || library.run(call, &inputs, &mut self.staged, careful);
             crate::profile::kernel(call.kernel, run)
-        });
+        };
         if verdict == Verdict::Failed {
             self.staged.clear();
             let args = args.iter().map(|&arg| self.slots[arg].clone()).collect();

@@ -150,7 +150,7 @@ impl<'a> Direct<'a> {
         let shape = format!("[{layers}, {}, {}]", span(bounds, 0), span(bounds, 1));
         let array = array(self.graph, Buffer::Output(output));
         let row = format!("walk + {}", self.stage.lead - top);
-        format!("clear_margins({array}, {shape}, {row}, {rows}, {columns});\n")
+        format!("if is_own {{ clear_margins({array}, {shape}, {row}, {rows}, {columns}); }}\n")
     }
 }
 
@@ -169,7 +169,8 @@ impl Memory for Direct<'_> {
                 Fit::Bool => format!("is_bool({value})"),
                 Fit::Index { last } => format!("is_index({value}, {})", self.number(last)),
             };
-            return format!("misfits = or(misfits, and({}, not({fits})));", self.mask(written));
+            let cells = self.mask(written);
+            return format!("if is_own {{ misfits = or(misfits, and({cells}, not({fits}))); }}");
         }
         let address = self.address(buffer, [0, 0], k);
         if let Buffer::Output(_) = buffer {
@@ -179,7 +180,7 @@ impl Memory for Direct<'_> {
                 true => (cells, value.into()),
                 false => (self.lanes(all), format!("keep({cells}, {value})")),
             };
-            format!("output({address}, {lanes}, {value}, &mut seen);")
+            format!("if is_own {{ output({address}, {lanes}, {value}, &mut seen); }}")
         } else if self.regions.pads_rings() {
             format!("store({address}, keep({}, {value}));", self.mask(written))
         } else {

@@ -12,7 +12,7 @@ mod rings;
 mod stage;
 mod tasks;
 
-use super::{Code, PARAMETERS, WIDEST, number_texts};
+use super::{Code, PARAMETERS, SHARE, WIDEST, number_texts, warm_up};
 use crate::frame::Bounds;
 use crate::graph::Graph;
 use crate::schedule::column::Buffer;
@@ -40,7 +40,7 @@ pub fn emit(
     tuning: &Tuning,
 ) -> Option<Code> {
     let tasks = Tasks::new(graph, layout);
-    let reach = graph.reach();
+    let reach = graph.reach(1);
     let capacity = capacity(calls.frame[1], reach[0] + reach[1], tasks.live_lines(graph), tuning);
     let is_one_width = calls.numbers[1].is_some();
     let abreast = if is_one_width && (capacity / WIDEST).is_multiple_of(3) { 3 } else { 2 };
@@ -100,16 +100,19 @@ pub fn emit(
     }
     // Filling the last slot may write up to a vector beyond it.
     let queue = (slots * capacity / WIDEST + WIDEST).next_multiple_of(WIDEST);
+    let warm_up = warm_up(graph, tasks.list.iter().map(|task| task.lead));
+    let most_shares = calls.most_bands(warm_up, tuning);
     let text = format!(
         "use super::*;\nuse crate::strips::*;\n\
          const PIPELINE: &Pipeline = &Pipeline {{ capacity: {capacity}, reach: {reach:?}, \
-         least_vectors: {least_vectors}, walks: {walks:?}, queue: {columns}, rings: {}, \
+         least_vectors: {least_vectors}, walks: {walks:?}, warm_up: {warm_up}, \
+         queue: {columns}, rings: {}, \
          tasks: &[\n{table}] }};\n\
-         pub unsafe fn walk<const GUARDED: bool>({PARAMETERS}) -> Verdict {{\n\
-         PIPELINE.run(GUARDED, arrays, scratch, numbers)\n}}\n",
+         pub unsafe fn walk<const GUARDED: bool>({PARAMETERS}, {SHARE}) -> Verdict {{\n\
+         PIPELINE.run(GUARDED, arrays, scratch, numbers, [nth, shares])\n}}\n",
         columns + queue,
     );
-    Some(Code { text, shared, elements: columns + queue + rings.elements, lines: 0 })
+    Some(Code { text, shared, elements: columns + queue + rings.elements, lines: 0, most_shares })
 }
 
 /// The columns of a block. A wide frame goes in several, so that the rings stay in the cache.
