@@ -12,7 +12,7 @@ use crate::trace::{Axis, Claim, Field, Label, Made, Mark, Role, Subject, hash};
 use crate::{Comm, Input, Traced, constant, record_part, trace};
 use ebbtide_ir::{DType, Pick, ShapeText, Span, Type};
 use partition::{Part, Partition};
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -114,7 +114,7 @@ impl Mesh {
 
         let Partition { elements, owners, parts } = &*partition;
         let own = &parts[comm.rank()];
-        let positions: HashMap<_, _> = own.nodes.iter().zip(0..).collect();
+        let positions: FxHashMap<_, _> = own.nodes.iter().zip(0..).collect();
         let local_nodes = own.elements.iter().flat_map(|e| &elements[e * corners..][..corners]);
         let local_elements: Arc<[usize]> = local_nodes.map(|node| positions[node]).collect();
         let trade = |ghosts: &[usize]| {

@@ -1,6 +1,5 @@
 //! Dividing a mesh's nodes among the ranks, and finding each rank's ghosts.
 
-use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
 
 /// What one rank holds, by global numbers.
@@ -35,38 +34,68 @@ impl Partition {
                 "element {element} has node {node}, but the nodes are 0 to {last}"
             ));
         }
-        let mut touching = vec![Vec::new(); nodes];
-        elements.iter().enumerate().for_each(|(i, &node)| touching[node].push(i / corners));
+        let touching = Touching::new(nodes, &elements, corners);
         let nodes_of = |element: usize| elements[element * corners..][..corners].iter().copied();
-        let neighbours = |node: usize| touching[node].iter().flat_map(|&element| nodes_of(element));
-        let owners = divide(nodes, ranks, |node| neighbours(node).collect())?;
+        let neighbours = |node: usize| in_order(touching.of(node).flat_map(nodes_of));
+        let owners = divide(nodes, ranks, neighbours)?;
 
         let mut parts: Vec<Part> = (0..ranks).map(|_| Part::default()).collect();
         owners.iter().enumerate().for_each(|(node, &rank)| parts[rank].nodes.push(node));
         for (rank, part) in parts.iter_mut().enumerate() {
-            let mut reached = BTreeSet::from_iter(part.nodes.iter().copied());
+            part.owned = part.nodes.len();
             for _ in 0..layers {
-                let near = reached.iter().flat_map(|&node| touching[node].iter().copied());
-                part.elements = Vec::from_iter(BTreeSet::from_iter(near));
-                let before = reached.len();
-                reached.extend(part.elements.iter().flat_map(|&element| nodes_of(element)));
-                if reached.len() == before {
+                part.elements = in_order(part.nodes.iter().flat_map(|&node| touching.of(node)));
+                let near = part.elements.iter().flat_map(|&element| nodes_of(element));
+                let ghosts = in_order(near.filter(|&node| owners[node] != rank));
+                if part.owned + ghosts.len() == part.nodes.len() {
                     break;
                 }
+                part.nodes.splice(part.owned.., ghosts);
             }
-            part.owned = part.nodes.len();
-            part.nodes.extend(reached.into_iter().filter(|&node| owners[node] != rank));
             part.nodes[part.owned..].sort_by_key(|&node| owners[node]);
+            part.nodes.shrink_to_fit();
+            part.elements.shrink_to_fit();
         }
         Ok(Self { elements, owners, parts })
     }
+}
+
+/// The elements that each node is in, all in one list.
+struct Touching {
+    starts: Vec<usize>,
+    elements: Vec<usize>,
+}
+
+impl Touching {
+    fn new(nodes: usize, all_corners: &[usize], corners: usize) -> Self {
+        let (mut starts, mut elements) = (vec![0; nodes + 1], vec![0; all_corners.len()]);
+        all_corners.iter().for_each(|&node| starts[node] += 1);
+        (0..nodes).for_each(|node| starts[node + 1] += starts[node]);
+        for (i, &node) in all_corners.iter().enumerate().rev() {
+            starts[node] -= 1;
+            elements[starts[node]] = i / corners;
+        }
+        Self { starts, elements }
+    }
+
+    fn of(&self, node: usize) -> impl Iterator<Item = usize> {
+        self.elements[self.starts[node]..self.starts[node + 1]].iter().copied()
+    }
+}
+
+/// Each of them once.
+fn in_order(numbers: impl Iterator<Item = usize>) -> Vec<usize> {
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_unstable();
+    numbers.dedup();
+    numbers
 }
 
 /// Each node's rank, such that parts are of like size and few links cross between them.
 fn divide(
     nodes: usize,
     ranks: usize,
-    neighbours: impl Fn(usize) -> BTreeSet<usize>,
+    neighbours: impl Fn(usize) -> Vec<usize>,
 ) -> Result<Vec<usize>, String> {
     // METIS cannot fill every part of so small a graph, and says so on standard output.
     if ranks == 1 || nodes < 4 * ranks {

@@ -8,7 +8,7 @@ use super::recipe::hash;
 use rustc_hash::FxBuildHasher;
 use std::cell::RefCell;
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub(crate) struct Label {
@@ -134,25 +134,25 @@ impl Label {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Axis {
     Repeated(Label, usize),
-    Listed(Arc<[Label]>),
+    Listed(Arc<Vec<Label>>),
     /// Several axes that a reshape has made one.
     Joined(Arc<[Axis]>),
 }
 
 impl FromIterator<Label> for Axis {
     fn from_iter<I: IntoIterator<Item = Label>>(labels: I) -> Self {
-        Self::Listed(shared(labels.into_iter().collect()))
+        Self::Listed(shared(Vec::from_iter(labels).into()))
     }
 }
 
 /// An equal list that this thread has made lately, or else this one. Most of a rank's arrays have
 /// the same rows as some other, and the same columns as its neighbour's.
-fn shared(labels: Arc<[Label]>) -> Arc<[Label]> {
+fn shared(labels: Arc<Vec<Label>>) -> Arc<Vec<Label>> {
     const SLOTS: usize = 2048;
     const LONGEST: usize = 256;
-    thread_local!(static RECENT: RefCell<Vec<Arc<[Label]>>> = vec![Arc::default(); SLOTS].into());
+    thread_local!(static RECENT: RefCell<Vec<Arc<Vec<Label>>>> = vec![Arc::default(); SLOTS].into());
     if labels.len() > LONGEST {
-        return labels;
+        return still_held(labels);
     }
     let slot = FxBuildHasher.hash_one(&labels) as usize % SLOTS;
     RECENT.with_borrow_mut(|recent| {
@@ -160,6 +160,20 @@ fn shared(labels: Arc<[Label]>) -> Arc<[Label]> {
             recent[slot] = labels;
         }
         recent[slot].clone()
+    })
+}
+
+/// The same for a long list, such as a mesh's, which is not kept alive for the purpose.
+fn still_held(labels: Arc<Vec<Label>>) -> Arc<Vec<Label>> {
+    const MOST: usize = 64;
+    thread_local!(static MADE: RefCell<Vec<Weak<Vec<Label>>>> = RefCell::default());
+    MADE.with_borrow_mut(|made| {
+        made.retain(|list| list.strong_count() > 0);
+        made.drain(..made.len().saturating_sub(MOST));
+        made.iter().filter_map(Weak::upgrade).find(|list| *list == labels).unwrap_or_else(|| {
+            made.push(Arc::downgrade(&labels));
+            labels
+        })
     })
 }
 
