@@ -373,7 +373,12 @@ fn noise(comm: &Comm, shape: &[usize]) -> Traced {
     let len: usize = shape.iter().product();
     let first = if len < 16 { 16 * comm.rank() } else { 0 };
     let places = (zeros(&[len]) + 1.0).cumsum(0);
-    (1.0 + (1e4 * (places + first).sin()) % 1.0).reshape(shape)
+    (1.0 + fraction(1e4 * (places + first).sin())).reshape(shape)
+}
+
+/// `x % 1`, at a small part of its cost.
+fn fraction(x: Traced) -> Traced {
+    x - x.floor()
 }
 
 fn dots<const N: usize>(comm: &Comm, pairs: [(Traced, Traced); N]) -> [Traced; N] {

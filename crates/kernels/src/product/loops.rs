@@ -176,12 +176,19 @@ impl Nest {
                     }
                 });
             }
-            let is_finite = out.iter().fold(true, |all, x| all & x.is_finite());
+            let is_finite = are_finite(out);
             if is_finite || !self.is_scaled || std::mem::replace(careful, true) {
                 return is_finite;
             }
         }
     }
+}
+
+/// Sums in lanes become vector code, which tests of each number do not.
+fn are_finite(numbers: &[f64]) -> bool {
+    let (groups, rest) = numbers.as_chunks::<16>();
+    let add = |sums: [f64; 16], x: &[f64; 16]| std::array::from_fn(|at| sums[at] + 0.0 * x[at]);
+    groups.iter().fold([0.0; 16], add).iter().chain(rest).all(|x| x.is_finite())
 }
 
 /// The three innermost loops. Each method adds their terms to the results, from where `start` is in

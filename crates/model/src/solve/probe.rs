@@ -55,5 +55,5 @@ impl Probe {
 }
 
 pub fn another(noise: Traced) -> Traced {
-    1.0 + (997.3 * noise) % 1.0
+    1.0 + super::fraction(997.3 * noise)
 }

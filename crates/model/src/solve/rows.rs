@@ -34,7 +34,9 @@ impl Attempt {
     /// The noise is made of the last digits of the solution and the residual. It does not depend on
     /// the tiles, so the iterations may depend on it. But where both are level, it may see no size.
     pub fn by_values(self, comm: &Comm, apply: &impl Fn(Traced) -> Traced) -> Rows {
-        let seeds = (1e10 * ((self.x.abs() + 1e-150) * (self.residual.abs() + 1e-150)).log()) % 1.0;
+        let seeds = super::fraction(
+            1e10 * ((self.x.abs() + 1e-150) * (self.residual.abs() + 1e-150)).log(),
+        );
         // Land that no rank holds gets no noise, so neither may that which some rank does.
         let is_used = !(self.x.eq(0) & self.residual.eq(0));
         self.measure(comm, &|noise| apply(select(is_used, noise, 0.0)), seeds, true.into())
@@ -62,7 +64,9 @@ impl Attempt {
             PROBES,
             (zeros(&x.shape()), seeds),
             |_, probes| is_wanted & probes.lt(PROBES),
-            |(sizes, seeds), _| (sizes + apply(2.0 * seeds - 1.0).abs(), (997.3 * seeds) % 1.0),
+            |(sizes, seeds), _| {
+                (sizes + apply(2.0 * seeds - 1.0).abs(), super::fraction(997.3 * seeds))
+            },
         );
         let is_seen = sizes.gt(0);
         let inverse = select(is_seen, 1.0 / select(is_seen, sizes, 1.0), 0.0);

@@ -25,7 +25,7 @@ impl Waves<'_> {
     pub fn check(&self, solve: impl FnOnce(Traced, f64) -> Traced) {
         let Self { comm, apply, probe, .. } = *self;
         // Noise that is the same on every tile has no part in a wave that changes sign between them.
-        let noise = 1.0 + (probe.noise * comm.scan(1.0, Reduction::Sum)) % 1.0;
+        let noise = 1.0 + super::fraction(probe.noise * comm.scan(1.0, Reduction::Sum));
         let is_in_doubt = self.basins.as_ref().map_or_else(|| self.repels(noise), |_| true.into());
         only_when(is_in_doubt, || {
             let b = select(probe.is_joined, noise - 1.5, 0.0);
