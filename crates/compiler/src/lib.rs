@@ -77,6 +77,15 @@ pub enum Error {
     Faulty { pass: Pass, fault: VerifyError },
 }
 
+/// How far [`Pass::Fuse`] goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kernels {
+    None,
+    /// As far as a plan needs. That is all the way on blocks, whose halos depend on the code.
+    Outlined,
+    Written,
+}
+
 #[derive(Debug)]
 pub struct Compiled {
     pub ranks: Vec<Sweeps>,
@@ -149,7 +158,7 @@ fn differentiated(
 
 fn run(
     wrt: &[&str],
-    fuses: bool,
+    kernels: Kernels,
     own_phases: usize,
     watch: &Watch,
 ) -> Result<CompiledClasses, Error> {
@@ -182,7 +191,9 @@ fn run(
     })?;
 
     let mut source = Source::default();
-    if fuses {
+    if kernels == Kernels::Outlined && frame.is_none() {
+        ebbtide_kernels::outline(&mut ranks);
+    } else if kernels != Kernels::None {
         source = match frame {
             Some(frame) => ebbtide_kernels::fuse_on(&mut ranks, frame.shape),
             None => ebbtide_kernels::fuse(&mut ranks),
@@ -226,7 +237,7 @@ pub fn compile_classes(
     wrt: &[impl AsRef<str>],
     fuses: bool,
 ) -> Result<CompiledClasses, Error> {
-    compile_joined(program, usize::MAX, wrt, fuses)
+    compile_joined(program, usize::MAX, wrt, if fuses { Kernels::Written } else { Kernels::None })
 }
 
 /// The same for a program in which runs to compare with follow the job's `own_phases`.
@@ -234,10 +245,10 @@ pub fn compile_joined(
     program: &ClassedProgram,
     own_phases: usize,
     wrt: &[impl AsRef<str>],
-    fuses: bool,
+    kernels: Kernels,
 ) -> Result<CompiledClasses, Error> {
     let only = (!cfg!(debug_assertions)).then_some(Pass::Bundle);
-    run(&names(wrt), fuses, own_phases, &Watch::new(&as_compiled(program), only, None))
+    run(&names(wrt), kernels, own_phases, &Watch::new(&as_compiled(program), only, None))
 }
 
 /// The same for every rank by itself, which is what sharing is held against.
@@ -256,7 +267,7 @@ pub fn listings(
     let program = program.as_classes();
     let program = as_compiled(&program);
     let watch = Watch::new(&program, None, Some(rank));
-    run(&names(wrt), true, usize::MAX, &watch)?;
+    run(&names(wrt), Kernels::Written, usize::MAX, &watch)?;
     Ok(watch.into_listings())
 }
 

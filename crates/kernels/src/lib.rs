@@ -25,7 +25,7 @@ pub use compiler::Compiler;
 pub use cut::{REACH, why_unfused};
 pub use frame::extents;
 pub use library::{Form, Library};
-pub use source::{Source, Tuning, fuse, fuse_on, fuse_with};
+pub use source::{Source, Tuning, fuse, fuse_on, fuse_with, outline};
 pub use verdict::Verdict;
 
 #[derive(Debug, thiserror::Error)]

@@ -115,6 +115,11 @@ pub fn fuse_on(ranks: &mut [Sweeps], frame: [usize; 2]) -> Source {
     gather(ranks, &Tuning::default(), Some(frame))
 }
 
+/// Makes the same calls, but no code for them. That is enough to tell their memory, and far quicker.
+pub fn outline(ranks: &mut [Sweeps]) {
+    ranks.par_iter_mut().for_each(|sweeps| crate::cut::cut(sweeps, None));
+}
+
 /// A graph, and whether it is on a block's fields.
 type Kernel = (Graph, bool);
 

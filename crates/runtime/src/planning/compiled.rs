@@ -6,7 +6,9 @@ use super::{Goal, Graph, Output, ResultSize, backlog, gathers, limits, windows};
 use crate::code::{Sizes, check_fields};
 use crate::{Compared, Error};
 use ebbtide_comm::{Gather, MOST_STEPS};
-use ebbtide_compiler::{Care, CompiledClasses, as_compiled, compile_joined, frame_of, insist_on};
+use ebbtide_compiler::{
+    Care, CompiledClasses, Kernels, as_compiled, compile_joined, frame_of, insist_on,
+};
 use ebbtide_ir::{
     Block, Blocks, ClassedProgram, Group, Inst, Member, Op, Rank, Reference, Run, Sweeps, Type,
 };
@@ -67,11 +69,12 @@ impl CompiledJob {
     /// `fuses` is [`Options::compiled`](super::Options::compiled).
     pub fn new(program: &ClassedProgram, goal: &Goal, fuses: bool) -> Result<Self, Error> {
         program.verify().map_err(Error::invalid)?;
-        let (mut job, care) = Self::with_one_adjoint(program, goal, fuses)?;
+        let kernels = |wanted| if fuses { wanted } else { Kernels::None };
+        let (mut job, care) = Self::with_one_adjoint(program, goal, kernels(Kernels::Written))?;
         if care == Care::Alarms {
             let mut careful = program.clone();
             insist_on(Care::Full, &mut careful.notes);
-            let (careful, _) = Self::with_one_adjoint(&careful, goal, fuses)?;
+            let (careful, _) = Self::with_one_adjoint(&careful, goal, kernels(Kernels::Outlined))?;
             job.summary.careful = Some(careful.summary.into());
         }
         Ok(job)
@@ -80,7 +83,7 @@ impl CompiledJob {
     fn with_one_adjoint(
         program: &ClassedProgram,
         goal: &Goal,
-        fuses: bool,
+        kernels: Kernels,
     ) -> Result<(Self, Care), Error> {
         let block_ranks = frame_of(program).map(|_| program.ranks.len() as u32);
         let obstacle = match &program.blocks {
@@ -97,12 +100,13 @@ impl CompiledJob {
         let both = Vec::from_iter(wrt.iter().cloned().chain(aliases));
         let own_phases = program.later_runs().first().map_or(usize::MAX, |&(_, phase)| phase);
         let (teams, program) = (teams(program), &*program.joined());
-        let compiled = compile_joined(program, own_phases, &both, fuses).map_err(Error::invalid)?;
+        let compiled =
+            compile_joined(program, own_phases, &both, kernels).map_err(Error::invalid)?;
         let result = ResultSize::new(program, &compiled, &both, compared.as_ref());
         let CompiledClasses { classes, ranks: members, source, care } = compiled;
         let phases = phases(program, &classes)?;
 
-        let sizes = match frame_of(program).filter(|_| fuses) {
+        let sizes = match frame_of(program).filter(|_| kernels != Kernels::None) {
             Some(frame) => {
                 check_fields(&classes[0], frame).map_err(Error::Invalid)?;
                 Sizes::on_block(&classes[0], frame)
