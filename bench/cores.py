@@ -39,7 +39,7 @@ def main() -> None:
     for name in given.models:
         layouts = (1, 1), (1, given.cores), (given.cores, given.cores)
         (one, bits), (shared, shared_bits), (divided, _) = (
-            sweeps(name, *layout, given.repeats) for layout in layouts
+            sweeps(name, ranks, threads, given.repeats) for ranks, threads in layouts
         )
         if bits != shared_bits:
             raise SystemExit(f"{name}: the threads changed the result")

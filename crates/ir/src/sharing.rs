@@ -106,8 +106,9 @@ fn with_crew(most: usize, work: &Work) {
         std::thread::yield_now();
     }
     helpers.into_iter().for_each(|thread| crew.dismiss(thread));
-    let panic = operation.panic.lock().unwrap().take();
-    panic.into_iter().for_each(|cause| resume_unwind(cause));
+    if let Some(cause) = operation.panic.lock().unwrap().take() {
+        resume_unwind(cause);
+    }
 }
 
 /// The same for work on so many `items`, each of which writes `out` from its `start` to the next's.
