@@ -32,7 +32,7 @@ It was switched off after 1e5ec179, until these were mended.
 
 | Fault | Remedy |
 |---|---|
-| The second start could be refused for memory. | Both adjoints are fused and planned, and the job keeps room for the larger. Only the one that runs is compiled. So the plain one saves time, but no memory. |
+| The second start could be refused for memory. | Both adjoints are cut into kernels and planned, and the job keeps room for the larger. Only the one that runs is compiled. So the plain one saves time, but no memory. |
 | 101 random programs stopped at an alarm, and checked nothing. | Half of all programs now try the plain one, however little it saves, and go on with care after an alarm. With no alarm it must fail and count kinks as the careful one does. |
 | The choice weighed the run that the job is compared with, and that run could set off an alarm. The budget chooses that run, so it could have changed bits. | Only the heaviest of the job's own ranks is weighed, and the other run's alarms are ignored. If only that run needs care, the two differ and the job fails. |
 | Alarms were summed before they were tested, so an overflow could depend on the order. | Each cell is tested by itself. |

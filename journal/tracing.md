@@ -88,3 +88,8 @@ for 2,048 elements:
 | Scatter-add | 3.7 to 4.1 | 1.4 to 1.8 | The same |
 | Integer addition | 4.8 | 0.9 | One range check with no early exit |
 | Greatest element | 5.4 | 0.9 | 16 lanes, then a search for the last zero if that is the answer |
+
+## A mesh of ten million cells
+
+Tracing the suite's mesh on 512 ranks took 70 s of processor time and 12.5 GiB, and planning it 7 s. We guessed that the partition's trees and repeated lists of labels were to blame. Without them it took 74 s,
+on a busier machine, and 11.5 GiB. The aims are 60 s and 8 GiB. Page faults show that half of the memory is the labels with which terms are counted, at 32 bytes for each element of each distinct array.
