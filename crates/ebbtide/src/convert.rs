@@ -46,7 +46,9 @@ fn job(program: &Path, inputs: &Path, options: &Options) -> Result<()> {
     // The paths mean nothing to the user, who knows the files by their fields.
     let sent_as = |field| {
         move |error| match error {
-            Error::Io { cause, .. } => Error::Input(format!("cannot read `{field}`: {cause}")),
+            Error::Io { cause, .. } if !is_the_disks(&cause) => {
+                Error::Input(format!("cannot read `{field}`: {cause}"))
+            }
             other => other,
         }
     };
@@ -56,6 +58,11 @@ fn job(program: &Path, inputs: &Path, options: &Options) -> Result<()> {
         let job = job.encode(true)?;
         Ok(answer(Ok(&job.spec), job.held()))
     })?
+}
+
+/// A damaged archive can only make the system refuse a seek.
+fn is_the_disks(error: &io::Error) -> bool {
+    error.raw_os_error().is_some() && error.kind() != io::ErrorKind::InvalidInput
 }
 
 fn result(into: &Path) -> Result<()> {

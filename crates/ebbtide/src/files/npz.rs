@@ -32,7 +32,10 @@ pub fn read<'a>(
             Err(ZipError::FileNotFound) => return Ok(None),
             entry => BufReader::with_capacity(1 << 16, entry.map_err(|e| unreadable(e.into()))?),
         };
-        let named = |why| unreadable(io::Error::other(format!("the array `{name}`: {why}")));
+        let named = |why: io::Error| match why.raw_os_error() {
+            Some(_) => unreadable(why),
+            None => unreadable(io::Error::other(format!("the array `{name}`: {why}"))),
+        };
         let file = open_array(&mut entry).map_err(named)?;
         let shape = Vec::from_iter(file.shape().iter().map(|&extent| extent as usize));
         suits(name, &shape)?;
