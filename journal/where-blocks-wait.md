@@ -47,7 +47,9 @@ One host then slowed down badly. The next seven jobs each left it in their first
 | No rim, and seven reversed steps in a sweep in place of four | 8.9 + 23.1, 8.5 + 24.3 |
 
 The traces give each change's own part, though from different machines. Offline repeats took their 6,400 steps from 10.7 and 9.3 s to 3.6. Writing behind took the first pass's patches on the critical path from 1.8 and 2.6 s to 0.7.
-Counting borders was not timed by itself.
+
+**Counting a cell of border as 16 cells of work was taken out too** (7a27922c), though every new run above had it. It was never timed by itself. In the simulation, whose blocks are tiny, its error passed for a difference
+in speed, and a job on like machines moved three times.
 
 **The rim lost** (3a5d3acf). Thin tiles along the borders ran first, so that their cells crossed while the interior was computed. It cut the adjoint's crossings on the path from 3.8 s to 2.4. But it added about a tenth to the work, and the
 interior's eight long tiles then set the pace, since each sweep waits for the slowest. With sixteen it had both the best run and one of the worst, so quiet machines might yet favour it.

@@ -5,16 +5,15 @@ use crate::{Area, Cells, Layout};
 use ebbtide_ir::Frame;
 use ebbtide_kernels::rows::GROUP;
 
-/// A wet cell of border costs about as much as so many cells of work, in halos, rims and messages.
-const BORDER_CELLS: f64 = 16.0;
+/// A cell of border costs about as much as so many cells of work, in halos and their messages.
+const BORDER_CELLS: f64 = 6.0;
 
 /// Every block makes the same one from the same arguments. No choice here changes a bit.
 #[derive(Clone, Debug, PartialEq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Division {
     frame: Area,
     pub(crate) depth: i32,
-    /// With the cost of each, in cells.
-    areas: Vec<(Area, u64)>,
+    areas: Vec<Area>,
     /// How many times the usual steps a sweep has.
     pub period: usize,
 }
@@ -25,7 +24,7 @@ impl Division {
         assert!(!weights.is_empty() && weights.iter().all(|&weight| weight > 0.0));
         let (whole, mut areas) = (Area::whole(frame.shape), Vec::new());
         match weights {
-            [_] => areas.push((whole.clone(), whole.cells() as u64)),
+            [_] => areas.push(whole.clone()),
             _ => Work::new(&Layout::new(frame)).deal(whole.clone(), weights, &mut areas),
         }
         Self { frame: whole, depth: depth.next_multiple_of(GROUP) as i32, areas, period: 1 }
@@ -46,17 +45,12 @@ impl Division {
 
     /// These cover the frame once. Some are empty if it has too few cells.
     pub fn own(&self, block: usize) -> Area {
-        self.areas[block].0.clone()
-    }
-
-    /// That of its water and its borders, in a unit that serves to compare the blocks.
-    pub fn work(&self, block: usize) -> u64 {
-        self.areas[block].1
+        self.areas[block].clone()
     }
 
     /// With its halo.
     pub fn held(&self, block: usize) -> Area {
-        self.own(block).grown(Margin([[self.depth; 2]; 2])).meet(&self.frame)
+        self.areas[block].grown(Margin([[self.depth; 2]; 2])).meet(&self.frame)
     }
 }
 
@@ -64,7 +58,6 @@ impl Division {
 struct Work {
     before: Vec<u32>,
     width: usize,
-    frame: Area,
 }
 
 impl Work {
@@ -79,7 +72,7 @@ impl Work {
                 before[(y + 1) * width + x] = before[y * width + x] + in_row;
             }
         }
-        Self { before, width, frame: Area::whole(layout.shape) }
+        Self { before, width }
     }
 
     fn cells(&self, area: &Area) -> f64 {
@@ -90,43 +83,45 @@ impl Work {
     }
 
     /// Cuts in two, again and again, where the slower side will be quickest.
-    fn deal(&self, area: Area, weights: &[f64], areas: &mut Vec<(Area, u64)>) {
+    fn deal(&self, area: Area, weights: &[f64], areas: &mut Vec<Area>) {
         let count = weights.len();
         if count == 1 {
-            return areas.push((area.clone(), self.cost(&area, 1) as u64));
+            return areas.push(area);
         }
         let counts = (count / 2).saturating_sub(2).max(1)..=(count / 2 + 2).min(count - 1);
         let choices = counts.flat_map(|first| [false, true].map(|is_across| (first, is_across)));
-        let priced = choices.flat_map(|(first, is_across)| {
+        let priced = choices.map(|(first, is_across)| {
             let teams = [&weights[..first], &weights[first..]];
             let shares = teams.map(|team| team.iter().sum::<f64>());
-            cuts(&area, is_across).map(move |parts| {
-                let time = |side: usize| self.cost(&parts[side], teams[side].len()) / shares[side];
-                (time(0).max(time(1)), parts, teams)
-            })
+            let parts = self.cut(&area, is_across, shares[0] / (shares[0] + shares[1]));
+            let time = |side: usize| self.cost(&parts[side], teams[side].len()) / shares[side];
+            (time(0).max(time(1)), parts, teams)
         });
         let (_, parts, teams) = priced.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are two");
         parts.into_iter().zip(teams).for_each(|(part, team)| self.deal(part, team, areas));
     }
 
-    /// Its work and its wet borders, with those between so many blocks that are as square as can be.
+    /// Its work, and the borders of so many blocks that are as square as it lets them be.
     fn cost(&self, area: &Area, blocks: usize) -> f64 {
         let ([rows, columns], blocks) = (area.shape().map(|x| x.max(1) as f64), blocks as f64);
-        let (cells, abreast) =
-            (self.cells(area), (blocks * columns / rows).sqrt().clamp(1.0, blocks));
-        let inner = 2.0 * cells * ((abreast - 1.0) / columns + (blocks / abreast - 1.0) / rows);
-        let around = area.grown(Margin([[GROUP as i32; 2]; 2])).meet(&self.frame);
-        cells + BORDER_CELLS * (inner + (self.cells(&around) - cells) / GROUP as f64)
+        let abreast = (blocks * columns / rows).sqrt().clamp(1.0, blocks);
+        let borders = 2.0 * (abreast * rows + blocks / abreast * columns);
+        self.cells(area) * (1.0 + BORDER_CELLS * borders / (rows * columns))
     }
-}
 
-/// Between any two rows, or any two groups.
-fn cuts(area: &Area, is_across: bool) -> impl Iterator<Item = [Area; 2]> {
-    let (along, step) = if is_across { (&area.rows, 1) } else { (&area.columns, GROUP) };
-    (along.start..along.end.max(along.start + 1)).step_by(step).map(move |at| {
-        [along.start..at, at..along.end].map(|part| match is_across {
-            true => Area { rows: part, ..area.clone() },
-            false => Area { columns: part, ..area.clone() },
-        })
-    })
+    /// Between two rows or two groups, with a share of the work on the first side.
+    fn cut(&self, area: &Area, is_across: bool, share: f64) -> [Area; 2] {
+        let Area { rows, columns } = area.clone();
+        let parts = |at: i32| match is_across {
+            true => [rows.start..at, at..rows.end].map(|rows| Area { rows, ..area.clone() }),
+            false => {
+                [columns.start..at, at..columns.end].map(|x| Area { columns: x, ..area.clone() })
+            }
+        };
+        let places =
+            if is_across { rows.clone().step_by(1) } else { columns.clone().step_by(GROUP) };
+        let error = |at: &i32| (self.cells(&parts(*at)[0]) - share * self.cells(area)).abs();
+        let best = places.min_by(|a, b| error(a).total_cmp(&error(b)));
+        best.map_or([area.clone(), area.clone()], parts)
+    }
 }

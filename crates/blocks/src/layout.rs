@@ -93,6 +93,12 @@ impl Layout {
         self.own.rows.clone().map(of_row).collect()
     }
 
+    /// How many of its own groups it computes.
+    pub fn own_work(&self) -> usize {
+        let rows = self.own.rows.clone().map(|y| self.lanes(Cells::Computed, y, self.own.tile().x));
+        rows.flatten().filter(|&&lanes| lanes != 0).count()
+    }
+
     /// The memory that a stored field takes.
     pub fn field_bytes(&self, layers: usize) -> usize {
         crate::memory::footprint(self.size * layers)

@@ -358,13 +358,10 @@ fn blocks_are_compact_and_sized_by_their_weights() {
     for blocks in [2, 7, 31, 32, 100] {
         let weights = Vec::from_iter((0..blocks).map(|_| 1.0 + rng.f64()));
         let division = Division::new(&frame, &weights, 8);
-        let all = (0..blocks).map(|block| division.work(block)).sum::<u64>() as f64;
         for (block, weight) in weights.iter().enumerate() {
             let (own, share) = (division.own(block), weight / weights.iter().sum::<f64>());
             let [rows, columns] = own.shape();
-            assert!(division.work(block) as f64 <= 1.07 * share * all, "{blocks}: {own:?}");
-            let cells = own.cells() as f64 / (share * frame.cells() as f64);
-            assert!((0.7..1.5).contains(&cells), "{blocks}: {own:?}");
+            assert!(own.cells() as f64 <= 1.07 * share * frame.cells() as f64, "{blocks}: {own:?}");
             assert!(rows.max(columns) <= 4 * rows.min(columns), "{blocks}: {own:?}");
         }
     }

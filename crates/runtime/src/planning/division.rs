@@ -120,7 +120,7 @@ impl Summary {
         let share = |(block, seat): (usize, &mut BlockSeat)| {
             let layout = Layout::of(frame, &division, block);
             // Cuts fall between rows and groups, and that rounding must not be taken for a speed.
-            seat.weight = division.work(block).max(1) as f64;
+            seat.weight = layout.own_work().max(1) as f64;
             self.sizes.share_of(&layout)
         };
         let field_shares = seats.iter_mut().enumerate().map(share).collect();
