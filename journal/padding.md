@@ -28,11 +28,8 @@ A field has three halos on each side, rows of whole groups, four rows of slack a
 | Charge no slack, which is never written | Not built. By count it saves a tenth at 32 x 64, and nothing of the margins. |
 | All padding outside the budget | Not built. It has no bound, which breaks the promise on memory. |
 | **Plain ranks if a state would be mostly padding** | It covers the second row and the last three. Those would also compute more padding than cells. It depends on the program alone. |
-| **Up to 8 MiB outside the budget, as a last resort** | It covers the other rows. A worker was always allowed 8 MiB for the network, which a lone block does not use. |
-
-A job that fitted before gets the plan that it had. The budget must still cover three quarters of the grid's own cells in each field, so that a budget of one byte is refused.
-A quarter is forgiven because a block also holds its masks, and a dense copy for checkpoints. The machines' memory is checked against all that the block takes.
+| Up to 8 MiB outside the budget, as a last resort | Built in 431c9bb9, and taken out. It covered the other rows, but a job then held more than its budget, and its reported peak had to leave that out. |
 
 ## What is left
 
-A grid with less than half of padding, but over 8 MiB of it, can still be refused on a few ranks. That takes many layers or snapshots, and little land. So can a job with several blocks by `--ranks-per-process`.
+A small grid with less than half of padding can still be refused at a budget that the release accepted, by up to a third in the table. The refusal names what it needs.

@@ -1,4 +1,4 @@
-"""Blocks take a small or narrow grid with any budget that does for plain ranks."""
+"""A block's padding makes a small or narrow grid need more memory than on plain ranks."""
 
 import re
 from functools import partial
@@ -39,8 +39,6 @@ def least_budget(model, inputs, **options):
     return re.findall(r"needs (\S+)", str(refusal.value))[0]
 
 
-SMALL = [sea(16, 16, 2), sea(64, 32, 4), sea(64, 32, 16), sea(16, 1024, 16)]
-SMALL += [plate(40, 40), plate(50, 40, 40), plate(128, 128)]
 NARROW = [
     sea(16, 16, 64),
     plate(1000, 4, 4),
@@ -50,37 +48,12 @@ NARROW = [
 ]
 
 
-@pytest.mark.parametrize("ranks", [1, 2])
-@pytest.mark.parametrize(("model", "inputs"), SMALL)
-def test_blocks_take_a_small_grid_with_the_least_budget_of_plain_ranks(model, inputs, ranks):
-    budget = least_budget(model, inputs, ranks=ranks, plain_ranks=True)
-    assert eb.plan(model, inputs, ranks=ranks, memory=budget).block
-
-
 @pytest.mark.parametrize(("model", "inputs"), NARROW)
 def test_a_grid_that_would_be_mostly_padding_runs_on_plain_ranks(model, inputs):
     assert "so narrow a grid" in eb.trace(model, inputs).blocks
 
 
-def test_padding_leaves_the_budget_only_if_it_must_and_changes_no_bit(gradient):
-    job = sea(64, 32, 4)
-    budget = least_budget(*job)
-    plan = eb.plan(*job, memory=budget)
-    assert "padding a rank outside the budget" in repr(plan)
-    assert "padding" not in repr(eb.plan(*job, memory=plan.total_bytes))
-    tight, ample = gradient(*job, memory=budget, fresh=True), gradient(*job, fresh=True)
-    assert tight.checksum == ample.checksum
-    assert 0 < tight.stats.peak_rank_bytes <= plan.budget_bytes
-
-
-def test_at_most_eight_mebibytes_leave_the_budget():
-    job = sea(256, 256, 16)
-    plan = eb.plan(*job, ranks=4, memory=least_budget(*job, ranks=4))
-    assert 7 * 2**20 < plan.total_bytes - 4 * plan.budget_bytes <= 8 * 2**20
-
-
-@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="its padding is over 8 MiB")
-def test_blocks_take_any_budget_that_plain_ranks_do():
-    job = plate(50, 64, 64)
-    budget = least_budget(*job, plain_ranks=True, max_recompute=0)
-    eb.plan(*job, memory=budget, max_recompute=0)
+@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="padding counts against the budget")
+@pytest.mark.parametrize("job", [sea(64, 32, 4), plate(50, 64, 64)])
+def test_blocks_take_any_budget_that_plain_ranks_do(job):
+    eb.plan(*job, memory=least_budget(*job, plain_ranks=True))

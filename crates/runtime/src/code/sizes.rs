@@ -63,13 +63,6 @@ impl Sizes {
         each.map(|(&n, &whole)| block.field_bytes(n) as f64 / whole as f64).fold(0.0, f64::max)
     }
 
-    /// The least part of any field's bytes that the grid's own cells take, if a block holds them.
-    pub fn share_of_cells(&self) -> Option<f64> {
-        let layer_bytes = grid_cells(self.frame.as_ref()?) * size_of::<f64>();
-        let each = self.field_bytes.range(1..);
-        Some(each.map(|(&n, &whole)| (n * layer_bytes) as f64 / whole as f64).fold(1.0, f64::min))
-    }
-
     /// The layers of a value that a block's engine holds.
     pub fn layers(&self, tables: &Tables, value: Value) -> Option<usize> {
         let shape = &tables[value].shape;

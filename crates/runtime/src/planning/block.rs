@@ -7,7 +7,7 @@ use crate::Error;
 use crate::code::{FieldWork, Kind, Sizes, lower_on_fields};
 use ebbtide_blocks::{Area, STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS};
 use ebbtide_ir::{Array, Block, Inst, Phase, Rank, Sweeps, Value};
-use ebbtide_schedule::{Size, peak_bytes};
+use ebbtide_schedule::peak_bytes;
 use serde::{Deserialize, Serialize};
 
 /// What leaves the fields is wanted only once its sweep has ended, so that no thread waits for it.
@@ -20,8 +20,6 @@ pub struct BlockPlan {
     pub threads: usize,
     /// Whether each kernel ends before the next is queued, since the budget has no room for a queue.
     pub is_eager: bool,
-    /// Each rank's share of the fields' padding that its budget has no room for.
-    pub padding_bytes: u64,
 }
 
 impl std::fmt::Display for BlockPlan {
@@ -33,9 +31,6 @@ impl std::fmt::Display for BlockPlan {
         match self.threads {
             1 => write!(f, "1 thread")?,
             threads => write!(f, "up to {threads} threads")?,
-        }
-        if self.padding_bytes > 0 {
-            write!(f, ", with {} of padding a rank outside the budget", Size(self.padding_bytes))?;
         }
         if self.is_eager {
             write!(f, ", a kernel at a time; more memory would be quicker")?;
@@ -82,8 +77,7 @@ impl Summary {
         let (plan, threads) =
             (&mut job.plan, seats.iter().map(|it| it.threads).fold(1, usize::max));
         (plan.ranks, plan.division) = (ranks, division.clone());
-        plan.block =
-            Some(BlockPlan { count: seats.len() as u32, threads, is_eager, padding_bytes: 0 });
+        plan.block = Some(BlockPlan { count: seats.len() as u32, threads, is_eager });
         plan.total_bytes = job.graph.ranks.iter().map(|load| load.bytes).sum();
         plan.rank_bytes = plan.total_bytes.div_ceil(ranks.into());
         Ok(PlannedJob { block_seats: seats.clone(), ..job })

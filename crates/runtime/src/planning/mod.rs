@@ -16,7 +16,6 @@ mod graph;
 mod limits;
 mod machine;
 mod occasions;
-mod padding;
 pub(crate) mod partition;
 mod plan;
 pub(crate) mod results;
@@ -207,7 +206,7 @@ impl Summary {
     pub fn plan(&self, options: &Options, machines: &Machines) -> Result<PlannedJob, Error> {
         options.check()?;
         let own = match self.block_ranks {
-            Some(ranks) => self.plan_with_padding(options, ranks, machines),
+            Some(ranks) => self.plan_blocks(options, ranks, machines),
             None => self.plan_pieces(options, Windows::narrow(&self.accounts), &self.accounts),
         };
         match &self.careful {

@@ -113,8 +113,7 @@ fn a_refusal_names_the_least_budget_of_one_rank() {
     assert_eq!(refusal.given_bytes, 1000);
     assert!(case.prepare(Some(refusal.least_bytes - 1)).is_err());
     let job = case.prepare(Some(refusal.least_bytes)).unwrap();
-    let padding = job.plan.block.unwrap().padding_bytes;
-    assert!(job.plan.total_bytes <= 5 * (refusal.least_bytes + padding));
+    assert!(job.plan.total_bytes <= 5 * refusal.least_bytes);
     assert!(case.run(&job, &on(5)).unwrap().statistics.peak_rank_bytes <= refusal.least_bytes);
 }
 
