@@ -270,3 +270,11 @@ def test_a_refused_job_gives_its_refusal_for_a_result(ada, refused, why):
     status, answer = ada.ask(f"/v1/jobs/{job}/result.npz")
     assert why in answer["message"]
     assert (status, f"refused: {answer['message']}" in refusal) == (422, True), answer
+
+
+def test_a_form_is_blamed_for_its_bytes_and_not_for_the_disk(tmp_path):
+    garbage = tmp_path / "garbage"
+    garbage.write_bytes(bytes(100))
+    assert "Rejected" in ebbtide("convert", "job", garbage, garbage).stdout
+    # Reading this file's start fails as a dead disk does.
+    assert "Unavailable" in ebbtide("convert", "job", "/proc/self/mem", garbage).stdout
