@@ -54,6 +54,7 @@ def test_a_grid_that_would_be_mostly_padding_runs_on_plain_ranks(model, inputs):
 
 
 @pytest.mark.xfail(strict=True, raises=eb.Refused, reason="padding counts against the budget")
-@pytest.mark.parametrize("job", [sea(64, 32, 4), plate(50, 64, 64)])
-def test_blocks_take_any_budget_that_plain_ranks_do(job):
-    eb.plan(*job, memory=least_budget(*job, plain_ranks=True))
+@pytest.mark.parametrize(("job", "most"), [(sea(64, 32, 4), 2), (plate(50, 64, 64), 0)])
+def test_blocks_take_any_budget_that_plain_ranks_do(job, most):
+    budget = least_budget(*job, plain_ranks=True, max_recompute=most)
+    eb.plan(*job, memory=budget, max_recompute=most)
