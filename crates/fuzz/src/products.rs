@@ -15,6 +15,8 @@ type Vector = BTreeMap<Arc<str>, Tensor>;
 const TOLERANCE: f64 = 1e-12;
 /// A second derivative's terms may cancel within one element, where they cannot be seen.
 const SYMMETRY: f64 = 1e-10;
+/// Differences on one side are right only to first order.
+const ONE_SIDED: f64 = 1e-5;
 
 pub fn check_products(seed: u64) -> Checked<Tally> {
     let (mut case, mut rng) = (generate(seed, None), Rng::with_seed(!seed));
@@ -95,14 +97,15 @@ fn hessian_agrees(case: &Case, [u, v]: [&Vector; 2]) -> Result<bool, Stop> {
     };
     let [times_u, times_v] = [times(u)?, times(v)?];
     let sides = [dot(u, &times_v.gradients), dot(v, &times_u.gradients)];
-    let slope = |step: f64| {
+    let at = |step: f64| {
         let mut moved = variant(case, &case.program.as_classes(), []);
         for (name, direction) in v {
             let elements = moved.inputs.get_mut(name).expect("it is an input").elements.iter_mut();
             elements.zip(&direction.elements).for_each(|(x, change)| *x += step * change);
         }
-        Ok::<_, Stop>(dot(u, &outcome("moved", &moved, &plain_options())?.gradients))
+        outcome("moved", &moved, &plain_options())
     };
+    let slope = |step| Ok::<_, Stop>(dot(u, &at(step)?.gradients));
     let ([above, size], [below, _]) = (slope(1e-7)?, slope(-1e-7)?);
     let sides = sides.map(|[value, terms]| [value, terms + size]);
     if !are_close(sides, SYMMETRY) {
@@ -112,7 +115,13 @@ fn hessian_agrees(case: &Case, [u, v]: [&Vector; 2]) -> Result<bool, Stop> {
             dot(&negated(v), &times(&negated(u))?.gradients),
         ];
         let is_odd = (0..2).all(|i| are_close([sides[i], opposite[i]], SYMMETRY));
-        ensure(times_v.kinks > 0 && !is_odd, || {
+        // Differences on the product's own side must confirm it, unless the misfit jumps there.
+        let mut is_confirmed = (at(1e-11)?.misfit - at(0.0)?.misfit).abs() > 1e-7 * size;
+        for step in [1e-7, 1e-9, 1e-11] {
+            let curvature = (slope(2.0 * step)?[0] - slope(step)?[0]) / step;
+            is_confirmed |= are_close([sides[0], [curvature, 0.0]], ONE_SIDED);
+        }
+        ensure(times_v.kinks > 0 && !is_odd && is_confirmed, || {
             format!("the Hessian is not symmetric: {sides:?}")
         })?;
     }
