@@ -99,6 +99,14 @@ def test_events_must_have_their_cells_in_one_order(run):
             eb.value_and_gradient(model, events, **run)
 
 
+def test_data_may_be_the_first_array_changed_in_place(run):
+    matrix, seen = STORMS[1]["matrix"], STORMS[1]["seen"].copy()
+    with eb.value_and_gradient(linear, STORMS[1] | {"seen": seen}, **run) as objective:
+        seen *= 3
+        assert_allclose(objective(np.zeros(5), data={"seen": seen})[1], -seen @ matrix)
+        assert_allclose(objective(np.zeros(5))[1], -STORMS[1]["seen"] @ matrix)
+
+
 def test_new_data_counts_for_one_call(run):
     matrix, seen = STORMS[1]["matrix"], STORMS[1]["seen"]
     with eb.value_and_gradient(linear, STORMS[1], **run) as objective:

@@ -80,6 +80,11 @@ impl Objective {
         self.problem.wrt(&self.options.gradient_goal()).to_vec()
     }
 
+    /// An input as it now stands, unless it is streamed.
+    pub fn elements(&self, name: &str) -> Option<&[f64]> {
+        self.problem.inputs.get(name).map(|input| &input.elements[..])
+    }
+
     /// Gives new elements, in row-major order, to an input that did not shape the program.
     pub fn set(&mut self, name: &str, elements: &[f64]) -> Result<()> {
         let Problem { program, inputs, .. } = &mut self.problem;

@@ -4,7 +4,7 @@ use crate::errors::from_job;
 use crate::options::Options;
 use crate::posterior::GaussNewton;
 use crate::run::{Client, Outcome, Problem, Watcher};
-use numpy::PyReadonlyArray1;
+use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::prelude::*;
 
 #[pyclass]
@@ -15,6 +15,10 @@ impl Objective {
     #[new]
     fn new(problem: &Problem, options: &Options) -> PyResult<Self> {
         ebbtide::Objective::new(problem.0.clone(), options.0.clone()).map(Self).map_err(from_job)
+    }
+
+    fn elements<'py>(&self, py: Python<'py>, name: &str) -> Option<Bound<'py, PyArray1<f64>>> {
+        self.0.elements(name).map(|elements| PyArray1::from_slice(py, elements))
     }
 
     fn set(&mut self, name: &str, elements: PyReadonlyArray1<f64>) -> PyResult<()> {

@@ -41,8 +41,8 @@ class Objective(Summarised):
     ) -> None:
         self._native = Events(model, inputs, ranks, plain_ranks, options)
         self.wrt, self._dataset = self._native.wrt, self._native.datasets[0]
-        #: The inputs that the latest call gave other data.
-        self._replaced: list[str] = []
+        #: The inputs that the latest call gave other data, as they first were.
+        self._replaced: dict[str, Vector] = {}
         self._has_warned = self._compares_once = False
         self._is_on_blocks = any(program.blocks == "yes" for program in self._native.programs)
         self._values: dict[str, Vector] = {}
@@ -182,11 +182,15 @@ class Objective(Summarised):
                 raise InputError(f"`{name}` shaped the program, so it needs a new objective")
             if name not in program.inputs:
                 raise InputError(f"the model reads no input `{name}`")
-        fields = {name: np.asarray(self._dataset[name], float) for name in self._replaced}
-        fields |= {name: spread("data", x, name, self._dataset) for name, x in data.items()}
-        self._replaced = [*fields]
-        self._set(fields)
-        self._replaced = [*data]
+        fields = {name: spread("data", x, name, self._dataset) for name, x in data.items()}
+        for name in data.keys() - self._replaced.keys():
+            # The user's own array may have changed since.
+            first = self._native.elements(name)
+            self._replaced[name] = np.asarray(
+                self._dataset[name] if first is None else first, float
+            )
+        self._set(self._replaced | fields)
+        self._replaced = {name: self._replaced[name] for name in data}
 
     def _whole(self, name: str, values: Mapping[str, Any]) -> Vector:
         """A field counts in all its cells that have numbers, and one number in the free cells."""
