@@ -234,8 +234,12 @@ impl Node {
             }
             (Request::Raft(id, _), &Some(ledger), Some(controller)) if *id == self.me.id => {
                 self.take_first_life(*life);
-                self.bind_life(&controller.log).at("the controller's log")?;
-                controller.log.bind(ledger).at("the controller's log")
+                let log = &controller.log;
+                let bound = self.bind_life(log).and_then(|()| log.bind(ledger));
+                // The log may stay closed, and Raft would get no message by which to find that out.
+                bound.at("the controller's log").inspect_err(|error| {
+                    self.failure.send_replace(Some(Error::unavailable(error)));
+                })
             }
             _ => Ok(()),
         }

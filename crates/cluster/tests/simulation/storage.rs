@@ -12,10 +12,11 @@ use ebbtide_protocol::{Change, JobId, Stage, Status};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 10] = [
+pub const SCENES: [(&str, fn()); 11] = [
     ("locked", || a_lone_log_is_waited_for(LogTrouble::Locked, 40_000)),
     ("hiccup", || a_lone_log_is_waited_for(LogTrouble::SyncsFail, 40_000)),
     ("outage", || a_lone_log_is_waited_for(LogTrouble::ReadsFail, 15_000)),
+    ("unbound logs", logs_that_fail_as_a_cluster_is_founded_are_opened_again),
     ("revoked", a_lost_log_lets_no_revoked_user_in),
     ("sector", chunks_that_cannot_be_read_are_replaced),
     ("lone sector", a_lone_result_that_cannot_be_read_is_computed_again),
@@ -39,6 +40,17 @@ fn a_lone_log_is_waited_for(trouble: LogTrouble, most_ms: usize) {
     user.disks[0].state().log_trouble = None;
     assert_eq!(user.disks[0].state().logs_put_aside, 0);
     assert_goes_on(&mut storm, &user, before);
+}
+
+fn logs_that_fail_as_a_cluster_is_founded_are_opened_again() {
+    let (mut storm, user) = Storm::new(3, 3, None);
+    (0..3).for_each(|machine| storm.world.start(machine));
+    // Their next write is of the ledger's id, and so is not Raft's.
+    for trouble in [Some(LogTrouble::SyncsFail), None] {
+        user.disks[1..].iter().for_each(|disk| disk.state().log_trouble = trouble);
+        storm.pass(Duration::from_secs(8));
+    }
+    saved(&mut storm, &user, work(Plan::Wait, STEPS).into());
 }
 
 fn a_lost_log_lets_no_revoked_user_in() {
