@@ -325,8 +325,10 @@ impl Controller {
 async fn survey(node: &dyn Environment, record: impl Fn() -> ClusterRecord) -> Survey {
     let start = Instant::now();
     loop {
+        // A survey that began within the grace may have missed a node that came back within it.
+        let is_last = start.elapsed() > REJOIN_GRACE;
         let survey = Survey::take(node, record(), 1).await;
-        if survey.heard_all() || (survey.heard_most() && start.elapsed() > REJOIN_GRACE) {
+        if survey.heard_all() || (survey.heard_most() && is_last) {
             return survey;
         }
         sleep(SURVEY_INTERVAL).await;

@@ -257,8 +257,9 @@ impl Controller {
     async fn find_logs(&self, nodes: impl Fn() -> Vec<String>, patience: Duration) -> Logs {
         let (start, store) = (Instant::now(), self.node.store());
         loop {
+            let is_last = start.elapsed() > REJOIN_GRACE;
             let logs = store.find_logs(nodes(), patience).await;
-            if logs.is_complete() || start.elapsed() > REJOIN_GRACE {
+            if logs.is_complete() || is_last {
                 return logs;
             }
             sleep(SURVEY_INTERVAL).await;

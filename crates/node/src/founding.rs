@@ -148,10 +148,11 @@ impl Node {
             if self.shared_disk || (self.voters == 1 && record.committed.is_some()) {
                 break [(log.id(), me.clone())].into();
             }
-            let is_in_time = self.knows_all || start.elapsed() >= FOUNDING_GRACE;
+            let waited = start.elapsed();
+            let is_in_time = self.knows_all || waited >= FOUNDING_GRACE;
             let survey = Survey::take(&self.calls, record.clone(), 1).await;
             let voters = match self.voters {
-                1 => survey.successor(log.id(), me, start.elapsed()),
+                1 => survey.successor(log.id(), me, waited),
                 _ => survey.founders(),
             };
             if let Some(voters) = voters

@@ -150,11 +150,15 @@ impl Node {
         if own == own.next(true) {
             return Ok(None);
         }
-        let (start, mut others) = (Instant::now(), self.acquaintances_now().await);
-        while others.len() < self.known_addresses().len() && start.elapsed() < REJOIN_GRACE {
+        let start = Instant::now();
+        let others = loop {
+            let is_last = start.elapsed() > REJOIN_GRACE;
+            let others = self.acquaintances_now().await;
+            if others.len() >= self.known_addresses().len() || is_last {
+                break others;
+            }
             sleep(SURVEY_INTERVAL).await;
-            others = self.acquaintances_now().await;
-        }
+        };
         let later = others.into_iter().filter(|(_, it)| own.precedes(it.life));
         let mut sequels = Vec::new();
         for (life, address) in BTreeMap::from_iter(later.map(|(address, it)| (it.life, address))) {

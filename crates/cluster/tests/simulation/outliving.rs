@@ -16,13 +16,14 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 33] = [
+pub const SCENES: [(&str, fn()); 34] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
     ("claimed anew", a_removal_in_one_life_spares_a_claim_in_the_other),
     ("second life", a_long_second_life_deletes_nothing_of_the_first),
     ("parted logs", every_controller_comes_to_the_same_ledger),
+    ("timely witness", parting::nothing_is_forgotten_if_the_witness_returns_in_time),
     ("set back", parting::the_ledgers_become_one_whoever_restarts_as_the_witness_returns),
     ("one of each", parting::one_controller_of_each_life_makes_a_majority),
     ("retired witness", parting::a_witness_that_has_been_replaced_never_leads_with_its_old_log),

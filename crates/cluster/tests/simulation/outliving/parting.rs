@@ -3,7 +3,7 @@
 use super::{Kept, Lab, SETTLING};
 use crate::chance;
 use crate::faults::Fault;
-use crate::keeping::ask;
+use crate::keeping::{ask, status};
 use ebbtide_node::Node;
 use ebbtide_protocol::JobId;
 use std::sync::Arc;
@@ -56,6 +56,45 @@ impl Lab {
             self.assert_both_stand(&lives);
         }
     }
+}
+
+/// A storm's machines seldom take so long to start.
+pub fn nothing_is_forgotten_if_the_witness_returns_in_time() {
+    let mut lab = Lab::new(3, 3);
+    let first = chance::below(3);
+    let [witness, restored, behind] = [0, 1, 2].map(|n| (first + n) % 3);
+    let backup = lab.disk(restored);
+    if chance::one_in(2) {
+        // So that the controllers' terms may differ.
+        lab.storm.hold(Fault::Isolate(restored));
+        (0..3).for_each(|machine| lab.storm.world.cut_power(machine));
+        lab.storm.pass(chance::millis(0..6000));
+        lab.storm.relent();
+        lab.storm.pass(chance::millis(1000..2000));
+    }
+    lab.storm.hold(Fault::Isolate(behind));
+    lab.user.machines = vec![witness, restored];
+    let job = lab.storm.complete("a submission", lab.user.clone().submit_long_job());
+    lab.user.machines.push(behind);
+    for _ in 0..3 {
+        let user = lab.user.clone();
+        lab.storm.world.outside.spawn(async move {
+            loop {
+                user.status(job, Duration::from_millis(200)).await;
+            }
+        });
+    }
+    lab.storm.pass(chance::millis(0..3000));
+
+    lab.storm.relent();
+    lab.storm.hold(Fault::Crash(witness));
+    lab.storm.world.cut_power(behind);
+    lab.boot_with(restored, backup);
+    lab.storm.pass(chance::millis(0..2900));
+    lab.storm.relent();
+    lab.storm.world.start(witness);
+    lab.storm.pass(Duration::from_secs(8));
+    assert!(!status(&mut lab.storm, &lab.user, job).unwrap().stage.is_final());
 }
 
 pub fn the_ledgers_become_one_whoever_restarts_as_the_witness_returns() {
