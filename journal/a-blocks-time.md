@@ -92,3 +92,8 @@ All but the first two were switches in a scratch copy. I expected more prefetchi
 Aliasing at 4 KiB and the instruction cache were not tested apart.
 
 Half of a step is arithmetic on cached rows, so an engine with free memory would be twice as fast, and no more. Fewer lines to and from memory would need a sweep that repeats steps and reverses them together. Its rings would be larger still.
+
+## The whole job
+
+On 32 Zen 5 cores it took 284 s at 5e1a7e22, and 358 s there beside builds. At 55049553 it took 316 s beside up to five busy cores. All matched the known answer.
+That looked like a loss, so the two were timed in turn on the idle machine, for 2,400 steps. The sweeps took 34.2, 35.9 and 38.3 s before, and 30.4, 31.6 and 37.1 s after.
