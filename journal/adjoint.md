@@ -79,3 +79,48 @@ start. Halves give 1.
 The 512 ranks of the main job, 638 instructions each, took 0.14 s on 32 cores, and 0.5 to 0.6 s on 8
 threads of a heavily loaded machine. Under that load, four ranks of 2,500, 25,000 and 250,000
 instructions took 0.05, 0.47 and 6.8 s (medians of three).
+
+## What a reverse step does, as of 0.3.0
+
+A step's adjoint is worked out from the state before it, the state after it, and a few *kept*
+values. It sends no forward message.
+
+| Needed in reverse | Comes from |
+|---|---|
+| A field of the next state, or its interior before the halo was filled | The next state |
+| Which message was sent or received; payloads, totals and choices that a rule reads | Kept |
+| The result of an inner loop or custom function that communicates and is not reversed | Kept |
+| One number taken from an array on the way to the next state, such as a greatest speed | Kept |
+| Samples that a branch gathers from a computed field, if at most an eighth of it | Kept |
+| Anything that does not change with time | Computed once, before the loop |
+| Everything else | Computed again, just before its use |
+
+Kept values are stored with each snapshot. A model whose state holds its halos keeps no payloads,
+and repeats no solve.
+
+| Forward | Reverse |
+|---|---|
+| Send | Receive the payload's cotangent, and add it |
+| Wait for a receive | Send the cotangent to the rank that the message came from |
+| Start a sum | Finish the sum of the totals' cotangents |
+| Wait for a sum, or end the step that started it without waiting | Add this rank's cotangent to that sum |
+
+Ranks agree on which messages have adjoints by communicator and tag. If one message with a tag has
+an adjoint, all do, and a wildcard or traced tag joins all the tags of its communicator. Giving
+constant fields a tag of their own saves their adjoint messages.
+
+## Which kinks are counted
+
+the answer: `sqrt`, `cbrt` or a power between 0 and 1 at 0, and `arctan2` at the origin or of two
+infinities. The result's `kinks` counts them in every cell and step, or once if they do not change
+with time. It also counts a root or a logarithm of an infinity that a division made, and a zero such
+as `1 / log(x)` at 0 whose infinite slope a square would hide.
+
+These points are left out:
+
+- those that `where` discards, or that are trimmed off with a halo, further on in the same cell or
+  column, or in the time loop that reads them;
+- those where `where` or `maximum` put in a constant, as in `sqrt(maximum(h, 0))` for `h < 0`.
+
+Multiplying by a mask does not hide a kink. Nothing is counted, at no cost, when the argument is
+plainly positive, as in `sqrt(u**2 + 1e-4)` or `cbrt(where(h > 0.001, h, 1))`.

@@ -29,3 +29,10 @@ I thought that this was all, but a trace of half a million cells on 32 cores sti
 which costs no memory and all of the limit. Under a limit there are now two heaps, and the pool maps what it needs. I did not measure what that costs in speed.
 
 NumPy's OpenBLAS maps 1.3 GB on 32 cores. Its threads are left alone, since their number can change a model's constants, and a limit on memory must change no bit.
+
+## What a node offers
+
+A node offers the cores and memory that Slurm, systemd or a container allows it: the tightest limit
+of its own control group and those above it, in version 1 or 2. It reads them when it starts.
+`memory.high` counts as a limit. So do `ulimit -v` and `-d`, less 256 MiB. NumPy maps about 40 MB
+for each core, so set `OPENBLAS_NUM_THREADS=1` if Python itself lacks room under those.

@@ -118,3 +118,40 @@ The command starts Python and traces again for new values. Without that it would
 For the main grid the estimate is 4.2, and 4.3 to 4.7 were measured. That is no worse than on plain ranks, so blocks got no table of costs of their own.
 
 The smallest grid's kernels took 1.87 s on a block and 1.70 s on plain ranks, at 5e1a7e22. The task's own loop added 0.72 s, of which about a third went in prefetching and a fifth in listing rows' pointers. Neither has been changed.
+
+## Beside release 0.2.0
+
+It has 1024 x 1024 x 16 cells, 3.1 million parameters, 20,000 steps, 512 ranks and 128 MiB a rank.
+These are single runs on one virtual machine with 32 Zen 5 cores and AVX-512, from an empty store,
+so they include tracing and compiling. Other work took up to five cores beside the block.
+`make bench ARGS="--cases main --options=--plain-ranks"` times the first column.
+
+| | Plain ranks | A block |
+|---|---|---|
+| The wait, s | 446 | 316 |
+| Its distance from the known answer | 2.8e-12 | 8.4e-13 |
+| The first pass and the reverse pass, s | Not noted | 63 and 248 |
+| The steps of a plain forward run, s | Not measured | 57 |
+| The reverse pass in forward runs, where 5 are promised | Not measured | 4.4 |
+
+The same grid for 2,400 steps with `--memory 52MiB` repeats about as much as the main job. These
+runs were taken in turn with release 0.2.0, on idle virtual machines with 32 cores, each from an
+empty store. The gradients agreed within 2e-12 on Zen 5, and their norms within 4e-14 on Zen 3.
+
+| | Zen 5, 0.2.0 | Zen 5, a block | Zen 3, 0.2.0 | Zen 3, a block |
+|---|---|---|---|---|
+| The wait, s | 74, 71, 73 | 34, 36, 42 | 125, 113, 114 | 72, 67, 65 |
+| The first pass, s | 13.9, 12.7, 12.6 | 7.4, 6.8, 8.7 | 23.1, 19.0, 19.4 | 14.0, 12.2, 12.2 |
+| The reverse pass, s | 43.2, 42.3, 44.6 | 23.0, 24.8, 28.4 | 83.8, 76.1, 77.5 | 54.1, 50.4, 48.3 |
+
+By the medians, a block is 2.0 times as fast with AVX-512 and 1.7 with AVX2, where the aim is 2. Its
+sweeps, which are nearly all of the whole job, gain 1.8 and 1.5. A narrow grid can be slower: 64 x
+32 x 3 cells took 1.9 s on a block, and 1.4 s on plain ranks. About half of its time is arithmetic,
+and the rest is traffic to the caches and memory.
+
+On several machines, blocks gain only a little over plain ranks. A grid of 544 x 544 x 16 cells ran
+for 4,000 steps, with 144 ranks of 64 MiB, on nine busy virtual machines of 8 cores with AVX2 and
+round trips of 2 ms or more. In three turns, the sweeps took 34, 33 and 35 s on blocks, and 40, 36
+and 42 s with release 0.2.0. Threads waited for about a third of the time. Those blocks were divided
+a little differently, and the second run had longer reversed sweeps. The first job there moved twice
+to suit the machines' speeds, and took 74 s.

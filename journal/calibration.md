@@ -77,3 +77,45 @@ The client keeps the encoded program and the inputs' hashes. Nodes then still fe
 the store for each job, so they now keep a series' copies for 10 s. On the main job's grid, two runs gave
 a median of 1.1 and 1.6 s a gradient. The worst were 6.2 and 2.5 s; the first of those is 4.5% of a gradient
 on 256 cores, came before the nodes kept their copies, and was not explained.
+
+## The check of convergence, as of 0.3.0
+
+A small part of a very steep first gradient may still be steep, so a few more gradients check each
+claim. Their steps are 100 times `tolerance` of an input's greatest value, but between 0.0001 and
+0.1 of it. Within a step downhill, the cost must turn and climb ten times as steeply as it fell.
+Cells whose gradients hardly feel such a step must not be able to lower the cost. Up to 12 more
+probes look for a narrow valley that leads down by over 1% of an input's greatest value; one that
+takes more to find is missed. If the check fails, the search goes on. Cells with no gradient at all,
+such as a wind that starts at zero, are tried both ways, which takes four gradients or more for each
+input that has any. Up to seven more try them with mixed signs, and as many look back towards the
+start if they have moved onto a plateau. If the model fails on one side, those cells could not be
+tried there, and the end is not called converged. Give them `bounds`, or leave them out by `mask`.
+
+Where the search stalls, it tries longer and shorter steps, and begins again from the one that
+helps. If none does, the same check decides. A stop at a kink is not called converged, and `reason`
+says so.
+
+A fit makes the misfit and the gradient vanish, but not the model's rounding. So an end that differs
+gets a second test, of five gradients or more. The model must agree a short step to either side, and
+the end may differ by about 1e-8 of the residuals and gradients on the gentler side. `rank_check`
+then names that tolerance. The step is 1% of each input's greatest value, or 0.1% of its `scale` if
+that is more, and is shortened until the cost climbs as a parabola does.
+
+## The overhead, beside its aim
+
+`python bench/calibration.py --gradient-s 95` calibrates the main job's 2.6 million free values,
+with bounds, a prior and smoothing, on its 512 ranks for 40 steps. It counts all the time outside
+the sweeps: the search, smoothing, the logbook, and starting and saving each job. The aim is under
+2% of a gradient of the main job. This is one run of 16 iterations on the embedded cluster of a
+32-core virtual EPYC, at a load average of 160. It has not been measured across machines.
+
+| Outside the sweeps | Seconds | Of a gradient of 337 s, on 32 cores | Of 95 s, on 256 |
+|---|---|---|---|
+| Each gradient: median | 1.64 | 0.5% | 1.7% |
+| Each gradient: worst | 2.53 | 0.8% | **2.7%: missed** |
+| Once: tracing, planning, compiling and the first two gradients | 21 | | |
+
+The first gradient sends 73 MB, and each later one 25 MB.
+
+`python bench/search.py` counts the gradients of nine calibrations. The six that run 30 iterations
+take 31 to 35, or 49 where the model fails on ten trial steps.

@@ -45,3 +45,13 @@ The unit tests in `check/sweep.rs` broke the first version twice.
   stretch is wide, as for `max(p - 1, 0)` at 0.
 
 With noise of about a thousand roundings added to `exp`, 2,000 points of 2,000 are called right.
+
+## The sweeps, as of 0.3.0
+
+One direction can miss a wrong gradient in two ways, so there may be further sweeps.
+
+- **At a kink,** many slopes are fair. The gradient is computed again at a point 0.3% away on either
+  side, and must be right at both.
+- **Small elements** hardly move. Those under a thousandth of the typical one get sweeps of their
+  own, in bands of a factor of 1,000. If the misfit does not feel a band, the input is checked once
+  more with its small elements raised to that thousandth.

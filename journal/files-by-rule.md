@@ -103,3 +103,82 @@ See [zeros-in-zarr-2.md](zeros-in-zarr-2.md).
 | Zarr | 3.0 | 3.1.2 | A consolidated store listed its arrays in any order. |
 | Beautiful Soup | 4.13 | 4.13.5 | An empty table was read as the text `b''`. |
 | netCDF4 | 1.7 | 1.7.2 | There is no 1.7.0 to install. |
+
+## The corner cases, as of 0.3.0
+
+The manual leaves these to the messages that refuse them.
+
+- A classic NetCDF file that was cut short is refused, where NetCDF itself would read zeros. Zarr
+  leaves out a chunk that holds only its fill value, or zeros if it has none, so a lost chunk is
+  read as that. Copy a store whole.
+- An array of Zarr's or HDF5's own in a dict is refused if it is packed or has marks. So is a
+  `netCDF4` variable whose decoding is off. Give its file's path.
+- A file that is replaced between the reading of its header and of its values is refused.
+
+A `valid_range`, `valid_min` or `valid_max` is in the stored numbers, unless it is in floats and
+they are integers.
+
+xarray's own readers leave flags as numbers, which a mean then mixes in. So an array that has been
+changed is refused if the file that xarray names for it has flags. Ebbtide reads that file's whole
+array to find out. It cannot see flags from a file that is no longer named: a later one of joined
+files, or the source of `ds.ice.values`, of an array that was taken out of its Zarr dataset, or of a
+computed array that was saved. Such numbers are taken as they are. But a saved array is refused if
+its `flag_values` show that it was computed: they are integers and it holds floats, or it has other
+values outside its range.
+
+| A model that uses | Needs |
+|---|---|
+| Only arithmetic, sums and extremes, tiles, an input's records and layers, and `eb.Readings` | Nothing |
+| A plain array, any other index, a stencil, or another function of NumPy's | `eb.axes_rise()`. The refusal names the first such line. |
+
+With that call, this is still checked:
+
+- A model is still refused if it holds an array from outside itself that may be in the file's order.
+  That is a dataset or a `DataArray` whose axes lie another way, or a plain array whose values vary
+  and which has an axis within one of a reordered axis's length.
+
+A section or a channel keeps the order of axes that it is stored in, and is refused if its
+coordinate falls. So is a series whose evenly spaced `time(obs)` falls. With no map, nothing shows
+which other arrays would have to turn with it. A section with its layers last, as in `(lat, depth)`,
+is refused if the model could be written for either order. A model shows that it expects the stored
+one by reading the input's `dims`, or by shapes that fit no other.
+
+A coordinate may have another name than its axis, as `y(ny)` and `time(obs)` do. An axis that only
+lists things is left as it is: stations with their positions or names, observations at uneven times
+in no order, or the `i` of a matrix that is no map. The axis of a coordinate's bounds stays last,
+and they rise if it is flipped.
+
+A staggered axis, such as `lat_v` beside `lat`, rises too. If it has no coordinate, it is flipped
+with its twin, which is the map's axis in the same direction whose length is within one of its own.
+An axis of any name counts as y or x if its coordinate lies between the points of such a twin.
+
+These are ambiguous, and are refused by name:
+
+- a map's coordinate that neither rises nor falls, and a time axis that is out of order
+- an axis that could be the twin of a flipped one, where no name or coordinate shows that it is
+- arrays in a dict that differ in a coordinate, such as their stations' names, by more than its
+  direction
+- a series or a data frame whose times fall, or whose labels are another input's in another order
+- maps that one `Grid` reads, its `wet` and the `mask` of its `Readings` among them, whose
+  coordinates are further apart than those of a staggered grid
+- maps of one shape and spacing that have the same places in different cells, as from 0 and from
+  -180 degrees
+- a plain array, or a map on axes of unknown names, beside a named one of its size that is stored
+  transposed or flipped
+- a `DataArray` in a list, or one that a model uses directly, that does not lie as an input would
+- gauges given by row and column, where an axis is flipped
+
+A grid with only 2-D coordinates is never flipped, since its velocities follow its axes. The coastal
+model takes x to run east and y north. It refuses a grid whose coordinates run the other way, axes
+whose names do not tell, a series whose times are not its steps, a tide whose first date is not the
+gauges' `start` or is in a zone such as `CET` that is no offset, and lengths that are not in metres.
+
+An output with no `dims` takes those of the inputs' maps, if it has their shape and is not a list
+for each step. Only a time may label the rows of a loop. If those are on different points, it takes
+the layout and the axes that they share. If the maps that the model reads are stored in different
+ways, it is refused until it has `dims`. The rest are in the model's layout. If an axis is flipped,
+they may run along it, as a zonal mean does, so they need `dims` or `eb.axes_rise()`. If slices
+differ in a date or a depth, each array keeps its own, but the result's dataset and file have none.
+
+The job reads the files of its inputs. On the command line, it also reads whatever is opened on that
+machine while its model is traced, by any library or program.

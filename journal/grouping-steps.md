@@ -50,3 +50,19 @@ kernels, and grouping removes much of it.
   A true kink in a halo is still counted by each rank that computes it.
 - An error of a later step may be reported in place of a failed check earlier in the same group, if
   it comes from an index or a record that the fields need.
+
+## The rule, as of 0.3.0
+
+The number of steps depends on the program and the rank count alone. It weighs the work on the wider
+halo against the messages and the traffic to memory that are saved. A light step usually gets four.
+A heavy one gets two, or four on more than 64 ranks, which are taken to span machines. A grid with
+fewer than 1,024 columns for each rank is not grouped, and nor is a small state on one rank.
+
+The budget cannot choose the number, since it must change no bit. Of several grids, only the first
+that a step exchanges on is grouped.
+
+Snapshots are taken between the groups of steps, and hold the wider halo. `recomputed_steps` leaves
+out the steps that an adjoint repeats inside its own group. A kink in a halo counts again. An error
+that names a cell counts from the corner of that wider halo, and with `--interpret` it may name a
+halo cell that no result needs. With `exchange_every`, `grid.time_loop` is `eb.time_loop`, except
+that a padded field of the state that the step begins by exchanging also leaves the loop exchanged.

@@ -51,3 +51,37 @@ Every other case meets arrays sprinkled with zeros, ties, NaN, infinities, and l
 Beyond the eight known faults this found `interp` beside infinite values and at whole numbers,
 `convolve` spreading a NaN through its padding, `einsum` taking a partial sum of booleans as a boolean,
 `nan_to_num` replacing its own replacements, and `2 ** -n` rounding to an integer.
+
+## The rules, as of 0.3.0
+
+A body or a branch that builds a new state and returns it needs nothing from this section. For any
+other, Ebbtide gives what plain Python would, or refuses it with your line. A refusal stands even if
+`except Exception` catches it. Only a function that names `eb.TraceError` may go on after one.
+
+**Outside the state.** Ebbtide compares all that a function can reach, before and after it calls it.
+
+- A body may not advance a counter, a date, an iterator, a file or a random generator, nor change a
+  list, an attribute, a global or a plain array. It may fill a cache or scratch space, if a second
+  call then gives the same trace. So `print` in a body can appear twice.
+- A branch of `when` may change only a `functools` cache, or a traced field of an object that both
+  branches return. The body of a `while_loop` may change only its state. A loop's test and a reverse
+  rule may change nothing.
+- An object that cannot be looked into, such as a `csv.reader`, must be out of the function's reach.
+- The clock, a file opened by name, an unseeded generator, and the globals of C libraries, the
+  standard library and frameworks such as NumPy are caught only if they change the second trace.
+
+**In the state.** Loops, `when`, `stop_gradient` and functions with a rule may give a copy where
+Python would have one object.
+
+- A body may change its state in place. If it returns the same object, every other name for it
+  follows.
+- Once a copy or its original is changed in place, the other's old value may not be used. So to
+  change a solution and still use its first guess, start the `while_loop` from `dict(now)` or
+  `dataclasses.replace(now)`. A loop that changes a copy from `stop_gradient` may not read the
+  original.
+- What is copied may have no `cached_property`. Write `property`, or keep the value in a field.
+- A state keeps its classes and its `None`s. Only a dataclass's fields are carried, so its other
+  attributes must stay the same. Numbers become traced, as does an `IntEnum` that changes, so test
+  them with `==` and not `is`.
+- If branches or a `while_loop` give a dict's keys in different orders, the order may change no more
+  than the model's rounding.

@@ -30,3 +30,19 @@ A power whose exponent is data counts as both, and as a divisor, which the repor
 a sigmoid of width 1e-200 whose exponential is also used elsewhere.
 
 **Tests.** `python/tests/test_tails.py`.
+
+## The thresholds, as of 0.3.0
+
+A mask is seen if the infinity meets a finite value within ten operations of its cause, or within
+three if it is carried in the state. Otherwise the job may fail, and you should mask the result. A
+slope is proved to be 0 if the division and its power lie within 16 operations, with no state,
+message or end of a branch between them.
+
+A divisor that a quotient or an exponential makes huge has a cotangent too small for a float, as in
+`1 / (1 + K / x)` at `x = 1e-200`. The slope is kept if every use of that number leads to a divisor,
+as in a sigmoid. Otherwise a divisor above 1e150 fails the job, as an infinity does, and so does
+such a side of `arctan2` or diagonal of `tridiagonal`. That may happen to a limiter in the far tail
+of a plume, so guard the quotient with `where(abs(x) > 1e-100, ...)`. An exponential fails a job in
+this way only if its exponent follows a logarithm, and the result is below 1e-80. Any other
+cotangent below 1e-308 underflows to 0, which matters only if the model itself has factors of about
+1e150.

@@ -125,3 +125,41 @@ memory no longer bounds them, and a wavefront across tiles has nothing to gain. 
 issues about three of the four vector instructions that a cycle allows, and the salt's solve runs at the latency of
 its chain of divisions. `forward.cpp` avoids both with fused multiply-add and leading minors. Minors can overflow, so
 a general solve cannot use them.
+
+## The design in brief, as of 0.3.0
+
+A kernel is a few *stages*, which follow each other down the rows. Within a row, a stage takes a
+vector of neighbouring columns, and *passes* up and down their layers. A value that is read at a
+horizontal offset is either computed again there, or stored in a ring of a few rows by an earlier
+stage. A search over a cost model chooses between the two. The choice changes no bit: nothing is
+reassociated, and no multiply and add are contracted.
+
+The adjoint of a shift is the opposite shift, so an adjoint kernel is again a stencil in gather
+form, and the same compiler builds it. In it, zero times anything is zero. Guarding each product
+would be slow, so the kernel first runs unguarded. If an output is then not finite, a guarded form
+runs instead, on that tile, for the rest of the job. Only the guarded form steers the NaNs that mark
+infinities.
+
+Where an unfused operation or a wait parts two kernels, work moves to the later one if that cuts the
+traffic to memory. The later one also computes values again if that is cheaper than being handed
+them. It does so for pointwise work on large arrays, and for a stencil that would be handed many, as
+in the adjoint of a step with several stages.
+
+A light kernel reads and writes its arrays where they lie. A stencil with at least 48 operations for
+each element of its arrays, such as a group of steps, works in *strips* instead. It copies each row
+into a ring, where every lane of a vector takes a strip of neighbouring columns, so that a shift
+along x is an aligned load. While it computes, it prefetches the rows that it will copy next. The
+copying is cheapest for rows of 64 cells, halo included, so `Grid` prefers tiles of that width. A
+wide tile is walked in bands of columns, which overlap by the stencil's reach. The layout is the
+kernel's own affair, and arrays outside it are unchanged. An adjoint's rings hold zeros round their
+cells, which spares most masks at a tile's edges.
+
+A kernel checks every index and integer that the interpreter would, in cells that no result needs
+too. If one is out of range, the runtime interprets that kernel to find the error and its line. Such
+work never runs before a `check` that precedes it in the model.
+
+A stretch of more than 3,000 operations is cut where the least data crosses, so that compiling grows
+with the model and no faster. A kernel's stages are compiled side by side. In strips, a stage is
+told its rings and cells when it is called, so the equal steps of a group share their code. Ranks
+share a kernel whatever the size of their tiles. Extents and constants that differ between ranks are
+passed at run time, and the rest are built in. One node runs

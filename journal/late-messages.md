@@ -47,3 +47,30 @@ it gives its result. No checkpoint is complete after one.
 
 One bound is left, on what a rank leaves waiting: what was planned, its budget and its share of 4 GiB together. Without it, a model that sends a field in each step and never receives it would fill the disks
 and be taken for a machine's fault. It is judged a window late, when all that it counts has surely arrived, so timing cannot change the verdict. The earlier designs could hold at most a third of a budget.
+
+## The rules, as of 0.3.0
+
+The plan makes room for what the program shows:
+
+- the messages that must be waiting at the end of any step, where only the step's number decides who
+  sends and receives, as in a delay line;
+- every request that a loop's state carries, or that nothing waits for;
+- all that a loop or a stretch receives on a communicator on which no rank sends meanwhile;
+- one step's receives, unless they always come from the same source within one loop. An inner loop
+  that only receives counts with all its turns.
+
+Lateness that the state or an input decides cannot be foreseen, nor can that of a send whose
+destination is computed. It may use what the schedule leaves of the budget, or with no budget a
+share of the machines' free memory, which `plan` does not show. Messages and cotangents that find no
+room there wait on the node's disk, in one copy each. The job is slower for it, but keeps its budget
+and its bits. A message stays there for as long as any snapshot holds it, so many snapshots can keep
+far more than is waiting at any one step. They keep no more than the largest backlog each, and no
+more than all the late messages together. If that would take over half of a disk's free space, the
+job makes do with fewer snapshots, and gives up those on disk first. It may then repeat more steps
+than `--max-recompute` allows. That is a known issue. A disk that has no room even for the messages
+of four snapshots counts as full, and the job's status says how much they had come to.
+
+Two more known issues are that `--disk` does not count these messages, and that the budget is not
+charged for their index. A rank holds about 130 bytes for each page, which has 32 to 64 messages or
+about 32 KiB or more. Each snapshot that has any holds up to 2 KiB more, and a byte for every four
+pages.

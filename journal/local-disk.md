@@ -92,3 +92,38 @@ of a batch system, so the reversal writes those of one stretch between two check
 
 A node at first stopped using its disk for a job after any worker's death. One killed worker would then
 have cost a job its disk level for good. It now does so only when a worker reports a fault of its machine.
+
+## The thresholds, as of 0.3.0
+
+For snapshots:
+
+- The planner takes the number that costs least and meets `--max-recompute`, which is often none. It
+  prices a disk at 400 MB/s each way, with the machine's cores idle meanwhile, since ranks write and
+  read their own states. `plan` shows the number and their size.
+- It plans for the free space of the job's first machine. `plan` uses that of the temporary folder.
+- States on disk are at least two steps more than the first pass's window apart, so the disk cannot
+  bring the repeats far below one for each step.
+- If a rank cannot write a state, all the ranks do without it and its neighbours, and repeat more.
+
+For kept payloads:
+
+- Steps are kept in 96 blocks, from the start of the run, for as long as there is room. A worker
+  that lacks a block is sent its messages as usual, but those that hold it still do not wait for
+  theirs.
+- Payloads are compressed without loss, in runs of 32 steps. After the first six of a run, they are
+  kept as the network brought them.
+- Steps are repeated early, while cotangents cross the network, in the room of the states that have
+  been reversed. That needs no more snapshots and no more repeats.
+- One thread of each worker writes, and later reads ahead. If the disk falls behind in the first
+  pass, a block is lost and no rank waits.
+- It takes some memory from the snapshots. The planner keeps no payloads if the job would then be
+  refused, or would repeat over half as many steps again. `plan --cluster` shows the choice.
+
+Between the two:
+
+- Under `--disk`, snapshots come first and payloads get the rest.
+- By default, payloads stop once half of the space that was free at the start is gone, whoever took
+  it. With `--disk` they stop at the cap. They always stop at the last 512 MiB.
+- Snapshots go on to the last 320 MiB, so that other jobs' payloads do not crowd them out.
+- With under 256 MiB free, a worker gives up all that it has kept, so that the store can go on.
+- The files have no names and are never synced. They go when the job or the node ends.

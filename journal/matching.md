@@ -87,3 +87,24 @@ A test on real threads now catches the old code in two runs of three.
 Seven bugs were planted to try the tests: plain totals, no holding of early frames, a repeat that
 ignores the record, late messages left out of captures, posting order ignored, cotangents matched by
 source alone, and a stale report accepted. Six failed a test, and the last made the tests hang.
+
+## The rules that the manual leaves out, as of 0.3.0
+
+A *gather*, such as that of gauges, closes no round. The receiver goes on as soon as it has this
+step's message from every rank that can send it one, and the matches are the same. That holds in a
+time loop where:
+
+- Each of those ranks sends on the communicator at most once a step, to a constant rank, and only in
+  this loop.
+- Every receive from any source is waited for at once, and its rank sends to no other for the rest
+  of the step.
+- No rank probes, polls, waits for any of several requests, or needs a sum within the step.
+
+An adjoint message is matched by the forward message's step, source and number, never by its tag.
+Steps that communicate alike share one entry. A rank keeps 32 KiB of its record in memory, and the
+rest goes to a temporary file, with checksums.
+
+Within a worker process, a message is an array handed over by reference. Two workers that talk share
+one TCP connection, opened on first use, with TLS and a certificate at both ends. Its first bytes
+name the job and the epoch, and any other is refused. Idle links carry pings, and one that is silent
+for 8 s has failed.

@@ -75,3 +75,67 @@ to the same bits as before, and a table of 300,000 rows took 15.4 s against 15.2
 
 Eight small tables, seven in agencies' layouts, were saved again in 383 ways. Two were misread, both
 through full-width brackets in a heading, and are now read rightly. An agency's file whose columns have been reordered is refused.
+
+## The corner cases of tables, as of 0.3.0
+
+The manual leaves these to the messages that refuse them.
+
+Other columns are ignored, unless `columns` names them or they may bear on the readings. An `id`
+that only numbers the rows names no station. In a table with no `eta` or `salt`, every column of
+numbers is a quantity, under its own name. A table with no headings is one station's times and
+levels. It is refused if its title or its file's name tells of another quantity, by name or by unit,
+and so is one with a column for each station.
+
+A workbook's cells are read with the unit, the zone or the hemisphere that their format shows, and
+refused if it shows another sign or scale. A comment on a title, or on the heading of the times or
+the readings, is a note. Any other that may bear on the readings is refused, and so is a formula
+that no spreadsheet has computed.
+
+Cells may be separated by commas, semicolons, tabs or spaces, in UTF-8, UTF-16 or Windows-1252.
+Decimal commas, titles, `#` notes, a row of units, and rows that are out of order or repeated are
+all read. A row with `#` before it is left out, but `#2` may name a station. A row may leave out its
+last cells, but is refused if the file breaks off in it, or its last number is like those of the
+next column. So is a name, a zone or a unit that is first stated between the rows.
+
+A gap is an absent row, an empty cell, or a word such as `NaN`. So is a usual mark, such as 999,
+-9.99 or -32767, that is far from its station's other values, or that is beyond them and reached by
+a leap. A mark that could be a reading too needs `missing`. A level that is over 30 m from the rest
+of its station's is refused, unless `missing` lists it.
+
+- Levels need `positive` if their heading or any note has a word such as `below`, `bgl`, `depth` or
+  `distance`, even in `Stage below Lock 7`. That option settles what the words mean. Read tables
+  that count different ways apart, and pass on a list of the results.
+- A reading has no depth, so a model compares them all with one layer, and the coastal model with
+  the surface. Readings other than levels need `depths` if a note or a column speaks of depth, as
+  `z` and `pressure` do. Keep only that layer's rows.
+- An abbreviation such as `PST`, or `local time`, needs a `zone` that agrees with it.
+- A column that is not read, but seems to hold zones, units, offsets, flags, several gauges' names,
+  one quantity's own times, or a part of the time or the position, must be named with `columns`. A
+  column `datum` names the datum. Heights in it are not applied, and need the option `datum`.
+- A flag in words, such as `good` or `suspect`, needs no explanation, but `?` and `*` do. An empty
+  flag keeps its reading, except under a heading such as `valid`, where it needs `good`.
+- A longitude counts west only under a heading such as `lon (W)` or `lon (west positive)`, or with a
+  `W` after it.
+- A spreadsheet's serial numbers, headed `time (days since 1899-12-30)`, are times on the clock. Any
+  other count is refused if the clocks change in it, unless its date ends in `UTC` or an offset.
+- A data frame whose times are all at midnight has daily means if they are headed `date`. Otherwise
+  it needs `mean_over`, unless they are marked as UTC.
+- `06:00-07:00` may be a span of time, and needs a `T` before it if it is meant to end in an offset.
+- A year of two digits is refused if it would be after next year.
+- These times are refused as ambiguous: `21-06-13`, `12.50`, and the hour that comes twice in autumn
+  unless the rows are in order. A heading such as `date (yy-mm-dd)` or `time (hh.mm)` settles the
+  first two.
+
+A station is one record, however many tables hold it. Names are matched in any case, and tables with
+no name are matched by position. Its tables must agree on its position and datum. If one states a
+unit other than metres or a zone other than UTC, the rest need theirs too.
+
+Coordinates with two axes come before those with one, which are then only nominal. Where several
+could serve, the mask's `coordinates` attribute chooses, or the inputs are refused. Coordinates may
+have holes over land, filled with NaN or a constant. A gauge in such a hole is on land. A gauge is
+in the cell with the nearest centre, unless the `bounds` of a coordinate with one axis put it in
+another. They count only if they lie around its points.
+
+Every gauge that is off the grid or on land is named. A gauge on a quay often falls in a land cell:
+`within` moves it to the nearest wet cell, if that is within so many metres. Coordinates `y` and `x`
+that state no unit are taken to be metres. On a grid with only rows and columns no gauge is moved.

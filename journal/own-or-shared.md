@@ -54,3 +54,25 @@ The source is about 1,100 lines shorter. Tracing a plate on 256 ranks took a med
 - "Own" means that no other rank makes the same value. Reads that overlap are different values, so they count as written.
 - A total that is divided by the rank count in an input, or within another number, before it is summed, counts once. That is the number which the model has passed.
 - Ranks that record under different conditions are not refused, since that is how a drifter's owner writes its position. If they meet in a step, the lowest wins.
+
+## The cases, as of 0.3.0
+
+With a serial run:
+
+| Every rank adds | How it counts |
+|---|---|
+| Its own cells, a function of each and of shared values, or a weighted sum of those | Each cell counts once. |
+| `prior` or a function of a collective's result, by itself or as in `(own.sum() + prior) / sigma` | The shared value counts once. |
+| `k * len(my_cells)`, `prior / comm.size` | On every rank, since the weights add up to that of one rank. |
+| The total of one of several teams, weighted by a number such as `team.size` | It needs a word. |
+
+With none:
+
+| The term | Needs |
+|---|---|
+| Each summand rests on data that no other rank holds, as in `(t - observed[mine]) ** 2` | Nothing |
+| One rank alone adds it, or one in each team adds that team's total | Nothing |
+| The untouched result of a collective on such summands, which all its ranks add once | Nothing, and it counts once. If the summands are divided by the number of those ranks, it needs a word. |
+| A prior, or a function of a total | `shared=team` |
+| A share such as `prior / comm.size`, or what your own messages went into, such as `t ** 2` after halos by hand | `own=True` |
+| Own terms and a prior in one sum, stack or state | A call for each |

@@ -75,3 +75,20 @@ So the usual seeds caught the second fault only by luck. It needs two rings of u
 stage, and a read past the end of the newest row, and `fan` is written to have them. With quotients
 the scheduler probably stored their common factor instead. The last form is the one that we kept,
 and its usual seeds catch both faults.
+
+## Rules for writing a pass
+
+The first four passes serve models in any layout, and keep every forward bit. They look only at the
+rank's own program, so a gradient's bits still depend on the program and the rank count alone.
+`crates/compiler/tests/layouts.rs` compares random models with the same steps written out.
+
+`simplify` removes `x * 1`, `x / 1`, `x - 0`, `x + -0`, `-(-x)`, a `where` whose condition is one
+constant or whose sides are the same, and views that give back their whole argument, such as
+`x.T.T`. Work that only the unchosen side needed goes too, with any error that it would have raised.
+`x + 0` stays, because it turns -0 into +0. A rewrite that comes before `differentiate` can change
+the order in which a gradient is added up, even if it keeps every forward bit.
+
+A `match` that must be right for every operation has no `_` arm. One that looks for a few
+operations, and is safe in ignoring the rest, may have one.
+
+`cost.rs` is the one table of what arithmetic costs, for the planner and for kernels alike.

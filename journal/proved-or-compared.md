@@ -124,3 +124,13 @@ A forward run holds no snapshots. So before a gradient gives up on one rank, it 
 - **A recorded output** such as a rank's own mean is named in `rank_check`, and fails no job. A record of one rank's mean, or of its count of particles, is the same program when it is meant, so no rule can refuse only the mistake.
 - **What a tie excuses** is in [bugs/a-tie-excused-any-mistake.md](bugs/a-tie-excused-any-mistake.md).
 - **Roles** that cannot be told from mistakes are in [bugs/master-passed-for-a-server.md](bugs/master-passed-for-a-server.md).
+
+## Which run is chosen, as of 0.3.0
+
+The program holds the model on one rank, on about N / 16, N / 4 and N - 1, and on more than N. A job
+takes the first of these that fits its `memory` and the machines, and `plan` names it. That changes
+neither its bits nor its id, so use `fresh` to compare a saved result on larger machines. The last
+has ranks of its own, which need more of the machines. If they lack that, the job is refused with a
+size that works. A gradient that has no room for one rank still holds its misfit against one, if a
+forward run fits, and says so. A count on which the model has another misfit is then passed over,
+and the gradient is not compared.

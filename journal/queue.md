@@ -138,3 +138,66 @@ Each handover raises the nodes reached, so there is no cycle. Above 64 nodes it 
 - A light user's large job waits for one that has under 30 s to go, or has run for under 20 s.
 - A job with no budget, from a client that sends no forecast, may be given too little memory once or twice before it has enough.
 - The leader walks the whole queue at each change, and for each heartbeat that it holds. That has not been timed with 10,000 jobs on 1,000 machines.
+
+## The rules, as of 0.3.0
+
+Users take turns. The one goes first who has the least of the cluster, counting what they hold now
+and what they have held of late, divided by their weight. Cores or memory count, whichever is the
+greater part, and the past fades by half in ten minutes. A user's own jobs go in the order of
+submission. A user's *due* is their weighted part of the cores, among those who have jobs; what one
+cannot use goes to the rest.
+
+- **Jobs that fit pass those that do not.** A job that does not fit is passed by any that does. Once
+  a user's first job has been passed for 30 s, machines are kept for it as they come free, for one
+  such job at a time.
+- **A fault costs no turn.** A job that one has stopped starts again ahead of others, and machines
+  are kept for it at once.
+- **Long jobs make way.** If that user has less than their due, jobs of users who have more take a
+  checkpoint and go back to the queue, or on to fewer cores. That spares a job's first two minutes
+  on its machines and its last 30 s, and never just swaps who has more. The move counts among its
+  `recoveries`. For a user who holds no cores at all, this is done after 2 s, and spares only a
+  job's first 20 s and its last 30 s. A job that ends no step within 20 s of being asked goes
+  without a checkpoint. Each time that it does so doubles the 20 s.
+- **A calibration keeps its turn and its machines.** When a job of a `--series` is saved, its cores
+  are kept for the next for a tenth of its time: at least 1 s and at most 30. Only users who stand
+  better, or are overdue, can take them. The next job also goes ahead of its user's other jobs, and
+  to the machines that have its kernels and its plan. Jobs of one program that follow one another
+  get the same without a name, from the third on.
+- **Duplicates share one run**, which stands in the line of each user who has asked for it. It stops
+  when the last of them cancels it, and for those who did it stays cancelled. One that has failed
+  runs again only for whoever submits it again. Another user's job with other settings is joined
+  only once it has been planned, so that nobody is refused for someone else's budget.
+
+Alone, a job gets all that shortens it. Among others, it gets its part of its user's due, and starts
+on half of that if no more is free. Under a full queue that is one machine, or the fewest that have
+its memory, since a job does the most for each core there. Machines that are then left over stay
+idle, unless smaller jobs come or `--machines` divides the cluster evenly. When users outnumber the
+machines, it is a power of two of one machine's cores. A long job moves to more cores when the queue
+has emptied, or when its user has come to be due four times as many.
+
+No byte is given out twice, and no core except in the express lane. `--threads` may pass a job's
+cores only where it has its machines to itself, and `--ranks-per-process` starts at least a thread
+in each process. A job that turns out to need more memory than it was given waits for more, unless
+the whole cluster has too little.
+
+| The lane | |
+|---|---|
+| Cores | A quarter of each machine's, rounded up. No job enters once a quarter of the cluster's are lent. A job of 5 s or less has twice that room. |
+| Memory | What is free. Other jobs leave a sixteenth of each machine's free, unless they cannot run without it. |
+| Who may enter | A job whose user has nothing running, or only jobs of at least four times its work, and fewer than five small ones waiting. These go in the order in which they came. Other small jobs may use half of the lane, while some job of four times their work runs. |
+| For how long | Two minutes. A job with more than 30 s to go then takes a checkpoint and joins the queue. |
+
+A submission past a limit is refused at once, by name, with exit status 2. So is one that would pass
+10,000 unfinished jobs in all, of which the last 1,000 places are for users with fewer than three.
+The uploads of a submission that was interrupted make way for the next 30 s after their last
+transfer, if the quota has no room for both. The owner of a saved result needs no room to ask for it
+again.
+
+The dates that are shown decide nothing. They follow the median of the machines' clocks. With fewer
+than three machines, a jump forward is believed after a minute, and a job keeps the date that it was
+given.
+
+In the load generator, three users fill the cluster with large jobs and now and then ask for a small
+one, five submit bursts, and the rest are light. It reports each kind's time in the queue, which
+includes the time between attempts, and holds light users' and small jobs' worst 1% to 5 s. On real
+machines, `--start-at` fixes the time of the peak, so that two of them can be destroyed then.

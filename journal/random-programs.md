@@ -166,3 +166,39 @@ seeds from 1,500 to 900, which it should not have done. They are restored. All p
 
 After the [proofs of flat slopes](bugs/hill-function-fails.md), `dc60e92` passed new seeds on two cores of a machine with a load of 300 to 600: 60 with all checks and kernels (from 51000000), 400 with all
 but kernels (from 52000000), 3,000 against the tape (from 53000000), and 400 with each trap (from 54000000). None failed or timed out.
+
+## What is generated and checked, as of 0.3.0
+
+| Part | Contents |
+|---|---|
+| Arithmetic | Every operation that a model can trace, on tiles of unequal, odd, tiny and empty extents. NaNs that spread through stencils, solves, messages and the state before `where` masks them. Ties, roots at rest, and custom rules that are not the true derivative. |
+| Meetings | In a third of the programs, the forms that the compiler's shortcuts look for, and near misses of them. These are boxes, strips, pads, loops over layers, time levels that go round, and padded or trimmed states. There are rules with unread arguments, constant results or closures, masked infinities, speeds at rest, a recorded sum that is written over, and barriers that order a server's clients. |
+| Traps | In programs of their own, a slope that a rule's closure or an unmasked infinity hides. |
+| Messages | Named, absent and data-dependent peers; traced tags and counts; empty and integer payloads; any-source and any-tag receives, probes and `waitany`; waits out of order; messages, requests and sums that stay open across steps; sums over groups; sums that ranks poll, finish in different branches, turns or steps, or never finish, and start only after a message from a rank that already has. |
+| Control | Up to three time loops, which may stop early. Nested branches and inner loops, with communication inside when all ranks agree on them. |
+
+| Run | Must give |
+|---|---|
+| Interpreted, on one thread | The misfit and outputs of an independent scalar tape, bit for bit. Each derivative within 1e-13 of the sum of its terms' magnitudes. A gradient is refused as not finite only if the tape's is not. A kink is counted if one decides a slope on the tape. A program with a trap gives the true gradient, or none. |
+| Forward only, disturbed | The same misfit and outputs. |
+| On a budget near the least that fits, disturbed | The same bits. |
+| With open receives matched in arrival order | What the tape gives for that run's own matches. |
+| Crashed at random points, and resumed from checkpoints on other placements and budgets | The same bits. |
+| With no memory for messages, so that they wait on disk, disturbed or crashed | The same bits. |
+| Rewritten for products, by the test `products` | `w . J v` equal to `J' w . v` within 1e-12 of its terms, and a symmetric Hessian. Differences of gradients must confirm that in most programs. At a counted kink it may lack symmetry, if differences on the direction's side confirm it or the misfit jumps. |
+| Compiled, for each vector width in rotation, disturbed | The same bits. |
+
+Half of the programs try the plain adjoint. Unless that gives up, it must fail and count kinks as
+the careful one does, and serves for all these runs.
+
+A disturbed run has random delays, 1 to 4 workers and 1 to 3 threads in each, and now and then real
+sockets. In an unbroken run, no rank may hold more memory than was planned.
+
+`crates/kernels/tests/same_bits` compares random kernels with the interpreter, bit for bit, at every
+vector width that the processor has. Outputs and working memory start out poisoned. It writes mixed
+operations, chains of stencils, rings that share a stage, and several steps of a layered model with
+its real adjoint. Most of them run at every tile width from 2 to 41, since a fault may show only
+where vectors fill a row exactly. Each seed runs both directly and in strips, which for half of them
+are cut into narrow bands, and both whole and in threads' shares. Each also runs as row stages, with
+poison in every cell that a stage does not declare, and NaNs in the inputs that are said to hide
+none. Give a new shape of kernel a generator there, and try more

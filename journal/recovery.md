@@ -156,3 +156,35 @@ A resumed reverse sweep may have far to repeat before it reverses a step, and [c
 
 Such a checkpoint takes the turn of one that would save reversed steps. So there are boundaries only where an epoch makes a state for the first time, and the
 lead waits for the end of the repeats if that is within a sixteenth of the job. It does not wait if the last epoch gained nothing.
+
+## The finer time-outs, as of 0.3.0
+
+The manual gives each fault's main rule. These rows have the exceptions too.
+
+| Fault | What happens |
+|---|---|
+| A worker meets with an error that is not the model's, or a job is not ready to start after 15 minutes | The job goes on without that machine. The third such error with no new checkpoint fails it. One machine's errors count once, for about 3 minutes, while another is yet to be tried. |
+| A node dies, or is silent for 4 s | The same, on a spare machine or on those that remain. If they have too little memory, the job waits. A closed port counts as death at once. The controllers' leader is given up on within 2 s of the next election. |
+| A working node is silent for about 2 s, and an idle one with as many cores is up | The same, without waiting for the 4 s. A pause of under 1.4 s never does this. If the node proves to have been back within 4 s, all get the full time for the next 10 minutes. |
+| A link is cut for 8 s, in one direction or both | The same, without one of its ends. If that node is silent to the controllers too, it counts as down instead. |
+| A machine takes three times as long as most for its work, for 10 s | A checkpoint, then the same without it. Each machine shunned doubles the time. |
+| The leader cannot reach a node that another controller can, or that node cannot call the leader | The node is not given up on. After 2 s the lead goes to the controller that reaches the most nodes. Only if none reaches more than the leader does the node count as down. |
+| The leader's disk takes 50 ms for a write, and another controller's a quarter of that time | The lead goes to that controller, 2 s after the fifth such write at the latest. |
+| A controller is gone for 15 s, or returns with an empty or damaged log | Another node, or the same under a new identity, takes its place. A spare that has not copied the log in 30 s is passed over. |
+| The only controller returns with an empty, damaged or old log | It takes its ledger back from the store before it answers, and jobs go on from their checkpoints. It waits up to 3 s for nodes that are down. |
+| A stored chunk cannot be read, as at a bad sector | The same. It is kept until another copy replaces it, and counts as missing after 10 s. |
+| A controller's log is locked, or cannot be written or synced | The node waits, and tries again. A log that cannot be read for 20 s counts as damaged. |
+| A disk is full when a job resumes from a checkpoint | The job goes on without that machine if its ranks cannot start there. If no other has room, it keeps only its newest checkpoint, and tries again every 3 s for as long as it takes. |
+| A disk is full | Other machines take its share of the store, and its ranks if they cannot start there. Ranks that are running stay. New jobs avoid it until it has room, or for a minute if only one job found it full. No result is deleted. |
+| A controller's disk is filled to the last byte | It goes on with room that it has set aside, the 4 MiB of `node.ballast`. Once that is used up, it serves its chunks without its vote until there is room. |
+
+These times hold in a large cluster too, with three exceptions. A link is blamed only once all the
+job's machines have answered, and the leader has heard from the one that is accused. A job shuns a
+slow machine or a failed link for a minute, and for twice as long each time after that. A recovery
+does not compile the job again, since its new lead takes that from the store. If a like machine
+takes the lost one's place, the other ranks stay where they were.
+
+Checkpoints are taken in both sweeps, in the background, and are spaced to take about 2% of a job's
+time. On one machine or a shared disk, they are at least 2 s and ten times their own duration apart.
+Across machines they are at least 1 s and 16 times their duration apart, and further if the job
+measures a higher cost. After a fault it takes them more often for a while.

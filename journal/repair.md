@@ -39,3 +39,12 @@ to drain.
 
 Repair starts as soon as a node counts as down, and is now quick, so a reboot leaves more surplus copies
 than it did. They are not removed. Under unending churn, about half of repair's time goes into counting.
+
+## The rule, as of 0.3.0
+
+When a machine goes, comes or is drained, each node counts the other copies of its chunks, and sends
+first those that have the fewest. Further changes do not send it back to the start.
+`ebbtide machines`, `ebbtide status`, the web page and the metrics show this backlog while there is
+one. A chunk counts there once for each node that could send it. A copy that has been surplus for 5
+minutes is deleted, once the leader has agreed and each of the chunk's usual holders has read its
+own.

@@ -104,3 +104,22 @@ Rows of 32, 64 and 256 columns cost the adjoint 3%, 0% and 10%. At 256, one step
 
 They share the graph, the layout and the statements of a stage, but keep their own search and prices. For the stand-in model and its adjoint,
 the generated source has the same 4,970 lines as before.
+
+## The design in brief, as of 0.3.0
+
+On a block, a kernel has no walk of its own. It lists its stages, with the rows that each takes and
+the offsets at which it reads them, and the block weaves the stages of several steps into one walk.
+A row lies as `[x / n, layer, x % n]` for vectors of `n` lanes, so a stage reads it from start to
+end, and a shift along x joins two aligned vectors. Rows have no ends, and so need no masks. The
+block also tells each stage which rows to prefetch as it computes, and with AVX-512 which finished
+rows to stream to memory between its passes.
+
+The search anneals over an estimate of cycles, which counts loads, rows, registers and the wait for
+each layer's division in a solve. Where that wait would rule, two or three vectors go through a pass
+abreast. The search is seeded, so a program always gets the same code.
+
+Such a kernel reads only fields, profiles and single numbers, and checks nothing. Integer work that
+may leave its range, gathers, and operands that vary along only `y` or only `x` are therefore not
+fused there. A shift or a broadcast with no arithmetic beside it becomes a kernel of its own. A
+kernel also says which of its inputs could hide a NaN, as a comparison does. The block can then run
+many unguarded kernels, and look for NaNs only at their end.

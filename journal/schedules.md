@@ -68,3 +68,43 @@ nothing. The first pass therefore also takes a checksum of the state before each
 the last that the stretch before it makes. The check runs just after the adjoint has read the state.
 The checksum is our own, because it must treat all NaNs as one. It took 0.5% of a profile of 64 ranks,
 400 steps and about 26 snapshots.
+
+## The planner's other rules, as of 0.3.0
+
+- On one machine the planner may leave part of a budget unused. Beyond about `sqrt(2 * steps)`
+  snapshots each one saves a single step, and clearing its memory can take longer than that. Across
+  machines a repeated step waits for the network, so the planner uses all that it may.
+- A loop that may stop early is planned for its greatest count, and the steps that it does not take
+  pay for no repeats.
+- The estimate of the reverse pass, in forward runs, comes from counting operations and bytes. It
+  ignores the network and the processor's caches. On one machine, 31 of 42 measured runs were within
+  a quarter of it, but a light stencil on a busy machine took up to about two and a half times as
+  long. `plan` says when it passes 4, since the pass may then take more than 5.
+
+The first pass takes a checksum of each snapshot and of the state before it. The reverse pass
+compares both. A difference is a fault of the machine, and never gives a gradient.
+
+## The account in detail
+
+| Item | Charge |
+|---|---|
+| Values that do not change with time | From the phase that makes them to the last that reads them |
+| State, adjoint state, temporaries, kernels' working memory | The most that is live at once, on the worst branch |
+| Each snapshot | The state, what its step kept for the adjoint, and the late messages |
+| Messages in flight | Each pass's window of 2 to 16 steps at full capacity, with inner loops at their bounds, and the late ones |
+| A link's copy of a message | All but 1 MiB of the longest that is sent, and of the longest that is received |
+| Outputs | The current row. Older rows go to disk in pages of 16 KiB |
+| Gradients of streamed inputs | The current record, or a page of 4 KiB. The others are on disk, once each however often they are read, with 224 bytes in memory for each such page |
+| Other gradients | The rank's own part |
+| Kept payloads: on their way to and from the disk, as histories for compressing, and for steps that are repeated early | 17 to 67 steps' messages, with every turn of their inner loops, by the windows, and at least 4 KiB for most of those |
+| The record of messages | 48 KiB and one step. The rest goes to disk |
+| A durable checkpoint | One state, one adjoint state and the fixed values, held while they are written |
+| The program | Its constants, and 320 bytes an instruction |
+
+Arrays are charged as they are allocated: with a 64-byte header, in one of eight sizes for each
+doubling up to 32 KiB, and at the size of a state array of any rank that is at most a fifth longer.
+
+`peak_rank_bytes` in a result is measured: the high-water mark of the fullest rank's arrays, plus
+that of its messages, their record, and its share of the kept payloads that wait in memory. A
+message counts once for each snapshot that holds it. The figure leaves out the program and kernels'
+working memory.

@@ -65,3 +65,34 @@ The longer sweeps have not shown that they pay for their memory.
 
 - Threads were busy for only 13 of those 30 s. [A trace](where-blocks-wait.md) later showed why.
 - One block may have lost by these changes. On 32 Zen 3 cores, 2,400 steps reversed in 49 to 53 s before them, and in 55 to 60 s at 1958c65b, while the release took 70 to 79 s and 69 to 82 s. The long runs [were not the cause](narrow-rows.md#the-seeming-regression).
+
+## The design in brief, as of 0.3.0
+
+The whole-grid program is differentiated as one rank with no messages, and the plain interpreter
+defines its bits. One thread walks it through the usual schedule, but only queues the work on
+fields. Every four steps, or two in reverse, the queue becomes a *sweep*.
+
+A sweep is a wavefront of the kernels' row stages. Each *task* takes one tile through it, reads its
+margin where that lies, and computes the margin again. It waits only for its neighbours in the sweep
+before. A field is stored only if the program or a snapshot still holds it, so the others never
+leave the cache. Sums over cells are exact in both sweeps, and gauges' cotangents are added in the
+gauges' order.
+
+A block computes the cells within three halos of those near water. That is all that a proved model's
+results depend on, in either sweep.
+
+All blocks walk the same program through the same schedule, and share nothing but these messages.
+Each carries a digest of the sweeps so far, so blocks that fall out of step stop.
+
+| Message | How it travels |
+|---|---|
+| Halos | Before a sweep, each block is sent the cells that it lacks of the fields that the sweep reads. Only the tiles at that border wait for them. Between machines they are packed without loss, and sweeps have twice the steps if there is memory for that. |
+| Halos in reverse | Owners send copies of their cotangents in the same way, and each block adds up its own cells' terms. These are not the literal transposes that plain ranks replay. The forward sweeps compute the states' halos that the adjoint needs. |
+| Sums and gauges | Once in 16 steps or sooner, each block sends one message up a tree, and takes its children's in any order. The result comes back to all, so each finds the gauges' cotangents by itself. |
+| Records and gradients | Each block sends its own cells to the first. |
+
+Between machines, a block writes the halos of a loop's states to disk behind its work, and repeated
+steps read them back. They are not packed there, and share the disk as kept payloads do. Once any
+block lacks room, or has a disk that takes under 100 MB/s, all stop keeping more. Outside the
+budget, a block holds the last six halos of each border, by which it packs the next, and up to four
+that are yet to be written.

@@ -69,3 +69,13 @@ The noise differs between ranks, since a wave that changes sign between equal ti
 A job in which that input has moved fails the check.
 
 **Tests.** `python/tests/test_projection.py`.
+
+## When the solver stops, as of 0.3.0
+
+It stops when the true residual is `tolerance` times `b` in norm, apart from rounding. If three
+restarts do not get there, it accepts 100 times that, up to 1e-3. The same must hold within a factor
+of ten with each row divided by its size, so that penalties cannot hide the other rows. Each restart
+for that may take `most` iterations again.
+
+A row that reads no other unknown, as on land, need not be symmetric if its right side is zero and
+has no derivative. Move any other boundary value to its neighbours' right side.

@@ -44,3 +44,10 @@ which we have clashes, and needs each nested enum to be named by hand. It was no
 The released build wrote them: three controllers that were killed with a snapshot, an archive, two
 revocations, and jobs in every state; an embedded store; two programs; and a logbook. Each node has a
 host address of its own on loopback, so that the simulation can load the same disks.
+
+## What a program's versions added
+
+From version 11 a program has classes, and is deflated. From version 12 it may hold a run on fewer
+ranks to compare with, and from version 14 others to fall back on. Version 15 has a tolerance in
+place of a third run, and `ir/src/reference/released.rs` converts older ones. From version 17 it may
+hold a whole-grid program.

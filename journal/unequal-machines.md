@@ -86,3 +86,33 @@ The old forecast also took all seven machines here, so only a test against a mad
 
 Noticing took 2.4 s in the two losses whose logs were read, and the restart 0.6 to 0.9. The work since the last checkpoint was up to 5 s. The largest part, 2 to 6 s, was the way
 back from the nearest forward checkpoint, which came every 2,300 steps. Checkpoints have room to come twice as often, which should halve both, so their rest went from 33 durations to 16.
+
+## The rules of placement, as of 0.3.0
+
+cluster has too few in all, it is refused. Without that option it gets the fewest that have its
+memory and come within 3% of the shortest wait, and never more than a core for each rank. Slow
+machines are taken last. The wait is foreseen from the traced program's arithmetic, crossings and
+bytes, and from the machines' speeds and round trips. It is then corrected by how long the program's
+last job computed and waited, or else by other programs' jobs. The leader remembers those for six
+hours, unless it is replaced. A series keeps its number of machines while that is within 7% of the
+best. Nodes that share one machine, as under `up`, measure no round trip, and give each rank a core
+if they can. Ranks are dealt out by the machines' speeds and the traced communication graph, so that
+the busiest machine has a short border. The first machine *leads*: it plans, compiles for each
+vector width present, takes checkpoints and saves the result. A job with 30 s or more to go moves
+when it could have a quarter more cores, as when lost machines return, and no other job is waiting.
+It takes a checkpoint first, and stays if it cannot. Ranks go in step, so a job is as slow as the
+machine that takes longest over its share. Each job therefore measures how long every machine works
+for, and the next job gives the faster ones more ranks, as far as their memory allows. One gets none
+if even a single rank there would hold the others up. Nor do those with under 65% of the median
+speed, as long as they are at most a tenth of the power, since they delay every message. A node
+keeps its rating for 15 minutes. A new deal needs no planning or compiling, and changes no bit.
+
+A running job moves its ranks too, through a checkpoint, if it expects to save 5% of its wait, and
+more than the move costs. The cost is about 1.5 s, and one more repeat of most steps that are yet to
+be reversed, since the snapshots in memory are lost. So a move is cheap in the first seconds, and
+dearest when the first pass ends. The speeds must have held for 2 s, for 24 steps, and for a fifth
+of that cost. Each of the job's `recoveries`, of which a move is one, doubles the seconds and the
+steps, and after the first the whole cost counts. None of that raises the watch past 2 minutes.
+
+Nodes that share one host are not rated. A node that takes over three times as long as most for a
+step, for 10 s, loses its ranks whatever the move costs, to a spare if there is one.

@@ -70,3 +70,28 @@ The ranks' forms are followed twice, once for the lift and once for the job's no
 - Kinks are not counted where a `where` discards them, and that is followed through a trim but not through a shift. The lift turns
   `grid.at` into a shift, so a block may count kinks on land that plain ranks do not.
 - A loop's state that starts as plain zeros and then holds samples has no form. `Readings.no_sums` vouches for its own.
+
+## The lift, as of 0.3.0
+
+| Operation | Meaning | Transpose |
+|---|---|---|
+| `total` | Takes its argument as equal runs, one for each element of the result, and sums each exactly. | A broadcast |
+| `sample` | Picks the row-major `cells` from each layer of a field. A second argument may list them instead, as it may for `spread`. | `spread` |
+| `spread` | Adds elements to those cells of a field of zeros, in order. | `sample` |
+
+| On one rank | On the frame |
+|---|---|
+| A tile, padded or not | A field |
+| A shift, a trim or a pad | A `window` from field to field, or nothing |
+| An exchange | A `select` of the near cells, with zero elsewhere |
+| A read | A `read` of the whole grid, a `window` to the frame, and a `select` for its fill |
+| A sum over cells, a subtotal, or a misfit of a field | A `total` of the cells that count |
+| A check of a field | A check that the `total` of its failures is 0. They count in the near cells, and in their halos if it was padded. |
+| `grid.max` or `grid.min`, perhaps times or over positive constants, compared by `<`, `<=`, `>` or `>=` | A `total` of the cells beyond that limit, so `eb.check(grid.max(abs(u)) * dt / dx < 1, ...)` is no obstacle |
+| A record | A `window` to the grid, and then the `select` that makes land NaN |
+| Gauges, or `Grid::sample` | A `sample`. Collecting them is nothing. |
+
+A field is right only within one halo of the near cells, and a block holds garbage beyond that. So
+all that leaves the fields is zero there, or is discarded. Fields and exact sums have the bits of
+plain ranks. A misfit of a field, a subtotal and the gradient are added up in another order, and
+agree to rounding.
