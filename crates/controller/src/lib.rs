@@ -47,7 +47,7 @@ pub use log::{LedgerId, Log, LogFile, RELEASED_LEDGER};
 pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use queue::MoveReason;
 pub use raft::{LogId, Message};
-pub use rejoin::{ClusterRecord, RaftStatus, Survey};
+pub use rejoin::{ClusterRecord, RaftStatus, RollCall};
 pub use roster::Roster;
 pub use transcript::OfflineLedger;
 pub use turnstile::{Turns, Turnstile};
@@ -322,12 +322,12 @@ impl Controller {
     }
 }
 
-async fn survey(node: &dyn Environment, record: impl Fn() -> ClusterRecord) -> Survey {
+async fn survey(node: &dyn Environment, record: impl Fn() -> ClusterRecord) -> RollCall {
     let start = Instant::now();
     loop {
         // A survey that began within the grace may have missed a node that came back within it.
         let is_last = start.elapsed() > REJOIN_GRACE;
-        let survey = Survey::take(node, record(), 1).await;
+        let survey = RollCall::take(node, record(), 1).await;
         if survey.heard_all() || (survey.heard_most() && is_last) {
             return survey;
         }

@@ -60,14 +60,14 @@ pub struct RaftStatus {
 }
 
 /// The statuses of the nodes that answered, by address.
-pub struct Survey {
+pub struct RollCall {
     controllers: Vec<String>,
     /// The other nodes that were asked.
     witnesses: Vec<String>,
     heard: BTreeMap<String, RaftStatus>,
 }
 
-impl Survey {
+impl RollCall {
     pub async fn take(node: &dyn Environment, mut record: ClusterRecord, slack: u32) -> Self {
         loop {
             let others = record.members.iter().filter(|m| !record.controllers.contains(m));

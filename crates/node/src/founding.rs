@@ -7,7 +7,7 @@
 use super::revocations::Revoked;
 use super::{Node, Request};
 use ebbtide_controller::ledger::NodeId;
-use ebbtide_controller::{ClusterRecord, Controller, Log, Survey};
+use ebbtide_controller::{ClusterRecord, Controller, Log, RollCall};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::{
     FOUNDING_GRACE, GREETING_INTERVAL, GREETING_SILENCE, SURVEY_INTERVAL, SURVEY_PATIENCE,
@@ -150,7 +150,7 @@ impl Node {
             }
             let waited = start.elapsed();
             let is_in_time = self.knows_all || waited >= FOUNDING_GRACE;
-            let survey = Survey::take(&self.calls, record.clone(), 1).await;
+            let survey = RollCall::take(&self.calls, record.clone(), 1).await;
             let voters = match self.voters {
                 1 => survey.successor(log.id(), me, waited),
                 _ => survey.founders(),

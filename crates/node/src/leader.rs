@@ -4,7 +4,7 @@
 //! of them leads. So an election costs them the same however many requests are waiting for it.
 
 use super::{Node, Request};
-use ebbtide_controller::{Controller, LeaderRequest, Survey};
+use ebbtide_controller::{Controller, LeaderRequest, RollCall};
 use ebbtide_protocol::backoff::Backoff;
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, LEADER_PATIENCE, LEADER_SEARCH, LINK_INTERVAL, SURVEY_PATIENCE,
@@ -140,7 +140,7 @@ impl Node {
             let is_lone = self.shared_disk || (self.voters == 1 && record.committed.is_some());
             let mut named = BTreeSet::new();
             if !is_early && !is_lone {
-                named = Survey::take(&self.calls, record, slack).await.all_controllers();
+                named = RollCall::take(&self.calls, record, slack).await.all_controllers();
             }
             let (unusual, round) = (&named - &self.usual_controllers(), SURVEY_PATIENCE * slack);
             if let Some(found) = self.first_to_lead(unusual, round, Backoff::from_now()).await {

@@ -14,7 +14,7 @@
 
 use super::kinks::Kinks;
 use super::roots::{Roots, data_exponent, may_be_root};
-use super::survey::Survey;
+use super::survey::Singularities;
 use super::{Care, Reverser};
 use crate::activity::{is_logarithm, pole};
 use ebbtide_ir::elementwise::{Scaled, Writer};
@@ -160,7 +160,7 @@ impl<'a> Reverser<'a> {
     }
 
     /// `None` for a root, which leaves an infinity infinite.
-    fn survey_behind(&self, inst: &Inst, at: usize) -> Option<Survey<'a>> {
+    fn survey_behind(&self, inst: &Inst, at: usize) -> Option<Singularities<'a>> {
         let can_vanish = inst.op == Op::Binary(Pow) && pole(inst, self.e).is_some();
         let is_root = at == 0 && may_be_root(inst, self.e) && !can_vanish;
         (!is_root).then(|| self.survey(inst.outs[0], ORDER_DEPTH))

@@ -5,7 +5,7 @@
 //! bound, so one that knows too little fails a job and gives no wrong slope.
 
 use super::Reverser;
-use super::survey::Survey;
+use super::survey::Singularities;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary::*, DType, Inst, Op, Reduction, Unary::*, Value};
 use rustc_hash::FxHashMap;
@@ -27,18 +27,18 @@ struct Order {
 
 impl Reverser<'_> {
     /// The cells in which the survey's value, if it is finite, has no slope.
-    pub fn flat_cells(&mut self, survey: &Survey, value: Value) -> Value {
+    pub fn flat_cells(&mut self, survey: &Singularities, value: Value) -> Value {
         let (flat, power) = (self.e.float(1.0 + MARGIN), self.power(survey, value));
         self.e.binary(Less, flat, power)
     }
 
     /// Those in which its slope may be infinite.
-    pub fn steep_cells(&mut self, survey: &Survey, value: Value) -> Value {
+    pub fn steep_cells(&mut self, survey: &Singularities, value: Value) -> Value {
         let power = self.power(survey, value);
         self.e.with_number(Less, power, 1.0 - MARGIN)
     }
 
-    fn power(&mut self, survey: &Survey, value: Value) -> Value {
+    fn power(&mut self, survey: &Singularities, value: Value) -> Value {
         let mut known = FxHashMap::default();
         for inst in &survey.insts {
             let of = |&x: &Value| known.get(&x).copied().unwrap_or_else(|| self.unseen_order(x));

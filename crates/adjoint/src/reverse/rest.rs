@@ -2,7 +2,7 @@
 
 use super::Reverser;
 use super::infinities::{NEARLY_ZERO, STEP};
-use super::survey::Survey;
+use super::survey::Singularities;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary::*, Unary::*, Value};
 
@@ -30,7 +30,7 @@ impl Reverser<'_> {
                 value = self.e.select(points, signed, value);
             }
             let mut at_rest = self.e.with_number(Less, size, FAINT / g.by.abs());
-            let survey = Survey { nil: NEARLY_ZERO, ..self.survey(x, SQUARE_DEPTH) };
+            let survey = Singularities { nil: NEARLY_ZERO, ..self.survey(x, SQUARE_DEPTH) };
             if survey.has_power {
                 let is_flat = self.flat_cells(&survey, x);
                 at_rest = self.e.binary(Or, at_rest, is_flat);

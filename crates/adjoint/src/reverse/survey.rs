@@ -30,7 +30,7 @@ fn is_followed(op: &Op) -> bool {
 }
 
 #[derive(Default)]
-pub struct Survey<'a> {
+pub struct Singularities<'a> {
     /// Those operations and all that leads from them to the value, each after its arguments.
     pub insts: Vec<&'a Inst>,
     /// Whether a pole goes through something that changes its order, as a square does.
@@ -43,7 +43,7 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Reverser<'a> {
-    pub fn survey(&self, value: Value, depth: usize) -> Survey<'a> {
+    pub fn survey(&self, value: Value, depth: usize) -> Singularities<'a> {
         let (mut found, mut open) = (BTreeMap::new(), vec![(value, depth)]);
         while let Some((value, depth)) = open.pop() {
             if let Some(inst) = self.maker(value)
@@ -53,7 +53,7 @@ impl<'a> Reverser<'a> {
                 open.extend(inst.args.iter().map(|&arg| (arg, behind(&inst.op, depth))));
             }
         }
-        let mut survey = Survey::default();
+        let mut survey = Singularities::default();
         let [mut kept, mut after_poles] = [(); 2].map(|()| FxHashSet::default());
         // The emitter numbers a value after its arguments.
         for (value, (inst, _)) in found {

@@ -14,7 +14,7 @@ use layout::Layout;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
-use survey::{End, Survey};
+use survey::{End, KnownMessages};
 
 /// A longer payload may cost more to copy than to send alone.
 const MOST_ELEMENTS: usize = 8192;
@@ -38,7 +38,7 @@ type Bundles<'a> = BTreeMap<usize, Vec<Bundle<'a>>>;
 /// What can be joined depends on both ends. So a rank whose bundles are not those of the first in
 /// its class moves to a new class.
 pub fn bundle(classes: &mut Vec<Sweeps>, ranks: &mut [Member]) {
-    let surveys: Vec<_> = classes.par_iter().map(Survey::new).collect();
+    let surveys: Vec<_> = classes.par_iter().map(KnownMessages::new).collect();
     let phases = classes.first().map_or(0, |rank| rank.phases.len());
     let mut irregular = FxHashSet::from_iter(surveys.iter().flat_map(|s| &s.irregular).copied());
     let pairs =
@@ -92,7 +92,7 @@ pub fn bundle(classes: &mut Vec<Sweeps>, ranks: &mut [Member]) {
 /// Matches a phase's sends with its receives, by source and destination. A channel is irregular if
 /// it leaves any over.
 fn pair<'a>(
-    surveys: &'a [Survey],
+    surveys: &'a [KnownMessages],
     ranks: &[Member],
     phase: usize,
     irregular: &mut FxHashSet<Channel>,

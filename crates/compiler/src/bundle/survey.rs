@@ -4,7 +4,7 @@ use ebbtide_ir::{Block, Channel, Inst, NOBODY, Op, Phase, Sweeps, Tables, Type, 
 use ebbtide_ir::{array_ops, control_ops, result_ops};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub struct Survey {
+pub struct KnownMessages {
     /// For each phase, its sends and its posted receives in their order.
     pub phases: Vec<Vec<End>>,
     /// The channels that the rank also uses in some way that `phases` does not show.
@@ -44,7 +44,7 @@ pub struct Adjoint {
 
 type Literals = FxHashMap<Value, f64>;
 
-impl Survey {
+impl KnownMessages {
     pub fn new(Sweeps { tables, phases }: &Sweeps) -> Self {
         let (mut literals, mut irregular) = Default::default();
         let phases =

@@ -41,7 +41,8 @@ type Traffic = FxHashMap<Context, BTreeMap<usize, f64>>;
 
 /// By class.
 pub fn backlogs(program: &ClassedProgram, sizes: &Sizes) -> Vec<Backlog> {
-    let ranks: Vec<_> = program.classes.par_iter().map(|rank| Survey::new(rank, sizes)).collect();
+    let ranks: Vec<_> =
+        program.classes.par_iter().map(|rank| MessageFlow::new(rank, sizes)).collect();
     let mut traffic = Traffic::default();
     for (survey, count) in ranks.iter().zip(program.counts()) {
         for (context, phase, bytes) in survey.traffic() {
@@ -62,7 +63,7 @@ pub fn backlogs(program: &ClassedProgram, sizes: &Sizes) -> Vec<Backlog> {
     }
 
     let total = |piles: &Piles| piles.values().map(|pile| pile.bytes).sum::<f64>();
-    let backlog = |((rank, piles), [mut late, mut early]): ((&Survey, &Piles), [Piles; 2])| {
+    let backlog = |((rank, piles), [mut late, mut early]): ((&MessageFlow, &Piles), [Piles; 2])| {
         merge(&mut late, piles, f64::max);
         // What is received late is answered early, and the answer waits where the message began.
         let (mut answers, mut summed) = (Piles::default(), FxHashSet::default());
@@ -102,7 +103,7 @@ fn add(piles: &mut Piles, context: Context, count: f64, each: f64) {
     (pile.count, pile.bytes) = (pile.count + count, pile.bytes + count * each);
 }
 
-struct Survey<'a> {
+struct MessageFlow<'a> {
     main: &'a Block,
     tables: &'a Tables,
     sizes: &'a Sizes,
@@ -113,7 +114,7 @@ struct Survey<'a> {
     back: Links,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> MessageFlow<'a> {
     fn new(RankProgram { main, tables }: &'a RankProgram, sizes: &'a Sizes) -> Self {
         let mut stretches = main.insts.split(|inst| matches!(inst.op, Op::TimeLoop { .. }));
         let mut phases = Vec::from_iter(stretches.next().map(|insts| (&[][..], insts, 1.0)));

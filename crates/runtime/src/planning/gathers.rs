@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 /// What one rank does with messages. Time loops are numbered in their order.
 #[derive(Default)]
-struct Survey {
+struct MessageUses {
     rank: i64,
     constants: FxHashMap<Value, i64>,
     /// With the loop and the destination, if it is made at most once a step and to a fixed rank.
@@ -29,7 +29,7 @@ struct Survey {
 /// Each rank's gathers.
 pub fn gathers(program: &ClassedProgram, compiled: &[Sweeps]) -> Vec<Vec<Gather>> {
     let surveys: Vec<_> =
-        (0..program.ranks.len()).into_par_iter().map(|r| Survey::new(program, r)).collect();
+        (0..program.ranks.len()).into_par_iter().map(|r| MessageUses::new(program, r)).collect();
     let mut ordered = FxHashSet::from_iter(surveys.iter().flat_map(|s| &s.ordered).copied());
     // Sums that lag have been moved out of these blocks.
     for sweeps in compiled {
@@ -41,7 +41,7 @@ pub fn gathers(program: &ClassedProgram, compiled: &[Sweeps]) -> Vec<Vec<Gather>
     }
     let mut loops = FxHashMap::<Context, Option<usize>>::default();
     let mut senders = FxHashMap::<(Context, i64), Vec<i64>>::default();
-    for Survey { rank, sends, .. } in &surveys {
+    for MessageUses { rank, sends, .. } in &surveys {
         for &(context, place) in sends {
             let at = place.map(|(at, _)| at);
             loops
@@ -52,7 +52,7 @@ pub fn gathers(program: &ClassedProgram, compiled: &[Sweeps]) -> Vec<Vec<Gather>
         }
     }
     let are_all_awaited = surveys.iter().all(|survey| !survey.leaves_open);
-    let of_rank = |Survey { rank, open, named, .. }: &Survey| {
+    let of_rank = |MessageUses { rank, open, named, .. }: &MessageUses| {
         let gather = |&(context, at): &(Context, usize)| {
             let senders = senders.get(&(context, *rank))?;
             let qualifies = are_all_awaited
@@ -76,7 +76,7 @@ struct Position<'a> {
     in_inner_loop: bool,
 }
 
-impl Survey {
+impl MessageUses {
     fn new(program: &ClassedProgram, rank: usize) -> Self {
         let mut survey = Self { rank: rank as i64, ..Self::default() };
         let member = &program.ranks[rank];
