@@ -46,7 +46,7 @@ def warming(comm, inputs, depths=lambda salt: DEPTHS, spreading=0.0, **options):
 
     def step(salt, n):
         def compare(points):
-            modelled = points.interpolate(salt, new, depths=depths(new))
+            modelled = points.interpolate(salt, new, depths=depths(new), wet=True)
             eb.add_residuals(points.residuals("salt", modelled, sigma=0.5))
 
         mixed = spreading * np.sin(eb.shift(salt, 0, 1) - eb.shift(salt, -1, 0))
@@ -91,6 +91,65 @@ def test_moving_layers_beside_a_coast_have_every_product(cluster, way):
     np.testing.assert_allclose(lin.hvp({"salt": v})["salt"], curved, atol=1e-5)
     found, wanted = (x.gauss_newton({"salt": v})["salt"] for x in (lin, serial))
     np.testing.assert_allclose(found, wanted, atol=1e-11)
+
+
+def over_a_slope(comm, inputs, wet=lambda field: field):
+    eb.axes_rise()
+    grid = eb.Grid(comm, SHAPE)
+    salt, water = grid.read(inputs["salt"]), wet(grid.read(inputs["wet"]))
+    observations = eb.Observations(grid, inputs, "casts", dt=DT, steps=STEPS)
+
+    def step(salt, n):
+        def compare(points):
+            modelled = points.interpolate(salt, salt, depths=DEPTHS, wet=water)
+            eb.add_residuals(points.residuals("salt", modelled, sigma=1))
+
+        observations.when_due(n, compare)
+        return salt + 1
+
+    eb.time_loop(step, salt, STEPS)
+
+
+def weights_over_a_slope(wet, lat, lon, depth):
+    """Each level is averaged over its water, and the profile of those means is interpolated."""
+    near = np.outer((1 - abs(LAT - lat) / 0.1).clip(0), (1 - abs(LON - lon) / 0.2).clip(0)) * wet
+    levels = np.flatnonzero(near.any((1, 2)))
+    for k in levels:
+        near[k] *= np.interp(depth, DEPTHS[levels], levels == k) / near[k].sum()
+    return near
+
+
+def sloping_sea(rock=0.0):
+    inputs = sea()
+    wet = DEPTHS[:, None, None] < 3 + 1.5 * np.add.outer(np.arange(14), np.arange(18))
+    return inputs.assign(salt=inputs.salt.where(wet, rock), wet=(inputs.salt.dims, 0.7 * wet))
+
+
+@pytest.mark.parametrize("rock", [0.0, np.nan])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_cast_is_not_mixed_with_the_rock_below_the_floor(gradient, way, rock):
+    inputs, points = sloping_sea(rock), casts()
+    floor = 3 + 15 * (points["lat"] - 50) + 7.5 * (points["lon"] + 1)
+    points["depth"] = floor * (1 - points["depth"] / 80)
+    places = zip(points["lat"], points["lon"], points["depth"], strict=True)
+    matrix = np.array([weights_over_a_slope(inputs.wet.values, *at).ravel() for at in places])
+    off = matrix @ inputs.salt.fillna(0).values.ravel() + points["time"] // DT - points["salt"]
+    inputs = eb.with_observations(inputs, "casts", points)
+    result = gradient(over_a_slope, inputs, wrt="salt", **WAYS[way])
+    assert result.misfit == pytest.approx(0.5 * off @ off, rel=1e-11)
+    np.testing.assert_allclose(np.ravel(result.gradient["salt"]), off @ matrix, atol=1e-11)
+
+
+@pytest.mark.parametrize("wet", [lambda x: None, lambda x: x[0], lambda x: x[:1]])
+def test_layers_must_say_where_the_water_is(wet):
+    inputs = eb.with_observations(sloping_sea(), "casts", casts())
+    with pytest.raises(eb.TraceError, match="below the sea floor: give `wet`"):
+        eb.trace(lambda comm, inputs: over_a_slope(comm, inputs, wet), inputs)
+
+
+def test_a_point_deep_in_the_rock_is_refused(forward):
+    with pytest.raises(eb.RunError, match="no `wet` cell around it"):
+        forward(over_a_slope, eb.with_observations(sloping_sea(), "casts", casts()), interpret=True)
 
 
 def one_point(forward, inputs, **point):

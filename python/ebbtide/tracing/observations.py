@@ -84,14 +84,11 @@ class Points:
         down, along = np.array([[0], [0], [1], [1]]), np.array([[0], [1], [0], [1]])
         self._cells = np.floor(row).astype(int) + down, np.floor(column).astype(int) + along
         weights = (1 - abs(row - self._cells[0])) * (1 - abs(column - self._cells[1]))
-        weights = weights * of._grid.sample(of._wet, *self._cells)
-        # Water that touches only at a corner is on the other side of the land.
-        is_apart = (weights[[1, 0, 0, 1]] + weights[[2, 3, 3, 2]] == 0) & (weights < weights[::-1])
-        weights = np.where(is_apart, 0.0, weights)
+        self._weights = _in_water(weights, self._at_corners(of._wet) > 0)
         check(
-            weights.sum(0) > 0, f"a point of `{of._name}` is on land: add them to the inputs again"
+            self._weights.sum(0) > 0,
+            f"a point of `{of._name}` is on land: add them to the inputs again",
         )
-        self._weights = weights / weights.sum(0)
 
     def _read(self, part: str) -> Any:
         input = self._of._inputs[f"{self._of._name}_{part}"]
@@ -107,30 +104,49 @@ class Points:
     def _has(self, part: str) -> bool:
         return f"{self._of._name}_{part}" in self._of._inputs
 
-    def interpolate(self, field: Any, after: Any = None, *, depths: Any = None) -> Any:
+    def interpolate(
+        self, field: Any, after: Any = None, *, depths: Any = None, wet: Any = None
+    ) -> Any:
         """A field of the cells' centres, at each point. With `after`, the field is that at the
         step's start, and is blended with that at its end. Layers need their `depths`, in metres
-        downward, as a list or a field. Beyond the outermost, the field is taken to be level."""
+        downward, as a list or a field, and `wet`: a field that is positive in water, or `True` if
+        all layers are. Beyond the outermost water, the field is taken to be level."""
         at_corners = self._at_corners(field)
         if after is not None:
             passed = self._read("time") / self._of._dt - self._n
             at_corners = at_corners + passed * (self._at_corners(after) - at_corners)
         if depths is not None:
-            at_corners = self._at_depth(at_corners, asarray(depths))
-        elif at_corners.ndim > 2:
+            return self._at_depth(at_corners, asarray(depths), wet)
+        if at_corners.ndim > 2 or wet is not None:
             refuse("a field with layers needs their `depths`. Or give one layer, as `field[0]`")
-        elif self._has("depth"):
+        if self._has("depth"):
             refuse("these points have depths: give layers and their `depths`, or drop the `depth`")
         return np.where(self._weights > 0, self._weights * at_corners, 0.0).sum(0)
 
     def _at_corners(self, field: Any) -> Any:
         return self._of._grid.sample(field, *self._cells)
 
-    def _at_depth(self, columns: Any, depths: Any) -> Any:
+    def _at_depth(self, columns: Any, depths: Any, wet: Any) -> Any:
         if not self._has("depth"):
             refuse(f"the points of `{self._of._name}` have no `depth`: give one layer of the field")
         if columns.ndim != 3 or depths.ndim not in (1, 3) or len(depths) != len(columns):
             refuse(f"`depths` has shape {depths.shape}, but the layers have {columns.shape[:-2]}")
+        if wet is True:
+            across = self._weights
+        elif np.ndim(wet) == 3 and len(wet) == len(columns):
+            across = _in_water(self._weights, self._at_corners(np.where(wet > 0, 1.0, 0.0)) > 0)
+        else:
+            refuse(
+                "some layers may lie below the sea floor: give `wet`, a field with the same layers "
+                "that is positive in water. Or say `wet=True` if all are, as sigma layers are"
+            )
+        weights = across * self._shares_of_layers(depths)
+        total = weights.sum(0).sum(0)
+        check(total > 0, f"a point of `{self._of._name}` has no `wet` cell around it: leave it out")
+        return (weights * np.where(across > 0, columns, 0.0)).sum(0).sum(0) / total
+
+    def _shares_of_layers(self, depths: Any) -> Any:
+        """The weights of linear interpolation in each column."""
         is_field = depths.size > len(depths)
         depths = self._at_corners(depths) if is_field else depths.reshape(-1, 1, 1)
         gaps = np.diff(depths, axis=0)
@@ -144,8 +160,9 @@ class Points:
             "the layers' `depths` are negative, but must count downward from the surface",
         )
         passed = (depth - depths[:-1]) / np.where(abs(gaps) > 0, gaps, 1.0)
-        changes = np.where(passed < 1, passed, 1.0) * np.diff(columns, axis=0)
-        return columns[0] + np.where(passed >= 0, changes, 0.0).sum(0)
+        passed = np.where(passed >= 0, np.where(passed < 1, passed, 1.0), 0.0)
+        none = zeros((1, *passed.shape[1:]))
+        return np.concatenate([none + 1, passed]) - np.concatenate([passed, none])
 
     def observed(self, name: str) -> Any:
         """A quantity's values, with NaN where a point has none."""
@@ -166,6 +183,20 @@ class Points:
         sigmas = np.where(is_absent, 1.0, np.where(np.isnan(sigmas), default, sigmas))
         check((sigmas > 0) & np.isfinite(sigmas), f"a value of `{name}` has no positive `sigma`")
         return np.where(is_absent, 0.0, modelled - observed) / sigmas
+
+
+def _in_water(weights: Any, is_wet: Any) -> Any:
+    """The weights of four corners, along the last axis but one, shared among those in water."""
+
+    def of(*corners: int) -> Any:
+        return np.take(weights, corners, axis=-2)
+
+    weights = np.where(is_wet, weights, 0.0)
+    # Water that touches only at a corner is on the other side of the land.
+    is_apart = (of(1, 0, 0, 1) + of(2, 3, 3, 2) == 0) & (weights < of(3, 2, 1, 0))
+    weights = np.where(is_apart, 0.0, weights)
+    total = weights.sum(-2, keepdims=True)
+    return weights / np.where(total > 0, total, 1.0)
 
 
 def _schedule(dataset: Dataset, name: str, mask: str, dt: float, steps: int) -> Schedule:
