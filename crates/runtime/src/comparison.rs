@@ -2,8 +2,8 @@
 
 use crate::{ModelFailure, Outline};
 use ebbtide_ir::{
-    Aliases, ClassedProgram, ExactSum, Rank, RankCheck, RankCount, RankTolerance, Run, Standing,
-    TOO_LARGE, outputs_text,
+    Aliases, ClassedProgram, ExactSum, OutputStanding, Rank, RankCheck, RankCount, RankTolerance,
+    Run, Standing, TOO_LARGE,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -156,18 +156,15 @@ impl Comparison {
         };
         let check = match (self.judge(job), &self.tally.failed_check) {
             (Ok(agreement), _) => {
-                let mut text = agreed.to_string();
                 let others = Vec::from_iter(job.outputs.keys().filter(differs).cloned());
-                if !others.is_empty() {
-                    text += &format!("{}{}", RankCheck::DIFFERING, outputs_text(&others));
-                }
+                let mut check = agreed.clone().except(&others, OutputStanding::Differing);
                 if self.has_serial() {
-                    text += ". Only its misfit was compared with one rank";
+                    check.remark("Only its misfit was compared with one rank");
                 }
                 if agreement == Agreement::WithinRounding {
-                    text += ". The answer is so near zero that the two agree only to rounding";
+                    check.remark("The answer is so near zero that the two agree only to rounding");
                 }
-                agreed.standing.saying(text)
+                check
             }
             (Err(_), Some(failure)) => {
                 Standing::Short.saying(format!("not compared, since a check failed: {failure}"))

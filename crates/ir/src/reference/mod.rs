@@ -12,7 +12,7 @@ mod team;
 
 pub use aliases::Aliases;
 pub use fallback::Fallbacks;
-pub use rank_check::{RankCheck, Standing};
+pub use rank_check::{OutputStanding, RankCheck, Standing};
 
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -117,7 +117,7 @@ impl Reference {
         let own = "not compared in the terms that are each rank's own";
         match self.own_lines.is_empty() {
             true => check,
-            false => check.standing.saying(format!("{own}. The rest is {check}")),
+            false => RankCheck { text: format!("{own}. The rest is {check}").into(), ..check },
         }
     }
 

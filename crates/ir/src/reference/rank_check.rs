@@ -1,19 +1,24 @@
 //! What shows that an answer is that of the serial run, if anything does.
 
-use super::released;
+use super::{outputs_text, released};
 use crate::Notes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The notes in which it goes from a program to its results.
 const TEXT: &str = "rank_check";
 const STANDING: &str = "standing";
+/// An output's name follows.
+const STANDING_OF: &str = "standing of ";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RankCheck {
     pub standing: Standing,
-    /// For the user. It follows "this result is".
+    /// For the user. It follows "this result is", and no code reads it.
     pub text: Arc<str>,
+    /// By the output's name.
+    pub(super) exceptions: BTreeMap<Arc<str>, OutputStanding>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,44 +32,67 @@ pub enum Standing {
     NoReference,
     /// The comparison shows less than one with the serial run would.
     Short,
+    /// There is no misfit, or every term is a rank's own.
+    NoSharedMisfit,
+}
+
+/// Why an output does not share the misfit's standing.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(strum::EnumString, strum::IntoStaticStr)]
+pub enum OutputStanding {
+    Unproved,
+    /// The reference wrote other numbers.
+    Differing,
 }
 
 impl Standing {
     pub fn saying(self, text: impl Into<Arc<str>>) -> RankCheck {
-        RankCheck { standing: self, text: text.into() }
+        RankCheck { standing: self, text: text.into(), exceptions: BTreeMap::new() }
     }
 }
 
 impl RankCheck {
-    pub const NO_MISFIT: &str = "nothing to compare, since the model has no misfit";
-    pub const ONLY_OWN: &str =
-        "not compared, since the model says that its terms are each rank's own";
     /// The note that names the first line which keeps a compared model from being proved.
     pub const LOST_AT: &str = "unproved_at";
-    /// These come before a list of outputs.
-    pub const UNPROVED: &str = ", but for ";
-    pub const DIFFERING: &str = ", which has other numbers for ";
+
+    /// Sets these outputs apart, and says so.
+    pub fn except(mut self, outputs: &[Arc<str>], standing: OutputStanding) -> Self {
+        if !outputs.is_empty() {
+            let words = match standing {
+                OutputStanding::Unproved => "but for",
+                OutputStanding::Differing => "which has other numbers for",
+            };
+            self.text = format!("{self}, {words} {}", outputs_text(outputs)).into();
+            self.exceptions.extend(outputs.iter().map(|output| (output.clone(), standing)));
+        }
+        self
+    }
+
+    /// Adds a sentence for the user.
+    pub fn remark(&mut self, sentence: &str) {
+        self.text = format!("{self}. {sentence}").into();
+    }
 
     /// Whether an output is left unchecked only because the misfit needs no comparison.
     pub fn passes_over(&self, output: &str) -> bool {
-        [Self::NO_MISFIT, Self::ONLY_OWN].contains(&&*self.text)
-            || self.lists(Self::UNPROVED, output)
+        self.standing == Standing::NoSharedMisfit
+            || self.exceptions.get(output) == Some(&OutputStanding::Unproved)
     }
 
-    /// Whether the reference wrote an output differently.
     pub fn differs_in(&self, output: &str) -> bool {
-        self.lists(Self::DIFFERING, output)
-    }
-
-    fn lists(&self, heading: &str, output: &str) -> bool {
-        self.text.split_once(heading).is_some_and(|(_, list)| list.contains(&format!("`{output}`")))
+        self.exceptions.get(output) == Some(&OutputStanding::Differing)
     }
 
     /// That of a program on so many ranks, or of its result.
     pub fn of(notes: &Notes, ranks: usize) -> Self {
         let text = Self::text_of(notes, ranks);
-        let standing = notes.get(STANDING).and_then(|name| name.parse().ok());
-        standing.unwrap_or_else(|| released::standing(text)).saying(text)
+        let Some(standing) = notes.get(STANDING).and_then(|name| name.parse().ok()) else {
+            return released::rank_check(text);
+        };
+        let exceptions = notes.iter().filter_map(|(note, name)| {
+            Some((note.strip_prefix(STANDING_OF)?.into(), name.parse().ok()?))
+        });
+        Self { standing, text: text.into(), exceptions: exceptions.collect() }
     }
 
     pub fn text_of(notes: &Notes, ranks: usize) -> &str {
@@ -78,6 +106,9 @@ impl RankCheck {
     pub fn note_in(self, notes: &mut Notes) {
         notes.insert(STANDING.into(), <&str>::from(self.standing).into());
         notes.insert(TEXT.into(), self.text);
+        for (output, standing) in self.exceptions {
+            notes.insert(format!("{STANDING_OF}{output}").into(), <&str>::from(standing).into());
+        }
     }
 }
 

@@ -58,10 +58,8 @@ pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Res
             if let Ok(outputs) = &proof
                 && (outputs.is_empty() || !own::compares_outputs(job))
             {
-                reference.but_for_own(Standing::Shown.saying(match outputs.is_empty() {
-                    true => PROVED.into(),
-                    false => format!("{PROVED}{}{}", RankCheck::UNPROVED, outputs_text(outputs)),
-                }))
+                let proved = Standing::Shown.saying(PROVED);
+                reference.but_for_own(proved.except(outputs, OutputStanding::Unproved))
             } else if let Some(objection) = of_fewest {
                 return Err(refusal(objection));
             } else {
@@ -86,8 +84,11 @@ pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Res
         }
         _ if let Some(objection) = objection => return Err(refusal(objection)),
         _ if ranks == 1 => return Ok(hashes),
-        (_, None) if own_lines.is_empty() => Standing::Waived.saying(RankCheck::NO_MISFIT),
-        (_, None) => Standing::Waived.saying(RankCheck::ONLY_OWN),
+        (_, None) if own_lines.is_empty() => {
+            Standing::NoSharedMisfit.saying("nothing to compare, since the model has no misfit")
+        }
+        (_, None) => Standing::NoSharedMisfit
+            .saying("not compared, since the model says that its terms are each rank's own"),
         _ if !own_lines.is_empty() => Standing::Waived.saying(
             "not compared, since fewer ranks cannot do the terms that are not each rank's own",
         ),
