@@ -97,11 +97,23 @@ pub fn run_worker() -> ! {
             }
         }
     });
+    give_way_to_node(&settings);
     if let Err(error) = obey(&settings, &link, orders) {
         link.send(&Event::Failed(error));
     }
     loop {
         std::thread::park();
+    }
+}
+
+/// A node whose heartbeats wait behind its workers is given up. This lowers the calling thread and
+/// those that it starts, but not the one that sends pulses. A cluster on loopback has no tunnels or
+/// crowds to serve, and would only lose its cores to its user's other programs.
+fn give_way_to_node(settings: &Settings) {
+    /// Each of the node's threads then weighs as much as three of a worker's.
+    const NICENESS: i32 = 5;
+    if !settings.ip.is_loopback() {
+        _ = rustix::process::nice(NICENESS);
     }
 }
 
