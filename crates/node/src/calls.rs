@@ -50,6 +50,8 @@ pub enum Request {
     Leader(LeaderRequest),
     HasCompiler,
     Build(Bytes, Vectors),
+    /// Gives the compiled job, or `None` if anything goes wrong.
+    Compile(ebbtide_worker::Compilation),
     Shelf(store::Request),
     /// The lead numbers the tasks that must not be done twice.
     WorkerGroup {
@@ -63,9 +65,11 @@ impl Request {
     fn lane(&self) -> Lane {
         match self {
             Self::Raft(..) => Lane::Raft,
-            Self::Logged | Self::Build(..) | Self::Shelf(_) | Self::WorkerGroup { .. } => {
-                Lane::Bulk
-            }
+            Self::Logged
+            | Self::Build(..)
+            | Self::Compile(_)
+            | Self::Shelf(_)
+            | Self::WorkerGroup { .. } => Lane::Bulk,
             // Most of an idle node's work. It is neither held nor given up, and costs less alone.
             Self::Watch => Lane::Bulk,
             _ => Lane::Control,

@@ -5,13 +5,12 @@
 
 use super::Node;
 use super::epoch_error::EpochError;
-use super::worker_process::WorkerProcess;
 use bytes::Bytes;
 use ebbtide_controller::ledger::DURABLE_COPIES;
 use ebbtide_protocol::timeouts::COMPILED_SILENCE;
 use ebbtide_protocol::{Spec, Vectors, wire};
 use ebbtide_store::{Blob, Copies, Hash, RESERVE_BYTES, blocking};
-use ebbtide_worker::{Compilation, Compiled, Event, Order};
+use ebbtide_worker::{Compilation, Compiled};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinHandle;
@@ -42,10 +41,8 @@ impl Entries<'_> {
             store.get(self.program).await.map_err(|error| membership.on_input(error.into()))?;
         let (goal, fuses) = (options.goal.clone(), options.compiled);
         let (ranks, fallen_back, is_careful) = (*ranks, self.fallen_back, self.is_careful);
-        let order =
-            Order::Compile(Compilation { program, ranks, goal, fuses, fallen_back, is_careful });
-        let answer = WorkerProcess::start(&*self.node.host, order)?.answer().await?;
-        let Event::Compiled(compiled) = answer else { return Err(EpochError::out_of_turn()) };
+        let compilation = Compilation { program, ranks, goal, fuses, fallen_back, is_careful };
+        let compiled = self.node.compile(compilation).await?;
         let keeping = self.keep(None, &compiled);
         Ok((compiled, Some(keeping)))
     }

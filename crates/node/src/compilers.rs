@@ -1,4 +1,5 @@
-//! A node with no compiler has its kernels built by one that has.
+//! A node with no compiler has its kernels built by one that has, and a busy controller has its
+//! programs compiled by another node.
 
 use super::epoch_error::EpochError;
 use super::worker_process::WorkerProcess;
@@ -7,8 +8,9 @@ use bytes::Bytes;
 use ebbtide_protocol::timeouts::{COMPILER_QUERY_PATIENCE, LINK_STALL, PREPARING_PATIENCE};
 use ebbtide_protocol::{Error, Result, Vectors};
 use ebbtide_store::{Watched, blocking};
-use ebbtide_worker::{Event, Order};
+use ebbtide_worker::{Compilation, Compiled, Event, Order};
 use futures::stream::{self, StreamExt};
+use serde::de::DeserializeOwned;
 use std::sync::Arc;
 
 const ASKED_AT_ONCE: usize = 32;
@@ -33,16 +35,48 @@ impl Node {
             Err(silence) => return Err(away(format!("waiting, since {silence}, and {why}"))),
         };
         tracing::info!(event = "compiler_borrowed", machine = other);
-        let watched = Watched::new(Arc::new(self.calls.clone()));
-        let build =
-            self.calls.call(&other, Request::Build(source.clone(), vectors), PREPARING_PATIENCE);
-        let reply = tokio::select! {
-            biased;
-            reply = watched.owed_by(&other, build) => reply,
-            silence = watched.until_silent(LINK_STALL) => Err(silence.into()),
-            () = self.until_down(&other) => Err(Error::Unavailable(format!("node {other} is down"))),
-        };
+        let reply = self.delegate(&other, Request::Build(source.clone(), vectors)).await;
         reply.map_err(|error| away(format!("cannot compile: {error}")))?
+    }
+
+    /// Another node's failure is not passed on, since it may be that node's own.
+    pub(super) async fn compile(&self, compilation: Compilation) -> Result<Compiled, EpochError> {
+        if let Some(other) = self.stand_in()
+            && let Ok(Some(job)) =
+                self.delegate(&other, Request::Compile(compilation.clone())).await
+        {
+            return Ok(job);
+        }
+        self.compile_here(compilation).await
+    }
+
+    pub(super) async fn compile_here(&self, it: Compilation) -> Result<Compiled, EpochError> {
+        match WorkerProcess::start(&*self.host, Order::Compile(it))?.answer().await? {
+            Event::Compiled(compiled) => Ok(compiled),
+            _ => Err(EpochError::out_of_turn()),
+        }
+    }
+
+    /// Clients submit to the controllers, and those of a large cluster have no core to spare.
+    fn stand_in(&self) -> Option<String> {
+        let voters = self.possible_voters();
+        if self.slack() == 1 || !voters.contains(&self.me.address) {
+            return None;
+        }
+        let (draining, mut others) = (self.draining(), self.shelves());
+        others.retain(|node, is_up| *is_up && !voters.contains(node) && !draining.contains(node));
+        let drawn = (self.host.random() as usize).checked_rem(others.len())?;
+        others.into_keys().nth(drawn)
+    }
+
+    async fn delegate<T: DeserializeOwned>(&self, other: &str, request: Request) -> Result<T> {
+        let watched = Watched::new(Arc::new(self.calls.clone()));
+        tokio::select! {
+            biased;
+            reply = watched.owed_by(other, self.calls.call(other, request, PREPARING_PATIENCE)) => reply,
+            silence = watched.until_silent(LINK_STALL) => Err(silence.into()),
+            () = self.until_down(other) => Err(Error::Unavailable(format!("node {other} is down"))),
+        }
     }
 
     pub(super) async fn build_here(

@@ -1,4 +1,4 @@
-//! A job's inputs as files, once for all the workers on a machine. A file has only the chunks that
+//! A job's inputs as files, once for all the workers on a machine. A file has only the parts that
 //! those workers read, and holes for the rest.
 
 use super::Node;
@@ -9,10 +9,10 @@ use ebbtide_protocol::parts::PART_BYTES;
 use ebbtide_protocol::timeouts::{INPUTS_KEPT, STREAMS_KEPT};
 use ebbtide_protocol::{At, Error, Result};
 use ebbtide_runtime::Size;
-use ebbtide_store::{Blob, CHUNK_BYTES, Hash, RESERVE_BYTES, blocking};
+use ebbtide_store::{Blob, CHUNK_BYTES, Hash, RESERVE_BYTES, Sections, blocking};
 use ebbtide_worker::{paginate, place_of};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 use tokio::time::{Instant, sleep};
@@ -31,7 +31,7 @@ pub struct Delivery {
     pub slot: Hash,
     pub reuse: Reuse,
     pub blob: Blob,
-    pub chunks: BTreeSet<u64>,
+    pub chunks: BTreeMap<u64, Sections>,
     /// The blob, if it is small.
     pub enclosed: Option<Bytes>,
 }
@@ -60,7 +60,7 @@ impl From<ebbtide_store::Error> for FetchError {
 pub struct InputCopy {
     file: Box<dyn ScratchFile>,
     hash: Hash,
-    held: Mutex<BTreeSet<u64>>,
+    held: Mutex<BTreeMap<u64, Sections>>,
     /// Its slot has newer values, so no later job will want it.
     outdated: CancellationToken,
 }
@@ -70,11 +70,23 @@ impl InputCopy {
         self.file.path()
     }
 
-    fn add(&self, index: u64, chunk: &[u8]) -> std::io::Result<()> {
-        let start = index as usize * CHUNK_BYTES;
-        blocking(|| self.file.write_at(place_of(start), &paginate(start, chunk)))?;
-        self.held.lock().unwrap().insert(index);
+    /// `bytes` are those sections of the chunk, end to end.
+    fn add(&self, blob: Blob, index: u64, some: Sections, mut bytes: Bytes) -> std::io::Result<()> {
+        for run in some.runs(blob.chunk_len(index)) {
+            let (start, part) =
+                (index as usize * CHUNK_BYTES + run.start, bytes.split_to(run.len()));
+            blocking(|| self.file.write_at(place_of(start), &paginate(start, &part)))?;
+        }
+        *self.held.lock().unwrap().entry(index).or_default() |= some;
         Ok(())
+    }
+
+    fn lacking(&self, mut wanted: BTreeMap<u64, Sections>) -> Vec<(u64, Sections)> {
+        let held = self.held.lock().unwrap();
+        for (index, some) in &mut wanted {
+            *some = *some - held.get(index).copied().unwrap_or_default();
+        }
+        wanted.into_iter().filter(|(_, some)| !some.is_empty()).collect()
     }
 }
 
@@ -87,17 +99,18 @@ impl Node {
     ) -> Result<u64, FetchError> {
         let Delivery { blob, chunks, enclosed, .. } = delivery;
         let place = format!("scratch space of node {}", self.me.address);
-        let add = |index: u64, chunk: Bytes| {
+        let add = |index: u64, some: Sections, bytes: Bytes| {
             // An earlier release took jobs without checking this, and the file would hide a gap.
-            if chunk.len() as u64 != (blob.len - index * CHUNK_BYTES as u64).min(CHUNK_BYTES as u64)
-            {
+            if bytes.len() != some.bytes(blob.chunk_len(index)) {
                 let why = format!("upload {} does not have {} bytes", blob.hash, blob.len);
                 return Err(FetchError::Store(Error::Rejected(why)));
             }
-            copy.add(index, &chunk).at(&place).map_err(FetchError::Scratch)
+            copy.add(blob, index, some, bytes).at(&place).map_err(FetchError::Scratch)
         };
-        let lacking: Vec<_> = chunks.difference(&copy.held.lock().unwrap()).copied().collect();
-        let bytes = |chunks: &[u64]| (chunks.len() * CHUNK_BYTES) as u64;
+        let lacking = copy.lacking(chunks);
+        let bytes = |chunks: &[(u64, Sections)]| -> u64 {
+            chunks.iter().map(|&(index, some)| some.bytes(blob.chunk_len(index)) as u64).sum()
+        };
         if bytes(&lacking) > PART_BYTES {
             let free = self.host.probe_scratch().await.map_err(FetchError::Scratch)?;
             if free < RESERVE_BYTES + place_of(bytes(&lacking) as usize) {
@@ -108,8 +121,12 @@ impl Node {
         }
         let (now, later) = lacking.split_at(lacking.len().min(CHUNKS_IN_A_ROUND));
         match enclosed {
-            Some(bytes) => add(0, bytes)?,
-            None => self.epochs_store().read_chunks(blob, now, add).await?,
+            Some(bytes) => add(0, Sections::ALL, bytes)?,
+            None => {
+                let now = BTreeMap::from_iter(now.iter().copied());
+                let add = |index, bytes| add(index, now[&index], bytes);
+                self.epochs_store().read_sections(blob, &now, add).await?
+            }
         }
         Ok(bytes(later))
     }

@@ -315,6 +315,7 @@ impl Node {
             Request::Fitness(nodes) => Ok(wire::encode(&controller()?.fitness(&nodes).await)),
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
             Request::Build(source, isa) => Ok(wire::encode(&self.build_here(source, isa).await)),
+            Request::Compile(it) => Ok(wire::encode(&self.compile_here(it).await.ok())),
             Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),
             Request::WorkerGroup { epoch, turn, task } => self.work(epoch, turn, task).await,
         }

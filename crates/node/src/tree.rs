@@ -14,6 +14,7 @@ use ebbtide_protocol::{Result, wire};
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -29,6 +30,37 @@ pub struct Branch {
     pub seats: Vec<Place>,
     /// One for each seat, or one for all.
     pub tasks: Vec<Task>,
+}
+
+/// A branch as it travels. What several of its tasks hold, such as a program, is sent once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackedBranch {
+    emptied: Branch,
+    distinct: Vec<Bytes>,
+    /// Which of those goes in each of the tasks' [`parts`](Task::parts).
+    places: Vec<usize>,
+}
+
+impl PackedBranch {
+    fn new(mut emptied: Branch) -> Self {
+        let (mut distinct, mut known) = (Vec::new(), HashMap::new());
+        let place = |part: &mut Bytes| {
+            let part = std::mem::take(part);
+            *known.entry((part.as_ptr(), part.len())).or_insert_with(|| {
+                distinct.push(part);
+                distinct.len() - 1
+            })
+        };
+        let places = emptied.tasks.iter_mut().flat_map(Task::parts).map(place).collect();
+        Self { emptied, distinct, places }
+    }
+
+    pub fn unpack(self) -> Branch {
+        let Self { mut emptied, distinct, places } = self;
+        let parts = emptied.tasks.iter_mut().flat_map(Task::parts);
+        parts.zip(places).for_each(|(part, place)| *part = distinct[place].clone());
+        emptied
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +81,19 @@ impl Task {
     /// Whether it is large and the same for every seat, and so is sent once to a branch.
     pub fn is_common(&self) -> bool {
         matches!(self, Self::Configure(_))
+    }
+
+    /// Those that other seats' tasks may have too.
+    fn parts(&mut self) -> Vec<&mut Bytes> {
+        match self {
+            Self::Fetch(inputs) => {
+                inputs.values_mut().flat_map(|(_, it)| &mut it.enclosed).collect()
+            }
+            Self::Start(start) => {
+                start.portions.values_mut().flat_map(|it| it.classes.values_mut()).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Whether a sound node answers within moments, and may be asked again.
@@ -85,7 +130,11 @@ impl Node {
         let levels = height(branch.seats.len(), self.host.fan_out());
         let patience =
             if is_prompt { REPORT_PATIENCE } else { TASK_PATIENCE } + RELAY_PATIENCE * levels;
-        let task = if levels == 0 { branch.tasks.remove(0) } else { Task::Relay(branch) };
+        let task = if levels == 0 {
+            branch.tasks.remove(0)
+        } else {
+            Task::Relay(PackedBranch::new(branch))
+        };
         let call = async |task| {
             let (asked, request) = (Instant::now(), Request::WorkerGroup { epoch, turn, task });
             let answer = self.calls.send_within(&address, request, patience).await;

@@ -5,7 +5,7 @@ use super::caches::Ending;
 use super::checkpoints::{Capture, Manifests, Stored};
 use super::epoch_error::EpochError;
 use super::inputs::{Delivery, FetchError, InputCopy};
-use super::tree::Branch;
+use super::tree::PackedBranch;
 use super::worker_process::WorkerProcess;
 use crate::{ScratchFile, Unnamed};
 use bytes::Bytes;
@@ -38,7 +38,7 @@ pub enum Task {
     /// Fails with any trouble but a link's that shows itself within a moment.
     Diagnose,
     /// Gives the answers of a whole branch of the tree, or its first failure.
-    Relay(Branch),
+    Relay(PackedBranch),
     /// Gives the [`Deal`] with this key, if the node has it.
     Recall(Hash),
     /// Gives the speed at which the node was last rated.
@@ -193,7 +193,7 @@ impl WorkerGroup {
         match task {
             Task::Diagnose => wire::encode(&self.diagnose().await),
             Task::Relay(branch) => {
-                wire::encode(&Ok::<_, EpochError>(node.relay(self.epoch, branch).await))
+                wire::encode(&Ok::<_, EpochError>(node.relay(self.epoch, branch.unpack()).await))
             }
             Task::Report { done, leaving } => wire::encode(&self.report(node, done, leaving).await),
             Task::Recall(key) => wire::encode(&Ok::<_, EpochError>(node.deals.recall(key))),

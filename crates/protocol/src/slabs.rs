@@ -6,9 +6,9 @@
 //! then the second band of them all, and so on.
 
 use ebbtide_runtime::Stretch;
-use ebbtide_store::CHUNK_BYTES;
+use ebbtide_store::{CHUNK_BYTES, Sections};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 // Stored inputs depend on these three.
@@ -137,13 +137,20 @@ impl Slabs {
         (slab.start + before * records + record * width + cell - before, before + width - cell)
     }
 
-    /// The chunks that hold these stretches, as far as the array has them.
-    pub fn chunks<'a>(&self, stretches: impl IntoIterator<Item = &'a Stretch>) -> BTreeSet<u64> {
-        let (mut chunks, each) = (BTreeSet::new(), CHUNK_BYTES / self.precision.bytes());
+    /// By chunk, the sections that hold these stretches, as far as the array has them.
+    pub fn sections<'a>(
+        &self,
+        stretches: impl IntoIterator<Item = &'a Stretch>,
+    ) -> BTreeMap<u64, Sections> {
+        let (mut chunks, width) = (BTreeMap::<u64, Sections>::new(), self.precision.bytes());
         // From one cell of some records of a slab to another.
         let mut cover = |first: usize, last: usize| {
-            let [first, last] = [first, last].map(|at| (self.locate(at).0 / each) as u64);
-            chunks.extend(first..=last);
+            let (from, to) = (self.locate(first).0 * width, (self.locate(last).0 + 1) * width);
+            for chunk in from / CHUNK_BYTES..to.div_ceil(CHUNK_BYTES) {
+                let start = chunk * CHUNK_BYTES;
+                *chunks.entry(chunk as u64).or_default() |=
+                    Sections::covering(from.saturating_sub(start)..CHUNK_BYTES.min(to - start));
+            }
         };
         for &Stretch { is_of_records, start, end } in BTreeSet::from_iter(stretches) {
             let end = end.min(if is_of_records { self.record } else { self.elements });
@@ -177,19 +184,22 @@ mod tests {
     };
 
     #[test]
-    fn the_chunks_of_a_stretch_hold_all_of_it() {
+    fn the_sections_of_a_stretch_hold_all_of_it() {
         let shapes = [&[8760, 181, 181][..], &[5, 3000, 3001], &[40_000_000], &[70, 1024, 1024]];
         for shape in shapes {
             for streamed in [None, Some(Precision::Double), Some(Precision::Single), Some(PACKED)] {
                 let slabs = Slabs::new(shape, streamed);
-                let chunk =
-                    |at| (slabs.locate(at).0 * slabs.precision.bytes() / CHUNK_BYTES) as u64;
+                let holds = |chunks: &BTreeMap<u64, Sections>, at| {
+                    let byte = slabs.locate(at).0 * slabs.precision.bytes();
+                    let (chunk, byte) = ((byte / CHUNK_BYTES) as u64, byte % CHUNK_BYTES);
+                    (Sections::covering(byte..byte + 1) - chunks[&chunk]).is_empty()
+                };
                 for (is_of_records, len) in [(true, slabs.record), (false, slabs.elements)] {
                     for (start, end) in [(0, 1), (len / 3, len / 2 + 1), (len - 1, len)] {
-                        let chunks = slabs.chunks(&[Stretch { is_of_records, start, end }]);
+                        let chunks = slabs.sections(&[Stretch { is_of_records, start, end }]);
                         let cells = (start..end).step_by(len / 97 + 1).chain([end - 1]);
                         for first in (0..slabs.elements).step_by(len).step_by(1 + shape[0] / 999) {
-                            assert!(cells.clone().all(|at| chunks.contains(&chunk(first + at))));
+                            assert!(cells.clone().all(|at| holds(&chunks, first + at)));
                         }
                     }
                 }
@@ -201,7 +211,7 @@ mod tests {
     fn a_quarter_of_the_rows_of_long_forcing_is_under_a_third_of_its_chunks() {
         let slabs = Slabs::new(&[8760, 181, 181], Some(Precision::Single));
         let rows = Stretch { is_of_records: true, start: 45 * 181, end: 90 * 181 };
-        assert!(3 * slabs.chunks(&[rows]).len() * CHUNK_BYTES < slabs.bytes() as usize);
+        assert!(3 * slabs.sections(&[rows]).len() * CHUNK_BYTES < slabs.bytes() as usize);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The names of blobs and their chunks, and the form in which a chunk is kept and sent.
 
+use crate::Sections;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::fmt;
@@ -131,6 +132,10 @@ impl Blob {
         ChunkId { group: self.group, name: self.hash, index, home: self.home }
     }
 
+    pub fn chunk_len(self, index: u64) -> usize {
+        CHUNK_BYTES.min((self.len as usize).saturating_sub(index as usize * CHUNK_BYTES))
+    }
+
     /// An empty blob has one chunk too.
     pub fn chunks(self) -> impl Iterator<Item = ChunkId> {
         let count = self.len.div_ceil(CHUNK_BYTES as u64).max(1);
@@ -173,6 +178,15 @@ impl ChunkId {
 
     pub(crate) fn seal(self, payload: Bytes, hash: Hash) -> Sealed {
         Sealed { checksum: self.checksum(hash), payload }
+    }
+
+    /// Some sections of a sound chunk, end to end. They are sealed under a name of their own, so
+    /// that they can never pass for the chunk.
+    pub(crate) fn excerpt(self, Sealed { payload, .. }: &Sealed, some: Sections) -> (Self, Sealed) {
+        let bytes = Vec::from_iter(some.runs(payload.len()).map(|run| &payload[run])).concat();
+        let name = Hash::of(&[&self.name.0[..], &some.0.to_le_bytes()].concat());
+        let (id, hash) = (Self { name, ..self }, Hash::of(&bytes));
+        (id, id.seal(bytes.into(), hash))
     }
 
     /// Gives the payload's hash, unless the chunk is damaged.

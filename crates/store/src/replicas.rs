@@ -3,7 +3,8 @@
 use crate::ranking::{USUAL_HOLDERS, extra_copies, ranked};
 use crate::silence::{Unanswered, Watched};
 use crate::{
-    Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Home, Reply, Request, Result, Zones, blocking,
+    Blob, CHUNK_BYTES, ChunkId, Error, Group, Hash, Home, Reply, Request, Result, Sections, Zones,
+    blocking,
 };
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -199,10 +200,26 @@ impl Store {
         &self,
         blob: Blob,
         indices: &[u64],
+        take: impl FnMut(u64, Bytes) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let whole = indices.iter().map(|&index| (index, Sections::ALL)).collect();
+        self.read_sections(blob, &whole, take).await
+    }
+
+    /// The same for some sections of each, which come end to end.
+    pub async fn read_sections<E: From<Error>>(
+        &self,
+        blob: Blob,
+        wanted: &BTreeMap<u64, Sections>,
         mut take: impl FnMut(u64, Bytes) -> Result<(), E>,
     ) -> Result<(), E> {
-        let read = |&index| self.get_chunk(blob.chunk(index)).map_ok(move |read| (index, read.0));
-        let reads: Vec<_> = indices.iter().map(read).collect();
+        let read = |(&index, &sections): (&u64, &Sections)| {
+            let (id, len) = (blob.chunk(index), blob.chunk_len(index));
+            let is_whole = sections.bytes(len) == len;
+            let request = if is_whole { Request::Get(id) } else { Request::Excerpt(id, sections) };
+            self.ask_holders(id, request).map_ok(move |read| (index, read.0))
+        };
+        let reads: Vec<_> = wanted.iter().map(read).collect();
         let mut reads = stream::iter(reads).buffer_unordered(CHUNKS_AT_ONCE);
         while let Some((index, payload)) = reads.try_next().await? {
             take(index, payload)?;
@@ -377,6 +394,10 @@ impl Store {
 
     /// Gives the payload and its hash.
     pub(crate) async fn get_chunk(&self, id: ChunkId) -> Result<(Bytes, Hash)> {
+        self.ask_holders(id, Request::Get(id)).await
+    }
+
+    async fn ask_holders(&self, id: ChunkId, request: Request) -> Result<(Bytes, Hash)> {
         let mut nodes = self.ranked(id);
         let usual = (USUAL_HOLDERS + extra_copies(nodes.len())).min(nodes.len());
         let holders = &mut nodes[..usual];
@@ -386,13 +407,13 @@ impl Store {
         }
         holders.sort_by_key(|node| *node != self.me);
         let Some(silence) = self.silence else {
-            return self.fetch(nodes, Request::Get(id), id.name).await;
+            return self.fetch(nodes, request, id.name).await;
         };
         let watched = Watched::new(self.peers.clone());
         let store = Self::new(watched.clone(), self.me.clone());
         tokio::select! {
             biased;
-            read = store.fetch(nodes, Request::Get(id), id.name) => read,
+            read = store.fetch(nodes, request, id.name) => read,
             error = watched.until_silent(silence) => Err(error),
         }
     }
@@ -463,7 +484,7 @@ impl Store {
         while got.nodes.len() < copies.required || zones.is_some_and(|it| !it.part(&got.nodes)) {
             match timeout(wait, open.next()).await {
                 // Holders are slow when many read from them, and each further request adds to that.
-                Err(_) if matches!(request, Request::Get(_)) => wait *= 2,
+                Err(_) if matches!(request, Request::Get(_) | Request::Excerpt(..)) => wait *= 2,
                 Ok(None) | Err(_) => {}
                 Ok(Some(Ok((Ok(Reply::Missing), _)))) => open.extend(ask_next(&got)),
                 Ok(Some(Ok((Ok(reply), node)))) => {

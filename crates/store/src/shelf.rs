@@ -1,6 +1,6 @@
 //! One node's chunks.
 
-use crate::{ChunkId, Disk, Error, Group, Hash, Result, Sealed, blocking};
+use crate::{ChunkId, Disk, Error, Group, Hash, Result, Sealed, Sections, blocking};
 use ebbtide_persist::{Verdict, is_full};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +23,8 @@ const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
 pub enum Request {
     Put(ChunkId, Sealed),
     Get(ChunkId),
+    /// Checks the whole chunk, and sends only these sections.
+    Excerpt(ChunkId, Sections),
     /// Reads the chunk, but does not send it.
     Check(ChunkId),
     /// The same, for one who would delete its own copy. A node that is leaving or drained refuses.
@@ -98,6 +100,10 @@ impl Shelf {
         let reply = match request {
             Request::Put(id, sealed) => self.take(id, &sealed).map(|()| Some(Reply::Whole))?,
             Request::Get(id) => found(id, self.get(id)?),
+            Request::Excerpt(id, sections) => self.get(id)?.map(|whole| {
+                let (id, sealed) = id.excerpt(&whole, sections);
+                Reply::Chunk(id, sealed)
+            }),
             Request::Check(id) => self.get(id)?.map(|_| Reply::Whole),
             Request::Confirm(_) | Request::Vouch(_) if self.is_leaving.load(SeqCst) => {
                 return Err(self.leaving());

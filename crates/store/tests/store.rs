@@ -268,6 +268,31 @@ async fn some_chunks_are_read_without_the_rest() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sections_come_only_from_a_sound_chunk_and_over_a_sound_link() {
+    use ebbtide_store::{SECTION_BYTES as S, Sections};
+    let (nodes, whole) = (Nodes::new(1), content(3 * S + 5));
+    let store = nodes.store(0);
+    let blob = store.put(GROUP, whole.clone(), ONE).await.unwrap();
+    let wanted = [(0, Sections::ALL - Sections::covering(S..2 * S))].into();
+    let read = async || {
+        let mut found = Vec::new();
+        let take = |_, bytes| {
+            found.extend(bytes);
+            Ok::<_, Error>(())
+        };
+        store.read_sections(blob, &wanted, take).await.map(|()| found)
+    };
+    assert!(read().await == Ok([&whole[..S], &whole[2 * S..]].concat()));
+    *nodes.garbles.lock().unwrap() = (false, true);
+    assert!(matches!(read().await, Err(Error::Unavailable(_))));
+    *nodes.garbles.lock().unwrap() = (false, false);
+    let mut stored = std::fs::read(&nodes.files(0)[0]).unwrap();
+    stored[100] ^= 1;
+    std::fs::write(&nodes.files(0)[0], stored).unwrap();
+    assert!(matches!(read().await, Err(Error::Lost(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_chunk_that_reads_wrong_is_kept_but_not_counted() {
     let nodes = Nodes::new(1);
     let (store, mut upkeep) = (nodes.store(0), nodes.upkeep(0));

@@ -4,7 +4,7 @@ use super::{Deal, Dealing, Planned, Portion, Reads};
 use bytes::Bytes;
 use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::{Capacity, Layout, Result, limits, wire};
-use ebbtide_runtime::{BlockSeat, Graph, PlannedJob, stretches_to_deliver};
+use ebbtide_runtime::{BlockSeat, Graph, PlannedJob, Summary, stretches_to_deliver};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +59,7 @@ impl Dealer {
     }
 
     /// One for each block. They all run the program of the first.
-    pub fn block_portions(&self, job: &PlannedJob) -> Vec<Portion> {
+    pub fn block_portions(&self, summary: &Summary, job: &PlannedJob) -> Vec<Portion> {
         let portion = |(block, seat): (usize, &BlockSeat)| Portion {
             threads: seat.threads,
             work: self.graph.ranks[block].work,
@@ -69,7 +69,14 @@ impl Dealer {
             area: job.area(block),
             ..self.portion(seat.machine, 1, &[0])
         };
-        job.block_seats.iter().enumerate().map(portion).collect()
+        let mut portions = Vec::from_iter(job.block_seats.iter().enumerate().map(portion));
+        for name in Vec::from_iter(portions[0].reads.keys().cloned()) {
+            let own = summary.stretches_by_block(job, &name).into_iter().flatten();
+            for (portion, stretches) in portions.iter_mut().zip(own) {
+                portion.reads.insert(name.clone(), stretches);
+            }
+        }
+        portions
     }
 
     fn portion(&self, seat: usize, threads: usize, ranks: &[u32]) -> Portion {

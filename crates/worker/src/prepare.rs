@@ -115,7 +115,7 @@ pub fn plan(planning: Planning) -> Result<Planned> {
     let earlier = earlier.filter(|deal| is_plain && fits(deal, &job, &seats));
     let (mut workers, follows_speeds) = match earlier {
         Some(deal) => (dealer.portions(&deal.ranks), deal.follows_speeds),
-        None if !is_plain => (dealer.block_portions(&job), true),
+        None if !is_plain => (dealer.block_portions(&summary, &job), true),
         None => {
             let share = |seat: &Capacity| MachineShare {
                 cores: seat.cores,

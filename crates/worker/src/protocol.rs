@@ -118,7 +118,7 @@ pub struct Need {
     pub piece: u32,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Compilation {
     pub program: Bytes,
     pub ranks: u32,

@@ -39,7 +39,7 @@ impl Lead {
                     let read =
                         portions[seat].values().filter_map(|portion| portion.reads.get(name));
                     // An input of the wrong shape is the workers' to report.
-                    let chunks = input.slabs().chunks(read.flatten());
+                    let chunks = input.slabs().sections(read.flatten());
                     let enclosed = all.clone().filter(|_| !chunks.is_empty());
                     let (slot, reuse) = match input.streamed {
                         Some(_) => (blob.hash, Reuse::AnyJob),

@@ -72,6 +72,11 @@ impl Sizes {
         }
     }
 
+    /// As in [`Edges::placed`].
+    pub fn corner_of(&self, read: Value) -> Option<[isize; 2]> {
+        self.edges.placed.get(&read).copied()
+    }
+
     /// The elements that an array's block should have room for.
     pub fn room(&self, len: usize) -> usize {
         let next = self.rooms.get(self.rooms.partition_point(|&room| room < len));

@@ -2,6 +2,7 @@
 
 use super::account::{self, Account};
 use super::cost::StepCosts;
+use super::reads::{BlockRead, block_reads};
 use super::{Goal, Graph, Output, ResultSize, backlog, gathers, limits, windows};
 use crate::code::{Sizes, check_fields};
 use crate::{Compared, Error};
@@ -43,6 +44,7 @@ pub struct Summary {
     /// What the first block and each other one hold, however few their cells.
     pub(super) without_fields: Option<[Account; 2]>,
     pub(super) halo_depth: usize,
+    pub(super) block_reads: Option<Vec<BlockRead>>,
     /// By class.
     pub(super) accounts: Vec<Account>,
     pub(super) costs: Vec<Vec<StepCosts>>,
@@ -136,6 +138,7 @@ impl CompiledJob {
             outputs: outputs(program),
             phases,
             sums_lag: windows::sums_lag(&classes),
+            block_reads: sizes.frame.as_ref().map(|_| block_reads(&classes[0], &sizes)),
             sizes,
             without_fields,
             halo_depth: ebbtide_blocks::halo_depth(source.row_kernels()),

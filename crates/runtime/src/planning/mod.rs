@@ -18,7 +18,8 @@ mod machine;
 mod occasions;
 pub(crate) mod partition;
 mod plan;
-pub(crate) mod results;
+pub(crate) mod reads;
+mod results;
 mod slow;
 mod windows;
 

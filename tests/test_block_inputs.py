@@ -1,0 +1,57 @@
+"""A machine fetches only the rows of the inputs that its block holds."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+from faults import Job
+from harness import ask, nodes
+
+import ebbtide as eb
+
+# Rows and records end in the middle of the store's sections, and each field spans two chunks.
+SHAPE = 3001, 103
+DICE = np.random.default_rng(0)
+INPUTS = {"start": DICE.random(SHAPE), "wind": DICE.random((3, *SHAPE))}
+OPTIONS = {"ranks": 3, "wrt": "start", "max_recompute": 100, "disk": 0, "memory": "128MiB"}
+
+
+def blown(comm, inputs):
+    grid = eb.Grid(comm, SHAPE, halo=1)
+
+    def step(u, n):
+        wind = grid.at(grid.read_padded(inputs["wind"], n % 3), y=-1)
+        return u + 0.1 * wind * (grid.at(grid.exchange(u), y=1) - u)
+
+    # Every block reads this one cell, besides its own rows.
+    start = grid.read(inputs["start"]) * inputs["start"][1500, 50]
+    eb.add_misfit(eb.time_loop(step, start, int(inputs["steps"])) ** 2)
+
+
+def copied_bytes(node):
+    """In its unnamed files, without their holes."""
+    total = 0
+    for link in Path(f"/proc/{node.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if link.readlink().parent.name == "scratch":
+                total += 512 * link.stat().st_blocks
+    return total
+
+
+@pytest.mark.parametrize("machines", [2, 3])
+def test_each_block_gets_all_that_it_reads(cluster, machines):
+    inputs, options = INPUTS | {"steps": 4}, OPTIONS | {"cluster": cluster, "fresh": True}
+    alone = eb.gradient(blown, inputs, machines=1, **options).checksum
+    job = Job(eb.submit(blown, inputs, machines=machines, **options).id, cluster=cluster)
+    assert job.checksum() == alone and job.status()["machines"] == machines
+
+
+def test_three_machines_fetch_under_half_of_the_inputs_each(cluster):
+    job = eb.submit(blown, INPUTS | {"steps": 10**6}, machines=3, cluster=cluster, **OPTIONS)
+    try:
+        Job(job.id, cluster=cluster).until(lambda it: it["forward_steps"], "a step")
+        copied = sum(map(copied_bytes, nodes(cluster)))
+    finally:
+        job.cancel()
+    assert 1 <= copied / sum(field.nbytes for field in INPUTS.values()) < 1.5
