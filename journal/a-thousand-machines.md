@@ -64,3 +64,9 @@ not do, since the system takes 4 MB for each socket. Readers use all five holder
   plans it first.
 - The coastal job took 27 to 37 s to save. The merger took every block to send whole gradients, though only the first has any. By reckoning that made some 370 batches, each a call to all machines. Only the first is counted now, which has not been timed.
 - Every heat job moved its ranks once, to the faster machines, which cost it about 3 s.
+
+## The second question
+
+Blocks now fetch only their own rows, workers run below their node, and a controller has another node compile. Does a cluster of 1,000 real machines then start the coastal job
+in time, give up no sound node, and outlive its leader and a zone? Processes of one machine cannot say, since they have no slow link and no core of their own.
+If that size cannot be had, a narrower question is left: does fetching less shorten the start on real links? On loopback it changed the bytes, but not the time.
