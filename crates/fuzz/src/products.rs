@@ -115,15 +115,17 @@ fn hessian_agrees(case: &Case, [u, v]: [&Vector; 2]) -> Result<bool, Stop> {
             dot(&negated(v), &times(&negated(u))?.gradients),
         ];
         let is_odd = (0..2).all(|i| are_close([sides[i], opposite[i]], SYMMETRY));
+        // This comes first, since the runs below may be refused.
+        ensure(times_v.kinks > 0 && !is_odd, || {
+            format!("the Hessian is not symmetric: {sides:?}")
+        })?;
         // Differences on the product's own side must confirm it, unless the misfit jumps there.
         let mut is_confirmed = (at(1e-11)?.misfit - at(0.0)?.misfit).abs() > 1e-7 * size;
         for step in [1e-7, 1e-9, 1e-11] {
             let curvature = (slope(2.0 * step)?[0] - slope(step)?[0]) / step;
             is_confirmed |= are_close([sides[0], [curvature, 0.0]], ONE_SIDED);
         }
-        ensure(times_v.kinks > 0 && !is_odd && is_confirmed, || {
-            format!("the Hessian is not symmetric: {sides:?}")
-        })?;
+        ensure(is_confirmed, || format!("differences refute a product at a kink: {sides:?}"))?;
     }
     Ok(are_close([sides[0], [(above - below) / 2e-7, 0.0]], 1e-7))
 }
