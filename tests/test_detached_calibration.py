@@ -1,5 +1,6 @@
 """Calibrations whose search runs in the cluster. Each must have the bits of `eb.calibrate`."""
 
+import pickle
 import random
 import signal
 from functools import partial
@@ -292,8 +293,26 @@ def test_what_stops_a_calibration_stops_a_detached_one(empty_desk):
         submit(CHAIN, callback=print)
     with pytest.raises(eb.InputError, match="within the `bounds`"):
         submit(CHAIN, bounds=(0, 1))
-    with pytest.raises(eb.InputError, match="error bars need the model"):
-        submit(CHAIN, iterations=1).result(progress=False).posterior()
+
+
+def test_a_detached_calibration_has_the_same_error_bars(empty_desk):
+    def model(comm, inputs):
+        x = inputs["x"][...]
+        eb.add_residuals(inputs["weight"][...] * (x * np.sum(x) - 3))
+
+    inputs = {"x": np.linspace(1, 2, 4), "weight": np.arange(1.0, 5)}
+    same = {"wrt": "x", "prior_sigma": 0.5, "mask": np.arange(4) > 0, "iterations": 3}
+    same |= {"dir": empty_desk.store, "progress": False}
+    job = eb.submit_calibration(model, inputs, **same)
+    attached = eb.calibrate(model, inputs, **same)
+    expected = attached.posterior().std["x"]
+    for array in inputs.values():
+        array *= 2  # As a script might, for its next calibration.
+    for best in (job.result(progress=False), attached):
+        xr.testing.assert_identical(best.posterior().std["x"], expected)
+    for other in (eb.Job(job.id, dir=empty_desk.store), pickle.loads(pickle.dumps(job))):
+        with pytest.raises(eb.InputError, match="error bars need the model"):
+            other.result(progress=False).posterior()
 
 
 def test_a_plain_run_can_be_submitted(desk):

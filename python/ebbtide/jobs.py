@@ -5,6 +5,8 @@ from datetime import datetime
 from typing import Any, Unpack
 
 from ebbtide import _native
+from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.saved import SavedCalibration, is_calibration
 from ebbtide.errors import Error
 from ebbtide.files import Dataset, Outline, Source
@@ -75,6 +77,11 @@ class Job(Summarised):
         self.id = id
         self._cluster, self._dir = cluster, dir
         self._inputs: Source | Outline = {} if inputs is None else inputs
+        #: What a calibration's error bars need.
+        self._problem: tuple[Objective, Controls] | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_problem": None}
 
     def __repr__(self) -> str:
         """It asks the cluster."""
@@ -99,7 +106,7 @@ class Job(Summarised):
             result = Result(outcome, self._inputs)
         else:
             result = fetched(outcome, Dataset(self._inputs))
-        return SavedCalibration(result) if is_calibration(result) else result
+        return SavedCalibration(result, self._problem) if is_calibration(result) else result
 
     def cancel(self) -> JobReport:
         return JobReport(*self._ask(_native.cancel))

@@ -65,4 +65,5 @@ def submit_calibration(
         )
     submitted = Job(id, cluster=cluster, dir=dir)
     submitted._inputs = objective._dataset.outline()._replace(sources=native.sources())
+    submitted._problem = objective, controls
     return submitted

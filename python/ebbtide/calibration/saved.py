@@ -1,11 +1,14 @@
 """The result of a calibration whose search ran in the cluster."""
 
 import json
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
 
 from ebbtide import _native
+from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.objective import Objective
+from ebbtide.calibration.posterior import Posterior
 from ebbtide.calibration.result import Calibration, Iteration, Stats
 from ebbtide.errors import InputError
 from ebbtide.files.dataset import as_input
@@ -21,9 +24,12 @@ def is_calibration(result: Result) -> bool:
 
 
 class SavedCalibration(Calibration):
-    """It has no model, so any program can fetch it."""
+    """Any program can fetch it, but only the one that submitted it has its `problem`."""
 
-    def __init__(self, result: Result) -> None:
+    def __init__(self, result: Result, problem: tuple[Objective, Controls] | None = None) -> None:
+        self._has_model = problem is not None
+        if problem is not None:
+            self._objective, self._controls = problem
         figures, self._inputs = json.loads(result._outcome.notes[NOTE]), result._inputs
         arrays = dict(result._outcome.outputs())
         arrays |= {name: labelled(x, None).values for name, x in result._outputs_on_disk.items()}
@@ -43,11 +49,14 @@ class SavedCalibration(Calibration):
         )
         self._ended(figures["converged"], _native.printable(figures["reason"]))
 
-    def posterior(self, modes: int = 50, *, cluster: Cluster | Place | None = None) -> NoReturn:
-        raise InputError(
-            "error bars need the model. Call `eb.calibrate` with the same arguments, which finds "
-            "the gradients saved on the cluster, and ask its result for them"
-        )
+    def posterior(self, modes: int = 50, *, cluster: Cluster | Place | None = None) -> Posterior:
+        if not self._has_model:
+            raise InputError(
+                "error bars need the model, which a job's id does not give. Call `eb.calibrate` "
+                "with the same arguments, which finds the gradients saved on the cluster, and ask "
+                "its result for them"
+            )
+        return super().posterior(modes, cluster=cluster)
 
     def _files(self) -> tuple[str | None, set[str]]:
         return self._inputs.path, self._inputs.sources
