@@ -17,4 +17,7 @@ A loop over batches within a step would add a whole field's cotangent in each tu
 **Placing.** On a curved grid, a tree's search and Newton's method in NumPy took 44 s of CPU for ten million points. With Newton's method in Rust, started from the grid's middle, and the tree only for the points that it loses, that was 13 s.
 The two changes were not timed apart. On a straight grid it is 5 to 7 s, half of it in sorting the times and searching the axes.
 
-**Left open.** The modelled values cannot be recorded in the points' own order, and faces must be averaged to centres first.
+**The sea floor.** Every layer first counted as water, so with fixed levels a cast was blended with rock. Nothing in a field shows which layers are rock, so `wet` must be given.
+Each layer's weights are shared among its own wet corners before the layers are blended. One division by the sum of all eight would pull a cast beside a slope towards the layer above.
+
+**Left open.** A point wholly below the model's floor fails the job, and `drop_outside` cannot find it. The modelled values cannot be recorded in the points' own order, and faces must be averaged to centres first.

@@ -66,10 +66,40 @@ The difference between the two rows leaves out what a job does only once. The ta
 
 On 16 plain ranks, with 256 x 256 x 16 cells and two threads of the loaded machine, one run gave 1.98, 1.54 and 2.87.
 
+### An attempt at the three aims
+
+These are seconds of CPU in the cluster's processes, on 1024 x 1024 x 16 cells, 60 steps, 32 ranks and four threads, after a run that compiled. The machine's load was 16 to 29, on 32 cores.
+
+| | Three runs | Ratio of medians | Aim |
+|---|---|---|---|
+| Forward | 3.9, 4.1, 4.4 | | |
+| `jvp` | 14.0, 11.4, 10.7 | 2.8 | 2.5 |
+| Gradient | 23.4, 23.6, 23.0 | | |
+| `gauss_newton` | 33.7, 33.7, 31.1 | 1.44 | 1.5 |
+| `hvp` | 84.5, 85.1, 77.6 | 3.6 | 3 |
+
+**The floor.** A sum's tangent makes one operation two, and a product's makes it four. The momentum kernel's source has 201 operations, loads and stores, and its tangent's has 493, which is 2.45 times as many.
+That count does not weigh a line by its layers. So the aim for `jvp` leaves almost nothing for the caches, which must hold twice the fields. `hvp` differentiates that program, so its floor should be near 2.45 gradients.
+`gauss_newton` is a `jvp` and a gradient, which at that floor would be 1.43 gradients. By samples, the kernels alone took 2.7 and 3.3 forward runs in two runs of `jvp`, and 4.1 gradients in one of `hvp`.
+
+**The guess** was that the tangent's care for infinities is what costs. Leaving that care out is unsound, but bounds what a cheaper form could gain. The variants took turns, on a machine with up to twice as much load as cores.
+
+| | `jvp`, 60 steps, five runs | `hvp`, 20 steps, three runs |
+|---|---|---|
+| As it is | 10.6 to 16.0, median 13.9 | 24.4 to 29.3 |
+| With no `t - t` | 12.3 to 17.8, median 14.6 | 19.6 to 27.0 |
+| With plain products too, in place of guarded ones | 11.7 to 17.6, median 15.5 | 22.9 to 25.5 |
+
+No gain stands out from the noise, so nothing was changed. In the opposite order the last variant seemed to cut `hvp` from 33 s to 22, but there the other always ran just after a gradient, which uses half the memory.
+A grid of 256 x 4096 cells, whose rows are shorter, did not help `jvp` either: 15.3 to 19.6 s, for forward runs of 3.9 to 4.6. Narrower tiles, and fewer steps in a sweep for twice the fields, were not tried.
+
 ## Random programs
 
 Of 3,000 programs beyond the usual 400, none broke the identity between `jvp` and `vjp` or the Hessian's symmetry. 273 were refused, for a custom rule or a number that was not finite, and the test does not check that such a refusal was needed.
 Differences of gradients confirmed the Hessian's product in 2,347 of the other 2,727. The generator plants ties and roots at rest, which spoil differences, but the rest were not looked into one by one.
+
+Mistakes were planted to try the check of products at kinks. With the wrong side of every tie, symmetry alone failed none of 400 programs, and one-sided differences failed five.
+Only six programs reach that check, and a tie broken by one operand's tangent alone passed both.
 
 ## The posterior
 
