@@ -7,6 +7,7 @@ use ebbtide_controller::ledger::Stamp;
 use ebbtide_protocol::JobId;
 use ebbtide_protocol::timeouts::PAYLOADS_KEPT;
 use ebbtide_store::blocking;
+use ebbtide_worker::Portion;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -31,12 +32,12 @@ pub enum Ending {
 }
 
 impl Caches {
-    /// A file for each of an epoch's workers, given their ranks.
-    pub fn lend(
+    /// A file for each of an epoch's workers.
+    pub fn lend<'a>(
         &self,
         node: &Node,
         (job, epoch): (JobId, Stamp),
-        workers: impl Iterator<Item = Vec<u32>>,
+        workers: impl Iterator<Item = &'a Portion>,
         ending: impl Future<Output = Ending> + Send + 'static,
     ) -> Vec<Option<PathBuf>> {
         tokio::spawn(self.clone().take_back(job, epoch, ending));
@@ -44,9 +45,12 @@ impl Caches {
         let cache = caches.entry(job).or_default();
         let mut older = std::mem::take(&mut cache.files);
         cache.epoch = epoch;
-        let lend = |ranks: Vec<u32>| {
+        let lend = |portion: &Portion| {
+            let ranks = Vec::from_iter(portion.pieces.keys().copied());
             let new = || node.host.cache_file().ok().filter(|_| !cache.is_barred);
-            let file = older.remove(&ranks).or_else(new)?;
+            // A block reads no halos of an earlier epoch, and must not wait while they are freed.
+            let file =
+                if portion.area.is_some() { new() } else { older.remove(&ranks).or_else(new) }?;
             Some(cache.files.entry(ranks).or_insert(file).path())
         };
         let paths = workers.map(lend).collect();

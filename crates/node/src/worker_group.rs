@@ -330,8 +330,7 @@ impl WorkerGroup {
         let inputs: BTreeMap<_, _> = inputs.collect();
         let count = Unnamed::in_memory()?;
         let count = self.count.get_or_init(|| count).path();
-        let ranks = portions.values().map(|portion| portion.pieces.keys().copied().collect());
-        let caches = node.caches.lend(node, (config.job, self.epoch), ranks, self.ending());
+        let caches = node.caches.lend(node, (config.job, self.epoch), portions.values(), self.ending());
         let workers = portions.into_iter().zip(writers);
         for ((handle, cache), ((worker, portion), writers)) in
             handles.iter().zip(caches).zip(workers)

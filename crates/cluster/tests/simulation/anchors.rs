@@ -13,12 +13,16 @@ use std::time::Duration;
 /// Steps and snapshots. A checkpoint costs about six steps here, so only the first can afford its anchors.
 const ROOMY: [u64; 2] = [6000, 100];
 const CRAMPED: [u64; 2] = [3000, 50];
+const BRIEF: [u64; 2] = [400, 50];
 
 pub const DEAR: (&str, fn()) = ("dear anchors", || a_loss_adds_few_repeats(CRAMPED));
-pub const SCENES: [(&str, fn()); 3] = [
+pub const SCENES: [(&str, fn()); 6] = [
     ("anchors", || a_loss_adds_few_repeats(ROOMY)),
     ("second loss", so_does_another_as_the_first_machine_wakes),
     ("damaged anchors", anchors_that_are_damaged_in_every_copy_cost_only_time),
+    ("damaged halos", a_damaged_halo_is_never_used),
+    ("old halos", blocks_resume_with_no_old_halos_to_clear),
+    ("loss in a move", a_machine_may_be_lost_while_the_borders_move),
 ];
 
 fn a_loss_adds_few_repeats(size: [u64; 2]) {
@@ -60,6 +64,50 @@ fn anchors_that_are_damaged_in_every_copy_cost_only_time() {
     assert!(resumed_from.unwrap().reversed_steps > 0, "the reversed steps were given up");
 }
 
+fn a_damaged_halo_is_never_used() {
+    let job = Reversal::submit(BRIEF);
+    job.storm.world.network.shared().workers.are_caches_sound = true;
+    let job = job.turned();
+    let caches = job.storm.world.network.shared().workers.caches.clone();
+    // The lowest bit of every number, which no check of a model would notice.
+    caches[chance::below(caches.len())].bytes().iter_mut().step_by(8).for_each(|byte| *byte ^= 1);
+    assert_eq!(job.finish().0.recoveries, 1);
+}
+
+fn blocks_resume_with_no_old_halos_to_clear() {
+    let mut job = Reversal::submit(BRIEF);
+    until(&mut job.storm, &job.user, job.job, |status| status.checkpoint.is_some());
+    job.storm.begin(Fault::KillWorker);
+    until(&mut job.storm, &job.user, job.job, |status| status.recoveries > 0 && runs_on(status, 3));
+    assert_eq!(job.storm.world.network.shared().workers.caches.len(), 3 + 3);
+}
+
+/// The old division has ended, and the new one has no checkpoint yet.
+fn a_machine_may_be_lost_while_the_borders_move() {
+    let mut job = Reversal::submit(BRIEF);
+    let before = until(&mut job.storm, &job.user, job.job, |status| status.checkpoint.is_some());
+    let [slow, victim] = [(); 2].map(|()| machine_at(&before.nodes[chance::below(3)]));
+    let network = job.storm.world.network.clone();
+    network.shared().workers.speeds = (0..4).map(|it| if it == slow { 0.5 } else { 1.0 }).collect();
+    let newest_worker = || network.shared().workers.running.keys().max().copied();
+    let (old, end) = (newest_worker(), now() + Duration::from_secs(300));
+    while newest_worker() <= old {
+        assert!(now() < end, "the job does not move");
+        job.storm.pass(Duration::from_millis(20));
+    }
+    job.storm.pass(chance::millis(0..1000));
+    job.storm.hold([Fault::Crash, Fault::Pause][chance::below(2)](victim));
+    job.user.machines.retain(|&machine| machine != victim);
+    let moved = until(&mut job.storm, &job.user, job.job, |status| status.recoveries > 0);
+    let resumed = until(&mut job.storm, &job.user, job.job, |status| {
+        status.recoveries > 1 && runs_on(status, 3)
+    });
+    let steps = |status: Status| status.resumed_from.unwrap().forward_steps;
+    assert_eq!(steps(resumed), steps(moved), "the move's own checkpoint was given up");
+    job.storm.relent();
+    job.finish();
+}
+
 struct Reversal {
     storm: Storm,
     user: User,
@@ -69,7 +117,21 @@ struct Reversal {
 }
 
 impl Reversal {
-    fn new([steps, snapshots]: [u64; 2]) -> Self {
+    fn new(size: [u64; 2]) -> Self {
+        Self::submit(size).turned()
+    }
+
+    fn turned(mut self) -> Self {
+        // The whole first pass is longer than one wait may be.
+        for done in (1..=10).map(|tenth| tenth * self.steps / 10) {
+            until(&mut self.storm, &self.user, self.job, move |status| {
+                status.checkpoint.is_some_and(|at| at.forward_steps + at.reversed_steps > done)
+            });
+        }
+        self
+    }
+
+    fn submit([steps, snapshots]: [u64; 2]) -> Self {
         let (mut storm, user) = Storm::new(4, 3, None);
         storm.pass(Duration::from_secs(10));
         let (mut work, program) = blocks::work_and_program(Plan::Wait, 6, steps);
@@ -83,12 +145,6 @@ impl Reversal {
         }
         let (checksum, submitter) = (work.expected.clone().unwrap(), user.clone());
         let job = storm.complete("a submission", async move { submitter.submit(&work).await });
-        // The whole first pass is longer than one wait may be.
-        for done in (1..=10).map(|tenth| tenth * steps / 10) {
-            until(&mut storm, &user, job, move |status| {
-                status.checkpoint.is_some_and(|at| at.forward_steps + at.reversed_steps > done)
-            });
-        }
         Self { storm, user, job, checksum, steps }
     }
 

@@ -49,6 +49,8 @@ pub struct Workers {
     ports: u16,
     pub files: Vec<Vec<u8>>,
     pub caches: Vec<Arc<MemoryVolume>>,
+    /// Whether they are spared their random troubles.
+    pub are_caches_sound: bool,
 }
 
 /// What is wrong with a machine whose node answers.
@@ -351,7 +353,9 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         if let Some(event) = last_words {
             return line.events.send(event).await.ok();
         }
-        cache.iter().chain(&snapshots).for_each(|volume| trouble(volume));
+        if !network.shared().workers.are_caches_sound {
+            cache.iter().chain(&snapshots).for_each(|volume| trouble(volume));
+        }
         for peer in &mut peers {
             match peer.listen(&network, machine, me) {
                 Ok(bytes) => assert_eq!(receiver.receive(peer.worker, &bytes), bytes.len()),
