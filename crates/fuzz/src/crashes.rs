@@ -75,7 +75,7 @@ pub fn run(jobs: &[PlannedJob], inputs: &Inputs, seed: u64) -> Result<(Outcome, 
             }
             sides.iter().flat_map(|side| side.take(Duration::ZERO)).for_each(|c| durable.store(&c));
             if rng.u8(..4) == 0 {
-                let proposals: Vec<_> = sides.iter().map(|side| side.propose(0)).collect();
+                let proposals: Vec<_> = sides.iter().map(|side| side.propose()).collect();
                 let latest = proposals.iter().max().filter(|_| !proposals.contains(&None));
                 sides.iter().for_each(|side| side.decide(latest.copied().flatten()));
             }

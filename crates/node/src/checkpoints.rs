@@ -86,7 +86,7 @@ impl Node {
 impl WorkerGroup {
     pub(super) async fn locate(
         &self,
-        order: impl Fn() -> Order,
+        order: fn() -> Order,
     ) -> Result<Option<Boundary>, EpochError> {
         let mut handles = self.handles.lock().await;
         let proposals = try_join_all(handles.iter_mut().map(|handle| async {

@@ -55,9 +55,9 @@ pub enum Task {
     Run,
     /// Keeps a deal for a later `Recall`.
     Retain(Hash, Deal),
-    /// Gives the earliest boundary that all the workers can still capture, if any, plus so many steps.
-    Propose(u64),
-    /// Gives the earliest, and holds no rank up.
+    /// Gives the earliest boundary that all the workers can still capture, if any.
+    Propose,
+    /// Gives the same, and holds no rank up.
     Locate,
     /// Stores a checkpoint, and gives what it wrote or why it could not.
     Capture(Capture),
@@ -217,7 +217,7 @@ impl WorkerGroup {
                 node.deals.retain(key, deal);
                 wire::encode(&Ok::<_, EpochError>(()))
             }
-            Task::Propose(ahead) => wire::encode(&self.locate(|| Order::Propose(ahead)).await),
+            Task::Propose => wire::encode(&self.locate(|| Order::Propose).await),
             Task::Locate => wire::encode(&self.locate(|| Order::Locate).await),
             Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
             Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().indices)),

@@ -202,19 +202,19 @@ impl Checkpoints {
         Boundary::at_place(self.reached.iter().map(|it| it.0.load(SeqCst)).fold(0, u64::max))
     }
 
-    /// A boundary that this worker can still save: the earliest, or in the first pass one so many
-    /// steps `ahead` of that. Its ranks stop there until [`decide`](Self::decide). `None` while the
-    /// last checkpoint is under way, since the budget has room for only one.
-    pub fn propose(&self, ahead: u64) -> Option<Boundary> {
+    /// The earliest boundary that this worker can still save. Its ranks stop there until
+    /// [`decide`](Self::decide). `None` while the last checkpoint is under way, since the budget
+    /// has room for only one.
+    pub fn propose(&self) -> Option<Boundary> {
         let mut round = self.round.lock();
         if round.unwritten > 0 {
             return None;
         }
         // A rank notes its boundary and then reads the flag, so it is seen here or it sees this.
         self.is_open.store(true, SeqCst);
-        let proposed = self.next_boundary().advanced(ahead);
-        (round.order, round.started) = (Order::HoldAt(proposed), Instant::now());
-        Some(proposed)
+        let earliest = self.next_boundary();
+        (round.order, round.started) = (Order::HoldAt(earliest), Instant::now());
+        Some(earliest)
     }
 
     /// Lets the ranks go on, to save the first boundary that is not before the given one. That

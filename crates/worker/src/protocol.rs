@@ -35,9 +35,8 @@ pub enum Order {
     Listen(usize),
     /// Answered, in the end, by [`Event::Done`].
     Run(Box<Assignment>),
-    /// Answered by [`Event::Proposed`]. No rank passes the proposal until the next order. In the
-    /// first pass it lies so many steps ahead of them.
-    Propose(u64),
+    /// Answered by [`Event::Proposed`]. No rank passes the proposal until the next order.
+    Propose,
     /// Answered in the same way, but it holds no rank up.
     Locate,
     /// Answered by [`Event::Piece`]s, then [`Event::Captured`]. With no boundary it only lets the

@@ -30,7 +30,7 @@ impl Saver {
 
     pub fn obey(&mut self, order: Order, send: Send) {
         match order {
-            Order::Propose(ahead) => send(Event::Proposed(self.checkpoints.propose(ahead))),
+            Order::Propose => send(Event::Proposed(self.checkpoints.propose())),
             Order::Locate => send(Event::Proposed(Some(self.checkpoints.next_boundary()))),
             Order::Capture { from, stored_stage } => {
                 self.checkpoints.decide(from);

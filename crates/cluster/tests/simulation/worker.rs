@@ -439,7 +439,7 @@ impl Line {
                     }
                     fetched.insert(need, bytes);
                 }
-                Order::Propose(_) => self.events.send(Event::Proposed(None)).await.ok()?,
+                Order::Propose => self.events.send(Event::Proposed(None)).await.ok()?,
                 _ => {}
             }
         }

@@ -99,8 +99,7 @@ impl Lead {
             {
                 return EpochError::setback(Cause::Redealt, why);
             }
-            let taken = self.checkpoint(ready, number, &mut fixed, &pacing, ending.is_some());
-            let spoilt = match taken.await {
+            let spoilt = match self.checkpoint(ready, number, &mut fixed, ending.is_some()).await {
                 Ok(taken) => {
                     taken.map(|taken| taken.into_iter().for_each(|it| pacing.note(it))).err()
                 }
@@ -128,11 +127,10 @@ impl Lead {
         ready: &PreparedJob,
         number: u64,
         fixed: &mut Option<Fixed>,
-        pacing: &Pacing,
         is_last: bool,
     ) -> Result<Result<Option<Taken>>, EpochError> {
-        let (began, ahead) = (Instant::now(), if is_last { 0 } else { pacing.steps_ahead() });
-        let from = latest(self.ask_all(|_| Task::Propose(ahead)).await?);
+        let began = Instant::now();
+        let from = latest(self.ask_all(|_| Task::Propose).await?);
         let (held, stride) = (began.elapsed(), ready.planned.anchors.map_or(1, |it| it.stride));
         let capture = Capture {
             from: from.map(|from| match from.is_reverse() {
@@ -159,8 +157,7 @@ impl Lead {
         let to = if is_measured { latest(self.ask_all(|_| Task::Locate).await?) } else { from };
         let taken =
             |(from, to)| Taken { began: (began, from), ended: (ended, to), held, stored, anchors };
-        let reached = from.map(|it| if it.is_reverse() { it } else { Boundary(it.0 - ahead) });
-        Ok(committed.map(|()| reached.zip(to).map(taken)))
+        Ok(committed.map(|()| from.zip(to).map(taken)))
     }
 
     fn has_own_disks(&self) -> bool {

@@ -25,8 +25,6 @@ const LEAST_STEPS: u64 = 8;
 const NEXT_FAULT_S: f64 = 10.0;
 /// Each checkpoint is a command for the controllers.
 const LEAST_ANCHOR_REST: Duration = Duration::from_millis(100);
-/// The steps may become far slower, and a job that is to move must first get to the boundary.
-const MOST_STEPS_AHEAD: u64 = 16;
 
 /// A time, and how far the ranks had come by then.
 pub type Mark = (Instant, Boundary);
@@ -34,7 +32,7 @@ pub type Mark = (Instant, Boundary);
 pub struct Taken {
     pub began: Mark,
     pub ended: Mark,
-    /// How long it took to agree on a boundary. Its sums hold the ranks up for about as long.
+    /// For how long ranks were held, until they had agreed on a boundary.
     pub held: Duration,
     /// For how long the median machine stored pieces.
     pub stored: Duration,
@@ -98,12 +96,6 @@ impl Pacing {
         let usual = within((cost_s / OVERHEAD).min(after_fault_s)).max(least);
         let anchor = self.anchors_apart_s(last, cost_s).map(within);
         anchor.map_or(usual, |rest| rest.max(LEAST_ANCHOR_REST * slack).min(usual))
-    }
-
-    /// How far the ranks get while a boundary is proposed and decided. They wait at any nearer one.
-    pub fn steps_ahead(&self) -> u64 {
-        let steps = |(last, step_s): (&Taken, f64)| 2.0 * last.held.as_secs_f64() / step_s;
-        MOST_STEPS_AHEAD.min(self.last.as_ref().zip(self.step_s).map_or(0.0, steps).round() as u64)
     }
 
     fn anchors_apart_s(&self, last: &Taken, cost_s: f64) -> Option<f64> {

@@ -29,11 +29,6 @@ impl Boundary {
         Self(state << Self::HALF | self.count())
     }
 
-    /// So many steps of the first pass later. One in reverse stays as it is.
-    pub(crate) fn advanced(self, steps: u64) -> Self {
-        self.max(Self::forward((self.count() + steps).min(Self::END / 2)))
-    }
-
     pub fn is_reverse(self) -> bool {
         self.count() > Self::END / 2
     }

@@ -49,7 +49,7 @@ impl Shelf {
             self.fixed.lock().unwrap().entry((self.plan.stage(boundary), rank)).or_insert(fixed);
             self.moving.lock().unwrap().entry(boundary).or_default().insert(rank, moving);
         }
-        let proposals: Vec<_> = workers.iter().map(|worker| worker.propose(0)).collect();
+        let proposals: Vec<_> = workers.iter().map(|worker| worker.propose()).collect();
         let latest = proposals.into_iter().try_fold(Boundary(0), |a, b| Some(a.max(b?)));
         workers.iter().for_each(|worker| worker.decide(latest));
     }
@@ -182,7 +182,7 @@ fn no_proposal_is_earlier_than_the_one_before() {
         worker.resume(Resume { earlier, ..resume });
         let mut last = None;
         while worker.step(0) {
-            let proposal = worker.checkpoints().propose(0);
+            let proposal = worker.checkpoints().propose();
             worker.checkpoints().decide(None);
             assert!(std::mem::replace(&mut last, proposal) <= proposal, "from {from:?}");
         }
@@ -347,7 +347,7 @@ fn the_rest_after_a_checkpoint_counts_the_saving_but_not_the_way_there() {
     let save = |way_there: Duration, saving: Duration| {
         let worker = Local::default().workers(&job, &case.inputs).unwrap().remove(0);
         let (checkpoints, asked) = (worker.checkpoints(), Instant::now());
-        checkpoints.decide(checkpoints.propose(0));
+        checkpoints.decide(checkpoints.propose());
         let held = asked.elapsed();
         std::thread::sleep(way_there);
         let started = Instant::now();
