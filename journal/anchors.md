@@ -73,6 +73,8 @@ A measurement can now only raise the guess. So checkpoints are 16 times their du
 
 ## What is left
 
+[Later runs](what-a-loss-costs.md) timed all this, and looked into most of these.
+
 - Losing the controllers' leader takes 4 to 5.5 s to notice, and any machine 4 s if there is no spare. Either passes the aim by itself.
 - Where links are the limit, few anchors are afforded, and rebuilding stays. Only a replay on all survivors would shorten it.
 - A checkpoint need not drain the queue. One that cost no more than its bytes would allow more anchors.
