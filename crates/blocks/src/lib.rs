@@ -402,7 +402,6 @@ impl Block {
             return;
         }
         let plan = self.plan(&batch.pattern);
-        let kind = (self.is_reverse, batch.steps, batch.pattern.kept.len());
         let prepare =
             |team: &mut Team| team.prepare((&batch, &plan), self.submitted, self.is_reverse);
         let Extent { surplus, further, exchange } =
@@ -412,32 +411,8 @@ impl Block {
         let (is_reverse, (tiling, followers)) = (self.is_reverse, self.tiling(&plan, &wanted));
         let sweep =
             Sweep { is_reverse, plan, tiling, layout, works, homes, wanted, further, exchange };
-        let peers = ebbtide_kernels::knob!("token", 0) as usize;
-        let token = (peers > 0).then(|| {
-            let dir = std::path::Path::new("/dev/shm/cores/token");
-            if self.submitted == 0 {
-                std::fs::write(dir.join(std::process::id().to_string()), "").unwrap();
-                let began = std::time::Instant::now();
-                while dir.read_dir().unwrap().count() < peers && began.elapsed().as_secs() < 30 {
-                    std::thread::sleep(Duration::from_millis(20));
-                }
-            }
-            let file = std::fs::File::open(dir).unwrap();
-            file.lock().unwrap();
-            (file, self.threads.busy(), self.pool.bytes())
-        });
         self.threads.submit(sweep, followers);
         self.submitted += 1;
-        if let Some((file, before, bytes)) = token {
-            use std::io::Write;
-            _ = self.advance(self.submitted, 0);
-            drop(file);
-            let ns = (self.threads.busy() - before).as_nanos() as usize / self.layout.size;
-            let log = std::env::var("K_log").unwrap();
-            let mut log = std::fs::File::options().create(true).append(true).open(log).unwrap();
-            writeln!(log, "{} {} {} {ns} {bytes}", kind.0 as u8, kind.1, kind.2).unwrap();
-            std::thread::sleep(Duration::from_millis(2));
-        }
         let is_due = |team: &&mut Team| {
             team.rounds.closed + ROUND_SWEEPS <= self.submitted
                 || team.steps >= ROUND_STEPS[usize::from(self.is_reverse)]

@@ -34,12 +34,6 @@ unsafe impl Send for Lines {}
 unsafe impl Sync for Lines {}
 
 impl Lines {
-    pub fn huge(lines: usize) -> Self {
-        let mut this = Self::new(lines + (4 << 20) / size_of::<Line>(), 0);
-        this.first = this.first.wrapping_add(this.first.align_offset(2 << 20));
-        this
-    }
-
     pub fn new(lines: usize, shift: usize) -> Self {
         let mut map = MmapMut::map_anon(footprint(lines)).expect("the planned memory is there");
         // Small pages serve too, only more slowly.
@@ -74,7 +68,7 @@ impl Pool {
         let lines = stock.spare.entry(length).or_default().pop().or_else(|| {
             stock.count += 1;
             stock.bytes += footprint(length);
-            Some(Lines::new(length, stock.count * ebbtide_kernels::knob!("shift", 397) as usize))
+            Some(Lines::new(length, stock.count * 397))
         });
         Buffer { lines, length, pool: self.clone() }
     }

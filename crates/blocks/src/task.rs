@@ -39,7 +39,6 @@ pub struct Task<'a> {
     scratch: *mut Line,
     /// The lines of working memory that have been handed out.
     used: usize,
-    count: usize,
     /// Pointers to where rows' groups 0 would be.
     table: Vec<*mut Line>,
     /// By class. The row that was freed last is used first, since it is still in the cache.
@@ -61,18 +60,14 @@ impl<'a> Task<'a> {
         };
         let Tile { y, x } = sweep.wanted.tile();
         let tile = Tile { y: clamp(&bounds.y, y), x: clamp(&bounds.x, x) };
-        let row = |layers: usize| (tile.x.len() + 2 * pipeline.overhang as usize) * layers + 64;
+        let row = |layers: usize| (tile.x.len() + 2 * pipeline.overhang as usize) * layers + 1;
         let ring = |&value: &usize| {
             let Value { layers, rows, .. } = pipeline.values[value];
             rows.map_or(0, |[oldest, newest]| (newest - oldest + 1) as usize * row(layers))
         };
         let used = pipeline.scratch.div_ceil(GROUP);
         let blank: usize = pipeline.classes.iter().map(|&layers| row(layers)).sum();
-        let leaving = pipeline.results().filter(|&layers| {
-            streams
-                && layers > 1
-                && !(sweep.is_reverse && ebbtide_kernels::knob!("drain", 0) == 2.0)
-        });
+        let leaving = pipeline.results().filter(|&layers| streams && layers > 1);
         let outflow = Outflow::new(
             leaving.clone().count(),
             leaving.clone().sum(),
@@ -80,16 +75,9 @@ impl<'a> Task<'a> {
             sweep.layout.vector,
         );
         let rows = pipeline.ringed.iter().map(ring).chain(leaving.map(row));
-        let most = 64 + used + blank + rows.sum::<usize>();
+        let most = used + blank + rows.sum::<usize>();
         if rings.capacity < most {
-            (rings.memory, rings.capacity) = (
-                Some(if ebbtide_kernels::knob!("huge", 0) > 0.0 {
-                    Lines::huge(most)
-                } else {
-                    Lines::new(most, 0)
-                }),
-                most,
-            );
+            (rings.memory, rings.capacity) = (Some(Lines::new(most, 0)), most);
         }
         let scratch = rings.memory.as_ref().map_or(std::ptr::null_mut(), |memory| memory.first);
         let mut task = Self {
@@ -103,7 +91,6 @@ impl<'a> Task<'a> {
             rings,
             scratch,
             used,
-            count: 0,
             table: vec![scratch; pipeline.slots + 1],
             spare: vec![Vec::new(); pipeline.classes.len()],
             partials: sweep.works.iter().map(|_| Partial::default()).collect(),
@@ -123,11 +110,6 @@ impl<'a> Task<'a> {
         let free = self.spare[class].iter().rposition(|&row| !self.outflow.needs(row));
         free.map(|at| self.spare[class].remove(at)).unwrap_or_else(|| {
             let (layers, overhang) = (self.pipeline.classes[class], self.pipeline.overhang);
-            let align = ebbtide_kernels::knob!("align", 0) as usize;
-            if align > 0 && layers > 1 {
-                self.count += 1;
-                self.used += (self.count * align).wrapping_sub(self.used) % 64;
-            }
             let first = self.scratch.wrapping_add(self.used);
             // An odd length spreads the rows over the sets of the caches.
             self.used += ((self.tile.x.len() + 2 * overhang as usize) * layers) | 1;
@@ -233,9 +215,7 @@ impl<'a> Task<'a> {
         if !x.is_empty() && !self.act(call, y, x.clone(), pointers) {
             return false;
         }
-        for &(value, is_asked) in
-            call.fetches.iter().filter(|_| ebbtide_kernels::knob!("nofetch", 0) == 0.0)
-        {
+        for &(value, is_asked) in &call.fetches {
             let y = turn + self.rows(value)[1] + 1;
             let Value { layers, margin, slots, .. } = values[value];
             let lines = |margin, x: &Range<i32>| self.lines(layers, self.columns(margin, x));
@@ -262,11 +242,6 @@ impl<'a> Task<'a> {
         let (works, layout) = (&self.sweep.works, self.layout);
         let row = |value| self.part(value, self.table[self.pipeline.values[value].slots.at(y)], &x);
         match call.action {
-            Action::Sink { node, .. }
-                if ebbtide_kernels::knob!("nosum", 0) > 0.0
-                    && matches!(&works[node], Work::Sink(s) if matches!(**s, crate::sinks::Sink::Checksum(_))) =>
-                {}
-            Action::Verify { .. } if ebbtide_kernels::knob!("noverify", 0) > 0.0 => {}
             Action::Stage { node, entry } => {
                 let Work::Kernel(kernel, _) = &works[node] else { unreachable!("it has stages") };
                 pointers.clear();
@@ -306,12 +281,7 @@ impl<'a> Task<'a> {
                 // passes over the rows that have yet to leave.
                 unsafe {
                     match (self.streams, layers) {
-                        (true, 2..)
-                            if !(self.sweep.is_reverse
-                                && ebbtide_kernels::knob!("drain", 0) == 2.0) =>
-                        {
-                            self.outflow.push(self.table[slots.at(y)], from, to)
-                        }
+                        (true, 2..) => self.outflow.push(self.table[slots.at(y)], from, to),
                         (true, _) => stream(from.cast(), to, from.len()),
                         (false, _) => to.copy_from_nonoverlapping(from.cast(), from.len()),
                     }

@@ -100,11 +100,7 @@ impl Shared {
                         self.stop(&mut state, Fault::Halted);
                     }
                 }
-                state.busy += if is_caller && ebbtide_kernels::knob!("token", 0) == 0.0 {
-                    Duration::ZERO
-                } else {
-                    started.elapsed()
-                };
+                state.busy += if is_caller { Duration::ZERO } else { started.elapsed() };
                 if let Some(spans) = &mut state.spans {
                     let (time, kernels) = (started..Instant::now(), kernels.unwrap_or_default());
                     spans.push(Span { thread, time, is_reverse, kernels });
@@ -162,15 +158,7 @@ impl Threads {
         let Inbox(shared) = inbox.unwrap_or_default();
         let start = |nth: usize| {
             let shared = shared.clone();
-            std::thread::spawn(move || {
-                unsafe extern "C" {
-                    safe fn sched_setaffinity(pid: i32, size: usize, mask: &u64) -> i32;
-                }
-                if ebbtide_kernels::knob!("pin", 0) > 0.0 {
-                    sched_setaffinity(0, 8, &(2 << nth));
-                }
-                shared.work(&mut Rings::default(), nth + 1, None)
-            })
+            std::thread::spawn(move || shared.work(&mut Rings::default(), nth + 1, None))
         };
         Self {
             others: (0..count.saturating_sub(rings.is_some().into())).map(start).collect(),

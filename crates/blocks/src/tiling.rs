@@ -31,21 +31,14 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            steps: [
-                ebbtide_kernels::knob!("fs", 4) as usize,
-                ebbtide_kernels::knob!("rs", 2) as usize,
-            ],
+            steps: crate::SWEEP_STEPS,
             patch_groups: 40,
             // Margins cost more than rows that wait in the third-level cache.
-            ring_bytes: (ebbtide_kernels::knob!(
-                "ring",
-                (2 * second_level_bytes()).clamp(1 << 20, 2 << 20) >> 10
-            ) as usize)
-                << 10,
-            least_groups: ebbtide_kernels::knob!("groups", 12) as usize,
-            tasks_a_thread: ebbtide_kernels::knob!("tasks", 2),
+            ring_bytes: (2 * second_level_bytes()).clamp(1 << 20, 2 << 20),
+            least_groups: 12,
+            tasks_a_thread: 2.0,
             least_work: 300_000,
-            cached_bytes: (ebbtide_kernels::knob!("cached", 8) as usize) << 20,
+            cached_bytes: 8 << 20,
         }
     }
 }

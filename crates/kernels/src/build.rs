@@ -117,16 +117,6 @@ fn crate_text(jobs: &[&Source], isa: Isa) -> String {
          mod prelude {{\n{common}\n{verdict}\n{vectors}\npub mod math {{\n{math}}}\n}}\n\
          mod strips {{\n{strips}}}\nmod rows {{\n{rows}}}\n"
     );
-    if crate::knob!("drain", 0) > 0.0 {
-        text = text
-            .replace("if LANES < GROUP {", "if false {")
-            .replace("index(line + GROUP)", "index(line + LANES)");
-    }
-    let hint = ["T1", "T0", "T2", "NTA"][crate::knob!("hint", 0) as usize];
-    text = text.replace(
-        "_mm_prefetch::<_MM_HINT_T1>(address",
-        &format!("_mm_prefetch::<_MM_HINT_{hint}>(address"),
-    );
     for (job, source) in jobs.iter().enumerate() {
         text += &format!("mod job{job} {{\n{}}}\n", source.text);
     }
@@ -168,7 +158,6 @@ fn run_compiler(work: &Path, isa: Isa, cache: &Path) -> Result<(), Error> {
         .command(work)
         .args(FLAGS.split_whitespace())
         .arg(format!("-Ctarget-feature={}", isa.features()))
-        .args((crate::knob!("zen", 0) > 0.0).then_some("-Ctarget-cpu=znver2"))
         .args(["kernels.rs", "-o", "kernels.so"])
         .output()
         .map_err(failed)?;

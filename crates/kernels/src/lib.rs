@@ -46,13 +46,3 @@ pub enum Error {
     #[error("this processor cannot run {0:?} kernels")]
     Processor(Isa),
 }
-
-/// A trial's setting, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::OnceLock<Option<f64>> = std::sync::OnceLock::new();
-        let read = || std::env::var(concat!("K_", $name)).ok().map(|x| x.parse().unwrap());
-        VALUE.get_or_init(read).unwrap_or($usual as f64)
-    }};
-}

@@ -7,7 +7,6 @@ on whole padded arrays: kernels compute only the cells that are needed.
 For speed, constants and 2-D factors are always combined before they meet a 3-D field.
 """
 
-import os
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,7 +16,6 @@ from ebbtide.models.coastal_checks import check_inputs, check_series
 
 GRAVITY, CORIOLIS, HALINE, OCEAN_SALT = 9.81, 1e-4, 7.6e-4, 35.0
 WIND_X, WIND_Y = 5e-5, -2e-5  # kinematic stress, m2/s2
-FACES = "K_faces" in os.environ
 VISCOSITY = 0.02  # in cells squared for each step
 SIGMAS = {"eta": 0.05, "salt": 0.5}  # the standard errors of readings that have none of their own
 DOMAIN_LENGTH, SECONDS_PER_METRE = 102400.0, 0.02  # these give `dx` and `dt` their defaults
@@ -179,9 +177,6 @@ class Sea:
         buoyancy = GRAVITY * HALINE
         salt_above = np.cumsum(salt, axis=0) - 0.5 * salt
         pressure = 2 * GRAVITY * eta + (2 * buoyancy * dz) * salt_above
-        if FACES:
-            at_bottom = np.cumsum(((buoyancy * dz) * salt).at[0].add(GRAVITY * eta), axis=0)
-            pressure = at_bottom + eb.shift(at_bottom, -1, 0, 0).at[0].set(GRAVITY * eta)
 
         def advance(own: Any, other: Any, x: int, y: int, turn: float, wind: float) -> Field:
             """One velocity component, whose faces lie in direction (x, y)."""

@@ -29,13 +29,12 @@ impl Outflow {
             unsafe { (*transfer.get()).next = transfers[(nth + 1) % rows].0.get() }
         }
         let current = transfers.first().map_or(null_mut(), |first| first.0.get());
-        let pace = (ebbtide_kernels::knob!("haste", HASTE)
-            * (layers * Backlog::WORK / (GROUP * work.max(1))) as f64) as usize;
+        let pace = (HASTE * (layers * Backlog::WORK / (GROUP * work.max(1))) as f64) as usize;
         Self {
             backlog: Backlog { current, pace }.into(),
             transfers,
             oldest: 0,
-            is_drained: vector.0 == GROUP || ebbtide_kernels::knob!("drain", 0) > 0.0,
+            is_drained: vector.0 == GROUP,
         }
     }
 
@@ -85,17 +84,6 @@ fn finish(Transfer { from, to, lines, .. }: &mut Transfer) {
 /// # Safety
 /// As for any copy. Lines are aligned, and an [`Outflow`] is dropped before others read them.
 pub unsafe fn stream(from: *const Line, to: *mut Line, lines: usize) {
-    #[target_feature(enable = "avx")]
-    unsafe fn wide(from: *const f64, to: *mut f64, lines: usize) {
-        for at in (0..lines * GROUP).step_by(4) {
-            // SAFETY: the caller answers for it.
-            unsafe { _mm256_stream_pd(to.add(at), _mm256_load_pd(from.add(at))) }
-        }
-    }
-    if ebbtide_kernels::knob!("wide", 0) > 0.0 {
-        // SAFETY: the trial's processor has AVX.
-        return unsafe { wide(from.cast(), to.cast(), lines) };
-    }
     for at in (0..lines * GROUP).step_by(2) {
         // SAFETY: the caller answers for it.
         unsafe { _mm_stream_pd(to.cast::<f64>().add(at), _mm_load_pd(from.cast::<f64>().add(at))) }

@@ -192,9 +192,6 @@ impl<'a, M: Memory> Body<'a, M> {
     }
 
     fn slot(&self, id: usize, k: &str) -> String {
-        if crate::knob!("slot", 0) > 0.0 {
-            return format!("at(kept{EACH}, ({} + {k}) * LANES)", self.slots[&id] / WIDEST);
-        }
         format!("at(kept{EACH}, {} + {k} * LANES)", self.slots[&id])
     }
 

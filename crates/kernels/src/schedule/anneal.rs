@@ -64,8 +64,7 @@ pub fn anneal(graph: &Graph, regions: &Regions, is_hurried: bool) -> Layout {
         let is_sum = node.layers == 1 && node.args.iter().any(|&arg| graph.nodes[arg].layers > 1);
         this.start.stored[id] = is_sum || graph.outputs.contains(&id);
     }
-    let (chains, moves) =
-        if is_hurried { (1, MOVES / 4) } else { (CHAINS, crate::knob!("moves", MOVES) as usize) };
+    let (chains, moves) = if is_hurried { (1, MOVES / 4) } else { (CHAINS, MOVES) };
     let moves = (moves * this.workers.len()).min(EFFORT / count);
     let found: Vec<_> = (0..chains).into_par_iter().map(|chain| this.run(chain, moves)).collect();
     let (least, best) =
@@ -95,10 +94,7 @@ impl Annealing<'_> {
     }
 
     fn run(&self, seed: u64, moves: usize) -> (f64, Choice) {
-        let (mut random, mut choice) = (
-            Random(FxBuildHasher.hash_one(seed + 3 * crate::knob!("seed", 0) as u64)),
-            self.start.clone(),
-        );
+        let (mut random, mut choice) = (Random(FxBuildHasher.hash_one(seed)), self.start.clone());
         let mut best = (cycles(&self.layout(&choice)), choice.clone());
         let mut prices = Prices::new(self.graph, self.regions, 8 * self.graph.nodes.len());
         let mut now = best.0;

@@ -8,22 +8,22 @@ use ebbtide_ir::cost::DIVISION;
 use rustc_hash::FxHashSet;
 
 /// Prices in a pass, for each layer. Arithmetic mostly hides behind the loads.
-const _: () = ();
-const _: () = ();
+const OPERATION: f64 = 0.12;
+const LOAD: f64 = 0.42;
 /// A shift's second load, and its shuffle.
-const _: () = ();
-const _: () = ();
+const JOIN: f64 = 0.47;
+const KEPT: f64 = 0.6;
 /// A line of a row, which comes from the second-level cache.
-const _: () = ();
-const _: () = ();
+const READ: f64 = 0.85;
+const WRITTEN: f64 = 2.0;
 /// A cycle of waiting for the layer before. Neighbouring passes fill some.
-const _: () = ();
-/// Each value that a pass holds throughout, beyond the `(crate::knob!("registers", 20) as usize)` that it can spare.
-const _: () = ();
-const _: () = ();
-/// Each line that a stage uses, beyond the `(crate::knob!("near", 512) as usize)` that stay in the first-level cache.
-const _: () = ();
-const _: () = ();
+const STALL: f64 = 0.8;
+/// Each value that a pass holds throughout, beyond the `REGISTERS` that it can spare.
+const SPILL: f64 = 0.3;
+const REGISTERS: usize = 20;
+/// Each line that a stage uses, beyond the `NEAR_LINES` that stay in the first-level cache.
+const CROWDING: f64 = 0.6;
+const NEAR_LINES: usize = 512;
 
 /// Prices outside the passes.
 const FLAT: f64 = 0.35;
@@ -35,7 +35,7 @@ const PASS: f64 = 3.0;
 const STAGE: f64 = 5.0;
 
 /// More would hide little more, and each wastes work at the end of a row.
-const _: () = ();
+const MOST_ABREAST: usize = 3;
 const ROW_END: f64 = 0.03;
 
 /// How vectors go through a stage.
@@ -61,11 +61,7 @@ pub fn column_cycles(column: &Column) -> f64 {
 
 fn best_gait(column: &Column, passes: &Passes) -> Gait {
     let work = Work::of(column, passes);
-    let most = if work.loops.iter().any(|each| each.chain > ADDITION) {
-        (crate::knob!("most", 3) as usize)
-    } else {
-        1
-    };
+    let most = if work.loops.iter().any(|each| each.chain > ADDITION) { MOST_ABREAST } else { 1 };
     let gaits = (1..=most).map(|abreast| work.gait(abreast));
     gaits.min_by(|a, b| a.cycles.total_cmp(&b.cycles)).expect("one vector can go alone")
 }
@@ -93,18 +89,9 @@ impl Loop {
             [self.operations, self.loads, self.joins, self.kept].map(|count| count as f64);
         let busy = 0.3 * (operations + joins) + 0.25 * (loads + kept);
         let stall = (self.chain as f64 / abreast as f64 - busy).max(0.0);
-        let spills = (self.registers * abreast)
-            .saturating_sub((crate::knob!("registers", 20) as usize)) as f64
-            / abreast as f64;
-        let each = (crate::knob!("operation", 0.12) as f64) * operations
-            + (crate::knob!("load", 0.42) as f64) * loads
-            + (crate::knob!("join", 0.47) as f64) * joins
-            + (crate::knob!("kept", 0.6) as f64) * kept;
-        (each
-            + (crate::knob!("stall", 0.8) as f64) * stall
-            + (crate::knob!("spill", 0.3) as f64) * spills)
-            * self.layers as f64
-            + PASS / abreast as f64
+        let spills = (self.registers * abreast).saturating_sub(REGISTERS) as f64 / abreast as f64;
+        let each = OPERATION * operations + LOAD * loads + JOIN * joins + KEPT * kept;
+        (each + STALL * stall + SPILL * spills) * self.layers as f64 + PASS / abreast as f64
     }
 }
 
@@ -163,7 +150,7 @@ impl Work {
         match step.action {
             Action::Zero | Action::Number(_) => {}
             Action::Load { offset: [_, across], .. } if across != 0 => self.cycles += 2.0 * FLAT,
-            Action::Store(_) => self.cycles += (crate::knob!("written", 2.0) as f64),
+            Action::Store(_) => self.cycles += WRITTEN,
             Action::Pointwise(op) if op.traits().cost >= DIVISION => {
                 let divisions = op.traits().cost as f64 / DIVISION as f64;
                 match precedes_a_pass {
@@ -193,11 +180,7 @@ impl Work {
         own.kept += usize::from(is_kept);
         let is_written = matches!(step.action, Action::Store(_));
         self.lines += step.layers * usize::from(is_kept || is_written);
-        self.cycles += if is_written {
-            (crate::knob!("written", 2.0) as f64) * step.layers as f64
-        } else {
-            0.0
-        };
+        self.cycles += if is_written { WRITTEN * step.layers as f64 } else { 0.0 };
     }
 
     /// A pass uses a step that it does not make.
@@ -212,11 +195,7 @@ impl Work {
                 for side in [0, across.signum()] {
                     if self.columns.insert((buffer, down, side)) {
                         self.lines += step.layers;
-                        self.cycles += if side == 0 {
-                            (crate::knob!("read", 0.85) as f64) * step.layers as f64
-                        } else {
-                            0.0
-                        };
+                        self.cycles += if side == 0 { READ * step.layers as f64 } else { 0.0 };
                     }
                 }
             }
@@ -228,8 +207,7 @@ impl Work {
         let each = self.loops.iter().map(|each| [each.cycles(abreast), each.cycles(1)]);
         let together = each.clone().map(|[together, apart]| together < apart).collect();
         let loops: f64 = each.map(|[together, apart]| together.min(apart)).sum();
-        let crowding = (crate::knob!("crowding", 0.6) as f64)
-            * (self.lines * abreast).saturating_sub((crate::knob!("near", 512) as usize)) as f64;
+        let crowding = CROWDING * (self.lines * abreast).saturating_sub(NEAR_LINES) as f64;
         let cycles = self.cycles + loops + (self.awaited + crowding) / abreast as f64;
         Gait { abreast, together, cycles: cycles * (1.0 + ROW_END * (abreast - 1) as f64) }
     }

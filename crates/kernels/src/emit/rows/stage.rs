@@ -33,10 +33,7 @@ pub fn prefetches(Context { graph, layout, .. }: &Context) -> Vec<Vec<usize>> {
     let mut share = |(layers, steps): (usize, usize)| {
         let fields = (0..graph.inputs).filter(|&id| !Buffer::Input(id).is_profile(graph));
         let fields = fields.filter(|&id| graph.nodes[id].layers == layers).count();
-        let (rows, all) = (
-            (fields as f64 * crate::knob!("inputs", STORED_INPUTS)).ceil() as usize,
-            all[&layers].max(1),
-        );
+        let (rows, all) = ((fields as f64 * STORED_INPUTS).ceil() as usize, all[&layers].max(1));
         let (due, done) = (|steps| (steps * rows + all / 2) / all, done.entry(layers).or_insert(0));
         *done += steps;
         due(*done) - due(*done - steps)
@@ -56,8 +53,7 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
     let in_pass = passes.passes.iter().zip(prefetches);
     let in_pass = in_pass.map(|(pass, &count)| (0..count).map(|_| ask(pass.layers, "k")).collect());
     let in_pass: Vec<String> = in_pass.collect();
-    let flat =
-        if passes.passes.is_empty() { 0 } else { crate::knob!("flat", FLAT_PREFETCHES) as usize };
+    let flat = if passes.passes.is_empty() { 0 } else { FLAT_PREFETCHES };
     let mut flat: String = (0..flat).map(|_| ask(1, "0")).collect();
 
     let Gait { abreast, together, .. } = gait(stage);
@@ -72,12 +68,7 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
     let body = Body::new(context.graph, stage, memory, &in_pass);
     let kept = body.column_elements;
     // The processor foresees no lone line, and the passes would wait for each.
-    for [nth, layers, k] in body
-        .memory
-        .lone
-        .iter()
-        .filter(|_| !passes.passes.is_empty() && crate::knob!("lone", 1) > 0.0)
-    {
+    for [nth, layers, k] in body.memory.lone.iter().filter(|_| !passes.passes.is_empty()) {
         let next = format!("locate(x{EACH}, {abreast} * LANES, {layers}, 0)");
         line!(flat, "fetch(at(*rows.add({nth}), {next} + {k} * LANES));");
     }
@@ -97,15 +88,7 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
     for nth in 0..abreast {
         // At the end of the row, the last vector is made again.
         let x = if nth == 0 { "x".into() } else { format!("floor(to - 1).min(x + {nth} * LANES)") };
-        line!(
-            text,
-            "let (x_{nth}, kept_{nth}) = ({x}, at(scratch, {}));",
-            if crate::knob!("slot", 0) > 0.0 {
-                format!("{} * LANES", nth * kept / 8)
-            } else {
-                format!("{}", nth * kept)
-            }
-        );
+        line!(text, "let (x_{nth}, kept_{nth}) = ({x}, at(scratch, {}));", nth * kept);
     }
     line!(text, "{}{statements}x = index(x + {abreast} * LANES);\n}}}}", for_each(&flat, abreast));
 
@@ -182,13 +165,7 @@ impl Memory for Rows<'_> {
         }
         let row = Row::Read(self.context.place(buffer), down);
         let low = format!("load({})", self.address(row, buffer, &across.to_string(), k));
-        let far = crate::knob!("rpf", 0) as usize;
-        let layers = self.context.graph.nodes[buffer.node(self.context.graph)].layers;
         match across.rem_euclid(GROUP as i32) {
-            0 if far > 0 && k == "k" => {
-                let address = self.address(row, buffer, "0", k);
-                format!("{{ fetch(at({address}, {} * LANES)); {low} }}", far * layers)
-            }
             0 => low,
             lanes => {
                 let high = self.address(row, buffer, &format!("{across} + LANES - 1"), k);
@@ -199,15 +176,7 @@ impl Memory for Rows<'_> {
 
     fn store(&mut self, buffer: Buffer, k: &str, value: &str) -> String {
         let row = Row::Write(self.context.place(buffer));
-        let (far, address) = (crate::knob!("wpf", 0) as usize, self.address(row, buffer, "0", k));
-        let layers = self.context.graph.nodes[buffer.node(self.context.graph)].layers;
-        if far > 0 && k == "k" {
-            return format!(
-                "fetch(at({address}, {} * LANES)); store({address}, {value});",
-                far * layers
-            );
-        }
-        format!("store({address}, {value});")
+        format!("store({}, {value});", self.address(row, buffer, "0", k))
     }
 
     fn mask(&mut self, _: Bounds) -> String {
