@@ -67,13 +67,10 @@ impl<'a> Task<'a> {
         };
         let used = pipeline.scratch.div_ceil(GROUP);
         let blank: usize = pipeline.classes.iter().map(|&layers| row(layers)).sum();
-        let leaving = pipeline.results().filter(|&layers| streams && layers > 1);
-        let outflow = Outflow::new(
-            leaving.clone().count(),
-            leaving.clone().sum(),
-            pipeline.work(),
-            sweep.layout.vector,
-        );
+        let leaving = pipeline
+            .results()
+            .filter(|&layers| streams && Outflow::suits(layers, sweep.is_reverse));
+        let outflow = Outflow::new(leaving.clone().count(), leaving.clone().sum(), pipeline.work());
         let rows = pipeline.ringed.iter().map(ring).chain(leaving.map(row));
         let most = used + blank + rows.sum::<usize>();
         if rings.capacity < most {
@@ -280,9 +277,9 @@ impl<'a> Task<'a> {
                 // SAFETY: as for a sink. No other task has these groups of the buffer, and `new_row`
                 // passes over the rows that have yet to leave.
                 unsafe {
-                    match (self.streams, layers) {
-                        (true, 2..) => self.outflow.push(self.table[slots.at(y)], from, to),
-                        (true, _) => stream(from.cast(), to, from.len()),
+                    match (self.streams, Outflow::suits(layers, self.sweep.is_reverse)) {
+                        (true, true) => self.outflow.push(self.table[slots.at(y)], from, to),
+                        (true, false) => stream(from.cast(), to, from.len()),
                         (false, _) => to.copy_from_nonoverlapping(from.cast(), from.len()),
                     }
                 }

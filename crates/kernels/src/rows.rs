@@ -106,7 +106,7 @@ pub enum Row {
     /// Any row with so many layers, whose same columns are prefetched as the stage goes. Any
     /// address will do.
     Ahead(usize),
-    /// A [`Backlog`], of which the stage copies some if its vectors are whole lines. Its `current` may be null.
+    /// A [`Backlog`], of which the stage copies some. Its `current` may be null.
     Backlog,
 }
 

@@ -2,7 +2,7 @@
 //! stages that follow take a few of its lines at a time.
 
 use crate::memory::Line;
-use ebbtide_kernels::rows::{Backlog, GROUP, Lanes, Transfer};
+use ebbtide_kernels::rows::{Backlog, GROUP, Transfer};
 use std::arch::x86_64::*;
 use std::cell::UnsafeCell;
 use std::ptr::null_mut;
@@ -15,13 +15,17 @@ pub struct Outflow {
     /// Each with the ring's row that it reads.
     transfers: Vec<(UnsafeCell<Transfer>, *mut Line)>,
     oldest: usize,
-    /// Whether stages copy any. Otherwise each row leaves at once.
-    is_drained: bool,
 }
 
 impl Outflow {
+    /// Whether such rows leave by it. An adjoint stores little for its work, and is quicker if they
+    /// leave at once: see `journal/avx2-sweeps.md`.
+    pub fn suits(layers: usize, is_reverse: bool) -> bool {
+        layers > 1 && !is_reverse
+    }
+
     /// For turns that store so many `rows`, of so many `layers` together, and do this `work` on a group.
-    pub fn new(rows: usize, layers: usize, work: usize, vector: Lanes) -> Self {
+    pub fn new(rows: usize, layers: usize, work: usize) -> Self {
         let idle = || Transfer { from: null_mut(), to: null_mut(), lines: 0, next: null_mut() };
         let transfers = Vec::from_iter((0..rows).map(|_| (UnsafeCell::new(idle()), null_mut())));
         for (nth, (transfer, _)) in transfers.iter().enumerate() {
@@ -30,12 +34,7 @@ impl Outflow {
         }
         let current = transfers.first().map_or(null_mut(), |first| first.0.get());
         let pace = (HASTE * (layers * Backlog::WORK / (GROUP * work.max(1))) as f64) as usize;
-        Self {
-            backlog: Backlog { current, pace }.into(),
-            transfers,
-            oldest: 0,
-            is_drained: vector.0 == GROUP,
-        }
+        Self { backlog: Backlog { current, pace }.into(), transfers, oldest: 0 }
     }
 
     pub fn backlog(&self) -> *mut Backlog {
@@ -59,9 +58,6 @@ impl Outflow {
         finish(transfer);
         (transfer.from, transfer.to, transfer.lines) = (from.cast(), to.cast(), from.len());
         *own = row;
-        if !self.is_drained {
-            finish(transfer);
-        }
         self.oldest = (self.oldest + 1) % self.transfers.len();
     }
 }

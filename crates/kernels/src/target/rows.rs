@@ -29,10 +29,6 @@ pub unsafe fn fetch(address: *mut f64) {
 /// Streams as many lines as can leave during so many operations on vectors.
 #[inline(always)]
 pub unsafe fn drain(backlog: *mut f64, operations: usize) {
-    // Narrower stores lose by it: journal/a-blocks-time.md.
-    if LANES < GROUP {
-        return;
-    }
     let backlog = &mut *backlog.cast::<Backlog>();
     let Some(Transfer { from, to, lines, next }) = backlog.current.as_mut() else { return };
     let count = (*lines).min(operations * LANES as usize * backlog.pace / Backlog::WORK + 1);
@@ -41,9 +37,9 @@ pub unsafe fn drain(backlog: *mut f64, operations: usize) {
     if *lines == 0 {
         backlog.current = *next;
     }
-    let mut line = 0;
-    while line < end {
-        stream(at(target, line), load(at(source, line)));
-        line = index(line + GROUP);
+    let mut done = 0;
+    while done < end {
+        stream(at(target, done), load(at(source, done)));
+        done = index(done + LANES);
     }
 }

@@ -252,7 +252,7 @@ impl Call<'_> {
                 };
                 assert_eq!(scratch.last().unwrap().0, [POISON; GROUP], "it overruns its scratch");
                 let copied = 8 - transfer.lines;
-                let drains = stage.rows.contains(&Row::Backlog) && self.library.lanes.0 == GROUP;
+                let drains = stage.rows.contains(&Row::Backlog);
                 assert_eq!(copied > 0, from < to && drains);
                 for (nth, line) in left.iter().enumerate() {
                     assert_eq!(line.0, [if nth < copied { y as f64 } else { -1.0 }; GROUP]);
