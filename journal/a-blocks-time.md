@@ -61,7 +61,7 @@ On Zen 3 none of this showed a gain. These are of the main grid for 40 steps on 
 | And without reads from memory | 1,526 | 1,636 | 4,194 |
 | And without the rings' traffic | 1,266 | 1,317 | 3,115 |
 
-So a processor without AVX-512 streams each row at once, as before. Whether the cause is the width or the processor is not known. [The manual's figures](../docs/performance.md), a gain of 1.54 to 1.57 over the release where 1.46 had been
+So a processor without AVX-512 streamed each row at once, [until rows were laid out anew](avx2-sweeps.md). Whether the cause is the width or the processor is not known. [The manual's figures](../docs/performance.md), a gain of 1.54 to 1.57 over the release where 1.46 had been
 measured, were taken before that was switched back.
 
 On Zen 3, with half the second-level cache, tiles of 6, 12 and 24 groups took 5,911, 5,207 and 5,995. So rings now take twice that cache, between 1 and 2 MiB. No Intel processor was measured.
