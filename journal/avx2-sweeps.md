@@ -35,7 +35,7 @@ On a Zen 5 at a load of 300, a whole gradient took 20.8, 19.9 and 17.9 s of the 
 
 ## What failed
 
-Commit TRIAL has these as settings, with the script that ran them. Each is a ratio to the unchanged variants of its own trial.
+Commit a4daa9cf has these as settings, with the script that ran them. Each is a ratio to the unchanged variants of its own trial.
 
 | Tried alone | The adjoint |
 |---|---|
