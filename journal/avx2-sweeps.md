@@ -73,7 +73,17 @@ So checkpoints do not explain it. In the slower run, one half minute reversed 1,
 
 The operating system had 1.2% of the processor's time, with every first touch of a snapshot. So touching pages ahead was not built.
 
+## The same turns afterwards
+
+| Seconds | The wait | First pass + reverse |
+|---|---|---|
+| 01e2a2c | 124.3, 116.3, 116.9 | 20.1 + 86.2, 18.3 + 80.2, 19.1 + 80.2 |
+| 972fbd3b with `--plain-ranks` | 125.7, 111.3, 106.1 | 20.8 + 85.4, 18.7 + 73.8, 19.3 + 68.0 |
+| 972fbd3b, as a block | 74.8, 66.0, 61.6 | 17.0 + 53.2, 12.6 + 48.8, 11.8 + 45.6 |
+
+Each had the same checksum as before. The wait gained 1.66 to 1.90, and the sweeps 1.52 to 1.73. Most of that rise is the release's slower runs: the block's own sweeps took only 2 to 9% less.
+
 ## What is left
 
 Fusing the last repeat with the reversal was not built. The prototype gained nothing by storing every second state on 32 cores, and the rings already overflow the second-level cache.
-Twice the release's speed would need these sweeps to take about 0.72 of their time, and with no traffic at all they would take about 0.66. So it takes removing nearly all traffic, which no tuning has done.
+Twice the release's speed would need these sweeps to take 0.70 to 0.87 of their time, and with no traffic at all they would take about 0.66. So it takes removing much or most of that traffic, which no tuning has done.
