@@ -2,6 +2,7 @@
 
 use crate::area::{self, mask};
 use crate::margin::Margin;
+use crate::memory::Length;
 use crate::{Area, Division};
 use ebbtide_ir::Frame;
 use ebbtide_kernels::rows::{GROUP, Lanes};
@@ -35,6 +36,7 @@ pub struct Layout {
     starts: Vec<isize>,
     /// The groups of one layer, with the slack at both ends.
     pub(crate) size: usize,
+    slack: usize,
     /// How the elements lie within a group.
     pub(crate) vector: Lanes,
 }
@@ -77,6 +79,7 @@ impl Layout {
             nearest,
             starts,
             size: size + slack,
+            slack,
             vector: Lanes::default(),
         }
     }
@@ -101,7 +104,16 @@ impl Layout {
 
     /// The memory that a stored field takes.
     pub fn field_bytes(&self, layers: usize) -> usize {
-        crate::memory::footprint(self.size * layers)
+        self.length(layers).bytes()
+    }
+
+    /// The cells that one layer stores, with their padding.
+    pub fn stored_cells(&self) -> usize {
+        self.length(1).lines * GROUP
+    }
+
+    pub(crate) fn length(&self, layers: usize) -> Length {
+        Length { lines: (self.size - 2 * self.slack) * layers, slack: self.slack * layers }
     }
 
     /// The frame's row and column at which a group begins.

@@ -46,7 +46,8 @@ pub enum Part {
 pub struct Checkpoint {
     pub rank: Rank,
     pub boundary: Boundary,
-    saved: Arc<Saved>,
+    /// `None` only as it is dropped.
+    saved: Option<Arc<Saved>>,
     owner: Arc<Checkpoints>,
 }
 
@@ -59,7 +60,8 @@ impl Checkpoint {
     /// Streams a part out in many small writes, so `out` should buffer.
     pub fn write(&self, part: Part, out: &mut dyn io::Write) -> io::Result<()> {
         let started = Instant::now();
-        let written = self.saved.write(part, &*self.owner.disk, out);
+        let written =
+            self.saved.as_ref().expect("it is not dropped").write(part, &*self.owner.disk, out);
         let (took, round) = (started.elapsed(), &self.owner.round);
         match part {
             // The next checkpoint will not write it again, so it need not be put off for that.
@@ -73,10 +75,14 @@ impl Checkpoint {
 
 impl Drop for Checkpoint {
     fn drop(&mut self) {
+        // A block that is short of memory waits for this.
+        self.saved = None;
         let mut round = self.owner.round.lock();
         (round.unwritten, round.ended) = (round.unwritten - 1, Instant::now());
         if round.unwritten == 0 {
             self.owner.times.lock().note(round.started);
+            drop(round);
+            self.owner.scheduler.wake_all();
         }
     }
 }
@@ -239,7 +245,7 @@ impl Checkpoints {
         let mut round = self.round.lock();
         self.has_ready.wait_while_for(&mut round, |round| round.ready.is_empty(), within);
         let (rank, boundary, saved) = round.ready.pop_front()?;
-        Some(Checkpoint { rank, boundary, saved, owner: self.clone() })
+        Some(Checkpoint { rank, boundary, saved: Some(saved), owner: self.clone() })
     }
 
     /// Whether a rank must save the boundary that it has reached, given the last one that it saved.

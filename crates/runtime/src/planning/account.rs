@@ -36,6 +36,8 @@ pub struct Account {
     constant: f64,
     /// What a block takes besides, if it queues its work.
     queue: f64,
+    /// The durable checkpoint's part of that constant.
+    checkpoint: f64,
     /// The most that comes in during one step of a loop, and during all the other phases together.
     incoming: [f64; 2],
     /// The same for one step whose messages all stay until it has ended, as they do to be kept.
@@ -78,6 +80,7 @@ impl Account {
                 + table_indices(sweeps, inputs)
                 + passing,
             queue,
+            checkpoint: 0.0,
             incoming: [0.0; 2],
             whole_step: 0.0,
             backlog,
@@ -141,6 +144,7 @@ impl Account {
             account.phases.push(own);
         }
         account.constant += checkpoint;
+        account.checkpoint = checkpoint;
         if events > 0.0 {
             // A durable checkpoint holds the chapter that was being written.
             account.constant += 1.5 * RECORD_BYTES as f64 + events * EVENT_BYTES as f64;
@@ -150,6 +154,11 @@ impl Account {
 
     pub fn with_queue(&self, period: usize) -> Self {
         Self { constant: self.constant + period as f64 * self.queue, ..self.clone() }
+    }
+
+    /// For a rank that waits while its checkpoint is written, and so holds nothing more for it.
+    pub fn without_checkpoint(&self) -> Self {
+        Self { constant: self.constant - self.checkpoint, checkpoint: 0.0, ..self.clone() }
     }
 
     /// With no snapshots or messages.

@@ -18,8 +18,27 @@ pub struct BlockPlan {
     pub count: u32,
     /// The most that any has.
     pub threads: usize,
-    /// Whether each kernel ends before the next is queued, since the budget has no room for a queue.
-    pub is_eager: bool,
+    pub thrift: Thrift,
+}
+
+/// What blocks give up to fit their budget. Each level includes those before it, and none changes a bit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Thrift {
+    None,
+    /// Each kernel ends before the next is queued.
+    NoQueue,
+    /// They wait while a checkpoint is written, and any number of states may go to disk.
+    Waiting,
+}
+
+impl BlockPlan {
+    pub fn is_eager(&self) -> bool {
+        self.thrift != Thrift::None
+    }
+
+    pub fn waits_for_writes(&self) -> bool {
+        self.thrift == Thrift::Waiting
+    }
 }
 
 impl std::fmt::Display for BlockPlan {
@@ -32,7 +51,7 @@ impl std::fmt::Display for BlockPlan {
             1 => write!(f, "1 thread")?,
             threads => write!(f, "up to {threads} threads")?,
         }
-        if self.is_eager {
+        if self.is_eager() {
             write!(f, ", a kernel at a time; more memory would be quicker")?;
         }
         Ok(())
@@ -50,13 +69,18 @@ impl Summary {
         let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
         let period = division.as_ref().map_or(1, |division| division.period);
-        let queuing = |it: Account, is_eager| if is_eager { it } else { it.with_queue(period) };
-        let planned = |is_eager| {
-            let together = self.account_of(true, seats.len() - 1, field_shares.iter().sum());
-            self.plan_pieces(&pooled, WINDOWS, &[queuing(together, is_eager)])
-                .map(|job| (job, is_eager))
+        let queuing =
+            |it: Account, thrift| if thrift == Thrift::None { it.with_queue(period) } else { it };
+        let planned = |thrift| {
+            let shelving = if thrift == Thrift::Waiting { |_| 1 } else { super::shelving_period };
+            let together =
+                self.account_of(true, seats.len() - 1, field_shares.iter().sum(), thrift);
+            self.plan_pieces(&pooled, WINDOWS, &[queuing(together, thrift)], shelving)
+                .map(|job| (job, thrift))
         };
-        let (mut job, is_eager) = planned(false).or_else(|_| planned(true))?;
+        let (mut job, thrift) = planned(Thrift::None)
+            .or_else(|_| planned(Thrift::NoQueue))
+            .or_else(|_| planned(Thrift::Waiting))?;
 
         for (phase, summary) in job.plan.phases.iter_mut().zip(&self.phases) {
             phase.schedule.long_runs = !summary.may_stop;
@@ -66,8 +90,8 @@ impl Summary {
         let schedules = Vec::from_iter(job.plan.phases.iter().map(|phase| phase.schedule));
         let (whole, weight) = (job.pieces.remove(0), seats.iter().map(|it| it.weight).sum::<f64>());
         for (block, (seat, &share)) in (0..).zip(seats.iter().zip(field_shares)) {
-            let needs =
-                queuing(self.account_of(block == 0, 0, share), is_eager).needs(WINDOWS, false);
+            let needs = queuing(self.account_of(block == 0, 0, share, thrift), thrift)
+                .needs(WINDOWS, false);
             let work = whole.load.work * seat.weight / weight;
             let load = Load { work, bytes: peak_bytes(&needs, &schedules), edges: Vec::new() };
             let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();
@@ -77,22 +101,27 @@ impl Summary {
         let (plan, threads) =
             (&mut job.plan, seats.iter().map(|it| it.threads).fold(1, usize::max));
         (plan.ranks, plan.division) = (ranks, division.clone());
-        plan.block = Some(BlockPlan { count: seats.len() as u32, threads, is_eager });
+        plan.block = Some(BlockPlan { count: seats.len() as u32, threads, thrift });
         plan.total_bytes = job.graph.ranks.iter().map(|load| load.bytes).sum();
         plan.rank_bytes = plan.total_bytes.div_ceil(ranks.into());
         Ok(PlannedJob { block_seats: seats.clone(), ..job })
     }
 
     pub(super) fn bytes_without_cells(&self, is_first: bool) -> u64 {
-        self.account_of(is_first, 0, 0.0).fullest() as u64
+        self.account_of(is_first, 0, 0.0, Thrift::None).fullest() as u64
     }
 
     /// For one block and so many `others`, none of them the first, whose fields together take this
     /// `share` of what undivided ones would.
-    fn account_of(&self, is_first: bool, others: usize, share: f64) -> Account {
-        let Some([first, other]) = &self.without_fields else { return self.accounts[0].clone() };
+    fn account_of(&self, is_first: bool, others: usize, share: f64, thrift: Thrift) -> Account {
+        let own = |it: &Account| {
+            if thrift == Thrift::Waiting { it.without_checkpoint() } else { it.clone() }
+        };
+        let whole = own(&self.accounts[0]);
+        let Some(without_fields) = &self.without_fields else { return whole };
+        let [first, other] = &without_fields.each_ref().map(own);
         let one = if is_first { first } else { other };
-        one.plus(others as f64, other, None).plus(share, &self.accounts[0], Some(first))
+        one.plus(others as f64, other, None).plus(share, &whole, Some(first))
     }
 }
 

@@ -81,7 +81,7 @@ impl Summary {
             let by = |rooms: &[MachineShare], weight: fn(&MachineShare) -> f64| {
                 let seats = seats(rooms, weight, blocks, most_threads);
                 let plan = |divided: Divided| self.plan_within(options, ranks, &divided, machines);
-                let is_roomy = |job: &PlannedJob| job.plan.block.is_some_and(|it| !it.is_eager);
+                let is_roomy = |job: &PlannedJob| job.plan.block.is_some_and(|it| !it.is_eager());
                 let long =
                     Some(self.divide(seats.clone(), LONG_PERIOD)).filter(Divided::suits_period);
                 let long = long.and_then(|long| plan(long).ok()).filter(is_roomy);

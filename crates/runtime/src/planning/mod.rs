@@ -208,7 +208,12 @@ impl Summary {
         options.check()?;
         let own = match self.block_ranks {
             Some(ranks) => self.plan_blocks(options, ranks, machines),
-            None => self.plan_pieces(options, Windows::narrow(&self.accounts), &self.accounts),
+            None => self.plan_pieces(
+                options,
+                Windows::narrow(&self.accounts),
+                &self.accounts,
+                shelving_period,
+            ),
         };
         match &self.careful {
             Some(careful) => care::with_room_for(own, careful.plan(options, machines)),
@@ -221,6 +226,7 @@ impl Summary {
         options: &Options,
         narrow: Windows,
         accounts: &[Account],
+        shelving: fn(Windows) -> u64,
     ) -> Result<PlannedJob, Error> {
         let Self { costs, members, .. } = self;
         let class = |rank: usize| members[rank].class as usize;
@@ -240,7 +246,7 @@ impl Summary {
         let planned = |windows: Windows, keeps_payloads| {
             let of_rank = |rank| accounts[class(rank)].needs(windows, keeps_payloads);
             let needs = Vec::from_iter((0..members.len()).map(of_rank));
-            schedules(&outlines, &needs, options, machine_bytes, disk(windows))
+            schedules(&outlines, &needs, options, machine_bytes, disk(shelving(windows)))
                 .map(|schedules| (schedules, needs))
         };
         let is_compared = self.compared.is_some();
@@ -315,14 +321,18 @@ impl Summary {
     }
 }
 
-fn disk_limits(options: &Options, ranks: usize) -> impl Fn(Windows) -> DiskLimits {
+/// A state goes to disk once the messages that cross it have come, and before the next is due.
+fn shelving_period(windows: Windows) -> u64 {
+    u64::from(windows.first) + 2
+}
+
+fn disk_limits(options: &Options, ranks: usize) -> impl Fn(u64) -> DiskLimits {
     let free = options.free_disk_bytes.unwrap_or_else(|| free_disk(&std::env::temp_dir()));
     let cores = ranks.min(cost::CORES_A_DISK) as f64;
-    move |windows| DiskLimits {
+    move |least_period| DiskLimits {
         rank_bytes: options.disk_bytes.unwrap_or(u64::MAX),
         machine_bytes: Allotment::room(free, options.disk_bytes.is_some()),
-        // A state is written once the messages that cross it have come, and before the next is due.
-        least_period: u64::from(windows.first) + 2,
+        least_period,
         byte_cost: cores * cost::DISK_BYTE,
         fixed_cost: cores * cost::DISK_LEVEL,
     }

@@ -62,7 +62,7 @@ impl OnBlock {
             engine,
             own,
             is_first: block == 0,
-            is_eager: plan.block.is_some_and(|block| block.is_eager),
+            is_eager: plan.block.is_some_and(|block| block.is_eager()),
             witnesses: Witnesses::default(),
             backlog: Default::default(),
         }

@@ -16,6 +16,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 #[derive(Default)]
 pub struct Durable {
@@ -46,7 +47,7 @@ impl Timeline {
         if self.is_wanted(boundary).await? {
             // No checkpoint is complete past an unfinished check.
             self.catch_up(phase, 0).await?;
-            self.save(boundary, values, adjoint)?;
+            self.save(boundary, values, adjoint).await?;
         }
         Ok(())
     }
@@ -60,7 +61,7 @@ impl Timeline {
         .await
     }
 
-    pub fn save(
+    pub async fn save(
         &mut self,
         boundary: Boundary,
         values: Option<&[Array]>,
@@ -90,7 +91,23 @@ impl Timeline {
         }
         let Durable { last, incomplete, lent, .. } = &mut self.durable;
         (*last, *incomplete, *lent) = (Some(boundary), Some(saved.into()), None);
+        if self.machine.around.plan.block.is_some_and(|block| block.waits_for_writes()) {
+            self.await_writing().await?;
+        }
         Ok(())
+    }
+
+    /// Makes no new arrays until the save has let go of its own.
+    async fn await_writing(&mut self) -> Result<(), Stop> {
+        if let Some(open) = self.durable.incomplete.as_ref().and_then(|it| it.crossing.0.as_ref()) {
+            self.machine.until(|endpoint| endpoint.await_complete(open)).await?;
+        }
+        poll_fn(|_| {
+            self.machine.heed_halt()?;
+            self.tend_saves();
+            if self.durable.lent.is_some() { Poll::Pending } else { Poll::Ready(Ok(())) }
+        })
+        .await
     }
 
     /// Hands a save over once it is complete, and lets go of one that has been written.

@@ -180,7 +180,7 @@ impl Timeline {
             && let Some(boundary) = after.map(|after| after.repeating(plan.offset + from + 1))
             && self.is_wanted(boundary).await?
         {
-            self.save(boundary, Some(&values), &[])?;
+            self.save(boundary, Some(&values), &[]).await?;
             work.online_steps = self.machine.around.plan.windows.reverse + 2;
         }
         if from + 1 < to {

@@ -133,7 +133,7 @@ fn a_tight_budget_gets_no_queue_and_snapshots_on_disk() {
         };
         let Err(Error::Refused(refusal)) = within(1000) else { panic!("it is too little") };
         let job = within(refusal.least_bytes * 21 / 20).unwrap();
-        assert!(job.plan.block.unwrap().is_eager && job.plan.disk_snapshots > 0, "{}", job.plan);
+        assert!(job.plan.block.unwrap().is_eager() && job.plan.disk_snapshots > 0, "{}", job.plan);
         let outcome = case.run(&job, &on(3)).unwrap();
         assert_eq!(bits(&outcome), bits(&expected));
         assert_eq!(outcome.statistics.recomputed_steps, job.plan.recomputed_steps);
@@ -156,6 +156,35 @@ fn a_block_resumes_from_every_boundary_under_any_budget() {
         let outcome = case.simulate(job, 0, Some(shelf.resume(from)), &shelf).unwrap();
         assert_eq!(bits(&outcome), bits(&expected), "from {from:?}");
         assert!(outcome.statistics.peak_rank_bytes <= job.plan.rank_bytes, "from {from:?}");
+    }
+}
+
+#[test]
+fn a_block_that_waits_for_its_checkpoints_keeps_the_least_budget_and_resumes() {
+    let mut case = block(1, 14);
+    (case.options.max_recompute, case.options.free_disk_bytes) = (0.0, Some(1 << 40));
+    let Err(Error::Refused(refusal)) = case.prepare(Some(1000)) else { panic!("it is too little") };
+    let (job, expected) =
+        (case.prepare(Some(refusal.least_bytes)).unwrap(), case.outcome().unwrap());
+    assert!(
+        job.plan.block.unwrap().waits_for_writes() && job.plan.disk_snapshots > 10,
+        "{}",
+        job.plan
+    );
+    let shelf = Shelf::new(&job.plan);
+    let checked = |outcome: Result<ebbtide_runtime::Outcome, Error>| {
+        let outcome = outcome.unwrap();
+        assert_eq!(bits(&outcome), bits(&expected));
+        assert!(outcome.statistics.peak_rank_bytes <= refusal.least_bytes);
+        outcome.statistics.recomputed_steps
+    };
+    for wait in 0..60 {
+        assert_eq!(checked(case.simulate(&job, wait, None, &shelf)), 0);
+    }
+    let boundaries = shelf.complete();
+    assert!(boundaries.iter().filter(|boundary| boundary.is_reverse()).count() >= 14);
+    for from in boundaries {
+        checked(case.simulate(&job, 0, Some(shelf.resume(from)), &shelf));
     }
 }
 
