@@ -1,4 +1,4 @@
-"""A block's padding makes a small or narrow grid need more memory than on plain ranks."""
+"""A block's padding counts against its budget, and it saves as much in other ways."""
 
 import re
 from functools import partial
@@ -53,8 +53,20 @@ def test_a_grid_that_would_be_mostly_padding_runs_on_plain_ranks(model, inputs):
     assert "so narrow a grid" in eb.trace(model, inputs).blocks
 
 
-@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="padding counts against the budget")
-@pytest.mark.parametrize(("job", "most"), [(sea(64, 32, 4), 2), (plate(50, 64, 64), 0)])
+TINY = pytest.mark.xfail(strict=True, raises=eb.Refused, reason="most of its fields is padding")
+
+
+@pytest.mark.parametrize(
+    ("job", "most"),
+    [
+        (sea(64, 32, 4), 2),
+        (sea(32, 32, 16), 50),
+        (plate(128, 128), 2),
+        (plate(50, 64, 64), 0),
+        pytest.param(plate(20, 16, 16), 2, marks=TINY),
+    ],
+)
 def test_blocks_take_any_budget_that_plain_ranks_do(job, most):
     budget = least_budget(*job, plain_ranks=True, max_recompute=most)
+    assert eb.trace(*job).blocks == "yes"
     eb.plan(*job, memory=budget, max_recompute=most)

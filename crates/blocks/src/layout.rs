@@ -107,9 +107,9 @@ impl Layout {
         self.length(layers).bytes()
     }
 
-    /// The cells that one layer stores, with their padding.
-    pub fn stored_cells(&self) -> usize {
-        self.length(1).lines * GROUP
+    /// Those of one layer, with its margins and its slack.
+    pub fn padded_cells(&self) -> usize {
+        self.size * GROUP
     }
 
     pub(crate) fn length(&self, layers: usize) -> Length {

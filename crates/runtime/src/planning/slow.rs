@@ -24,7 +24,7 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
     let program = ClassedProgram { inputs, blocks, ..ClassedProgram::default() };
     let frame = frame_of(&program)?;
     let Blocks::Whole(whole) = &program.blocks else { return None };
-    if let Some(line) = much_padding(whole) {
+    if let Some(line) = mostly_padding(whole) {
         return Some(format!("{line}: plain ranks are quicker at so narrow a grid"));
     }
     (grid_cells(frame) >= LEAST_CELLS).then_some(())?;
@@ -55,15 +55,16 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
     ))
 }
 
-/// The first time loop whose state would be over a third padding. A block saves enough memory in
-/// other ways to make up for that much.
-fn much_padding(WholeGrid { frame, program }: &WholeGrid) -> Option<&str> {
+/// The first time loop whose state would have about as much padding as cells, or more. A block could
+/// not then fit the least budget of plain ranks.
+fn mostly_padding(WholeGrid { frame, program }: &WholeGrid) -> Option<&str> {
     let (tables, layout) = (&program.tables, Layout::new(frame));
     let is_swollen = |inst: &&Inst| {
         let layers: usize =
             inst.outs.iter().filter_map(|&out| frame.layers(&tables[out].shape)).sum();
         let own = layers * grid_cells(frame) * size_of::<f64>();
-        layers * layout.stored_cells() * size_of::<f64>() > own + LEAST_PADDING_BYTES.max(own / 2)
+        layers * layout.padded_cells() * size_of::<f64>()
+            > own + LEAST_PADDING_BYTES.max(own - own / 10)
     };
     let mut loops = program.main.insts.iter().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
     Some(&tables.sites[loops.find(is_swollen)?.site.line as usize])
