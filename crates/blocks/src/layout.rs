@@ -2,7 +2,6 @@
 
 use crate::area::{self, mask};
 use crate::margin::Margin;
-use crate::memory::Length;
 use crate::{Area, Division};
 use ebbtide_ir::Frame;
 use ebbtide_kernels::rows::{GROUP, Lanes};
@@ -36,7 +35,6 @@ pub struct Layout {
     starts: Vec<isize>,
     /// The groups of one layer, with the slack at both ends.
     pub(crate) size: usize,
-    slack: usize,
     /// How the elements lie within a group.
     pub(crate) vector: Lanes,
 }
@@ -79,7 +77,6 @@ impl Layout {
             nearest,
             starts,
             size: size + slack,
-            slack,
             vector: Lanes::default(),
         }
     }
@@ -104,16 +101,7 @@ impl Layout {
 
     /// The memory that a stored field takes.
     pub fn field_bytes(&self, layers: usize) -> usize {
-        self.length(layers).bytes()
-    }
-
-    /// Those of one layer, with its margins and its slack.
-    pub fn padded_cells(&self) -> usize {
-        self.size * GROUP
-    }
-
-    pub(crate) fn length(&self, layers: usize) -> Length {
-        Length { lines: (self.size - 2 * self.slack) * layers, slack: self.slack * layers }
+        crate::memory::footprint(self.size * layers)
     }
 
     /// The frame's row and column at which a group begins.

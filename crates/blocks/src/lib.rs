@@ -397,7 +397,7 @@ impl Block {
     }
 
     fn flush(&mut self) {
-        let batch = std::mem::take(&mut self.queue).close(&self.pool, &self.layout);
+        let batch = std::mem::take(&mut self.queue).close(&self.pool, self.layout.size);
         if batch.works.is_empty() {
             return;
         }

@@ -1,6 +1,5 @@
 //! The work that has been asked for since the last sweep.
 
-use crate::Layout;
 use crate::kept::Name;
 use crate::margin::Margin;
 use crate::memory::{Buffer, Line, Pool};
@@ -165,15 +164,15 @@ impl Queue {
         number
     }
 
-    /// Inputs are let go only once every result has its buffer.
-    pub fn close(self, pool: &Arc<Pool>, layout: &Layout) -> Batch {
+    /// `size` is the lines of one layer. Inputs are let go only once every result has its buffer.
+    pub fn close(self, pool: &Arc<Pool>, size: usize) -> Batch {
         let Self { mut pattern, works, fields, steps, .. } = self;
         let mut homes = Vec::new();
         for (value, Field(handle)) in fields.iter().enumerate() {
             if Arc::strong_count(handle) > 1 {
                 handle.buffer.get_or_init(|| {
                     pattern.kept.push(value);
-                    pool.take(layout.length(handle.layers))
+                    pool.take(size * handle.layers)
                 });
             }
             homes.push(handle.buffer.get().map_or(std::ptr::null_mut(), Buffer::first));

@@ -1,6 +1,6 @@
 //! Fields that any thread can read, while their block goes on.
 
-use crate::memory::{Length, Line};
+use crate::memory::Line;
 use crate::sources::Source;
 use crate::{Area, Block, Cells, Fault, Field, Layout};
 use ebbtide_ir::Array;
@@ -25,11 +25,11 @@ impl Block {
     /// `fill` gives the [`bytes`](Stored::bytes) of one of this block's fields.
     pub fn reload(&mut self, layers: usize, fill: impl FnOnce(&mut [u8])) -> Result<Field, Fault> {
         self.drain()?;
-        let length @ Length { lines, slack } = self.layout.length(layers);
-        let buffer = self.pool.take(length);
+        let lines = self.layout.size * layers;
+        let buffer = self.pool.take(lines);
         // SAFETY: the buffer has so many lines, and no sweep is running that could still use it.
         fill(unsafe {
-            slice::from_raw_parts_mut(buffer.first().add(slack).cast(), lines * size_of::<Line>())
+            slice::from_raw_parts_mut(buffer.first().cast(), lines * size_of::<Line>())
         });
         Ok(Field::stored(layers, buffer))
     }
@@ -61,11 +61,9 @@ impl Stored {
 
     /// As they lie in memory, so only the same block can use them.
     pub fn bytes(&self) -> &[u8] {
-        let Length { lines, slack } = self.layout.length(self.layers());
+        let lines = self.layout.size * self.layers();
         // SAFETY: `field` keeps a buffer of so many lines, which began as zeros.
-        unsafe {
-            slice::from_raw_parts(self.field.home().add(slack).cast(), lines * size_of::<Line>())
-        }
+        unsafe { slice::from_raw_parts(self.field.home().cast(), lines * size_of::<Line>()) }
     }
 
     /// The block's own cells of the frame.

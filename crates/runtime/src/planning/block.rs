@@ -2,7 +2,7 @@
 
 use super::account::{Account, worst};
 use super::division::Divided;
-use super::{Load, Options, Piece, PlannedJob, Summary, Windows};
+use super::{Load, Options, Piece, PlannedJob, Summary, Windows, shelving_period};
 use crate::Error;
 use crate::code::{FieldWork, Kind, Sizes, lower_on_fields};
 use ebbtide_blocks::{Area, STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS};
@@ -27,7 +27,7 @@ pub enum Thrift {
     None,
     /// Each kernel ends before the next is queued.
     NoQueue,
-    /// They wait while a checkpoint is written, and any number of states may go to disk.
+    /// They wait while a checkpoint is written.
     Waiting,
 }
 
@@ -71,16 +71,17 @@ impl Summary {
         let period = division.as_ref().map_or(1, |division| division.period);
         let queuing =
             |it: Account, thrift| if thrift == Thrift::None { it.with_queue(period) } else { it };
-        let planned = |thrift| {
-            let shelving = if thrift == Thrift::Waiting { |_| 1 } else { super::shelving_period };
+        let planned = |thrift, shelving: fn(Windows) -> u64| {
             let together =
                 self.account_of(true, seats.len() - 1, field_shares.iter().sum(), thrift);
             self.plan_pieces(&pooled, WINDOWS, &[queuing(together, thrift)], shelving)
                 .map(|job| (job, thrift))
         };
-        let (mut job, thrift) = planned(Thrift::None)
-            .or_else(|_| planned(Thrift::NoQueue))
-            .or_else(|_| planned(Thrift::Waiting))?;
+        let (mut job, thrift) = planned(Thrift::None, shelving_period)
+            .or_else(|_| planned(Thrift::NoQueue, shelving_period))
+            .or_else(|_| planned(Thrift::Waiting, shelving_period))
+            // No message crosses a block's state, so a low limit on repeats can put each on disk.
+            .or_else(|_| planned(Thrift::Waiting, |_| 1))?;
 
         for (phase, summary) in job.plan.phases.iter_mut().zip(&self.phases) {
             phase.schedule.long_runs = !summary.may_stop;

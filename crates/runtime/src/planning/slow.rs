@@ -55,16 +55,13 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
     ))
 }
 
-/// The first time loop whose state would have about as much padding as cells, or more. A block could
-/// not then fit the least budget of plain ranks.
+/// The first time loop whose state would have more padding than cells.
 fn mostly_padding(WholeGrid { frame, program }: &WholeGrid) -> Option<&str> {
     let (tables, layout) = (&program.tables, Layout::new(frame));
     let is_swollen = |inst: &&Inst| {
-        let layers: usize =
-            inst.outs.iter().filter_map(|&out| frame.layers(&tables[out].shape)).sum();
+        let layers = inst.outs.iter().filter_map(|&out| frame.layers(&tables[out].shape)).sum();
         let own = layers * grid_cells(frame) * size_of::<f64>();
-        layers * layout.padded_cells() * size_of::<f64>()
-            > own + LEAST_PADDING_BYTES.max(own - own / 10)
+        layout.field_bytes(layers) > own + LEAST_PADDING_BYTES.max(own)
     };
     let mut loops = program.main.insts.iter().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
     Some(&tables.sites[loops.find(is_swollen)?.site.line as usize])
