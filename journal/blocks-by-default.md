@@ -155,3 +155,24 @@ round trips of 2 ms or more. In three turns, the sweeps took 34, 33 and 35 s on 
 and 42 s with release 0.2.0. Threads waited for about a third of the time. Those blocks were divided
 a little differently, and the second run had longer reversed sweeps. The first job there moved twice
 to suit the machines' speeds, and took 74 s.
+
+## A last look
+
+All these figures are from a loaded machine, and of 1eccd904.
+
+**The smallest grid** took 2.73 s for 8,000 steps, and the release 1.88 s. Its padding makes a block compute up to a third more cells, and the task's own loop had 19 samples for the kernels' 45.
+A task that has whole rows in the caches no longer prefetches them, and takes a ring's row without a search. Neither touches the padding.
+
+**A first small job** through the command took 2.7 and 2.8 s, against the release's 2.4 and 2.6. Differentiating and fusing took 0.46 s against 0.21 and 0.34. Compiling was alike.
+
+**New values** on the main grid spent 2.0 s in Python: 0.2 to import, 0.34 to lay out tiles, 0.33 in the proof and the lift, 0.32 on forks, and 0.3 to encode the problem. Masks are now grown by rows, the last four
+tilings are tried side by side, and one copy of the problem is gone. No part is large enough to reach 1 s, short of keeping the trace.
+
+**Sweeps on four threads,** in seconds, at a load of up to 220:
+
+| | The release | Blocks |
+|---|---|---|
+| Coastal, 256 x 256 x 16 | | 2.21, 2.26, 2.38 |
+| The port, likewise | 3.92, 3.66, 3.47 | 2.75, 2.94, 2.74 |
+| Coastal, 333 x 517 x 7 | 3.79, 3.66, 3.37 | 2.13, 2.07, 2.42 |
+| Coastal, 700 x 300 x 40 | 6.42, 8.35, 8.01 | 5.15, 6.20, 4.74 |

@@ -29,7 +29,11 @@ A field has three halos on each side, rows of whole groups, four rows of slack a
 | All padding outside the budget | Not built. It has no bound, which breaks the promise on memory. |
 | **Plain ranks if a state would be mostly padding** | It covers the second row and the last three. Those would also compute more padding than cells. It depends on the program alone. |
 | Up to 8 MiB outside the budget, as a last resort | Built in 431c9bb9, and taken out. It covered the other rows, but a job then held more than its budget, and its reported peak had to leave that out. |
+| **A lone block waits for its checkpoints, as a last resort** | A checkpoint holds old copies of the fixed values, the state and the adjoint while it is written. A block that waits needs no room for them. A slow write then stalls the job. |
+| **It may then put every state on disk** | Plain ranks do not count the repeats within a group of steps. So with a limit of 0, 128 x 128 x 16 needed 494 MiB in the release, and 1.31 GiB on a block. It now needs the disk instead. |
+| A small field's slack in pages that are never written | Built in "Let blocks fit the budgets that plain ranks do", and taken out. With the two above, 4 x 32 x 64 needed 3.31 MiB, 128 x 128 needed 2.09, and 50 x 40 x 40 needed 9.21. But it changed the plans of jobs that already fitted, and two fault tests then had no snapshots on disk. |
 
 ## What is left
 
-A small grid with less than half of padding can still be refused at a budget that the release accepted, by up to a third in the table. The refusal names what it needs.
+A grid whose state has under 256 KiB of padding stays on blocks, however little of it is cells. Even with all three, 20 x 16 x 16 needed 1.01 MiB, where the release needed 0.87.
+A limit on repeats near 0 needs a disk that the release did not, and one of 50 leaves small grids with no margin.

@@ -27,7 +27,7 @@ pub enum Thrift {
     None,
     /// Each kernel ends before the next is queued.
     NoQueue,
-    /// They wait while a checkpoint is written.
+    /// A lone block waits while a checkpoint is written.
     Waiting,
 }
 
@@ -77,11 +77,15 @@ impl Summary {
             self.plan_pieces(&pooled, WINDOWS, &[queuing(together, thrift)], shelving)
                 .map(|job| (job, thrift))
         };
-        let (mut job, thrift) = planned(Thrift::None, shelving_period)
-            .or_else(|_| planned(Thrift::NoQueue, shelving_period))
-            .or_else(|_| planned(Thrift::Waiting, shelving_period))
-            // No message crosses a block's state, so a low limit on repeats can put each on disk.
-            .or_else(|_| planned(Thrift::Waiting, |_| 1))?;
+        let mut found = planned(Thrift::None, shelving_period)
+            .or_else(|_| planned(Thrift::NoQueue, shelving_period));
+        // One of several would hold the others up, and fewer blocks are tried instead.
+        if seats.len() == 1 {
+            found = found.or_else(|_| planned(Thrift::Waiting, shelving_period));
+            // No message crosses its states, so a low limit on repeats can put each on disk.
+            found = found.or_else(|_| planned(Thrift::Waiting, |_| 1));
+        }
+        let (mut job, thrift) = found?;
 
         for (phase, summary) in job.plan.phases.iter_mut().zip(&self.phases) {
             phase.schedule.long_runs = !summary.may_stop;
