@@ -158,15 +158,17 @@ to suit the machines' speeds, and took 74 s.
 
 ## A last look
 
-All these figures are from a loaded machine, and of 1eccd904.
+All these figures are from a loaded machine, and start from 1eccd904.
 
 **The smallest grid** took 2.73 s for 8,000 steps, and the release 1.88 s. Its padding makes a block compute up to a third more cells, and the task's own loop had 19 samples for the kernels' 45.
-A task that has whole rows in the caches no longer prefetches them, and takes a ring's row without a search. Neither touches the padding.
+I tried no prefetches for whole rows in the caches, and no search for a ring's row. In turn, 4,000 steps took 1.39, 1.26 and 0.89 s with those, 1.18, 1.02 and 0.93 without, and 0.83, 0.88 and 0.82 in the release.
 
 **A first small job** through the command took 2.7 and 2.8 s, against the release's 2.4 and 2.6. Differentiating and fusing took 0.46 s against 0.21 and 0.34. Compiling was alike.
 
-**New values** on the main grid spent 2.0 s in Python: 0.2 to import, 0.34 to lay out tiles, 0.33 in the proof and the lift, 0.32 on forks, and 0.3 to encode the problem. Masks are now grown by rows, the last four
-tilings are tried side by side, and one copy of the problem is gone. No part is large enough to reach 1 s, short of keeping the trace.
+**New values** on the main grid spent 2.0 s in Python: 0.2 to import, 0.34 to lay out tiles, 0.33 in the proof and the lift, 0.32 on forks, and 0.3 to encode the problem. I tried growing masks by rows, the last four
+tilings side by side, and one copy fewer of the problem. Tracing took 1.46, 1.33 and 1.56 s with those, and 1.51, 1.30 and 1.50 without. No part is large enough to reach 1 s, short of keeping the trace.
+
+Neither attempt showed a gain, so both were taken out. They are in the commit "Spend less on a small grid's rows, and on a large grid's masks".
 
 **Sweeps on four threads,** in seconds, at a load of up to 220:
 

@@ -35,5 +35,7 @@ A field has three halos on each side, rows of whole groups, four rows of slack a
 
 ## What is left
 
-A grid whose state has under 256 KiB of padding stays on blocks, however little of it is cells. Even with all three, 20 x 16 x 16 needed 1.01 MiB, where the release needed 0.87.
-A limit on repeats near 0 needs a disk that the release did not, and one of 50 leaves small grids with no margin.
+With the default limit, 4 x 32 x 64 now needs 3.54 MiB, 128 x 128 needs 2.13, and 50 x 40 x 40 needs 10.19.
+
+A grid whose state has under 256 KiB of padding stays on blocks, however little of it is cells. So 20 x 16 x 16 needs 1.19 MiB, where the release needed 0.87.
+A limit on repeats near 0 needs a disk that the release did not, and with one of 50 two of those grids need 1 to 2% more than it did.

@@ -34,9 +34,7 @@ def as_inputs(path: str) -> File:
     return File(path, {name: word for name, _, word in words})
 
 
-def trace(
-    answer: BinaryIO, model: str, inputs: str, ranks: str, plain_ranks: str, *wrt: str
-) -> None:
+def trace(model: str, inputs: str, ranks: str, plain_ranks: str, *wrt: str) -> bytes:
     """A line of JSON that lists the streams, and then the problem without them."""
     dataset = Dataset(as_inputs(inputs))
     program = traced(model, dataset, int(ranks), wrt, plain_ranks == "true")
@@ -46,8 +44,7 @@ def trace(
         for k, x in streams.items()
     }
     listing = json.dumps({"header": dataset.header(), "streams": facts})
-    problem = _native.Problem(program._program, arrays)
-    answer.writelines([f"{listing}\n".encode(), problem.to_bytes()])
+    return f"{listing}\n".encode() + _native.Problem(program._program, arrays).to_bytes()
 
 
 def read(answer: BinaryIO, inputs: str, header: str) -> None:
@@ -135,7 +132,7 @@ def explain(error: BaseException) -> str:
 def main() -> int:
     """Standard output carries the task's answer, or why it failed."""
     tasks: dict[str, Callable[..., bytes | None]]
-    tasks = {"save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
+    tasks = {"trace": trace, "save": save, "demo-inputs": demo_inputs, "demo-maps": demo_maps}
     tasks |= {"gauges": gauges, "arrange": arrange}
     tasks["calibrate"] = lambda keywords: calibrate(keywords, as_inputs)
     tasks["check-place"] = lambda out: check_place_of_result(Path(out))
@@ -144,7 +141,7 @@ def main() -> int:
     COMPARES_OUTPUTS.set(os.environ.pop("EBBTIDE_COMPARES_OUTPUTS", "") == "true")
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
-        tasks |= {"trace": partial(trace, answer), "read": partial(read, answer)}
+        tasks["read"] = partial(read, answer)
         try:
             answer.write(tasks[task](*arguments) or b"")
         except (Exception, SystemExit) as error:

@@ -34,8 +34,6 @@ pub struct Task<'a> {
     /// What no other task may store to.
     bounds: &'a Tile,
     streams: bool,
-    /// Whole rows lie one after another, so the processor fetches them from its caches unasked.
-    is_foreseen: bool,
     outflow: Outflow,
     rings: &'a mut Rings,
     scratch: *mut Line,
@@ -79,15 +77,10 @@ impl<'a> Task<'a> {
             (rings.memory, rings.capacity) = (Some(Lines::new(most, 0)), most);
         }
         let scratch = rings.memory.as_ref().map_or(std::ptr::null_mut(), |memory| memory.first);
-        let is_whole_row = |y| {
-            let row = sweep.layout.trimmed(y, 0..sweep.layout.groups as i32);
-            row.is_empty() || tile.x.start <= row.start && row.end <= tile.x.end
-        };
         let mut task = Self {
             sweep,
             layout: &sweep.layout,
             pipeline,
-            is_foreseen: !streams && tile.y.clone().all(is_whole_row),
             tile,
             bounds,
             streams,
@@ -110,14 +103,7 @@ impl<'a> Task<'a> {
         task
     }
 
-    #[inline]
     fn new_row(&mut self, class: usize) -> *mut Line {
-        let last = self.spare[class].pop_if(|row| !self.outflow.needs(*row));
-        last.unwrap_or_else(|| self.older_row(class))
-    }
-
-    #[cold]
-    fn older_row(&mut self, class: usize) -> *mut Line {
         let free = self.spare[class].iter().rposition(|&row| !self.outflow.needs(row));
         free.map(|at| self.spare[class].remove(at)).unwrap_or_else(|| {
             let (layers, overhang) = (self.pipeline.classes[class], self.pipeline.overhang);
@@ -226,7 +212,7 @@ impl<'a> Task<'a> {
         if !x.is_empty() && !self.act(call, y, x.clone(), pointers) {
             return false;
         }
-        for &(value, is_asked) in if self.is_foreseen { &[] } else { &call.fetches[..] } {
+        for &(value, is_asked) in &call.fetches {
             let y = turn + self.rows(value)[1] + 1;
             let Value { layers, margin, slots, .. } = values[value];
             let lines = |margin, x: &Range<i32>| self.lines(layers, self.columns(margin, x));
@@ -255,9 +241,8 @@ impl<'a> Task<'a> {
         match call.action {
             Action::Stage { node, entry } => {
                 let Work::Kernel(kernel, _) = &works[node] else { unreachable!("it has stages") };
-                let table = &self.table[..];
                 pointers.clear();
-                pointers.extend(call.pointers.iter().map(move |(at, dy)| table[at.at(y + dy)]));
+                pointers.extend(call.pointers.iter().map(|(at, dy)| self.table[at.at(y + dy)]));
                 let Range { start: from, end: to } = self.columns(call.margin, &x);
                 let (rows, numbers) = (pointers.as_ptr().cast(), kernel.numbers.as_ptr());
                 // SAFETY: rings have room for the overhang, and stored fields for a row's length,

@@ -10,8 +10,6 @@ use std::ops::Range;
 const WIDTHS: usize = 12;
 /// How many bounds on a tile's work are tried, from the least that can be met.
 const LOOSER_BOUNDS: usize = 4;
-/// The rows that are transposed together, which must fit one set of the first-level cache.
-const TURNED_ROWS: usize = 8;
 
 /// The cells that must belong to some rank: the water, and a margin round it.
 pub struct Coast {
@@ -32,31 +30,30 @@ impl Coast {
         margin: usize,
         wet: &[bool],
     ) -> Self {
-        let turned = |cells: &[bool], [rows, columns]: [usize; 2]| {
-            let mut turned = vec![false; cells.len()];
-            for top in (0..rows).step_by(TURNED_ROWS) {
-                for (x, column) in turned.chunks_mut(rows).enumerate() {
-                    (top..rows.min(top + TURNED_ROWS))
-                        .for_each(|y| column[y] = cells[y * columns + x]);
+        let mut near = wet.to_vec();
+        for (axis, stride) in [(0, nx), (1, 1)] {
+            let (extent, before) = (shape[axis] as isize, near.clone());
+            for cell in (0..ny * nx).filter(|&cell| before[cell]) {
+                let (place, margin) = ((cell / stride % shape[axis]) as isize, margin as isize);
+                for to in place - margin..=place + margin {
+                    let to = if periodic[axis] {
+                        to.rem_euclid(extent)
+                    } else {
+                        to.clamp(0, extent - 1)
+                    };
+                    near[cell.wrapping_add_signed((to - place) * stride as isize)] = true;
                 }
-            }
-            turned
-        };
-        let by_column = turned(&grown(wet, nx, periodic[0], margin), shape);
-        let by_column = grown(&by_column, ny, periodic[1], margin);
-        let (mut starts, mut ends) = (vec![0; ny * nx], vec![0; ny * nx]);
-        let (mut start, mut end) = (vec![nx as u32; ny], vec![0; ny]);
-        for (x, back) in (0..nx).zip((0..nx).rev()) {
-            for (all, last, x, edge) in
-                [(&mut starts, &mut start, back, back), (&mut ends, &mut end, x, x + 1)]
-            {
-                for (last, &is_near) in last.iter_mut().zip(&by_column[x * ny..]) {
-                    *last = if is_near { edge as u32 } else { *last };
-                }
-                all[x * ny..][..ny].copy_from_slice(last);
             }
         }
-        let near = turned(&by_column, [nx, ny]);
+        let (mut starts, mut ends) = (vec![0; ny * nx], vec![0; ny * nx]);
+        for (y, row) in near.chunks(nx).enumerate() {
+            let (mut start, mut end) = (nx as u32, 0);
+            for (x, back) in (0..nx).zip((0..nx).rev()) {
+                end = if row[x] { x as u32 + 1 } else { end };
+                start = if row[back] { back as u32 } else { start };
+                (starts[back * ny + y], ends[x * ny + y]) = (start, end);
+            }
+        }
         Self { shape, starts, ends, cells: near.iter().filter(|&&near| near).count(), near }
     }
 
@@ -81,19 +78,12 @@ impl Coast {
 
         // Rows come in whole numbers, so a slightly looser bound may admit better widths.
         let bounds = (0..LOOSER_BOUNDS).map(|nth| most + most * nth / 48);
-        let within = &|most| Some(self.tiles(&fits(most)?.1, most, count, halo));
-        // Other ranks wait for this, so it must not take up one of them from a pool of threads.
-        let covers = std::thread::scope(|scope| {
-            let threads = Vec::from_iter(bounds.map(|most| scope.spawn(move || within(most))));
-            Vec::from_iter(
-                threads.into_iter().filter_map(|it| it.join().expect("it does not panic")),
-            )
-        });
+        let covers = bounds.filter_map(|most| Some(self.tiles(&fits(most)?.1, most, count, halo)));
         let cost = |tiles: &Vec<Tile>| {
             let each = tiles.iter().map(|tile| work(tile.shape(), halo));
             each.clone().sum::<usize>() + count * each.max().unwrap_or(0)
         };
-        let mut tiles = covers.into_iter().min_by_key(cost).expect("a strip can be one tile");
+        let mut tiles = covers.min_by_key(cost).expect("a strip can be one tile");
 
         // Rank 0 collects gauges and the like, which would make it the fullest and the slowest.
         let smallest = (0..count).min_by_key(|&i| tiles[i].cells()).expect("there is a rank");
@@ -175,22 +165,6 @@ impl Coast {
         }
         Some(tiles)
     }
-}
-
-/// Also marks the cells within a `margin` of rows from those that are marked.
-fn grown(marks: &[bool], columns: usize, is_periodic: bool, margin: usize) -> Vec<bool> {
-    let (mut grown, rows, margin) =
-        (marks.to_vec(), (marks.len() / columns) as isize, margin as isize);
-    for (y, row) in (0..).zip(grown.chunks_mut(columns)) {
-        for from in y - margin..=y + margin {
-            let from: isize =
-                if is_periodic { isize::rem_euclid(from, rows) } else { from.clamp(0, rows - 1) };
-            row.iter_mut()
-                .zip(&marks[from as usize * columns..])
-                .for_each(|(own, other)| *own |= other);
-        }
-    }
-    grown
 }
 
 /// The least number that passes a test, to within one part in 128, given that `most` does.

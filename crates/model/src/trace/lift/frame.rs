@@ -43,19 +43,16 @@ impl<'a> Framing<'a> {
     pub fn marks(&self, cells: Cells) -> Vec<bool> {
         let (grid, mut marks) = (self.grid, vec![false; self.shape[0] * self.shape[1]]);
         let reach = if let Cells::Padded = cells { grid.halo() } else { 0 };
-        let has = |y, x| match cells {
+        let has = |&[y, x]: &[usize; 2]| match cells {
             Cells::Wet => grid.is_wet(y, x),
             Cells::Near | Cells::Padded => grid.is_near(y, x),
             Cells::Grid => true,
         };
         let [ny, nx] = grid.shape();
-        for y in 0..ny {
-            let own = Vec::from_iter((0..nx).map(|x| has(y, x)));
-            let first = self.place([y, 0]) - reach * (self.shape[1] + 1);
-            for row in (0..=2 * reach).map(|row| first + row * self.shape[1]) {
-                for start in row..=row + 2 * reach {
-                    marks[start..].iter_mut().zip(&own).for_each(|(mark, own)| *mark |= own);
-                }
+        for cell in (0..ny).flat_map(|y| (0..nx).map(move |x| [y, x])).filter(has) {
+            let first = self.place(cell) - reach * (self.shape[1] + 1);
+            for row in 0..=2 * reach {
+                marks[first + row * self.shape[1]..][..=2 * reach].fill(true);
             }
         }
         marks
