@@ -4,16 +4,14 @@
 // values that are already computed, which lets a loop over lanes vectorise. The exceptions are
 // `sin`, `cos` and `modulo`, whose rare hard cases need a real branch: their `_lanes` forms take
 // that branch once for a whole vector. They index their lanes, since a kernel would call `zip`
-// out of line. Those that take any `Real` are written once for numbers and for vectors.
+// out of line.
 //
 // The polynomials interpolate each function's series at Chebyshev points of the stated interval.
 
 use core::f64::consts::{FRAC_1_SQRT_2, FRAC_2_PI, FRAC_PI_2, FRAC_PI_4, LOG2_E};
 // After a long computation, an `if` would become a branch round it, and the lanes would part.
 use core::hint::select_unpredictable as pick;
-use core::ops::{Add, Div, Mul, Sub};
 
-const SIGN: u64 = 1 << 63;
 /// From here on, every `f64` is whole.
 const WHOLE: f64 = two_to(52);
 /// Adding this rounds a number below 2^51 to a whole one, and leaves it in the low bits.
@@ -22,53 +20,6 @@ const ROUNDER: f64 = 1.5 * WHOLE;
 const LN_2_PARTS: (f64, f64) = (0.6931471805601177, -1.7239444525614835e-13);
 /// What `FRAC_PI_2` leaves out.
 const FRAC_PI_2_TAIL: f64 = 6.123233995736766e-17;
-
-pub trait Arithmetic<T>:
-    Copy + Add<T, Output = Self> + Sub<T, Output = Self> + Mul<T, Output = Self> + Div<T, Output = Self>
-{
-}
-
-impl Arithmetic<f64> for f64 {}
-
-/// A number, or many that each go through the same operations.
-pub trait Real: Arithmetic<Self> + Arithmetic<f64> {
-    fn of(number: f64) -> Self;
-    /// `then` where this is less than `limit`, and `otherwise` elsewhere.
-    fn if_below(self, limit: Self, then: Self, otherwise: Self) -> Self;
-    fn with_bits(self, other: Self, f: impl Fn(u64, u64) -> u64) -> Self;
-
-    #[inline(always)]
-    fn map_bits(self, f: impl Fn(u64) -> u64) -> Self {
-        self.with_bits(self, |bits, _| f(bits))
-    }
-
-    #[inline(always)]
-    fn abs(self) -> Self {
-        self.map_bits(|bits| bits & !SIGN)
-    }
-
-    #[inline(always)]
-    fn copysign(self, sign: Self) -> Self {
-        self.with_bits(sign, |bits, sign| bits & !SIGN | sign & SIGN)
-    }
-}
-
-impl Real for f64 {
-    #[inline(always)]
-    fn of(number: f64) -> Self {
-        number
-    }
-
-    #[inline(always)]
-    fn if_below(self, limit: Self, then: Self, otherwise: Self) -> Self {
-        pick(self < limit, then, otherwise)
-    }
-
-    #[inline(always)]
-    fn with_bits(self, other: Self, f: impl Fn(u64, u64) -> u64) -> Self {
-        Self::from_bits(f(self.to_bits(), other.to_bits()))
-    }
-}
 
 #[inline(always)]
 pub fn sign(x: f64) -> f64 {
@@ -100,38 +51,38 @@ pub fn trunc(x: f64) -> f64 {
 }
 
 #[inline(always)]
-pub fn exp<T: Real>(x: T) -> T {
-    exp_of_sum(x, T::of(0.0))
+pub fn exp(x: f64) -> f64 {
+    exp_of_sum(x, 0.0)
 }
 
 #[inline(always)]
-pub fn expm1<T: Real>(x: T) -> T {
-    let (k, r, tail) = exp_parts(clamp(x, -40.0, 710.0), T::of(0.0));
+pub fn expm1(x: f64) -> f64 {
+    let (k, r, tail) = exp_parts(clamp(x, -40.0, 710.0), 0.0);
     // Half of 2^k (1 + r + tail) - 1, since 2^k itself may overflow.
     let half = exp2_whole(k - 1.0);
     let (sum, error) = ordered_sum(half - 0.5, half * r);
-    let y = (sum + (error + half * tail)) * 2.0;
-    x.abs().if_below(T::of(two_to(-54)), x, y)
+    let y = 2.0 * (sum + (error + half * tail));
+    if x.abs() < two_to(-54) { x } else { y }
 }
 
 #[inline(always)]
-pub fn tanh<T: Real>(x: T) -> T {
-    let grown = expm1(clamp(x.abs(), 0.0, 20.0) * 2.0);
-    let (divisor, error) = sum(grown, T::of(2.0));
+pub fn tanh(x: f64) -> f64 {
+    let grown = expm1(2.0 * clamp(x.abs(), 0.0, 20.0));
+    let (divisor, error) = sum(grown, 2.0);
     let y = grown / divisor;
-    (y - y * error * (T::of(0.5) - y * 0.5)).copysign(x)
+    (y - y * error * (0.5 - 0.5 * y)).copysign(x)
 }
 
 #[inline(always)]
-pub fn log<T: Real>(x: T) -> T {
-    log_or_limit(x, log_plus(x, T::of(0.0)))
+pub fn log(x: f64) -> f64 {
+    log_or_limit(x, log_plus(x, 0.0))
 }
 
 #[inline(always)]
-pub fn log1p<T: Real>(x: T) -> T {
-    let (whole, error) = sum(T::of(1.0), x);
+pub fn log1p(x: f64) -> f64 {
+    let (whole, error) = sum(1.0, x);
     let y = log_or_limit(whole, log_plus(whole, error / whole));
-    x.abs().if_below(T::of(two_to(-54)), x, y)
+    if x.abs() < two_to(-54) { x } else { y }
 }
 
 #[inline(always)]
@@ -290,7 +241,7 @@ fn long_remainder(a: f64, b: f64) -> f64 {
 
 /// `(k, r, tail)` with `exp(x + small) = 2^k (1 + r + tail)` and `|r| <= ln(2) / 2`.
 #[inline(always)]
-fn exp_parts<T: Real>(x: T, small: T) -> (T, T, T) {
+fn exp_parts(x: f64, small: f64) -> (f64, f64, f64) {
     let k = (x * LOG2_E + ROUNDER) - ROUNDER;
     let (r, error) = ordered_sum(x - k * LN_2_PARTS.0, small - k * LN_2_PARTS.1);
     let series = [
@@ -310,30 +261,29 @@ fn exp_parts<T: Real>(x: T, small: T) -> (T, T, T) {
 }
 
 #[inline(always)]
-fn exp_of_sum<T: Real>(x: T, small: T) -> T {
+fn exp_of_sum(x: f64, small: f64) -> f64 {
     let (k, r, tail) = exp_parts(clamp(x, -750.0, 710.0), small);
-    let (head, error) = ordered_sum(T::of(1.0), r);
+    let (head, error) = ordered_sum(1.0, r);
     // Two factors reach past both ends of the normal range.
-    let half = (k * 0.5 + ROUNDER) - ROUNDER;
+    let half = (0.5 * k + ROUNDER) - ROUNDER;
     (head + (error + tail)) * exp2_whole(half) * exp2_whole(k - half)
 }
 
 /// `(k, f)` with `x = 2^k (1 + f)` and `1 + f` between the roots of 1/2 and 2.
 #[inline(always)]
-fn log_parts<T: Real>(x: T) -> (T, T) {
-    let normal = x.if_below(T::of(f64::MIN_POSITIVE), x * WHOLE, x);
-    let bias = x.if_below(T::of(f64::MIN_POSITIVE), T::of(WHOLE + 1075.0), T::of(WHOLE + 1023.0));
+fn log_parts(x: f64) -> (f64, f64) {
+    let (normal, bias) = pick(x < f64::MIN_POSITIVE, (x * WHOLE, 1075.0), (x, 1023.0));
     let least = FRAC_1_SQRT_2.to_bits();
-    let moved = normal.map_bits(|bits| bits.wrapping_add(1f64.to_bits() - least));
-    let k = moved.map_bits(|bits| WHOLE.to_bits() | bits >> 52) - bias;
-    (k, moved.map_bits(|bits| (bits & ((1 << 52) - 1)) + least) - 1.0)
+    let bits = normal.to_bits().wrapping_add(1f64.to_bits() - least);
+    let k = f64::from_bits(WHOLE.to_bits() | bits >> 52) - (WHOLE + bias);
+    (k, f64::from_bits((bits & ((1 << 52) - 1)) + least) - 1.0)
 }
 
 /// `log(x) + small` for a finite, positive `x`, from `log(1 + f) = 2 atanh(f / (2 + f))`.
 #[inline(always)]
-fn log_plus<T: Real>(x: T, small: T) -> T {
+fn log_plus(x: f64, small: f64) -> f64 {
     let (k, f) = log_parts(x);
-    let s = f / (f + 2.0);
+    let s = f / (2.0 + f);
     let series = [
         0.6666666666666666,
         0.4000000000000088,
@@ -344,7 +294,7 @@ fn log_plus<T: Real>(x: T, small: T) -> T {
         0.13268760562036724,
         0.1308675766695207,
     ];
-    let bend = f * 0.5 * f;
+    let bend = 0.5 * f * f;
     let tail = s * (bend + s * s * polynomial(s * s, series)) + (k * LN_2_PARTS.1 + small);
     k * LN_2_PARTS.0 + (f - (bend - tail))
 }
@@ -384,10 +334,10 @@ fn precise_log(x: f64) -> (f64, f64) {
 }
 
 #[inline(always)]
-fn log_or_limit<T: Real>(x: T, log: T) -> T {
-    let y = T::of(0.0).if_below(x, log, T::of(f64::NEG_INFINITY));
-    let y = x.if_below(T::of(f64::INFINITY), y, x);
-    x.if_below(T::of(0.0), T::of(f64::NAN), y)
+fn log_or_limit(x: f64, log: f64) -> f64 {
+    let y = pick(x < f64::INFINITY, log, x);
+    let y = pick(x == 0.0, f64::NEG_INFINITY, y);
+    pick(x < 0.0, f64::NAN, y)
 }
 
 /// The sines of angles that are first advanced by some quarter turns.
@@ -480,20 +430,16 @@ fn sine(quarters: u64, r: f64, low: f64) -> f64 {
 
 /// Horner's rule, for coefficients in rising order.
 #[inline(always)]
-fn polynomial<T: Real, const N: usize>(x: T, coefficients: [f64; N]) -> T {
-    let [rest @ .., last] = coefficients.as_slice() else { return T::of(0.0) };
-    let mut sum = T::of(*last);
-    for &coefficient in rest.iter().rev() {
-        sum = sum * x + coefficient;
-    }
-    sum
+fn polynomial<const N: usize>(x: f64, coefficients: [f64; N]) -> f64 {
+    let [rest @ .., last] = coefficients.as_slice() else { return 0.0 };
+    rest.iter().rev().fold(*last, |sum, coefficient| sum * x + coefficient)
 }
 
 /// A NaN stays one.
 #[inline(always)]
-fn clamp<T: Real>(x: T, least: f64, most: f64) -> T {
-    let x = x.if_below(T::of(least), T::of(least), x);
-    T::of(most).if_below(x, T::of(most), x)
+fn clamp(x: f64, least: f64, most: f64) -> f64 {
+    let x = if x < least { least } else { x };
+    if x > most { most } else { x }
 }
 
 #[inline(always)]
@@ -503,13 +449,13 @@ const fn two_to(exponent: i64) -> f64 {
 
 /// 2^k for a whole `k` in the normal range.
 #[inline(always)]
-fn exp2_whole<T: Real>(k: T) -> T {
-    (k + (ROUNDER + 1023.0)).map_bits(|bits| bits << 52)
+fn exp2_whole(k: f64) -> f64 {
+    f64::from_bits((k + (ROUNDER + 1023.0)).to_bits() << 52)
 }
 
 /// A sum and its rounding error.
 #[inline(always)]
-fn sum<T: Real>(a: T, b: T) -> (T, T) {
+fn sum(a: f64, b: f64) -> (f64, f64) {
     let sum = a + b;
     let b_taken = sum - a;
     (sum, (a - (sum - b_taken)) + (b - b_taken))
@@ -517,7 +463,7 @@ fn sum<T: Real>(a: T, b: T) -> (T, T) {
 
 /// A sum and its rounding error, where `a` is zero or the larger.
 #[inline(always)]
-fn ordered_sum<T: Real>(a: T, b: T) -> (T, T) {
+fn ordered_sum(a: f64, b: f64) -> (f64, f64) {
     let sum = a + b;
     (sum, b - (sum - a))
 }
