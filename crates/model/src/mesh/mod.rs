@@ -8,7 +8,7 @@ mod partition;
 
 use crate::array::whole;
 use crate::error::{ensure, fail};
-use crate::trace::{Axis, Claim, Field, Label, Made, Mark, Role, Subject, hash};
+use crate::trace::{Axis, Claim, Field, Made, Mark, Subject, hash};
 use crate::{Comm, Input, Traced, constant, record_part, trace};
 use ebbtide_ir::{DType, Pick, ShapeText, Span, Type};
 use partition::{Part, Partition};
@@ -126,15 +126,11 @@ impl Mesh {
         };
         let ghosts = own.nodes[own.owned..].chunk_by(|&a, &b| owners[a] == owners[b]);
         let (trades, element_count) = (ghosts.map(trade).collect(), elements.len() / corners);
-        let label = |item: usize, position: usize| {
-            let role = if position < own.owned { Role::Owned } else { Role::Ghost };
-            Label::new(0, item as isize, 0, role)
-        };
-        let nodes =
-            |count| (0..count).map(|position| label(own.nodes[position], position)).collect();
+        let is_owned = |position: usize| position < own.owned;
+        let nodes = |count| Axis::of_mesh(&own.nodes, (0..count).map(is_owned));
         let (own_axis, padded_axis) = (nodes(own.owned), nodes(own.nodes.len()));
-        let firsts = own.elements.iter().zip(local_elements.iter().step_by(corners));
-        let element_axis = firsts.map(|(&element, &first)| label(element, first)).collect();
+        let firsts = local_elements.iter().copied().step_by(corners);
+        let element_axis = Axis::of_mesh(&own.elements, firsts.map(is_owned));
         let comm = comm.clone();
         Self {
             comm,

@@ -1,15 +1,22 @@
 //! Dividing a mesh's nodes among the ranks, and finding each rank's ghosts.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
+
+/// Bisection coarsens the graph again at every level. More nodes than this are cut all ways at once.
+const MOST_BISECTED: usize = 1 << 21;
+/// That is only done for parts of this size, since it may leave a small one empty.
+const LARGE_PART: usize = 512;
+/// By how many thousandths such a part may exceed the mean.
+const IMBALANCE: metis::Idx = 10;
 
 /// What one rank holds, by global numbers.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Part {
     /// The owned nodes in ascending order, and then the ghosts, by owner and number.
-    pub nodes: Vec<usize>,
+    pub nodes: Arc<[usize]>,
     pub owned: usize,
     /// In ascending order, so that sums over elements have one order for every rank count.
-    pub elements: Vec<usize>,
+    pub elements: Arc<[usize]>,
 }
 
 #[derive(Debug)]
@@ -39,23 +46,23 @@ impl Partition {
         let neighbours = |node: usize| in_order(touching.of(node).flat_map(nodes_of));
         let owners = divide(nodes, ranks, neighbours)?;
 
-        let mut parts: Vec<Part> = (0..ranks).map(|_| Part::default()).collect();
-        owners.iter().enumerate().for_each(|(node, &rank)| parts[rank].nodes.push(node));
-        for (rank, part) in parts.iter_mut().enumerate() {
-            part.owned = part.nodes.len();
+        let mut own_nodes = vec![Vec::new(); ranks];
+        owners.iter().enumerate().for_each(|(node, &rank)| own_nodes[rank].push(node));
+        let part = |(rank, mut nodes): (usize, Vec<usize>)| {
+            let (owned, mut elements) = (nodes.len(), Vec::new());
             for _ in 0..layers {
-                part.elements = in_order(part.nodes.iter().flat_map(|&node| touching.of(node)));
-                let near = part.elements.iter().flat_map(|&element| nodes_of(element));
+                elements = in_order(nodes.iter().flat_map(|&node| touching.of(node)));
+                let near = elements.iter().flat_map(|&element| nodes_of(element));
                 let ghosts = in_order(near.filter(|&node| owners[node] != rank));
-                if part.owned + ghosts.len() == part.nodes.len() {
+                if owned + ghosts.len() == nodes.len() {
                     break;
                 }
-                part.nodes.splice(part.owned.., ghosts);
+                nodes.splice(owned.., ghosts);
             }
-            part.nodes[part.owned..].sort_by_key(|&node| owners[node]);
-            part.nodes.shrink_to_fit();
-            part.elements.shrink_to_fit();
-        }
+            nodes[owned..].sort_by_key(|&node| owners[node]);
+            Part { nodes: nodes.into(), owned, elements: elements.into() }
+        };
+        let parts = own_nodes.into_iter().enumerate().map(part).collect();
         Ok(Self { elements, owners, parts })
     }
 }
@@ -114,9 +121,38 @@ fn divide(
     let _alone = ALONE.lock().unwrap_or_else(PoisonError::into_inner);
     let mut owners = vec![0; nodes];
     let graph = metis::Graph::new(1, narrow(ranks)?, &starts, &links).map_err(|e| e.to_string())?;
-    graph
-        .set_option(metis::option::Seed(1))
-        .part_recursive(&mut owners)
-        .map_err(|e| e.to_string())?;
+    let graph = graph.set_option(metis::option::Seed(1));
+    let cut = match nodes > MOST_BISECTED && nodes / ranks >= LARGE_PART {
+        true => graph.set_option(metis::option::UFactor(IMBALANCE)).part_kway(&mut owners),
+        false => graph.part_recursive(&mut owners),
+    };
+    cut.map_err(|e| e.to_string())?;
     Ok(owners.into_iter().map(|rank| rank as usize).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_mesh_gets_even_and_compact_parts() {
+        let (side, ranks) = (MOST_BISECTED.isqrt() + 1, 64);
+        let around = |node: usize| {
+            let (y, x) = (node / side, node % side);
+            let near = [(y.wrapping_sub(1), x), (y, x.wrapping_sub(1)), (y, x + 1), (y + 1, x)];
+            Vec::from_iter(
+                near.iter().filter(|&&(y, x)| y.max(x) < side).map(|(y, x)| y * side + x),
+            )
+        };
+        let owners = divide(side * side, ranks, around).unwrap();
+        let (mut sizes, mut crossings) = (vec![0; ranks], 0);
+        for (node, &owner) in owners.iter().enumerate() {
+            sizes[owner] += 1;
+            crossings += around(node).iter().filter(|&&other| owners[other] > owner).count();
+        }
+        let mean = owners.len() / ranks;
+        assert!(sizes.iter().all(|size| (90..102).contains(&(100 * size / mean))), "{sizes:?}");
+        let between_squares = 2 * (ranks.isqrt() - 1) * side;
+        assert!(2 * crossings < 3 * between_squares, "{crossings}");
+    }
 }

@@ -4,6 +4,7 @@
 //! sum over an array is a product of sums over its axes, and is cheap. If the ranks' sums add up to
 //! that of one rank, then they have the same cells as it has, each as often.
 
+use super::labels::Labels;
 use super::recipe::hash;
 use rustc_hash::FxBuildHasher;
 use std::cell::RefCell;
@@ -134,14 +135,14 @@ impl Label {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Axis {
     Repeated(Label, usize),
-    Listed(Arc<Vec<Label>>),
+    Listed(Labels),
     /// Several axes that a reshape has made one.
     Joined(Arc<[Axis]>),
 }
 
 impl FromIterator<Label> for Axis {
     fn from_iter<I: IntoIterator<Item = Label>>(labels: I) -> Self {
-        Self::Listed(shared(Vec::from_iter(labels).into()))
+        Self::Listed(Labels::Stored(shared(Vec::from_iter(labels).into())))
     }
 }
 
@@ -178,6 +179,10 @@ fn still_held(labels: Arc<Vec<Label>>) -> Arc<Vec<Label>> {
 }
 
 impl Axis {
+    pub fn of_mesh(items: &Arc<[usize]>, is_owned: impl Iterator<Item = bool>) -> Self {
+        Self::Listed(Labels::OfMesh { items: items.clone(), is_owned: is_owned.collect() })
+    }
+
     pub fn len(&self) -> usize {
         match self {
             Self::Repeated(_, len) => *len,
@@ -189,7 +194,7 @@ impl Axis {
     pub fn at(&self, mut index: usize) -> Label {
         match self {
             Self::Repeated(label, _) => *label,
-            Self::Listed(labels) => labels[index],
+            Self::Listed(labels) => labels.at(index),
             Self::Joined(axes) => axes.iter().rev().fold(Label::UNIT, |label, axis| {
                 let own = index % axis.len();
                 index /= axis.len();
@@ -263,7 +268,6 @@ impl Axis {
     /// Of an elementwise result.
     pub fn meet(&self, other: &Self) -> Self {
         match (self, other) {
-            (Self::Listed(a), Self::Listed(b)) if Arc::ptr_eq(a, b) => self.clone(),
             (axis, Self::Repeated(Label::UNIT, _)) | (Self::Repeated(Label::UNIT, _), axis) => {
                 axis.clone()
             }
@@ -276,7 +280,7 @@ impl Axis {
             _ => match self.ranked(other) {
                 [Self::Repeated(a, len), Self::Repeated(b, _)] => Self::Repeated(a.using(*b), *len),
                 [Self::Listed(best), Self::Listed(other)] => {
-                    best.iter().zip(&**other).map(|(a, &b)| a.meeting(b)).collect()
+                    best.iter().zip(other.iter()).map(|(a, b)| a.meeting(b)).collect()
                 }
                 [best, other] => {
                     best.labels().zip(other.labels()).map(|(a, b)| a.meeting(b)).collect()
@@ -292,7 +296,7 @@ impl Axis {
             [Self::Repeated(a, len), Self::Repeated(b, _)] => Self::Repeated(afresh(*a, *b), *len),
             [Self::Joined(axes), _] => Self::Joined(axes.iter().map(|x| x.round(x)).collect()),
             [best @ Self::Listed(a), Self::Listed(b)]
-                if a.iter().zip(&**b).all(|(&a, &b)| afresh(a, b) == a) =>
+                if a.iter().zip(b.iter()).all(|(a, b)| afresh(a, b) == a) =>
             {
                 best.clone()
             }

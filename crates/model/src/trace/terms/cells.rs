@@ -2,6 +2,7 @@
 
 use super::axis::{Axis, Label, Role};
 use super::flow::{Facts, Rules};
+use super::labels::Labels;
 use super::{Made, Mark};
 use crate::trace::sources::{Source, Sources};
 use ebbtide_ir::*;
@@ -279,7 +280,7 @@ impl Rules for Placing<'_> {
                 let uniform = first.filter(|&first| numbers.iter().all(|x| x.to_bits() == first));
                 let axes = match (shape, uniform) {
                     ([_], Some(_)) => repeated(Label::of_number(numbers[0]), shape),
-                    ([_], None) => vec![numbers.iter().map(|&x| Label::of_number(x)).collect()],
+                    ([_], None) => vec![Axis::Listed(Labels::OfNumbers(numbers.clone()))],
                     _ => repeated(Label::PLAIN, shape),
                 };
                 return Cells { uniform, axes, ..Cells::default() };
@@ -288,6 +289,9 @@ impl Rules for Placing<'_> {
             Op::Read { selection, .. } => {
                 let axis = |(axis, pick): (usize, &Pick)| {
                     let back = selection.len() - 1 - axis;
+                    if let Pick::List(indices) = pick.clone() {
+                        return Axis::Listed(Labels::Read { axis: back as u8, indices });
+                    }
                     (0..pick.count())
                         .map(|i| Label::new(back, pick.index(i) as isize, 0, Role::Read))
                         .collect()

@@ -15,6 +15,7 @@ mod declared;
 mod edit;
 mod flow;
 mod kind;
+mod labels;
 mod ledger;
 mod marks;
 mod messages;
