@@ -2,6 +2,7 @@
 
 mod basins;
 mod fixed_point;
+mod norm;
 mod probe;
 mod regular;
 mod rows;
@@ -16,6 +17,7 @@ use crate::trace::{self, Mark, emit_as, keeping_site, mark};
 use crate::{Comm, Traced, custom_as, index, insist, select, stack, while_loop, zeros};
 use basins::Basins;
 use ebbtide_ir::{DType, Op, Role};
+use norm::Norm;
 use probe::Probe;
 use regular::Regular;
 use rows::Attempt;
@@ -181,8 +183,8 @@ impl ConjugateGradient {
             let guess = guess.map(|guess| basins.centred(guess.cast(DType::Float)));
             basins.centred(iterate(basins.balanced(b), guess, UNLABELLED))
         };
-        let roughly = |b, weigh: &dyn Fn(Traced) -> Traced, target: f64| {
-            self.descend(comm, &apply, &precondition, (b, weigh), target.into(), 0.into()).0
+        let roughly = |b, norm: Norm, target: f64| {
+            self.descend(comm, &apply, &precondition, (b, norm), target.into(), 0.into()).0
         };
         let solve = |b| {
             let Some(singular) = singular else { return iterate(b, guess, UNDECLARED) };
@@ -200,7 +202,7 @@ impl ConjugateGradient {
             };
             let transpose = Transpose { comm, apply, probe, forward };
             let solution =
-                transpose.solve(cotangent, solve, |noise| roughly(noise, &|x| x, SMOOTHED));
+                transpose.solve(cotangent, solve, |noise| roughly(noise, Norm::Plain, SMOOTHED));
             mark(zeros(&[0]), Mark::ExactRule);
             solution
         };
@@ -209,7 +211,8 @@ impl ConjugateGradient {
         let check_waves = |_, _, cotangent| {
             let probe = &probe();
             let basins = singular.map(|singular| Basins::new(comm, singular, probe));
-            Waves { comm, apply: &apply, probe, basins }.check(|b, left| roughly(b, &|x| x, left));
+            Waves { comm, apply: &apply, probe, basins }
+                .check(|b, left| roughly(b, Norm::Plain, left));
             cotangent
         };
         let check_levels = |_, _, cotangent| {
@@ -217,7 +220,7 @@ impl ConjugateGradient {
             let basins = singular.map(|singular| Basins::new(comm, singular, probe));
             let rows = basins.iter().fold(probe.is_joined, |rows, basins| rows & !basins.covers());
             let regular = Regular { comm, apply: &apply, probe, rows, most: self.most };
-            regular.check(|ones| roughly(ones, &regular::weigh, regular::ROUGH));
+            regular.check(|ones| roughly(ones, Norm::After(regular::weigh), regular::ROUGH));
             cotangent
         };
         let x = solve_beside(
@@ -267,7 +270,7 @@ impl ConjugateGradient {
                     comm,
                     apply,
                     precondition,
-                    (residual, &|x| weights * x),
+                    (residual, Norm::Weighted(weights)),
                     target,
                     done,
                 );
@@ -302,20 +305,20 @@ impl ConjugateGradient {
         x * size
     }
 
-    /// Gives the step that removes a residual, the weighted norm of what is left, and the turns so far.
+    /// Gives the step that removes a residual, the norm of what is left, and the turns so far.
     fn descend(
         self,
         comm: &Comm,
         apply: &impl Fn(Traced) -> Traced,
         precondition: &impl Fn(Traced) -> Traced,
-        (residual, weigh): (Traced, &dyn Fn(Traced) -> Traced),
+        (residual, norm): (Traced, Norm),
         target: Traced,
         done: Traced,
     ) -> (Traced, Traced, Traced) {
         let measure = |residual: Traced| {
-            let (descent, weighed) = (precondition(residual), weigh(residual));
-            let [error, progress] = dots(comm, [(weighed, weighed), (residual, descent)]);
-            (descent, error.sqrt(), progress)
+            let descent = precondition(residual);
+            let [error, progress] = norm.and_progress(comm, residual, descent, target);
+            (descent, error, progress)
         };
         let (direction, error, progress) = measure(residual);
         let (step, .., error, done) = while_loop(
