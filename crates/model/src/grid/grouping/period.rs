@@ -10,6 +10,9 @@ use std::collections::BTreeMap;
 const LONGEST_PERIOD: u8 = 4;
 /// Kernels take a shift of more cells than this for a copy.
 const WIDEST_HALO: usize = 8;
+/// With no messages to save, a group gains only while its rows stay in the cache. Those of a wider
+/// stencil than this do not.
+const WIDEST_ALONE: usize = 3;
 /// A longer group is slow to compile, and its adjoint's values no longer stay in the cache.
 const MOST_OPERATIONS: usize = 1200;
 /// How much larger the frames may be than tiles with the halo of one step. Snapshots grow with them.
@@ -72,8 +75,9 @@ impl Plan {
         let operations = first.nodes.iter().filter(|node| is_work(node)).count();
         let frames =
             |halo: usize| grid.tiles().iter().map(|tile| frame(tile.shape(), halo)).sum::<f64>();
+        let widest = if grid.is_alone() { WIDEST_ALONE } else { WIDEST_HALO };
         let fits = |plan: &Self| {
-            plan.halo <= WIDEST_HALO && frames(plan.halo) <= MOST_GROWTH * frames(grid.width)
+            plan.halo <= widest && frames(plan.halo) <= MOST_GROWTH * frames(grid.width)
         };
         let periods = (2..=first.steps.min(LONGEST_PERIOD.into()) as u8)
             .filter(|&period| usize::from(period) * operations <= MOST_OPERATIONS);
