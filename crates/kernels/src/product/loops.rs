@@ -9,7 +9,7 @@ use std::ops::Range;
 /// The rows of results that share each load of a factor.
 const ROWS: usize = 4;
 /// If a sum's terms lie far apart, all the results take this many at a time, which prefetchers follow.
-const STREAMS: usize = 16;
+const STREAMS: usize = 8;
 /// Otherwise they take so many that the factors' parts stay in the cache.
 const RUN: usize = 256;
 /// About so many terms take as long as copying an element.
@@ -158,25 +158,34 @@ impl Nest {
         let is_far = summed.strides[..2].iter().all(|&stride| stride > RUN);
         let run = if is_far { STREAMS } else { RUN };
         loop {
-            out.fill(0.0);
+            let mut is_finite = true;
             let is_guarded = self.is_scaled && *careful;
             for first in (0..summed.extent).step_by(run) {
                 let terms = Axis { extent: run.min(summed.extent - first), ..summed };
+                let (is_first, is_last) = (first == 0, first + run >= summed.extent);
                 each_start(outer, moved([0; 3], summed, first), &mut |start| {
                     let [a, b] = factors.map(<[f64]>::as_ptr);
-                    let matrix =
-                        Matrix { a, b, out: out.as_mut_ptr(), terms, rows, columns, is_guarded };
+                    let matrix = Matrix {
+                        a,
+                        b,
+                        out: out.as_mut_ptr(),
+                        terms,
+                        rows,
+                        columns,
+                        is_guarded,
+                        is_first,
+                        is_last,
+                    };
                     // SAFETY: the caller vouches for the reach and for `isa`.
-                    unsafe {
+                    is_finite &= unsafe {
                         match isa {
                             Isa::Avx512 => matrix.add_with_avx512(start),
                             Isa::Avx2 => matrix.add_with_avx2(start),
                             Isa::Sse2 => matrix.add::<4>(start),
                         }
-                    }
+                    };
                 });
             }
-            let is_finite = are_finite(out);
             if is_finite || !self.is_scaled || std::mem::replace(careful, true) {
                 return is_finite;
             }
@@ -184,11 +193,11 @@ impl Nest {
     }
 }
 
-/// Sums in lanes become vector code, which tests of each number do not.
+/// Adding 1 to an exponent of all ones carries into the sign. This becomes vector code, which tests
+/// of each number do not.
+#[inline(always)]
 fn are_finite(numbers: &[f64]) -> bool {
-    let (groups, rest) = numbers.as_chunks::<16>();
-    let add = |sums: [f64; 16], x: &[f64; 16]| std::array::from_fn(|at| sums[at] + 0.0 * x[at]);
-    groups.iter().fold([0.0; 16], add).iter().chain(rest).all(|x| x.is_finite())
+    numbers.iter().fold(0, |signs, x| signs | (x.abs().to_bits() + (1 << 52))) >> 63 == 0
 }
 
 /// The three innermost loops. Each method adds their terms to the results, from where `start` is in
@@ -201,43 +210,54 @@ struct Matrix {
     rows: Axis,
     columns: Axis,
     is_guarded: bool,
+    /// Whether these terms begin the sums, and whether they end them.
+    is_first: bool,
+    is_last: bool,
 }
 
 impl Matrix {
     #[target_feature(enable = "avx512f")]
-    unsafe fn add_with_avx512(&self, start: [usize; 3]) {
+    unsafe fn add_with_avx512(&self, start: [usize; 3]) -> bool {
         // SAFETY: the caller vouches for the reach.
         unsafe { self.add::<16>(start) }
     }
 
     #[target_feature(enable = "avx2")]
-    unsafe fn add_with_avx2(&self, start: [usize; 3]) {
+    unsafe fn add_with_avx2(&self, start: [usize; 3]) -> bool {
         // SAFETY: the caller vouches for the reach.
         unsafe { self.add::<8>(start) }
     }
 
-    /// The usual strides are spelt out, so that each gets loops of its own.
+    /// The usual strides are spelt out, so that each gets loops of its own. It gives false if it
+    /// has ended a sum that is not finite.
     #[inline(always)]
-    unsafe fn add<const WIDTH: usize>(&self, start: [usize; 3]) {
-        // SAFETY: the caller vouches for the reach.
+    unsafe fn add<const WIDTH: usize>(&self, start: [usize; 3]) -> bool {
+        let steps = [self.columns.strides[0], self.columns.strides[1], self.rows.strides[1]];
+        // SAFETY: the caller vouches for the reach, and these results lie side by side.
         unsafe {
-            match (self.columns.strides, self.is_guarded) {
-                ([0, 1, _], false) => self.add_rows::<WIDTH, false>(start, [0, 1]),
-                ([0, 1, _], true) => self.add_rows::<WIDTH, true>(start, [0, 1]),
-                ([1, 1, _], false) => self.add_rows::<WIDTH, false>(start, [1, 1]),
-                ([a, b, _], false) => self.add_rows::<4, false>(start, [a, b]),
-                ([a, b, _], true) => self.add_rows::<4, true>(start, [a, b]),
+            match (steps, self.is_guarded) {
+                ([0, 1, 0], false) => self.add_rows::<WIDTH, false>(start, [0, 1, 0]),
+                ([0, 1, down], false) => self.add_rows::<WIDTH, false>(start, [0, 1, down]),
+                ([0, 1, down], true) => self.add_rows::<WIDTH, true>(start, [0, 1, down]),
+                ([1, 1, down], false) => self.add_rows::<WIDTH, false>(start, [1, 1, down]),
+                ([0, along, down], false) => self.add_rows::<8, false>(start, [0, along, down]),
+                (_, false) => self.add_rows::<4, false>(start, steps),
+                (_, true) => self.add_rows::<4, true>(start, steps),
             }
+            let results = self.rows.extent * self.columns.extent;
+            !self.is_last || are_finite(std::slice::from_raw_parts(self.out.add(start[2]), results))
         }
     }
 
+    /// `steps` are both factors' strides along a row, and the second's from row to row.
     #[inline(always)]
     unsafe fn add_rows<const WIDTH: usize, const GUARDED: bool>(
         &self,
         start: [usize; 3],
-        steps: [usize; 2],
+        steps: [usize; 3],
     ) {
-        let whole = self.rows.extent / ROWS * ROWS;
+        // Lanes that are loaded one by one leave no registers for the addresses of more rows.
+        let whole = if steps[1] > 1 { 0 } else { self.rows.extent / ROWS * ROWS };
         // SAFETY: these are parts of the same loops.
         unsafe {
             for row in (0..whole).step_by(ROWS) {
@@ -253,7 +273,7 @@ impl Matrix {
     unsafe fn add_band<const HEIGHT: usize, const WIDTH: usize, const GUARDED: bool>(
         &self,
         start: [usize; 3],
-        steps: [usize; 2],
+        steps: [usize; 3],
     ) {
         let mut done = 0;
         while let left @ 1.. = self.columns.extent - done {
@@ -274,15 +294,19 @@ impl Matrix {
     unsafe fn add_tile<const HEIGHT: usize, const WIDTH: usize, const GUARDED: bool>(
         &self,
         start: [usize; 3],
-        steps: [usize; 2],
+        steps: [usize; 3],
     ) -> usize {
         // SAFETY: the caller vouches for the reach, and the results of a row lie side by side.
         unsafe {
             let out = |row| self.out.add(moved(start, self.rows, row)[2]).cast::<[f64; WIDTH]>();
-            let mut sums: [_; HEIGHT] = std::array::from_fn(|row| *out(row));
+            let mut sums: [_; HEIGHT] = match self.is_first {
+                true => [[0.0; WIDTH]; HEIGHT],
+                false => std::array::from_fn(|row| *out(row)),
+            };
             for term in 0..self.terms.extent {
+                let [a, b, _] = moved(start, self.terms, term);
                 for (row, sums) in sums.iter_mut().enumerate() {
-                    let [a, b, _] = moved(moved(start, self.terms, term), self.rows, row);
+                    let (a, b) = (a + row * self.rows.strides[0], b + row * steps[2]);
                     for (column, sum) in sums.iter_mut().enumerate() {
                         let a = *self.a.add(a + column * steps[0]);
                         let b = *self.b.add(b + column * steps[1]);
