@@ -66,7 +66,7 @@ pub struct Binary {
 
 /// Every compiler gives the same bits, so the cache does not ask which built an entry.
 const FLAGS: &str = "--edition=2021 --crate-type=cdylib --crate-name=kernels -Copt-level=3 \
-    -Cpanic=abort -Ccodegen-units=64 -Clto=off -Cstrip=debuginfo";
+    -Cpanic=abort -Clto=off -Cstrip=debuginfo";
 
 /// Starts the name of a build's folder in the cache.
 const WORK: &str = ".tmp";
@@ -154,10 +154,13 @@ fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
 
 fn run_compiler(work: &Path, isa: Isa, cache: &Path) -> Result<(), Error> {
     let failed = |source| Error::Io { path: cache.into(), source };
+    // Each unit costs as much as a small kernel, so there are only enough to keep the cores busy.
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let output = Compiler::find(work)?
         .command(work)
         .args(FLAGS.split_whitespace())
         .arg(format!("-Ctarget-feature={}", isa.features()))
+        .arg(format!("-Ccodegen-units={}", 2 * cores.min(32) - 1))
         .args(["kernels.rs", "-o", "kernels.so"])
         .output()
         .map_err(failed)?;
