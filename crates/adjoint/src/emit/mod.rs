@@ -53,8 +53,6 @@ struct Facts {
     is_finite: bool,
     /// Whether it is made of squares so that it is never negative, and is flat where it is zero.
     is_square: bool,
-    /// Whether it is a window that moves its argument along the rows or the columns.
-    is_shifted: bool,
     light: Option<Box<Light>>,
 }
 
@@ -84,10 +82,6 @@ impl Emitter {
 
     pub fn is_square(&self, value: Value) -> bool {
         self.facts(value).is_square
-    }
-
-    pub fn is_shifted(&self, value: Value) -> bool {
-        self.facts(value).is_shifted
     }
 
     pub fn open(&mut self, runs: Runs) {
@@ -177,14 +171,11 @@ impl Emitter {
             _ => args.iter().all(|&arg| self.is_finite(arg)),
         };
         let is_square = self.makes_square(&op, &args);
-        let is_shifted =
-            matches!(&op, Op::Window { offset } if offset.iter().rev().take(2).any(|&by| by != 0));
         self.freshen(&op, &mut args, depth);
         let value = self.value_at(depth, ty);
         self.facts[value.0 as usize].is_finite = is_finite;
         self.facts[value.0 as usize].literal = literal;
         self.facts[value.0 as usize].is_square = is_square;
-        self.facts[value.0 as usize].is_shifted = is_shifted;
         self.scopes[depth].block.insts.push(Inst { op, args, outs: vec![value], site: self.site });
         value
     }

@@ -8,9 +8,6 @@ use ebbtide_ir::{Binary, Inst, Op, Reduction, Unary, Value};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 
-/// So many of a cell's own terms may be added among its neighbours', with which they may share factors.
-const FEW_TERMS: usize = 4;
-
 /// An addition to a few cells, made in place by an `Update` or a `Scatter`.
 pub struct Patch {
     pub op: Op,
@@ -200,14 +197,7 @@ impl Reverser<'_> {
                 narrow.push(sum.on(self.e.unbroadcast(Reduction::Sum, sum.value, &shape)));
             }
         }
-        // A kernel stores each term that it adds to a shifted one, or else computes it again.
-        let (mut shifted, own): (Vec<_>, Vec<_>) =
-            narrow.iter().partition(|term| self.e.is_shifted(term.value));
-        if own.len() <= FEW_TERMS || shifted.is_empty() {
-            return self.sum(narrow);
-        }
-        shifted.extend(self.sum(own));
-        self.sum(shifted)
+        self.sum(narrow)
     }
 
     /// Terms with the same factor, up to its sign, are added before they are multiplied by it.
