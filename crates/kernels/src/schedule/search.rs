@@ -7,7 +7,7 @@
 use super::Storage;
 use super::cost::cost;
 use super::regions::Regions;
-use super::stages::{Choice, Layout};
+use super::stages::{Choice, Layout, levels};
 use crate::graph::{Graph, Kind};
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -18,6 +18,8 @@ use std::hash::BuildHasher;
 const EFFORT: usize = 6_000_000;
 /// How many moves are tried side by side. It is fixed, so that the result is too.
 const BATCH: usize = 16;
+/// If a layout repeats this many nodes, and a quarter of all, the search starts again from another.
+const MANY_REPEATS: usize = 8;
 /// How far from a node its surroundings go.
 const RADIUS: usize = 2;
 
@@ -63,7 +65,19 @@ pub fn schedule(graph: &Graph, regions: &Regions, storage: Storage) -> Layout {
     let mut search =
         Search { graph, regions, storage, storable, neighbours, choice, best, least, tries };
     search.descend(&classes(graph, &search.neighbours));
-    search.descend(&Vec::from_iter((0..count).map(|id| vec![id])));
+    let singles = Vec::from_iter((0..count).map(|id| vec![id]));
+    search.descend(&singles);
+    let repeated = (0..count).filter(|&id| search.storable[id] && search.best.copies[id] > 1);
+    if repeated.count() >= MANY_REPEATS.max(count / 4)
+        && let Some((least, choice, best)) = search.trial(&search.crossings())
+    {
+        let (settled, settled_cost) = (search.best, search.least);
+        (search.least, search.choice, search.best) = (least, choice, best);
+        search.descend(&singles);
+        if settled_cost <= search.least {
+            return settled;
+        }
+    }
     search.best
 }
 
@@ -130,6 +144,17 @@ impl Search<'_> {
         let mut moves = Vec::from_iter(swaps);
         moves.extend([held, repeated].into_iter().filter(|flips| !flips.is_empty()));
         moves
+    }
+
+    /// Stores all that a later stage takes from an earlier one. If those values share their work,
+    /// as a limiter's cotangents do, then storing only some of them saves little of it.
+    fn crossings(&self) -> Move {
+        let levels = levels(self.graph, &self.choice);
+        let crosses = |id: usize| {
+            self.neighbours[id].iter().any(|&user| user > id && levels[user] > levels[id])
+        };
+        let unstored = (0..levels.len()).filter(|&id| self.storable[id] && !self.choice.stored[id]);
+        unstored.filter(|&id| crosses(id)).collect()
     }
 
     fn trial(&self, flips: &Move) -> Option<(usize, Choice, Layout)> {

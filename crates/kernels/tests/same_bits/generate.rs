@@ -198,3 +198,26 @@ pub fn fan(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
     let results = [b.bool(true), sum.unwrap()];
     sweeps(b, &results)
 }
+
+/// Terms that share costly work with a shifted one, and are added to it as in a limiter's adjoint.
+pub fn limiter(seed: u64, [ny, nx]: [usize; 2], _: bool) -> Sweeps {
+    let (mut rng, mut b) = (Rng::with_seed(seed), Builder::new());
+    let shape = [rng.usize(1..4), ny, nx];
+    let x = b.open(&[Type::new(DType::Float, &shape)])[0];
+    let mut write = || {
+        let mut terms = vec![b.binary(Binary::Mul, x, x)?];
+        for _ in 0..rng.usize(4..10) {
+            let under = b.binary(Binary::Add, x, terms[terms.len() - 1])?;
+            terms.push(b.binary(Binary::Div, x, under)?);
+        }
+        let offset = [0, rng.isize(-2..=2), [-1, 1, 2][rng.usize(..3)]];
+        let mut total = b.window(terms[terms.len() - 1], &offset, &shape)?;
+        for join in [Binary::Add, Binary::Sub, Binary::Mul] {
+            let own = terms.iter().try_fold(x, |own, &term| b.binary(join, own, term))?;
+            total = b.binary(Binary::Add, total, own)?;
+        }
+        Ok::<_, BuildError>([b.bool(true), total])
+    };
+    let results = write().unwrap();
+    sweeps(b, &results)
+}

@@ -9,7 +9,7 @@ use ebbtide_ir::sharing::Share;
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_on, fuse_with};
 use fastrand::Rng;
-use generate::{chain, fan, steering, stencil};
+use generate::{chain, fan, limiter, steering, stencil};
 use steps::steps;
 use strum::VariantArray;
 
@@ -281,6 +281,11 @@ fn a_step_on_fields_is_one_kernel_wherever_its_scalars_are_made() {
 #[test]
 fn rings_that_share_a_stage_are_not_read_before_they_are_written() {
     compare(fan, every_width, true);
+}
+
+#[test]
+fn terms_that_share_their_work_keep_their_bits_when_all_are_stored() {
+    compare(limiter, few_sizes, false);
 }
 
 #[test]
