@@ -93,3 +93,14 @@ for 2,048 elements:
 
 Tracing the suite's mesh on 512 ranks took 70 s of processor time and 12.5 GiB, and planning it 7 s. We guessed that the partition's trees and repeated lists of labels were to blame. Without them it took 74 s,
 on a busier machine, and 11.5 GiB. The aims are 60 s and 8 GiB. Page faults show that half of the memory is the labels with which terms are counted, at 32 bytes for each element of each distinct array.
+
+These single runs, on a loaded machine, reach both aims. The memory includes Python's inputs.
+
+| Change | Tracing, CPU s | Planning | GiB |
+|---|---|---|---|
+| None | 87 | 7 | 11.6 |
+| Labels of constants and of listed reads are worked out when wanted, and METIS cuts all ways at once | 47 | 7 | 9.2 |
+| The mesh's own labels are worked out too | 50 | 6 | 7.2 |
+
+The second row's two changes were not timed apart, but bisection had taken about 30 s of the profile. Meshes under two million nodes are still bisected, and so keep their parts and their bits.
+A larger one's parts may be 1% over the mean. Triangles on 2.25 million nodes and 64 ranks took 11.9 s and 2.0 GiB to trace, from 14.3 and 3.3, and gave the same misfit.
