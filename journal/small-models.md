@@ -4,7 +4,9 @@
 
 These figures are from a virtual EPYC with AVX-512, which had other work. There `bench/kinds.py` began at 1.92 in the small cases' geometric mean, with the closure at 0.70 and the solver at 0.68.
 Each time below is the least of five on one core, and such figures still differed by a fifth between equal runs. A second model of each kind was written after its change, but for WENO-Z, which was seen before the last form of the search.
-**Neither JAX nor the gain from eight cores was timed afterwards,** since the machine was then overloaded.
+Afterwards it gave 2.47, with the closure, the solver and the mesh at 1.04. **Most of that rise is JAX slowing under a heavier load:** only acoustic's own sweeps were clearly shorter in that run.
+First gradients were slower than JAX's for the solver (2.3 s for 0.9) and the tracers (2.5 for 1.5). WENO reversed in 4.8 forward runs there, and by the least of 25 runs in 5.0, from 6.3.
+The large cases against JAX, and the gain from eight cores, were not timed.
 
 | Change | The suite's model | Another of its kind |
 |---|---|---|
@@ -18,9 +20,9 @@ Only the grouping changes a bit. On 16 plain ranks the main job's kernels have t
 
 ## What failed
 
-- **Adding a cell's own cotangents before its neighbours'** (COMMIT2). WENO's second stage computed nearly everything again for a few such terms. We guessed that the search would store their sum. It did not, since it tries only values that are
+- **Adding a cell's own cotangents before its neighbours'** (the commit "Try adding a cell's own cotangents before its neighbours'"). WENO's second stage computed nearly everything again for a few such terms. We guessed that the search would store their sum. It did not, since it tries only values that are
   computed twice, and the sum is computed once. The main job's rounding changed too.
-- **Elementary functions on vectors abreast** (COMMIT1). We guessed that `tanh` waits for its own latency. It took 1.67 ns an element as it is, 2.2 through the new trait, 1.7 with two vectors and 1.3 with four.
+- **Elementary functions on vectors abreast** (the commit "Try elementary functions on several vectors abreast"). We guessed that `tanh` waits for its own latency. It took 1.67 ns an element as it is, 2.2 through the new trait, 1.7 with two vectors and 1.3 with four.
   A layer of 16 has only two vectors a row, and some 45 additions set a floor of 0.9 ns.
 - **Layers outside the row's loop,** in the acoustic kernel's source by hand: the large case took 2.7 s for 3.6, but the small one 0.22 for 0.18. Peeling four layers at each end gained a tenth or less.
 - **Gathers by single loads** took 0.43 ns an element for 0.58 in a loop of their own. No Intel processor was at hand to show what they cost there.
