@@ -1,9 +1,11 @@
 """Nodes that a test starts one by one, in its own folder."""
 
+import fcntl
 import json
-import random
+import os
 import socket
 import subprocess
+import tempfile
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -11,11 +13,20 @@ import numpy as np
 from harness import EXECUTABLE, MODELS, ask, ebbtide, eventually, words
 
 
+def next_port():
+    """In turn with `ebbtide up`, so that no other test takes the port of a node that is down."""
+    with Path(tempfile.gettempdir(), f"ebbtide-ports-{os.getuid()}").open("a+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        turn = int.from_bytes(os.pread(file.fileno(), 8, 0), "little")
+        file.truncate(0)
+        file.write((turn + 1).to_bytes(8, "little"))
+    return 10_000 + turn % 22_000
+
+
 def free_address():
-    """Below the ports that the system hands out, so that it is still free after a restart."""
     while True:
         with suppress(OSError), socket.socket() as probe:
-            probe.bind(("127.0.0.1", port := random.randrange(10_000, 32_000)))
+            probe.bind(("127.0.0.1", port := next_port()))
             return f"127.0.0.1:{port}"
 
 

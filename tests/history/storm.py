@@ -9,7 +9,6 @@ import os
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -20,6 +19,7 @@ sys.path.append(str(Path(__file__).absolute().parents[1]))
 
 import promises
 import tenants
+from by_hand import free_address
 from clients import Load, record_references
 from faults import Node, lasting
 from harness import EXECUTABLE, ask, ebbtide, eventually, words
@@ -29,11 +29,6 @@ from ebbtide.models.coastal_inputs import Case, make_inputs
 
 NODES = 7
 CALM_S = 8
-
-
-def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 class Storm:

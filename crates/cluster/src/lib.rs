@@ -9,6 +9,7 @@ mod local;
 mod logs;
 mod multiplex;
 mod network;
+mod ports;
 mod processes;
 mod signals;
 mod storage;

@@ -1,20 +1,18 @@
 //! Nodes in the background of this machine.
 
-use super::machine;
+use super::{machine, ports};
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
 use ebbtide_protocol::local::{Folder, durable, start_node};
 use ebbtide_protocol::timeouts::{OWNER_PATIENCE, START_PATIENCE, STOP_PATIENCE};
-use ebbtide_protocol::{At, Error, Result, limits, random};
+use ebbtide_protocol::{At, Error, Result, limits};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-/// Below the ports that the system hands out, so that a node finds its own free when it returns.
-const PORTS: std::ops::Range<u64> = 10_000..32_000;
 const MOST_NODES: u64 = 1000;
 
 #[derive(Clone, Debug, Serialize)]
@@ -146,7 +144,7 @@ impl Place {
         let (address, listener) = match std::fs::read_to_string(&note) {
             Ok(address) if folder.is_taken() => (address, None),
             Ok(address) => {
-                let listener = persistently(|| TcpListener::bind(&address));
+                let listener = ports::listen_again(&address);
                 let listener = listener.at(format_args!("cannot listen on {address}"))?;
                 (address, Some(listener))
             }
@@ -154,9 +152,7 @@ impl Place {
                 return Err(error).at(note.display());
             }
             Err(_) => {
-                let port = || (PORTS.start + random() % (PORTS.end - PORTS.start)) as u16;
-                let listener = persistently(|| TcpListener::bind((Ipv4Addr::LOCALHOST, port())));
-                let listener = listener.at("cannot listen")?;
+                let listener = ports::listen_anew().at("cannot listen")?;
                 let address = listener.local_addr().at("cannot listen")?.to_string();
                 durable::write(&note, address.as_bytes()).at(note.display())?;
                 (address, Some(listener))
@@ -183,13 +179,4 @@ impl Place {
         let pid = self.folder.owner().ok_or_else(stopped)?.as_raw_pid() as u32;
         Ok(LocalNode { pid, dir: self.folder.path().into(), address: self.address })
     }
-}
-
-/// A node that was killed a moment ago may still have its port.
-fn persistently<T>(attempt: impl Fn() -> std::io::Result<T>) -> std::io::Result<T> {
-    let retry = |_| {
-        std::thread::sleep(Duration::from_millis(10));
-        attempt().ok()
-    };
-    attempt().or_else(|error| (0..200).find_map(retry).ok_or(error))
 }
