@@ -14,7 +14,7 @@ pub struct Division {
     frame: Area,
     pub(crate) depth: i32,
     areas: Vec<Area>,
-    /// How many times the usual steps a sweep has.
+    /// How many times the usual steps a forward sweep has.
     pub period: usize,
 }
 
@@ -33,6 +33,12 @@ impl Division {
     /// With sweeps and halos that are so many times as long and deep, for links that are slow to cross.
     pub fn with_period(self, period: usize) -> Self {
         Self { depth: self.depth * period as i32, period, ..self }
+    }
+
+    /// Forward and in reverse. Deeper halos have more room to spare for reversed sweeps, which are
+    /// shorter, and a crossing costs more than their margins: see `journal/trials-within-a-run.md`.
+    pub fn periods(&self) -> [usize; 2] {
+        [self.period, 2 * self.period - 1]
     }
 
     pub fn undivided(frame: &Frame) -> Self {

@@ -78,7 +78,7 @@ const ROUND_STEPS: [usize; 2] = steps_of(ROUND_SWEEPS);
 const SWEEPS_AHEAD: u64 = 16;
 /// The most steps that are queued or running, forward and in reverse.
 pub const STEPS_QUEUED: [usize; 2] = steps_of(MOST_SWEEPS + 1);
-/// Waiting for a [`Pending`] of so many steps ago holds nothing up.
+/// The [`Block::steps_ahead`] of sweeps of the usual length.
 pub const STEPS_AHEAD: [usize; 2] = steps_of(SWEEPS_AHEAD);
 /// An inner loop's turns are cut into sweeps too, since margins grow with every kernel.
 const MOST_QUEUED: usize = 96;
@@ -146,7 +146,8 @@ impl Block {
             return Self::tuned(frame, library, threads, tuning);
         }
         let layout = Layout::of(frame, &peers.division, peers.block);
-        let tuning = Tuning { steps: tuning.steps.map(|x| x * peers.division.period), ..tuning };
+        let steps = [0, 1].map(|way| tuning.steps[way] * peers.division.periods()[way]);
+        let tuning = Tuning { steps, ..tuning };
         let team = Team::new(&peers, &layout, &tuning);
         Self::of((Threads::new(threads, Some(peers)), Some(team)), layout, library, tuning)
     }
@@ -204,6 +205,12 @@ impl Block {
             }
             (0..).zip(state).for_each(|(place, field)| _ = field.name().set((step, place)));
         }
+    }
+
+    /// Waiting for a [`Pending`] of so many steps ago holds nothing up.
+    pub fn steps_ahead(&self, is_reverse: bool) -> usize {
+        let way = usize::from(is_reverse);
+        STEPS_AHEAD[way] * self.team.as_ref().map_or(1, |team| team.peers.division.periods()[way])
     }
 
     /// The repeated steps that needed no halos but those on disk.

@@ -72,7 +72,7 @@ fn one_seed() {
         let named = scenes::SCENES
             .into_iter()
             .chain(anchors::SCENES)
-            .chain([anchors::DEAR])
+            .chain([anchors::DEAR, blocks::FLAPPING])
             .chain(blocks::SCENES)
             .chain(crowds::SCENES)
             .chain(elections::SCENES)
@@ -104,9 +104,15 @@ fn the_promises_hold() {
 
 #[test]
 fn the_promises_hold_on_blocks() {
-    for ((scene, _), all) in blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4"]) {
+    for ((scene, _), all) in blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4", "0..4"]) {
         assert_all_pass(scene, seeds(all));
     }
+}
+
+#[test]
+#[should_panic(expected = "seeds failed")]
+fn a_lasting_straggler_costs_blocks_one_move() {
+    assert_all_pass(blocks::FLAPPING.0, seeds("0..4"));
 }
 
 #[test]

@@ -110,6 +110,28 @@ fn a_moment_of_slowness_moves_nothing() {
     assert_eq!(run.moves, 0);
 }
 
+pub fn a_straggler_is_borne_while_a_move_would_cost_more() {
+    assert!(matches!(moves_for_a_brief_and_a_lasting_straggler(), [0, 1..]));
+}
+
+pub fn a_straggler_is_left_once() {
+    assert_eq!(moves_for_a_brief_and_a_lasting_straggler(), [0, 1]);
+}
+
+fn moves_for_a_brief_and_a_lasting_straggler() -> [u32; 2] {
+    let (mut lab, victim) = (Lab::new(), chance::below(MACHINES));
+    [30, 3000].map(|lasting_s| {
+        let mut since = None;
+        let run = lab.run(|lab, status| {
+            since = since.or((status.progress.reversed_steps > 0).then(now));
+            let is_slow = since.is_some_and(|at| now() < at + Duration::from_secs(lasting_s));
+            lab.storm.world.network.shared().workers.speeds[victim] =
+                if is_slow { 0.2 } else { 1.0 };
+        });
+        run.moves
+    })
+}
+
 /// Each swing lasts just about long enough to be believed.
 fn speeds_that_swing_cause_few_moves() {
     let mut lab = Lab::new();

@@ -123,7 +123,7 @@ impl Lead {
     }
 
     /// The snapshots are lost, so most steps that are yet to be reversed are repeated once more.
-    fn cost_of_moving_s(&self, progress: Progress) -> f64 {
+    pub fn cost_of_moving_s(&self, progress: Progress) -> f64 {
         let restart_s = (RESTART * self.node.slack()).as_secs_f64();
         if self.allocation.spec.options.goal == Goal::Forward {
             return restart_s;

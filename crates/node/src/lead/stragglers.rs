@@ -6,7 +6,7 @@ use crate::epoch_error::EpochError;
 use crate::worker_group::{SeatStatus, slowest};
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
-use ebbtide_protocol::timeouts::{STEP_AWAITED, STRAGGLER_WINDOW};
+use ebbtide_protocol::timeouts::{SPEEDS_WATCHED, STEP_AWAITED, STRAGGLER_WINDOW};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -146,8 +146,10 @@ impl Lead {
             wished = wished.or(Some(Instant::now())).filter(|_| is_wished);
             let wishes = wished
                 .map_or(0, |since| 1 + since.elapsed().div_duration_f32(STRAGGLER_WINDOW) as u32);
+            let endured =
+                straggler.map_or(0, |(_, slowness)| self.windows_endured(ready, slowness));
             match verdict {
-                Verdict::Shun(seat) if windows >= LASTING << self.allocation.blames.min(8) => {
+                Verdict::Shun(seat) if windows >= endured => {
                     if let Some((_, slowness)) = straggler
                         && self.relieve(ready, seat, slowness).await
                     {
@@ -168,6 +170,16 @@ impl Lead {
                 _ => {}
             }
         }
+    }
+
+    /// Most slowness passes, and blocks that move lose their kept halos as well as their snapshots.
+    /// So they first bear it for as long as a move would cost, or less if it is grave.
+    fn windows_endured(&self, ready: &PreparedJob, slowness: f64) -> u32 {
+        let progress = slowest(self.seat_statuses.borrow().iter().filter_map(|it| it.progress));
+        let of_blocks = progress.filter(|_| ready.planned.dealer.is_none());
+        let borne_s = of_blocks.map_or(0.0, |at| self.cost_of_moving_s(at)) * SLOWNESS / slowness;
+        let windows = borne_s.min(SPEEDS_WATCHED.1.as_secs_f64()) / STRAGGLER_WINDOW.as_secs_f64();
+        (windows as u32).max(LASTING << self.allocation.blames.min(8))
     }
 }
 

@@ -68,13 +68,14 @@ impl Summary {
     ) -> Result<PlannedJob, Error> {
         let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
-        let period = division.as_ref().map_or(1, |division| division.period);
+        let [forward, period] = division.as_ref().map_or([1; 2], |division| division.periods());
+        let windows = Windows { lag: WINDOWS.lag * forward as u32, ..WINDOWS };
         let queuing =
             |it: Account, thrift| if thrift == Thrift::None { it.with_queue(period) } else { it };
         let planned = |thrift, shelving: fn(Windows) -> u64| {
             let together =
                 self.account_of(true, seats.len() - 1, field_shares.iter().sum(), thrift);
-            self.plan_pieces(&pooled, WINDOWS, &[queuing(together, thrift)], shelving)
+            self.plan_pieces(&pooled, windows, &[queuing(together, thrift)], shelving)
                 .map(|job| (job, thrift))
         };
         let mut found = planned(Thrift::None, shelving_period)
@@ -96,7 +97,7 @@ impl Summary {
         let (whole, weight) = (job.pieces.remove(0), seats.iter().map(|it| it.weight).sum::<f64>());
         for (block, (seat, &share)) in (0..).zip(seats.iter().zip(field_shares)) {
             let needs = queuing(self.account_of(block == 0, 0, share, thrift), thrift)
-                .needs(WINDOWS, false);
+                .needs(windows, false);
             let work = whole.load.work * seat.weight / weight;
             let load = Load { work, bytes: peak_bytes(&needs, &schedules), edges: Vec::new() };
             let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();

@@ -17,7 +17,7 @@ pub use stored::{read, write};
 
 use super::{Counters, Stop, Surroundings};
 use crate::code::{FieldWork, part_in};
-use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, STEPS_AHEAD, Tuning};
+use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, Tuning};
 use ebbtide_comm::Pass;
 use ebbtide_ir::{Array, BlockError, Frame, Rank, selection_runs};
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! Puts off arithmetic on what is still pending, such as adding a total to a running cotangent.
 
-use super::{OnBlock, STEPS_AHEAD};
+use super::OnBlock;
 use ebbtide_blocks::{Fault, Pending};
 use ebbtide_ir::{Array, PreparedBlock};
 use parking_lot::Mutex;
@@ -66,7 +66,7 @@ impl OnBlock {
 
     pub(super) fn age_backlog(&mut self, is_reverse: bool) -> Result<(), Fault> {
         self.backlog.steps += 1;
-        self.catch_up(STEPS_AHEAD[usize::from(is_reverse)])
+        self.catch_up(self.engine.steps_ahead(is_reverse))
     }
 
     /// Does the work that was put off more than so many steps ago.

@@ -1,7 +1,7 @@
 //! Holds a block's recomputed states against those of the first pass, without stalling its sweeps.
 
+use super::OnBlock;
 use super::later::is_unsettled;
-use super::{OnBlock, STEPS_AHEAD};
 use crate::rank::Stop;
 use crate::rank::checksum::checksum;
 use ebbtide_blocks::{Fault, Field, Pending};
@@ -35,7 +35,8 @@ impl OnBlock {
         let sums = self.sums(values);
         let mut first = std::mem::take(&mut self.witnesses.first);
         // Those that are ready become numbers, and let go of the arrays that they were taken of.
-        let ready = first.iter_mut().rev().skip_while(|(at, _)| at + STEPS_AHEAD[0] as u64 > state);
+        let ahead = self.engine.steps_ahead(false) as u64;
+        let ready = first.iter_mut().rev().skip_while(|(at, _)| at + ahead > state);
         let is_known = |sum: &Sum| matches!(sum, Sum::Known(_));
         for (_, sums) in ready.take_while(|(_, sums)| !sums.iter().all(is_known)) {
             for sum in sums {
@@ -56,7 +57,7 @@ impl OnBlock {
             let sums = [first, self.sums(values)];
             self.witnesses.due.push_back(Comparison { state, in_loop: n, sums });
         }
-        self.compare_witnesses(state + STEPS_AHEAD[1] as u64)
+        self.compare_witnesses(state + self.engine.steps_ahead(true) as u64)
     }
 
     /// Compares those of the states from `least` on.
