@@ -70,3 +70,5 @@ not do, since the system takes 4 MB for each socket. Readers use all five holder
 Blocks now fetch only their own rows, workers run below their node, and a controller has another node compile. Does a cluster of 1,000 real machines then start the coastal job
 in time, give up no sound node, and outlive its leader and a zone? Processes of one machine cannot say, since they have no slow link and no core of their own.
 If that size cannot be had, a narrower question is left: does fetching less shorten the start on real links? On loopback it changed the bytes, but not the time.
+
+**A thousand were refused again.** The narrower question takes 252 machines, since a controller has another node compile only in a cluster of over 250.
