@@ -56,6 +56,8 @@ not do, since the system takes 4 MB for each socket. Readers use all five holder
 
 ## What is left
 
+[A second run](#the-second-question) took up the workers' priority, the chunks and the save.
+
 - **One core is too little for the leader.** It was still full under a wide job, four streams of small ones and a listing of the machines each second. After the zone's loss the
   new leader lived 1.8 s of ticks in 7.8 s, which is why that took 18 s. What held it up was not found.
 - A follower is still a third busy. The guess is the line that each node opens to each controller every 10 s, to see its process end.
@@ -72,3 +74,30 @@ in time, give up no sound node, and outlive its leader and a zone? Processes of 
 If that size cannot be had, a narrower question is left: does fetching less shorten the start on real links? On loopback it changed the bytes, but not the time.
 
 **A thousand were refused again.** The narrower question takes 252 machines, since a controller has another node compile only in a cluster of over 250.
+
+The 252 had one core each, in three zones, and one of them also ran the clients. Each column is one run of `bench/outages.py watch`, with the coastal model of 1024 x 1024 x 16 for 1,000 steps.
+Each began with empty stores, so it includes the upload and `rustc`. The later build ran second, so the compiler's files may have been in memory for it.
+
+| | Before (1eccd904) | After (0307e5b3) |
+|---|---|---|
+| Accepted | 8.6 s | 5.8 s |
+| From there until the workers begin | 15.2 s | 8.5 s |
+| **First step, against a target of 10 s** | 26.6 s | **15.8 s** |
+| Saving | 2.5 s | 2.0 s |
+| Saved, with one move away from slow machines | 108 s | 93 s |
+| A small job's median wait, and its longest | 0.48 s, 3.4 s | 0.59 s, 1.8 s |
+| Results with the bits of one machine's | 525 of 525 | 396 of 396 |
+| Nodes seen down | 0 | 0 |
+
+| Change | Its own figure |
+|---|---|
+| A block's machine fetches only the rows that it holds. Holders check a chunk, and send sections of 16 KiB. | Among 32 processes, the nodes wrote 0.68 GB to sockets and files as the job started, where they had written 3.62. That took them 3.5 s of processor time in place of 11.5. |
+| A program and small inputs travel once to each branch of the lead's tree, and not once for each seat. | None. It acts only from 34 seats. |
+| A controller has another node compile. | The time to acceptance above, which the next change may share. |
+| Workers run five levels of niceness below their node, unless it listens on loopback. | None, since neither build lost a node. |
+
+The guess above, that a block fetched a quarter of each field, was wrong. It fetched every input whole, since all blocks share one program. The change has a cost: a block that moves must now fetch its new rows.
+Cutting out columns too would save more bytes, but needs a range for each row, and was not built. A new program still takes over 5 s of processor time to differentiate, plan and build, which one core cannot shorten.
+
+**No leader or zone was lost in this run**, and no job was timed with its program already compiled. The cluster cost 170 core-hours, of which the two runs took 18. About 10 went on
+commands that failed because the build had not been copied, and 123 on half an hour in which the cluster was left idle.
