@@ -66,3 +66,8 @@ Neither victim led the controllers, which would add about 0.2. The worst of all 
 - **Noticing a loss sooner with no spare.** A pause of 2.9 s must cost no recovery, so at most 1 s of the 4 could go.
 - **Noticing the leader's loss sooner.** An election takes 3 to 4 s: a lease of 2 s, and then the time-out. Of the 1.2 s that follow, the other controllers' opinions need 0.8.
 - **Slower repair.** After a loss with 20 anchors of 20 MB, the nodes worked for about 1.5 s in two bursts. Spreading that out would leave anchors with one copy for longer.
+
+## A doubt about the simulation
+
+With the halos' checksum switched off, the lowest bit of every number in one block's kept halos was flipped. The simulation's gradient still had the expected bits, on two seeds, and the reason was not found.
+Its model may damp such errors, which would make its comparison of bits on blocks weaker than it looks.

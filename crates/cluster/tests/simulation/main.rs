@@ -110,7 +110,7 @@ fn the_promises_hold_on_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "seeds failed")]
+#[should_panic = "right: [0, 1]"]
 fn a_lasting_straggler_costs_blocks_one_move() {
     assert_all_pass(blocks::FLAPPING.0, seeds("0..4"));
 }

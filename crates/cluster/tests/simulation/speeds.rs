@@ -111,7 +111,8 @@ fn a_moment_of_slowness_moves_nothing() {
 }
 
 pub fn a_straggler_is_borne_while_a_move_would_cost_more() {
-    assert!(matches!(moves_for_a_brief_and_a_lasting_straggler(), [0, 1..]));
+    let [brief, lasting] = moves_for_a_brief_and_a_lasting_straggler();
+    assert!(brief == 0 && lasting > 0, "{brief} and {lasting} moves");
 }
 
 pub fn a_straggler_is_left_once() {
