@@ -6,6 +6,7 @@
 
 use crate::comparison::{Comparison, Tally, norm};
 use crate::rank::{Contribution, Entry};
+use crate::shares::Cut;
 use crate::{Ask, Error, ModelFailure, Outcome, Parcel, Plan, Share, ShareIndex, Tensor};
 use ebbtide_ir::{ExactSum, Pick, Rank, Run, add_selected, adjoint_output, write_selected};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,6 +26,8 @@ struct Array {
     /// Of one row. An array that is not written by rows is one.
     row_shape: Vec<usize>,
     has_rows: bool,
+    /// The shape of a gradient that a block holds in one piece. Each element then counts as a row.
+    cut_from: Option<Vec<usize>>,
     /// The numbers of an output's rows, in order. A gradient's are their places.
     rows: Option<Vec<u64>>,
     /// By rank, the elements that it may have for one row.
@@ -127,7 +130,8 @@ impl Merger {
         most: usize,
     ) -> Vec<(Step, usize)> {
         let Self { outline, ranks, arrays, .. } = self;
-        let (mut loads, mut added_whole) = (BTreeMap::new(), BTreeSet::new());
+        let mut loads = BTreeMap::new();
+        let (mut added_whole, mut added_by_records) = (BTreeSet::new(), BTreeSet::new());
         // Of blocks, only the first keeps results. Each batch is a call to every machine.
         let keepers = if plan.block.is_some() { 1 } else { ranks.len() };
         for (rank, contribution) in ranks.iter().enumerate().take(keepers) {
@@ -138,6 +142,8 @@ impl Merger {
                 let name = plan.original(&target.name);
                 if target.is_gradient && target.selection.len() == plan.inputs[name].shape.len() {
                     added_whole.insert(name);
+                } else if target.is_gradient {
+                    added_by_records.insert(name);
                 }
             }
         }
@@ -161,7 +167,11 @@ impl Merger {
             };
             let others = others.iter().filter(|run| runs.contains(run)).map(|run| run.alias(name));
             let others = others.filter(|it| is_gradient || outline.outputs.get(it) == Some(shape));
-            let (first, row_shape) = (arrays.len(), &shape[usize::from(has_rows)..]);
+            let (first, len) = (arrays.len(), shape.iter().product());
+            // A comparison needs the norm of each whole write.
+            let is_cut = (plan.block.is_some() && runs.is_empty() && len > WINDOW_ELEMENTS)
+                && (is_gradient && !has_rows && !added_by_records.contains(&**name));
+            let row_shape = if is_cut { &[] } else { &shape[usize::from(has_rows)..] };
             arrays.extend([name.clone()].into_iter().chain(others).map(|name| {
                 Array {
                     rows: (has_rows && !is_gradient)
@@ -169,6 +179,7 @@ impl Merger {
                     loads: loads.get(&(&*name, is_gradient)).cloned().unwrap_or_default(),
                     row_shape: row_shape.into(),
                     has_rows,
+                    cut_from: is_cut.then(|| shape.clone()),
                     is_gradient,
                     name,
                 }
@@ -176,6 +187,7 @@ impl Merger {
             let rows = if has_rows { shape[0] } else { 1 };
             let at_once =
                 (WINDOW_ELEMENTS / (row_shape.iter().product::<usize>() + ENTRY_ELEMENTS)).max(1);
+            let (rows, at_once) = if is_cut { (len, WINDOW_ELEMENTS) } else { (rows, at_once) };
             for places in (0..rows).step_by(at_once).map(|start| start..rows.min(start + at_once)) {
                 for (number, array) in arrays.iter().enumerate().skip(first) {
                     steps.push((Step::Open(number, places.clone()), 0));
@@ -219,9 +231,10 @@ impl Merger {
                     elements.resize(len, if *is_gradient { 0.0 } else { f64::NAN });
                     self.open.push(Window { array, places, elements });
                 }
-                Step::Add(Ask { is_gradient, ranks, .. }) => {
+                Step::Add(Ask { is_gradient, ranks, cut, .. }) => {
                     for rank in in_order(ranks, is_gradient) {
-                        self.write(parcels.remove(&(number, rank)).ok_or_else(missing)?);
+                        let parcel = parcels.remove(&(number, rank)).ok_or_else(missing)?;
+                        self.write(parcel, cut.as_ref());
                     }
                     number += 1;
                 }
@@ -235,13 +248,21 @@ impl Merger {
         Ok(())
     }
 
-    fn write(&mut self, Parcel { rank, entries, .. }: Parcel) {
+    fn write(&mut self, Parcel { rank, entries, .. }: Parcel, cut: Option<&Cut>) {
         let is_jobs = self.open.len() == 1;
         let Window { array, places, elements } = self.open.last_mut().expect("one is open");
         let Array { name, is_gradient, row_shape, rows, .. } = &self.arrays[*array];
         for Entry { target, row, elements: part, .. } in entries {
             let (picks, row) =
                 (&self.ranks[rank.0 as usize].targets[target].selection, row.unwrap_or(0));
+            if let Some(cut) = cut {
+                let mut rest = &part[..];
+                cut.runs(picks, |start, run| {
+                    let terms = rest.split_off(..run.len()).expect("it was cut alike");
+                    elements[start..].iter_mut().zip(terms).for_each(|(sum, x)| *sum += x);
+                });
+                continue;
+            }
             // A gradient that is merged whole may be added to by records too.
             let shape = &row_shape[row_shape.len() - picks.len()..];
             let place =
@@ -301,14 +322,17 @@ impl Array {
             if self.has_rows { row(places.start)..=row(places.end - 1) } else { 0..=u64::MAX };
         let is_gradient = self.is_gradient;
         let ranks = in_order(0..self.loads.len() as u32, is_gradient);
-        let loads = ranks.map(|rank| (rank, self.loads[rank as usize] * places.len()));
-        pack(loads, most).map(move |(some, load)| {
+        let cut = self.cut_from.clone().map(|shape| Cut { shape, cells: places.clone() });
+        let load = |of_row: usize| match cut {
+            Some(_) => of_row.min(places.len()),
+            None => of_row * places.len(),
+        };
+        let loads = ranks.map(|rank| (rank, load(self.loads[rank as usize])));
+        pack(Vec::from_iter(loads), most).map(move |(some, load)| {
             let ends = [some[0], some[some.len() - 1]];
             let ranks = ends[0].min(ends[1])..ends[0].max(ends[1]) + 1;
-            (
-                Step::Add(Ask { name: self.name.clone(), is_gradient, rows: rows.clone(), ranks }),
-                load,
-            )
+            let (name, rows, cut) = (self.name.clone(), rows.clone(), cut.clone());
+            (Step::Add(Ask { name, is_gradient, rows, ranks, cut }), load)
         })
     }
 }

@@ -1,8 +1,9 @@
 //! A worker's part of a result. Its rows stay on the worker's disk until the merger asks for them.
 
+use crate::code::Target;
 use crate::rank::{Entry, Rows};
 use crate::{Error, Share};
-use ebbtide_ir::Rank;
+use ebbtide_ir::{Array, Pick, Rank, selection_runs};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,39 @@ pub struct Ask {
     pub(crate) is_gradient: bool,
     pub(crate) rows: RangeInclusive<u64>,
     pub(crate) ranks: Range<u32>,
+    /// With one, each write is cut down to what lies in it.
+    pub(crate) cut: Option<Cut>,
+}
+
+/// Some row-major elements of an array.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    pub shape: Vec<usize>,
+    pub cells: Range<usize>,
+}
+
+impl Cut {
+    /// For each run of a selection that lies in it, its start here and its place in the selection.
+    pub fn runs(&self, picks: &[Pick], mut visit: impl FnMut(usize, Range<usize>)) {
+        selection_runs(&self.shape, picks, |far, near, len| {
+            let (start, end) = (far.max(self.cells.start), (far + len).min(self.cells.end));
+            if start < end {
+                visit(start - self.cells.start, near + start - far..near + end - far);
+            }
+        });
+    }
+
+    fn of(&self, picks: &[Pick], all: &[f64]) -> Array {
+        let mut len = 0;
+        self.runs(picks, |_, run| len += run.len());
+        let (mut some, mut done) = (Array::scratch(len), 0);
+        let cells = some.make_mut();
+        self.runs(picks, |_, run| {
+            done += run.len();
+            cells[done - run.len()..done].copy_from_slice(&all[run]);
+        });
+        some
+    }
 }
 
 /// One rank's answer to one of a batch of asks, in the order of its writes.
@@ -40,8 +74,7 @@ pub struct ShareRows(Vec<RankRows>);
 
 struct RankRows {
     rank: Rank,
-    /// Each target's name, and whether it is a gradient.
-    targets: Vec<(Arc<str>, bool)>,
+    targets: Vec<Target>,
     rows: Rows,
 }
 
@@ -49,13 +82,12 @@ impl Share {
     pub fn split(mut self) -> Result<(ShareIndex, ShareRows), Error> {
         let written = Mutex::new(BTreeMap::<_, BTreeSet<_>>::new());
         let ranks = self.contributions.par_iter_mut().map(|contribution| {
-            let targets = contribution.targets.iter().map(|it| (it.name.clone(), it.is_gradient));
             let (targets, mut rows) =
-                (Vec::from_iter(targets), std::mem::take(&mut contribution.rows));
+                (contribution.targets.clone(), std::mem::take(&mut contribution.rows));
             let mut own = vec![Vec::new(); targets.len()];
             rows.index(|target, row| own[target].push(row))?;
-            for ((name, _), own) in targets.iter().zip(own).filter(|(_, own)| !own.is_empty()) {
-                written.lock().unwrap().entry(name.clone()).or_default().extend(own);
+            for (target, own) in targets.iter().zip(own).filter(|(_, own)| !own.is_empty()) {
+                written.lock().unwrap().entry(target.name.clone()).or_default().extend(own);
             }
             Ok(RankRows { rank: contribution.rank, targets, rows })
         });
@@ -73,10 +105,16 @@ impl ShareRows {
         });
         let parcels = Vec::from_iter(pairs).into_par_iter().map(|(number, ask, own)| {
             let is_asked = |target: usize| {
-                let (name, is_gradient) = &own.targets[target];
+                let Target { name, is_gradient, .. } = &own.targets[target];
                 (name, is_gradient) == (&ask.name, &ask.is_gradient)
             };
-            Ok(Parcel { ask: number, rank: own.rank, entries: own.rows.read(is_asked, &ask.rows)? })
+            let mut entries = own.rows.read(is_asked, &ask.rows)?;
+            if let Some(cut) = &ask.cut {
+                for Entry { target, elements, .. } in &mut entries {
+                    *elements = cut.of(&own.targets[*target].selection, elements);
+                }
+            }
+            Ok(Parcel { ask: number, rank: own.rank, entries })
         });
         parcels.collect::<io::Result<_>>().map_err(unreadable)
     }
