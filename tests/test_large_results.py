@@ -153,3 +153,29 @@ def test_a_small_disk_refuses_the_job_first(job, tmp_path):
     line += ["forward", *job, "--out", tmp_path / "out.nc"]
     done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 2 and "making and saving a result of 768" in done.stderr, done.stderr
+
+
+def test_so_do_disks_that_have_room_only_together(job, tmp_path):
+    mount = MOUNT.replace("64m", "900m")
+    if subprocess.run([*PRIVATE, mount, tmp_path], capture_output=True).returncode:
+        skip("this system lets no user mount a small disk")
+    up, down = (f'"$1" {word} --dir "$0/lab" >&2' for word in ("up --nodes 3", "down"))
+    line = [*PRIVATE, f'{mount} && {up} && "$@" --cluster "$0/lab"; echo $?; {down}']
+    line += [tmp_path / "small", EXECUTABLE, "forward", *job, "--out", tmp_path / "out.nc"]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.stdout.split() == ["2"] and "on the job's first machine" in done.stderr, done.stderr
+
+
+def test_a_blocks_gradient_is_merged_in_windows_that_end_inside_its_rows(tmp_path):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, x.shape[1:])
+        eb.add_misfit(grid.read(inputs["x"]) ** 2)
+        eb.add_misfit(3 * grid.read(inputs["y"]) * grid.read(inputs["x"])[1])
+
+    x = np.random.default_rng(0).integers(2**20, size=(5, 901, 1001)).astype(float)
+    options = {"ranks": 2, "wrt": ["x", "y"], "dir": tmp_path / "store", "progress": False}
+    inputs, slope = {"x": x, "y": x[0]}, 2 * x
+    slope[1] += 3 * x[0]
+    assert eb.trace(model, inputs, ranks=2).blocks == "yes"
+    gradient = eb.gradient(model, inputs, **options).gradient
+    assert (gradient["x"] == slope).all() and (gradient["y"] == 3 * x[1]).all()

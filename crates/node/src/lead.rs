@@ -179,7 +179,11 @@ impl Lead {
             failure = self.follow_seats() => return Err(failure),
             computed = compute => computed?,
         };
-        let result = self.save(result).await?;
+        let result = tokio::select! {
+            biased;
+            never = self.make_room(result.len()) => match never {},
+            saved = self.save(result) => saved?,
+        };
         Ok(Report::Saved { result, steps: ready.planned.steps, misfit, spent: self.spent() })
     }
 

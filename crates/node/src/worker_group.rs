@@ -67,6 +67,8 @@ pub enum Task {
     Collect,
     /// Gives their answers to the merger's batch of this number.
     Parcels(u64, Bytes),
+    /// Ends the workers, and so frees the disk that their rows take.
+    Dismiss,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +101,8 @@ pub struct WorkerGroup {
     pub epoch: Stamp,
     /// Everything that runs for the epoch stops with this, and so do its workers.
     pub ended: CancellationToken,
+    /// Ends only the workers.
+    dismissed: CancellationToken,
     /// Set on the lead alone.
     pub epoch_status: Mutex<Option<EpochStatus>>,
     /// Why the leader says that the job should move.
@@ -169,9 +173,11 @@ impl Node {
 
 impl WorkerGroup {
     pub fn new(epoch: Stamp) -> Self {
+        let ended = CancellationToken::new();
         Self {
             epoch,
-            ended: CancellationToken::new(),
+            dismissed: ended.child_token(),
+            ended,
             epoch_status: Mutex::default(),
             move_reason: Mutex::default(),
             turn: AtomicU64::new(0),
@@ -223,6 +229,10 @@ impl WorkerGroup {
             Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().indices)),
             Task::Parcels(number, asks) => {
                 wire::encode(&Ok::<_, EpochError>(self.parcels(number, asks).await))
+            }
+            Task::Dismiss => {
+                self.dismissed.cancel();
+                wire::encode(&Ok::<_, EpochError>(()))
             }
         }
     }
@@ -306,7 +316,7 @@ impl WorkerGroup {
             let (answer, answers) = mpsc::channel(1);
             handles.push(WorkerHandle { orders: process.0.orders.clone(), answers });
             let follow = follow(process, index, self.state.clone(), self.stored.clone(), answer);
-            tokio::spawn(self.ended.clone().run_until_cancelled_owned(follow));
+            tokio::spawn(self.dismissed.clone().run_until_cancelled_owned(follow));
         }
         try_join_all(handles.iter_mut().map(|handle| async {
             match handle.answer().await {
