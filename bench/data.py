@@ -1,27 +1,42 @@
 """Long forcing and a long output: the wait, and the most memory that each kind of process holds.
 
 python bench/data.py FOLDER --gigabytes 2
+python bench/data.py FOLDER --gigabytes 6 --nodes 3 --kill
 """
 
 import argparse
 import os
-import resource
+import pty
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from collections import defaultdict
+from contextlib import closing, suppress
 from pathlib import Path
 
 import netCDF4
 import numpy as np
 import psutil
+from nodes import ask, signal_tree
 
 SIDE = 1024
 #: What each process may allocate.
 MOST_BYTES = 2 << 30
 COMMAND = Path(sys.executable).with_name("ebbtide")
+#: The words of a progress line that tell each stage, the surest first.
+STAGES = {
+    "to send": "sending",
+    "to fetch": "copying",
+    "forward": "running",
+    "reverse": "running",
+    "saving": "saving",
+    "": "starting",
+}
+#: How long a stage goes on before each kill, and how long a client is silent once it fetches.
+PAUSE_S = 1
 MODELS = """
 import ebbtide as eb
 
@@ -52,58 +67,130 @@ def write_inputs(path: Path, cells: np.ndarray, records: int, steps: int) -> Non
         os.fsync(written.fileno())
 
 
-def timed(what: str, *words: object) -> bool:
-    began, peaks = time.monotonic(), {"client": 0, "node": 0, "worker": 0}
-    cluster = str(words[-1])
-    client = psutil.Popen([COMMAND, *map(str, words)], stdout=subprocess.DEVNULL)
-    nodes = [x for x in psutil.process_iter(["cmdline"]) if cluster in str(x.info["cmdline"])]
+class Cluster:
+    def __init__(self, folder: Path, size: int) -> None:
+        self.folder, self.size = folder, size
+        self.up()
+
+    def up(self) -> None:
+        nodes = ask(COMMAND, "up", f"--nodes={self.size}", "--dir", self.folder)["nodes"]
+        self.nodes = {node["address"]: psutil.Process(node["pid"]) for node in nodes}
+        for node in self.nodes.values():  # `up` would share its own limit out among them.
+            node.rlimit(psutil.RLIMIT_DATA, (MOST_BYTES, MOST_BYTES))
+
+    def restart(self, *, is_leader: bool) -> None:
+        machines = ask(COMMAND, "machines", "--cluster", self.folder)["machines"]
+        node = next(self.nodes[x["address"]] for x in machines if x["leader"] == is_leader)
+        signal_tree(node.pid, signal.SIGKILL)
+        node.wait()
+        self.up()
+
+    def close(self) -> None:
+        subprocess.check_output([COMMAND, "down", "--dir", self.folder])
+        shutil.rmtree(self.folder)
+
+
+def timed(what: str, cluster: Cluster, kills: list[tuple[str, str]], *words: object) -> None:
+    """`kills` are the stage and the victim of each. The command shows progress on a terminal."""
+    (screen, terminal), line = pty.openpty(), ["prlimit", f"--data={MOST_BYTES}", COMMAND, *words]
+    line += ["--cluster", cluster.folder]
+    os.set_blocking(screen, False)
+
+    def start() -> psutil.Popen:
+        return psutil.Popen([*map(str, line)], stdout=subprocess.DEVNULL, stderr=terminal)
+
+    client, stage, shown, made = start(), "hashing", "", []
+    peaks, seconds = {"client": 0, "node": 0, "worker": 0}, defaultdict[str, float](float)
+    began = heard = settled = now = time.monotonic()
+    least_free = free = shutil.disk_usage(cluster.folder).free
     while client.poll() is None:
-        with suppress(psutil.Error):
-            for process in [each for top in nodes for each in (top, *top.children())]:
-                role = next((x for x in process.cmdline()[1:2] if x in peaks), "client")
-                peaks[role] = max(peaks[role], process.memory_info().rss)
         time.sleep(0.05)
-    held = ", ".join(f"{role} {size >> 20} MiB" for role, size in peaks.items())
-    print(f"{what:14}{time.monotonic() - began:6.1f} s, exit {client.returncode}; {held}")
-    return not client.returncode
-
-
-def measure(folder: Path, records: int, nodes: int) -> None:
-    cells = np.random.default_rng(0).integers(2**20, size=(SIDE, SIDE)).astype("f4")
-    inputs, out, models, cluster = (folder / x for x in ("in.nc", "out.nc", "m.py", "cluster"))
-    models.write_text(MODELS)
-    os.environ |= {"XDG_CACHE_HOME": str(folder), "TMPDIR": str(folder)}
-
-    def on_a_new_cluster(*jobs: tuple[object, ...]) -> bool:
-        subprocess.check_output([COMMAND, "up", f"--nodes={nodes}", "--dir", cluster])
-        common = inputs, "--ranks=16", "--out", out, "--cluster", cluster
+        before, then, now = stage, now, time.monotonic()
+        seconds[stage] += now - then
         try:
-            return all(timed(str(what), *words, *common) for what, *words in jobs)
-        finally:
-            subprocess.check_output([COMMAND, "down", "--dir", cluster])
-            shutil.rmtree(cluster)
+            shown, heard = os.read(screen, 1 << 16).decode().rsplit("\x1b[K")[-1], now
+            if shown:
+                stage = next(name for word, name in STAGES.items() if word in shown)
+        except BlockingIOError:
+            if stage == "saving" and now > heard + PAUSE_S:
+                seconds[stage] -= now - heard
+                seconds[stage := "fetching and writing"] += now - heard
+        settled = settled if stage == before else now
+        due = [kill for kill in kills if kill[0] == stage and kill not in made]
+        if due and now > settled + PAUSE_S:
+            made.append(due[0])
+            if due[0][1] == "client":
+                signal_tree(client.pid, signal.SIGKILL)
+                client.wait()
+                client = start()
+            else:
+                cluster.restart(is_leader=due[0][1] == "leader")
+            heard = settled = time.monotonic() + 3 * PAUSE_S * (due[0][1] == "client")
+        with suppress(psutil.Error):
+            for top in (client, *cluster.nodes.values()):
+                for process in (top, *top.children()):
+                    role = next((x for x in process.cmdline()[1:2] if x in peaks), "client")
+                    peaks[role] = max(peaks[role], process.memory_info().rss)
+        least_free = min(least_free, shutil.disk_usage(cluster.folder).free)
+    print(f"{what}: {now - began:.1f} s, and {(free - least_free) / 1e9:.1f} GB of the nodes' disk")
+    print("   ", ", ".join(f"{name} {taken:.1f} s" for name, taken in seconds.items()))
+    print("   ", ", ".join(f"{role} {size >> 20} MiB" for role, size in peaks.items()), flush=True)
+    for kill in kills:
+        print(f"    the {kill[1]} was {'killed' if kill in made else 'missed'} while {kill[0]}")
+    if client.returncode:
+        with suppress(BlockingIOError):
+            shown += os.read(screen, 1 << 16).decode()
+        raise SystemExit(shown)
 
-    began = time.monotonic()
-    write_inputs(inputs, cells, records, 0)
-    print(f"writing {inputs.stat().st_size / 1e9:.1f} GB took {time.monotonic() - began:.1f} s")
-    time.sleep(2)  # A newer file's hash is not remembered.
-    forced = "gradient", f"{models}:forced", "--wrt=runoff", "--fresh"
-    if on_a_new_cluster(("input", *forced), ("input again", *forced)):
+
+def measure(folder: Path, of_nodes: Path, given: argparse.Namespace) -> None:
+    records = round(given.gigabytes * 1e9 / (4 * SIDE**2))
+    cells = np.random.default_rng(0).integers(2**20, size=(SIDE, SIDE)).astype("f4")
+    inputs, out, models = (folder / name for name in ("in.nc", "out.nc", "m.py"))
+    common = inputs, "--ranks=16", "--out", out
+    models.write_text(MODELS)
+    os.environ |= {"XDG_CACHE_HOME": str(folder), "TMPDIR": str(of_nodes)}
+
+    def kills(*stages: str) -> list[tuple[str, str]]:
+        victims = ["other node"] * (given.nodes > 1) + ["leader", "client"]
+        return [(stage, victim) for stage in stages for victim in victims if given.kill]
+
+    if "input" in given.jobs:
+        began = time.monotonic()
+        write_inputs(inputs, cells, records, 0)
+        print(f"writing {inputs.stat().st_size / 1e9:.1f} GB took {time.monotonic() - began:.1f} s")
+        time.sleep(2)  # A newer file's hash is not remembered.
+        # With no budget, a longer run would be given more snapshots.
+        forced = "gradient", f"{models}:forced", *common, "--wrt=runoff", "--memory=20MiB"
+        slope = records * cells.astype(float) + records * (records - 1) / 2
+        runs = [("input", kills("sending", "copying")), ("input again", [], "--fresh")]
+        with closing(Cluster(of_nodes / "cluster", given.nodes)) as cluster:
+            for what, faults, *more in runs:
+                timed(what, cluster, faults, *forced, *more)
+                with netCDF4.Dataset(out) as saved:
+                    assert (saved["gradient_runoff"][:] == slope).all()
+    if "output" in given.jobs:
+        write_inputs(inputs, cells, 1, records // 2)
+        with closing(Cluster(of_nodes / "cluster", given.nodes)) as cluster:
+            faults = kills("saving", "fetching and writing")
+            timed("output", cluster, faults, "forward", f"{models}:filmed", *common)
         with netCDF4.Dataset(out) as saved:
-            slope = records * cells.astype(float) + records * (records - 1) / 2
-            assert (saved["gradient_runoff"][:] == slope).all()
-    write_inputs(inputs, cells, 1, records // 2)
-    if on_a_new_cluster(("output", "forward", f"{models}:filmed")):
-        with netCDF4.Dataset(out) as saved:
-            assert all((saved["level"][n] == cells + n).all() for n in range(0, records // 2, 17))
+            saved.set_auto_mask(False)
+            assert all((saved["level"][n] == cells + n).all() for n in range(records // 2))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="needs room for three times the size")
-    parser.add_argument("--gigabytes", type=float, default=2)
-    parser.add_argument("--nodes", type=int, default=1)
+    add = parser.add_argument
+    add("folder", type=Path, help="for the user's files, which take the size once")
+    add("--nodes-folder", type=Path, help="for all else, if that is not to be in the same")
+    add("--gigabytes", type=float, default=2)
+    add("--nodes", type=int, default=1)
+    add("--jobs", nargs="+", choices=["input", "output"], default=["input", "output"])
+    add("--kill", action="store_true", help="the client, the leader and a node, in each transfer")
     arguments = parser.parse_args()
-    resource.setrlimit(resource.RLIMIT_DATA, (MOST_BYTES, MOST_BYTES))
-    with tempfile.TemporaryDirectory(dir=arguments.folder) as made:
-        measure(Path(made), round(arguments.gigabytes * 1e9 / (4 * SIDE**2)), arguments.nodes)
+    with (
+        tempfile.TemporaryDirectory(dir=arguments.folder) as made,
+        tempfile.TemporaryDirectory(dir=arguments.nodes_folder or made) as of_nodes,
+    ):
+        measure(Path(made), Path(of_nodes), arguments)
