@@ -4,7 +4,7 @@
 use super::dealing::{Dealer, Readers, give_pieces, readers};
 use super::{Compilation, Compiled, Deal, Planned, Planning, Room};
 use bytes::Bytes;
-use ebbtide_ir::ClassedProgram;
+use ebbtide_ir::{ClassedProgram, PackedSweeps};
 use ebbtide_kernels::Source;
 use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_protocol::{Capacity, Error, Layout, Result, Vectors, wire};
@@ -30,7 +30,7 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
     ebbtide_adjoint::check_wrt(&program, &job.summary.wrt).map_err(Error::rejected)?;
     let compiled = Compiled {
         summary: wire::encode(&(&job.summary, readers(&program))),
-        classes: job.classes.par_iter().map(wire::deflate).collect(),
+        classes: job.classes.par_iter().map(|it| wire::deflate(&PackedSweeps::new(it))).collect(),
         source: wire::deflate(&job.source),
         kernel_lines: job.kernel_lines(),
         notes: program.notes.clone(),

@@ -60,7 +60,8 @@ impl Frame {
     /// Each block fills the slot with its own part.
     fn field(&mut self, numbers: &Arc<[f64]>) -> u32 {
         let same = |other: &[f64]| {
-            bytemuck::cast_slice::<_, u8>(other) == bytemuck::cast_slice::<_, u8>(numbers)
+            std::ptr::eq(other, &**numbers)
+                || bytemuck::cast_slice::<_, u8>(other) == bytemuck::cast_slice::<_, u8>(numbers)
         };
         let known = self.field_slots.iter().find(|(_, other)| same(other)).map(|&(slot, _)| slot);
         known.unwrap_or_else(|| {
