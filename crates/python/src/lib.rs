@@ -24,6 +24,9 @@ mod stream;
 mod trace;
 mod trust;
 
+#[global_allocator]
+static ALLOCATOR: ebbtide::ir::HugePages = ebbtide::ir::HugePages;
+
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]

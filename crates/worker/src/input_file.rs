@@ -4,6 +4,7 @@
 use ebbtide_comm::Volume;
 use ebbtide_protocol::{InputSpec, Slabs};
 use ebbtide_runtime::{Input, Source};
+use rayon::prelude::*;
 use std::io;
 use std::sync::Arc;
 use twox_hash::XxHash3_64;
@@ -13,6 +14,8 @@ const PAGE_BYTES: usize = 1 << 10;
 const STORED_PAGE_BYTES: usize = PAGE_BYTES + size_of::<u64>();
 /// Bounds what a read needs besides the array that it fills.
 const PAGES_AT_ONCE: usize = 16;
+/// A block reads a whole field at once, while its other threads wait. Each can take so much of it.
+const SHARE_ELEMENTS: usize = 1 << 20;
 
 struct InputFile<V>(V, Slabs);
 
@@ -45,6 +48,10 @@ fn checksum(number: usize, page: &[u8]) -> [u8; 8] {
 
 impl<V: Volume> Source for InputFile<V> {
     fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()> {
+        if into.len() >= 2 * SHARE_ELEMENTS {
+            let shares = into.par_chunks_mut(SHARE_ELEMENTS).enumerate();
+            return shares.try_for_each(|(nth, own)| self.read(start + nth * SHARE_ELEMENTS, own));
+        }
         let mut done = 0;
         while done < into.len() {
             let (place, together) = self.1.locate(start + done);

@@ -51,6 +51,7 @@ class Objective(Summarised):
         masks = for_each("mask", mask, self.wrt)
         self._wet = {name: self._native.wet(name) for name in self.wrt}
         self._free = {name: self._free_cells(name, masks[name]) for name in self.wrt}
+        self._counts = [np.count_nonzero(free) for free in self._free.values()]
         #: For each input of `wrt`, the cells that may change, laid out as it is stored.
         self.free = {name: self._as_stored(name, free) for name, free in self._free.items()}
         self._outcomes: list[Any] = []
@@ -84,14 +85,15 @@ class Objective(Summarised):
     @property
     def start(self) -> Vector:
         """The values that the inputs came with."""
-        return self._pack({name: self._dataset[name] for name in self.wrt})[self._order]
+        return self._pack({name: self._dataset[name] for name in self.wrt})[self._order].copy()
 
     def fields(self, values: Any) -> "dict[str, xarray.DataArray]":
         """A vector as whole fields with their coordinates. Cells that are not free are as given."""
         return self._fields(self._in_models_order(values))
 
     def _fields(self, values: Vector) -> "dict[str, xarray.DataArray]":
-        return {name: self._dataset.labelled(name, x) for name, x in self._unpack(values).items()}
+        fields = self._unpack(np.array(values))
+        return {name: self._dataset.labelled(name, x) for name, x in fields.items()}
 
     @property
     def last(self) -> Result | None:
@@ -144,20 +146,22 @@ class Objective(Summarised):
         return np.array(label.restore(field).values) if label else field
 
     @cached_property
-    def _order(self) -> NDArray[np.intp]:
+    def _order(self) -> NDArray[np.intp] | slice:
         """For each value of a user's vector, its place in one that follows the model's layout."""
-        count = sum(map(np.count_nonzero, self._free.values()))
-        places = self._unpack(np.arange(count), elsewhere=0.0)
+        places = self._unpack(np.arange(sum(self._counts)), elsewhere=0.0)
         parts = [self._as_stored(name, x)[self.free[name]] for name, x in places.items()]
-        return np.concatenate(parts).astype(np.intp)
+        order = np.concatenate(parts).astype(np.intp)
+        return slice(None) if (order[:-1] < order[1:]).all() else order
 
     def _in_models_order(self, values: Any) -> Vector:
-        given, vector = np.asarray(values, float), np.empty(self._order.size)
+        given, vector = np.asarray(values, float), np.empty(sum(self._counts))
         if given.shape != vector.shape:
             raise InputError(
                 f"the values have shape {given.shape}, but there are {vector.size} free cells: "
                 "give a vector like `start`, or a dict of whole fields"
             )
+        if isinstance(self._order, slice):
+            return given
         vector[self._order] = given
         return vector
 
@@ -237,15 +241,20 @@ class Objective(Summarised):
         return np.asarray(np.isfinite(start) & (allowed > 0))
 
     def _pack(self, fields: Mapping[str, NDArray[Any]]) -> Vector:
-        return np.concatenate(
-            [fields[name][free] for name, free in self._free.items()], dtype=float
-        )
+        """The vector may be a view of a field."""
+        parts = [
+            fields[name].ravel() if count == free.size else fields[name][free]
+            for (name, free), count in zip(self._free.items(), self._counts, strict=True)
+        ]
+        return np.concatenate(parts, dtype=float) if parts[1:] else np.asarray(parts[0], float)
 
     def _unpack(self, values: Any, elsewhere: float | None = None) -> dict[str, Vector]:
-        vector = np.asarray(values, float)
-        ends = np.cumsum([np.count_nonzero(free) for free in self._free.values()])
-        fields = {}
+        """A field whose cells are all free may be a view of the values."""
+        vector, ends, fields = np.asarray(values, float), np.cumsum(self._counts), {}
         for (name, free), part in zip(self._free.items(), np.split(vector, ends[:-1]), strict=True):
+            if part.size == free.size:
+                fields[name] = part.reshape(free.shape)
+                continue
             rest = self._dataset[name] if elsewhere is None else elsewhere
             fields[name] = np.full(free.shape, rest, float)
             fields[name][free] = part

@@ -22,6 +22,9 @@ use clap::Parser;
 use ebbtide::{Error, Result};
 use std::process::ExitCode;
 
+#[global_allocator]
+static ALLOCATOR: ebbtide::ir::HugePages = ebbtide::ir::HugePages;
+
 const FAILED: u8 = 1;
 const REFUSED: u8 = 2;
 
