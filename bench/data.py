@@ -163,9 +163,9 @@ def measure(folder: Path, of_nodes: Path, given: argparse.Namespace) -> None:
         # With no budget, a longer run would be given more snapshots.
         forced = "gradient", f"{models}:forced", *common, "--wrt=runoff", "--memory=20MiB"
         slope = records * cells.astype(float) + records * (records - 1) / 2
-        runs = [("input", kills("sending", "copying")), ("input again", [], "--fresh")]
+        runs = [("input", kills("sending", "copying"), []), ("input again", [], ["--fresh"])]
         with closing(Cluster(of_nodes / "cluster", given.nodes)) as cluster:
-            for what, faults, *more in runs:
+            for what, faults, more in runs:
                 timed(what, cluster, faults, *forced, *more)
                 with netCDF4.Dataset(out) as saved:
                     assert (saved["gradient_runoff"][:] == slope).all()
