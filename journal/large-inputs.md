@@ -42,9 +42,18 @@ A machine copies its part before the first step, and not while the sweep runs. S
 With 200 GB on 32 machines and links of 1 GB/s, the store takes 600 GB, and each machine copies about 13 GB in some 15 s. The client reads the file twice, which is the longest part, and only the first job pays for it.
 Its hashes take 0.8 MB. Each submission lists 95,000 chunks' three copies twice, which is about 30 MB of messages.
 
+By the rates below, the client would hash for 8 minutes and send for 7.
+
 ## Times
 
-One run of `bench/data.py` at 2.5 GB, on a disk in memory, while 32 cores had a load of 190: 32.3 s for the first gradient, and 8.3 s for the next with the same forcing. That says nothing of a disk's or a link's limit.
+One run of `bench/data.py` at each size, on one node, with every process held to 2 GiB and a load average of 25 to 85. The file was on a disk that took 48 s to write 20 GB, or 420 MB/s.
+That disk had no room for the node, whose own was in memory. So the transfers could keep up with it, but these figures leave out the store's syncs. An earlier run, which was stopped by its time limit, sent 340 MB/s and copied 300 MB/s beside a disk of 275 MB/s.
 
-One run at 20 GB, on a quiet machine whose disk took 72.8 s to write the file, was stopped by its time limit about 195 s into the job. It gave no answer and no figures for memory. By its progress lines,
-hashing took about 75 s, sending ran at 340 MB/s, and the machine's copying at 300 MB/s. So the transfers kept up with that disk, but the three passes come one after another.
+| | Hashing | Sending | Copying | Running | The next job | Client | Node | Worker |
+|---|---|---|---|---|---|---|---|---|
+| 2 GB | 8.5 s | 3.3 s | 4.3 s | 3.4 s | 5.5 s | 221 MiB | 138 MiB | 318 MiB |
+| 20 GB | 46.8 s | 40.9 s | 22.7 s | 40.2 s | 31.5 s | 222 MiB | 184 MiB | 624 MiB |
+
+The worker's memory is not level there. Those runs had no budget, and the likely cause is that the longer one was given more snapshots. The benchmark now sets one, with which 2 GB takes 260 MiB. I have not run 20 GB with it.
+
+With `--gigabytes 5 --nodes 3 --kill`, a node, the leader and the client were each killed while sending, and again while copying. The job took 49 s, and its gradient was exact.
