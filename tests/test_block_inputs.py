@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from faults import Job
-from harness import ask, nodes
+from harness import nodes
 
 import ebbtide as eb
 
