@@ -48,3 +48,12 @@ Halos of twice the depth took a whole run from 23 s to 28: they leave fewer snap
 - Across machines, a reversed sweep has six steps, and the memory account counts their states.
 - Sums were wanted 64 and 32 steps later whatever a sweep's length, which left long sweeps half their slack or less. The lag is now 16 sweeps of any length.
 - Blocks bear a straggler for as long as a move would cost, and the less the slower it is.
+
+## What that gave
+
+**No gain has been shown.** One pair ran on 32 other machines, with older processors. Blocks at 0033edf7 took 362 s, and left a straggler at 298 s. The release took 231 s, and moved twice.
+My script ended the first client at 280 s, so that job's answer was not fetched, and it overlapped the release's first 82 s. It was 85% done before that, which would make about 325 s alone.
+So blocks were 1.4 times as slow or worse, where they had been 1.3. Whether the changes or the machines made that difference is not known.
+
+- The next thing to try is repeats that run while the adjoint's halos cross. Until then, plain ranks are likely to be the quicker on such hosts.
+- I expected one move for a machine that stays slow. Two seeds of four made four and six, since the job tries it again a minute later. That scene stays as an expected failure.
