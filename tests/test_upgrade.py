@@ -15,6 +15,7 @@ import ebbtide as eb
 from ebbtide.calibration.logbook import Logbook
 
 RELEASES = sorted(path.parent for path in Path(__file__).parent.glob("released/*/facts.json"))
+BACKUPS = [release for release in RELEASES if (release / "backup.json").exists()]
 
 
 @pytest.fixture(params=RELEASES, ids=lambda release: release.name)
@@ -129,6 +130,47 @@ def test_what_was_undecided_opens_and_is_decided_when_it_runs_again(tmp_path, mo
     assert (
         ask("gradient", "alone.ebb", "tied.npz", **options)["checksum"] == facts["tied"]["checksum"]
     )
+
+
+@pytest.fixture(params=BACKUPS, ids=lambda release: release.name)
+def backed_up(request, tmp_path, monkeypatch):
+    with tarfile.open(request.param / "backup.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    monkeypatch.chdir(tmp_path)
+    return json.loads((request.param / "backup.json").read_text())
+
+
+@pytest.mark.parametrize("folder", ["original", "restored", None])
+def test_a_backup_and_the_clusters_on_both_sides_of_it_keep_results_and_rights(backed_up, folder):
+    admin, saved = {"cluster": "cluster.json"}, backed_up["saved"]
+    if folder:
+        Path(folder, "node0").rename("node0")
+    with running(backed_up["addresses"]):
+        eventually(lambda: ebbtide("machines", **admin).returncode == 0, "a leader")
+        if not folder:
+            ask("restore", "backup", **admin)
+        found = ask("result", saved["job"], out="out.npz", cluster="bob.json")
+        assert saved.items() <= found.items()
+        assert ebbtide("result", saved["job"], out="out.npz", cluster="cleo.json").returncode != 0
+        assert "revoked" in ebbtide("status", cluster="eve.json").stderr
+        terms = ask("users", **admin)["users"]["ada"]["terms"]
+        assert (terms["weight"], terms["jobs"]) == (3, 70)
+
+        ask("result", backed_up["calibrated"], out="out.npz", cluster="ada.json")
+        with np.load("out.npz") as found, np.load("calibrated.npz") as expected:
+            np.testing.assert_array_equal(found["x"], expected["x"])
+        before = ask("restore", "backup", check=True)["results"]
+        assert ask("backup", "backup", **admin)["results"] >= before > 2
+
+
+def test_a_detached_calibration_goes_on(backed_up):
+    Path("original/node0").rename("node0")
+    with running(backed_up["addresses"]):
+        eventually(lambda: ebbtide("machines", cluster="cluster.json").returncode == 0, "a leader")
+        ask("wait", backed_up["searching"], cluster="ada.json")
+        ask("result", backed_up["searching"], out="out.npz", cluster="ada.json")
+    with np.load("out.npz") as found:
+        np.testing.assert_allclose(found["x"], 1, rtol=1e-6)
 
 
 def test_pip_would_replace_every_release():
