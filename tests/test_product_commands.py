@@ -57,6 +57,29 @@ def test_a_cluster_gives_each_product(
     np.testing.assert_allclose(np.load(out)[found], wanted(FACTORS[suffix]), rtol=1e-14)
 
 
+GROWTH = """
+import ebbtide as eb
+
+def model(comm, inputs):
+    grid = eb.Grid(comm, inputs["x"].shape)
+    x = grid.read(inputs["x"])
+    eb.time_loop(lambda u, n: (grid.record("u", u * x), u * x)[1], eb.ones(grid.tile_shape), 2)
+"""
+
+
+@pytest.mark.parametrize("suffix", FACTORS)
+def test_saved_tangents_serve_as_weights(tmp_path, cluster, suffix):
+    (tmp_path / "growth.py").write_text(GROWTH)
+    job = f"{tmp_path / 'growth.py'}:model", save(tmp_path / "inputs.nc", x=X)
+    options = {"ranks": 2, "wrt": "x", "interpret": True, "cluster": cluster}
+    tangents, out = tmp_path / f"tangents.{suffix}", tmp_path / "out.npz"
+    ask("jvp", *job, vector=save(tmp_path / "vector.nc", x=V), out=tangents, **options)
+    ask("vjp", *job, vector=tangents, out=out, **options)
+    np.testing.assert_allclose(np.load(out)["gradient_x"], (1 + 4 * X**2) * V, rtol=1e-14)
+    elsewhere = save(tmp_path / "elsewhere.npz", u=np.ones((2, 2, 3)), lat=[4.0, 5])
+    assert "`lat`" in ebbtide("vjp", *job, vector=elsewhere, out=out, **options).stderr
+
+
 def test_a_product_spares_its_vector(tmp_path, model):
     inputs, vector = save(tmp_path / "inputs.npz", x=X), save(tmp_path / "vector.npz", x=V)
     done = ebbtide("hvp", model, inputs, vector=vector, out=vector, ranks=1, wrt="x")

@@ -69,10 +69,23 @@ def arrange(kind: str, vector: str, inputs: str) -> bytes:
     program, dataset = load("/dev/stdin"), Dataset(as_inputs(inputs))
     given = np.load(vector) if vector.endswith(".npz") else open_file(vector)
     arrange = arranged_weights if kind == "weights" else arranged_input
-    arrays = {
-        k: arrange(k, given[k], program, dataset) for k in map(str, given) if k != "provenance"
-    }
+    known = program._program.outputs if kind == "weights" else program.inputs
+    names = [k for k in map(str, given) if k in known or not _is_label(k, given[k], dataset)]
+    arrays = {k: arrange(k, given[k], program, dataset) for k in names}
     return _native.Problem(program._program, flat(arrays)).to_bytes()
+
+
+def _is_label(name: str, array: Any, inputs: Dataset) -> bool:
+    """A result's `.npz` also holds its provenance, and the coordinates of its inputs."""
+    coords = [x.coords[name] for x in inputs.labels().values() if name in x.coords]
+    return name == "provenance" or any(c.shape == array.shape and _equals(c, array) for c in coords)
+
+
+def _equals(coordinate: Any, saved: Any) -> bool:
+    """Objects, such as the dates of other calendars, are saved as text."""
+    if coordinate.dtype.kind == "O":
+        return np.array_equal(coordinate.values.astype(str), saved)
+    return bool(coordinate.equals(coordinate.copy(data=np.asarray(saved))))
 
 
 def save(result: str, out: str, inputs: str = "") -> bytes:

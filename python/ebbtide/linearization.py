@@ -168,6 +168,8 @@ def arranged_weights(name: str, given: Any, program: TracedModel, dataset: Datas
     label = label_of_output(dataset.labels(), program.inputs, notes, name, shape)
     places = label.restore(np.arange(math.prod(shape)).reshape(shape))
     try:
+        if hasattr(given, "coords"):
+            given = _with_its_own_axes(given, name, places.dims)
         if hasattr(given, "coords") and {*given.dims} == {*places.dims}:
             shared = given.indexes.keys() & places.indexes.keys()
             moved = [dim for dim in shared if not given.indexes[dim].equals(places.indexes[dim])]
@@ -181,6 +183,17 @@ def arranged_weights(name: str, given: Any, program: TracedModel, dataset: Datas
     except (KeyError, TypeError, ValueError) as error:
         raise InputError(f"the weights do not fit the output `{name}`: {error}") from error
     return weights
+
+
+def _with_its_own_axes(saved: Any, name: str, dims: Iterable[Any]) -> Any:
+    """Undoes the names that `as_dataset` gives an output's axes, to set them apart in a file."""
+    own = {
+        alias: dim
+        for dim in dims
+        if dim not in saved.dims
+        for alias in (f"{name}_{dim}", f"{dim}_axis", f"{name}_{dim}_axis")
+    }
+    return saved.rename({alias: dim for alias, dim in own.items() if alias in saved.dims})
 
 
 def _require_mapping(vector: Any) -> None:

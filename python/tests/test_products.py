@@ -417,6 +417,27 @@ def test_two_adjoint_fields_cannot_share_a_name():
         eb.trace(model, {"x": 1.0})
 
 
+@pytest.mark.parametrize("spin_up", [2, 3])
+def test_a_spin_up_is_asked_for_an_adjoint_field_of_its_own(spin_up):
+    def step(x, n):
+        return 2 * eb.record_adjoint("x", x)
+
+    model = of(lambda x: eb.time_loop(step, eb.stop_gradient(eb.time_loop(step, x, spin_up)), 3))
+    with pytest.raises(eb.Error, match=r"another call records `adjoint_x` too.* a spin-up"):
+        eb.trace(model, {"x": 1.0}, ranks=1)
+
+
+def test_a_sum_near_the_limit_on_totals_has_every_product(linearize):
+    def model(comm, inputs):
+        eb.add_residuals(comm.allreduce(inputs["x"][mine(comm, 2)].sum(0)))
+
+    x, v = np.random.default_rng(1).normal(size=(2, 2, 2**19 + 1))
+    lin = linearize(model, {"x": x}, wrt="x", ranks=2)
+    close(lin.jvp({"x": v})["misfit"], x.sum(0) @ v.sum(0), 1e-10)
+    for product in lin.hvp, lin.gauss_newton:
+        close(product({"x": v})["x"], [v.sum(0)] * 2)
+
+
 def test_adjoint_fields_keep_their_places_among_other_arrays(gradient):
     def model(comm, inputs):
         x = inputs["x"][...]

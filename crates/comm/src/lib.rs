@@ -24,13 +24,14 @@ mod volume;
 
 pub use compression::packed;
 pub use direct::Direct;
+pub use ebbtide_ir::MOST_TOTALS;
 pub use endpoint::{
     Crowding, Endpoint, Expected, Found, Gather, Open, Outgoing, Overflow, Received, Reserve, Step,
 };
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Receiver, Transport, Worker};
 pub use kept::{Keeper, Keeping, Repeats};
-pub use message::{MOST_ELEMENTS, MOST_STEPS, MOST_TOTALS, Pass, Ticket};
+pub use message::{MOST_ELEMENTS, MOST_STEPS, Pass, Ticket};
 pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits, SavedRecord};
 pub use volume::{Allotment, Volume};
 

@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 pub const MOST_STEPS: u64 = 1 << 26;
 /// The most elements in one message: 1 GiB.
 pub const MOST_ELEMENTS: usize = 1 << 27;
-/// The most totals in one sum across ranks.
-pub const MOST_TOTALS: usize = 1 << 20;
 
 /// The ways in which a step can be run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -155,7 +155,13 @@ impl Linearization {
             (_, names) if names.is_empty() => {
                 return Err(Error::Input("the vector is empty".into()));
             }
-            (Product::Vjp, results) => self.weighted(client, results, watch)?,
+            (Product::Vjp, results) => {
+                // This runs a job, and `watch` may wait for a thread that wants the lock.
+                drop(known);
+                let problem = self.weighted(client, results, watch)?;
+                known = self.rewritten.lock().expect("no rewrite panics");
+                problem
+            }
             (Product::Jvp(results), along) => {
                 self.tangent(along, Purpose::Jacobian(results.clone()))?
             }

@@ -8,6 +8,8 @@ pub const MAX_AXES: usize = 8;
 /// The most elements of any array, counting an empty axis as 1. Index arithmetic within this limit
 /// cannot overflow.
 pub const MAX_ELEMENTS: usize = 1 << 40;
+/// The most totals in one sum across ranks.
+pub const MOST_TOTALS: usize = 1 << 20;
 /// The most steps of all time loops together, and the most turns of an inner loop.
 pub const MAX_STEPS: u64 = 1 << 31;
 /// The most steps of a model that one step of a time loop stands for.

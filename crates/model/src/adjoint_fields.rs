@@ -68,21 +68,30 @@ fn nudged(
     every: u64,
     read: impl Fn(&Input, Option<Traced>) -> Traced,
 ) -> Traced {
-    check_output_name(&format!("adjoint_{name}")).unwrap_or_else(|problem| reject(problem));
+    let output = format!("adjoint_{name}");
+    check_output_name(&output).unwrap_or_else(|problem| reject(problem));
     ensure!(every > 0, Bounds, "`every` must be 1 or more");
     ensure!(x.dtype() == DType::Float, DType, "`{name}` is {}, and so has no adjoint", x.ty());
     let own = adjoint_input(name);
     let (step, repeating) = trace::with(|recorder| (recorder.step, recorder.repeating));
     ensure!(repeating == 0, Malformed, "an inner loop or a custom rule cannot record an adjoint");
     let rows = step.map(|(_, steps)| steps.div_ceil(every) as usize);
-    let shape = [rows.as_slice(), shape].concat();
+    let (row, shape) = (shape, [rows.as_slice(), shape].concat());
     let input = Input::never_stored(own, Type::new(DType::Float, &shape));
+    // All ranks have the same loops, so other rows are those of another call.
+    ensure!(
+        shape == input.shape() || !input.shape().ends_with(row),
+        Malformed,
+        "{}",
+        twice(&output)
+    );
     let [here, there] = [&shape, input.shape()].map(ShapeText);
     ensure!(
         shape == input.shape(),
         Shape,
-        "the adjoint of `{name}` has shape {here} here, but {there} on another rank. Record it \
-         through its grid or mesh, or give its global `shape` and this rank's part `at`"
+        "the adjoint of `{name}` has shape {here} here, but {there} in another call or on another \
+         rank. Give each call its own name. Record a rank's part through its grid or mesh, or \
+         give its global `shape` and this rank's part `at`"
     );
     match step {
         Some((n, _)) if every > 1 => {
@@ -93,6 +102,13 @@ fn nudged(
     }
 }
 
+fn twice(name: &str) -> String {
+    format!(
+        "another call records `{name}` too, and each needs a name of its own. If a spin-up shares \
+         this step, give it another name there, or leave the call out"
+    )
+}
+
 /// Refuses two calls with one name, whose fields would be added up.
 pub(crate) fn check_names(RankProgram { tables, main }: &RankProgram) -> Result<(), Error> {
     let (mut seen, mut verdict) = (FxHashSet::default(), Ok(()));
@@ -101,7 +117,7 @@ pub(crate) fn check_names(RankProgram { tables, main }: &RankProgram) -> Result<
             && let Some(name) = adjoint_output(input).filter(|&name| !seen.insert(name))
         {
             let line = &tables.sites[inst.site.line as usize];
-            verdict = Err(Error::Job(format!("{line}: another call records `{name}` too")));
+            verdict = Err(Error::Job(format!("{line}: {}", twice(name))));
         }
     });
     verdict

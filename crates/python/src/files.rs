@@ -28,6 +28,7 @@ pub fn replace_whole(py: Python, path: PathBuf, make: Py<PyAny>) -> io::Result<(
 /// Each array has its name, units and axes. `attributes` is JSON.
 #[pyfunction]
 pub fn write_npz(
+    py: Python,
     path: PathBuf,
     arrays: Vec<(String, Array, Option<String>, Vec<String>)>,
     attributes: Option<&str>,
@@ -44,9 +45,11 @@ pub fn write_npz(
         let (name, units, axes) = (name.clone(), units.clone(), axes.clone());
         variables.push(Variable { name, values, units, axes });
     }
-    let mut file = BufWriter::new(File::create(path)?);
-    npz::write(&mut file, &variables, attributes.map(serde_json::from_str).transpose()?)?;
-    file.flush()
+    py.detach(|| {
+        let mut file = BufWriter::new(File::create(path)?);
+        npz::write(&mut file, &variables, attributes.map(serde_json::from_str).transpose()?)?;
+        file.flush()
+    })
 }
 
 #[pyfunction]

@@ -27,8 +27,8 @@ impl Linearization {
         self.0.has_unchecked_outputs()
     }
 
-    fn at(&self, values: BTreeMap<String, Plain>) -> PyResult<Self> {
-        self.0.at(tensors(values)).map(Self).map_err(from_job)
+    fn at(&self, py: Python, values: BTreeMap<String, Plain>) -> PyResult<Self> {
+        py.detach(|| self.0.at(tensors(values))).map(Self).map_err(from_job)
     }
 
     fn forward(&self, py: Python, client: &Client, watcher: Watcher) -> PyResult<Outcome> {

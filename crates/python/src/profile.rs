@@ -38,7 +38,7 @@ impl Profile {
         Outcome(self.0.outcome.clone())
     }
 
-    fn save_trace(&self, path: PathBuf) -> PyResult<()> {
-        self.0.save_trace(&path).map_err(from_job)
+    fn save_trace(&self, py: Python, path: PathBuf) -> PyResult<()> {
+        py.detach(|| self.0.save_trace(&path)).map_err(from_job)
     }
 }

@@ -9,6 +9,7 @@ use ebbtide::{Progress, Tensor, Tensors, Watch};
 use numpy::{PyArray1, PyArrayDyn, PyArrayMethods};
 use pyo3::prelude::*;
 use std::collections::BTreeMap;
+use std::mem::ManuallyDrop;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -30,12 +31,12 @@ pub struct Program(pub Arc<ebbtide::Program>);
 #[pymethods]
 impl Program {
     #[staticmethod]
-    fn load(path: PathBuf) -> PyResult<Self> {
-        Ok(Self(Arc::new(ebbtide::load_program(&path).map_err(from_job)?)))
+    fn load(py: Python, path: PathBuf) -> PyResult<Self> {
+        Ok(Self(Arc::new(py.detach(|| ebbtide::load_program(&path)).map_err(from_job)?)))
     }
 
-    fn save(&self, path: PathBuf) -> PyResult<()> {
-        ebbtide::save_program(&self.0, &path).map_err(from_job)
+    fn save(&self, py: Python, path: PathBuf) -> PyResult<()> {
+        py.detach(|| ebbtide::save_program(&self.0, &path)).map_err(from_job)
     }
 
     #[getter]
@@ -203,11 +204,20 @@ impl Watcher {
 }
 
 #[pyclass(frozen)]
-pub struct Client(pub ebbtide::Client);
+pub struct Client(pub ManuallyDrop<ebbtide::Client>);
 
 impl Client {
     fn new(client: ebbtide::Client) -> Self {
-        Self(client.leaving_large_results_on_disk())
+        Self(ManuallyDrop::new(client.leaving_large_results_on_disk()))
+    }
+}
+
+impl Drop for Client {
+    /// The last client of an embedded node waits for it to end.
+    fn drop(&mut self) {
+        // SAFETY: nothing uses the field after this.
+        let client = unsafe { ManuallyDrop::take(&mut self.0) };
+        Python::try_attach(|py| py.detach(|| drop(client)));
     }
 }
 

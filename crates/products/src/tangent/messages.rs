@@ -54,8 +54,11 @@ impl Forward<'_> {
     }
 
     fn finish_sum(&mut self, Inst { op, args, outs, .. }: &Inst) {
-        // A search for the least is finished in the block that starts it.
         let len = self.w.tables[outs[0]].elements();
+        if let Some(parts) = self.in_two_sums(op, args[0], len) {
+            return self.receive(outs[0], parts);
+        }
+        // A search for the least is finished in the block that starts it.
         let totals = self.w.insts.iter().rev().find_map(|inst| match inst.op {
             Op::StartSum { totals, .. } if inst.outs == *args => Some(totals),
             _ => None,
@@ -64,6 +67,23 @@ impl Forward<'_> {
         let totals = self.w.push(op.clone(), args, Some(&ty))[0];
         let parts = [0, len].map(|start| self.rows(totals, start..start + len));
         self.receive(outs[0], parts);
+    }
+
+    /// Parts a sum that has only just been started, if its tangents have taken it past the limit.
+    fn in_two_sums(&mut self, finish: &Op, request: Value, len: usize) -> Option<[Value; 2]> {
+        let is_too_long = |inst: &mut Inst| {
+            matches!(inst.op, Op::StartSum { totals, keys: 0, .. } if totals > MOST_TOTALS)
+                && inst.outs == [request]
+        };
+        let Inst { op: mut start, args, .. } = self.w.insts.pop_if(is_too_long)?;
+        if let Op::StartSum { totals, .. } = &mut start {
+            *totals = len;
+        }
+        Some([0, 1].map(|layer| {
+            let terms = self.rows(args[0], layer..layer + 1);
+            let request = self.w.apply(start.clone(), &[terms]);
+            self.w.push(finish.clone(), &[request], Some(&Type::new(DType::Float, &[len])))[0]
+        }))
     }
 
     /// Defines a value and its tangent, from their elements.
