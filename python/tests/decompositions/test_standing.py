@@ -31,7 +31,6 @@ STEPS = {
     "stencil": lambda comm, grid, f: diffused(grid, f),
     "slices": lambda comm, grid, f: f + grid.exchange(f)[2:, 1:-1],
     "global_sum": lambda comm, grid, f: f / comm.sum(f**2),
-    "sum_of_subtotals": lambda comm, grid, f: f - comm.allreduce(f.sum() / 144),
     "branch": lambda comm, grid, f: eb.when(grid.sum(f) > 70, lambda: 0.9 * f, lambda: f),
     "inner_loop": lambda comm, grid, f: eb.for_loop(lambda f, _: diffused(grid, f), f, 3),
     "extremes": lambda comm, grid, f: f / (grid.max(f) - 0.5 * grid.min(f)),

@@ -99,7 +99,7 @@ impl RankCheck {
         match notes.get(TEXT) {
             Some(text) => text,
             None if ranks == 1 => "this is the run on one rank",
-            None => "not compared, since an earlier version traced the program",
+            None => "not compared, since an earlier version traced the program. Trace it again",
         }
     }
 

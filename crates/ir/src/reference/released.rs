@@ -25,6 +25,7 @@ fn standing(text: &str) -> Standing {
         ("not compared with fewer ranks", Standing::NoReference),
         ("not compared with one rank", Standing::Short),
         ("not compared, since a check failed", Standing::Short),
+        ("not compared, since an earlier version", Standing::Short),
         ("undecided", Standing::Short),
         ("nothing to compare", Standing::NoSharedMisfit),
         ("not compared, since the model says that its terms", Standing::NoSharedMisfit),
@@ -54,6 +55,12 @@ impl Reference {
 #[cfg(test)]
 mod tests {
     use crate::{Notes, RankCheck};
+
+    #[test]
+    fn a_program_from_before_the_comparison_falls_short() {
+        assert_eq!(RankCheck::of(&Notes::new(), 4).standing, crate::Standing::Short);
+        assert_eq!(RankCheck::of(&Notes::new(), 1).standing, crate::Standing::Waived);
+    }
 
     #[test]
     fn released_words_become_verdicts_that_outlast_a_new_wording() {

@@ -22,6 +22,7 @@ impl<'a> Forms<'a> {
         for (position, (&out, &result)) in inst.outs.iter().zip(&forward.results).enumerate() {
             let ruled = |((formula, placing), rule)| (hash((formula, rule, position)), placing);
             self.set_placed(out, self.placed(result).zip(rule_formula).map(ruled));
+            self.rounded.extend(self.rounded.contains(&result).then_some(out));
             self.note_loss(out, &[&[result], &rule.results[..]].concat(), inst.site);
         }
     }
@@ -29,6 +30,7 @@ impl<'a> Forms<'a> {
     fn hand_on(&mut self, from: &[Value], to: &[Value], site: Site) {
         for (&from, &to) in from.iter().zip(to) {
             self.set_placed(to, self.placed(from));
+            self.rounded.extend(self.rounded.contains(&from).then_some(to));
             self.note_loss(to, &[from], site);
         }
     }

@@ -70,6 +70,22 @@ pub(in crate::trace) struct Effects<'a> {
 impl<'a> Effects<'a> {
     /// `None` unless `serial` has one rank, and the job's grid is that rank's, divided among all.
     pub fn of(job: &'a Trace, serial: &'a Trace) -> Option<Self> {
+        Self::listed_by(job, serial, Listed::narrow)
+    }
+
+    /// The same for plain ranks, and not blocks.
+    pub(super) fn with_few_rules(job: &'a Trace, serial: &'a Trace) -> Option<Self> {
+        Self::listed_by(job, serial, |trace, rank| {
+            let forms = Forms::on_plain_ranks(trace, rank, grid_of(trace, rank), None);
+            Listed::new(trace, rank, forms.effects)
+        })
+    }
+
+    fn listed_by(
+        job: &'a Trace,
+        serial: &'a Trace,
+        list: fn(&'a Trace, usize) -> Listed<'a>,
+    ) -> Option<Self> {
         let ([alone], [first, ..]) = (&serial.recorders[..], &job.recorders[..]) else {
             return None;
         };
@@ -81,11 +97,8 @@ impl<'a> Effects<'a> {
             (grid, whole) => grid.is_none() && whole.is_none(),
         };
         is_like_serial.then(|| Self {
-            ranks: (0..job.recorders.len())
-                .into_par_iter()
-                .map(|rank| Listed::narrow(job, rank))
-                .collect(),
-            serial: Listed::narrow(serial, 0),
+            ranks: (0..job.recorders.len()).into_par_iter().map(|rank| list(job, rank)).collect(),
+            serial: list(serial, 0),
         })
     }
 
@@ -96,7 +109,7 @@ impl<'a> Effects<'a> {
         let lacks = (0..parts.len()).any(|rank| sampled_gauges(job, rank) != gauges);
         let listed = |trace: &'a Trace, rank: usize, parts, only: Option<&FxHashSet<_>>| {
             let cuts = Cuts::new(trace, rank, grid_of(trace, rank), parts, &wholes, only, lacks);
-            let forms = Forms::with(trace, rank, grid_of(trace, rank), Some(&cuts));
+            let forms = Forms::on_plain_ranks(trace, rank, grid_of(trace, rank), Some(&cuts));
             (Listed::new(trace, rank, forms.effects), forms.cuts_made)
         };
         let all = parts[0].keys().map(|&all| (all, (0..all).into())).collect();

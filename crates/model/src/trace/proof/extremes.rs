@@ -27,7 +27,10 @@ impl Forms<'_> {
     pub(super) fn follow_candidates(&mut self, inst: &Inst) {
         let found = match inst.op {
             Op::Reshape => self.candidates_of(inst.args[0]),
-            Op::Reduce { kind, .. } if self.shape(inst.args[0]).len() == 1 => {
+            // A product is rounded on each rank, and so depends on the division.
+            Op::Reduce { kind: kind @ (Reduction::Min | Reduction::Max), .. }
+                if self.shape(inst.args[0]).len() == 1 =>
+            {
                 let own = self.candidates_of(inst.args[0]).filter(|own| own.reduced.is_none());
                 own.map(|own| Candidates { reduced: Some(kind), ..own })
             }

@@ -86,21 +86,34 @@ pub(in crate::trace) struct Forms<'a> {
     /// With none, it keeps to what a block can run.
     pub(super) cuts: Option<&'a Cuts<'a>>,
     pub(super) cuts_made: FxHashSet<Cut>,
+    /// Whether it is for blocks, which make every total exact. Plain ranks round their subtotals.
+    is_for_blocks: bool,
     /// The subtotals whose rounding depends on the division.
     pub(super) rounded: FxHashSet<Value>,
     pub(super) candidates: FxHashMap<Value, Candidates>,
 }
 
 impl<'a> Forms<'a> {
+    /// For blocks.
     pub fn new(trace: &'a Trace, rank: usize, grid: Option<&'a Grid>) -> Self {
-        Self::with(trace, rank, grid, None)
+        Self::with(trace, rank, grid, None, true)
     }
 
-    pub(super) fn with(
+    pub(super) fn on_plain_ranks(
         trace: &'a Trace,
         rank: usize,
         grid: Option<&'a Grid>,
         cuts: Option<&'a Cuts<'a>>,
+    ) -> Self {
+        Self::with(trace, rank, grid, cuts, false)
+    }
+
+    fn with(
+        trace: &'a Trace,
+        rank: usize,
+        grid: Option<&'a Grid>,
+        cuts: Option<&'a Cuts<'a>>,
+        is_for_blocks: bool,
     ) -> Self {
         let RankProgram { tables, main } = &trace.program.ranks[rank];
         let (marks, recorder, values) =
@@ -118,6 +131,7 @@ impl<'a> Forms<'a> {
             effects,
             cuts,
             cuts_made,
+            is_for_blocks,
             rounded,
             candidates,
         };
@@ -200,6 +214,8 @@ impl<'a> Forms<'a> {
                     }
                     if self.cuts.is_some() {
                         self.follow_candidates(inst);
+                    }
+                    if !self.is_for_blocks {
                         self.follow_rounding(inst);
                     }
                 }

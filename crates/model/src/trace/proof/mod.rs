@@ -93,14 +93,14 @@ pub(crate) struct Share {
     pub all: usize,
 }
 
-/// If the proof holds, it gives the outputs that it does not cover. Otherwise it gives the first line
-/// that lost it, if one is to blame.
+/// For plain ranks. If the proof holds, it gives the outputs that it does not cover. Otherwise it gives
+/// the first line that lost it, if one is to blame.
 pub(super) fn prove(job: &Trace, serial: &Trace) -> Result<Vec<Arc<str>>, Option<Arc<str>>> {
     let judge = |both: &Effects| {
         both.adds_up().and_then(|()| both.calls_agree()).map_err(|line| Some(line.into()))?;
         Ok(Vec::from_iter(both.unwritten().map(|(name, _)| name.clone())))
     };
-    let narrow = judge(&Effects::of(job, serial).ok_or(None)?);
+    let narrow = judge(&Effects::with_few_rules(job, serial).ok_or(None)?);
     if narrow.as_ref().is_ok_and(Vec::is_empty) {
         return narrow;
     }

@@ -218,7 +218,9 @@ impl Forms<'_> {
                     parted(self.shape(given), layout.divided() + after).0.iter().product();
                 let splits_rows = layout.divided() > 0 && rows.is_multiple_of(totals);
                 let total = self.subtotal(given).filter(|_| totals == 1 || splits_rows)?.0;
-                whole(hash((total, totals))).filter(|_| !self.rounded.contains(&given))
+                let is_exact =
+                    self.tables[given].dtype != DType::Float || !self.rounded.contains(&given);
+                whole(hash((total, totals))).filter(|_| is_exact)
             }
             Op::FinishSum { .. } => whole(hash(("sum", self.whole(inst.args[0])?))),
             op if op.communicates() => None,

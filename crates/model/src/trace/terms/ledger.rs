@@ -255,25 +255,23 @@ impl<'a> Verdict<'a> {
         self.objection.get_or_insert(objection);
     }
 
-    /// Settles a part that one rank adds too: the ranks share it out, or it is left to the first.
+    /// Settles a part that one rank adds too: the ranks share it out, or it is left to the first. If
+    /// they do both with one value, each of its uses is settled by itself.
     fn whole(&mut self, group: &[Entry<'a>]) {
-        let weights = weights(group);
-        let (serial, first) = (weights[&None], weights[&group[0].rank]);
-        let is_serial = |weight: f64| (weight - serial).abs() <= 1e-12 * serial.abs();
-        let total: f64 = weights.iter().filter(|(rank, _)| rank.is_some()).map(|x| x.1).sum();
-        let is_extreme = matches!(group[0].term.combined, Reduction::Min | Reduction::Max);
-        // `total / size` and a mean over the ranks trace alike, so its weights prove nothing.
-        let is_total = group[0].survey.recipes[group[0].part.value]
-            .is_some_and(|x| x.basis == Basis::Collectives);
-        if weights.values().all(|&weight| is_serial(weight)) {
-            if !is_extreme {
-                self.leave_to_first(group);
-            }
-        } else if !is_serial(total) || (is_total && is_serial(first * (weights.len() - 1) as f64)) {
-            self.object(group[0].refusal(
+        let settled = |uses: Vec<Vec<Entry<'a>>>| {
+            uses.into_iter().map(|x| Some((Counting::of(&x)?, x))).collect::<Option<Vec<_>>>()
+        };
+        let Some(uses) = settled(vec![group.to_vec()]).or_else(|| settled(uses(group))) else {
+            return self.object(group[0].refusal(
                 "the ranks add one value with weights that are not those of one rank, as in `total / comm.size`. \
                  If it should count once, add it by itself, or on one rank only",
-            ))
+            ));
+        };
+        let is_extreme = matches!(group[0].term.combined, Reduction::Min | Reduction::Max);
+        for (counting, entries) in uses {
+            if counting == Counting::Copies && !is_extreme {
+                self.leave_to_first(&entries);
+            }
         }
     }
 
@@ -315,6 +313,39 @@ impl<'a> Verdict<'a> {
         self.checks.extend(found.iter().flat_map(|&halo| entries.iter().map(move |&x| (x, halo))));
         found.is_some()
     }
+}
+
+/// What the ranks add of a part that one rank adds too.
+#[derive(PartialEq)]
+enum Counting {
+    Copies,
+    Shares,
+}
+
+impl Counting {
+    fn of(group: &[Entry]) -> Option<Self> {
+        let weights = weights(group);
+        let (serial, first) = (*weights.get(&None)?, weights[&Some(group[0].rank?)]);
+        let is_serial = |weight: f64| (weight - serial).abs() <= 1e-12 * serial.abs();
+        if weights.values().all(|&weight| is_serial(weight)) {
+            return Some(Self::Copies);
+        }
+        let total: f64 = weights.iter().filter(|(rank, _)| rank.is_some()).map(|x| x.1).sum();
+        // `total / size` and a mean over the ranks trace alike, so its weights prove nothing.
+        let may_be_mean = group[0].is_total() && is_serial(first * (weights.len() - 1) as f64);
+        (is_serial(total) && !may_be_mean).then_some(Self::Shares)
+    }
+}
+
+/// The entries by their line, and by their order among their rank's on it.
+fn uses<'a>(group: &[Entry<'a>]) -> Vec<Vec<Entry<'a>>> {
+    let (mut counts, mut uses) = (FxHashMap::<_, usize>::default(), BTreeMap::<_, Vec<_>>::new());
+    for &entry in group {
+        let order = counts.entry((entry.rank, entry.line())).or_default();
+        *order += 1;
+        uses.entry((entry.line(), *order)).or_default().push(entry);
+    }
+    uses.into_values().collect()
 }
 
 /// The lines at which a single rank adds the subtotals that others have sent it.

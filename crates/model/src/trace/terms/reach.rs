@@ -138,6 +138,9 @@ pub(super) fn check(
         return Ok(());
     }
     let is_irregular = ours.iter().chain(&theirs).any(|stops| stops.is_irregular);
+    if is_irregular && !ranks.iter().chain(serial).all(Survey::is_quick_to_follow) {
+        return Ok(());
+    }
     let (found, wanted) = (spans(ranks, &ours, is_irregular), spans(serial, &theirs, is_irregular));
     let differing = |differ: fn(&Label, &Label) -> bool| {
         let differs = |key: &&(u64, u64)| {

@@ -14,6 +14,8 @@ use rustc_hash::FxHashMap;
 
 /// The longest schedule of exchanges that is followed. A loop is followed for twice as many turns.
 const PERIOD: u64 = 32;
+/// Loops within loops multiply the turns, and all this only chooses the line for a message.
+const MOST_FOLLOWED: u64 = 100_000;
 
 /// How a number goes on in the turns that are not followed.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +49,27 @@ impl Survey<'_> {
         let mut found = false;
         inst.op.blocks().for_each(|x| x.visit(&mut |x| found |= self.exchanged(x).is_some()));
         found
+    }
+
+    fn turns_followed(&self, inst: &Inst) -> u64 {
+        match inst.op {
+            Op::TimeLoop { steps: most, .. } | Op::Repeat { most, .. } => {
+                most.min(if self.has_exchange(inst) { 2 * PERIOD } else { PERIOD })
+            }
+            _ => 1,
+        }
+    }
+
+    fn instructions_followed(&self, block: &Block) -> u64 {
+        let of = |inst: &Inst| {
+            let nested = inst.op.blocks().map(|block| self.instructions_followed(block));
+            nested.fold(1, u64::saturating_add).saturating_mul(self.turns_followed(inst))
+        };
+        block.insts.iter().map(of).fold(0, u64::saturating_add)
+    }
+
+    pub fn is_quick_to_follow(&self) -> bool {
+        self.instructions_followed(self.main) <= MOST_FOLLOWED
     }
 
     /// Calls `see` whenever a value is exchanged or carried, with a hash of the turn.
@@ -157,7 +180,7 @@ impl<F: FnMut(u64, Value, &Cells)> Walk<'_, F> {
 
     fn looped(&mut self, inst: &Inst, body: &Block, most: u64, stride: u64, outer: u64) {
         let (index, state) = body.params.split_at(body.params.len() - inst.outs.len());
-        let turns = most.min(if self.survey.has_exchange(inst) { 2 * PERIOD } else { PERIOD });
+        let turns = self.survey.turns_followed(inst);
         let is_whole = turns == most;
         self.pass(state, &inst.args[index.len()..], is_whole);
         for n in (0..turns).map(|turn| turn * stride) {
