@@ -1,5 +1,7 @@
 # A singular matrix is declared
 
+Later fixes changed [the mean of the right side](bugs/equation-with-no-solution-is-solved.md), [when noise is solved for](bugs/solver-misses-a-free-pattern.md) and [the last start's slack](bugs/solver-passes-its-tolerance.md).
+
 **The problem.** `conjugate_gradient` guessed whether its matrix was singular, and then which inputs would make it regular. A [leak of zero](bugs/leak-at-zero.md) still got a wrong slope if it
 came by a shift, an exchange, a branch or the state, or beside a regular basin. Right models failed if an input only seemed to leak, or if the [adjoint's right side was all rounding](bugs/rigid-lid-has-no-gradient.md).
 

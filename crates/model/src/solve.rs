@@ -1,45 +1,32 @@
 //! Equations, differentiated at their solution and not through a solver's iterations.
 
 mod basins;
+mod convergence;
 mod fixed_point;
 mod norm;
+mod own;
 mod probe;
 mod regular;
 mod rows;
+mod terms;
 mod transpose;
 mod waves;
 
 pub use basins::Singular;
 pub use fixed_point::FixedPoint;
+pub use own::{LinearSolve, linear_solve};
 
 use crate::error::ensure;
 use crate::trace::{self, Mark, emit_as, keeping_site, mark};
-use crate::{Comm, Traced, custom_as, index, insist, select, stack, while_loop, zeros};
+use crate::{Comm, Traced, custom_as, for_loop, index, insist, select, stack, while_loop, zeros};
 use basins::Basins;
-use ebbtide_ir::{DType, Op, Role};
+use ebbtide_ir::{DType, MAX_AXES, MAX_STEPS, Op, Role};
 use norm::Norm;
 use probe::Probe;
 use regular::Regular;
 use rows::Attempt;
 use transpose::Transpose;
 use waves::Waves;
-
-/// What a model's own solver is taken to reach.
-const UNKNOWN_TOLERANCE: f64 = 1e-8;
-
-/// The `x` for which `apply(x)` equals `b`. `apply` is linear in `x`, and derivatives reach all
-/// else that it uses. `solve` and `solve_transposed` map a right-hand side to its solution for the
-/// matrix and for its transpose; they are never differentiated.
-#[track_caller]
-pub fn linear_solve(
-    apply: impl FnOnce(Traced) -> Traced,
-    b: Traced,
-    solve: impl FnOnce(Traced) -> Traced,
-    solve_transposed: impl FnOnce(Traced) -> Traced,
-) -> Traced {
-    probe::note_solver(UNKNOWN_TOLERANCE);
-    solve_beside(apply, b, zeros(&[0]), solve, |cotangent, _| solve_transposed(cotangent))
-}
 
 /// The transposed system is also solved if only `guess` needs a derivative. That derivative is zero
 /// unless the matrix is singular, which the solver then finds out. It is given the forward solution too.
@@ -76,9 +63,9 @@ fn solve_beside(
 const STARTS: u64 = 4;
 /// What rounding leaves of a residual, relative to the norms of the matrix and the solution.
 const ROUNDING: f64 = 4.0 * f64::EPSILON;
-/// How much further off the last start may end. A matrix that is itself applied by a solver is noisy.
-const SLACK: f64 = 100.0;
-/// Neither excuses a relative residual above this, which is a sign of a singular matrix.
+/// How much further off the measure by rows may end, since noise shows their sizes only roughly.
+const SLACK_OF_ROWS: f64 = 100.0;
+/// Rounding excuses no relative residual above this, which is a sign of a singular matrix.
 const MOST_EXCUSED: f64 = 1e-3;
 /// The norm of what may be left of noise that is smoothed. Any one wave has about 0.3 of it at first.
 const SMOOTHED: f64 = 0.03;
@@ -137,11 +124,33 @@ impl ConjugateGradient {
         self.solve_any(comm, apply, b, precondition, guess.into(), None)
     }
 
-    /// The same for a matrix that leaves the solution's level free, whatever the inputs are. Each
-    /// basin's mean is taken out of `b` and of the solution, and derivatives are of that equation.
-    /// The other methods give no gradient for such a matrix.
+    /// The same for a matrix that leaves the solution's level free, whatever the inputs are. The job
+    /// fails unless `b` adds up to zero in each basin, and the solution then does so too. The methods
+    /// above give no gradient for such a matrix.
     #[track_caller]
     pub fn solve_singular(
+        self,
+        comm: &Comm,
+        apply: impl Fn(Traced) -> Traced,
+        b: Traced,
+        precondition: impl Fn(Traced) -> Traced,
+        guess: impl Into<Option<Traced>>,
+        singular: Singular,
+    ) -> Traced {
+        let apply = |x| keeping_site(|| apply(x));
+        let x = self.solve_without_mean(comm, apply, b, precondition, guess, singular);
+        // Apart from the solver, which a tangent runs on a right side of its own.
+        let check = |()| {
+            let probe = Probe::new(comm, &apply, &b.shape(), self.tolerance);
+            Basins::new(comm, singular, &probe).check_balance(b, self.tolerance);
+        };
+        custom_as(Role::Solver, (), check, |(), (), ()| ());
+        x
+    }
+
+    /// The same, but each basin's mean is first taken out of `b`.
+    #[track_caller]
+    pub fn solve_without_mean(
         self,
         comm: &Comm,
         apply: impl Fn(Traced) -> Traced,
@@ -211,8 +220,12 @@ impl ConjugateGradient {
         let check_waves = |_, _, cotangent| {
             let probe = &probe();
             let basins = singular.map(|singular| Basins::new(comm, singular, probe));
-            Waves { comm, apply: &apply, probe, basins }
-                .check(|b, left| roughly(b, Norm::Plain, left));
+            // Noise may have more digits to lose than the model asks of its own right sides.
+            let patient = Self { most: self.most.saturating_mul(STARTS).min(MAX_STEPS), ..self };
+            Waves { comm, apply: &apply, weights: probe.weights(&precondition), probe, basins }
+                .check(|b, left| {
+                    patient.descend(comm, &apply, &precondition, b, left.into(), 0.into()).0
+                });
             cotangent
         };
         let check_levels = |_, _, cotangent| {
@@ -220,7 +233,7 @@ impl ConjugateGradient {
             let basins = singular.map(|singular| Basins::new(comm, singular, probe));
             let rows = basins.iter().fold(probe.is_joined, |rows, basins| rows & !basins.covers());
             let regular = Regular { comm, apply: &apply, probe, rows, most: self.most };
-            regular.check(|ones| roughly(ones, Norm::After(regular::weigh), regular::ROUGH));
+            regular.check(probe.weights(&precondition), |b, norm| roughly(b, norm, regular::ROUGH));
             cotangent
         };
         let x = solve_beside(
@@ -289,19 +302,19 @@ impl ConjugateGradient {
                 ((x, residual, rows.weights(target)), findings, error, allowed, done)
             },
         );
-        let is_near = error.le(SLACK * allowed) & error.le(most_excused);
         let failure = format!(
             "conjugate gradients did not converge to {:e} in {} iterations; \
-             is the matrix symmetric, positive definite and finite?{hint}",
+             is the matrix symmetric, positive definite and finite?{hint}. If a solver applies it, \
+             give that one a smaller `tolerance`, or this one a larger",
             self.tolerance, self.most
         );
-        insist(error.le(target) | error.le(allowed) | is_near, &failure);
+        insist(error.le(target) | error.le(allowed), &failure);
 
         let rows = attempt(x, residual).by_places(comm, apply, !(pass & are_all_seen));
         let failure = "conjugate gradients left some rows unsolved, since others are far larger; \
              precondition by the diagonal, raise `most`, or move fixed values to the right side in \
              place of a penalty";
-        insist(rows.pass(select(has_ended, SLACK, 1.0)), failure);
+        insist(rows.pass(select(has_ended, SLACK_OF_ROWS, 1.0)), failure);
         x * size
     }
 
@@ -342,9 +355,20 @@ impl ConjugateGradient {
 /// Tells a solver that uses this one, and the comparison of divisions, how exact it is.
 #[track_caller]
 fn state_tolerance(tolerance: f64) {
-    ensure!(0.0 < tolerance && tolerance < 1.0, Bounds, "tolerance {tolerance} is not in (0, 1)");
+    require_tolerance(tolerance);
     probe::note_solver(tolerance);
     trace::with(|recorder| recorder.loosest_solve = recorder.loosest_solve.max(tolerance));
+}
+
+#[track_caller]
+fn require_tolerance(tolerance: f64) {
+    ensure!(0.0 < tolerance && tolerance < 1.0, Bounds, "tolerance {tolerance} is not in (0, 1)");
+}
+
+/// A rule must be linear in the cotangents that several ranks share, and its loops are exempt from
+/// that check. Work that only tests them may be too.
+fn aside<S: crate::State>(x: S, work: impl Fn(S) -> S) -> S {
+    for_loop(1, x, |x, _| work(x))
 }
 
 /// `x` divided by its size, and that size. A decaying adjoint is soon too small to square.
@@ -373,9 +397,11 @@ fn start_from(
 /// Numbers between 1 and 2 with no pattern.
 fn noise(comm: &Comm, shape: &[usize]) -> Traced {
     // Ranks that differ in a constant are compiled apart, so only those with few cells do.
-    let len: usize = shape.iter().product();
-    let first = if len < 16 { 16 * comm.rank() } else { 0 };
-    let places = (zeros(&[len]) + 1.0).cumsum(0);
+    noise_from(if shape.iter().product::<usize>() < 16 { 16 * comm.rank() } else { 0 }, shape)
+}
+
+fn noise_from(first: usize, shape: &[usize]) -> Traced {
+    let places = (zeros(&[shape.iter().product()]) + 1.0).cumsum(0);
     (1.0 + fraction(1e4 * (places + first).sin())).reshape(shape)
 }
 
@@ -385,8 +411,21 @@ fn fraction(x: Traced) -> Traced {
 }
 
 fn dots<const N: usize>(comm: &Comm, pairs: [(Traced, Traced); N]) -> [Traced; N] {
-    // Kernels write whole layers, so a stack of those needs no copies.
-    let layer = |x: Traced| if let [len] = x.shape()[..] { x.reshape(&[1, len]) } else { x };
-    let totals = comm.sums(stack(&pairs.map(|(a, b)| layer(a * b)), 0), 1);
+    let totals = comm.sums(layers(pairs.map(|(a, b)| a * b)), 1);
     std::array::from_fn(|i| totals.get(index![i]))
+}
+
+/// The sums of some fields, for a test.
+fn tally<const N: usize>(comm: &Comm, fields: [Traced; N]) -> [Traced; N] {
+    let totals = comm.tally(layers(fields));
+    std::array::from_fn(|i| totals.get(index![i]))
+}
+
+/// Kernels write whole layers, so a stack of those needs no copies.
+fn layers<const N: usize>(fields: [Traced; N]) -> Traced {
+    let layer = |x: Traced| match x.shape().len() {
+        1 | MAX_AXES => x.reshape(&[1, x.size()]),
+        _ => x,
+    };
+    stack(&fields.map(layer), 0)
 }

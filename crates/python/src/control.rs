@@ -127,9 +127,16 @@ pub fn interpolate_in_time(
 }
 
 #[pyfunction]
-pub fn linear_solve(py: Python, b: Operand, functions: [Bound<PyAny>; 3]) -> Answer {
+pub fn linear_solve(
+    py: Python,
+    b: Operand,
+    functions: [Bound<PyAny>; 3],
+    tolerance: f64,
+    comm: Option<&Comm>,
+) -> Answer {
     let [apply, solve, solve_transposed] = functions.each_ref().map(mapping);
-    traced(py, || model::linear_solve(apply, b.get(), solve, solve_transposed))
+    let method = model::LinearSolve { tolerance, comm: comm.map(|comm| &comm.0) };
+    traced(py, || method.solve(apply, b.get(), solve, solve_transposed))
 }
 
 #[pyfunction]
@@ -153,9 +160,9 @@ pub fn conjugate_gradient(
     functions: [Bound<PyAny>; 2],
     limits: (f64, u64),
     guess: Option<Operand>,
-    basins: (bool, Option<Operand>),
+    basins: (bool, Option<Operand>, bool),
 ) -> Answer {
-    let ((tolerance, most), (is_singular, labels)) = (limits, basins);
+    let ((tolerance, most), (is_singular, labels, removes_mean)) = (limits, basins);
     let [apply, precondition] = functions.each_ref().map(mapping);
     let method = ConjugateGradient { tolerance, most };
     traced(py, || {
@@ -164,6 +171,9 @@ pub fn conjugate_gradient(
             return method.solve_from(&comm.0, apply, b, precondition, guess);
         }
         let singular = labels.map_or(Singular::Everywhere, |x| Singular::Basins(x.get()));
+        if removes_mean {
+            return method.solve_without_mean(&comm.0, apply, b, precondition, guess, singular);
+        }
         method.solve_singular(&comm.0, apply, b, precondition, guess, singular)
     })
 }

@@ -52,11 +52,22 @@ def tridiagonal(lower: Any, diagonal: Any, upper: Any, rhs: Any, axis: int = 0) 
     return _native.tridiagonal((lower, diagonal, upper, rhs), axis)
 
 
-def linear_solve(apply: Mapping, b: Any, solve: Mapping, solve_transposed: Mapping) -> Array:
+def linear_solve(
+    apply: Mapping,
+    b: Any,
+    solve: Mapping,
+    solve_transposed: Mapping,
+    *,
+    tolerance: float = 1e-6,
+    comm: Comm | None = None,
+) -> Array:
     """The `x` for which `apply(x)` equals `b`, by a solver of your own.
 
     It is differentiated through that equation, so derivatives reach all that `apply` uses. `solve`
     and `solve_transposed` map a right-hand side to its solution, and are never differentiated.
+
+    Any solve whose residual is above `tolerance` times its right side fails the job. Both are norms
+    over the ranks of `comm`, or of the communicators that `apply` and `solve` use.
     """
 
     def checked(function: Mapping) -> Mapping:
@@ -66,7 +77,8 @@ def linear_solve(apply: Mapping, b: Any, solve: Mapping, solve_transposed: Mappi
 
         return call
 
-    return _native.linear_solve(b, tuple(map(checked, (apply, solve, solve_transposed))))
+    functions = tuple(map(checked, (apply, solve, solve_transposed)))
+    return _native.linear_solve(b, functions, tolerance, None if comm is None else comm._comm)
 
 
 def conjugate_gradient(
@@ -77,6 +89,7 @@ def conjugate_gradient(
     guess: Any = None,
     precondition: Mapping = lambda residual: residual,
     singular: Any = False,
+    remove_mean: bool = False,
     tolerance: float = 1e-12,
     most: int = 1000,
 ) -> Array:
@@ -88,7 +101,8 @@ def conjugate_gradient(
 
     A matrix that leaves the solution's level free, as under a rigid lid, has a gradient only with
     `singular=True`. For several closed basins, `singular` has the shape of `b` and numbers them
-    from 1, with 0 elsewhere. Each basin's mean is then taken out of `b` and of the solution.
+    from 1, with 0 elsewhere. The solution then has no mean in any basin. If `b` has one, the job
+    fails, unless `remove_mean` takes it out.
     """
 
     def checked(function: Mapping) -> Mapping:
@@ -99,7 +113,9 @@ def conjugate_gradient(
 
     functions = checked(apply), checked(precondition)
     is_flag = singular is None or isinstance(singular, bool | np.bool_)
-    basins = (bool(singular), None) if is_flag else (True, singular)
+    basins = (not is_flag or bool(singular), None if is_flag else singular, bool(remove_mean))
+    if remove_mean and not basins[0]:
+        raise ValueError("`remove_mean` needs `singular`, which says where the basins are")
     return _native.conjugate_gradient(comm._comm, b, functions, (tolerance, most), guess, basins)
 
 
@@ -118,8 +134,9 @@ def fixed_point(
     It is differentiated through that equation, so derivatives reach all that `update` uses, and are
     the same from any guess. For a root of `f`, let `update` be Newton's step.
 
-    It stops when each array's mean change is at most `tolerance` times its mean size, plus
-    `absolute`. The job fails if that, or the adjoint, takes more than `most` turns.
+    It stops when what is left of each element's way is at most `tolerance` times its size, plus
+    `absolute`. The job fails unless the mean change is that small within `most` turns, forward and
+    in reverse.
     """
 
     def turn(flat: Sequence[Any]) -> list[Any]:

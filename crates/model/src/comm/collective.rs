@@ -62,6 +62,15 @@ impl Comm {
         self.start_sum(x, &shape[..axes], true).wait().data
     }
 
+    /// The sum of each layer, for a solver's test. It is no term of the model's, so it may take in
+    /// land, halos, and what several ranks hold.
+    #[track_caller]
+    pub(crate) fn tally(&self, layers: Traced) -> Traced {
+        let call = self.collective("a solver's test on all the ranks of its `comm`".into());
+        let request = call.engine_sum(layers, Type::new(DType::Float, &layers.shape()[..1]), 0);
+        call.replicated(request.wait().data, Reduction::Sum)
+    }
+
     #[track_caller]
     pub(crate) fn start_sum(&self, x: Traced, shape: &[usize], blocking: bool) -> Request {
         let totals = Type::new(x.dtype().join(DType::Int), shape);

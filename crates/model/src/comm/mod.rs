@@ -4,6 +4,7 @@ mod collective;
 mod marks;
 mod nonblocking;
 mod request;
+mod teams;
 mod ties;
 
 pub use collective::Located;
@@ -15,6 +16,7 @@ use crate::{Traced, constant, insist};
 use ebbtide_ir::{ANY, Channel, Context, DType, Group, NOBODY, Op, Rank, Type};
 use request::Pending;
 use std::sync::Arc;
+pub(crate) use teams::teams_of;
 
 /// A group of ranks with a private space of messages.
 #[derive(Clone, Debug, PartialEq)]
@@ -74,9 +76,12 @@ impl Receiver {
 
 impl Comm {
     pub(crate) fn world(rank: usize, size: usize) -> Self {
+        Self::of_all(rank, size).registered()
+    }
+
+    fn of_all(rank: usize, size: usize) -> Self {
         let id = Context(0);
         Self { id, context: id, recurring: id, group: Group::All, rank, size, bound: None }
-            .registered()
     }
 
     pub fn rank(&self) -> usize {
@@ -241,6 +246,7 @@ impl Comm {
     pub(crate) fn collective(&self, call: String) -> Comm {
         let (id, recurring) = (self.next_call(), derive(self.context, &call));
         agree(self.id, call);
+        teams::note_use(self);
         Comm { id, context: id, recurring, ..self.clone() }
     }
 
@@ -265,6 +271,7 @@ impl Comm {
         if let Some(elements) = self.bound {
             trace::with(|recorder| recorder.builder.bound(self.context, elements as u64));
         }
+        teams::note_use(self);
         Channel { context: self.context, tag }
     }
 

@@ -1,8 +1,9 @@
 //! Tells the trace which cells a field has, so that the misfit counts each once.
 
 use super::{Grid, Layout, Tile};
-use crate::Traced;
 use crate::trace::{self, Axis, Field, Label, Made, Mark, Recorder, Role};
+use crate::{Traced, constant};
+use ebbtide_ir::{DType, Op, Type};
 use std::sync::Arc;
 
 /// The axes of a tile with `width` cells round it.
@@ -34,6 +35,28 @@ impl Grid {
     /// The first grid that gave a rank a field.
     pub(crate) fn first_of(recorder: &Recorder) -> Option<&Self> {
         recorder.origins.iter().min_by_key(|(value, _)| **value).map(|(_, (grid, _))| grid)
+    }
+
+    /// The rank's own wet cells in an array that has the shape of a field, if its grid has a mask.
+    #[track_caller]
+    pub(crate) fn water_in(x: Traced) -> Option<Traced> {
+        let shape = x.shape();
+        let fits = |grid: &Self| {
+            let has_cells = [grid.tile_shape(), grid.padded_shape()].map(|x| shape.ends_with(&x));
+            grid.layout.wet.is_some() && has_cells.contains(&true)
+        };
+        let grid = trace::with(|recorder| {
+            let grids = recorder.origins.iter().filter(|(_, (grid, _))| fits(grid));
+            grids.min_by_key(|(value, _)| **value).map(|(_, (grid, _))| grid.clone())
+        })?;
+        let (grid, Tile { y, x: columns }) = (&grid, grid.tile());
+        let wet = y.flat_map(|y| columns.clone().map(move |x| f64::from(grid.is_wet(y, x))));
+        let mut wet = constant(DType::Bool, &grid.tile_shape(), &Vec::from_iter(wet));
+        if !shape.ends_with(&grid.tile_shape()) {
+            let op = Op::Window { offset: [-(grid.halo() as isize); 2].into() };
+            wet = trace::emit_as(op, &[wet], &Type::new(DType::Bool, &grid.padded_shape()));
+        }
+        Some(wet)
     }
 
     /// Whether both have the same tiles and communicator, on whichever ranks.

@@ -51,6 +51,19 @@ impl<'a> Basins<'a> {
         );
     }
 
+    /// Fails the job unless `b` adds up to zero in each basin, as only then is there a solution.
+    pub fn check_balance(&self, b: Traced, tolerance: f64) {
+        let (b, terms) = (b.cast(DType::Float), super::terms::size_of_terms(b));
+        let allowed = tolerance * b.abs() + super::ROUNDING * select(terms.isfinite(), terms, 0.0);
+        let [mean, allowed] = self.means([b, allowed]);
+        insist(
+            mean.abs().le(allowed + f64::MIN_POSITIVE),
+            "the right side does not add up to zero in a closed basin, so the equation has no \
+             solution. Balance what flows in and out. If the mean is only rounding, or is meant \
+             to be taken out, pass `remove_mean=True` (in Rust, call `solve_without_mean`)",
+        );
+    }
+
     /// `x` less its mean in each basin.
     pub fn centred(&self, x: Traced) -> Traced {
         let [mean] = self.means([x]);

@@ -5,22 +5,26 @@
 //! adjoint `w = g + J' w` is the sum of the series `g + J' g + ...`, and each reversal of that turn
 //! adds one term.
 
-use super::state_tolerance;
+use super::convergence::{Judge, Past, Turn, Verdict};
+use super::{aside, state_tolerance};
 use crate::error::ensure;
 use crate::state::{flatten, flatten_carried, refill};
 use crate::trace::{Mark, emit_effect, keeping_site, mark};
-use crate::{Comm, DType, State, Traced, custom_as, for_loop, insist, select, while_loop};
-use ebbtide_ir::{Op, Role};
+use crate::{
+    Comm, DType, Grid, State, Traced, custom_as, for_loop, insist, select, while_loop, zeros,
+};
+use ebbtide_ir::{MAX_STEPS, Op, Role};
 
 /// Repeats an update until it changes nothing. Its sums are exact, so it takes the same turns for
 /// every rank count.
 #[derive(Clone, Copy, Debug)]
 pub struct FixedPoint {
-    /// It stops when each array's mean change is at most this, times that array's mean size.
+    /// It stops when what is left of each element's way is at most this, times its size.
     pub tolerance: f64,
     /// What is allowed beyond that, for an array whose solution may be zero.
     pub absolute: f64,
-    /// Needing more turns fails the job, forward or in reverse.
+    /// The job fails, forward or in reverse, unless each array's mean change meets the tolerance in
+    /// so many turns. Small or slow elements may take half as many again, and 100 more.
     pub most: u64,
 }
 
@@ -30,9 +34,9 @@ impl Default for FixedPoint {
     }
 }
 
-/// Numbers whose values mean nothing. Their cotangents say whether the series goes on, how many terms
-/// it has had, and their total size in each array.
-type Progress = (Traced, Traced, Vec<Traced>);
+/// Numbers whose values mean nothing. Their cotangents hold each array's sum and past, the count of
+/// terms and whether they have neared their limit, and last whether the series goes on.
+type Progress = (Vec<(Traced, Past)>, [Traced; 2], Traced);
 
 impl FixedPoint {
     /// The `x` that `update` leaves as it is. Derivatives reach all else that `update` uses, and do
@@ -53,9 +57,10 @@ impl FixedPoint {
         let found = Vec::from_iter(found.into_iter().map(Traced::stop_gradient));
 
         let zero = Traced::from(0.0);
-        let progress = (zero, zero, vec![zero; found.len()]);
+        let progress =
+            (Vec::from_iter(found.iter().map(|&x| (x, ([x; 5], [zero; 3])))), [zero; 2], zero);
         let last = for_loop(1, (progress, found), |state, _| {
-            emit_effect(Op::FixedPoint { most }, &[state.0.0]);
+            emit_effect(Op::FixedPoint { most: self.utmost() }, &[state.0.2]);
             let (progress, x) = self.watch(comm, state);
             (progress, update(&x))
         });
@@ -69,18 +74,23 @@ impl FixedPoint {
         start: Vec<Traced>,
     ) -> Vec<Traced> {
         let Self { tolerance, absolute, most } = self;
-        let (x, has_ended, is_finite) = while_loop(
-            most,
-            (start, Traced::from(false), Traced::from(true)),
-            |&(_, has_ended, is_finite), turns| !has_ended & is_finite & turns.lt(most),
-            |(x, ..), _| {
+        let pasts = start.iter().map(|x| ([zeros(&x.shape()); 5], [Traced::from(0.0); 3]));
+        let (pasts, [no, yes]) = (Vec::from_iter(pasts), [false, true].map(Traced::from));
+        let (x, _, [is_finite, _, has_ended]) = while_loop(
+            self.utmost(),
+            (start, pasts, [yes, no, no]),
+            |&(_, _, [is_finite, has_neared, has_ended]), turns| {
+                !has_ended & is_finite & self.may_go_on(turns, has_neared)
+            },
+            |(x, pasts, [_, had_neared, _]), earlier| {
                 let next = update(&x);
-                let excess = |(&new, &old): (&Traced, &Traced)| {
-                    comm.sum((new - old).abs() - (tolerance * new.abs() + absolute))
-                };
-                let excess = Vec::from_iter(next.iter().zip(&x).map(excess));
-                let has_ended = all(excess.iter().map(|x| x.le(0)));
-                (next, has_ended, all(excess.iter().map(|x| x.lt(f64::INFINITY))))
+                let turns = next.iter().zip(x).zip(pasts).map(|((&new, old), past)| {
+                    let [new, old] = [new, old].map(without_gaps);
+                    Turn { size: new.abs(), change: new - old, past }
+                });
+                let (Verdict { is_finite, has_neared, has_ended }, pasts) =
+                    Judge { comm, tolerance, absolute, earlier }.judge(turns);
+                (next, pasts, [is_finite, had_neared | has_neared, has_ended])
             },
         );
         insist(is_finite, "the iteration for a fixed point gave a number that is not finite");
@@ -92,36 +102,49 @@ impl FixedPoint {
         x
     }
 
+    /// The tail of a plume has more digits to gain than its core, and noise takes some turns to be
+    /// known for that. But memory is planned for the messages of all these turns.
+    fn utmost(self) -> u64 {
+        self.most.saturating_add(self.most / 2 + 100).min(MAX_STEPS).max(self.most)
+    }
+
+    fn may_go_on(self, turns: Traced, has_neared: Traced) -> Traced {
+        turns.lt(self.most) | has_neared & turns.lt(self.utmost())
+    }
+
     /// Changes neither `x` nor its cotangent, which it takes for the next term of the series.
     fn watch(self, comm: &Comm, state: (Progress, Vec<Traced>)) -> (Progress, Vec<Traced>) {
-        let Self { tolerance, most, .. } = self;
+        let rule = |_, _, (progress, terms): (Progress, Vec<Traced>)| {
+            mark(zeros(&[0]), Mark::ExactRule);
+            (aside(progress, |progress| self.add(comm, progress, &terms)), terms)
+        };
+        custom_as(Role::Series, state, |state| state, rule)
+    }
+
+    fn add(self, comm: &Comm, progress: Progress, terms: &[Traced]) -> Progress {
+        let (Self { tolerance, most, .. }, (arrays, [earlier, had_neared], _)) = (self, progress);
+        let mut sums = Vec::new();
+        let turns = arrays.into_iter().zip(terms).map(|((sum, past), &term)| {
+            let (change, ([.., peak, _], _)) = (without_gaps(term), past);
+            sums.push(sum + change);
+            // Terms may cancel, and a series has no `absolute`.
+            Turn { size: (sum + change).abs().maximum(peak), change, past }
+        });
+        let (Verdict { is_finite, has_neared, has_ended }, pasts) =
+            Judge { comm, tolerance, absolute: 0.0, earlier }.judge(turns);
+        let has_neared = has_neared | had_neared.gt(0);
         let failure = format!(
             "the tangent or the adjoint of the fixed point did not converge to {tolerance:e} in {most} turns. The \
              update must have finite slopes at the solution, and shrink errors there: damp it, use \
              Newton's step, or raise `most`"
         );
-        let rule = |_, _, ((_, terms, totals), term): (Progress, Vec<Traced>)| {
-            mark(crate::zeros(&[0]), Mark::ExactRule);
-            let sizes = term.iter().map(|&x| comm.sum(aside(x, Traced::abs))).collect::<Vec<_>>();
-            let progress = aside((0.0.into(), terms, totals), |(_, terms, totals): Progress| {
-                let totals = Vec::from_iter(totals.iter().zip(&sizes).map(|(&a, &b)| a + b));
-                let has_ended = all(sizes.iter().zip(&totals).map(|(a, &b)| a.le(tolerance * b)));
-                let is_finite = all(totals.iter().map(|total| total.lt(f64::INFINITY)));
-                insist(is_finite & (has_ended | terms.lt(most)), &failure);
-                (select(has_ended, 0.0, 1.0), terms + 1.0, totals)
-            });
-            (progress, term)
-        };
-        custom_as(Role::Series, state, |state| state, rule)
+        insist(is_finite & (has_ended | self.may_go_on(earlier, has_neared)), &failure);
+        let counts = [earlier + 1.0, select(has_neared, 1.0, 0.0)];
+        (sums.into_iter().zip(pasts).collect(), counts, select(has_ended, 0.0, 1.0))
     }
 }
 
-/// A rule must be linear in the cotangents that several ranks share, and its loops are exempt from
-/// that check. This work only decides when to stop, so it may be too.
-fn aside<S: State>(x: S, work: impl Fn(S) -> S) -> S {
-    for_loop(1, x, |x, _| work(x))
-}
-
-fn all(tests: impl Iterator<Item = Traced>) -> Traced {
-    tests.fold(true.into(), |a, b| a & b)
+/// Land may hold NaN. Any number there must settle as the water does, since the model may read it.
+fn without_gaps(x: Traced) -> Traced {
+    Grid::water_in(x).map_or(x, |wet| select(wet, x, select(x.isfinite(), x, 0.0)))
 }

@@ -8,8 +8,8 @@ pub enum Norm {
     Plain,
     /// No weight is below 1.
     Weighted(Traced),
-    /// The plain norm of this function of the residual.
-    After(fn(Traced) -> Traced),
+    /// The plain norm of this function of the weighted residual.
+    After(fn(Traced) -> Traced, Traced),
 }
 
 impl Norm {
@@ -25,10 +25,10 @@ impl Norm {
         let weighed = || match self {
             Self::Plain => residual,
             Self::Weighted(weights) => weights * residual,
-            Self::After(function) => function(residual),
+            Self::After(function, weights) => function(weights * residual),
         };
         let is_same = trace::with(|recorder| recorder.value(residual) == recorder.value(descent));
-        if !is_same || matches!(self, Self::After(_)) {
+        if !is_same || matches!(self, Self::After(..)) {
             let weighed = weighed();
             let [error, progress] = dots(comm, [(weighed, weighed), (residual, descent)]);
             return [error.sqrt(), progress];

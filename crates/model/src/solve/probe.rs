@@ -48,6 +48,14 @@ impl Probe {
         Self { noise, image, is_joined, joined, error }
     }
 
+    /// What brings each row of a residual to like units, as far as the preconditioner knows them. A
+    /// test's right side is divided by these, or it would be lost in the rounding of large rows.
+    pub fn weights(&self, precondition: &dyn Fn(Traced) -> Traced) -> Traced {
+        let [a, b] = [self.noise, another(self.noise)];
+        let squares = (precondition(a).abs() + precondition(b).abs()) / (a + b);
+        select(squares.gt(0) & squares.isfinite(), squares.sqrt(), 1.0)
+    }
+
     /// Roughly how large each row is. One noise's image may vanish by chance.
     pub fn sizes(&self) -> Traced {
         self.joined[0].1.abs() + self.joined[1].1.abs()

@@ -6,6 +6,7 @@
 //! shows the same.
 
 use super::dots;
+use super::norm::Norm;
 use super::probe::Probe;
 use crate::{Comm, Traced, for_loop, insist, only_when, select, while_loop};
 
@@ -21,7 +22,7 @@ pub const ROUGH: f64 = 0.9;
 const NIL: f64 = 1e-13;
 
 /// The norm of a high power is near the greatest row's, which is all that the test needs to be small.
-pub fn weigh(residual: Traced) -> Traced {
+fn weigh(residual: Traced) -> Traced {
     (0..3).fold(residual, |x, _| x * x)
 }
 
@@ -36,13 +37,14 @@ pub struct Regular<'a> {
 
 impl Regular<'_> {
     /// `solve` gets as near as [`ROUGH`] if it can, and never fails.
-    pub fn check(&self, solve: impl FnOnce(Traced) -> Traced) {
+    pub fn check(&self, weights: Traced, solve: impl FnOnce(Traced, Norm) -> Traced) {
         let (ones, sizes) = (select(self.rows, 1.0, 0.0), self.probe.sizes());
         only_when(!self.are_all_anchored(ones, sizes), || {
-            let x = solve(ones);
-            let is_solved = ((self.apply)(x) - 1.0).abs().lt(1);
+            let x = solve(ones / weights, Norm::After(weigh, weights));
+            let is_solved = (weights * (self.apply)(x) - 1.0).abs().lt(1);
+            let [a, b] = self.probe.joined.map(|(noise, _)| (self.apply)(weights * noise).abs());
             insist(
-                !self.rows | is_solved & (NIL * sizes * x.abs()).lt(1),
+                !self.rows | is_solved & (NIL * (a + b) * x.abs()).lt(1),
                 "conjugate gradients found no solution for a field of ones, so the matrix seems \
                  singular. If it leaves the level free, as under a rigid lid, pass `singular=True`, \
                  or a label for each closed basin (in Rust, call `solve_singular`). If it is \

@@ -4,6 +4,7 @@
 mod comparing;
 mod fallbacks;
 mod fewest;
+mod series;
 mod ties;
 
 use super::terms::{self, Findings, Hashes, OR_OWN};
@@ -39,6 +40,7 @@ pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Res
     let reference = fewest.as_mut().filter(|_| !lines.is_empty());
     let of_fewest = reference.map(settle).transpose()?.flatten();
     edits.apply(&mut job.program);
+    series::even_out(&mut job.program, &hashes);
     let has_grid = job.recorders.iter().any(|rank| Grid::first_of(rank).is_some());
     if has_grid && !matches!(aim, Aim::PlainRanks) {
         job.program.blocks = blocks(job, fewest.as_ref().filter(|_| !lines.is_empty()), retrace)?;
@@ -114,8 +116,9 @@ fn blocks(job: &Trace, fewest: Option<&Trace>, retrace: &mut Retrace) -> Result<
 /// Makes the reference's shared terms count once, and gives any objection to them. A doubt is none,
 /// since the comparison checks what comes of it.
 pub(super) fn settle(fewest: &mut Trace) -> Result<Option<String>, Error> {
-    let Findings { edits, objection, .. } = terms::examine(fewest, None, None)?;
+    let Findings { edits, hashes, objection, .. } = terms::examine(fewest, None, None)?;
     edits.apply(&mut fewest.program);
+    series::even_out(&mut fewest.program, &hashes);
     Ok(objection)
 }
 

@@ -41,6 +41,20 @@ fn most_turns(body: &Block) -> Option<u64> {
         .find_map(|inst| if let Op::FixedPoint { most } = inst.op { Some(most) } else { None })
 }
 
+/// The place in a fixed point's state of the number that ends its series.
+fn signal(body: &Block) -> usize {
+    let mark = body.insts.iter().find(|inst| matches!(inst.op, Op::FixedPoint { .. }));
+    let place = mark.and_then(|mark| body.params[1..].iter().position(|&x| x == mark.args[0]));
+    place.expect("it has been verified")
+}
+
+/// Whether a solver has used its right side by the time that it has its result. Tests follow that.
+fn hears(solver: &Block, right: Value) -> bool {
+    let last = solver.insts.iter().position(|inst| inst.outs.contains(&solver.results[0]));
+    let insts = solver.insts[..last.map_or(0, |last| last + 1)].to_vec();
+    Block { insts, results: solver.results.clone(), ..Block::default() }.captures().contains(&right)
+}
+
 fn without_results(mut block: Block) -> Block {
     retain(&mut block, &|inst| !matches!(inst.op, Op::AddMisfit | Op::Record { .. }));
     block
@@ -106,7 +120,7 @@ impl Forward<'_> {
 
         let steps = solver.op.blocks_mut().next().expect("it is a function");
         let mut first = steps.insts.remove(0);
-        if !steps.captures().contains(&first.outs[0]) && self.w.tables[x].elements() > 0 {
+        if !hears(steps, first.outs[0]) && self.w.tables[x].elements() > 0 {
             return Err(Error::DeafSolver(site));
         }
         // Kernels choose the sign of a zero tangent, and a solver could see it.
@@ -125,9 +139,13 @@ impl Forward<'_> {
     }
 
     /// With `x = f(x)`, `dx` is the fixed point of the tangent of `f` at `x`. The loop's state has
-    /// `x` after two numbers, and one more for each of its arrays, which [`Role::Series`] keeps.
+    /// `x` after all that [`Role::Series`] keeps, which ends with its signal.
     pub fn fixed_point(&mut self, inst: &Inst, body: &Block) -> Result<(), Error> {
-        let counts = inst.outs.len() / 2 + 1;
+        let counts = match signal(body) {
+            // As version 0.3.0 saved it, before a count and one number for each array.
+            0 => inst.outs.len() / 2 + 1,
+            last => last + 1,
+        };
         let x = &inst.outs[counts..];
         let values = self.w.inline(&without_results(alone(inst.clone())), &[], RESTATING);
         inst.outs.iter().zip(values).for_each(|(&out, x)| self.w.define(&[out], Op::Reshape, &[x]));
@@ -178,7 +196,7 @@ impl Forward<'_> {
             *term = w.binary(Binary::Sub, next, *term);
         }
         let judged = w.inline(rule, &[state, state, &terms].concat(), JUDGING);
-        let goes_on = w.with_number(Binary::NotEqual, judged[0], 0.0);
+        let goes_on = w.with_number(Binary::NotEqual, judged[signal(turn)], 0.0);
         let results = [&[goes_on], &judged[..counts], nexts].concat();
         let insts = std::mem::replace(&mut w.insts, outer);
 
