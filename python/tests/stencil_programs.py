@@ -34,12 +34,15 @@ def coast(rng, shape):
 
 
 class Case:
-    def __init__(self, seed, sizes=(5, 12, 40)):
+    def __init__(self, seed, sizes=(5, 12, 40), coincides=False):
+        """If it `coincides`, it has as many layers as the grid or its frame has rows or columns."""
         rng = np.random.default_rng(seed)
         self.seed = seed
         self.halo = int(rng.choice([1, 1, 2, 3]))
         self.shape = shape = tuple(int(rng.integers(5, rng.choice(sizes) + 1)) for _ in "yx")
         self.layers = layers = [(), (), (2,), (3,), (5,)][rng.integers(5)]
+        if coincides:
+            self.layers = layers = (int(rng.choice(shape) + rng.choice([0, 2, 6, 6]) * self.halo),)
         self.has_land = rng.random() < 0.7
         self.steps = [int(steps) for steps in rng.integers(2, 14, 1 + (rng.random() < 0.3))]
         self.wet = wet = coast(rng, shape) if self.has_land else np.ones(shape, bool)
@@ -290,7 +293,7 @@ class Step:
     def check(self, x, name, draw):
         """A few of these fail."""
         holds = [
-            np.isfinite(x),
+            np.isfinite(np.where(self.sea.wet, x, 0) if self.sea.case.has_land else x),
             np.isfinite(self.grid.sum(x)),
             ~self.sea.wet | (x < 1 + 9 / (self.n + 1)),
         ]

@@ -63,6 +63,16 @@ def test_a_block_has_the_interpreters_bits(gradient, seed, sizes):
         assert_agree(outcome(gradient, program, case.inputs, wrt=WRT, **options), wanted)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_extents_that_coincide_mislead_no_block(gradient, seed):
+    case = Case(seed, sizes=[6], coincides=True)
+    program = eb.trace(case.model, case.inputs, ranks=1, plain_ranks=True)
+    plain = outcome(gradient, program, case.inputs, wrt=WRT, interpret=True)
+    whole = outcome(gradient, on_block(case, 2), case.inputs, wrt=WRT)
+    assert_agree(whole, plain, tolerance=1e-11)
+
+
 def test_a_division_by_zero_two_cells_from_the_grid_has_no_effect(gradient):
     def model(comm, inputs):
         grid = eb.Grid(comm, inputs["depth"].shape, halo=1)

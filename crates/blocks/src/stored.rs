@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 
-/// A field whose sweep has ended. Nothing writes its memory for as long as this lives.
+/// A field whose sweep has ended. Nothing writes its own cells for as long as this lives.
 pub struct Stored {
     field: Field,
     layout: Arc<Layout>,
@@ -59,7 +59,8 @@ impl Stored {
         self.field.layers()
     }
 
-    /// As they lie in memory, so only the same block can use them.
+    /// As they lie in memory, so only the same block can use them. They have the halo too, so they
+    /// must be read before another sweep begins.
     pub fn bytes(&self) -> &[u8] {
         let lines = self.layout.size * self.layers();
         // SAFETY: `field` keeps a buffer of so many lines, which began as zeros.

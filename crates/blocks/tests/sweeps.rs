@@ -4,7 +4,7 @@ use ebbtide_blocks::{
     Block, Cells, Division, Fault, Field, Inbox, Keep, Operand, Peers, Post, Tuning, halo_depth,
 };
 use ebbtide_ir::*;
-use ebbtide_kernels::{Isa, Source, fuse_on};
+use ebbtide_kernels::{Isa, Source, fuse};
 use fastrand::Rng;
 use std::sync::{Arc, Mutex, mpsc};
 
@@ -34,7 +34,7 @@ impl Case {
         }
         let turns = (1..near.len()).filter(|&cell| near[cell] != near[cell - 1]).collect();
         let mut sweeps = step(rng, [layers, shape[0], shape[1]], halo as isize).unwrap();
-        let source = fuse_on(std::slice::from_mut(&mut sweeps), shape);
+        let source = fuse(std::slice::from_mut(&mut sweeps));
         Self { frame: Frame { shape, halo, near: turns }, layers, near, sweeps, source }
     }
 
@@ -53,9 +53,9 @@ impl Case {
 }
 
 fn step(rng: &mut Rng, shape: [usize; 3], halo: isize) -> Built<Sweeps> {
-    let (mut b, float) = (Builder::new(), |shape: &[usize]| Type::new(DType::Float, shape));
-    let mask = Type::new(DType::Bool, &shape[1..]);
-    let params = b.open(&[float(&shape), float(&shape), float(&shape[1..]), mask, float(&[])]);
+    let (mut b, field) = (Builder::new(), |shape: &[usize]| Type::field(DType::Float, shape));
+    let (mask, number) = (Type::field(DType::Bool, &shape[1..]), Type::scalar(DType::Float));
+    let params = b.open(&[field(&shape), field(&shape), field(&shape[1..]), mask, number]);
     let [state, forcing, weights, near, number] = params[..] else { unreachable!() };
     let (forced, zero) = (b.binary(Binary::Add, state, forcing)?, b.float(0.0));
     let costly = b.unary(Unary::Tanh, forced)?;

@@ -1,22 +1,22 @@
 //! Parts a branch's work on fields from what it does with their totals and samples, which can then lag.
 
-use ebbtide_ir::{Block, Frame, Inst, Op, Sweeps, Tables, Value};
+use ebbtide_ir::{Block, Inst, Op, Sweeps, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::mem::take;
 
 /// Each such branch of a time loop's step becomes two, with the same condition.
-pub fn part_branches(Sweeps { tables, phases }: &mut Sweeps, frame: &Frame) {
+pub fn part_branches(Sweeps { tables, phases }: &mut Sweeps) {
     for step in phases.iter_mut().filter(|phase| phase.steps.is_some()).map(|it| &mut it.first) {
         for mut inst in take(&mut step.insts) {
-            let later = part(&mut inst, tables, frame);
+            let later = part(&mut inst, tables);
             step.insts.extend([Some(inst), later].into_iter().flatten());
         }
     }
 }
 
-fn part(inst: &mut Inst, tables: &mut Tables, frame: &Frame) -> Option<Inst> {
+fn part(inst: &mut Inst, tables: &mut Tables) -> Option<Inst> {
     let Inst { op: Op::When { then, otherwise }, args, outs, site } = inst else { return None };
-    let mut later = [take_rest(then, tables, frame), take_rest(otherwise, tables, frame)];
+    let mut later = [take_rest(then, tables), take_rest(otherwise, tables)];
     if later.iter().all(|rest| rest.insts.is_empty()) {
         return None;
     }
@@ -41,8 +41,8 @@ fn part(inst: &mut Inst, tables: &mut Tables, frame: &Frame) -> Option<Inst> {
 
 /// Takes out what neither the branch's results nor its fields need. That must have all its
 /// effects, so that they keep their order.
-fn take_rest(branch: &mut Block, tables: &Tables, frame: &Frame) -> Block {
-    let is_field = |value: Value| frame.layers(&tables[value].shape).is_some();
+fn take_rest(branch: &mut Block, tables: &Tables) -> Block {
+    let is_field = |value: Value| tables[value].is_field;
     let mut needed = FxHashSet::from_iter(branch.results.iter().copied());
     let (mut staying, mut rest) = (Vec::new(), Vec::new());
     for inst in branch.insts.iter().rev() {

@@ -177,8 +177,8 @@ fn run(
     watch.all(Pass::PruneRepeats, &ranks)?;
 
     ranks.par_iter_mut().enumerate().try_for_each(|(rank, sweeps)| {
-        if let Some(frame) = frame {
-            branches::part_branches(sweeps, frame);
+        if frame.is_some() {
+            branches::part_branches(sweeps);
         }
         adjoint::lag(sweeps, &sums, frame);
         watch.sweeps(Pass::Lag, rank, sweeps)?;
@@ -194,10 +194,7 @@ fn run(
     if kernels == Kernels::Outlined && frame.is_none() {
         ebbtide_kernels::outline(&mut ranks);
     } else if kernels != Kernels::None {
-        source = match frame {
-            Some(frame) => ebbtide_kernels::fuse_on(&mut ranks, frame.shape),
-            None => ebbtide_kernels::fuse(&mut ranks),
-        };
+        source = ebbtide_kernels::fuse(&mut ranks);
         watch.all(Pass::Fuse, &ranks)?;
     }
 

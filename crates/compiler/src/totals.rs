@@ -1,7 +1,7 @@
 //! Makes what the adjoint adds up over a field's cells the same however a block divides them.
 
 use crate::writer::Writer;
-use ebbtide_ir::{Binary, Block, DType, Frame, Op, Reduction, Sweeps, Tables, Value};
+use ebbtide_ir::{Binary, Block, DType, Frame, Op, Reduction, Sweeps, Tables, Type, Unary, Value};
 use rustc_hash::FxHashMap;
 
 pub fn totals(Sweeps { tables, phases }: &mut Sweeps, frame: &Frame) {
@@ -9,22 +9,23 @@ pub fn totals(Sweeps { tables, phases }: &mut Sweeps, frame: &Frame) {
     frame.near_runs().for_each(|run| near[run].fill(1.0));
     for block in Sweeps::blocks_mut(phases) {
         let mut writer = Writer::new(tables);
-        let near = writer.constant(DType::Bool, &frame.shape, &near);
+        let near = writer.filled(Type::field(DType::Bool, &frame.shape), &near);
         block.insts.splice(..0, writer.insts);
-        rewrite(block, tables, frame, near);
+        rewrite(block, tables, near);
         ebbtide_adjoint::prune(block);
     }
 }
 
 /// The adjoint undoes a broadcast to a field by a sum down its rows, and then one along the row
-/// that is left. Those become one exact `Total`. Kinks count only in the cells that are `near` water.
-fn rewrite(block: &mut Block, tables: &mut Tables, frame: &Frame, near: Value) {
+/// that is left. Those become one exact `Total`. Kinks, and the adjoint's checks for them, count
+/// only in the cells that are `near` water.
+fn rewrite(block: &mut Block, tables: &mut Tables, near: Value) {
     let (mut fields_of_rows, mut writer) = (FxHashMap::default(), Writer::new(tables));
     for mut inst in std::mem::take(&mut block.insts) {
-        inst.op.blocks_mut().for_each(|nested| rewrite(nested, writer.tables, frame, near));
+        inst.op.blocks_mut().for_each(|nested| rewrite(nested, writer.tables, near));
         if let Some(&x) = inst.args.first() {
             let ty = writer.tables[x].clone();
-            let is_field = frame.layers(&ty.shape).is_some();
+            let is_field = ty.is_field;
             match inst.op {
                 Op::Reduce { kind: Reduction::Sum, axis } => match ty.shape.len() - axis {
                     2 if is_field && ty.dtype == DType::Float => {
@@ -49,6 +50,14 @@ fn rewrite(block: &mut Block, tables: &mut Tables, frame: &Frame, near: Value) {
                     writer.site = inst.site;
                     let none = writer.constant(ty.dtype, &[], &[0.0]);
                     inst.args[0] = writer.apply(Op::Select, &[near, x, none]);
+                }
+                Op::Check { .. } if is_field => {
+                    writer.site = inst.site;
+                    let fails = writer.apply(Op::Unary(Unary::Not), &[x]);
+                    let fails = writer.binary(Binary::And, near, fails);
+                    let count = writer.push(Op::Total, &[fails], Some(Type::scalar(DType::Float)));
+                    let none = writer.constant(DType::Float, &[], &[0.0]);
+                    inst.args[0] = writer.binary(Binary::Equal, count[0], none);
                 }
                 _ => {}
             }

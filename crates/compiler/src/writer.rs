@@ -1,6 +1,6 @@
 //! Writes the instructions of a block that a pass rebuilds.
 
-use ebbtide_ir::{Binary, DType, Inst, Op, Site, Span, Tables, Type, Value, output_types};
+use ebbtide_ir::{Binary, DType, Inst, Op, Shaped, Site, Span, Tables, Type, Value, output_types};
 
 pub struct Writer<'a> {
     pub tables: &'a mut Tables,
@@ -36,7 +36,11 @@ impl<'a> Writer<'a> {
     }
 
     pub fn constant(&mut self, dtype: DType, shape: &[usize], numbers: &[f64]) -> Value {
-        self.push(Op::Const(numbers.into()), &[], Some(Type::new(dtype, shape)))[0]
+        self.filled(Type::new(dtype, shape), numbers)
+    }
+
+    pub fn filled(&mut self, ty: Type, numbers: &[f64]) -> Value {
+        self.push(Op::Const(numbers.into()), &[], Some(ty))[0]
     }
 
     pub fn index(&mut self, index: usize) -> Value {
@@ -53,11 +57,12 @@ impl<'a> Writer<'a> {
             let ty = self.tables[x].with_dtype(to.dtype);
             x = self.push(Op::Unary(ebbtide_ir::Unary::Cast), &[x], Some(ty))[0];
         }
-        if self.tables[x] == *to { x } else { self.shaped(Op::Broadcast, x, &to.shape) }
+        if self.tables[x] == *to { x } else { self.push(Op::Broadcast, &[x], Some(to.clone()))[0] }
     }
 
-    pub fn window(&mut self, x: Value, offset: &[isize], shape: &[usize]) -> Value {
-        let is_whole = self.shape(x) == shape && offset.iter().all(|&shift| shift == 0);
+    pub fn window(&mut self, x: Value, offset: &[isize], shape: &(impl Shaped + ?Sized)) -> Value {
+        let ty = &self.tables[x];
+        let is_whole = *ty == shape.of(ty.dtype) && offset.iter().all(|&shift| shift == 0);
         if is_whole { x } else { self.shaped(Op::Window { offset: offset.into() }, x, shape) }
     }
 
@@ -69,8 +74,8 @@ impl<'a> Writer<'a> {
         self.apply(Op::Update { region: region.into(), add }, &[base, part])
     }
 
-    fn shaped(&mut self, op: Op, x: Value, shape: &[usize]) -> Value {
-        self.push(op, &[x], Some(Type::new(self.tables[x].dtype, shape)))[0]
+    fn shaped(&mut self, op: Op, x: Value, shape: &(impl Shaped + ?Sized)) -> Value {
+        self.push(op, &[x], Some(shape.of(self.tables[x].dtype)))[0]
     }
 }
 

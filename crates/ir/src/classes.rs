@@ -188,6 +188,7 @@ impl<'de> Deserialize<'de> for ClassedProgram {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let mut program = Self::deserialize(from)?;
         program.reference.iter_mut().for_each(Reference::convert_released_checks);
+        program.blocks.mark_released_fields();
         if program.ranks.is_empty() {
             return Ok(program.sorted());
         }

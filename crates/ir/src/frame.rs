@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A grid with a margin round it. A *field* is an array whose last two axes have this shape.
+/// A grid with a margin round it. An array's [`Type`](crate::Type) says whether it is a *field* on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frame {
     pub shape: [usize; 2],
@@ -23,11 +23,6 @@ impl Frame {
 
     pub fn cells(&self) -> usize {
         self.shape[0] * self.shape[1]
-    }
-
-    /// The layers of an array, if it is a field.
-    pub fn layers(&self, shape: &[usize]) -> Option<usize> {
-        shape.strip_suffix(&self.shape).map(|layers| layers.iter().product())
     }
 
     pub fn near_runs(&self) -> impl Iterator<Item = Range<usize>> {
@@ -50,4 +45,17 @@ pub enum Blocks {
     /// The line that stood in the way, and why. The program runs on plain ranks.
     Obstacle(Arc<str>),
     Whole(Arc<WholeGrid>),
+}
+
+impl Blocks {
+    /// Release 0.3.0 marked no field, but traced no other array that ends in the frame's shape.
+    /// Later programs always have the types of the frame's masks, which are fields.
+    pub(crate) fn mark_released_fields(&mut self) {
+        let Self::Whole(whole) = self else { return };
+        let WholeGrid { frame, program } = Arc::make_mut(whole);
+        let types = &mut program.tables.types;
+        if !types.iter().any(|ty| ty.is_field) {
+            types.iter_mut().for_each(|ty| ty.is_field = ty.shape.ends_with(&frame.shape));
+        }
+    }
 }

@@ -13,6 +13,7 @@ mod encoding;
 mod eval;
 mod exact_sum;
 mod families;
+mod fields;
 mod frame;
 mod huge_pages;
 mod marks;

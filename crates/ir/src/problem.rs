@@ -75,6 +75,7 @@ impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self.shape {
             [] => write!(f, "{}", self.dtype),
+            _ if self.is_field => write!(f, "field {}{:?}", self.dtype, self.shape),
             _ => write!(f, "{}{:?}", self.dtype, self.shape),
         }
     }

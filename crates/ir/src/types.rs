@@ -38,15 +38,58 @@ impl DType {
 pub struct Type {
     pub dtype: DType,
     pub shape: Arc<[usize]>,
+    /// Whether its last two axes are the rows and the columns of a [`Frame`](crate::Frame).
+    #[serde(default)]
+    pub is_field: bool,
+}
+
+/// A type without its elements. Unlike bare extents, it keeps an array that is made with it a field.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shape {
+    extents: Arc<[usize]>,
+    is_field: bool,
+}
+
+impl std::ops::Deref for Shape {
+    type Target = [usize];
+
+    fn deref(&self) -> &[usize] {
+        &self.extents
+    }
+}
+
+/// A [`Shape`], or the extents of an array that is no field.
+pub trait Shaped {
+    fn of(&self, dtype: DType) -> Type;
+}
+
+impl Shaped for Shape {
+    fn of(&self, dtype: DType) -> Type {
+        Type { dtype, shape: self.extents.clone(), is_field: self.is_field }
+    }
+}
+
+impl<T: AsRef<[usize]> + ?Sized> Shaped for T {
+    fn of(&self, dtype: DType) -> Type {
+        Type::new(dtype, self.as_ref())
+    }
 }
 
 impl Type {
     pub fn new(dtype: DType, shape: &[usize]) -> Self {
-        Self { dtype, shape: shape.into() }
+        Self::sharing(dtype, shape.into())
+    }
+
+    pub(crate) fn sharing(dtype: DType, shape: Arc<[usize]>) -> Self {
+        Self { dtype, shape, is_field: false }
+    }
+
+    pub fn field(dtype: DType, shape: &[usize]) -> Self {
+        Self { is_field: true, ..Self::new(dtype, shape) }
     }
 
     pub fn scalar(dtype: DType) -> Self {
-        Self { dtype, shape: Arc::default() }
+        Self::sharing(dtype, Arc::default())
     }
 
     pub fn ticket() -> Self {
@@ -54,7 +97,16 @@ impl Type {
     }
 
     pub fn with_dtype(&self, dtype: DType) -> Self {
-        Self { dtype, shape: self.shape.clone() }
+        Self { dtype, ..self.clone() }
+    }
+
+    pub fn to_shape(&self) -> Shape {
+        Shape { extents: self.shape.clone(), is_field: self.is_field }
+    }
+
+    /// The layers of a field.
+    pub fn layers(&self) -> Option<usize> {
+        self.is_field.then(|| self.shape.iter().rev().skip(2).product())
     }
 
     pub fn elements(&self) -> usize {

@@ -24,6 +24,7 @@ pub fn output_types(
     tables: &Tables,
 ) -> Result<Types, Problem> {
     let args: SmallVec<[&Type; 4]> = args.iter().map(|&arg| &tables[arg]).collect();
+    let gives_field = |ty: &Type| crate::fields::gives_field(op, &args, stated, &ty.shape);
     let stated = || {
         let Some(ty) = stated else { return malformed(op, "an output type") };
         check_size(&ty.shape).map(|()| ty)
@@ -51,11 +52,11 @@ pub fn output_types(
         (Op::Binary(f), [a, b]) => {
             let (gives, joint) = (f.definition().gives, a.dtype.join(b.dtype));
             let dtype = elementwise(gives, joint, "each side of `&` and `|`")?;
-            Type { dtype, shape: joint_shape(&args)? }
+            Type::sharing(dtype, joint_shape(&args)?)
         }
         (Op::Select, [condition, a, b]) => {
             boolean(condition, "the condition of `where`")?;
-            Type { dtype: a.dtype.join(b.dtype), shape: joint_shape(&args)? }
+            Type::sharing(a.dtype.join(b.dtype), joint_shape(&args)?)
         }
         (Op::Broadcast, [x]) => {
             broadcasts_to(x, stated()?)?;
@@ -71,7 +72,7 @@ pub fn output_types(
             let axes = x.shape.len();
             let complete = order.len() == axes && (0..axes).all(|axis| order.contains(&axis));
             require!(complete, Bounds, "{} is not an order of {axes} axes", ShapeText(order));
-            Type { dtype: x.dtype, shape: order.iter().map(|&axis| x.shape[axis]).collect() }
+            Type::sharing(x.dtype, order.iter().map(|&axis| x.shape[axis]).collect())
         }
         (Op::Window { offset }, [x]) => {
             one_for_each_axis(offset.len(), &x.shape)?;
@@ -80,7 +81,7 @@ pub fn output_types(
             require!(near, Limit, "a shift may be at most {MAX_ELEMENTS} cells");
             stated()?.with_dtype(x.dtype)
         }
-        (Op::Slice(region), [x]) => Type { dtype: x.dtype, shape: region_shape(region, &x.shape)? },
+        (Op::Slice(region), [x]) => Type::sharing(x.dtype, region_shape(region, &x.shape)?),
         (Op::Update { region, add }, [base, part]) => {
             let shape = region_shape(region, &base.shape)?;
             stores(base, part, if part.shape.is_empty() { &[] } else { &shape }, *add)?
@@ -119,7 +120,7 @@ pub fn output_types(
 
         (Op::Read { selection, .. }, record @ ([] | [_])) => {
             integers(record, &["a record number"])?;
-            Type { dtype: stated()?.dtype, shape: selection.iter().map(Pick::count).collect() }
+            Type::sharing(stated()?.dtype, selection.iter().map(Pick::count).collect())
         }
         (Op::AddGradient { selection, .. }, [x, record @ ..]) if record.len() <= 1 => {
             integers(record, &["a record number"])?;
@@ -219,7 +220,7 @@ pub fn output_types(
         }
     };
     check_size(&ty.shape)?;
-    Ok(smallvec![ty])
+    Ok(smallvec![Type { is_field: gives_field(&ty)?, ..ty }])
 }
 
 /// Checks that an instruction's outputs have the types that its operation gives.
@@ -351,7 +352,8 @@ pub(crate) fn same_types(wanted: &[Type], given: &[Type], rule: &str) -> Result<
     let (m, n) = (wanted.len(), given.len());
     require!(m == n, Shape, "{rule} number of arrays: expected {m}, found {n}");
     for (i, (a, b)) in wanted.iter().zip(given).enumerate() {
-        require!(a.shape == b.shape, Shape, "{rule} shapes: item {i} is {a}, then {b}");
+        let has_shape = a.shape == b.shape && a.is_field == b.is_field;
+        require!(has_shape, Shape, "{rule} shapes: item {i} is {a}, then {b}");
         require!(a.dtype == b.dtype, DType, "{rule} element types: item {i} is {a}, then {b}");
     }
     Ok(())

@@ -3,7 +3,7 @@
 //! [`fuse`] cuts every rank's blocks into kernels (`cut`), drops the extents so that ranks share
 //! them (`graph`), chooses each one's loops (`schedule`) and writes it as Rust (`emit`).
 //! [`Source::build`] compiles that, and [`Binary::load`] gives the [`Library`] that runs it.
-//! On a block, [`fuse_on`] makes the kernels on its fields into [`rows`].
+//! On a block, [`fuse`] makes the kernels on its fields into [`rows`].
 //! This crate knows nothing of messages.
 
 mod build;
@@ -25,7 +25,7 @@ pub use compiler::Compiler;
 pub use cut::{REACH, why_unfused};
 pub use frame::extents;
 pub use library::{Form, Library};
-pub use source::{Source, Tuning, fuse, fuse_on, fuse_with, outline};
+pub use source::{Source, Tuning, fuse, fuse_with, outline};
 pub use verdict::Verdict;
 
 #[derive(Debug, thiserror::Error)]

@@ -99,37 +99,28 @@ impl Default for Tuning {
     }
 }
 
-/// Rewrites the pure stretches of every block into [`Op::Fused`] calls.
+/// Rewrites the pure stretches of every block into [`Op::Fused`] calls. Those on a block's fields
+/// become [`RowKernel`]s, and no other kernel touches a field.
 pub fn fuse(ranks: &mut [Sweeps]) -> Source {
     fuse_with(ranks, &Tuning::default())
 }
 
-/// The same with other thresholds, so that tests can give small kernels every shape.
-pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
-    gather(ranks, tuning, None)
-}
-
-/// The same for a block whose fields end in the shape `frame`. Kernels on fields become
-/// [`RowKernel`]s, and no other kernel touches a field.
-pub fn fuse_on(ranks: &mut [Sweeps], frame: [usize; 2]) -> Source {
-    gather(ranks, &Tuning::default(), Some(frame))
-}
-
 /// Makes the same calls, but no code for them. That is enough to tell their memory, and far quicker.
 pub fn outline(ranks: &mut [Sweeps]) {
-    ranks.par_iter_mut().for_each(|sweeps| crate::cut::cut(sweeps, None));
+    ranks.par_iter_mut().for_each(crate::cut::cut);
 }
 
 /// A graph, and whether it is on a block's fields.
 type Kernel = (Graph, bool);
 
-fn gather(ranks: &mut [Sweeps], tuning: &Tuning, field: Option<[usize; 2]>) -> Source {
+/// [`fuse`] with other thresholds, so that tests can give small kernels every shape.
+pub fn fuse_with(ranks: &mut [Sweeps], tuning: &Tuning) -> Source {
     let calls: Vec<Vec<(Kernel, Vec<f64>)>> = ranks
         .par_iter_mut()
         .map(|sweeps| {
-            crate::cut::cut(sweeps, field);
+            crate::cut::cut(sweeps);
             let calls = fused_in(Sweeps::blocks_mut(&mut sweeps.phases));
-            let is_field = |&value: &Value| Some(crate::cut::plane(&sweeps.tables, value)) == field;
+            let is_field = |&value: &Value| sweeps.tables[value].is_field;
             let each = calls.into_iter().map(|call| {
                 let (graph, numbers) = Graph::of(&call.body, &sweeps.tables);
                 ((graph, call.body.results.iter().any(is_field)), numbers)

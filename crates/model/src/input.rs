@@ -47,7 +47,7 @@ impl Dataset for Arrays {
 pub(crate) struct Usage {
     /// `None` for an input that is not there.
     types: BTreeMap<Arc<str>, Option<Type>>,
-    shaping: BTreeMap<Arc<str>, Arc<[f64]>>,
+    pub shaping: BTreeMap<Arc<str>, Arc<[f64]>>,
     default_wrt: Vec<Arc<str>>,
     /// By shape, the cells that no grid counts as wet.
     land: BTreeMap<[usize; 2], Vec<bool>>,

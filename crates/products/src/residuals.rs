@@ -59,7 +59,11 @@ impl Found {
                     None,
                 );
                 let selection = shape.iter().map(|&extent| (0..extent).into()).collect();
-                w.push(Op::Record { output, shape, selection }, &[residuals], None);
+                w.push(
+                    Op::Record { output, shape: shape[..].into(), selection },
+                    &[residuals],
+                    None,
+                );
             }
             w.insts.push(inst);
         }

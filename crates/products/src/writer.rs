@@ -38,8 +38,8 @@ impl<'a> Writer<'a> {
         self.insts.push(Inst { op, args: args.to_vec(), outs: outs.to_vec(), site: self.site });
     }
 
-    pub fn shape(&self, x: Value) -> std::sync::Arc<[usize]> {
-        self.tables[x].shape.clone()
+    pub fn shape(&self, x: Value) -> Shape {
+        self.tables[x].to_shape()
     }
 
     /// A new name with the type of `x`.
@@ -55,8 +55,8 @@ impl<'a> Writer<'a> {
         self.full(&Type::scalar(DType::Int), n)
     }
 
-    pub fn zeros(&mut self, shape: &[usize]) -> Value {
-        self.full(&Type::new(DType::Float, shape), 0.0)
+    pub fn zeros(&mut self, shape: &(impl Shaped + ?Sized)) -> Value {
+        self.full(&shape.of(DType::Float), 0.0)
     }
 
     pub fn cast(&mut self, x: Value, dtype: DType) -> Value {
@@ -68,12 +68,12 @@ impl<'a> Writer<'a> {
         self.shaped(Op::Reshape, x, shape)
     }
 
-    pub fn broadcast(&mut self, x: Value, shape: &[usize]) -> Value {
+    pub fn broadcast(&mut self, x: Value, shape: &(impl Shaped + ?Sized)) -> Value {
         self.shaped(Op::Broadcast, x, shape)
     }
 
-    fn shaped(&mut self, op: Op, x: Value, shape: &[usize]) -> Value {
-        let ty = Type::new(self.tables[x].dtype, shape);
+    fn shaped(&mut self, op: Op, x: Value, shape: &(impl Shaped + ?Sized)) -> Value {
+        let ty = shape.of(self.tables[x].dtype);
         if ty == self.tables[x] { x } else { self.push(op, &[x], Some(&ty))[0] }
     }
 

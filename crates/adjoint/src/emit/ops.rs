@@ -2,7 +2,7 @@
 
 use super::Emitter;
 use ebbtide_ir::elementwise::Writer;
-use ebbtide_ir::{DType, Op, Reduction, Type, Unary, Value, output_types};
+use ebbtide_ir::{DType, Op, Reduction, Shape, Shaped, Type, Unary, Value, output_types};
 use std::sync::Arc;
 
 impl Writer for Emitter {
@@ -17,8 +17,8 @@ impl Writer for Emitter {
 }
 
 impl Emitter {
-    pub fn shape(&self, x: Value) -> Arc<[usize]> {
-        self.tables[x].shape.clone()
+    pub fn shape(&self, x: Value) -> Shape {
+        self.tables[x].to_shape()
     }
 
     pub fn int(&mut self, n: i64) -> Value {
@@ -42,16 +42,21 @@ impl Emitter {
         self.apply(Op::Reduce { kind, axis }, &[x])
     }
 
-    pub fn broadcast(&mut self, x: Value, shape: &[usize]) -> Value {
-        if *self.tables[x].shape == *shape { x } else { self.shaped(Op::Broadcast, x, shape) }
+    pub fn broadcast(&mut self, x: Value, shape: &(impl Shaped + ?Sized)) -> Value {
+        if self.has_shape(x, shape) { x } else { self.shaped(Op::Broadcast, x, shape) }
     }
 
     pub fn reshape(&mut self, x: Value, shape: &[usize]) -> Value {
         if *self.tables[x].shape == *shape { x } else { self.shaped(Op::Reshape, x, shape) }
     }
 
-    pub fn window(&mut self, x: Value, offset: Arc<[isize]>, shape: &[usize]) -> Value {
-        let is_whole = *self.tables[x].shape == *shape && offset.iter().all(|&shift| shift == 0);
+    pub fn window(
+        &mut self,
+        x: Value,
+        offset: Arc<[isize]>,
+        shape: &(impl Shaped + ?Sized),
+    ) -> Value {
+        let is_whole = self.has_shape(x, shape) && offset.iter().all(|&shift| shift == 0);
         if is_whole { x } else { self.shaped(Op::Window { offset }, x, shape) }
     }
 
@@ -67,7 +72,12 @@ impl Emitter {
         self.reshape(x, shape)
     }
 
-    pub fn shaped(&mut self, op: Op, x: Value, shape: &[usize]) -> Value {
-        self.expression(op, vec![x], Type::new(self.tables[x].dtype, shape))
+    fn has_shape(&self, x: Value, shape: &(impl Shaped + ?Sized)) -> bool {
+        self.tables[x] == shape.of(self.tables[x].dtype)
+    }
+
+    pub fn shaped(&mut self, op: Op, x: Value, shape: &(impl Shaped + ?Sized)) -> Value {
+        let types = output_types(&op, &[x], Some(&shape.of(self.tables[x].dtype)), &self.tables);
+        self.expression(op, vec![x], types.expect("rules keep types").remove(0))
     }
 }

@@ -76,10 +76,17 @@ fn lag_phase(phase: &mut Phase, tables: &Tables, sums: &Sums, most_deferred: usi
         return;
     }
     let (mut late_values, mut lagging) = (FxHashSet::<Value>::default(), Block::default());
-    let mut is_late = Vec::new();
+    let (mut is_late, mut follows_late_check) = (Vec::new(), false);
+    let is_check = |op: &Op| matches!(op, Op::Check { .. });
     for (at, inst) in phase.first.insts.iter().enumerate() {
-        let late = can_wait.contains(&at) || inst.uses().any(|value| late_values.contains(&value));
+        // Of two checks that fail, the first is reported.
+        let keeps_order =
+            follows_late_check && is_check(&inst.op) && tables[inst.args[0]].elements() == 1;
+        let late = keeps_order
+            || can_wait.contains(&at)
+            || inst.uses().any(|value| late_values.contains(&value));
         if late {
+            follows_late_check |= crate::contains(inst, &is_check);
             late_values.extend(&inst.outs);
             lagging.insts.push(inst.clone());
         }

@@ -7,7 +7,7 @@
 use super::Reverser;
 use super::faint::HUGE;
 use ebbtide_ir::elementwise::Writer;
-use ebbtide_ir::{Binary::*, Inst, Op, Reduction, Value};
+use ebbtide_ir::{Binary, Binary::*, DType, Inst, Op, Reduction, Value};
 
 /// The message of the check that fails. The job must then start again with [`Care::Full`].
 pub const NEEDS_CARE: &str = "a huge or infinite value needs the careful adjoint";
@@ -37,21 +37,19 @@ impl Reverser<'_> {
                 cotangent = self.e.reduce(Reduction::Sum, squares, axis);
             }
             let alarm = self.e.binary(Scale, cotangent, x);
-            self.add_alarm(alarm);
+            self.add_alarm(alarm, Add);
         }
     }
 
-    /// Sets one off in these cells.
+    /// Sets one off in these cells, which may have no cotangent.
     pub fn alarm_where(&mut self, cells: Value) {
-        let endless = self.e.float(f64::INFINITY);
-        let alarm = self.e.only_where(cells, endless);
-        self.add_alarm(alarm);
+        self.add_alarm(cells, Or);
     }
 
-    fn add_alarm(&mut self, alarm: Value) {
+    fn add_alarm(&mut self, alarm: Value, join: Binary) {
         let (e, alarms) = (&mut *self.e, &mut self.cotangents.alarms);
         match alarms.iter_mut().find(|sum| e.tables[**sum] == e.tables[alarm]) {
-            Some(sum) => *sum = e.binary(Add, *sum, alarm),
+            Some(sum) => *sum = e.binary(join, *sum, alarm),
             None => alarms.push(alarm),
         }
     }
@@ -59,14 +57,21 @@ impl Reverser<'_> {
     /// Must come before a cotangent leaves its block, its rank or the reverse pass.
     pub fn check_alarms(&mut self) {
         for alarms in std::mem::take(&mut self.cotangents.alarms) {
-            // Each cell decides alone, since a sum of them might overflow in one order only.
-            let zero_or_nan = self.e.binary(Sub, alarms, alarms);
             // The kernel that makes them can sum their layers.
             let shape = self.e.shape(alarms);
             let plane = &shape[shape.len().saturating_sub(2)..];
-            let columns = self.e.unbroadcast(Reduction::Sum, zero_or_nan, plane);
-            let total = self.e.shaped(Op::Total, columns, &[]);
-            let is_quiet = self.is_finite(total);
+            let is_quiet = if self.e.tables[alarms].dtype == DType::Bool {
+                // A block checks only the cells in which it would count a kink.
+                let marks = self.e.cast(alarms, DType::Float);
+                let columns = self.e.unbroadcast(Reduction::Sum, marks, plane);
+                self.e.with_number(Equal, columns, 0.0)
+            } else {
+                // Each cell decides alone, since a sum of them might overflow in one order only.
+                let zero_or_nan = self.e.binary(Sub, alarms, alarms);
+                let columns = self.e.unbroadcast(Reduction::Sum, zero_or_nan, plane);
+                let total = self.e.shaped(Op::Total, columns, &[]);
+                self.is_finite(total)
+            };
             self.e.push(Op::Check { message: NEEDS_CARE.into() }, vec![is_quiet], None);
         }
     }

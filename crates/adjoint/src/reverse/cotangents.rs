@@ -188,7 +188,7 @@ impl Reverser<'_> {
         let mut rest = &terms[..];
         while let Some(first) = rest.first() {
             let wide = self.e.shape(first.value);
-            let alike = rest.iter().take_while(|term| self.e.tables[term.value].shape == wide);
+            let alike = rest.iter().take_while(|term| self.e.shape(term.value) == wide);
             let group;
             (group, rest) = rest.split_at(alike.count());
             if wide == shape {

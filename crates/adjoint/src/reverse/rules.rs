@@ -33,7 +33,7 @@ impl Reverser<'_> {
         }
         let Some(mut g) = self.take(outs[0]) else { return };
         let (y, out_shape) = (outs[0], self.e.shape(outs[0]));
-        let is_wide = |&&x: &&Value| self.activity.value(x) && self.e.tables[x].shape == out_shape;
+        let is_wide = |&&x: &&Value| self.activity.value(x) && self.e.shape(x) == out_shape;
         if args.iter().filter(is_wide).count() > 1 && args[0] != args[1] {
             // Once here is cheaper than once for each argument.
             g = self.signed(g);
@@ -80,10 +80,10 @@ impl Reverser<'_> {
                 g.on(self.e.apply(Op::Cumsum { axis, reverse: !reverse }, &[g.value]))
             }
             Op::Tridiagonal { axis, .. } => return self.tridiagonal(args, axis, y, g),
-            Op::Total => g.on(self.over_runs(g.value, &shape)),
+            Op::Total => g.on(self.over_runs(g.value, x)),
             Op::Sample { ref cells } => {
                 let args = [vec![g.value], self.primal.all(&args[1..])].concat();
-                let field = ebbtide_ir::Type::new(ebbtide_ir::DType::Float, &shape);
+                let field = self.e.floats(x);
                 g.on(self.e.expression(Op::Spread { cells: cells.clone() }, args, field))
             }
             Op::Spread { ref cells } => {
@@ -144,23 +144,24 @@ impl Reverser<'_> {
         g.on(self.e.apply(Op::Scatter { axis, add }, &[g.value, indices, zeros]))
     }
 
-    /// Gives each element its run's cotangent.
-    fn over_runs(&mut self, g: Value, shape: &[usize]) -> Value {
-        let totals = self.e.tables[g].elements();
+    /// Gives each element of `x` its run's cotangent.
+    fn over_runs(&mut self, g: Value, x: Value) -> Value {
+        let (totals, shape) = (self.e.tables[g].elements(), self.e.shape(x));
         if let Some(number) = self.e.literal(g) {
-            return self.e.full(Type::new(DType::Float, shape), number);
+            return self.e.full(self.e.floats(x), number);
         }
         let is_run = |&axis: &usize| shape[..axis].iter().product::<usize>() == totals;
-        let (narrow, wide) = match (0..=shape.len()).find(is_run) {
-            Some(0) => (Vec::new(), shape.to_vec()),
-            Some(axis) => ([&shape[..axis], &vec![1; shape.len() - axis]].concat(), shape.to_vec()),
+        let narrow = match (0..=shape.len()).find(is_run) {
+            Some(0) => Vec::new(),
+            Some(axis) => [&shape[..axis], &vec![1; shape.len() - axis]].concat(),
             None => {
-                (vec![totals, 1], vec![totals, shape.iter().product::<usize>() / totals.max(1)])
+                let g = self.e.reshape(g, &[totals, 1]);
+                let g = self.e.broadcast(g, &[totals, self.e.tables[x].elements() / totals.max(1)]);
+                return self.e.reshape(g, &shape);
             }
         };
         let g = self.e.reshape(g, &narrow);
-        let g = self.e.broadcast(g, &wide);
-        self.e.reshape(g, shape)
+        self.e.broadcast(g, &shape)
     }
 
     /// Which indices are not repeated later. `shape` is the array's, from the indexed axis on.

@@ -98,9 +98,7 @@ impl Arranger<'_> {
         let ty = self.w.tables[x].clone();
         let part = match self.known.literal(x) {
             _ if ty.shape.is_empty() => self.as_written(x),
-            Some(number) => {
-                self.w.constant(ty.dtype, &Parts::part_type(layout, &ty).shape, &[number])
-            }
+            Some(number) => self.w.filled(Parts::part_type(layout, &ty), &[number]),
             None => return Parts::take_apart(self.as_written(x), layout, &mut self.w),
         };
         Parts::new(layout, &ty, |_| part)

@@ -114,10 +114,12 @@ impl Operation<'_> {
                 let source =
                     |dim, p: usize| p.checked_add_signed(offset[dim]).filter(|&p| p < shape[dim]);
                 match self.moved(at, source) {
-                    Some(at) => {
-                        w.window(self.arg(0, &at), &in_order(self.layout, offset, 0), &ty.shape)
-                    }
-                    None => w.constant(ty.dtype, &ty.shape, &[0.0]),
+                    Some(at) => w.window(
+                        self.arg(0, &at),
+                        &in_order(self.layout, offset, 0),
+                        &ty.to_shape(),
+                    ),
+                    None => w.filled(ty.clone(), &[0.0]),
                 }
             }
             Op::Slice(region) => {

@@ -30,7 +30,7 @@ pub fn in_order<T: Copy>(layout: &Layout, items: &[T], missing: T) -> [T; 3] {
 
 impl Parts {
     pub fn part_type(layout: &Layout, ty: &Type) -> Type {
-        Type::new(ty.dtype, &in_order(layout, &ty.shape, 1))
+        Type { shape: in_order(layout, &ty.shape, 1).into(), ..*ty }
     }
 
     /// Parts with these arrays.

@@ -57,8 +57,10 @@ impl Places {
             None => others.push(inst),
         });
         let unsplittable = aligned.iter().filter(|(inst, _)| !can_split(inst, tables, known));
-        let unsplittable =
+        let mut unsplittable =
             FxHashSet::from_iter(unsplittable.filter_map(|x| this.along(&x.1, tables)));
+        this.keep_the_grids_axes(tables);
+        unsplittable.extend(this.places.keys());
         aligned.retain(|(inst, _)| known.varies(inst));
 
         this.split(&aligned, &unsplittable, tables, known);
@@ -79,6 +81,15 @@ impl Places {
         let gain: usize = kept.iter().filter_map(|(inst, _)| most_moved(inst)).sum();
         let loss: usize = lost.iter().map(|x| x.0).chain(others).filter_map(most_moved).sum();
         (gain > TRANSPOSE * loss).then_some(this)
+    }
+
+    /// A block divides its fields by their last two axes, so those are neither moved nor split.
+    fn keep_the_grids_axes(&mut self, tables: &Tables) {
+        for (x, ty) in (0..).map(Value).zip(&tables.types).filter(|(_, ty)| ty.is_field) {
+            for (axis, place) in (0..ty.shape.len()).rev().zip([2, 1].map(Place::Axis)) {
+                self.places.extend(self.classes.get((x, axis)).map(|class| (class, place)));
+            }
+        }
     }
 
     fn along(&self, alignment: &Alignment, tables: &Tables) -> Option<Class> {

@@ -47,7 +47,7 @@ impl Rewriter<'_> {
         if let Some(out) = region.as_ref().and_then(|region| self.read_back(x, region)) {
             return out;
         }
-        let out = self.w.window(x, offset, &self.w.shape(like));
+        let out = self.w.window(x, offset, &self.w.tables[like].to_shape());
         region.iter().for_each(|region| self.note_view(out, x, region));
         out
     }
@@ -128,10 +128,11 @@ impl Rewriter<'_> {
         }
 
         let offset = Vec::from_iter(region.iter().map(|span| -(span.start as isize)));
-        let part = self.w.broadcast(part, &Type::new(ty.dtype, &lengths(region)));
+        let place = Type { shape: lengths(region).into(), ..ty };
+        let part = self.w.broadcast(part, &place);
         let mut out = self.w.window(part, &offset, &ty.shape);
         if add || self.known.literal(base).is_none_or(|number| number.to_bits() != 0) {
-            let inside = self.w.constant(DType::Bool, &lengths(region), &[1.0]);
+            let inside = self.w.filled(place.with_dtype(DType::Bool), &[1.0]);
             let inside = self.w.window(inside, &offset, &ty.shape);
             // Adding -0 changes no bit. The base then gets its cotangent whole, with no copy.
             let outside = if add { self.w.constant(DType::Float, &[], &[-0.0]) } else { base };
@@ -160,7 +161,7 @@ impl Rewriter<'_> {
             (part, add) = (self.write(old, &within_layer(region, axis), part, add), false);
         }
         let out = self.w.update(base, &all, part, add);
-        let is_layer = !add && self.w.tables[part] == Type::new(ty.dtype, &lengths(&all));
+        let is_layer = !add && self.w.tables[part] == Type { shape: lengths(&all).into(), ..ty };
         self.layers.insert(out, Layer { base, position, contents: is_layer.then_some(part) });
         out
     }

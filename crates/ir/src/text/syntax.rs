@@ -250,9 +250,11 @@ impl Syntax for Type {
     }
 
     fn parse(from: &mut Parser) -> Parsed<Self> {
+        let is_field = from.take("field");
         let dtype = from.parsed("`float`, `int` or `bool`")?;
         let has_axes = from.ahead().starts_with('[');
-        Ok(Self { dtype, shape: if has_axes { Syntax::parse(from)? } else { Arc::default() } })
+        let shape = if has_axes { Syntax::parse(from)? } else { Arc::default() };
+        Ok(Self { dtype, shape, is_field })
     }
 }
 

@@ -6,7 +6,8 @@
 //! - A traced program defines each value once, holds nothing that only passes make, and has its
 //!   time loops at the top level. Its ranks agree on those loops and on their outputs' shapes.
 //! - A classed program is held to the same rules, rank by rank.
-//! - So is a whole-grid program, which has no messages, and whose frame has its margin.
+//! - So is a whole-grid program, which has no messages, and whose frame has its margin. Only it
+//!   has fields, and no instruction moves, splits or mistakes their last two axes.
 //! - The blocks of each phase of [`Sweeps`] fit together.
 //!
 //! What depends on data is left to the run: indices, peers, counts and requests. So is whether

@@ -55,14 +55,23 @@ impl<'a> Job<'a> {
         };
         let is_framed = has_margin && is_ordered && frame.near_runs().all(is_inside);
         require!(is_framed, Malformed, "a frame must list its near cells in order, with a margin");
+        let mut fields = program.tables.types.iter().filter(|ty| ty.is_field);
+        let are_framed = fields.all(|ty| ty.shape.ends_with(&frame.shape));
+        require!(are_framed, Malformed, "a field must have the rows and columns of its frame");
         let mut is_silent = true;
         program.main.visit(&mut |inst| is_silent &= !inst.op.communicates());
         require!(is_silent, Malformed, "a whole-grid program has no messages");
-        Self { ranks: 1, ..self }.verify(&[(0, program)])
+        Self { ranks: 1, ..self }.verify_together(&[(0, program)])
     }
 
     /// Checks some of the ranks, of which the first is rank 0.
     pub fn verify(self, some: &[(usize, &'a RankProgram)]) -> Result<(), VerifyError> {
+        let mut types = some.iter().flat_map(|(_, code)| &code.tables.types);
+        require!(!types.any(|ty| ty.is_field), Malformed, "only a whole-grid program has fields");
+        self.verify_together(some)
+    }
+
+    fn verify_together(self, some: &[(usize, &'a RankProgram)]) -> Result<(), VerifyError> {
         let ranks = self.ranks;
         let allowed = (1..=MAX_RANKS).contains(&ranks);
         require!(allowed, Limit, "a job has from 1 to {MAX_RANKS} ranks, not {ranks}");

@@ -8,7 +8,11 @@ use rustc_hash::FxHashMap;
 pub const REACH: usize = 8;
 
 /// The rows and columns of an array.
-pub type Plane = [usize; 2];
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Plane {
+    Fields,
+    Own([usize; 2]),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -21,10 +25,10 @@ pub enum Role {
 
 pub fn plane(tables: &Tables, value: Value) -> Plane {
     let [_, rows, columns] = last_three(&tables[value].shape, 1);
-    [rows, columns]
+    if tables[value].is_field { Plane::Fields } else { Plane::Own([rows, columns]) }
 }
 
-pub fn role(inst: &Inst, tables: &Tables) -> Role {
+fn role_of_operation(inst: &Inst, tables: &Tables) -> Role {
     let of = |value: &Value| extents(&tables[*value].shape).filter(|extents| !extents.contains(&0));
     let (Some(Some(from)), [out]) = (inst.args.first().map(of), &inst.outs[..]) else {
         return Role::Plain;
@@ -80,16 +84,15 @@ pub fn role(inst: &Inst, tables: &Tables) -> Role {
     }
 }
 
-/// The same on a block, whose fields have the plane `frame`. Its kernels on fields have no checks,
-/// and read nothing but fields and profiles.
-pub fn role_on(frame: Plane, inst: &Inst, tables: &Tables) -> Role {
-    let is_field = |value: &Value| plane(tables, *value) == frame;
-    let is_operand = |value: &Value| is_field(value) || plane(tables, *value) == [1, 1];
+/// A block's kernels on fields have no checks, and read nothing but fields and profiles.
+pub fn role(inst: &Inst, tables: &Tables) -> Role {
+    let is_field = |value: &Value| tables[*value].is_field;
+    let is_operand = |value: &Value| is_field(value) || plane(tables, *value) == Plane::Own([1, 1]);
     let suits_rows = inst.outs.iter().all(is_field)
         && inst.args.iter().all(is_operand)
         && !may_fail(inst, tables);
     match suits_rows || !inst.args.iter().chain(&inst.outs).any(is_field) {
-        true => role(inst, tables),
+        true => role_of_operation(inst, tables),
         false => Role::Plain,
     }
 }

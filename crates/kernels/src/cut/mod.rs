@@ -7,7 +7,7 @@ mod repeat;
 mod rounds;
 
 use ebbtide_ir::{Block, Fused, Inst, Op, Sweeps, Tables, Value};
-use fusable::{Frames, Plane, Role, may_fail, role, role_on};
+use fusable::{Frames, Plane, Role, may_fail, role};
 pub use fusable::{REACH, plane, table};
 pub use reasons::why_unfused;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,12 +17,12 @@ use std::sync::Arc;
 type Literals = FxHashMap<Value, f64>;
 
 /// Replaces fusable stretches with [`Op::Fused`] instructions that have only their bodies.
-/// `field` is the plane of a block's fields.
-pub fn cut(sweeps: &mut Sweeps, field: Option<Plane>) {
+pub fn cut(sweeps: &mut Sweeps) {
+    let has_fields = sweeps.tables.types.iter().any(|ty| ty.is_field);
     let mut literals = Literals::default();
     for phase in 0..sweeps.phases.len() {
         for block in Sweeps::blocks_mut(&mut sweeps.phases[phase..=phase]) {
-            cut_block(block, &mut sweeps.tables, &mut literals, field);
+            cut_block(block, &mut sweeps.tables, &mut literals, has_fields);
         }
         let phase = &sweeps.phases[phase];
         if phase.steps.is_none() {
@@ -37,22 +37,17 @@ pub fn is_fusable(inst: &Inst, tables: &Tables) -> bool {
     role(inst, tables) != Role::Plain
 }
 
-fn cut_block(
-    block: &mut Block,
-    tables: &mut Tables,
-    literals: &mut Literals,
-    field: Option<Plane>,
-) {
+fn cut_block(block: &mut Block, tables: &mut Tables, literals: &mut Literals, has_fields: bool) {
     for inst in &mut block.insts {
         if let Op::Const(elements) = &inst.op
             && let [number] = elements[..]
         {
             literals.insert(inst.outs[0], number);
         }
-        inst.op.blocks_mut().for_each(|nested| cut_block(nested, tables, literals, field));
+        inst.op.blocks_mut().for_each(|nested| cut_block(nested, tables, literals, has_fields));
     }
-    crate::product::find(block, tables, field);
-    let mut cutter = Cutter::new(block, tables, literals, field);
+    crate::product::find(block, tables);
+    let mut cutter = Cutter::new(block, tables, literals, has_fields);
     cutter.settle_roles();
     let groups = cutter.groups();
     let mut insts = cutter.rewrite(groups);
@@ -71,7 +66,7 @@ struct Cutter<'a> {
     insts: &'a [Inst],
     tables: &'a mut Tables,
     literals: &'a Literals,
-    field: Option<Plane>,
+    has_fields: bool,
     /// Once settled, a `View` is in no group: each kernel that reads it gets a copy.
     roles: Vec<Role>,
     frames: Vec<Plane>,
@@ -87,13 +82,12 @@ impl<'a> Cutter<'a> {
         block: &'a Block,
         tables: &'a mut Tables,
         literals: &'a Literals,
-        field: Option<Plane>,
+        has_fields: bool,
     ) -> Self {
         let insts = &block.insts[..];
-        let role = |inst: &Inst| match (table(inst), field) {
-            (Some(table), _) if literals.contains_key(&table) => Role::Plain,
-            (_, Some(field)) => role_on(field, inst, tables),
-            (_, None) => role(inst, tables),
+        let role = |inst: &Inst| match table(inst) {
+            Some(table) if literals.contains_key(&table) => Role::Plain,
+            _ => role(inst, tables),
         };
         let roles: Vec<Role> = insts.iter().map(role).collect();
         let mut joined = Frames::default();
@@ -103,7 +97,7 @@ impl<'a> Cutter<'a> {
             }
         }
         let frame = |inst: &Inst| inst.outs.first().map(|&out| joined.of(plane(tables, out)));
-        let frames = insts.iter().map(|inst| frame(inst).unwrap_or_default()).collect();
+        let frames = insts.iter().map(|inst| frame(inst).unwrap_or(Plane::Own([0; 2]))).collect();
         let outs = insts
             .iter()
             .enumerate()
@@ -117,7 +111,7 @@ impl<'a> Cutter<'a> {
             insts,
             tables,
             literals,
-            field,
+            has_fields,
             roles,
             frames,
             made_by: outs.collect(),
@@ -145,7 +139,7 @@ impl<'a> Cutter<'a> {
         let mut feeds_kernel = FxHashSet::default();
         for (at, inst) in self.insts.iter().enumerate().rev() {
             let is_exposed = inst.outs.iter().any(|out| self.exposed.contains(out));
-            let is_on_fields = Some(self.frames[at]) == self.field;
+            let is_on_fields = self.frames[at] == Plane::Fields;
             self.roles[at] = match (self.roles[at], &inst.op) {
                 // Outside a kernel, anything but a new name for a field is very slow.
                 (Role::View, Op::Reshape) if is_exposed && !is_computed[at] => Role::Plain,

@@ -1,14 +1,14 @@
 //! Says, in a model's own terms, why an instruction is in no kernel.
 
-use super::fusable::{Role, role, role_on};
+use super::fusable::{Role, role};
 use crate::frame::extents;
 use crate::rows::RowKernel;
 use ebbtide_ir::{Inst, Op, Reduction, Tables, Value, impure_ops, stack_ops};
 
 impl RowKernel {
-    /// Whether one could perform an instruction on a block, whose fields have the plane `frame`.
-    pub fn suits(frame: [usize; 2], inst: &Inst, tables: &Tables) -> bool {
-        role_on(frame, inst, tables) != Role::Plain
+    /// Whether one could perform an instruction on a block.
+    pub fn suits(inst: &Inst, tables: &Tables) -> bool {
+        role(inst, tables) != Role::Plain
     }
 }
 

@@ -30,7 +30,7 @@ impl Cutter<'_> {
         let handed = BTreeSet::from_iter(handed);
         let cells = group.first().map_or(0, |&at| self.tables[self.insts[at].outs[0]].elements());
         // On a block, a repeated stencil would need a deeper halo.
-        let takes_stencils = handed.len() >= MANY_HANDED && self.field.is_none();
+        let takes_stencils = handed.len() >= MANY_HANDED && !self.has_fields;
         if !takes_stencils && (cells < UNCACHED || !group.iter().all(|&at| self.is_pointwise(at))) {
             return group.to_vec();
         }

@@ -96,7 +96,7 @@ impl Cutter<'_> {
             match self.roles[at] {
                 Role::View => {}
                 // In its own order, a scalar or a profile might part a block's step in two.
-                Role::Plain if self.field.is_some() && is_harmless(inst, self.tables) => {
+                Role::Plain if self.has_fields && is_harmless(inst, self.tables) => {
                     let makers = inst.args.iter().filter_map(|arg| self.made_by.get(arg));
                     rounds[at] = makers.map(|&maker| rounds[maker]).max().unwrap_or(0);
                 }

@@ -21,8 +21,8 @@ const SHORT_ROW: usize = 64;
 /// Stands for the kernel of such a call, until it has its place in a library.
 pub const UNPLACED: u32 = u32::MAX;
 
-/// Makes a call of each such pair. `field` is the plane of a block's fields, which have row kernels.
-pub fn find(block: &mut Block, tables: &mut Tables, field: Option<[usize; 2]>) {
+/// Makes a call of each such pair, but for a block's fields, which have row kernels.
+pub fn find(block: &mut Block, tables: &mut Tables) {
     let mut uses = FxHashMap::<Value, usize>::default();
     for value in block.insts.iter().flat_map(Inst::uses).chain(block.results.clone()) {
         *uses.entry(value).or_default() += 1;
@@ -43,7 +43,7 @@ pub fn find(block: &mut Block, tables: &mut Tables, field: Option<[usize; 2]>) {
         let (factors, terms) = ([0, 1].map(|at| unspread(product.args[at])), &tables[sum.args[0]]);
         let largest = tables[factors[0]].elements().max(tables[factors[1]].elements());
         let is_short = terms.shape[axis..].iter().product::<usize>() <= SHORT_ROW;
-        let is_field = |&x: &Value| Some(crate::cut::plane(tables, x)) == field;
+        let is_field = |&x: &Value| tables[x].is_field;
         if terms.dtype != DType::Float
             || terms.elements() <= SHORT_ROW
             || terms.elements() < LEAST_REUSE * largest && !is_short

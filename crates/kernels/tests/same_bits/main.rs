@@ -7,7 +7,7 @@ mod steps;
 
 use ebbtide_ir::sharing::Share;
 use ebbtide_ir::*;
-use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_on, fuse_with};
+use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_with};
 use fastrand::Rng;
 use generate::{chain, fan, limiter, steering, stencil};
 use steps::steps;
@@ -161,12 +161,17 @@ fn compare_batch(generate: Generator, seeds: &[u64], sizes: Sizes, scaled: bool,
 /// Larger than any generator's padded tile, and than twice the reach of its kernels.
 const FRAME: [usize; 2] = [70, 93];
 
+fn with_fields(mut sweeps: Sweeps) -> Sweeps {
+    sweeps.tables.types.iter_mut().for_each(|ty| ty.is_field = ty.shape.ends_with(&FRAME));
+    sweeps
+}
+
 /// Checks each row kernel on the arguments that the interpreter would give it.
 fn compare_rows(generate: impl Fn(u64) -> Sweeps, scaled: bool) {
     for seeds in seeds().chunks(BATCH) {
-        let plain = Vec::from_iter(seeds.iter().map(|&seed| generate(seed)));
+        let plain = Vec::from_iter(seeds.iter().map(|&seed| with_fields(generate(seed))));
         let (mut fused, dir) = (plain.clone(), tempfile::tempdir().unwrap());
-        let source = fuse_on(&mut fused, FRAME);
+        let source = fuse(&mut fused);
         for isa in isas() {
             let library = source.build(isa, dir.path()).unwrap().load(dir.path()).unwrap();
             let (mut calls, mut quick_numbers) = (0, 0);
@@ -178,7 +183,7 @@ fn compare_rows(generate: impl Fn(u64) -> Sweeps, scaled: bool) {
                 let found = run_block(&phases[0].first, tables, &args, |inst, fused, args| {
                     let expected =
                         PreparedBlock::new(&fused.body, tables).eval(args.to_vec()).ok()?;
-                    let is_field = |&x: &Value| tables[x].shape.ends_with(&FRAME);
+                    let is_field = |&x: &Value| tables[x].is_field;
                     let is_on_fields = inst.args.iter().chain(&inst.outs).any(is_field);
                     assert_eq!(library.row_kernel(fused.kernel).is_some(), is_on_fields);
                     let library = &library;
@@ -272,8 +277,8 @@ fn a_step_on_fields_is_one_kernel_wherever_its_scalars_are_made() {
     let factor = b.unary(Unary::Exp, number).unwrap();
     let (scaled, moved) = (b.binary(Binary::Mul, square, factor), b.window(x, &[0, 1], &FRAME));
     let results = [b.bool(true), sums, scaled.unwrap(), moved.unwrap()];
-    let mut ranks = [sweeps(b, &results)];
-    fuse_on(&mut ranks, FRAME);
+    let mut ranks = [with_fields(sweeps(b, &results))];
+    fuse(&mut ranks);
     let names = Vec::from_iter(ranks[0].phases[0].first.insts.iter().map(|inst| inst.op.name()));
     assert_eq!(names, ["exp", "const", "fused", "reduce"]);
 }

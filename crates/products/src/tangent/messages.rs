@@ -88,7 +88,7 @@ impl Forward<'_> {
 
     /// Defines a value and its tangent, from their elements.
     fn receive(&mut self, value: Value, [elements, tangents]: [Value; 2]) {
-        let Type { dtype, shape } = self.w.tables[value].clone();
+        let Type { dtype, shape, .. } = self.w.tables[value].clone();
         let elements = self.w.cast(elements, dtype);
         self.w.define(&[value], Op::Reshape, &[elements]);
         if self.is_active(value) {

@@ -1,6 +1,6 @@
 //! Where inputs enter a block's fields and results leave them, so that no block needs either whole.
 
-use ebbtide_ir::{Frame, Inst, Op, Sweeps, Value};
+use ebbtide_ir::{Inst, Op, Sweeps, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ pub struct Edges {
 }
 
 impl Edges {
-    pub fn new(Sweeps { tables, phases }: &Sweeps, frame: &Frame) -> Self {
+    pub fn new(Sweeps { tables, phases }: &Sweeps) -> Self {
         // `None` stands for any use but as an argument.
         let (mut users, mut reads, mut cuts) =
             (BTreeMap::<Value, Vec<Option<Inst>>>::new(), Vec::new(), Vec::new());
@@ -33,7 +33,7 @@ impl Edges {
             }
             passed.into_iter().for_each(|value| users.entry(value).or_default().push(None));
         }
-        let is_field = |value: Value| frame.layers(&tables[value].shape).is_some();
+        let is_field = |value: Value| tables[value].is_field;
         let corner = |user: &Option<Inst>| {
             let Inst { op: Op::Window { offset }, args, outs, .. } = user.as_ref()? else {
                 return None;

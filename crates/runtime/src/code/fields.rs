@@ -2,9 +2,7 @@
 
 use super::{Kind, Sizes};
 use ebbtide_blocks::Cells;
-use ebbtide_ir::{
-    Array, Block, Frame, Fused, Inst, Op, PreparedBlock, Selection, Sweeps, Tables, Unary,
-};
+use ebbtide_ir::{Array, Block, Fused, Inst, Op, PreparedBlock, Selection, Sweeps, Tables, Unary};
 use std::sync::Arc;
 
 /// The most elements in each array of [`FieldWork::Small`], as a profile may have.
@@ -142,13 +140,13 @@ fn alone(inst: &Inst, tables: &Tables) -> PreparedBlock {
 }
 
 /// Refuses sweeps in which a field meets an operation that can be neither queued nor interpreted.
-pub fn check_fields(Sweeps { tables, phases }: &Sweeps, frame: &Frame) -> Result<(), String> {
+pub fn check_fields(Sweeps { tables, phases }: &Sweeps) -> Result<(), String> {
     let mut fault = None;
     for phase in phases {
         let reverse = phase.reverse.iter().flat_map(|r| [&r.again, &r.start, &r.step]);
         for block in [&phase.first, &phase.lagging].into_iter().chain(reverse) {
             block.visit(&mut |Inst { op, args, outs, site }| {
-                let is_field = |value: &_| frame.layers(&tables[*value].shape).is_some();
+                let is_field = |value: &_| tables[*value].is_field;
                 let takes_fields = match op {
                     Op::When { .. } | Op::Repeat { .. } => true,
                     Op::CountKinks => args.len() == 1,

@@ -6,7 +6,7 @@
 
 use super::edges::Edges;
 use ebbtide_blocks::Layout;
-use ebbtide_ir::{Array, Frame, Sweeps, Tables, Value};
+use ebbtide_ir::{Array, Frame, Sweeps, Tables, Type, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,10 +41,10 @@ impl Sizes {
 
     pub fn on_block(sweeps: &Sweeps, frame: &Frame) -> Self {
         let layout = Layout::new(frame);
-        let layers = sweeps.tables.types.iter().filter_map(|ty| frame.layers(&ty.shape));
+        let layers = sweeps.tables.types.iter().filter_map(Type::layers);
         let mut field_bytes = BTreeMap::from_iter(layers.map(|layers| (layers, 0)));
         field_bytes.iter_mut().for_each(|(&n, bytes)| *bytes = layout.field_bytes(n) as u64);
-        let edges = Edges::new(sweeps, frame).into();
+        let edges = Edges::new(sweeps).into();
         Self { frame: Some(frame.clone()), field_bytes, edges, ..Self::default() }
     }
 
@@ -68,7 +68,7 @@ impl Sizes {
         let shape = &tables[value].shape;
         match self.edges.placed.contains_key(&value) {
             true => Some(shape.iter().rev().skip(2).product()),
-            false => self.frame.as_ref()?.layers(shape),
+            false => self.frame.as_ref().and(tables[value].layers()),
         }
     }
 

@@ -110,7 +110,7 @@ impl CompiledJob {
 
         let sizes = match frame_of(program).filter(|_| kernels != Kernels::None) {
             Some(frame) => {
-                check_fields(&classes[0], frame).map_err(Error::Invalid)?;
+                check_fields(&classes[0]).map_err(Error::Invalid)?;
                 Sizes::on_block(&classes[0], frame)
             }
             None => Sizes::new(&classes),

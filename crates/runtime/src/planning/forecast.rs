@@ -140,7 +140,7 @@ fn halos(whole: &RankProgram, frame: &Frame, most: usize, is_gradient: bool) -> 
     let (sweeps, states) =
         if is_gradient { (forward + reverse, GRADIENT_SWEEPS) } else { (forward, 1.0) };
     let layer_steps = |inst: &ebbtide_ir::Inst| {
-        let layers = inst.outs.iter().filter_map(|&out| frame.layers(&whole.tables[out].shape));
+        let layers = inst.outs.iter().filter_map(|&out| whole.tables[out].layers());
         steps(inst) * layers.sum::<usize>() as f64
     };
     let of_border =

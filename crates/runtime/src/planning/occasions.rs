@@ -92,9 +92,8 @@ impl Formula {
             Op::Const(number) => Array::filled(numbers.len(), number[0]),
             _ => {
                 let mut tables = Tables::default();
-                let mut batched = |ty: &Type| {
-                    tables.new_value(Type { shape: [numbers.len()].into(), dtype: ty.dtype })
-                };
+                let mut batched =
+                    |ty: &Type| tables.new_value(Type::new(ty.dtype, &[numbers.len()]));
                 let inst = Inst {
                     op: op.clone(),
                     args: args.iter().map(|arg| batched(&arg.0.ty)).collect(),

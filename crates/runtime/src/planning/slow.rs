@@ -59,7 +59,7 @@ pub fn slow_on_blocks(Program { inputs, blocks, .. }: &Program) -> Option<String
 fn mostly_padding(WholeGrid { frame, program }: &WholeGrid) -> Option<&str> {
     let (tables, layout) = (&program.tables, Layout::new(frame));
     let is_swollen = |inst: &&Inst| {
-        let layers = inst.outs.iter().filter_map(|&out| frame.layers(&tables[out].shape)).sum();
+        let layers = inst.outs.iter().filter_map(|&out| tables[out].layers()).sum();
         let own = layers * grid_cells(frame) * size_of::<f64>();
         layout.field_bytes(layers) > own + LEAST_PADDING_BYTES.max(own)
     };
@@ -81,7 +81,7 @@ impl Search<'_> {
     fn is_dense(&self, inst: &Inst) -> bool {
         let lowered = || lower_on_fields(inst, self.tables, &self.sizes);
         inst.args.iter().chain(&inst.outs).any(|x| self.is_field(x))
-            && !RowKernel::suits(self.frame, inst, self.tables)
+            && !RowKernel::suits(inst, self.tables)
             && matches!(lowered(), Some(Kind::Fields(work)) if matches!(*work, FieldWork::Dense { .. }))
     }
 

@@ -209,8 +209,9 @@ impl Machine {
                 {
                     let block = self.block.as_ref().expect("only a block has fields");
                     let (picks, area) = part_in(block.engine.held(), selection, *corner);
-                    let (len, record) = (layers * area.cells(), args.first().copied());
-                    let part = self.read(input, &picks, len, record, site);
+                    // All the blocks lack a record alike, but each has its own elements.
+                    let record = self.record(input, args.first().copied(), site)?;
+                    let part = self.read(input, &picks, layers * area.cells(), record, site);
                     let part = self.alone(part)?;
                     let block = self.block.as_mut().expect("only a block has fields");
                     let field = block.engine.import_area(part, area, *layers);
@@ -262,7 +263,8 @@ impl Machine {
                     continue;
                 }
                 Kind::Read { input, selection, len, watched } => {
-                    let part = self.read(input, selection, *len, args.first().copied(), site)?;
+                    let record = self.record(input, args.first().copied(), site)?;
+                    let part = self.read(input, selection, *len, record, site)?;
                     self.put_watched(*watched, args, outs, part);
                 }
                 Kind::Write(target) => {
@@ -367,11 +369,11 @@ impl Machine {
         name: &str,
         picks: &[Pick],
         len: usize,
-        record: Option<Operand>,
+        record: Option<u64>,
         site: Site,
     ) -> Result<Array, Stop> {
         let name = self.around.plan.original(name);
-        let (record, mut part) = (self.record(name, record, site)?, Array::scratch(len));
+        let mut part = Array::scratch(len);
         self.around.inputs[name]
             .read(record, picks, part.make_mut())
             .map_err(|error| unreadable(name, error))?;
@@ -385,6 +387,7 @@ impl Machine {
 
     fn record(&self, name: &str, record: Option<Operand>, site: Site) -> Result<Option<u64>, Stop> {
         let Some(record) = record.map(|record| self.slots[record][0]) else { return Ok(None) };
+        let name = self.around.plan.original(name);
         let records = self.around.inputs[name].shape[0];
         if !(0.0..records as f64).contains(&record) {
             let message =
@@ -401,8 +404,7 @@ impl Machine {
             if !self.around.plan.is_reference(self.step.number) {
                 self.require_finite(args[0], format_args!("the gradient for `{name}`"), site)?;
             }
-            let record =
-                self.record(self.around.plan.original(name), args.get(1).copied(), site)?;
+            let record = self.record(name, args.get(1).copied(), site)?;
             if self.around.plan.compared.is_some() {
                 self.note_input(target, record, args[0])?;
             }

@@ -139,7 +139,8 @@ impl Timeline {
         if disk.position(n + 1).is_some() {
             shelf.witness = witness();
         }
-        Ok(())
+        // No message crosses a block's state, and its next sweep writes halos into those fields.
+        if is_plain { Ok(()) } else { self.write_if_complete() }
     }
 
     /// Ends the first pass's sweep. A loop that has stopped early may still owe the disk a state.

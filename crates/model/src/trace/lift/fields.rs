@@ -18,7 +18,7 @@ impl Writer<'_> {
         self.forms.of(value).map(|form| form.layout)
     }
 
-    fn pad(&self, value: Value) -> usize {
+    pub fn pad(&self, value: Value) -> usize {
         if let Some(Layout::Field { pad, .. }) = self.layout(value) { pad } else { 0 }
     }
 
@@ -39,9 +39,12 @@ impl Writer<'_> {
         self.window(x, &[&vec![0; layers.len()], &by[..]].concat(), &[layers, &to].concat())
     }
 
+    /// Its last two extents are the frame's, or the grid's, which are less.
     fn window(&mut self, x: Value, offset: &[isize], shape: &[usize]) -> Built<Value> {
-        let is_same = *self.b.type_of(x).shape == *shape && offset.iter().all(|&by| by == 0);
-        if is_same { Ok(x) } else { self.b.window(x, offset, shape) }
+        let is_field = shape.ends_with(&self.framing.shape);
+        let ty = Type { is_field, ..Type::new(self.b.type_of(x).dtype, shape) };
+        let is_same = *self.b.type_of(x) == ty && offset.iter().all(|&by| by == 0);
+        if is_same { Ok(x) } else { self.emit(Op::Window { offset: offset.into() }, &[x], &ty) }
     }
 
     fn on_grid(&mut self, field: Value) -> Built<Value> {
@@ -212,6 +215,9 @@ impl Writer<'_> {
                 self.sum(x).and_then(|x| self.b.add_misfit(x))
             }
             Op::Check { message } if self.is_from_fields(x) => {
+                if !self.holds_inland(x) {
+                    return self.refuse("a check of cells far inland, unless `where` masks them");
+                }
                 let (holds, cells) =
                     (self.held(x).1, if self.pad(x) > 0 { Cells::Padded } else { Cells::Near });
                 let fails = self.b.unary(Unary::Not, holds)?;

@@ -1,7 +1,7 @@
 //! Where a grid lies in its frame.
 
 use crate::Grid;
-use ebbtide_ir::{Frame, Type};
+use ebbtide_ir::Frame;
 
 /// Sets of cells of the frame.
 #[derive(Clone, Copy)]
@@ -25,13 +25,9 @@ pub struct Framing<'a> {
 }
 
 impl<'a> Framing<'a> {
-    /// Its shape ends none of these types, since that would make them fields.
-    pub fn new(grid: &'a Grid, others: &[Type]) -> Self {
+    pub fn new(grid: &'a Grid) -> Self {
         let margin = Frame::COMPUTED_HALOS * grid.halo().max(1);
-        let mut shape = grid.shape().map(|extent| extent + 2 * margin);
-        while others.iter().any(|ty| ty.shape.ends_with(&shape)) {
-            shape[0] += 1;
-        }
+        let shape = grid.shape().map(|extent| extent + 2 * margin);
         Self { grid, shape, margin }
     }
 

@@ -2,11 +2,12 @@
 //!
 //! That is done only if all that the job's ranks do is proved to be what that rank does. `needs`
 //! finds the instructions that matter, `writer` and `fields` write them again by their forms, and
-//! `frame` has the cells that they then work on.
+//! `frame` has the cells that they then work on. `inland` sees that no check needs others.
 
 mod bounds;
 mod fields;
 mod frame;
+mod inland;
 mod needs;
 mod writer;
 

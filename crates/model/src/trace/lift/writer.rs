@@ -8,6 +8,7 @@ use crate::trace::proof::{Forms, Layout};
 use crate::trace::{Sources, Trace};
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::sync::Arc;
 
 /// How a value of the trace is held in the whole-grid program.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,6 +31,7 @@ pub struct Writer<'a> {
     pub needs: &'a Needs<'a>,
     pub sources: Sources<'a>,
     pub framing: &'a Framing<'a>,
+    serial: &'a Trace,
     /// One for each kind of [`Cells`].
     masks: Vec<Value>,
     values: FxHashMap<Value, (Held, Value)>,
@@ -37,9 +39,9 @@ pub struct Writer<'a> {
 
 /// The error names the line that it cannot write.
 pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
-    let RankProgram { tables, main } = &serial.program.ranks[0];
+    let main = &serial.program.ranks[0].main;
     let (forms, needs) = (&Forms::new(serial, 0, Some(grid)), &Needs::of(serial));
-    let framing = &Framing::new(grid, &tables.types);
+    let framing = &Framing::new(grid);
     let (b, masks, values) = Default::default();
     let mut writer = Writer {
         b,
@@ -47,13 +49,16 @@ pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
         needs,
         sources: Sources::new(&serial.program.ranks[0]),
         framing,
+        serial,
         masks,
         values,
     };
     let mut written = || {
         for cells in Cells::ALL {
             let marks = Vec::from_iter(framing.marks(cells).into_iter().map(f64::from));
-            writer.masks.push(writer.b.constant(&Type::new(DType::Bool, &framing.shape), &marks)?);
+            writer
+                .masks
+                .push(writer.b.constant(&Type::field(DType::Bool, &framing.shape), &marks)?);
         }
         writer.insts(main)?;
         std::mem::take(&mut writer.b).finish()
@@ -69,6 +74,11 @@ pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
 impl Writer<'_> {
     pub fn refuse<T>(&self, what: &str) -> Built<T> {
         Err(self.b.error(Problem::Malformed(format!("blocks cannot run {what}"))))
+    }
+
+    /// The values of an input that every job of this program must give unchanged.
+    pub fn shaping(&self, input: &str) -> Option<Arc<[f64]>> {
+        self.serial.recorders[0].job.usage().shaping.get(input).cloned()
     }
 
     pub fn mask(&self, cells: Cells) -> Value {
@@ -89,7 +99,7 @@ impl Writer<'_> {
 
     /// The type of one of the trace's values, if it is held so.
     pub fn ty(&self, value: Value, held: Held) -> Type {
-        let Type { dtype, shape } = &self.forms.tables[value];
+        let Type { dtype, shape, .. } = &self.forms.tables[value];
         let (layers, cells) = shape.split_at(shape.len().saturating_sub(2));
         let cells = match held {
             Held::AsWritten => cells.to_vec(),
@@ -97,7 +107,7 @@ impl Writer<'_> {
             Held::Field => self.framing.shape.to_vec(),
             Held::Sum | Held::Extreme(_) => return Type::scalar(DType::Float),
         };
-        Type::new(*dtype, &[layers, &cells].concat())
+        Type { is_field: held == Held::Field, ..Type::new(*dtype, &[layers, &cells].concat()) }
     }
 
     /// One of the trace's values, held as it is wanted.
@@ -108,7 +118,7 @@ impl Writer<'_> {
             Held::Flat if let Some(number) = self.b.known_number(x) => {
                 self.b.constant(&ty, &[number])
             }
-            Held::Flat => self.b.broadcast(x, &ty.shape),
+            Held::Flat => self.emit(Op::Broadcast, &[x], &ty),
             Held::Extreme(_) => self.refuse(ONLY_COMPARED),
             _ => self.refuse("work on a field that is not the same in every cell"),
         }

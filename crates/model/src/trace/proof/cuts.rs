@@ -227,7 +227,7 @@ impl<'a> Cuts<'a> {
     /// The cuts that a constant equals, which on a small tile may be several.
     pub fn constant(&self, line: &Arc<str>, numbers: &[f64], ty: &Type) -> Vec<(u64, Placing)> {
         let mut found = Vec::new();
-        for &(whole, Type { dtype, shape }, name) in
+        for &(whole, Type { dtype, shape, .. }, name) in
             self.wholes.0.get(&**line).into_iter().flatten()
         {
             for (way, placing, own) in self.ways(shape) {

@@ -76,7 +76,7 @@ impl Forms<'_> {
         if at.after == 0 {
             return self.extents(value, at.layout);
         }
-        let Type { dtype, shape } = &self.tables[value];
+        let Type { dtype, shape, .. } = &self.tables[value];
         hash((dtype, others(shape, at.axes(shape.len())), at.layout.span(), at.after))
     }
 

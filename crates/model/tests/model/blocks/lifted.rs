@@ -39,7 +39,10 @@ fn padded_state_with_layers_and_a_fill() {
             let new = grid.exchange(&[u, v]);
             (new[0], new[1])
         });
-        check(v.isfinite(), "v has grown");
+        // Only the bay has cells far inland, where a block can check nothing.
+        if grid.is_wet(SHAPE[0] - 1, SHAPE[1] - 1) {
+            check(v.isfinite(), "v has grown");
+        }
         grid.record("v", v);
         add_misfit(grid.sum(u * v));
     });
@@ -125,7 +128,7 @@ fn terms_of_tiles_subtotals_and_sums_by_layer() {
 }
 
 #[test]
-fn nothing_else_ends_in_the_frames_shape() {
+fn another_array_may_have_the_frames_shape() {
     assert_lifts(&|comm| {
         let (grid, frame) = (grid(comm, 1, None), SHAPE.map(|extent| extent + 6));
         add_misfit(grid.read(&input("x")) * (full(&frame, 1.0) * input("rate").read()).sum());
@@ -133,18 +136,34 @@ fn nothing_else_ends_in_the_frames_shape() {
 }
 
 #[test]
-fn a_check_of_a_field_fails_in_any_near_cell_and_in_no_other() {
+fn a_check_of_a_field_fails_in_any_wet_cell_and_in_no_masked_one() {
     let checked = |cell: usize| {
         let program = traced(3, &|comm| {
             let grid = grid(comm, 1, Some("bay"));
             let k = grid.read(&input("k"));
+            let k = select(grid.read(&input("bay")).gt(0.0), k, 1e9);
             check(k.ne(data().0["k"].1[cell]) & k.gt(0.0), "k is that number");
             add_misfit(grid.sum(grid.read(&input("x"))));
         });
         alone(&program, whole_grid(&program).program.clone()).err()
     };
-    assert!([0, 11].map(checked).iter().all(|x| x.as_ref().unwrap().contains("k is that number")));
-    assert_eq!(checked(12), None);
+    assert!([0, 10].map(checked).iter().all(|x| x.as_ref().unwrap().contains("k is that number")));
+    assert_eq!([11, 12].map(checked), [None, None]);
+}
+
+#[test]
+fn no_instruction_may_mistake_the_grids_axes() {
+    let mut tables = Tables::default();
+    let [field, other] =
+        [Type::field, Type::new].map(|ty| tables.new_value(ty(DType::Float, &[9; 3])));
+    let gives = |op, args: &[_]| {
+        ebbtide_ir::output_types(&op, args, None, &tables).ok().map(|types| types[0].is_field)
+    };
+    let (turn, add) = (Op::Transpose { order: [1, 0, 2].into() }, ebbtide_ir::Binary::Add);
+    assert_eq!((gives(turn.clone(), &[field]), gives(turn, &[other])), (None, Some(false)));
+    assert_eq!(gives(Op::Binary(add), &[field, other]), None);
+    let sums = [0, 1].map(|axis| gives(Op::Cumsum { axis, reverse: false }, &[field]));
+    assert_eq!(sums, [Some(true), None]);
 }
 
 #[test]

@@ -58,7 +58,8 @@ fn whole_grid(program: &Program) -> &WholeGrid {
     }
 }
 
-fn alone(program: &Program, rank: RankProgram) -> Result<Outcome, String> {
+fn alone(program: &Program, mut rank: RankProgram) -> Result<Outcome, String> {
+    rank.tables.types.iter_mut().for_each(|ty| ty.is_field = false);
     outcome(Program { ranks: vec![rank], ..program.clone() })
 }
 
@@ -104,16 +105,16 @@ fn with_garbage(WholeGrid { frame, program }: &WholeGrid) -> RankProgram {
         }
     }
     let mask = tables.new_value(Type::new(DType::Bool, &frame.shape));
-    spoil(&mut main, &mut tables, frame, mask);
+    spoil(&mut main, &mut tables, mask);
     let (op, site) = (Op::Const(exact.into()), Default::default());
     main.insts.insert(0, Inst { op, args: Vec::new(), outs: vec![mask], site });
     RankProgram { tables, main }
 }
 
-fn spoil(block: &mut Block, tables: &mut Tables, frame: &Frame, exact: ebbtide_ir::Value) {
+fn spoil(block: &mut Block, tables: &mut Tables, exact: ebbtide_ir::Value) {
     for mut inst in std::mem::take(&mut block.insts) {
-        inst.op.blocks_mut().for_each(|nested| spoil(nested, tables, frame, exact));
-        let is_field = |x: &ebbtide_ir::Value| frame.layers(&tables[*x].shape).is_some();
+        inst.op.blocks_mut().for_each(|nested| spoil(nested, tables, exact));
+        let is_field = |x: &ebbtide_ir::Value| tables[*x].is_field;
         let [takes, gives] = [&inst.args, &inst.outs].map(|values| values.iter().any(is_field));
         let (site, has_blocks) = (inst.site, inst.op.blocks().count() > 0);
         let fill = |tables: &mut Tables, from, to, number: f64| {
