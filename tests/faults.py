@@ -35,6 +35,13 @@ def send(processes, number):
             process.send_signal(number)
 
 
+def strike(processes, number):
+    """A fault that reaches no process would let its test pass unearned."""
+    living = list(filter(alive, processes))
+    assert living, "the fault reached no process"
+    send(living, number)
+
+
 def flip_a_bit(file):
     content = bytearray(file.read_bytes())
     content[len(content) // 2] ^= 1

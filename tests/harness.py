@@ -151,6 +151,8 @@ def running(role, candidates):
 
 def nodes(store):
     """The node processes that keep their data in or under `store`."""
+    # psutil would give a node the process that last had its id, and that one has no children.
+    psutil.process_iter.cache_clear()
     found = []
     for node in running("node", psutil.process_iter()):
         with suppress(psutil.Error):

@@ -4,7 +4,7 @@ from signal import SIGKILL, SIGSTOP
 
 import pytest
 from cases import coastal
-from faults import Cluster, Job, send
+from faults import Cluster, Job, strike
 from harness import ebbtide
 
 # So few repeats need snapshots on disk.
@@ -55,7 +55,7 @@ def test_blocks_resume_on_fewer_machines_and_on_more(three, inputs, unbroken, nu
         with three.without(three.nodes[lost], number):
             assert job.resumed(before, without=lost)["machines"] == 2
             before = job.checkpointed(sweep)
-        send(three.nodes[before["nodes"][0]].workers(), SIGKILL)
+        strike(three.nodes[before["nodes"][0]].workers(), SIGKILL)
         assert job.resumed(before)["machines"] == 3
         assert all(node.workers() for node in three.nodes.values())
     assert job.checksum() == unbroken

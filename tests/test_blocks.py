@@ -5,7 +5,7 @@ from signal import SIGKILL, SIGSTOP
 import numpy as np
 import pytest
 from cases import CASES, coastal, endless, expected
-from faults import Cluster, Job, send
+from faults import Cluster, Job, strike
 from harness import (
     GRADIENTS,
     ask,
@@ -137,7 +137,7 @@ def test_a_block_that_loses_workers_and_machines_gives_the_same_bits(
     job = Job(job, cluster=cluster.folder)
     for sweep, number in [("forward", SIGKILL), ("reverse", SIGSTOP)]:
         before = job.checkpointed(sweep)
-        send(workers(cluster.folder), SIGKILL)
+        strike(workers(cluster.folder), SIGKILL)
         job.resumed(before)
 
         before = job.checkpointed(sweep)

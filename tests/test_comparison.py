@@ -4,7 +4,7 @@ from signal import SIGKILL
 
 import numpy as np
 import pytest
-from faults import Cluster, send
+from faults import Cluster, strike
 from harness import MODELS, ebbtide, finish, parsed, workers
 from test_security import request
 
@@ -26,7 +26,7 @@ def broken_job(cluster, inputs):
     job = cluster.submit(inputs, MODEL, wrt="x")
     for sweep in ("forward", "reverse"):
         before = job.checkpointed(sweep)
-        send(workers(cluster.folder), SIGKILL)
+        strike(workers(cluster.folder), SIGKILL)
         job.resumed(before)
     return job
 

@@ -13,7 +13,7 @@ import numpy as np
 import psutil
 import pytest
 from cases import coastal, endless
-from faults import SETTINGS, SLOWLY, Cluster, Job, flip_a_bit, lasting, place, send
+from faults import SETTINGS, SLOWLY, Cluster, Job, flip_a_bit, lasting, place, send, strike
 from harness import (
     EXECUTABLE,
     MODELS,
@@ -99,7 +99,7 @@ def test_losing_a_machine(start_cluster, inputs, unbroken, victim, number):
     before = job.status()
     with ExitStack() as until_resumed:
         with cluster.stores_failing(cluster.nodes):
-            send(cluster.nodes[before["nodes"][0]].workers(), SIGKILL)
+            strike(cluster.nodes[before["nodes"][0]].workers(), SIGKILL)
             stuck = stuck_recovering(job, before)
             lost = until_resumed.enter_context(hit(before))
         assert job.resumed(stuck, without=lost)["machines"] == 2
@@ -130,7 +130,7 @@ def test_losing_a_worker(start_cluster, inputs, unbroken, number):
     with cluster.one_store_left():
         stuck_saving(job)
         assert workers(cluster.folder)
-        send(workers(cluster.folder), number)
+        strike(workers(cluster.folder), number)
     assert job.checksum() == unbroken
 
 
@@ -139,7 +139,7 @@ def test_kept_payloads_outlive_their_workers(start_cluster, desk, inputs):
     cluster = start_cluster()
     job = cluster.submit(inputs, plain_ranks=True)
     before = job.checkpointed("reverse")
-    send(workers(cluster.folder), SIGKILL)
+    strike(workers(cluster.folder), SIGKILL)
     job.resumed(before)
     assert job.checksum() == unbroken
     # The count starts afresh with each epoch, and this one had no first pass.
@@ -178,7 +178,7 @@ def test_losing_the_client(start_cluster, desk, inputs, unbroken, number):
             clients[-1].send_signal(number)
             clients.append(attach())
         with cluster.stores_failing(cluster.nodes):
-            send(workers(cluster.folder), SIGKILL)
+            strike(workers(cluster.folder), SIGKILL)
             stuck = stuck_recovering(job, before)
             clients[-1].send_signal(number)
         job.resumed(stuck)

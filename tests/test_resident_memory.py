@@ -2,10 +2,12 @@
 
 from contextlib import suppress
 from pathlib import Path
+from signal import SIGKILL
 
 import numpy as np
 import pytest
 from by_hand import await_up
+from faults import strike
 from harness import eventually, nodes, workers
 
 import ebbtide as eb
@@ -42,8 +44,7 @@ def saved_steps(job):
 
 def resume(job, cluster):
     saved = saved_steps(job)
-    for worker in workers(cluster):
-        worker.kill()
+    strike(workers(cluster), SIGKILL)
     eventually(lambda: job.status().recoveries, "a recovery")
     eventually(lambda: job.status().forward_steps > saved + 100, "the job to go on")
 

@@ -4,7 +4,7 @@ from signal import SIGKILL
 
 import numpy as np
 import pytest
-from faults import SETTINGS, Cluster, place, send
+from faults import SETTINGS, Cluster, place, strike
 from harness import ebbtide, finish, parsed, workers
 
 import ebbtide as eb
@@ -45,7 +45,7 @@ def test_faults_before_and_after_a_second_start(cluster, desk, plain_ranks):
     job = cluster.submit(inputs, MODEL, **options)
 
     before = job.checkpointed("reverse")
-    send(workers(cluster.folder), SIGKILL)
+    strike(workers(cluster.folder), SIGKILL)
     first = job.resumed(before)
     second = job.until(lambda status: status["stage"] == "forward", "the second start")
     assert second["recoveries"] > first["recoveries"]
