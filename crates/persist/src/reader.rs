@@ -2,24 +2,24 @@
 //! go by name, `#[serde(default)]` fills what is new, and `#[serde(rename)]` keeps an old name.
 
 use crate::schema::{Layout, Shape};
-use postcard::de_flavors::Slice;
+use postcard::de_flavors::Flavor;
 use serde::de::value::{Error, StrDeserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Error as _, Visitor};
 use serde::{Deserialize, Deserializer, forward_to_deserialize_any};
 
 type Result<T> = std::result::Result<T, Error>;
 
-pub struct Reader<'de> {
+pub struct Reader<'de, F: Flavor<'de>> {
     layout: &'de Layout,
     retired: &'de [&'de str],
-    input: postcard::Deserializer<'de, Slice<'de>>,
+    input: postcard::Deserializer<'de, F>,
     /// The struct and the field that were last begun.
     place: (&'de str, &'de str),
 }
 
-impl<'de> Reader<'de> {
-    pub fn new(layout: &'de Layout, retired: &'de [&'de str], bytes: &'de [u8]) -> Self {
-        Self { layout, retired, input: postcard::Deserializer::from_bytes(bytes), place: ("", "") }
+impl<'de, F: Flavor<'de> + 'de> Reader<'de, F> {
+    pub fn new(layout: &'de Layout, retired: &'de [&'de str], input: F) -> Self {
+        Self { layout, retired, input: postcard::Deserializer::from_flavor(input), place: ("", "") }
     }
 
     pub fn read<T: DeserializeOwned>(mut self, root: &str) -> Result<T> {
@@ -27,7 +27,7 @@ impl<'de> Reader<'de> {
         T::deserialize(self.value(shape))
     }
 
-    fn value(&mut self, shape: &'de Shape) -> Value<'_, 'de> {
+    fn value(&mut self, shape: &'de Shape) -> Value<'_, 'de, F> {
         let (name, shape) = match shape {
             Shape::Named(name) => (&**name, &self.layout[name]),
             shape => ("", shape),
@@ -41,16 +41,16 @@ impl<'de> Reader<'de> {
 }
 
 /// The next value of the input.
-struct Value<'a, 'de> {
-    reader: &'a mut Reader<'de>,
+struct Value<'a, 'de, F: Flavor<'de>> {
+    reader: &'a mut Reader<'de, F>,
     name: &'de str,
     shape: &'de Shape,
     /// Whether it is part of a retired field.
     is_skipped: bool,
 }
 
-impl<'de> Value<'_, 'de> {
-    fn part(&mut self, shape: &'de Shape) -> Value<'_, 'de> {
+impl<'de, F: Flavor<'de> + 'de> Value<'_, 'de, F> {
+    fn part(&mut self, shape: &'de Shape) -> Value<'_, 'de, F> {
         Value { is_skipped: self.is_skipped, ..self.reader.value(shape) }
     }
 
@@ -67,7 +67,7 @@ impl<'de> Value<'_, 'de> {
     }
 }
 
-impl<'de> Deserializer<'de> for Value<'_, 'de> {
+impl<'de, F: Flavor<'de> + 'de> Deserializer<'de> for Value<'_, 'de, F> {
     type Error = Error;
 
     fn deserialize_any<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value> {
@@ -131,12 +131,14 @@ impl<'de> Deserializer<'de> for Value<'_, 'de> {
     }
 }
 
-struct Elements<'a, 'de, I> {
-    whole: Value<'a, 'de>,
+struct Elements<'a, 'de, F: Flavor<'de>, I> {
+    whole: Value<'a, 'de, F>,
     shapes: I,
 }
 
-impl<'de, I: Iterator<Item = &'de Shape>> de::SeqAccess<'de> for Elements<'_, 'de, I> {
+impl<'de, F: Flavor<'de> + 'de, I: Iterator<Item = &'de Shape>> de::SeqAccess<'de>
+    for Elements<'_, 'de, F, I>
+{
     type Error = Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
@@ -144,14 +146,14 @@ impl<'de, I: Iterator<Item = &'de Shape>> de::SeqAccess<'de> for Elements<'_, 'd
     }
 }
 
-struct Entries<'a, 'de> {
-    whole: Value<'a, 'de>,
+struct Entries<'a, 'de, F: Flavor<'de>> {
+    whole: Value<'a, 'de, F>,
     key: &'de Shape,
     value: &'de Shape,
     left: usize,
 }
 
-impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
+impl<'de, F: Flavor<'de> + 'de> de::MapAccess<'de> for Entries<'_, 'de, F> {
     type Error = Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
@@ -165,12 +167,12 @@ impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
     }
 }
 
-struct Fields<'a, 'de> {
-    whole: Value<'a, 'de>,
+struct Fields<'a, 'de, F: Flavor<'de>> {
+    whole: Value<'a, 'de, F>,
     fields: &'de [(String, Shape)],
 }
 
-impl<'de> de::MapAccess<'de> for Fields<'_, 'de> {
+impl<'de, F: Flavor<'de> + 'de> de::MapAccess<'de> for Fields<'_, 'de, F> {
     type Error = Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
@@ -187,7 +189,7 @@ impl<'de> de::MapAccess<'de> for Fields<'_, 'de> {
     }
 }
 
-impl<'a, 'de> de::EnumAccess<'de> for Value<'a, 'de> {
+impl<'a, 'de, F: Flavor<'de> + 'de> de::EnumAccess<'de> for Value<'a, 'de, F> {
     type Error = Error;
     type Variant = Self;
 
@@ -202,7 +204,7 @@ impl<'a, 'de> de::EnumAccess<'de> for Value<'a, 'de> {
 }
 
 /// A variant may have gained fields with defaults, even if it had none or one.
-impl<'de> de::VariantAccess<'de> for Value<'_, 'de> {
+impl<'de, F: Flavor<'de> + 'de> de::VariantAccess<'de> for Value<'_, 'de, F> {
     type Error = Error;
 
     fn unit_variant(self) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use crate::reader::Reader;
 use crate::unknown;
+use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -81,12 +82,23 @@ impl Schema {
         root: &str,
         bytes: &[u8],
     ) -> io::Result<T> {
+        self.decode_from(version, root, Slice::new(bytes))
+    }
+
+    /// The same for bytes that are not all in memory.
+    pub fn decode_from<'de, T: DeserializeOwned>(
+        &'de self,
+        version: u32,
+        root: &str,
+        input: impl Flavor<'de> + 'de,
+    ) -> io::Result<T> {
         let malformed = |why: &dyn std::fmt::Display| {
             unknown(format!("the {root} is malformed for format {version}: {why}"))
         };
         let newest = self.version();
         if version == newest {
-            return postcard::from_bytes(bytes).map_err(|why| malformed(&why));
+            return T::deserialize(&mut postcard::Deserializer::from_flavor(input))
+                .map_err(|why| malformed(&why));
         }
         let Some(layout) = self.layouts().get(&version).filter(|all| all.contains_key(root)) else {
             let by = if version > newest { "a newer" } else { "an unknown" };
@@ -95,7 +107,7 @@ impl Schema {
                  this one reads formats up to {newest}"
             )));
         };
-        Reader::new(layout, self.retired, bytes).read(root).map_err(|why| malformed(&why))
+        Reader::new(layout, self.retired, input).read(root).map_err(|why| malformed(&why))
     }
 
     pub(crate) fn layouts(&self) -> &BTreeMap<u32, Layout> {

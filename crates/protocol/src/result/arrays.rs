@@ -2,11 +2,11 @@
 //! around them and read without them, and nobody need hold it whole.
 
 use super::Saved;
-use crate::stored::{self, Roots, SCHEMA, Stored};
-use crate::{At, Result};
+use crate::Result;
+use crate::stored::SCHEMA;
 use bytes::Bytes;
 use ebbtide_runtime::{Source, Tensor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Serialize, Serializer};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -101,37 +101,7 @@ impl OnDisk {
     }
 }
 
-/// A [`Tensor`], with the address of its elements in their place.
-#[derive(Serialize, Deserialize)]
-#[serde(rename = "Tensor")]
-struct Found {
-    shape: Vec<usize>,
-    #[serde(deserialize_with = "address")]
-    elements: usize,
-}
-
-fn address<'de, D: Deserializer<'de>>(from: D) -> Result<usize, D::Error> {
-    Ok(<&[u8]>::deserialize(from)?.as_ptr().addr())
-}
-
-impl Stored<Roots> for Saved<Found> {
-    const NAME: &str = <Saved as Stored<Roots>>::NAME;
-}
-
 impl Saved<OnDisk> {
-    /// Opens a stored result of any release, whose checksum was right. The file must have no name.
-    pub fn open(file: File) -> Result<Self> {
-        // SAFETY: no other process has the file, and this one has done writing it.
-        let bytes = unsafe { memmap2::Mmap::map(&file) }.at("a result's file")?;
-        let (saved, file) = (stored::decode::<Saved<Found>, _>(&bytes)?, Arc::new(file));
-        let offset = |address: usize| (address - bytes.as_ptr().addr()) as u64;
-        Ok(saved.map(|it| OnDisk {
-            offset: offset(it.elements),
-            shape: it.shape,
-            file: file.clone(),
-        }))
-    }
-
     /// Loads the arrays that have at most so many elements.
     pub fn load(mut self, most: usize) -> io::Result<Saved> {
         let mut hasher = self.outcome.begin_checksum();

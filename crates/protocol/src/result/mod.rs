@@ -3,6 +3,7 @@
 mod arrays;
 mod origin;
 mod profile;
+mod skimming;
 
 pub use arrays::{Frame, OnDisk, Unloaded};
 pub use origin::Origin;
