@@ -2,6 +2,7 @@
 modules, and leaving none of them behind. See journal/fresh-imports.md."""
 
 import contextlib
+import gc
 import importlib
 import marshal
 import os
@@ -98,14 +99,20 @@ def _is_stale(file: str) -> bool:
     return False
 
 
-class _FromSource(SourceFileLoader):
-    def get_code(self, fullname: str) -> CodeType:
-        return _compiled(self.path)
+def _load_code_by(method: Any) -> None:
+    """With none, the class inherits its method again."""
+    loader: Any = SourceFileLoader
+    if method:
+        loader.get_code = method
+    else:
+        del loader.get_code
 
 
 class _Imports:
     """Meanwhile the model's `folder` is first on the path, and the user's modules are imported
     anew, but for those that are `kept`."""
+
+    has_left_modules = False
 
     def __init__(self, folder: Path | None, kept: Collection[str] = ()) -> None:
         self._folder, self._list, self._path = folder, sys.path, [*sys.path]
@@ -122,15 +129,30 @@ class _Imports:
         return bool(is_hidden) or is_the_users(name, file, self._path)
 
     def __enter__(self) -> Self:
+        # Modules are cycles, and the files that they opened live on with them. HDF5 would answer
+        # for such a file from its cache, though another has been copied over it.
+        if _Imports.has_left_modules:
+            gc.collect()
+        _Imports.has_left_modules = True
         for name in {*self._aside, NAME}.difference(self._kept):
             sys.modules.pop(name, None)
         sys.path[:0] = [str(self._folder)] if self._folder else []
         sys.meta_path.insert(0, self)
+        # A file that is loaded by its path passes no finder.
+        self._own_loading, usual = vars(SourceFileLoader).get("get_code"), SourceFileLoader.get_code
+
+        def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+            is_ours = is_the_users(name or "", os.path.abspath(loader.path), self._path)
+            is_plain = type(loader) is SourceFileLoader
+            return _compiled(loader.path) if is_ours and is_plain else usual(loader, name)
+
+        _load_code_by(get_code)
         importlib.invalidate_caches()
         return self
 
     def __exit__(self, *_: object) -> None:
         sys.meta_path.remove(self)
+        _load_code_by(self._own_loading)
         sys.path, self._list[:] = self._list, self._path
         new = {name for name, file in loaded().items() if self._yields(name, file)}
         for name in {*new, *self._found, NAME}:
@@ -149,8 +171,6 @@ class _Imports:
         places = [spec.origin] if spec.has_location else spec.submodule_search_locations or ()
         if is_the_users(name, file := str(next(iter(places), "")), self._path):
             self._found[name] = file
-            if type(spec.loader) is SourceFileLoader:
-                spec.loader = _FromSource(name, file)
         return spec
 
     def shared(self) -> list[str]:
