@@ -18,9 +18,18 @@ class Function(Wrapped):
     def __call__(self, values: Mapping[str, Any]) -> dict[str, Any]:
         import jax
 
+        def is_tensor(x: Any) -> bool:
+            return any(isinstance(leaf, jax.Array) for leaf in jax.tree.leaves(x))
+
+        f, tensors = self._split(values, is_tensor)
+        return f._of_tensors({name: jax.numpy.asarray(x) for name, x in tensors.items()})
+
+    def _of_tensors(self, values: Mapping[str, Any]) -> dict[str, Any]:
+        import jax
+
         results = jax.custom_jvp(self._results)
         results.defjvp(self._with_tangents, symbolic_zeros=True)
-        return results({name: jax.numpy.asarray(x) for name, x in values.items()})
+        return results(values)
 
     def _types(self) -> dict[str, Any]:
         """In JAX's order, which is by name."""
@@ -43,7 +52,7 @@ class Function(Wrapped):
         self._require_in_wrt(direction)
         arrays = *values.values(), *direction.values()
         changes = _tangent().bind(*arrays, function=self, given=(*values,), along=(*direction,))
-        return self(values), dict(zip(self._types(), changes, strict=True))
+        return self._of_tensors(values), dict(zip(self._types(), changes, strict=True))
 
 
 def _jvp(*arrays: Any, function: Function, given: Any, along: Any) -> list[Any]:

@@ -18,9 +18,9 @@ class Function(Wrapped):
     def __call__(self, values: Mapping[str, Any]) -> dict[str, Any]:
         import torch
 
-        # A Python float would become single precision.
-        tensors = [x if torch.is_tensor(x) else torch.tensor(np.array(x)) for x in values.values()]
-        return dict(zip(self._shapes, _model().apply(self, [*values], *tensors), strict=True))
+        f, tensors = self._split(values, torch.is_tensor)
+        results = _model().apply(f, [*tensors], *tensors.values())
+        return dict(zip(self._shapes, results, strict=True))
 
     def _in_order(self, results: Mapping[str, Any]) -> list[Any]:
         return [results[name] for name in self._shapes]
@@ -42,23 +42,27 @@ def _model() -> Any:
         context.save_for_backward(*tensors)
         context.save_for_forward(*tensors)
 
-    def product(context: Any, multiply: Callable[..., Any], names: Any, vector: Any) -> Any:
+    def saved(context: Any) -> dict[str, Any]:
+        """Under `checkpoint`, they may be unpacked only once."""
+        return dict(zip(context.names, context.saved_tensors, strict=True))
+
+    def product(tensors: Any, multiply: Callable[..., Any], names: Any, vector: Any) -> Any:
         given = {name: x for name, x in zip(names, vector, strict=True) if x is not None}
 
         def run(*arrays: Any) -> Any:
             each = iter(arrays)
-            return multiply(*({name: next(each) for name in of} for of in (context.names, given)))
+            return multiply(*({name: next(each) for name in of} for of in (tensors, given)))
 
-        return _outside().apply(run, *context.saved_tensors, *given.values())
+        return _outside().apply(run, *tensors.values(), *given.values())
 
     def jvp(context: Any, *tangents: Any) -> Any:
         def multiply(values: Any, direction: Any) -> Any:
             return context.f._in_order(context.f._jvp_at(values, direction))
 
-        return product(context, multiply, context.names, tangents[2:])
+        return product(saved(context), multiply, context.names, tangents[2:])
 
     def backward(context: Any, *weights: Any) -> Any:
-        f, tensors = context.f, dict(zip(context.names, context.saved_tensors, strict=True))
+        f, tensors = context.f, saved(context)
         along = [
             name
             for name, is_due in zip(tensors, context.needs_input_grad[2:], strict=True)
@@ -68,7 +72,7 @@ def _model() -> Any:
         def multiply(values: Any, weights: Any) -> Any:
             return f._vjp_at(values, weights, along).values()
 
-        found = dict(zip(along, product(context, multiply, f._shapes, weights), strict=True))
+        found = dict(zip(along, product(tensors, multiply, f._shapes, weights), strict=True))
         return None, None, *(found[k].to(x) if k in found else None for k, x in tensors.items())
 
     return _operation(

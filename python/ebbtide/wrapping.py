@@ -1,6 +1,7 @@
 """What the wrappers for JAX and PyTorch share: a model as a function of NumPy arrays."""
 
-from collections.abc import Iterable, Mapping
+import copy
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Self
 
 import numpy as np
@@ -29,6 +30,16 @@ class Wrapped:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _split(self, values: Arrays, is_tensor: Callable[[Any], bool]) -> tuple[Self, Arrays]:
+        """Only tensors need pass through their library, which would drop another array's labels,
+        mask and precision. Gives the function at those others, and the tensors."""
+        tensors = {name: x for name, x in values.items() if is_tensor(x)}
+        if len(tensors) == len(values):
+            return self, tensors
+        moved, others = copy.copy(self), {k: x for k, x in values.items() if k not in tensors}
+        moved._linearization = self._linearization.at(others)
+        return moved, tensors
 
     def _require_in_wrt(self, names: Iterable[str]) -> None:
         for name in {*names} - {*self._linearization.wrt}:

@@ -67,3 +67,13 @@ def test_a_second_derivative_is_refused(f, power):
 def test_a_derivative_outside_wrt_is_not_taken_for_zero(f):
     with pytest.raises(eb.InputError, match="`mask`, which is not in `wrt`"):
         slope(lambda mask: f({"mask": mask})["misfit"], torch.ones(3))
+
+
+def test_a_model_may_be_inside_a_checkpoint(cluster):
+    from torch.utils.checkpoint import checkpoint
+
+    options = {"wrt": "k", "interpret": True, "cluster": cluster}
+    f = eb.torch.function(lambda comm, x: eb.add_misfit(x["k"] ** 2), {"k": 1.0}, **options)
+    k = torch.tensor(3.0, dtype=torch.float64, requires_grad=True)
+    checkpoint(lambda k: f({"k": k})["misfit"], k, use_reentrant=False).backward()
+    assert k.grad.item() == 6
