@@ -1,7 +1,9 @@
 """A result that no process holds: its numbers, its files, and what a kill or a full disk leaves."""
 
+import os
 import signal
 import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -47,6 +49,16 @@ def film(comm, inputs):
         return level + 1
 
     eb.add_misfit(eb.time_loop(step, grid.read(inputs["start"]), {STEPS}))
+"""
+# As under a batch system's `ulimit -v`, which counts all that is mapped.
+LIMITED = f"""
+import resource, sys, psutil, ebbtide as eb
+
+job = eb.Job(sys.argv[1], cluster=eb.Cluster(dir=sys.argv[2]), model_layout=True)
+first = float(job.result(False).outputs["level"][3, 5, 7])
+limit = psutil.Process().memory_info().vms + {BYTES * 7 // 8}
+resource.setrlimit(resource.RLIMIT_AS, (limit, limit))
+assert job.result(False).outputs["level"][3, 5, 7] == first
 """
 
 
@@ -96,9 +108,11 @@ def test_no_process_holds_it(job, tmp_path, suffix):
 
 def test_python_reads_it_as_it_is_used(job, tmp_path):
     options = {"dir": tmp_path / "store", "ranks": 6, "interpret": True, "progress": False}
-    level = eb.forward(*job[:2], **options).outputs["level"]
-    check(level)
+    result = eb.forward(*job[:2], **options)
+    check(level := result.outputs["level"])
     assert not level.variable._in_memory
+    limited = [sys.executable, "-c", LIMITED, result.provenance["job"], options["dir"]]
+    subprocess.run(limited, check=True, env=os.environ | {"MALLOC_ARENA_MAX": "1"})
 
 
 def test_a_large_gradient_keeps_its_checksum(tmp_path, job):

@@ -205,7 +205,7 @@ def test_the_demo_replaces_no_inputs_but_its_own(folder):
     demo_inputs("own.npz")
 
 
-@pytest.mark.parametrize("name", ["inputs.nc", "gauges.csv", "calibrated.nc"])
+@pytest.mark.parametrize("name", ["inputs.nc", "gauges.csv", "calibrated.nc", "maps.png"])
 def test_the_tutorial_replaces_no_files_but_its_own(folder, name):
     from ebbtide.tutorial.__main__ import run
 
@@ -222,3 +222,53 @@ def test_a_saved_program_replaces_only_a_program(folder):
     with pytest.raises(eb.InputError, match="that is not a program"):
         traced.save("in.npz")
     assert [*np.load("in.npz")] == ["h"]
+
+
+def test_the_demo_replaces_no_picture_but_its_own(folder):
+    from matplotlib.figure import Figure
+
+    from ebbtide.files.sparing import save_picture
+
+    Figure().savefig(picture := folder / "maps.png")
+    before = picture.read_bytes()
+    assert "would overwrite" in ebbtide("demo", "--out", ".", "--dir", "store").stderr
+    assert picture.read_bytes() == before
+    for _ in range(2):
+        save_picture(Figure(), folder / "own.png")
+
+
+@pytest.mark.parametrize("out", ["a.npz", "a.nc"])
+def test_the_command_spares_what_was_added_to_a_result(folder, store, out):
+    job = ["gradient", *JOB.split(), "--interpret", "--dir", store, "--out", out]
+    assert ebbtide(*job).returncode == 0
+    if out == "a.npz":
+        np.savez(out, **dict(np.load(out)), mine=42)
+    else:
+        xr.Dataset({"mine": 42}).to_netcdf(out, mode="a")
+    before = (folder / out).read_bytes()
+    assert "`mine`, which may have been added" in ebbtide(*job).stderr
+    assert (folder / out).read_bytes() == before
+
+
+def test_an_npz_is_opened_once_for_all_its_arrays(folder):
+    """Another file may take its name between two openings."""
+    np.savez("two.npz", a=1.0, b=2)
+
+    def model(comm, inputs):
+        eb.add_misfit(inputs["a"] * inputs["b"] * inputs["b"].dtype.itemsize)
+
+    eb.trace(model, "two.npz").save("two.program")
+    watch = [program("strace"), "-f", "-o", "calls", "-e", "trace=/^open"]
+    subprocess.run([*watch, EXECUTABLE, "plan", "two.program", "two.npz", "--wrt", "a"], check=True)
+    assert (folder / "calls").read_text().count("two.npz") == 1
+
+
+def test_a_result_of_flipped_inputs_is_not_fetched_mirrored(folder, store):
+    h = ("lat", "lon"), [[2.0, 2], [1, 1]]
+    xr.Dataset({"h": h}, {"lat": [51.0, 50], "lon": [0.0, 1]}).to_netcdf("sea.nc")
+    job = eb.submit(lambda comm, x: eb.add_misfit(x["h"] ** 2), "sea.nc", wrt="h", dir=store)
+    job.wait(progress=False)
+    assert "--model-layout" in ebbtide("result", job.id, out="r.npz", dir=store).stderr
+    for words, column in (["--model-layout"], [2, 4]), (["--inputs", "sea.nc"], [4, 2]):
+        assert ebbtide("result", job.id, *words, out="r.npz", dir=store).returncode == 0
+        assert np.load("r.npz")["gradient_h"][:, 0].tolist() == column

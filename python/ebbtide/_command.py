@@ -19,7 +19,12 @@ from ebbtide.errors import Error, InputError, Refused
 from ebbtide.files import Dataset, write_whole
 from ebbtide.files.opening import open as open_file
 from ebbtide.files.reading import File
-from ebbtide.files.sparing import OUTPUTS, check_place_of_result
+from ebbtide.files.sparing import (
+    OUTPUTS,
+    check_place_of_picture,
+    check_place_of_result,
+    save_picture,
+)
 from ebbtide.files.streams import Stream
 from ebbtide.linearization import arranged_input, arranged_weights, flat
 from ebbtide.program import load, traced
@@ -51,8 +56,7 @@ def read(answer: BinaryIO, inputs: str, header: str) -> None:
     """Hands over the parts of streams that the command asks for."""
     try:
         dataset = Dataset(as_inputs(inputs))
-        if dataset.header() != header:
-            raise InputError(f"{inputs} has changed while it was being read. Try again")
+        dataset.require_header(header)
         for name, start, count in map(json.loads, sys.stdin):
             elements = cast(Stream, dataset.kind(name)).read(start, count)
             answer.writelines([bytes([elements.itemsize]), elements.data])
@@ -91,7 +95,7 @@ def _equals(coordinate: Any, saved: Any) -> bool:
 def save(result: str, out: str, inputs: str = "") -> bytes:
     unloaded, _, held = Path(result).read_bytes().partition(b"\n")
     dataset = Dataset(as_inputs(inputs) if inputs else {})
-    saved = fetched(_native.Outcome.from_bytes(held), dataset, unloaded)
+    saved = fetched(_native.Outcome.from_bytes(held), dataset, unloaded, model_layout=not inputs)
     if is_calibration(saved):
         return save_and_report(SavedCalibration(saved), out)
     saved.save(out)
@@ -108,6 +112,7 @@ def gauges(arguments: str) -> bytes:
 def demo_inputs(out: str, size: str = "") -> None:
     from ebbtide.models.coastal_inputs import Case, make_inputs
 
+    check_place_of_picture(Path(out).with_name("maps.png"))
     small = Case(nx=128, ny=96, nz=8, steps=2000, gauges=40)
     if os.path.exists(out) and not any(_holds(out, make_inputs(x)) for x in (small, Case())):
         raise InputError(f"the demo would overwrite {out}: give `--out` another folder")
@@ -127,7 +132,7 @@ def _holds(path: str, arrays: dict[str, Any]) -> bool:
 def demo_maps(inputs: str, result: str, picture: str) -> None:
     from ebbtide.models.coastal_maps import draw
 
-    write_whole(Path(picture), draw(Dataset(inputs), Dataset(result)).savefig)
+    save_picture(draw(Dataset(inputs), Dataset(result)), Path(picture))
 
 
 def explain(error: BaseException) -> str:

@@ -6,13 +6,24 @@ from typing import Any, Unpack
 
 from ebbtide import _native
 from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.events import Sources
 from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.saved import SavedCalibration, is_calibration
 from ebbtide.errors import Error
 from ebbtide.files import Dataset, Outline, Source
 from ebbtide.program import Model
 from ebbtide.results import Result, fetched
-from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
+from ebbtide.run import (
+    Cluster,
+    Options,
+    Place,
+    Progress,
+    anchored,
+    connected,
+    parse,
+    problem,
+    watcher,
+)
 from ebbtide.summaries import Report, Summarised, html_table, labelled_lines
 
 
@@ -63,8 +74,12 @@ class Job(Summarised):
     """A submitted gradient, forward run or calibration. Another program reaches it by its `id`, on
     the same cluster.
 
-    `inputs` only gives the result its coordinates. They must be the job's own.
+    `inputs` only gives the result its coordinates. They must be the job's own. If the model saw
+    them flipped or transposed, the result's arrays need them, unless `model_layout` is asked for.
     """
+
+    #: For one that an earlier release has pickled.
+    _model_layout = False
 
     def __init__(
         self,
@@ -72,11 +87,15 @@ class Job(Summarised):
         *,
         cluster: Cluster | Place | None = None,
         dir: Place | None = None,
-        inputs: Source | None = None,
+        inputs: Sources | None = None,
+        model_layout: bool = False,
     ) -> None:
         self.id = id
-        self._cluster, self._dir = cluster, dir
-        self._inputs: Source | Outline = {} if inputs is None else inputs
+        self._cluster, self._dir = anchored(cluster, dir)
+        # A calibration's events share the inputs that it changes.
+        first: Any = inputs[0] if isinstance(inputs, list | tuple) and inputs else inputs
+        self._inputs: Source | Outline = {} if first is None else first
+        self._model_layout = model_layout
         #: What a calibration's error bars need.
         self._problem: tuple[Objective, Controls] | None = None
 
@@ -105,7 +124,7 @@ class Job(Summarised):
         if isinstance(self._inputs, Outline):
             result = Result(outcome, self._inputs)
         else:
-            result = fetched(outcome, Dataset(self._inputs))
+            result = fetched(outcome, Dataset(self._inputs), model_layout=self._model_layout)
         return SavedCalibration(result, self._problem) if is_calibration(result) else result
 
     def cancel(self) -> JobReport:
@@ -133,10 +152,11 @@ def submit(
     forward: bool = False,
     cluster: Cluster | Place | None = None,
     dir: Place | None = None,
+    progress: Progress = True,
     **options: Unpack[Options],
 ) -> Job:
     """Queues a gradient, or a plain run if `forward`, and returns at once. Other arguments are
-    those of `gradient`."""
+    those of `gradient`, though there is no `progress` to show."""
     parsed, dataset = parse(options, inputs), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt, plain_ranks)
     with connected(cluster, dir) as connection:

@@ -1,5 +1,6 @@
 """Layouts of which neither a file nor a model says enough. A guess would be silently wrong."""
 
+import json
 from collections.abc import Callable
 from typing import Any
 
@@ -8,6 +9,17 @@ from ebbtide.files import Dataset
 from ebbtide.files.labels import label_of_output
 from ebbtide.tracing.looks import LAYERS_LAST, has_looked_at_axes
 from ebbtide.tracing.positions import AXES_RISE
+
+#: The note that lists the inputs which the model sees flipped or transposed.
+REARRANGED = "rearranged"
+
+
+def with_layout_noted(program: Any, dataset: Dataset, *, was_given: bool) -> Any:
+    """The cluster keeps no coordinates, so a result must say if it cannot do without them."""
+    labels = {name: dataset.label(name) for name in sorted(_read_by(program, dataset))}
+    names = json.dumps([k for k, x in labels.items() if x and (x.is_rearranged or x.turned)])
+    is_noted = names in ("[]", program.notes.get(REARRANGED))
+    return program if is_noted else program.rearranged(names, was_given)
 
 
 def check_sections(program: Any, dataset: Dataset, trace: Callable[[Dataset], Any]) -> None:

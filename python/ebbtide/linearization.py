@@ -1,7 +1,6 @@
 """Products with a model's Jacobian and Hessian, at one value of its inputs."""
 
 import copy
-import math
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from functools import cached_property
@@ -11,10 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide import _native
-from ebbtide.calibration.settings import spread
+from ebbtide.calibration.settings import check_stand_in, spread
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
-from ebbtide.files.labels import label_of_output
+from ebbtide.files.matching import beside_output
 from ebbtide.program import Model, TracedModel, traced
 from ebbtide.results import Result
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
@@ -74,6 +73,8 @@ class Linearization(Summarised):
         connection."""
         _require_mapping(values)
         arrays = flat(self._arranged(values))
+        for name, given in values.items():
+            check_stand_in(given, name, self._dataset, self._program)
         moved = copy.copy(self)
         vars(moved).pop("result", None)
         moved._of_misfit = moved._of_outputs = self._of_misfit.at(arrays)
@@ -95,9 +96,10 @@ class Linearization(Summarised):
         _require_mapping(weights)
         vector = {}
         for name, given in weights.items():
-            if not np.ndim(given) and name in self._program._program.outputs:
-                given = np.full(self.result.outputs[name].shape, given, float)
             vector[name] = arranged_weights(name, given, self._program, self._dataset)
+            if not vector[name].ndim and name in self._program._program.outputs:
+                whole = np.full(self.result.outputs[name].shape, vector[name])
+                vector[name] = arranged_weights(name, whole, self._program, self._dataset)
         linearized = self._of_misfit if [*vector] == ["misfit"] else self._of_outputs
         return _gradient(self._multiply(linearized, "vjp", vector))
 
@@ -160,40 +162,10 @@ def arranged_input(name: str, given: Any, program: TracedModel, dataset: Dataset
 
 def arranged_weights(name: str, given: Any, program: TracedModel, dataset: Dataset) -> NDArray[Any]:
     """From the layout in which a result has an output, to the model's."""
-    row, notes = program._program.outputs.get(name), program._program.notes
-    if row is None or not np.size(given):
-        return np.asarray(given, float)
-    rows = [np.size(given) // max(math.prod(row), 1)] * (np.ndim(given) > len(row))
-    shape = (*rows, *row)
-    label = label_of_output(dataset.labels(), program.inputs, notes, name, shape)
-    places = label.restore(np.arange(math.prod(shape)).reshape(shape))
     try:
-        if hasattr(given, "coords"):
-            given = _with_its_own_axes(given, name, places.dims)
-        if hasattr(given, "coords") and {*given.dims} == {*places.dims}:
-            shared = given.indexes.keys() & places.indexes.keys()
-            moved = [dim for dim in shared if not given.indexes[dim].equals(places.indexes[dim])]
-            given = given.transpose(*places.dims).sel({dim: places[dim].values for dim in moved})
-        elif hasattr(given, "coords") and label.is_rearranged:
-            raise ValueError(f"their axes are {given.dims}, and not {places.dims}")
-        if np.shape(given) != places.shape:
-            raise ValueError(f"their shape is {np.shape(given)}, and not {places.shape}")
-        weights = np.empty(shape)
-        weights.flat[places.values.ravel()] = np.asarray(given, float).ravel()
-    except (KeyError, TypeError, ValueError) as error:
+        return beside_output(dataset, program._program, name, given)
+    except (InputError, TypeError, ValueError) as error:
         raise InputError(f"the weights do not fit the output `{name}`: {error}") from error
-    return weights
-
-
-def _with_its_own_axes(saved: Any, name: str, dims: Iterable[Any]) -> Any:
-    """Undoes the names that `as_dataset` gives an output's axes, to set them apart in a file."""
-    own = {
-        alias: dim
-        for dim in dims
-        if dim not in saved.dims
-        for alias in (f"{name}_{dim}", f"{dim}_axis", f"{name}_{dim}_axis")
-    }
-    return saved.rename({alias: dim for alias, dim in own.items() if alias in saved.dims})
 
 
 def _require_mapping(vector: Any) -> None:

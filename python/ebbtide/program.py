@@ -16,7 +16,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.files.sparing import guarding
 from ebbtide.forks import claim_threads
-from ebbtide.layouts import check_outputs, check_sections, check_traced_sections
+from ebbtide.layouts import check_outputs, check_sections, check_traced_sections, with_layout_noted
 from ebbtide.model_files import TURN, afresh, refuse_stale_bytecode, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
@@ -148,7 +148,7 @@ def _traced(
         check_looks(found._program.notes, dataset)
         check_traced_sections(found._program, dataset)
         check_outputs(found._program, dataset)
-        return found
+        return TracedModel(with_layout_noted(found._program, dataset, was_given=True))
     count = 1 if ranks is None else ranks
     if not isinstance(count, int | np.integer) or count < 1:
         raise InputError(f"`ranks` is {ranks!r}, but must be an integer, 1 or more")
@@ -164,7 +164,7 @@ def _traced(
     check_outputs(program._program, dataset)
     if program._program.falls_short:
         warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)
-    return program
+    return TracedModel(with_layout_noted(program._program, dataset, was_given=False))
 
 
 def _name_of(function: Any) -> str:

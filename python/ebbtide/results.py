@@ -16,6 +16,7 @@ from ebbtide.files import Dataset, Outline, save_result
 from ebbtide.files.labels import Label, label_of_output
 from ebbtide.files.streams import Stream
 from ebbtide.files.unloaded import OnDisk, labelled
+from ebbtide.layouts import REARRANGED
 from ebbtide.summaries import Summarised
 
 if TYPE_CHECKING:
@@ -33,8 +34,10 @@ class Result(Summarised):
 
     def __init__(self, outcome: Any, inputs: Dataset | Outline, unloaded: Any = None) -> None:
         self._outcome = outcome
+        #: The inputs that were not given, and without which its arrays would come out mirrored.
+        self._lacks: list[str] = []
         self._gradient_on_disk, self._outputs_on_disk = (
-            {k: OnDisk((*shape,), path, at, outcome) for k, (shape, path, at) in places.items()}
+            {name: OnDisk(*place) for name, place in places.items()}
             for places in json.loads(unloaded or outcome.unloaded())
         )
         self._inputs = inputs.outline() if isinstance(inputs, Dataset) else inputs
@@ -58,7 +61,7 @@ class Result(Summarised):
     @cached_property
     def gradient(self) -> "dict[str, xarray.DataArray]":
         """The misfit's derivative for each input of `wrt`, with that input's axes."""
-        labels, notes = self._inputs.labels, self._outcome.notes
+        labels, notes = self._labels(), self._outcome.notes
         arrays = dict(self._outcome.gradient()) | self._gradient_on_disk
         return {k: as_gradient(k, arrays[k], labels.get(k), notes) for k in sorted(arrays)}
 
@@ -79,17 +82,26 @@ class Result(Summarised):
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
         save_result(self.to_dataset(), path, self._inputs.sources)
 
+    def _labels(self) -> dict[str, Label]:
+        for name in self._lacks:
+            raise InputError(
+                f"the model saw `{name}` flipped or transposed, and only the job's inputs can turn "
+                "its result back: give `eb.Job` the `inputs`, or `model_layout=True` to take the "
+                "arrays as they are"
+            )
+        return self._inputs.labels
+
     def _as_output(self, name: str, values: NDArray[Any] | OnDisk) -> "xarray.DataArray":
         notes = self._outcome.notes
-        label = label_of_output(
-            self._inputs.labels, self._outcome.inputs, notes, name, values.shape
-        )
+        label = label_of_output(self._labels(), self._outcome.inputs, notes, name, values.shape)
         array = labelled(values, label)
         units = notes.get(f"units of {name}")
         return array.rename(name).assign_attrs({"units": units} if units else {})
 
 
-def fetched(outcome: Any, inputs: Dataset, unloaded: Any = None) -> Result:
+def fetched(
+    outcome: Any, inputs: Dataset, unloaded: Any = None, *, model_layout: bool = False
+) -> Result:
     """A result with the labels of inputs that were read apart from its job, if they are its own."""
     shared = [name for name in outcome.inputs if name in inputs.names]
     others = [name for name in shared if not _was_given(outcome, name, inputs)]
@@ -97,14 +109,19 @@ def fetched(outcome: Any, inputs: Dataset, unloaded: Any = None) -> Result:
         fault = f"`{others[0]}` differs" if others else f"`{outcome.inputs[0]}` is absent"
         raise InputError(
             f"{inputs.path or 'the dataset'} does not hold this job's inputs: {fault}. The result "
-            "is still on the cluster: fetch it with the job's own inputs, or with none"
+            "is still on the cluster: fetch it with the job's own inputs"
         )
-    return Result(outcome, inputs, unloaded)
+    result = Result(outcome, inputs, unloaded)
+    if not model_layout:
+        turned = json.loads(outcome.notes.get(REARRANGED, "[]"))
+        result._lacks = [name for name in turned if name not in inputs.names]
+    return result
 
 
 def _was_given(outcome: Any, name: str, inputs: Dataset) -> bool:
     if isinstance(stream := inputs.kind(name), Stream):
-        return bool(stream.native().checksum(name) == outcome.checksum_of(name))
+        given = outcome.notes.get(f"start of {name}") or outcome.checksum_of(name)
+        return bool(stream.native().checksum(name) == given)
     return bool(outcome.was_given(name, inputs.flat(name)))
 
 

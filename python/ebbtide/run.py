@@ -9,7 +9,7 @@ from typing import Any, TypedDict, Unpack
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
-from ebbtide.files import Dataset, Source
+from ebbtide.files import Dataset, Source, unloaded
 from ebbtide.files.streams import Stream
 from ebbtide.forks import refuse_if_forked
 from ebbtide.installation import find_command
@@ -52,9 +52,9 @@ class Cluster:
             raise InputError("`dir` is for the embedded cluster, so it cannot go with `cluster`")
         self._process = os.getpid()
         self._open_client = (
-            _native.Client.embedded(find_command(), dir)
+            _native.Client.embedded(find_command(), dir, unloaded.FETCHED_BYTES)
             if path is None
-            else _native.Client.connect(path)
+            else _native.Client.connect(path, unloaded.FETCHED_BYTES)
         )
 
     @property
@@ -140,6 +140,7 @@ def _run(
 ) -> Result:
     parsed, dataset = parse(options, inputs), Dataset(inputs)
     job = problem(model, dataset, ranks, parsed.wrt, plain_ranks)
+    cluster, dir = anchored(cluster, dir)
 
     def outputs_until_failure() -> dict[str, Any]:
         with connected(cluster, dir) as connection:
@@ -186,6 +187,11 @@ def connected(
     if dir is not None:
         raise InputError("give `dir` to `eb.Cluster`, not to a job on it")
     return nullcontext(cluster)
+
+
+def anchored(*places: Any) -> tuple[Any, ...]:
+    """A cluster and a folder that will be the same ones after a change of the working folder."""
+    return tuple(Path(x).absolute() if isinstance(x, str | os.PathLike) else x for x in places)
 
 
 def watcher(progress: Progress) -> Any:

@@ -278,10 +278,11 @@ def test_between_iterations_only_new_values_cost_anything(calibrate, tmp_path):
 
 
 def test_a_flipped_and_transposed_file_gives_the_same_fields(calibrate):
-    settings = {"bounds": ("least", None), "smoothing": (1, 2), "iterations": 3}
+    settings = {"bounds": ("least", None), "iterations": 3}
     plain = bay().assign(least=bay().target / 2)
     turned = plain.transpose().isel(lat=slice(None, None, -1))
-    expected, found = (calibrate(given, **settings).fields["x"] for given in (plain, turned))
+    expected = calibrate(plain, smoothing=(1, 2), **settings).fields["x"]
+    found = calibrate(turned, smoothing=(2, 1), **settings).fields["x"]
     assert found.identical(expected.transpose().isel(lat=slice(None, None, -1)))
 
 

@@ -1,5 +1,7 @@
 """Inputs that are changed after they were opened, on disk or in memory."""
 
+import gc
+import os
 import shutil
 import subprocess
 import sys
@@ -8,6 +10,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_array_equal
 
 import ebbtide as eb
@@ -78,6 +81,15 @@ with netCDF4.Dataset("a.nc", "a") as file:
         assert Dataset(path)["v"].tolist() == [k] * 3
         assert list(file["s"][:]) == names
 """,
+    "a subclass": """
+class Forcing(netCDF4.Dataset):
+    pass
+with Forcing("a.nc", "a") as file:
+    for k in range(3):
+        file["v"][:] = k
+        assert Dataset("a.nc")["v"].tolist() == [k] * 3
+        assert list(file["s"][:]) == names
+""",
     "a writer": """
 with netCDF4.Dataset("a.nc", "a") as file:
     for k in range(3):
@@ -106,3 +118,76 @@ def test_unwritten_cells_of_a_later_file_are_missing(tmp_path, kind):
             file.createVariable("v", kind, "n", fill_value=fill)[0] = 1
     joined = xr.concat([xr.load_dataset(tmp_path / name) for name in ("a.nc", "b.nc")], "n")
     assert_array_equal(Dataset(joined)["v"], [1, np.nan, 1, np.nan])
+
+
+@pytest.mark.parametrize("kind", ["NETCDF4", "NETCDF3_64BIT"])
+def test_a_writer_is_flushed_or_else_refused(tmp_path, kind):
+    DEPTH.to_netcdf(path := tmp_path / "a.nc", format=kind)
+    with netCDF4.Dataset(path, "a") as file:
+        file["v"][:] = 7
+        assert (Dataset(path)["v"] == 7).all()
+    with netCDF4.Dataset(path, diskless=True), open(path, "r+b") as plain:
+        assert (Dataset(path)["v"] == 7).all()
+        os.set_inheritable(plain.fileno(), True)  # As that of a library in C is.
+        with pytest.raises(eb.InputError, match="open for writing"):
+            Dataset(path)
+    with netCDF4.Dataset(path, "a", diskless=True, persist=True) as file:
+        file["v"][:] = 8
+        with pytest.raises(eb.InputError, match="diskless"):
+            Dataset(path)
+
+
+@pytest.mark.parametrize(
+    ("form", "layout"), [(2, {}), (3, {}), (3, {"shards": (1, 4)})], ids=["2", "3", "shards"]
+)
+@pytest.mark.parametrize("value", [5, np.nan], ids=["written", "emptied"])
+def test_a_store_whose_chunk_is_written_again_is_refused(tmp_path, form, layout, value):
+    how = {"zarr_format": form, "encoding": {"v": {"chunks": (1, 2)} | layout}}
+    DEPTH.to_zarr(path := tmp_path / "a.zarr", consolidated=False, **how)
+    for file in path.rglob("*"):
+        os.utime(file, (0, 0))
+    inputs, opened = Dataset(path), eb.open(path)
+    zarr.open_group(path, mode="a")["v"][2] = value
+    assert_array_equal(opened.v[:2], DEPTH.v[:2])
+    for read in lambda: inputs["v"], opened.v[2, 3].load, opened.v[[0, 2]].load:
+        with pytest.raises(eb.InputError, match="has changed while it was being read"):
+            read()
+    assert inputs.header() != Dataset(path).header()
+
+
+def test_an_opened_mask_is_not_read_from_a_later_file(tmp_path):
+    for name, limit in ("a.nc", 3), ("b.nc", 6):
+        (limit < DEPTH).to_netcdf(tmp_path / name)
+    opened = eb.open(tmp_path / "a.nc")
+    (tmp_path / "b.nc").replace(tmp_path / "a.nc")
+    with pytest.raises(eb.InputError, match="has changed while it was being read"):
+        opened.v.load()
+
+
+OWN_FILES = """
+from importlib.util import module_from_spec, spec_from_file_location
+import xarray as xr
+import ebbtide as eb
+
+TABLE = xr.open_dataset("table.nc")
+spec = spec_from_file_location("settings", "settings.py")
+spec.loader.exec_module(settings := module_from_spec(spec))
+
+def model(comm, inputs):
+    eb.record("seen", inputs["one"] * [TABLE["drag"].values[0], settings.DRAG])
+"""
+
+
+def test_a_named_model_reads_its_own_files_afresh(forward, tmp_path, monkeypatch, request):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", False)
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    (tmp_path / "rough.py").write_text(OWN_FILES)
+    for drag in 1.0, 2.0:
+        xr.Dataset({"drag": ("bed", [drag])}).to_netcdf("made.nc")
+        shutil.copyfile("made.nc", "table.nc")
+        (tmp_path / "settings.py").write_text(f"DRAG = {drag}")
+        os.utime("settings.py", (1000, 1000))
+        result = forward("rough.py:model", {"one": 1.0}, interpret=True)
+        assert_array_equal(result.outputs["seen"], [drag, drag])

@@ -4,14 +4,16 @@ import ctypes
 import struct
 import sys
 
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_array_equal
 
 import ebbtide as eb
-from ebbtide.files import Dataset, save_arrays
+from ebbtide.files import Dataset, save_arrays, streams
 from ebbtide.gauges import command
 
 MAP = ("lat", "lon"), np.ones((3, 4))
@@ -173,3 +175,89 @@ def test_an_output_may_have_other_times_than_the_inputs(gradient):
     inputs = xr.Dataset({"wind": ("time", [1.0, 2.0])}, {"time": [0.0, 60.0]})
     saved = gradient(model, inputs, wrt="wind").to_dataset()
     assert (saved["eta"].dims, saved["gradient_wind"].dims) == (("eta_time",), ("time",))
+
+
+def add_array(path):
+    if path.suffix == ".npz":
+        return np.savez(path, **dict(np.load(path)), mine=42)
+    mine = xr.Dataset({"mine": 42}, attrs=xr.load_dataset(path).attrs)
+    (mine.to_zarr if path.suffix == ".zarr" else mine.to_netcdf)(path, mode="a")
+
+
+ADDITIONS = [
+    *((suffix, add_array) for suffix in ("npz", "nc", "zarr")),
+    ("nc", lambda path: sea().to_netcdf(path, mode="a", group="mine")),
+    ("nc", lambda path: xr.Dataset(attrs={"mine": "a note"}).to_netcdf(path, mode="a")),
+    ("zarr", lambda path: (path / "mine").write_text("a note")),
+]
+
+
+@pytest.mark.parametrize(("suffix", "add"), ADDITIONS)
+def test_what_was_added_to_a_result_is_spared(gradient, forward, tmp_path, suffix, add):
+    gradient(squares, sea(), wrt="depth", interpret=True).save(path := tmp_path / f"r.{suffix}")
+    fewer = forward(squares, sea(), interpret=True)
+    fewer.save(path)
+    add(path)
+    with pytest.raises(eb.InputError, match="`mine`, which may have been added"):
+        fewer.save(path)
+
+
+def test_a_result_that_lists_nothing_is_held_against_the_new_one(gradient, tmp_path):
+    result = gradient(squares, sea(), wrt="depth", interpret=True)
+    result.to_dataset().to_netcdf(path := tmp_path / "r.nc")
+    result.save(path)
+    result.to_dataset().assign(mine=42).to_netcdf(path)
+    with pytest.raises(eb.InputError, match="`mine`, which may have been added"):
+        result.save(path)
+
+
+READERS = [
+    ("npz", np.load),
+    ("nc", lambda path: {"depth": netCDF4.Dataset(path)["depth"]}),
+    ("zarr", lambda path: {"depth": zarr.open_group(path)["depth"]}),
+]
+
+
+@pytest.mark.parametrize(("suffix", "read"), READERS)
+def test_a_state_is_not_replaced_by_the_run_that_goes_on_from_it(forward, tmp_path, suffix, read):
+    def day(comm, inputs):
+        eb.record("depth", inputs["depth"] + 1)
+
+    forward(day, {"depth": np.zeros(2)}, interpret=True).save(path := tmp_path / f"r.{suffix}")
+    with pytest.raises(eb.InputError, match="which the job reads"):
+        forward(day, read(path), interpret=True).save(path)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+def test_unread_inputs_may_be_saved_over_their_own_file(pier, tmp_path, monkeypatch, suffix):
+    def save(dataset):
+        (dataset.to_netcdf if suffix == "nc" else dataset.to_zarr)(path, mode="w")
+
+    monkeypatch.setattr(streams, "LEAST_ELEMENTS", 10)
+    path = tmp_path / f"sea.{suffix}"
+    save(sea())
+    save(eb.open(path).assign(drag=0.5))
+    save(eb.with_gauges(path, pier))
+    saved = xr.load_dataset(path)
+    assert_array_equal(saved.depth, MAP[1])
+    assert saved.drag == 0.5 and "observed_eta" in saved
+
+
+@pytest.mark.parametrize("name", ["dh/dx", r"$\eta$"])
+def test_a_name_that_zarr_would_make_a_group_is_refused(gradient, tmp_path, name):
+    result = gradient(lambda _, x: eb.add_misfit(x[name]), {name: 1.0}, wrt=name, interpret=True)
+    with pytest.raises(eb.InputError, match="cannot name an array"):
+        result.save(tmp_path / "r.zarr")
+    result.save(tmp_path / "r.npz")
+    assert np.load(tmp_path / "r.npz")[f"gradient_{name}"] == 1
+
+
+@pytest.mark.parametrize("name", ["sea.nc", "sea.zarr"])
+def test_a_path_that_climbs_out_of_a_link_is_the_systems(gradient, tmp_path, name):
+    (tmp_path / "scratch/run").mkdir(parents=True)
+    (tmp_path / "run").symlink_to("scratch/run")
+    save_arrays(sea(), tmp_path / name)
+    save_arrays(2 * sea(), tmp_path / "run/.." / name)
+    depths = [Dataset(tmp_path / at / name)["depth"].max() for at in (".", "scratch", "run/..")]
+    assert depths == [1, 2, 2]

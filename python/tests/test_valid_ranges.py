@@ -85,14 +85,15 @@ def test_floats_may_list_integer_flags(tmp_path):
     assert_array_equal(Dataset(eb.open(path, valid_range="apply"))["v"], [1, NAN])
 
 
-def test_an_array_with_no_file_may_have_only_marks_outside_its_range():
-    def made(values):
-        return Dataset({"v": xr.DataArray(values, attrs=LIMITS)})["v"]
-
-    assert_array_equal(made([1, -999.0]), [1, NAN])
-    for values in [1, 500.0], np.uint8([1, 200]):
+def test_an_array_with_no_file_may_bear_no_range():
+    for values in [1, 2.0], [1, -999.0], [1, 500.0], np.uint8([1, 200]):
         with pytest.raises(eb.InputError, match="delete `valid_range`"):
-            made(values)
+            Dataset({"v": xr.DataArray(values, attrs=LIMITS)})["v"]
+
+
+def test_an_axis_may_bear_a_range_though_it_was_changed():
+    lon = "lon", [-10.0, 10], {"valid_range": [-180.0, 180]}
+    assert_array_equal(Dataset(xr.Dataset(coords={"lon": lon}))["lon"], [-10, 10])
 
 
 def test_the_word_may_be_for_one_array(tmp_path):
@@ -210,10 +211,25 @@ def test_an_array_whose_file_has_flags_is_refused_once_it_is_changed(tmp_path, p
 
 
 @pytest.mark.parametrize(("product", "change"), CHANGES)
+def test_a_flag_in_a_later_one_of_joined_files_becomes_no_value(tmp_path, product, change):
+    dataset = joined(two_files(tmp_path, product, [1]))
+    for changed in change(dataset.v), change(dataset.v[2:]):
+        with pytest.raises(eb.InputError, match=r"has flags .* `eb.open`"):
+            seen(changed)
+
+
+@pytest.mark.parametrize(("product", "change"), CHANGES)
 def test_files_with_no_flags_may_be_joined_and_changed(tmp_path, product, change):
     dataset = joined(two_files(tmp_path, product, []))
+    del dataset.v.attrs["valid_range"]
     for changed in change(dataset.v), change(dataset.v[2:]):
         assert_array_equal(seen(changed), changed)
+
+
+def test_a_scaled_flag_that_was_saved_becomes_no_value(tmp_path):
+    (xr.load_dataset(two_files(tmp_path, "ice", [0])[0]) / 4).to_netcdf(tmp_path / "scaled.nc")
+    with pytest.raises(eb.InputError, match="that of packed integers"):
+        Dataset(tmp_path / "scaled.nc")["v"]
 
 
 @pytest.mark.parametrize(("product", "change"), CHANGES)
@@ -237,7 +253,7 @@ def test_bytes_that_were_changed_in_place_or_joined_are_not_taken_for_flags(tmp_
     doubled = xr.load_dataset(paths[0])
     doubled["v"] *= 2
     for inputs in doubled, joined(paths):
-        with pytest.raises(eb.InputError, match=ASKS_FOR_THE_WORD):
+        with pytest.raises(eb.InputError, match="has been changed or joined"):
             Dataset(inputs)["v"]
 
 

@@ -13,8 +13,8 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 const PARTS_AT_ONCE: usize = 4;
-/// In a result that is left on disk, an array of this size is loaded all the same.
-const SMALL_ELEMENTS: usize = 1 << 21;
+/// In a result that is left on disk, an array so many times smaller than `held_bytes` is loaded.
+const SMALL_SHARE: u64 = 32;
 
 impl Client {
     pub(crate) fn fetch(&self, job: JobId, patience: Duration) -> Result<Saved> {
@@ -44,7 +44,9 @@ impl Client {
         let mut file = make().map_err(|why| no_room(job, len, why))?;
         self.download(job, (first, len), patience, &mut file)?;
         let saved = Saved::open(file).map_err(unreadable)?;
-        saved.load(SMALL_ELEMENTS).map_err(|why| no_room(job, len, why))
+        saved
+            .load((self.held_bytes / SMALL_SHARE) as usize / size_of::<f64>())
+            .map_err(|why| no_room(job, len, why))
     }
 
     async fn part(&self, job: JobId, part: u64, patience: Duration) -> Result<Response<Bytes>> {

@@ -44,7 +44,7 @@ impl Memo {
             Given::Streamed(stream) => {
                 let hashed = stream.hash(name)?;
                 self.traffic.lock().unwrap().hashed_bytes += hashed.digest.upload.len;
-                Arc::new(hashed)
+                hashed
             }
         };
         self.inputs.lock().unwrap().insert(name.into(), hashed.clone());

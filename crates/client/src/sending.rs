@@ -57,6 +57,11 @@ impl Client {
         let puts = stream::iter(small).map(|content| async move {
             let path = format!("/v1/uploads/{}", content.hashed.digest.upload.hash);
             let bytes = content.cutter()(0)?;
+            if let Body::Streamed(..) = content.body
+                && Upload::of(&bytes) != content.hashed.digest.upload
+            {
+                return Err(content.has_changed());
+            }
             job.memo.count_sent(&bytes);
             link.request(Method::PUT, &path, bytes, FOLLOWING_PATIENCE).await.map(drop)
         });
@@ -149,10 +154,16 @@ impl Content<'_> {
     /// The node has checked a part against the hash, which spares the client that.
     fn explain(&self, error: Error) -> Error {
         match error {
-            Error::Rejected(why) if why.starts_with(parts::NOT_THE_PART) => {
-                Error::Rejected(format!("{} has changed while it was being read", self.name))
-            }
+            Error::Rejected(why) if why.starts_with(parts::NOT_THE_PART) => self.has_changed(),
             other => other,
         }
+    }
+
+    fn has_changed(&self) -> Error {
+        Error::Rejected(format!(
+            "{} has changed while it was being read, or since. It is too large to be copied, so \
+             leave it as it is while it is in use, or start again with its new values",
+            self.name
+        ))
     }
 }

@@ -9,7 +9,7 @@ use ebbtide_runtime::Source;
 use ebbtide_store::Hash;
 use rayon::prelude::*;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 /// A source is asked for about so many elements at once: whole records, unless one is longer.
@@ -41,7 +41,40 @@ impl fmt::Debug for Stream {
     }
 }
 
+/// A source with the hash that it first had.
+struct Pinned {
+    first: Arc<dyn Source>,
+    hashed: OnceLock<Arc<Hashed>>,
+    later: Arc<dyn Source>,
+}
+
+impl Source for Pinned {
+    fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()> {
+        if self.hashed.get().is_none() { &self.first } else { &self.later }.read(start, into)
+    }
+
+    fn as_any(&self) -> Option<&dyn std::any::Any> {
+        Some(self)
+    }
+}
+
 impl Stream {
+    /// The same stream, hashed only once for all its clones. Every job then has the elements of that
+    /// first reading, or is refused if the cluster lacks a part that has changed since.
+    pub fn pinned(&self) -> Self {
+        if self.pin().is_some() { self.clone() } else { self.pinned_with(self.source.clone()) }
+    }
+
+    /// The same, with another source for the `later` readings, which the hash vouches for.
+    pub fn pinned_with(&self, later: Arc<dyn Source>) -> Self {
+        let source = Pinned { first: self.source.clone(), hashed: OnceLock::new(), later };
+        Self { source: Arc::new(source), ..self.clone() }
+    }
+
+    fn pin(&self) -> Option<&OnceLock<Arc<Hashed>>> {
+        self.source.as_any()?.downcast_ref().map(|Pinned { hashed, .. }| hashed)
+    }
+
     pub(crate) fn slabs(&self) -> Slabs {
         Slabs::new(&self.shape, Some(self.precision))
     }
@@ -51,7 +84,15 @@ impl Stream {
         Ok(self.hash(name)?.checksum.to_string())
     }
 
-    pub(crate) fn hash(&self, name: &str) -> Result<Hashed> {
+    pub(crate) fn hash(&self, name: &str) -> Result<Arc<Hashed>> {
+        if let Some(first) = self.pin().and_then(OnceLock::get) {
+            return Ok(first.clone());
+        }
+        let hashed = Arc::new(self.hash_afresh(name)?);
+        Ok(self.pin().map_or(&hashed, |pin| pin.get_or_init(|| hashed.clone())).clone())
+    }
+
+    fn hash_afresh(&self, name: &str) -> Result<Hashed> {
         let width = self.precision.bytes() as u64;
         let len = self.shape.iter().fold(width, |n, &len| n.saturating_mul(len as u64));
         limits::check(&format!("bytes in input {name:?}"), len, limits::INPUT_BYTES)?;
@@ -184,7 +225,8 @@ mod tests {
         {
             let source = Arc::new(Counting);
             let stream = Stream { shape: shape.into(), precision, source, version: None };
-            let Hashed { digest: Digest { upload, .. }, checksum } = stream.hash("x").unwrap();
+            let Hashed { digest: Digest { upload, .. }, checksum } =
+                stream.hash_afresh("x").unwrap();
             let slabs = stream.slabs();
             let mut cutter = Cutter::new("x", &stream);
             let all = Vec::from_iter((0..upload.parts()).map(|n| cutter.part(n).unwrap())).concat();

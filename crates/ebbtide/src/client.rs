@@ -8,6 +8,7 @@ use ebbtide_calibration::Request;
 use ebbtide_client::{Memo, Submission};
 use ebbtide_protocol::{CALIBRATION, Capacity, Saved};
 use ebbtide_runtime::{Goal, MachineShare, Machines};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Instant;
@@ -32,8 +33,13 @@ impl Client {
 
     /// From now on a result of over 512 MiB is fetched to a temporary file. Its arrays of over 16 MiB
     /// are then in [`Outcome::unloaded`], and not with the others.
-    pub fn leaving_large_results_on_disk(mut self) -> Self {
-        self.0.held_bytes = 512 << 20;
+    pub fn leaving_large_results_on_disk(self) -> Self {
+        self.holding_results_up_to(512 << 20)
+    }
+
+    /// The same from another size on, for the arrays that take over a 32nd of that.
+    pub fn holding_results_up_to(mut self, bytes: u64) -> Self {
+        self.0.held_bytes = bytes;
         self
     }
 
@@ -285,6 +291,9 @@ fn submission<'a>(
     is_profiled: bool,
     memo: &'a Memo,
 ) -> Result<Submission<'a>> {
+    // However its names are listed, it is one job.
+    let wrt = BTreeSet::from_iter(problem.wrt(&goal).iter().cloned()).into_iter().collect();
+    let goal = if goal == Goal::Forward { goal } else { Goal::Gradient { wrt } };
     Ok(Submission {
         program: &problem.program,
         inputs: problem.read_inputs()?,

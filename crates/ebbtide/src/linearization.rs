@@ -39,6 +39,7 @@ pub struct Linearization {
 impl Linearization {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
+        let problem = problem.pinned()?;
         let linearization =
             Self { problem, options, rewritten: Mutex::default(), residuals: OnceLock::new() };
         if linearization.wrt().is_empty() {

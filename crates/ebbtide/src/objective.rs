@@ -24,6 +24,7 @@ pub struct Objective {
 impl Objective {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
+        let problem = problem.pinned()?;
         let hash = |mut rank: RankProgram| {
             forget_lines(&mut rank.main);
             Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)))
@@ -109,6 +110,13 @@ impl Objective {
             self.memo.forget(name);
         }
         Ok(())
+    }
+
+    /// Undoes [`set`](Self::set) for an input that was streamed.
+    pub fn stream_again(&mut self, name: &str) {
+        if self.problem.streams.contains_key(name) && self.problem.inputs.remove(name).is_some() {
+            self.memo.forget(name);
+        }
     }
 
     /// The name under which the cluster groups the gradients from now on.

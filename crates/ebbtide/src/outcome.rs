@@ -164,7 +164,7 @@ impl Outcome {
         let mut provenance = serde_json::json!({
             "source": format!("ebbtide {}", origin.version),
             "model": origin.model(),
-            "program_checksum": origin.program,
+            "program_checksum": origin.program_file(),
             "ranks": origin.ranks,
             "rank_check": self.rank_check(),
             "input_checksums": Vec::from_iter(hashes).join("\n"),
@@ -193,11 +193,12 @@ impl Outcome {
     /// holds [`Self::provenance`] as JSON, with the arrays' `units` and `axes`. It replaces only
     /// an empty file or an earlier result.
     pub fn save_npz(&self, path: &Path, inputs: Option<&Path>) -> Result<()> {
-        Output::Result.check_place(path)?;
+        let (names, _): (Vec<_>, Vec<_>) = self.arrays().unzip();
+        Output::Result.check_place_of(path, Some(&names))?;
         write_whole(path, |file| self.write_npz(file, inputs))
     }
 
-    pub fn write_npz(&self, file: impl Write + Seek, inputs: Option<&Path>) -> io::Result<()> {
+    fn arrays(&self) -> impl Iterator<Item = (String, (&[usize], Values<'_>))> {
         let misfit =
             (&[][..], Values::Doubles { shape: &[], elements: std::slice::from_ref(&self.misfit) });
         let outputs = values(&self.outputs, &self.unloaded.outputs)
@@ -206,8 +207,11 @@ impl Outcome {
         let gradient = values(&self.gradient, &self.unloaded.gradient)
             .into_iter()
             .map(|(name, array)| (format!("gradient_{name}"), array));
-        let arrays = [("misfit".to_owned(), misfit)].into_iter().chain(outputs).chain(gradient);
-        let (names, arrays): (Vec<String>, Vec<_>) = arrays.unzip();
+        [("misfit".to_owned(), misfit)].into_iter().chain(outputs).chain(gradient)
+    }
+
+    pub fn write_npz(&self, file: impl Write + Seek, inputs: Option<&Path>) -> io::Result<()> {
+        let (names, arrays): (Vec<String>, Vec<_>) = self.arrays().unzip();
         let variables = names.iter().zip(arrays).map(|(name, (shape, values))| {
             let note = |what| self.origin.notes.get(&*format!("{what} of {name}"));
             // A model names an output's last axes.

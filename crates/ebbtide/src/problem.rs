@@ -85,13 +85,25 @@ impl Problem {
 
     /// Takes the arrays that the program needs from an `.npz` archive.
     pub fn from_npz(program: Program, path: &Path) -> Result<Self> {
-        npz::check_looks(path, &program.notes)?;
+        let archive = npz::Archive::open(path)?;
+        archive.check_looks(&program.notes)?;
         let names = program.given_inputs().map(|(name, _)| name).chain(program.shaped_by.keys());
         let suits = |name: &str, shape: &[usize]| {
             program.inputs.get(name).map_or(Ok(()), |ty| check_shape(name, shape, ty))
         };
-        let inputs = npz::read(path, names.map(|name| &**name), suits)?;
+        let inputs = archive.read(names.map(|name| &**name), suits)?;
         Ok(Self { program: Arc::new(program), inputs, streams: Streams::new() })
+    }
+
+    /// The same, with its streams held to the elements that they have now.
+    pub(crate) fn pinned(mut self) -> Result<Self> {
+        for (name, stream) in &mut self.streams {
+            *stream = stream.pinned();
+            if self.program.inputs.contains_key(name) && !self.inputs.contains_key(name) {
+                stream.checksum(name)?;
+            }
+        }
+        Ok(self)
     }
 
     pub(crate) fn wrt<'a>(&'a self, goal: &'a Goal) -> &'a [Arc<str>] {

@@ -25,6 +25,10 @@ impl Objective {
         self.0.set(name, elements.as_slice()?).map_err(from_job)
     }
 
+    fn stream_again(&mut self, name: &str) {
+        self.0.stream_again(name);
+    }
+
     fn set_compared(&mut self, is_wanted: bool) {
         self.0.set_compared(is_wanted);
     }

@@ -6,6 +6,8 @@ use crate::options::Options;
 use crate::stream::Stream;
 use ebbtide::ir::Standing;
 use ebbtide::{Progress, Tensor, Tensors, Watch};
+use ebbtide_protocol::sealed::PROGRAM;
+use ebbtide_protocol::{Origin, Upload};
 use numpy::{PyArray1, PyArrayDyn, PyArrayMethods};
 use pyo3::prelude::*;
 use std::collections::BTreeMap;
@@ -112,6 +114,17 @@ impl Program {
         Self(Arc::new(self.0.uncompared()))
     }
 
+    /// The same with these `names` as `Origin::REARRANGED`. If it `was_given`, it may have a file.
+    fn rearranged(&self, names: &str, was_given: bool) -> Self {
+        let mut program = (*self.0).clone();
+        if was_given {
+            let checksum = || Upload::of(&PROGRAM.encode(&*self.0)).hash.to_string().into();
+            program.notes.entry(Origin::TRACED_AS.into()).or_insert_with(checksum);
+        }
+        program.notes.insert(Origin::REARRANGED.into(), names.into());
+        Self(Arc::new(program))
+    }
+
     fn text(&self, rank: usize) -> PyResult<String> {
         let absent = || InputError::new_err(format!("there is no rank {rank} of {}", self.ranks()));
         let text = || match &self.0.blocks {
@@ -207,8 +220,8 @@ impl Watcher {
 pub struct Client(pub ManuallyDrop<ebbtide::Client>);
 
 impl Client {
-    fn new(client: ebbtide::Client) -> Self {
-        Self(ManuallyDrop::new(client.leaving_large_results_on_disk()))
+    fn new(client: ebbtide::Client, held_bytes: u64) -> Self {
+        Self(ManuallyDrop::new(client.holding_results_up_to(held_bytes)))
     }
 }
 
@@ -224,14 +237,20 @@ impl Drop for Client {
 #[pymethods]
 impl Client {
     #[staticmethod]
-    fn embedded(py: Python, executable: PathBuf, dir: Option<PathBuf>) -> PyResult<Self> {
+    fn embedded(
+        py: Python,
+        executable: PathBuf,
+        dir: Option<PathBuf>,
+        held_bytes: u64,
+    ) -> PyResult<Self> {
         let client = py.detach(|| ebbtide::Client::embedded(&executable, dir.as_deref()));
-        client.map(Self::new).map_err(from_job)
+        Ok(Self::new(client.map_err(from_job)?, held_bytes))
     }
 
     #[staticmethod]
-    fn connect(py: Python, cluster: PathBuf) -> PyResult<Self> {
-        py.detach(|| ebbtide::Client::connect(&cluster)).map(Self::new).map_err(from_job)
+    fn connect(py: Python, cluster: PathBuf, held_bytes: u64) -> PyResult<Self> {
+        let client = py.detach(|| ebbtide::Client::connect(&cluster));
+        Ok(Self::new(client.map_err(from_job)?, held_bytes))
     }
 
     fn gradient(

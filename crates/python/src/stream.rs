@@ -13,12 +13,20 @@ pub struct Stream(pub ebbtide::Stream);
 
 #[pymethods]
 impl Stream {
-    /// `read(start, count)` gives row-major elements. The precision and the version are JSON.
+    /// `read(start, count)` gives row-major elements, as `read_again` does once they are hashed.
+    /// The precision and the version are JSON.
     #[new]
-    fn new(shape: Vec<usize>, facts: &str, read: Py<PyAny>) -> PyResult<Self> {
+    fn new(
+        shape: Vec<usize>,
+        facts: &str,
+        read: Py<PyAny>,
+        read_again: Py<PyAny>,
+    ) -> PyResult<Self> {
         let facts = serde_json::from_str(facts).map_err(|it| PyValueError::new_err(it.to_string()));
         let (precision, version): (Precision, Option<Version>) = facts?;
-        Ok(Self(ebbtide::Stream { shape, precision, source: Arc::new(Reader(read)), version }))
+        let source = Arc::new(Reader(read));
+        let stream = ebbtide::Stream { shape, precision, source, version };
+        Ok(Self(stream.pinned_with(Arc::new(Reader(read_again)))))
     }
 
     fn checksum(&self, py: Python, name: &str) -> PyResult<String> {

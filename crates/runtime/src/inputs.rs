@@ -96,6 +96,12 @@ pub fn stretches_of(shape: &[usize], is_of_records: bool, picks: &[Pick]) -> Vec
 pub trait Source: Send + Sync {
     /// Fills `into` with the row-major elements from `start` on.
     fn read(&self, start: usize, into: &mut [f64]) -> io::Result<()>;
+
+    /// Lets a wrapper be recognised by the code that made it.
+    #[doc(hidden)]
+    fn as_any(&self) -> Option<&dyn std::any::Any> {
+        None
+    }
 }
 
 /// A job's inputs, with those whose gradients are adjoint fields.

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -13,6 +14,8 @@ from ebbtide.calibration.objective import Vector
 from ebbtide.calibration.settings import Setting, for_each, spread
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+
+CELL = r"`([^`]+)(\[[\d, ]+\])` has"
 
 
 class Controls:
@@ -35,11 +38,14 @@ class Controls:
             for key, vector in vectors.items()
             if key not in ("name", "shape")
         )
-        self.native = _native.Controls(each)
+        try:
+            self.native = _native.Controls(each)
+        except InputError as error:
+            raise InputError(re.sub(CELL, self._as_stored, str(error))) from None
         #: The settings as text, for a result to say how it was made.
         self.settings = json.dumps(
             {key: each for key, each in given.items() if any(x is not None for x in each.values())},
-            default=lambda x: np.asarray(x).tolist() if np.size(x) <= 3 else "an array",
+            default=_summary,
         )
 
     def each(self) -> list[dict[str, Any]]:
@@ -48,6 +54,11 @@ class Controls:
             self._vectors(name, {key: each[name] for key, each in self._given.items()})
             for name in self._free
         ]
+
+    def _as_stored(self, cell: re.Match[str]) -> str:
+        """The search names a cell in the model's layout."""
+        label, index = self._dataset.label(cell[1]), json.loads(cell[2])
+        return f"`{cell[1]}{label.users_cell(index) if label else index}` has"
 
     def _vectors(self, name: str, given: Mapping[str, Any]) -> dict[str, Any]:
         free = self._free[name]
@@ -65,6 +76,8 @@ class Controls:
             raise InputError(
                 f"the `smoothing` of `{name}` is {lengths!r}, but must be a length in cells"
             ) from error
+        if (label := self._dataset.label(name)) and smoothing.size == free.ndim:
+            smoothing = smoothing[[label.dims.index(dim) for dim in label.order]]
         return {
             "free": free.ravel(),
             "start": self._dataset[name][free].astype(float),
@@ -76,3 +89,10 @@ class Controls:
             "name": name,
             "shape": free.shape,
         }
+
+
+def _summary(setting: Any) -> Any:
+    if np.size(setting) > 3:
+        return "an array"
+    array = np.asarray(setting)
+    return (array if array.dtype.kind in "fiub" else array.astype(str)).tolist()

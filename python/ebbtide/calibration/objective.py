@@ -10,11 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.calibration.events import Events, Sources
-from ebbtide.calibration.settings import Setting, for_each, spread
+from ebbtide.calibration.settings import Setting, check_stand_in, for_each, spread
 from ebbtide.errors import InputError, Refused, RunError
+from ebbtide.files.matching import as_floats
 from ebbtide.program import Model
 from ebbtide.results import Result, as_gradient, warn_if_unchecked
-from ebbtide.run import Cluster, Options, Place, Progress, connected, diagnosed, watcher
+from ebbtide.run import Cluster, Options, Place, Progress, anchored, connected, diagnosed, watcher
 from ebbtide.summaries import LABEL_WIDTH, Summarised
 
 if TYPE_CHECKING:
@@ -41,8 +42,8 @@ class Objective(Summarised):
     ) -> None:
         self._native = Events(model, inputs, ranks, plain_ranks, options)
         self.wrt, self._dataset = self._native.wrt, self._native.datasets[0]
-        #: The inputs that the latest call gave other data, as they first were.
-        self._replaced: dict[str, Vector] = {}
+        #: The inputs that the latest call gave other data, as they first were, unless streamed.
+        self._replaced: dict[str, Vector | None] = {}
         self._has_warned = self._compares_once = False
         self._is_on_blocks = any(program.blocks == "yes" for program in self._native.programs)
         self._values: dict[str, Vector] = {}
@@ -57,7 +58,7 @@ class Objective(Summarised):
         self._outcomes: list[Any] = []
         self._turn = threading.Lock()
         self._watcher, self._stack = watcher(progress), ExitStack()
-        self._place = cluster, dir
+        self._place = anchored(cluster, dir)
         self._cluster = self._stack.enter_context(connected(cluster, dir))
 
     def __call__(self, values: Any, *, data: Mapping[str, Any] | None = None) -> tuple[float, Any]:
@@ -154,7 +155,7 @@ class Objective(Summarised):
         return slice(None) if (order[:-1] < order[1:]).all() else order
 
     def _in_models_order(self, values: Any) -> Vector:
-        given, vector = np.asarray(values, float), np.empty(sum(self._counts))
+        given, vector = as_floats(self._dataset, values), np.empty(sum(self._counts))
         if given.shape != vector.shape:
             raise InputError(
                 f"the values have shape {given.shape}, but there are {vector.size} free cells: "
@@ -186,15 +187,18 @@ class Objective(Summarised):
                 raise InputError(f"`{name}` shaped the program, so it needs a new objective")
             if name not in program.inputs:
                 raise InputError(f"the model reads no input `{name}`")
+            check_stand_in(data[name], name, self._dataset, program)
         fields = {name: spread("data", x, name, self._dataset) for name, x in data.items()}
         for name in data.keys() - self._replaced.keys():
             # The user's own array may have changed since.
-            first = self._native.elements(name)
-            self._replaced[name] = np.asarray(
-                self._dataset[name] if first is None else first, float
-            )
-        self._set(self._replaced | fields)
-        self._replaced = {name: self._replaced[name] for name in data}
+            self._replaced[name] = self._native.elements(name)
+        for name in self._replaced.keys() - data.keys():
+            if (first := self._replaced.pop(name)) is None:
+                self._native.stream_again(name)
+                self._values.pop(name, None)
+            else:
+                fields[name] = first
+        self._set(fields)
 
     def _whole(self, name: str, values: Mapping[str, Any]) -> Vector:
         """A field counts in all its cells that have numbers, and one number in the free cells."""
@@ -202,9 +206,10 @@ class Objective(Summarised):
         if name not in values:
             return np.array(first, float)
         given = values[name]
+        check_stand_in(given, name, self._dataset, self._native.programs[0])
         field = spread(name, given, name, self._dataset)
         is_field = isinstance(given, str) or np.ndim(given) > 0
-        counts = self._free[name] | (is_field & np.isfinite(field) & np.isfinite(first))
+        counts = self._free[name] | (is_field & np.isfinite(field))
         return np.where(counts, field, first)
 
     def _evaluate(self, *, explains: bool = True) -> tuple[float, Vector]:

@@ -38,7 +38,7 @@ class SavedCalibration(Calibration):
             name: np.full(arrays[name].shape, arrays.get(f"free cells of {name}", True), bool)
             for name in self._gone
         }
-        self.fields = {k: as_input(k, arrays[k], self._inputs.labels.get(k)) for k in self._free}
+        self.fields = {k: as_input(k, arrays[k], result._labels().get(k)) for k in self._free}
         columns = [arrays[f"history of {name}"].tolist() for name in Iteration._fields]
         self._record(
             np.concatenate([arrays[name][free] for name, free in self._free.items()]),

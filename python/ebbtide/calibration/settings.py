@@ -8,6 +8,9 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+from ebbtide.files.units import differ_in_scale, same_units, split_origin
+from ebbtide.program import TracedModel
+from ebbtide.tracing.looks import has_looked_at_units
 
 #: One value for all the inputs of `wrt`, or a dict by name. A value is a number, an array, or the
 #: name of an input that holds one.
@@ -26,12 +29,36 @@ def for_each(keyword: str, setting: Setting, wrt: list[str]) -> dict[str, Any]:
 
 
 def spread(keyword: str, value: Any, name: str, dataset: Dataset) -> NDArray[np.float64]:
-    """A value in every cell of the input `name`."""
-    shape = dataset[name].shape
+    """A value in every cell of the input `name`. All but a mask are in that input's units."""
+    shape = dataset.kind(name).shape
     try:
         if isinstance(value, str):
             are_named = dataset.label(value) and dataset.label(name)
             value = dataset.labelled(value, dataset[value]) if are_named else dataset[value]
-        return np.broadcast_to(dataset.arranged(name, value).astype(float), shape)
+        ours, theirs = _units(dataset, name), _stated(value)
+        if keyword != "mask" and differ_in_scale(ours, theirs):
+            raise ValueError(f"it is in `{theirs}`, and `{name}` is in `{ours}`: convert it")
+        return np.broadcast_to(dataset.arranged(name, value), shape)
     except (TypeError, ValueError) as error:
         raise InputError(f"`{keyword}` does not fit `{name}` of shape {shape}: {error}") from error
+
+
+def check_stand_in(value: Any, name: str, dataset: Dataset, program: TracedModel) -> None:
+    """For other values of an input, which run with no new trace."""
+    ours, theirs = _units(dataset, name), _stated(value)
+    are_dates = all(split_origin(units)[1] for units in (ours, theirs))
+    is_other = theirs and not are_dates and not same_units(ours, theirs)
+    if is_other and has_looked_at_units(program._program.notes, name):
+        raise InputError(
+            f"the units of `{name}` shaped this program as `{ours or None}`, and what is given for "
+            f"it is in `{theirs}`: convert it, or trace the model again"
+        )
+
+
+def _units(dataset: Dataset, name: str) -> str:
+    return str(getattr(dataset.label(name), "units", None) or "")
+
+
+def _stated(value: Any) -> str:
+    """As a model would see them."""
+    return str(value.attrs.get("units") or "") if hasattr(value, "dims") else ""

@@ -3,7 +3,7 @@
 import copy
 import os
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
@@ -14,38 +14,38 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import streams
+from ebbtide.files.arrays import as_numbers, as_variable
 from ebbtide.files.axes import Axes
-from ebbtide.files.grids import is_shifted, measure, same_cells, within_a_cell
+from ebbtide.files.clocks import Clock, clock_of, shared_clock
+from ebbtide.files.grids import is_shifted, measure, within_a_cell
 from ebbtide.files.labels import Label
-from ebbtide.files.ranges import decoded_in_memory
+from ebbtide.files.matching import beside_input
 from ebbtide.files.reading import (
     UNORDERED,
     File,
     Turns,
-    gathered,
+    in_library,
     is_npz,
     one_at_a_time,
     open_arrays,
+    reading,
     steadied,
     variables_of,
 )
-from ebbtide.files.roles import is_geographic, role_of_list, wraps
+from ebbtide.files.roles import is_geographic, role_of_list
 from ebbtide.files.series import check_indexes, times_of
+from ebbtide.files.sources import sources_of
 from ebbtide.files.strays import check_unknown, check_unnamed, stray_axis
 from ebbtide.files.streams import Box, Stream, precision_of
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
     LIMITS,
-    as_array,
     as_date,
-    check_needs_no_decoding,
     counted,
     date_after,
-    date_units,
     decoded,
     exceeds_floats,
     holds_times,
-    is_masked,
     unclear_zone,
 )
 from ebbtide.files.versions import Version
@@ -82,8 +82,12 @@ class Dataset:
     """Named arrays of numbers, in the layout that a model sees. Each is loaded when first asked
     for, and only once. A job streams a large one whose values nobody has asked for."""
 
-    @one_at_a_time()
-    def __init__(self, source: Source) -> None:
+    def __init__(self, source: Source, *, takes_turn: bool = True) -> None:
+        """A thread that reads for another call must not wait for that call's turn to end."""
+        with one_at_a_time() if takes_turn else nullcontext():
+            self._open(source)
+
+    def _open(self, source: Source) -> None:
         if not isinstance(source, Mapping | str | os.PathLike):
             raise InputError(
                 f"the inputs must be a dataset, a dict or a file, not {type(source).__name__}. "
@@ -91,8 +95,11 @@ class Dataset:
             )
         #: The arrays' file. A dataset in memory names none: it may have changed since it was read.
         self.path = None if isinstance(source, Mapping) else str(Path(source).absolute())
-        self._version = Version(Path(self.path)) if self.path else None
-        self._valid_range = source.valid_range if isinstance(source, File) else {}
+        with in_library():
+            self._version = Version(Path(self.path)) if self.path else None
+        #: The same file, if it has been saved again.
+        self._anew: Dataset | None = None
+        self._valid_range: Any = source.valid_range if isinstance(source, File) else {}
         self.let_go: Callable[[], None]
         self.source, self.let_go = (
             (steadied(source), lambda: None)
@@ -110,17 +117,22 @@ class Dataset:
             for name, x in ({} if is_npz(self.source) else self.variables).items()
             if hasattr(x, "dims")
         }
-        self._date_units = date_units(self._labelled.values())
+        arrays = () if is_npz(self.source) else self.variables.values()
+        self._sources = {self.path} if self.path else sources_of(source, *arrays)
+        #: For dates that have no units of their own.
+        self.clock_of_dates = shared_clock(self._labelled.values())
         self._coords = self._read_coords()
         #: With the variables that may be an axis's coordinate, though nothing declares it.
-        self._placing = self._coords | {
+        self.placing = self._coords | {
             name: self._read_coordinate(name)
             for name, x in self._labelled.items()
             if name not in self._coords and role_of_list(name, x)
         }
-        self.axes = Axes(self._labelled | self._placing, self._coords)
+        self.axes = Axes(self._labelled | self.placing, self._coords)
         self._loaded: dict[str, NDArray[Any]] = {}
         self._streams: dict[str, Stream | None] = {}
+        #: Of the loaded inputs that were dates or durations.
+        self._clocks: dict[str, Clock] = {}
         self._labels: dict[str, Label] = {}
         #: By their shape and their sides, the first of the maps that have been loaded.
         self._maps: dict[tuple[int, ...], dict[tuple[str, str], str]] = {}
@@ -140,8 +152,12 @@ class Dataset:
         return (name not in self._loaded and self._streams[name]) or self[name]
 
     def header(self) -> str:
-        """It is another once the file's header has been written again."""
-        return str(self._version)
+        """It is another once the file has been written again."""
+        return self._version.name if self._version else ""
+
+    def require_header(self, header: str) -> None:
+        if self._version and self._version.name != header:
+            raise self._version.refusal()
 
     def widen(self, names: Iterable[str]) -> None:
         """Only floats have gradients, yet a file may well hold its depths in whole metres."""
@@ -208,71 +224,16 @@ class Dataset:
     def arranged(self, name: str, given: Any) -> NDArray[Any]:
         """An array that goes with an input, such as its bounds, in the model's layout. Named axes
         are matched with the input's. A plain array is laid out as the input is stored."""
-        if hasattr(given, "dims") and not hasattr(given, "coords"):
-            import xarray
+        return beside_input(self, name, given)
 
-            given = xarray.DataArray(given)
-        if hasattr(given, "coords"):
-            given = given.copy(data=decoded_in_memory(given.variable, self._origins(given)).values)
-        elif is_masked(given):
-            given = np.ma.filled(given.astype(float), np.nan)
-        label = self.label(name)
-        if not is_npz(self.source):
-            own = self.labelled(name, self[name]) if label else self.variables[name]
-            check_indexes(f"what is given for `{name}`", given, {name: own}, cell_by_cell=True)
-        if label is None or not np.ndim(given):
-            return np.asarray(self._along_plain_coordinates(given))
-        if hasattr(given, "coords"):
-            given = self._on_axes_of(name, label, given)
-        if hasattr(given, "coords") and {*given.dims} <= {*label.dims}:
-            like = label._replace(turned=()).restore(np.broadcast_to(0.0, label.model_shape))
-            given = gathered({name: like, "given": given})["given"]
-            sizes = dict(zip(label.dims, label.shape, strict=True))
-            return label.arrange(np.broadcast_to(given.set_dims(sizes).values, label.shape))
-        if hasattr(given, "coords"):
-            is_placed = any(c.ndim for c in given.coords.values()) and label.coords
-            if is_placed or label.is_rearranged or {*given.dims} & {*label.dims}:
-                raise InputError(f"the axes {given.dims} are not those of `{name}`, {label.dims}")
-        turned = tuple(map(label.dims.index, label.turned))
-        return label.arrange(np.flip(np.broadcast_to(given, label.shape), turned))
-
-    def _along_plain_coordinates(self, given: Any) -> Any:
-        """Inputs that name no axes may still have the coordinates of a named array among them."""
-        for dim in [dim for dim in getattr(given, "indexes", ()) if dim in self.names]:
-            ours = self._read(dim, np.asarray)
-            if ours.shape == given[dim].shape and not same_cells(given[dim].values, ours):
-                given = given.isel({dim: slice(None, None, -1)})
-                if not same_cells(given[dim].values, ours):
-                    raise InputError(f"its coordinate `{dim}` is not the input `{dim}`")
-        return given
-
-    def _on_axes_of(self, name: str, label: Label, given: Any) -> Any:
-        """An array's time, y and x under the names that an input has for them."""
-        axes = Axes(gathered({"given": given}), given.coords)
-        roles = [self.axes.role(dim) for dim in label.dims]
-        for dim in [dim for dim in given.dims if dim not in label.dims]:
-            role = axes.role(dim)
-            if (
-                role is None
-                or roles.count(role) != 1
-                or label.dims[roles.index(role)] in given.dims
-            ):
-                continue
-            side = label.dims[roles.index(role)]
-            theirs, ours = axes.places(dim), self.axes.places(side)
-            if role != "time" and theirs and ours:
-                is_round = role == "x" and wraps(ours[0], self._placing.get(ours[0], ours[1]))
-                if len(theirs[1]) != len(ours[1]) or not within_a_cell(
-                    theirs[1], ours[1], wraps=is_round
-                ):
-                    raise InputError(f"`{theirs[0]}` is not the coordinate `{ours[0]}` of `{name}`")
-                if axes.descends(dim) != self.axes.descends(side):
-                    given = given.isel({dim: slice(None, None, -1)})
-                given = given.drop_vars([k for k, c in given.coords.items() if dim in c.dims])
-            elif role != "time" and (side in label.flipped or (theirs and axes.descends(dim))):
-                continue
-            given = given.drop_vars(side, errors="ignore").rename({dim: side})
-        return given
+    def clock(self, name: str) -> Clock | None:
+        """The units in which a model would take times that stand for an input."""
+        own = None if is_npz(self.source) else self.variables[name]
+        if name in self._labelled and clock_of(own)[0]:
+            return clock_of(own)
+        if name not in self._loaded and getattr(own, "dtype", np.dtype("O")).kind in "mMO":
+            self[name]
+        return self._clocks.get(name)
 
     def _read_coordinate(self, name: str) -> Any:
         return self._read(name, lambda x: _coordinate(x, self.valid_range(name)))
@@ -289,15 +250,20 @@ class Dataset:
             if key in declared or (x.ndim and any(is_geographic(role, key, x) for role in "yx"))
         }
 
-    @one_at_a_time()
     def _read(self, name: str, read: Callable[[Any], Any]) -> Any:
-        try:
-            return read(self.variables[name])
-        except Exception as error:
-            start = f"the input `{name}` cannot be read: "  # An array from `eb.open` has said so.
-            raise InputError(start + str(error).removeprefix(start)) from error
-        finally:
-            self.let_go()
+        given = None if is_npz(self.source) else self.variables.get(name)
+        with in_library() if self.path else reading(given):
+            try:
+                return read(self.variables[name])
+            except Exception as error:
+                start = f"the input `{name}` cannot be read: "  # One from `eb.open` has said so.
+                raise InputError(start + str(error).removeprefix(start)) from error
+            finally:
+                self.let_go()
+
+    def as_given(self, name: str) -> NDArray[Any]:
+        """An input that need not hold numbers, such as dates or the names of stations."""
+        return self._read(name, np.asarray)
 
     def as_stored(self, name: str) -> Any:
         """A variable's numbers in its own layout, whose axes may be in any order."""
@@ -306,43 +272,36 @@ class Dataset:
         return self._read(name, partial(self._numbers, name))
 
     def _numbers(self, name: str, given: Any) -> Any:
-        if not hasattr(given, "coords") and not hasattr(given, "encoding"):
-            check_needs_no_decoding(given)
-        array = given if hasattr(given, "dims") else as_array(given)
-        if not holds_times(array) and hasattr(array, "dims"):
-            if self.path is None:
-                return decoded_in_memory(array, self._origins(array))
-            return decoded(array, self.valid_range(name))
-        if not holds_times(array):
-            return array
-        if not hasattr(array, "dims"):
-            import xarray
-
-            array = xarray.Variable([f"dim_{i}" for i in range(array.ndim)], array)
-        return counted(array, self._date_units)
+        if self.path and name in self._labelled and not holds_times(given):
+            return decoded(given, self.valid_range(name))
+        array = as_variable(given)
+        numbers = as_numbers(array, self.clock_of_dates, sources_of(given) or self._sources)
+        if array.dtype.kind in "mMO" and numbers.dtype.kind != "O":
+            self._clocks[name] = numbers.attrs["units"], self.clock_of_dates[1]
+        return numbers
 
     def valid_range(self, name: str) -> str | None:
         return self._valid_range.get(name, self._valid_range.get(""))
 
-    def decoded(self, name: str, at: Any = ...) -> Any:
-        """A part of one of a file's variables, in the file's layout."""
-        part = self._read(name, lambda x: decoded(x[at], self.valid_range(name)))
-        if self._version:
-            self._version.require_unchanged()
-        return part
+    def part(self, name: str, at: tuple[Any, ...] | None = None, *, is_raw: bool = False) -> Any:
+        """The numbers of an input, or of a part of it, in its own layout."""
 
-    def _origins(self, array: Any) -> set[str]:
-        """The files that an array may have come from. After arithmetic, only coordinates tell."""
-        coords = *getattr(array, "coords", {}).values(), *self._coords.values()
-        return _sources(array) or self.sources() | _sources(*coords)
+        def read(given: Any) -> NDArray[Any]:
+            part = given if at is None else given[at]
+            return np.asarray(part if is_raw else self._numbers(name, part))
+
+        try:
+            return self._read(name, read)
+        finally:
+            if self._version:
+                self._version.require_unchanged(name, at)
 
     def sources(self) -> set[str]:
         """The files that the inputs are known to be from."""
-        return {self.path} if self.path else _sources(self.source, *self._labelled.values())
+        return self._sources
 
     def texts(self, name: str) -> list[Any]:
-        """An input that need not hold numbers, such as the names of stations."""
-        return self._read(name, lambda x: np.asarray(x).tolist())
+        return self.as_given(name).tolist()
 
     def _first_coordinate(self, name: str, *, own: bool = False) -> Any:
         """That of an input's first axis, in the model's direction. Unless it must be the axis's
@@ -352,7 +311,7 @@ class Dataset:
             return None if own or is_npz(self.source) else times_of(self.variables.get(name))
         dim = label.order[0]
         key = dim if own else self.axes.times(dim)
-        found = label.coords.get(key, None if key == dim else self._placing.get(key))
+        found = label.coords.get(key, None if key == dim else self.placing.get(key))
         return found[::-1] if found is not None and dim in label.flipped else found
 
     def along(self, name: str, *, own: bool = False) -> tuple[NDArray[Any], bool] | None:
@@ -362,7 +321,7 @@ class Dataset:
         if coordinate is None:
             return None
         if holds_times(coordinate):
-            coordinate = counted(coordinate, self._date_units)
+            coordinate = counted(coordinate, self.clock_of_dates)
         if coordinate.dtype.kind not in "fiu":
             return None
         units = str(coordinate.attrs.get("units", ""))
@@ -438,15 +397,10 @@ class Dataset:
         if name not in self.names:
             raise InputError(f"there is no input named `{name}`, only {', '.join(self.names)}")
         label = self.label(name)
-        given = self._read(name, lambda x: np.asanyarray(self._numbers(name, x)))
-        if self._version:
-            self._version.require_unchanged()
-        array = np.asarray(given)
+        array = self.part(name)
         kind = {"f": np.float64, "i": np.int64, "u": np.int64, "b": np.bool_}.get(array.dtype.kind)
         if kind is None:
             raise InputError(f"the input `{name}` must hold real numbers, not {array.dtype}")
-        if is_masked(given):
-            array, kind = np.where(given.mask, np.nan, array), np.float64
         if kind is np.int64 and array.size and exceeds_floats(array):
             raise InputError(f"the input `{name}` holds integers beyond 2**53")
         self._check_layout(name, array.shape)
@@ -465,21 +419,31 @@ class Dataset:
         if label and not self.path and stored.attrs.keys() & LIMITS:
             return None  # All of it is held against its file.
 
-        def read(box: Box) -> NDArray[Any]:
-            at = label.stored_box(box) if label else box
-            part = self._read(name, lambda x: np.asarray(self._numbers(name, x[at])))
-            if self._version:
-                self._version.require_unchanged()
-            return label.arrange(part) if label else part
-
-        first = read((slice(0, 1),) * stored.ndim)
+        first = self._box(name, (slice(0, 1),) * stored.ndim)
         if first.dtype.kind != "f":
             return None
         self._check_layout(name, stored.shape)
-        reading = label and (label.order, label.flipped, label.edges, self.valid_range(name))
-        version = self._version.of_array(name, reading) if self._version else None
+        how = label and (label.order, label.flipped, label.edges, self.valid_range(name))
+        version = self._version.of_array(name, how) if self._version else None
         shape = label.model_shape if label else stored.shape
-        return Stream(shape, precision_of(stored, first.dtype), version, read)
+        reads = partial(self._box, name), partial(self._box_again, name, shape)
+        return Stream(shape, precision_of(stored, first.dtype), version, *reads)
+
+    def _box(self, name: str, box: Box) -> NDArray[Any]:
+        label = self.label(name)
+        part = self.part(name, label.stored_box(box) if label else box)
+        return label.arrange(part) if label else part
+
+    def _box_again(self, name: str, shape: tuple[int, ...], box: Box) -> NDArray[Any]:
+        """From the file as it now is."""
+        try:
+            return (self._anew or self)._box(name, box)
+        except InputError:
+            anew = self.path and Dataset(File(self.path, self._valid_range))
+            if not anew or getattr(anew.label(name), "model_shape", None) != shape:
+                raise
+        self._anew = anew
+        return anew._box(name, box)
 
     def _check_layout(self, name: str, shape: tuple[int, ...]) -> None:
         label = self.label(name)
@@ -520,7 +484,7 @@ class Dataset:
             if not ours or not theirs or ours[0] == theirs[0]:
                 continue
             one, another = (
-                measure(role, x[0], self._placing.get(x[0], self.variables[x[0]]))
+                measure(role, x[0], self.placing.get(x[0], self.variables[x[0]]))
                 for x in (ours, theirs)
             )
             a, b = ours[1][: len(theirs[1])], theirs[1][: len(ours[1])]
@@ -545,12 +509,6 @@ class Dataset:
             )
 
 
-def _sources(*holders: Any) -> set[str]:
-    """The files that xarray says they were read from."""
-    sources = {getattr(x, "encoding", {}).get("source") for x in holders}
-    return {x for x in sources if isinstance(x, str)}
-
-
 def _told_apart(dims: tuple[str, ...]) -> tuple[str, ...]:
     """A covariance has one axis twice, which xarray cannot work with."""
     counts = [dims[: at + 1].count(dim) for at, dim in enumerate(dims)]
@@ -560,7 +518,7 @@ def _told_apart(dims: tuple[str, ...]) -> tuple[str, ...]:
 def _coordinate(variable: Any, valid_range: str | None = None) -> Any:
     """Dates stay dates, for results. Numbers that cannot be decoded matter only if read, and
     the holes that a range makes are refused where they matter."""
-    variable = variable.to_base_variable().compute()
+    variable = variable.to_base_variable().compute().copy()  # The user may change theirs.
     with suppress(ValueError):
         variable = decoded(variable, valid_range or "apply")
     return variable

@@ -49,6 +49,11 @@ class Label(NamedTuple):
         return {*self.flipped, *self.turned, *swapped}
 
     @property
+    def reversed(self) -> set[str]:
+        """The axes that the user's array and the model's run along from opposite ends."""
+        return {*self.flipped, *self.edges} ^ {*self.turned}
+
+    @property
     def layout(self) -> tuple[bool, bool, bool]:
         """Of a map's two sides: whether they are stored transposed, and whether each is flipped."""
         *_, y, x = self.order
@@ -76,6 +81,12 @@ class Label(NamedTuple):
             else cells[d]
             for d, n in zip(self.dims, self.shape, strict=True)
         )
+
+    def users_cell(self, index: list[int]) -> list[int]:
+        """Where `restore` puts this cell of the model's."""
+        cells = dict(zip(self.order, index, strict=True))
+        sizes = zip(self.dims, self.shape, strict=True)
+        return [n - 1 - cells[dim] if dim in self.reversed else cells[dim] for dim, n in sizes]
 
     def restore(self, values: NDArray[Any]) -> "xarray.DataArray":
         """From the model's layout to the user's, with its coordinates."""

@@ -1,11 +1,22 @@
 """Arrays of which xarray reads only the part that is used. Importing this imports xarray."""
 
+import copy
+import os
+import uuid
 from collections.abc import Callable
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
+import xarray
 from xarray.backends import BackendArray
 from xarray.core import indexing
+
+from ebbtide.files.sources import overlap
+
+layers: Any = indexing
+#: The file of each array that may still be read.
+IN_USE: WeakKeyDictionary[object, str] = WeakKeyDictionary()
 
 
 class _Unread(BackendArray):
@@ -24,8 +35,63 @@ class _Unread(BackendArray):
         return self
 
 
-def lazily(shape: tuple[int, ...], dtype: Any, read: Callable[..., Any]) -> Any:
-    """As in a dataset that xarray opens, it is kept once it is read, and may then be changed."""
-    layers: Any = indexing
+class _Local(indexing.CopyOnWriteArray):
+    """Its file has no name, so another process gets its values. It is no `MemoryCachedArray`, since
+    xarray's copies of those lose their class."""
+
+    __slots__ = ()
+
+    def get_duck_array(self) -> Any:
+        values = self.array.get_duck_array()
+        self.array, self._copied = layers.as_indexable(np.asarray(values)), True
+        return values
+
+    def transpose(self, order: Any) -> Any:
+        return type(self)(self.array.transpose(order))
+
+    def __reduce__(self) -> Any:
+        return np.asarray, (np.asarray(self.array),)
+
+    def __copy__(self) -> Any:
+        return type(self)(self.array)
+
+    def __deepcopy__(self, memo: Any) -> Any:
+        return type(self)(copy.deepcopy(self.array, memo))
+
+    def __dask_tokenize__(self) -> str:
+        """dask would pickle it for a name."""
+        return uuid.uuid4().hex
+
+
+def lazily(
+    shape: tuple[int, ...], dtype: Any, read: Callable[..., Any], *, is_local: bool = False
+) -> Any:
+    """As in a dataset that xarray opens, it is kept once it is read, and may then be changed.
+    `read` is pickled with it, unless that `is_local`."""
     unread = layers.LazilyIndexedArray(_Unread(shape, dtype, read))
-    return layers.MemoryCachedArray(layers.CopyOnWriteArray(unread))
+    return _Local(unread) if is_local else layers.MemoryCachedArray(layers.CopyOnWriteArray(unread))
+
+
+class Dataset(xarray.Dataset):  # type: ignore[no-untyped-call]
+    """xarray empties a file before it reads the arrays that it is to write there."""
+
+    __slots__ = ()
+
+    def to_netcdf(self, path: Any = None, *more: Any, **options: Any) -> Any:
+        return xarray.Dataset.to_netcdf(self._apart_from(path), path, *more, **options)
+
+    def to_zarr(self, store: Any = None, *more: Any, **options: Any) -> Any:
+        return xarray.Dataset.to_zarr(self._apart_from(store), store, *more, **options)
+
+    def _apart_from(self, target: Any) -> Any:
+        is_path = isinstance(target, str | os.PathLike)
+        is_read = is_path and any(
+            overlap(x, os.path.expanduser(target)) for x in {*IN_USE.values()}
+        )
+        return self.load() if is_read else self
+
+
+def guarded(dataset: Any) -> Any:
+    """Makes it safe to save over a file that it has yet to read."""
+    dataset.__class__ = Dataset
+    return dataset

@@ -1,12 +1,19 @@
 """Files as xarray datasets whose numbers are those that a model would see."""
 
 import os
+from functools import lru_cache
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
+
 from ebbtide.errors import InputError
+from ebbtide.files import streams
+from ebbtide.files.clocks import dated
 from ebbtide.files.dataset import Dataset
-from ebbtide.files.reading import File, ValidRange, is_npz, one_at_a_time
-from ebbtide.files.values import FILLS, LIMITS, PACKING, UNCLEAR_FILL
+from ebbtide.files.joining import joined
+from ebbtide.files.ranges import parts_of
+from ebbtide.files.reading import UNORDERED, File, ValidRange, is_npz, one_at_a_time
+from ebbtide.files.values import FILLS, LIMITS, PACKING, UNCLEAR_FILL, UnclearFillError, decoded
 
 if TYPE_CHECKING:
     import xarray
@@ -19,66 +26,130 @@ APPLIED = {*PACKING, *FILLS, *LIMITS, UNCLEAR_FILL}
 def open(paths: Path | list[Path], *, valid_range: ValidRange = None) -> "xarray.Dataset":
     """Opens a NetCDF or Zarr file, or joins several by their coordinates. Its arrays are unpacked,
     with NaN for all that is missing and no valid range left, so any arithmetic on them is safe.
+    They are read as they are used.
 
     `valid_range` settles values outside a range that are no flags or marks: `"apply"` makes them
     NaN, and `"ignore"` keeps them. A dict says so for some arrays by name.
     """
-    import xarray
+    from ebbtide.files.lazy import guarded
 
     listed = [paths] if isinstance(paths, str | os.PathLike) else [*paths]
     files = [_opened(File(path, valid_range)) for path in listed]
     if not files:
         raise InputError("`eb.open` was given no files")
-    if len(files) == 1:
-        return files[0]
-    how: Any = {"data_vars": "minimal", "coords": "minimal", "compat": "equals", "join": "exact"}
-    try:
-        joined: Any = xarray.combine_by_coords(files, combine_attrs="drop_conflicts", **how)
-    except ValueError as error:
-        raise InputError(
-            f"these files cannot be joined by their coordinates: {error}. Open each with "
-            "`eb.open`, and join them with `xarray.concat`"
-        ) from error
-    joined.set_close(lambda: [file.close() for file in files])
-    return joined
+    return guarded(joined(files) if files[1:] else files[0])
 
 
 def _opened(file: File) -> Any:
-    import xarray
-
     dataset = Dataset(file)
     if is_npz(dataset.source):
         raise InputError(f"{dataset.path} names no axes: open it with `np.load`")
+    variables = {k: _unread(dataset, k, _widest(x)) for k, x in dataset.variables.items()}
+    times = {}
+    for name, x in variables.items():
+        try:
+            times[name] = dated(x)
+        except ValueError as error:
+            raise InputError(f"`{name}` of {dataset.path} cannot be read: {error}") from error
+    for name, x in variables.items():  # CF's bounds have the units of their coordinate.
+        bounds = str(x.attrs.get("bounds"))
+        if times[name] is not x and bounds in variables:
+            clock = {key: x.attrs[key] for key in ("units", "calendar") if key in x.attrs}
+            variables[bounds].attrs = clock | variables[bounds].attrs
+            times[bounds] = dated(variables[bounds])
+    return _like(dataset, times)
+
+
+def as_seen(dataset: Dataset) -> Any:
+    """A file's arrays as a model sees them, with times as numbers. Only large ones stay unread."""
+    from ebbtide.files.lazy import guarded
+
+    variables = {name: _as_seen(dataset, name) for name in dataset.names}
+    small = [x.load() for x in variables.values() if x.size < streams.LEAST_ELEMENTS]
+    seen = _like(dataset, variables)
+    seen.encoding = {key: x for key, x in seen.encoding.items() if key in ("source", UNORDERED)}
+    return seen if len(small) == len(variables) else guarded(seen)
+
+
+def _as_seen(dataset: Dataset, name: str) -> Any:
+    """One that cannot be decoded stays as it is stored, and matters only if a model reads it."""
+    stored, word = _unread(dataset, name, None), dataset.valid_range(name)
+    stated = stored.attrs.keys() | stored.encoding.keys()
+    try:
+        dtype = decoded(stored[(slice(1),) * stored.ndim], word).dtype
+        # Otherwise no value can be in doubt, or change the type.
+        if dtype.kind in "iu" or stated & {*LIMITS, UNCLEAR_FILL, "_Unsigned"}:
+            dtype = np.result_type(*{decoded(part, word).dtype for part in parts_of(stored)})
+        return _unread(dataset, name, dtype)
+    except UnclearFillError as error:
+        stored.attrs[UNCLEAR_FILL] = error.fill  # The doubt must go with it into another file.
+    except ValueError:
+        pass
+    return stored
+
+
+def _like(dataset: Dataset, variables: dict[str, Any]) -> Any:
+    import xarray
+
     source: Any = dataset.source
-    variables = {name: _variable(dataset, name) for name in source.variables}
-    plain = xarray.Dataset(variables, attrs=source.attrs).set_coords(list(source.coords))
-    opened = xarray.decode_cf(plain, mask_and_scale=False, decode_timedelta=False)
-    opened.encoding = source.encoding | {"source": dataset.path}
-    opened.set_close(dataset.let_go)
-    return opened
+    made = xarray.Dataset(variables, attrs=source.attrs).set_coords(list(source.coords))
+    made.encoding = source.encoding | {"source": dataset.path}
+    return made
 
 
-def _variable(dataset: Dataset, name: str) -> Any:
+def _widest(stored: Any) -> np.dtype[Any]:
+    """An unread array's type cannot depend on its values."""
+    changes = PACKING if stored.dtype.kind == "f" else APPLIED
+    is_kept = stored.dtype.kind not in "fiu" or stored.attrs.keys().isdisjoint(changes)
+    return stored.dtype if is_kept else np.dtype(float)
+
+
+def _unread(dataset: Dataset, name: str, dtype: np.dtype[Any] | None) -> Any:
+    """Decoded to this type, or with none, as it is stored."""
     import xarray
 
     from ebbtide.files.lazy import lazily
 
-    stored = dataset.variables[name]
-    if stored.dtype.kind not in "fiu":
-        return stored
-    is_whole = stored.dtype.kind != "f" and not APPLIED & stored.attrs.keys()
+    stored, source = dataset.variables[name], {"source": dataset.path}
+    if dtype is None or stored.dtype.kind not in "fiu":
+        data = lazily(stored.shape, stored.dtype, _Array(dataset, name, None))
+        return xarray.Variable(stored.dims, data, stored.attrs, stored.encoding | source)
+    data = lazily(stored.shape, dtype.newbyteorder("="), _Array(dataset, name, dtype))
+    attrs = {key: x for key, x in stored.attrs.items() if key not in APPLIED}
+    encoding = {key: x for key, x in stored.encoding.items() if key == "coordinates"}
+    return xarray.Variable(stored.dims, data, attrs, encoding | source)
 
-    def read(at: Any) -> Any:
-        part = dataset.decoded(name, at)
-        if is_whole and part.dtype.kind == "f":
+
+class _Array:
+    """Reads parts of an array of one version of a file, in whichever process."""
+
+    def __init__(self, dataset: Dataset, name: str, dtype: np.dtype[Any] | None) -> None:
+        file = str(dataset.path), dataset.valid_range(name), dataset.header()
+        self.__setstate__((file, name, dtype))
+        self._dataset: Dataset | None = dataset
+
+    def __getstate__(self) -> tuple[Any, ...]:
+        return self._file, self._name, self._dtype
+
+    def __setstate__(self, state: tuple[Any, ...]) -> None:
+        from ebbtide.files.lazy import IN_USE
+
+        (self._file, self._name, self._dtype), self._dataset = state, None
+        IN_USE[self] = self._file[0]
+
+    def __call__(self, at: tuple[Any, ...]) -> Any:
+        dataset = self._dataset or _reopened(*self._file)
+        part = dataset.part(self._name, at, is_raw=self._dtype is None)
+        if self._dtype and self._dtype.kind != "f" and part.dtype.kind == "f":
             raise InputError(
-                f"`{name}` has cells that were never written, and integers cannot be NaN: give it "
-                f"a `missing_value`, or give {dataset.path} itself as the inputs"
+                f"`{self._name}` has cells that were never written, and integers cannot be NaN: "
+                f"give it a `missing_value`, or give {dataset.path} itself as the inputs"
             )
         return part
 
-    is_plain = is_whole or (stored.dtype.kind == "f" and stored.attrs.keys().isdisjoint(PACKING))
-    data = lazily(stored.shape, stored.dtype.newbyteorder("=") if is_plain else float, read)
-    attrs = {key: x for key, x in stored.attrs.items() if key not in APPLIED}
-    encoding = {key: x for key, x in stored.encoding.items() if key == "coordinates"}
-    return xarray.Variable(stored.dims, data, attrs, encoding | {"source": dataset.path})
+
+@lru_cache(maxsize=16)
+def _reopened(path: str, valid_range: ValidRange, header: str) -> Dataset:
+    dataset = Dataset(File(path, valid_range), takes_turn=False)
+    dataset.require_header(header)
+    return dataset

@@ -6,31 +6,34 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, check_not_computed, decoded
+from ebbtide.files.reading import in_library
+from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, decoded
 from ebbtide.files.versions import is_hdf5, netcdf_store
 
-CELLS_AT_ONCE = 2**24
+CELLS_AT_ONCE = 2**22
 
 
 def decoded_in_memory(given: Any, sources: set[str]) -> Any:
     """Flags are the values that a file's range leaves out. Once an array has been changed, no range
-    finds them. So if one of its `sources` has any, the array must be that file's own."""
+    finds them, and xarray forgets all but one of the files that went into it. So an array that
+    bears a range must be shown to be the own of one of its `sources`. An axis has no flags."""
     limits = {key: given.attrs[key] for key in LIMITS if key in given.attrs}
-    if not limits:
+    if not limits or given.dtype.kind not in "fiu":
         return decoded(given)
-    with closing(_with_limits(sources, limits, is_raw=False)) as stored:
-        flag = next((flag for x in stored for flag in _flags(x)), None)
-    if flag is None:
+    if hasattr(given, "level_names"):
         return decoded(given, is_as_stored=False)
-    is_raw = any(key in given.attrs for key in (*PACKING, *FILLS))
-    with closing(_with_limits(sources, limits, is_raw)) as stored:
-        # xarray drops the encoding in arithmetic, unless that is done in place.
-        if "dtype" in given.encoding and any(_holds_all(x, given.values) for x in stored):
-            return decoded(given)
+    # xarray drops the encoding in arithmetic, unless that is done in place.
+    if "dtype" in given.encoding:
+        values, is_raw = given.values, any(key in given.attrs for key in (*PACKING, *FILLS))
+        with in_library(), closing(_with_limits(sources, limits, is_raw)) as stored:
+            is_own = any(_holds_all(x, values) for x in stored)
+        if is_own:
+            return decoded(given.copy(deep=False, data=values))
     raise ValueError(
-        f"its file has flags outside its valid range, such as {flag:g}, and it has been changed or "
-        "joined since, so they may have become values. Open its files with `eb.open`, which makes "
-        "them NaN first"
+        "it bears a valid range, but has been changed or joined since it was read, or is from no "
+        "known file. If its file has flags outside that range, they may have become values. Open "
+        "its files with `eb.open`, which makes them NaN first. If it has none, delete "
+        "`valid_range`, `valid_min` and `valid_max` from its attributes"
     )
 
 
@@ -51,22 +54,15 @@ def _with_limits(
                     yield x
 
 
-def _flags(stored: Any) -> Iterator[float]:
-    check_not_computed(stored)
-    for part in _parts(stored):
-        values = part.values
-        yield from values[np.isnan(decoded(part, "apply").values) & (values == values)][:1]
-
-
 def _holds_all(stored: Any, values: Any) -> bool:
     left = np.unique(values[values == values])
-    for part in _parts(stored):
+    for part in parts_of(stored):
         if not (left := left[~np.isin(left, part.values)]).size:
             break
     return not left.size
 
 
-def _parts(stored: Any) -> Iterator[Any]:
+def parts_of(stored: Any) -> Iterator[Any]:
     """A long record is read a little at a time."""
     rows = max(1, CELLS_AT_ONCE * len(stored) // stored.size) if stored.ndim and stored.size else 0
     parts = (stored[at : at + rows] for at in range(0, len(stored), rows)) if rows else [stored]

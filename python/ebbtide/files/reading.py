@@ -3,13 +3,14 @@
 import os
 import threading
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
 
 from ebbtide.errors import InputError
+from ebbtide.files.clocks import clock_of, timed_as
 from ebbtide.files.grids import same_cells, within_a_cell
 from ebbtide.files.roles import is_geographic, may_be_degrees
 from ebbtide.files.values import AS_NUMBERS, UNCLEAR_FILL, is_a_mark
@@ -25,7 +26,7 @@ ORDER = "order_of_inputs"
 Turns = dict[str, tuple[str, ...]]
 #: What to do with values outside a valid range: in all arrays, or in some by name.
 ValidRange = Literal["apply", "ignore"] | Mapping[str, str] | None
-_FILES = threading.RLock()
+_CALLS, _LIBRARY = threading.RLock(), threading.RLock()
 
 
 class File(os.PathLike[str]):
@@ -45,9 +46,25 @@ class File(os.PathLike[str]):
 
 
 @contextmanager
+def in_library() -> Iterator[None]:
+    """The NetCDF library crashes if two threads are in it, even with different files. Whoever holds
+    this waits for no other thread."""
+    with _LIBRARY:
+        yield
+
+
+@contextmanager
 def one_at_a_time() -> Iterator[None]:
-    """The NetCDF library crashes if two threads are in it, even with different files."""
-    with _FILES:
+    """A user's lazy array may enter the library at any time, so calls that read one take turns with
+    those that open files. It may be computed by other threads, which only need `in_library`."""
+    with _CALLS:
+        yield
+
+
+@contextmanager
+def reading(given: Any) -> Iterator[None]:
+    """For the values of a user's array. Of those, only netCDF4's own take no lock themselves."""
+    with one_at_a_time(), in_library() if hasattr(given, "set_auto_mask") else nullcontext():
         yield
 
 
@@ -57,7 +74,7 @@ def format_of(path: Path) -> str:
     return FORMATS[path.suffix.lower()]
 
 
-@one_at_a_time()
+@in_library()
 def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
     """A file's arrays, unread, and a function that lets go of it until one of them is read. A
     NetCDF file cannot be written again while it is open."""
@@ -70,7 +87,8 @@ def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
         import xarray
 
         if kind == "zarr":
-            return _open_zarr(path), lambda: None
+            # xarray would take out a `..` by its letters, which is wrong after a link.
+            return _open_zarr(path.resolve()), lambda: None
         store = netcdf_store(path)
         try:
             if store.ds.disk_format == "NETCDF3" and not _is_whole(path, store.ds):
@@ -187,16 +205,16 @@ def gathered(arrays: Mapping[Any, Any], turns: Turns | None = None) -> dict[str,
     given the direction of the first, and `turns` gets the axes that this has turned round."""
     found = {str(name): x for name, x in arrays.items()}
     first: dict[str, tuple[str, Any]] = {}
-    origins: dict[str, str] = {}
+    clocks: dict[Any, Any] = {}
     places: dict[Any, tuple[str, Any]] = {}
     for name, given in found.items():
         if not hasattr(given, "coords"):
             continue
-        x, turned = _on_known_places(name, given, places)
+        x, turned = _on_known_places(name, _on_known_clocks(given, clocks), places)
         for dim in x.indexes:
             other, expected = first.setdefault(dim, (name, x[dim].values))
-            units = str(x[dim].attrs.get("units"))
-            if " since " in units and origins.setdefault(dim, units) != units:
+            units = {clock_of(c)[0] for c in (x[dim], clocks[dim]) if "units" in c.attrs}
+            if sum(" since " in each for each in units) > 1:
                 raise InputError(
                     f"the inputs `{name}` and `{other}` count `{dim}` in different units: open "
                     "them with their times decoded"
@@ -222,6 +240,14 @@ def gathered(arrays: Mapping[Any, Any], turns: Turns | None = None) -> dict[str,
         elif key in variables and values.dtype.kind in "fiuM" and (values[:1] > values[-1:]).any():
             raise InputError(f"the input `{key}` is not the coordinate `{key}` of `{other}`")
     return variables | {key: c for key, c in coords.items() if key not in variables}
+
+
+def _on_known_clocks(x: Any, known: dict[Any, Any]) -> Any:
+    """With its times in the form that their coordinate had when it was first seen."""
+    own = {key: c for key, c in x.coords.variables.items() if c.ndim}
+    timed = {key: timed_as(c, known.setdefault(key, c)) for key, c in own.items()}
+    changed = {key: c for key, c in timed.items() if c is not own[key]}
+    return x.assign_coords(changed) if changed else x
 
 
 def _check_unplaced(arrays: Mapping[Any, Any], turned: str, sizes: dict[Any, int]) -> None:

@@ -23,6 +23,8 @@ class Stream(NamedTuple):
     precision: Any
     version: dict[str, str] | None
     read_box: Callable[[Box], NDArray[Any]]
+    #: Once it has a hash, which guards its values. Its file may have been saved again.
+    read_box_again: Callable[[Box], NDArray[Any]]
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -39,7 +41,9 @@ class Stream(NamedTuple):
         return parts[0] if len(parts) == 1 else np.concatenate(parts)
 
     def native(self) -> Any:
-        return _native.Stream(self.shape, json.dumps([self.precision, self.version]), self.read)
+        """It keeps the hash of its first reading, for all the jobs that it serves."""
+        facts, later = json.dumps([self.precision, self.version]), self.read_box_again
+        return _native.Stream(self.shape, facts, self.read, self._replace(read_box=later).read)
 
 
 def _boxes(shape: tuple[int, ...], start: int, stop: int) -> Iterator[Box]:

@@ -25,6 +25,12 @@ LONGER = {
     **dict.fromkeys(["yr", "year", "years"], 31556925.9747),
     **dict.fromkeys(["common_year", "common_years"], 365 * 86400.0),
 }
+SPELLINGS = {
+    **dict.fromkeys(["kelvin", "degk", "degrees_k"], "K"),
+    **dict.fromkeys(["celsius", "degc", "degree_c", "degrees_c"], "degC"),
+    **dict.fromkeys(["degree_celsius", "degrees_celsius"], "degC"),
+    **{f"degree_{way}": f"degrees_{way}" for way in ("north", "east")},
+}
 PREFIXES = {
     **{"m": 1e-3, "milli": 1e-3, "n": 1e-9, "nano": 1e-9, "k": 1e3, "kilo": 1e3},
     **dict.fromkeys(["u", "\N{MICRO SIGN}", "\N{GREEK SMALL LETTER MU}", "micro"], 1e-6),
@@ -49,3 +55,25 @@ def seconds_in(unit: str) -> float | None:
     for prefix, factor in PREFIXES.items():
         known = {prefix + x: factor for x, seconds in SECONDS.items() if seconds == 1} | known
     return count * known[name] if name in known else None
+
+
+def differ_in_scale(one: str, other: str) -> bool:
+    """Whether they are two lengths, or two spans of time, of different sizes."""
+    pairs = [METRES.get(x.strip().lower()) for x in (one, other)], [*map(seconds_in, (one, other))]
+    return any(a and b and a != b for a, b in pairs)
+
+
+def same_units(one: str, other: str) -> bool:
+    """Whether they differ only in their spelling, as `m/s` and `metres s**-1` do."""
+    return _factors(one) == _factors(other)
+
+
+def _factors(units: str) -> list[tuple[object, int]]:
+    """Its words, each with its power."""
+    factors: list[tuple[object, int]] = []
+    text = re.sub(r"(?<=[^\W\d])(\*\*|\^)", "", units)
+    for over, word, power, other in re.findall(r"(/\s*)?([^\W\d]+)(-?\d+)?[.*]?|(\S)", text):
+        sizes = METRES.get(word), SECONDS.get(word)
+        unit = sizes if any(sizes) else SPELLINGS.get(word.lower(), word or other)
+        factors.append((unit, int(power or 1) * (-1 if over else 1)))
+    return factors

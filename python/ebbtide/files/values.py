@@ -8,11 +8,13 @@ import datetime
 import re
 import sys
 import warnings
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+from ebbtide.files.units import seconds_in
 
 PACKING = ("scale_factor", "add_offset", "_Unsigned")
 FILLS = ("_FillValue", "missing_value")
@@ -275,6 +277,12 @@ def check_not_computed(variable: Any) -> None:
     the range and the flags of the integers, which then find nothing."""
     flags = np.ravel(variable.attrs.get("flag_values", []))
     stored = np.dtype(variable.encoding.get("dtype", int))
+    limits = [np.asarray(variable.attrs[key]).dtype for key in LIMITS if key in variable.attrs]
+    # Wider integers are what a writer gets who leaves out the decimal point.
+    if stored.kind == "f" and any(x.kind in "iu" and x.itemsize <= 2 for x in limits):
+        raise ValueError(
+            f"it is stored as floats, and its valid range is that of packed integers, so {MIXED}"
+        )
     if stored.kind == "f" and flags.dtype.kind in "iu":
         low, high = _valid_ends(variable.attrs, stored, {})
         if ((flags < low) | (flags > high)).any():
@@ -317,18 +325,6 @@ def holds_times(array: Any) -> bool:
     return array.size > 0 and isinstance(np.asarray(array).flat[0], kinds)
 
 
-def date_units(variables: Iterable[Any]) -> tuple[str, str]:
-    """The units and calendar for dates that have none: those of the others if they agree, so that
-    all can be compared."""
-    stated = {_clock(x.attrs | x.encoding) for x in variables}
-    stated = {clock for clock in stated if " since " in clock[0]}
-    return stated.pop() if len(stated) == 1 else UNIX_TIME
-
-
-def _clock(attrs: Mapping[str, Any]) -> tuple[str, str]:
-    return str(attrs.get("units")), str(attrs.get("calendar", "standard"))
-
-
 def counted(variable: Any, clock: tuple[str, str]) -> Any:
     """Dates or durations as numbers, in the units of their file. Dates with none take `clock`."""
     import cftime
@@ -341,9 +337,14 @@ def counted(variable: Any, clock: tuple[str, str]) -> Any:
     first = times[0] if times.size else None
     if times.dtype.kind == "m" or isinstance(first, datetime.timedelta):
         units = encoding.get("units", "seconds")
-        counts = pandas.to_timedelta(times) / pandas.Timedelta(1, units)
+        if not (seconds := seconds_in(units)):
+            raise ValueError(
+                f"its durations are to be counted in `{units}`, which is no known unit"
+            )
+        counts = pandas.to_timedelta(times) / pandas.Timedelta(round(1e9 * seconds))
     else:
-        units, calendar = _clock(encoding) if "units" in encoding else clock
+        own = str(encoding.get("units")), str(encoding.get("calendar", "standard"))
+        units, calendar = own if "units" in encoding else clock
         if isinstance(first, cftime.datetime):
             counts = cftime.date2num(times, units, first.calendar)
         else:

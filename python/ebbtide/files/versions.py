@@ -1,14 +1,18 @@
 """A file may be replaced while it is in use. All that is read must be of its present version."""
 
+import ctypes
 import fcntl
 import gc
 import hashlib
 import os
+import sys
 import time
+from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache, cached_property
+from itertools import product
 from pathlib import Path
 from typing import Any
-from weakref import WeakSet
 
 import numpy as np
 
@@ -17,61 +21,108 @@ from ebbtide.errors import InputError
 HDF5 = b"\x89HDF"
 ZARR_HEADERS = "zarr.json", ".zarray", ".zattrs"
 COARSEST_TICK_NS = 2 * 10**9
-_IMAGES: WeakSet[Any] = WeakSet()
+#: These write no page back, and so never note a later write through a map.
+IN_MEMORY = "tmpfs", "ramfs", "hugetlbfs"
+NC_DISKLESS = 0x8
 
 
 class Version:
-    """That of a file's header, which is read long before its values. An `.npz` stays open."""
+    """That of a file as it was opened, long before its values are read. An `.npz` stays open."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
-        if is_hdf5(path) and _modes_held(path) - {os.O_RDONLY}:
-            _flush_handles(path)
+        self._path, self._is_store = path, path.is_dir()
+        is_npz = path.suffix.lower() == ".npz"
+        if path.is_file() and not is_npz:
+            flush_writers(path)
         files = [x for name in ZARR_HEADERS for x in path.glob(f"*/{name}")] or [path]
-        self._stamps = {x: _stamp(x) for x in files if x.suffix.lower() != ".npz"}
+        self._headers = {str(x): _stamp(x) for x in files if not is_npz}
+        names = {x.parent.name for x in files if x != path}
+        self._chunks = {x: _stamp(x) for name in names for x in self._files_of(name)}
+        self._arrays: dict[str, Any] = {}
 
-    def __str__(self) -> str:
-        return _hashed(sorted(self._stamps.items()))
+    @cached_property
+    def name(self) -> str:
+        return _hashed(sorted((self._headers | self._chunks).items()))
 
     def of_array(self, name: str, reading: object) -> dict[str, str] | None:
         """What tells whether an array has been written since. No program can set the time of an
         inode's change, but two changes within one tick of its clock have the same."""
         import xarray
 
-        is_store = self._path.is_dir()
-        folders = os.walk(self._path / name, followlinks=True) if is_store else ()
-        files = (
-            sorted(Path(at, x) for at, _, names in folders for x in names)
-            if is_store
-            else [self._path]
-        )
-        settled = time.time_ns() - COARSEST_TICK_NS
+        files, settled = self._files_of(name), time.time_ns() - COARSEST_TICK_NS
         with suppress(OSError):
             changes = [_change(file) for file in files]
-            if changes and max(changes)[0] < settled:
-                self.require_unchanged()
+            is_on_disk = _devices_in_memory().isdisjoint(x[-1] for x in changes)
+            if changes and max(changes)[0] < settled and is_on_disk:
+                self.require_unchanged(name)
                 stamp = _hashed((files, changes, reading, xarray.__version__))
                 return {"origin": f"{self._path}: {name}", "stamp": stamp}
         return None
 
-    def require_unchanged(self) -> None:
-        if any(_stamp(file) != stamp for file, stamp in self._stamps.items()):
-            raise InputError(f"{self._path} has changed while it was being read. Try again")
+    def require_unchanged(self, name: str, at: tuple[Any, ...] | None = None) -> None:
+        """In all that bears on an array, or on this part of it."""
+        if any(_stamp(file) != stamp for file, stamp in self._headers.items()) or any(
+            _stamp(file) != self._chunks.get(file, ()) for file in self._chunks_of(name, at)
+        ):
+            raise self.refusal()
+
+    def refusal(self) -> InputError:
+        return InputError(f"{self._path} has changed while it was being read. Open it again")
+
+    def _files_of(self, name: str) -> list[str]:
+        if not self._is_store:
+            return [str(self._path)]
+        folders = os.walk(self._path / name, followlinks=True)
+        return sorted(os.path.join(at, x) for at, _, names in folders for x in names)
+
+    def _chunks_of(self, name: str, at: tuple[Any, ...] | None) -> Iterator[str]:
+        """With those that have no file, since they may have had one."""
+        if not self._is_store:
+            return
+        import zarr
+
+        folder = self._path / name
+        if name not in self._arrays:
+            self._arrays[name] = zarr.open_array(folder, mode="r")
+        array = self._arrays[name]
+        keys = (slice(None),) * array.ndim if at is None else at
+        axes = map(_chunks_along, array.shape, array.shards or array.chunks, keys)
+        yield from (f"{folder}/{array.metadata.encode_chunk_key(x)}" for x in product(*axes))
 
 
-def _change(file: Path) -> tuple[int, ...]:
+def _chunks_along(length: int, size: int, key: Any) -> Any:
+    if not isinstance(key, slice):
+        return np.unique(np.asarray(key) % max(length, 1) // size).tolist()
+    cells = range(length)[key]
+    return (
+        range(min(cells[0], cells[-1]) // size, max(cells[0], cells[-1]) // size + 1)
+        if cells
+        else ()
+    )
+
+
+def _change(file: str) -> tuple[int, ...]:
     with open(file, "rb") as opened:  # Only that makes NFS ask its server.
+        # A write through a map changes the times only if its page has been written back.
+        if not os.fstatvfs(opened.fileno()).f_flag & os.ST_RDONLY:
+            os.fdatasync(opened)
         found = os.fstat(opened.fileno())
-    return found.st_ctime_ns, found.st_mtime_ns, found.st_ino, found.st_size
+    return found.st_ctime_ns, found.st_mtime_ns, found.st_ino, found.st_size, found.st_dev
+
+
+def _devices_in_memory() -> set[int]:
+    mounts = map(str.split, Path("/proc/self/mountinfo").read_text(errors="replace").splitlines())
+    numbers = [x[2].split(":") for x in mounts if x[x.index("-") + 1] in IN_MEMORY]
+    return {os.makedev(int(major), int(minor)) for major, minor in numbers}
 
 
 def _hashed(facts: object) -> str:
     return hashlib.sha256(ascii(facts).encode()).hexdigest()
 
 
-def _stamp(file: Path) -> tuple[int, ...]:
+def _stamp(file: str | Path) -> tuple[int, ...]:
     with suppress(OSError):
-        found = file.stat()
+        found = os.stat(file)
         return found.st_ino, found.st_size, found.st_mtime_ns
     return ()
 
@@ -81,7 +132,8 @@ def netcdf_store(path: str | Path) -> Any:
     import xarray
 
     backends: Any = xarray.backends
-    manager = backends.CachingFileManager(open_netcdf, str(Path(path).absolute()), mode="r")
+    how = {"mode": "r", "lock": backends.netCDF4_.NETCDF4_PYTHON_LOCK}
+    manager = backends.CachingFileManager(open_netcdf, str(Path(path).absolute()), **how)
     return backends.NetCDF4DataStore(manager, mode="r")
 
 
@@ -90,11 +142,9 @@ def open_netcdf(path: str | Path, mode: Any = "r") -> Any:
     closing ours leaves their strings dangling. An image in memory shares nothing."""
     import netCDF4
 
-    modes = _modes_held(path)
-    if modes and is_hdf5(path) and (modes == {os.O_RDONLY} or _flush_handles(path)):
+    if _descriptors(path) and is_hdf5(path):
         image: Any = np.memmap(path, mode="r")
-        _IMAGES.add(handle := netCDF4.Dataset(path, mode, memory=image))
-        return handle
+        return netCDF4.Dataset(path, mode, memory=image)
     return netCDF4.Dataset(path, mode)
 
 
@@ -104,27 +154,56 @@ def is_hdf5(path: str | Path) -> bool:
     return False
 
 
-def _modes_held(path: str | Path) -> set[int]:
-    file, modes = os.stat(path), set()
+def _descriptors(path: str | Path) -> list[bool]:
+    """For each that this process has of a file, whether a library in C writes through it. Python's
+    own, such as a temporary file's, are not inherited."""
+    file, found = os.stat(path), []
     for handle in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
             if os.path.samestat(os.fstat(handle), file):
-                modes.add(fcntl.fcntl(handle, fcntl.F_GETFL) & os.O_ACCMODE)
-    return modes
+                writes = fcntl.fcntl(handle, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
+                found.append(writes and os.get_inheritable(handle))
+    return found
 
 
-def _flush_handles(path: str | Path) -> bool:
-    """One that writes has the newest contents in its cache. Says whether any was found."""
-    import netCDF4
-
+def flush_writers(path: Path) -> None:
+    """A handle that writes has the newest contents in its cache."""
+    kind: Any = getattr(sys.modules.get("netCDF4"), "Dataset", None)
     is_found = False
-    for handle in [x for x in gc.get_objects() if type(x) is netCDF4.Dataset]:
+    for handle in _instances(kind) if kind else ():
         with suppress(OSError, RuntimeError, ValueError):
-            is_on_disk = handle.isopen() and handle not in _IMAGES
-            if is_on_disk and _may_name(Path(handle.filepath()), Path(path)):
-                handle.sync()
+            if not kind.isopen(handle) or not _may_name(Path(kind.filepath(handle)), path):
+                continue
+            writes, is_diskless = _mode(kind._grpid.__get__(handle))
+            if writes and is_diskless and path.samefile(kind.filepath(handle)):
+                raise InputError(f"{path} is being written in memory (`diskless`): close it first")
+            if writes:
+                kind.sync(handle)
                 is_found = True
-    return is_found
+    if not is_found and any(_descriptors(path)):
+        raise InputError(f"{path} is open for writing, and may not be up to date: close it first")
+
+
+def _instances(kind: type) -> list[Any]:
+    kinds = [kind]
+    for each in kinds:
+        kinds += each.__subclasses__()
+    ids = {*map(id, kinds)}
+    return [x for x in gc.get_objects() if id(type(x)) in ids]
+
+
+def _mode(number: int) -> tuple[bool, bool]:
+    """Whether a handle writes, and whether it is diskless. Only the library in C tells."""
+    fill, mode = ctypes.c_int(), ctypes.c_int()
+    if writes := _library().nc_set_fill(number, 0, ctypes.byref(fill)) == 0:
+        _library().nc_set_fill(number, fill, ctypes.byref(ctypes.c_int()))
+    _library().nc_inq_format_extended(number, None, ctypes.byref(mode))
+    return writes, bool(mode.value & NC_DISKLESS)
+
+
+@cache
+def _library() -> ctypes.CDLL:
+    return ctypes.CDLL(sys.modules["netCDF4._netCDF4"].__file__)
 
 
 def _may_name(opened: Path, path: Path) -> bool:

@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING, Any, Unpack
 import numpy as np
 
 from ebbtide.errors import InputError
-from ebbtide.files import Dataset, Source, decoded
-from ebbtide.files.reading import UNORDERED, one_at_a_time
-from ebbtide.files.values import UNCLEAR_FILL, UnclearFillError
+from ebbtide.files import Dataset, Source
+from ebbtide.files.opening import as_seen
+from ebbtide.files.reading import one_at_a_time
 from ebbtide.gauges.places import Chart
 from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions, read_gauges
 
@@ -145,19 +145,6 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
     return old
 
 
-def _plain(variable: Any, valid_range: str | None) -> Any:
-    """One that cannot be decoded stays as it is stored, and matters only if a model reads it."""
-    try:
-        return decoded(variable, valid_range)
-    except UnclearFillError as error:
-        # The doubt came from its file, and must go with it into another.
-        doubtful = variable.copy(deep=False)
-        doubtful.attrs[UNCLEAR_FILL] = error.fill
-        return doubtful
-    except ValueError:
-        return variable
-
-
 @one_at_a_time()
 def merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
     import xarray
@@ -165,19 +152,5 @@ def merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
     source: Any = dataset.source
     if not isinstance(source, xarray.Dataset):
         return {name: source[name] for name in source if name not in old} | dict(new.data_vars)
-    kept = source.drop_vars([name for name in dataset.names if name in old])
-    if dataset.path:
-        # What is returned may be saved in another format, or over this very file.
-        plain = {
-            name: _plain(x, dataset.valid_range(str(name))).load()
-            for name, x in kept.variables.items()
-        }
-        for name, x in kept.variables.items():
-            if "coordinates" in x.encoding:
-                plain[name].encoding["coordinates"] = x.encoding["coordinates"]
-        kept = xarray.Dataset(plain, attrs=kept.attrs).set_coords(list(kept.coords))
-        kept.encoding = {"source": dataset.path} | (
-            {UNORDERED: True} if dataset.is_unordered else {}
-        )
-        dataset.let_go()
-    return kept.assign(new.data_vars)
+    kept = as_seen(dataset) if dataset.path else source
+    return kept.drop_vars([name for name in dataset.names if name in old]).assign(new.data_vars)

@@ -8,9 +8,9 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.files import format_of, save_arrays
+from ebbtide.files import format_of
 from ebbtide.files.reading import ORDER
-from ebbtide.files.sparing import check_place
+from ebbtide.files.sparing import check_place, save_output
 from ebbtide.gauges.attach import SIGMAS, with_gauges
 from ebbtide.gauges.table import SIGMA
 
@@ -19,7 +19,8 @@ def run(inputs: Any, tables: list[str], out: str, columns: list[str], **options:
     """Gives a line for each gauge, by which a wrong unit, zone or position can be seen."""
     if (format_of(Path(inputs)) == "npz") != (format_of(Path(out)) == "npz"):
         raise InputError(f"an .npz names no axes, so {out} must be one only if {inputs} is")
-    check_place(Path(out), "inputs with gauges", {"gauge_number", "reading_gauge"})
+    place = Path(out), "inputs with gauges", {"gauge_number", "reading_gauge"}
+    check_place(*place)
     renames = dict(name.rsplit("=", 1) for name in columns if "=" in name)
     if renames and len(renames) < len(columns):
         raise InputError(
@@ -30,7 +31,7 @@ def run(inputs: Any, tables: list[str], out: str, columns: list[str], **options:
     placed = with_gauges(inputs, tables, columns=renames or columns, **options)
     if format_of(Path(out)) == "zarr":
         placed.attrs[ORDER] = list(placed.variables)
-    save_arrays(placed, Path(out))
+    save_output(placed, *place)
 
     def frame(prefix: str, axis: str = "reading") -> pd.DataFrame:
         listed = (name for name in placed if getattr(placed[name], "dims", ()) == (axis,))

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+from ebbtide.files.clocks import dated
 from ebbtide.files.units import METRES, seconds_in, split_origin
 from ebbtide.gauges.table import SIGMA
 
@@ -120,19 +121,22 @@ def _array(dataset: Dataset, name: str) -> Any:
 
 
 def _seconds(times: Any, stored: Any, start: Any) -> Any:
-    import xarray
 
     from ebbtide.gauges.times import moment
 
-    exact = np.asarray(stored)
+    is_zoned = hasattr(getattr(stored, "dtype", None), "tz")
+    exact = (
+        np.asarray(getattr(stored, "data", stored), "M8[ns]") if is_zoned else np.asarray(stored)
+    )
     if exact.dtype.kind not in "mM":
         unit, origin = split_origin(str(times.attrs.get("units", "s")))
         if origin is None and exact.dtype.kind in "fiu" and (length := seconds_in(unit)):
             return times * length
         if origin and exact.dtype.kind in "fiu":
-            stated = {key: x for key, x in stored.attrs.items() if key in ("units", "calendar")}
-            coded = xarray.Dataset({"_": (times.dims, times.values, stated)})
-            exact = xarray.decode_cf(coded)["_"].values
+            try:
+                exact = dated(times.variable).values
+            except ValueError as error:
+                raise InputError(f"`{times.name}` cannot be read: {error}") from error
     if exact.dtype.kind == "M":
         if start is None:
             raise InputError(

@@ -118,6 +118,10 @@ def has_looked_at_axes(notes: dict[str, str], name: str) -> bool:
     return f"{PREFIX}{QUESTIONS['axes'][0]} `{name}`" in notes
 
 
+def has_looked_at_units(notes: dict[str, str], name: str) -> bool:
+    return any(f"{PREFIX}{QUESTIONS[key][0]} `{name}`" in notes for key in ("units", "label"))
+
+
 def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
     """Refuses inputs that answer one of a program's questions in another way."""
     askers = {PREFIX + wording: ask for wording, ask in QUESTIONS.values()}

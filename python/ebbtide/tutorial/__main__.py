@@ -9,16 +9,25 @@ import numpy as np
 
 import ebbtide as eb
 from ebbtide import tutorial
-from ebbtide.files.sparing import check_place, check_place_of_result
+from ebbtide.files.sparing import (
+    check_place,
+    check_place_of_picture,
+    check_place_of_result,
+    save_output,
+    save_picture,
+)
 
 
 def run(
     bathymetry: Path | None, out: Path, cells: int, gauges: int, iterations: int, modes: int = 30
 ) -> None:
     out.mkdir(parents=True, exist_ok=True)
-    check_place(out / "inputs.nc", "the tutorial's", {"tutorial"})
+    place = out / "inputs.nc", "the tutorial's", {"tutorial"}
+    check_place(*place)
     for name in ("calibrated.nc", "error_bars.nc"):
         check_place_of_result(out / name)
+    for name in ("maps.png", "error_bars.png"):
+        check_place_of_picture(out / name)
     if (out / "gauges.csv").exists() and not (out / "inputs.nc").exists():
         raise eb.InputError(f"it would overwrite {out / 'gauges.csv'}: give `--out` another folder")
     if bathymetry is None:
@@ -36,7 +45,7 @@ def run(
 
     # From here on, only the table knows of the hidden drag. `truth` serves to judge the answer.
     inputs = eb.with_gauges(sea, out / "gauges.csv", start=tutorial.START, units="m")
-    inputs.assign_attrs(tutorial="ebbtide").to_netcdf(out / "inputs.nc")
+    save_output(inputs.assign_attrs(tutorial="ebbtide"), *place)
     errors: list[float] = []
     best = eb.calibrate(
         tutorial.tides,
@@ -50,7 +59,7 @@ def run(
         callback=lambda now: errors.append(tutorial.drag_error(now.fields["log_drag"], truth)),
     )
     best.save(out / "calibrated.nc")
-    tutorial.draw(inputs, truth, best, errors).savefig(out / "maps.png")
+    save_picture(tutorial.draw(inputs, truth, best, errors), out / "maps.png")
     print(best)
     print(f"drag error  {errors[-1]:.3f}, from {errors[0]:.3f}: rms of its log, in all wet cells")
     print(f"saved       {out / 'calibrated.nc'}\nmaps        {out / 'maps.png'}", flush=True)
@@ -59,7 +68,7 @@ def run(
     with warnings.catch_warnings(action="ignore", category=UserWarning):
         posterior = best.posterior(modes)
     posterior.save(out / "error_bars.nc")
-    posterior.plot().savefig(out / "error_bars.png")
+    save_picture(posterior.plot(), out / "error_bars.png")
     print(f"{posterior}\nerror bars  {out / 'error_bars.png'}")
 
 

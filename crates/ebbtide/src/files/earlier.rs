@@ -1,4 +1,4 @@
-//! An output replaces only an empty file, or an earlier output of its own kind.
+//! An output replaces only an empty file, or an earlier one of its own kind with nothing added.
 
 use super::npz;
 use crate::{Error, Result};
@@ -16,29 +16,48 @@ pub enum Output {
 
 impl Output {
     pub fn check_place(self, path: &Path) -> Result<()> {
+        self.check_place_of(path, None)
+    }
+
+    /// An earlier result that does not list its arrays is held against the `arrays` of the new one.
+    pub(crate) fn check_place_of(self, path: &Path, arrays: Option<&[String]>) -> Result<()> {
         let (name, is_earlier) = match self {
             _ if is_vacant(path) => return Ok(()),
-            Self::Result => ("a result", holds(path, &["misfit", "provenance"])),
+            Self::Result => ("a result", is_result(path, arrays)?),
             Self::Program => ("a program", begins(path, b"ebbtide program ")),
             Self::Timeline => ("a trace", begins(path, br#"{"traceEvents":"#)),
         };
-        if is_earlier {
-            return Ok(());
-        }
-        Err(Error::Input(format!(
-            "cannot write {}: it would overwrite a file that is not {name}. Choose another name, \
-             or remove the file first",
-            path.display()
-        )))
+        if is_earlier { Ok(()) } else { Err(refusal(path, &format!("a file that is not {name}"))) }
     }
+}
+
+fn refusal(path: &Path, what: &str) -> Error {
+    Error::Input(format!(
+        "cannot write {}: it would overwrite {what}. Choose another name, or remove the file first",
+        path.display()
+    ))
 }
 
 pub fn is_vacant(path: &Path) -> bool {
     path.metadata().map_or(true, |found| found.is_file() && found.len() == 0)
 }
 
-fn holds(path: &Path, arrays: &[&str]) -> bool {
-    npz::names(path).is_ok_and(|held| arrays.iter().all(|name| held.iter().any(|x| x == name)))
+/// Refuses one that has been added to.
+fn is_result(path: &Path, arrays: Option<&[String]>) -> Result<bool> {
+    let Ok(archive) = npz::Archive::open(path) else { return Ok(false) };
+    let held = archive.names().unwrap_or_default();
+    if !["misfit", "provenance"].iter().all(|mark| held.iter().any(|name| name == mark)) {
+        return Ok(false);
+    }
+    let provenance = archive.provenance().unwrap_or_default();
+    let is_own = |name: &String| match provenance["axes"].as_object() {
+        Some(listed) => listed.contains_key(name),
+        None => arrays.is_none_or(|arrays| arrays.contains(name)),
+    };
+    match held.iter().find(|name| *name != "provenance" && !is_own(name)) {
+        Some(name) => Err(refusal(path, &format!("`{name}`, which may have been added to it"))),
+        None => Ok(true),
+    }
 }
 
 fn begins(path: &Path, start: &[u8]) -> bool {

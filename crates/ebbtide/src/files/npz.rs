@@ -9,52 +9,131 @@ use rayon::prelude::*;
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use zip::{CompressionMethod, ZipArchive, ZipWriter, result::ZipError, write::SimpleFileOptions};
 
 /// NumPy's own limit.
 const HEADER_BYTES: usize = 10_000;
+const PROVENANCE_BYTES: u64 = 1 << 26;
 
-/// Reads those of the named arrays that the archive has. A small file can stand for gigabytes, so
-/// no array is unpacked before `suits` has accepted its shape.
-pub fn read<'a>(
-    path: &Path,
-    names: impl IntoIterator<Item = &'a str>,
-    suits: impl Fn(&str, &[usize]) -> Result<()> + Sync,
-) -> Result<Tensors> {
-    let unreadable = Error::io("read", path);
-    let read = |name: &str| {
-        // Each has its own place in the file, so that they are read and unpacked side by side.
-        let open = || io::Result::Ok(ZipArchive::new(BufReader::new(File::open(path)?))?);
-        let mut archive = open().map_err(unreadable)?;
-        let mut entry = match archive.by_name(&format!("{name}.npy")) {
-            Err(ZipError::FileNotFound) => return Ok(None),
-            entry => BufReader::with_capacity(1 << 16, entry.map_err(|e| unreadable(e.into()))?),
-        };
-        let named = |why: io::Error| match why.raw_os_error() {
-            Some(_) => unreadable(why),
-            None => unreadable(io::Error::other(format!("the array `{name}`: {why}"))),
-        };
-        let file = open_array(&mut entry).map_err(named)?;
-        let shape = Vec::from_iter(file.shape().iter().map(|&extent| extent as usize));
-        suits(name, &shape)?;
-        let bytes = shape.iter().fold(8, |bytes, &extent| u64::saturating_mul(bytes, extent as _));
-        limits::check(&format!("bytes of the input `{name}`"), bytes, limits::BLOB_BYTES)?;
-        let array = decode(file, shape).map_err(named)?;
-        // An entry's checksum is tested only when its end is read.
-        io::copy(&mut entry, &mut io::sink()).map_err(named)?;
-        Ok(Some((name.into(), array)))
-    };
-    let names: BTreeSet<&str> = names.into_iter().collect();
-    let arrays: Vec<Result<_>> = names.into_par_iter().map(read).collect();
-    arrays.into_iter().filter_map(Result::transpose).collect()
+/// An open file. All that is read through it is of one version, whatever takes its name meanwhile.
+pub struct Archive<'a> {
+    path: &'a Path,
+    zip: ZipArchive<Place>,
 }
 
-pub fn names(path: &Path) -> io::Result<Vec<String>> {
-    let archive = ZipArchive::new(BufReader::new(File::open(path)?))?;
-    let names = archive.file_names().collect::<std::result::Result<Vec<_>, _>>()?;
-    Ok(names.iter().map(|name| name.strip_suffix(".npy").unwrap_or(name).into()).collect())
+/// A place of its own in a shared file, so that arrays are read and unpacked side by side.
+#[derive(Clone)]
+struct Place(Arc<File>, u64);
+
+impl Read for Place {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.read_at(into, self.1).inspect(|&read| self.1 += read as u64)
+    }
+}
+
+impl Seek for Place {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        let (from, by) = match to {
+            SeekFrom::Start(at) => (at, 0),
+            SeekFrom::Current(by) => (self.1, by),
+            SeekFrom::End(by) => (self.0.metadata()?.len(), by),
+        };
+        self.1 = from.checked_add_signed(by).ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(self.1)
+    }
+}
+
+impl<'a> Archive<'a> {
+    pub fn open(path: &'a Path) -> Result<Self> {
+        let open = || io::Result::Ok(ZipArchive::new(Place(File::open(path)?.into(), 0))?);
+        Ok(Self { path, zip: open().map_err(Error::io("read", path))? })
+    }
+
+    pub fn names(&self) -> Result<Vec<String>> {
+        let names = self.zip.file_names().collect::<std::result::Result<Vec<_>, _>>();
+        let names = names.map_err(|why| Error::io("read", self.path)(why.into()))?;
+        Ok(names.iter().map(|name| name.strip_suffix(".npy").unwrap_or(name).into()).collect())
+    }
+
+    /// Reads those of the named arrays that it has. A small file can stand for gigabytes, so no
+    /// array is unpacked before `suits` has accepted its shape.
+    pub fn read<'n>(
+        &self,
+        names: impl IntoIterator<Item = &'n str>,
+        suits: impl Fn(&str, &[usize]) -> Result<()> + Sync,
+    ) -> Result<Tensors> {
+        let unreadable = Error::io("read", self.path);
+        let read = |name: &str| {
+            let mut zip = self.zip.clone();
+            let mut entry = match zip.by_name(&format!("{name}.npy")) {
+                Err(ZipError::FileNotFound) => return Ok(None),
+                entry => {
+                    BufReader::with_capacity(1 << 16, entry.map_err(|e| unreadable(e.into()))?)
+                }
+            };
+            let named = |why: io::Error| match why.raw_os_error() {
+                Some(_) => unreadable(why),
+                None => unreadable(io::Error::other(format!("the array `{name}`: {why}"))),
+            };
+            let file = open_array(&mut entry).map_err(named)?;
+            let shape = Vec::from_iter(file.shape().iter().map(|&extent| extent as usize));
+            suits(name, &shape)?;
+            let bytes =
+                shape.iter().fold(8, |bytes, &extent| u64::saturating_mul(bytes, extent as _));
+            limits::check(&format!("bytes of the input `{name}`"), bytes, limits::BLOB_BYTES)?;
+            let array = decode(file, shape).map_err(named)?;
+            // An entry's checksum is tested only when its end is read.
+            io::copy(&mut entry, &mut io::sink()).map_err(named)?;
+            Ok(Some((name.into(), array)))
+        };
+        let names: BTreeSet<&str> = names.into_iter().collect();
+        let arrays: Vec<Result<_>> = names.into_par_iter().map(read).collect();
+        arrays.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    /// The attributes that [`write`] was given, if it was.
+    pub fn provenance(&self) -> Option<Value> {
+        let mut zip = self.zip.clone();
+        let text = open_array(BufReader::new(zip.by_name("provenance.npy").ok()?)).ok()?;
+        text.dtype().num_bytes().filter(|&bytes| bytes as u64 <= PROVENANCE_BYTES)?;
+        serde_json::from_str(&text.data::<String>().ok()?.next()?.ok()?).ok()
+    }
+
+    /// Refuses an archive that differs in something that the model looked at, besides numbers and
+    /// shapes. The Python package notes each of its questions with the answer, as JSON.
+    pub fn check_looks(&self, notes: &Notes) -> Result<()> {
+        let names = self.names()?;
+        let answer = |question: &str| -> io::Result<Value> {
+            let mut zip = self.zip.clone();
+            Ok(match question.strip_prefix("the type of ") {
+                Some(name) => match zip.by_name(&format!("{}.npy", name.trim_matches('`'))) {
+                    Err(ZipError::FileNotFound) => Value::Null,
+                    entry => match open_array(entry?)?.dtype() {
+                        DType::Plain(ty) if ty.type_char() == TypeChar::Float => "float64".into(),
+                        DType::Plain(ty) if ty.type_char() == TypeChar::Bool => "bool".into(),
+                        _ => "int64".into(),
+                    },
+                },
+                None if question.starts_with("the inputs' names") => names.clone().into(),
+                None => Value::Null, // An archive has no units, axes or coordinates.
+            })
+        };
+        for (key, then) in notes {
+            let Some(question) = key.strip_prefix("looked at ") else { continue };
+            let now = answer(question).map_err(Error::io("read", self.path))?;
+            if serde_json::from_str::<Value>(then).ok().as_ref() != Some(&now) {
+                return Err(Error::Input(format!(
+                    "{question} shaped this program as {then}, and not as {now}; trace the model \
+                     again"
+                )));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The parser's time doubles with each bracket in a header, so it gets only one that is plain.
@@ -76,36 +155,6 @@ fn open_array(mut entry: impl Read) -> io::Result<NpyFile<impl Read>> {
         return Err(not_plain());
     }
     NpyFile::new(io::Cursor::new(start).chain(entry))
-}
-
-/// Refuses an archive that differs in something that the model looked at, besides numbers and
-/// shapes. The Python package notes each of its questions with the answer, as JSON.
-pub fn check_looks(path: &Path, notes: &Notes) -> Result<()> {
-    let answer = |question: &str| -> io::Result<Value> {
-        let mut archive = ZipArchive::new(BufReader::new(File::open(path)?))?;
-        Ok(match question.strip_prefix("the type of ") {
-            Some(name) => match archive.by_name(&format!("{}.npy", name.trim_matches('`'))) {
-                Err(ZipError::FileNotFound) => Value::Null,
-                entry => match open_array(entry?)?.dtype() {
-                    DType::Plain(ty) if ty.type_char() == TypeChar::Float => "float64".into(),
-                    DType::Plain(ty) if ty.type_char() == TypeChar::Bool => "bool".into(),
-                    _ => "int64".into(),
-                },
-            },
-            None if question.starts_with("the inputs' names") => names(path)?.into(),
-            None => Value::Null, // An archive has no units, axes or coordinates.
-        })
-    };
-    for (key, then) in notes {
-        let Some(question) = key.strip_prefix("looked at ") else { continue };
-        let now = answer(question).map_err(Error::io("read", path))?;
-        if serde_json::from_str::<Value>(then).ok().as_ref() != Some(&now) {
-            return Err(Error::Input(format!(
-                "{question} shaped this program as {then}, and not as {now}; trace the model again"
-            )));
-        }
-    }
-    Ok(())
 }
 
 fn decode(file: NpyFile<impl Read>, shape: Vec<usize>) -> io::Result<Tensor> {

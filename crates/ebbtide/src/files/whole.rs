@@ -14,7 +14,8 @@ fn place(path: &Path) -> io::Result<(PathBuf, PathBuf)> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => std::path::absolute(path)?,
         file => file?,
     };
-    let folder = file.parent().ok_or(io::ErrorKind::IsADirectory)?.to_owned();
+    // Some writers take out a `..` by its letters, which is wrong after a link.
+    let folder = file.parent().ok_or(io::ErrorKind::IsADirectory)?.canonicalize()?;
     match file.read_link() {
         Ok(absent) => place(&folder.join(absent)),
         Err(_) => Ok((file, folder)),

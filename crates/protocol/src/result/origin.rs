@@ -23,6 +23,15 @@ pub struct Origin {
 impl Origin {
     /// The note that only a calibration's result has: its figures, as JSON.
     pub const CALIBRATION: &str = "calibration";
+    /// The note that lists, as JSON, the inputs that the model saw flipped or transposed.
+    pub const REARRANGED: &str = "rearranged";
+    /// The note with the checksum of a program's file, if that list was changed for this job.
+    pub const TRACED_AS: &str = "traced as";
+
+    /// BLAKE3 of the program's file, as its user has it.
+    pub fn program_file(&self) -> &str {
+        self.notes.get(Self::TRACED_AS).map_or(&self.program, |checksum| checksum)
+    }
 
     /// The note with the checksum that an input had before it was calibrated.
     pub fn start_of(input: &str) -> Arc<str> {

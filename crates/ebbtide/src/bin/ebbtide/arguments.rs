@@ -105,6 +105,9 @@ pub enum Command {
         /// The job's inputs, which give the result their coordinates and layout
         #[arg(long, value_name = "FILE")]
         inputs: Option<PathBuf>,
+        /// Without --inputs: take the arrays as the model saw them, though its inputs were flipped
+        #[arg(long, conflicts_with = "inputs")]
+        model_layout: bool,
         #[command(flatten)]
         reading: Reading,
         #[command(flatten)]

@@ -41,9 +41,22 @@ pub fn wait(id: JobId, asking: &Asking) -> Result<()> {
     print_progress(asking, &ebbtide::watching(|watch| client.wait(id, watch))?)
 }
 
-pub fn result(id: JobId, out: &Path, inputs: Option<&Path>, asking: &Asking) -> Result<()> {
+pub fn result(
+    id: JobId,
+    out: &Path,
+    inputs: Option<&Path>,
+    model_layout: bool,
+    asking: &Asking,
+) -> Result<()> {
     let destination = Destination::new(out, inputs)?;
     let outcome = connect(asking)?.result(id)?;
+    if inputs.is_none() && !model_layout && outcome.origin.notes.contains_key(Origin::REARRANGED) {
+        return Err(ebbtide::Error::Input(
+            "the model saw this job's inputs flipped or transposed, and only they can turn its \
+             result back: give the job's own --inputs, or --model-layout to take it as it is"
+                .into(),
+        ));
+    }
     if let Some(inputs) = inputs.filter(|inputs| has_suffix(inputs, "npz")) {
         check_inputs(inputs, &outcome)?;
     }
@@ -57,7 +70,8 @@ pub fn result(id: JobId, out: &Path, inputs: Option<&Path>, asking: &Asking) -> 
 /// Python does the same for the other formats.
 fn check_inputs(path: &Path, outcome: &ebbtide::Outcome) -> Result<()> {
     let origin = &outcome.origin;
-    let held = npz::read(path, origin.inputs.keys().map(|name| &**name), |_, _| Ok(()))?;
+    let held =
+        npz::Archive::open(path)?.read(origin.inputs.keys().map(|name| &**name), |_, _| Ok(()))?;
     let other = held.iter().find(|(name, array)| !origin.was_given(name, &array.elements));
     let fault = match (other, origin.inputs.keys().next()) {
         (Some((name, _)), _) => format!("`{name}` differs"),
@@ -66,7 +80,7 @@ fn check_inputs(path: &Path, outcome: &ebbtide::Outcome) -> Result<()> {
     };
     Err(ebbtide::Error::Input(format!(
         "{} does not hold this job's inputs: {fault}. The result is still on the cluster: fetch it \
-         with the job's own inputs, or with none",
+         with the job's own inputs",
         path.display()
     )))
 }

@@ -70,8 +70,8 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Submit { job, forward } => jobs::submit(&job, forward),
         Command::Status { id, asking } => jobs::status(id, &asking),
         Command::Wait { id, asking } => jobs::wait(id, &asking),
-        Command::Result { id, out, inputs, asking, .. } => {
-            jobs::result(id, &out, inputs.as_deref(), &asking)
+        Command::Result { id, out, inputs, model_layout, asking, .. } => {
+            jobs::result(id, &out, inputs.as_deref(), model_layout, &asking)
         }
         Command::Cancel { id, asking } => jobs::cancel(id, &asking),
         Command::Verify { id, asking } => jobs::verify(id, &asking),

@@ -82,9 +82,10 @@ fn read_vector(
     inputs: &Path,
 ) -> Result<Tensors> {
     if has_suffix(path, "npz") && has_suffix(inputs, "npz") {
-        let names = npz::names(path).map_err(Error::io("read", path))?;
+        let archive = npz::Archive::open(path)?;
+        let names = archive.names()?;
         let names = names.iter().map(String::as_str).filter(|&name| name != "provenance");
-        return npz::read(path, names, |_, _| Ok(()));
+        return archive.read(names, |_, _| Ok(()));
     }
     let mut program = Vec::new();
     let written = ebbtide_protocol::sealed::PROGRAM.write(&*problem.program, &mut program);

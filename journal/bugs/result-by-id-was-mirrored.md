@@ -1,0 +1,13 @@
+# A result that was fetched by its id was mirrored
+
+**Seen.** For a file whose latitude falls, its first row was the southern one, with no message.
+
+**Found by** a review of the known limits.
+
+**Cause.** Nothing in the job said that its inputs had been flipped.
+
+**Fix.** The program notes the inputs that were flipped or transposed. The result's arrays are then refused without them, unless `model_layout` is asked for.
+
+**Test.** `test_a_result_is_not_fetched_mirrored`, `test_a_result_of_flipped_inputs_is_not_fetched_mirrored`.
+
+**Cost.** One option. A flipped file and its sorted copy are now two jobs. Results of earlier releases have no such note.

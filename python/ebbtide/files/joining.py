@@ -1,0 +1,150 @@
+"""Several opened files as one dataset, with every record once, and the arrays still unread."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.errors import InputError
+from ebbtide.files.ranges import parts_of
+from ebbtide.files.sources import JOINED, sources_of
+from ebbtide.files.units import same_units
+
+STRICTLY: Any = {"compat": "equals", "join": "exact", "combine_attrs": "drop_conflicts"}
+#: The attributes that say what an array's numbers mean.
+MEANINGS = "units", "positive", "flag_meanings", "start_index"
+
+
+def joined(files: Sequence[Any]) -> Any:
+    """Files with the same arrays are put end to end. Those with others are put side by side."""
+    import xarray
+
+    groups: dict[frozenset[Any], list[Any]] = {}
+    for file in files:
+        groups.setdefault(frozenset(file.data_vars), []).append(file)
+    try:
+        _match_meanings(files)
+        each = [_tiled(groups[key]) for key in sorted(groups, key=sorted)]
+        whole = xarray.merge(each, **STRICTLY)
+    except (TypeError, ValueError) as error:
+        raise InputError(
+            f"these files cannot be joined by their coordinates: {error}. Open each with "
+            "`eb.open`, make them agree, and join them with `xarray.concat`"
+        ) from error
+    sources = sorted(sources_of(*files))
+    for holder in whole, *whole.variables.values():
+        holder.encoding = holder.encoding | {JOINED: sources}
+    return whole
+
+
+def _match_meanings(files: Sequence[Any]) -> None:
+    first: dict[Any, tuple[Any, str]] = {}
+    for file in files:
+        for name, x in file.variables.items():
+            for key in (key for key in MEANINGS if key in x.attrs):
+                other, stated = first.setdefault((name, key), (file, str(x.attrs[key])))
+                if not same_units(stated, str(x.attrs[key])):
+                    raise ValueError(
+                        f"`{name}` has the `{key}` `{stated}` in {_name(other)}, and "
+                        f"`{x.attrs[key]}` in {_name(file)}"
+                    )
+                x.attrs[key] = other.variables[name].attrs[key]  # Or neither would be kept.
+
+
+def _name(part: Any) -> str:
+    return min(sources_of(*part.variables.values()), default="a file")
+
+
+def _tiled(files: Sequence[Any]) -> Any:
+    """Along one axis after another, of those on which they differ."""
+    first, *others = files
+    if not others:
+        return first
+    dims = [dim for dim in first.indexes if all(dim in x.indexes for x in others)]
+    dims = [d for d in dims if not all(x.indexes[d].equals(first.indexes[d]) for x in others)]
+    if not dims:
+        raise ValueError(f"no axis's coordinate tells {_name(first)} from {_name(others[0])}")
+    slabs: dict[tuple[Any, ...], list[Any]] = {}
+    for file in files:
+        slabs.setdefault((*file.indexes[dims[0]],), []).append(file)
+    return _end_to_end([_tiled(slab) for cells, slab in slabs.items() if cells], dims[0])
+
+
+def _end_to_end(parts: list[Any], dim: str) -> Any:
+    import xarray
+
+    from ebbtide.files.lazy import lazily
+
+    parts = _without_repeats(parts, dim)
+    arrays = parts[0].data_vars.items()
+    large = [name for name, x in arrays if dim in x.dims and x.dtype.kind in "fiub"]
+    small = [part.drop_vars(large) for part in parts]
+    whole = xarray.concat(small, dim, data_vars="minimal", coords="minimal", **STRICTLY)
+    for name in large:
+        first, *_ = pieces = [part.variables[name] for part in parts]
+        sizes = {**first.sizes, dim: whole.sizes[dim]}
+        if any({*x.dims} != {*sizes} or {**x.sizes, dim: sizes[dim]} != sizes for x in pieces):
+            raise ValueError(f"`{name}` has other axes or another shape in some of them")
+        dtype = np.result_type(*(x.dtype for x in pieces))
+        data = lazily((*sizes.values(),), dtype, _Pieces(pieces, dim))
+        headers = [xarray.Dataset(attrs=x.attrs) for x in pieces]
+        attrs = xarray.merge(headers, **STRICTLY).attrs
+        whole[name] = xarray.Variable(first.dims, data, attrs, first.encoding)
+    return whole[[*parts[0].data_vars, *whole.coords]]
+
+
+def _without_repeats(parts: list[Any], dim: str) -> list[Any]:
+    """In order. A record that ends one file often begins the next, and must be the same in both."""
+    rises = all(x.indexes[dim].is_monotonic_increasing for x in parts)
+    if not rises and not all(x.indexes[dim].is_monotonic_decreasing for x in parts):
+        raise ValueError(f"`{dim}` neither rises in all of them, nor falls in all")
+    parts = sorted(parts, key=lambda x: (x.indexes[dim][0], x.indexes[dim][-1]), reverse=not rises)
+    kept = [furthest := parts[0]]
+    for part in parts[1:]:
+        before, cells = furthest.indexes[dim], part.indexes[dim]
+        shared = {dim: slice(cells[0], (min if rises else max)(before[-1], cells[-1]))}
+        repeats = part.sel(shared)
+        if repeats.sizes[dim] and not _are_equal(repeats, furthest.sel(shared)):
+            raise ValueError(
+                f"{_name(furthest)} and {_name(part)} overlap in `{dim}` from {cells[0]} on, and "
+                "differ there"
+            )
+        if repeats.sizes[dim] < len(cells):
+            kept.append(part.isel({dim: slice(repeats.sizes[dim], None)}))
+            furthest = part
+    return kept
+
+
+def _are_equal(one: Any, other: Any) -> bool:
+    pairs = [(x, other.variables.get(name)) for name, x in one.variables.items()]
+    if not all(b is not None and (a.dims, a.shape) == (b.dims, b.shape) for a, b in pairs):
+        return False
+    return all(x.equals(y) for a, b in pairs for x, y in zip(parts_of(a), parts_of(b), strict=True))
+
+
+@dataclass
+class _Pieces:
+    """Reads a part of some variables that lie end to end. xarray asks for cells in their order."""
+
+    pieces: list[Any]
+    dim: str
+
+    def __call__(self, at: tuple[Any, ...]) -> NDArray[Any]:
+        keys = dict(zip(self.pieces[0].dims, at, strict=True))
+        starts = np.cumsum([0, *(x.sizes[self.dim] for x in self.pieces)])
+        wanted = np.arange(starts[-1])[keys[self.dim]]
+        cells = np.atleast_1d(wanted)
+        homes = np.searchsorted(starts, cells, side="right") - 1
+        parts = []
+        for home in np.unique(homes) if cells.size else [0]:
+            own = cells[homes == home] - starts[home]
+            is_run = own.size and (np.diff(own) == 1).all()
+            part = self.pieces[home][
+                keys | {self.dim: slice(own[0], own[-1] + 1) if is_run else own}
+            ]
+            parts.append(part.compute().transpose(*keys, missing_dims="ignore"))
+        axis = parts[0].dims.index(self.dim)
+        found = np.concatenate([x.values for x in parts], axis)
+        return found if np.ndim(wanted) else found.squeeze(axis)

@@ -1,0 +1,175 @@
+"""`eb.open` reads times as their files state, joins every record once, and leaves arrays unread."""
+
+import pickle
+import subprocess
+import sys
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import ebbtide as eb
+from ebbtide.files import Dataset, streams, unloaded
+from ebbtide.gauges import command
+
+WHOLE = xr.Dataset(
+    {
+        "rain": (("time", "lat", "lon"), np.arange(72.0).reshape(6, 4, 3), {"units": "m s-1"}),
+        "mask": (("lat", "lon"), np.ones((4, 3), int)),
+    },
+    {
+        "time": np.datetime64("2024-01-01", "ns") + np.arange(6).astype("m8[h]"),
+        "lat": [53.0, 52, 51, 50],
+        "lon": [0.0, 1, 2],
+    },
+)
+
+
+def hours(start, stop):
+    return WHOLE.isel(time=slice(start, stop))
+
+
+def in_units(part, units):
+    return part.assign(rain=part.rain.assign_attrs(units=units))
+
+
+@pytest.fixture
+def files(tmp_path):
+    def write(*parts):
+        for number, part in enumerate(parts):
+            part.to_netcdf(tmp_path / f"{number}.nc")
+        return [tmp_path / f"{number}.nc" for number in range(len(parts))]
+
+    return write
+
+
+@pytest.fixture
+def rain_read(monkeypatch):
+    """How many elements of the rain each read of a file has had."""
+    from xarray.backends.netCDF4_ import NetCDF4ArrayWrapper as Stored
+
+    counts, read = [], Stored._getitem
+
+    def counted(self, key):
+        found = read(self, key)
+        counts.extend([np.size(found)] * (self.variable_name == "rain"))
+        return found
+
+    monkeypatch.setattr(Stored, "_getitem", counted)
+    return counts
+
+
+JOINS = {
+    "out of order": [hours(4, 6), hours(0, 1), hours(1, 4)],
+    "a repeated record": [hours(0, 3), hours(2, 6)],
+    "a first try": [hours(0, 5), hours(0, 2), hours(1, 3), hours(4, 6)],
+    "transposed": [hours(0, 3), hours(3, 6).assign(rain=lambda x: x.rain.T)],
+    "another spelling": [hours(0, 3), in_units(hours(3, 6), "metres/second")],
+    "tiles": [hours(t, t + 3).isel(lat=slice(y, y + 2)) for t in (3, 0) for y in (2, 0)],
+    "other arrays": [hours(0, 3)[["rain"]], WHOLE[["mask"]], hours(3, 6)[["rain"]]],
+}
+
+
+@pytest.mark.parametrize("case", JOINS)
+def test_joined_files_have_every_record_once_and_stay_unread(files, rain_read, case):
+    opened = eb.open(files(*JOINS[case]))
+    assert not rain_read or case in ("a repeated record", "a first try")
+    assert opened.rain.attrs == {"units": "m s-1"}
+    for at in 4, -1, slice(1, 5), slice(None, None, -2), [5, 0, 0, 3], slice(2, 2), (..., 1):
+        assert_array_equal(opened.rain[at], WHOLE.rain[at])
+    assert_array_equal(opened.rain[[1, 4], 2, [2, 0]], WHOLE.rain[[1, 4], 2, [2, 0]])
+    assert opened.equals(WHOLE)
+
+
+@pytest.mark.parametrize(
+    ("parts", "cause"),
+    [
+        ([hours(0, 3), in_units(hours(3, 6), "mm s-1")], "`units` `m s-1` in .* `mm s-1`"),
+        ([hours(0, 3), hours(2, 6).assign(rain=lambda x: x.rain + 1)], "overlap in `time`"),
+        ([hours(t, t + 3).assign_coords(member=n) for n in (0, 1) for t in (0, 3)], "tells"),
+        ([WHOLE.isel(time=[0, 2, 4]), WHOLE.isel(time=[1, 3, 5])], "overlap in `time`"),
+        (JOINS["tiles"][1:], "cannot be joined"),
+    ],
+)
+def test_files_that_disagree_are_not_joined(files, parts, cause):
+    with pytest.raises(eb.InputError, match=cause):
+        eb.open(files(*parts))
+
+
+def counting_in(units):
+    time = "time", [0.0, 1], {"units": units, "bounds": "edges"}
+    track = {name: ("time", [51.0, 52]) for name in ("lat", "lon", "salt")}
+    return xr.Dataset(track, {"time": time, "edges": (("time", "nv"), [[0, 1], [1, 2]])})
+
+
+def observed(path):
+    sea = {"mask": np.ones((4, 4)), "lat": 50 + np.arange(4.0), "lon": 50 + np.arange(4.0)}
+    return np.ravel(eb.with_observations(sea, "ship", path, start="2024-03-01")["ship_time"])
+
+
+@pytest.mark.parametrize("clock", ["06:00 +01:00", "06:00:00 UTC+1", "05:00:00 0:00", "5", "0 -5"])
+def test_times_count_from_the_moment_that_their_file_states(files, clock):
+    [path] = files(counting_in(f"hours since 2024-03-01 {clock}"))
+    opened = eb.open(path)
+    assert opened.time[0] == opened.edges[0, 0] == np.datetime64("2024-03-01T05")
+    assert_array_equal(Dataset(opened)["time"], Dataset(path)["time"])
+    assert observed(path)[0] == 5 * 3600
+
+
+@pytest.mark.parametrize("read", [eb.open, observed])
+def test_a_zone_that_is_no_offset_is_refused(files, read):
+    with pytest.raises(eb.InputError, match="`CET`, which is no clear zone"):
+        read(*files(counting_in("hours since 2024-03-01 06:00 CET")))
+
+
+def test_dates_may_have_a_zone_in_a_dict():
+    time = pd.DatetimeIndex(["2024-03-01 02:00"], tz="Europe/Oslo")
+    assert observed({"time": time, "lat": [51.0], "lon": [51.0], "salt": [30.0]})[0] == 3600
+
+
+def test_months_stay_numbers(files):
+    paths = files(*(counting_in(f"months since {year}-01-01") for year in (1990, 1991)))
+    assert_array_equal(eb.open(paths[0]).time, [0, 1])
+    with pytest.raises(eb.InputError, match="must hold dates"):
+        observed(paths[0])
+    with pytest.raises(eb.InputError, match="cannot be joined"):
+        eb.open(paths)
+
+
+def test_opened_files_are_pickled_unread_and_keep_their_version(files, rain_read):
+    paths = files(hours(0, 3), hours(3, 6))
+    sent = pickle.dumps(eb.open(paths))
+    assert not rain_read
+    assert pickle.loads(sent).equals(WHOLE)
+    paths[1].replace(paths[0])
+    with pytest.raises(eb.InputError, match="has changed while it was being read"):
+        pickle.loads(sent).rain[0].load()
+
+
+def test_an_opened_file_may_be_computed_by_other_threads(files):
+    pytest.importorskip("dask")
+    script = f"""
+import ebbtide as eb, ebbtide.files
+assert eb.files.Dataset(2 * eb.open("{files(WHOLE)[0]}").chunk(time=1))["rain"].max() == 142
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+def test_adding_readings_leaves_large_forcing_in_its_file(tmp_path, monkeypatch, rain_read, suffix):
+    monkeypatch.setattr(streams, "LEAST_ELEMENTS", 12)
+    monkeypatch.setattr(unloaded, "HELD_BYTES", 0)
+    monkeypatch.setattr(unloaded, "ELEMENTS_AT_ONCE", 11)
+    packing = {"dtype": "i2", "scale_factor": np.float32(0.5), "_FillValue": -1}
+    WHOLE.to_netcdf(path := tmp_path / "sea.nc", encoding={"rain": packing})
+    (pier := tmp_path / "pier.csv").write_text("lat,lon,time (s),level (m)\n51,1,600,1\n")
+    cast = {"time": [1.0], "lat": [51.0], "lon": [1.0], "salt": [30.0]}
+    added = eb.with_gauges(path, pier), eb.with_observations(path, "casts", cast)
+    assert sum(rain_read) <= 2
+    command.run(str(path), [str(pier)], str(out := tmp_path / f"out.{suffix}"), [], datum=None)
+    assert max(rain_read) == 12
+    for inputs in *added, out:
+        for name in "rain", "mask":
+            assert_array_equal(Dataset(inputs)[name], Dataset(WHOLE)[name], strict=True)
