@@ -9,7 +9,7 @@ PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 DEVELOP := PIP_QUIET=1 VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --release
 export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
-.PHONY: install demo test test-rust test-python test-oldest quick lint lint-rust lint-python bench dist clean
+.PHONY: install demo test test-rust test-python test-oldest test-large quick lint lint-rust lint-python bench dist clean
 
 # Two installations into one environment must not run at once.
 install: $(BIN)/maturin | $(if $(filter-out install demo,$(MAKECMDGOALS)),.venv/tools)
@@ -30,11 +30,19 @@ test-python: .venv/tools install
 	$(PYTEST)
 
 # The tests of users' files, with the least versions that pyproject.toml allows ahead of .venv's.
-FILE_TESTS := axes_rise changing_files dates gauge_* grids_of_files layouts real_files saving \
-	staggered stored_values ugrid valid_ranges
+FILE_TESTS := axes_rise changing_files dates gauge_* grids_of_files layouts opening real_files \
+	saving staggered stored_values ugrid valid_ranges
 test-oldest: .venv/oldest install
 	PYTHONPATH=$(CURDIR)/.venv/oldest $(BIN)/pytest --numprocesses 4 --dist worksteal \
 		$(FILE_TESTS:%=python/tests/test_%.py)
+
+# The tests of inputs, results, products and calibration, with every input streamed and every result
+# left on disk, however small.
+SIZE_TESTS := awkward_arrays calibration changing_files dates events failed_outputs jax layouts \
+	objective_inputs one_version opening posterior products saving stored_values torch valid_ranges
+test-large: .venv/tools install
+	EBBTIDE_ALL_ARE_LARGE=1 $(BIN)/pytest --numprocesses 4 --dist worksteal -m "not slow" \
+		$(SIZE_TESTS:%=python/tests/test_%.py)
 
 # The modelling interface and each crate's own tests, without whole clusters or random programs.
 quick: .venv/tools install

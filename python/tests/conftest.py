@@ -1,6 +1,15 @@
+import os
+
 import pytest
 
 import ebbtide as eb
+from ebbtide.files import streams, unloaded
+
+# A threshold of size may change the cost, and never the meaning. `make test-large` checks that.
+if "EBBTIDE_ALL_ARE_LARGE" in os.environ:
+    streams.LEAST_ELEMENTS = 2
+    unloaded.FETCHED_BYTES = unloaded.HELD_BYTES = 0
+    unloaded.ELEMENTS_AT_ONCE = 7
 
 
 @pytest.fixture(scope="session")
