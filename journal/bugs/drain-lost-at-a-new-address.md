@@ -9,9 +9,9 @@
 **Fix.** A folder notes where it last joined, and tells the leader that and its log's former id, which is all that a release has noted. If that address is drained, the leader
 drains the new one before it lets the node join. The node need not have heard of the drain. The old address stays drained, since the folder may be a copy.
 
-**Test.** The scene `moved drained`.
+**Test.** The scenes `moved drained` and `unnoted`.
 
 **Cost.** A drained folder that is carried to its successor needs `drain --undo` there. The wire's and the cluster's formats changed.
 
-**Still open.** The tester of the fix found that a folder which is upgraded and moved at once loses its drain if it is started twice before it joins, since its empty log gets a
-new id at the first start. Keeping the log's very first id did not help, most likely because a new log is renewed once before it joins. Noting the id that it joined under is left to try. The test is `a_releases_drain_outlasts_two_starts_at_a_new_address`.
+**What went wrong.** The tester of the fix found that a folder which is upgraded and moved at once lost its drain if it was started twice before it joined, since its empty log gets a
+new id at the first start. Keeping the log's very first id did not help, because a new log is renewed once before it joins. A node now notes the id that it found, until it has joined.

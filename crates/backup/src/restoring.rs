@@ -101,8 +101,12 @@ impl Transfer<'_> {
         };
         let mut is_copied = false;
         for attempt in 1.. {
-            for (part, &checksum) in Part::all(job, place).zip(&hashes) {
-                is_copied |= place.hash == hash && self.send(&file, part, checksum).await?;
+            for (number, part) in Part::all(job, place).enumerate() {
+                // A result that was computed again is read too. If that shows it lost, so is its place.
+                if !self.is_held(part).await? && place.hash == hash {
+                    self.send(&file, part, hashes[number]).await?;
+                    is_copied = true;
+                }
             }
             let page = Page::from([(job, receipt.clone().with_result(place))]);
             let path = format!("/v1/backup/receipts?request={}", random());
@@ -118,12 +122,12 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    /// Tells whether the cluster lacked the part. The node holds it to the checksum, which was taken
-    /// when the whole file was verified.
-    async fn send(&self, file: &Path, part: Part, checksum: Hash) -> Result<bool> {
-        if self.ask(Method::GET, &format!("{}/held", part.path()), "").await? == "true" {
-            return Ok(false);
-        }
+    async fn is_held(&self, part: Part) -> Result<bool> {
+        Ok(self.ask(Method::GET, &format!("{}/held", part.path()), "").await? == "true")
+    }
+
+    /// The node holds the part to the checksum, which was taken when the whole file was verified.
+    async fn send(&self, file: &Path, part: Part, checksum: Hash) -> Result<()> {
         let (source, start) = (file.to_owned(), part.bytes().start);
         let len = part.bytes().end - start;
         let read = move || {
@@ -134,6 +138,6 @@ impl Transfer<'_> {
         };
         self.ask(Method::PUT, &part.path(), aside(read).await.at(file.display())?).await?;
         self.report.borrow_mut().copied_bytes += len;
-        Ok(true)
+        Ok(())
     }
 }

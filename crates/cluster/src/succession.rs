@@ -56,7 +56,8 @@ impl Process<'_> {
                 if self.folder.path().join(WANTED).exists() {
                     self.stop.cancel();
                 }
-            } else if hold.tenure.is_some() {
+            } else if let Some(tenure) = &hold.tenure {
+                tenure.touch();
                 // A client that was given the folder with --dir waits to hear whether to see it out.
                 let clients = self.folder.clients().map(Presence);
                 clients

@@ -2,19 +2,21 @@
 //!
 //! A lock does not settle that: some file systems grant it on every machine, and its file can be
 //! deleted. So its holder also makes the next of a series of numbered files, which only one can do,
-//! and only when the maker of the last is gone. One that is wrongly taken for gone finds its file
-//! removed before it acknowledges another write.
+//! and only when the maker of the last is gone. A node that cannot reach it may be the one that is
+//! cut off, so it also watches that file, which a controller keeps touching. One that is wrongly taken for
+//! gone finds its file removed before it acknowledges another write.
 
 use ebbtide_protocol::credentials::{Credentials, NODE_PROTOCOL, server_name};
 use ebbtide_protocol::local::{Folder, Host, Tenant, has_open, namespace};
-use ebbtide_protocol::timeouts::TENANT_PATIENCE;
+use ebbtide_protocol::timeouts::{FOLDER_POLL, TENANT_PATIENCE};
 use ebbtide_protocol::{At, Result};
 use rustix::process::Pid;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::{Instant, SystemTime};
 use tempfile::NamedTempFile;
 use tokio_rustls::rustls::ClientConnection;
 
@@ -22,7 +24,7 @@ use tokio_rustls::rustls::ClientConnection;
 pub struct Tenure {
     path: PathBuf,
     /// Shows others on this machine that its maker lives.
-    _open: File,
+    open: File,
 }
 
 impl Tenure {
@@ -34,7 +36,9 @@ impl Tenure {
         let is_here = |tenant: &Tenant| Some(&tenant.machine) == namespace("pid").as_ref();
         let lives = |tenant: &Tenant| match Pid::from_raw(tenant.pid).zip(last) {
             Some((pid, last)) if is_here(tenant) => has_open(pid, &path(last)),
-            _ => tenant.address != address && answers(folder, &tenant.address),
+            _ if tenant.address == address => false,
+            _ => answers(folder, &tenant.address)
+                .unwrap_or_else(|| last.is_some_and(|last| is_touched(&path(last)))),
         };
         if tenant.as_ref().is_some_and(lives) {
             return Ok(None);
@@ -73,12 +77,16 @@ impl Tenure {
         };
         serde_json::to_writer(&mut file, &tenant)?;
         file.as_file().sync_data()?;
-        Ok(Self { _open: file.persist_noclobber(&path)?, path })
+        Ok(Self { open: file.persist_noclobber(&path)?, path })
     }
 
     /// Opens the file, since a network file system may answer a mere look from its cache.
     pub fn check(&self) -> io::Result<()> {
         File::open(&self.path).map(drop)
+    }
+
+    pub fn touch(&self) {
+        _ = self.open.set_modified(SystemTime::now());
     }
 
     pub fn is_over(&self) -> bool {
@@ -87,15 +95,29 @@ impl Tenure {
     }
 }
 
+/// Only a change counts, since the machines' clocks may differ.
+fn is_touched(path: &Path) -> bool {
+    let date = || File::open(path).and_then(|file| file.metadata()?.modified()).ok();
+    let (first, start) = (date(), Instant::now());
+    while start.elapsed() < TENANT_PATIENCE && date() == first {
+        std::thread::sleep(FOLDER_POLL);
+    }
+    date() != first
+}
+
 /// Whether one of the folder's nodes listens there. One that is paused, or is starting, takes the
-/// call and says nothing.
-fn answers(folder: &Folder, address: &str) -> bool {
+/// call and says nothing. Gives `None` if its machine cannot be reached.
+fn answers(folder: &Folder, address: &str) -> Option<bool> {
     let mut places = address.to_socket_addrs().into_iter().flatten();
-    let connect = |place| TcpStream::connect_timeout(&place, TENANT_PATIENCE).ok();
-    let Some(mut stream) = places.find_map(connect) else { return false };
+    let mut is_refused = false;
+    let connect = |place| {
+        let call = TcpStream::connect_timeout(&place, TENANT_PATIENCE);
+        call.inspect_err(|error| is_refused |= error.kind() == ErrorKind::ConnectionRefused).ok()
+    };
+    let Some(mut stream) = places.find_map(connect) else { return is_refused.then_some(false) };
     let Ok(tls) = Credentials::read(folder.path()).and_then(|c| c.node_tls(&[NODE_PROTOCOL]))
     else {
-        return true;
+        return Some(true);
     };
     let mut shake_hands = || {
         stream.set_read_timeout(Some(TENANT_PATIENCE))?;
@@ -103,7 +125,7 @@ fn answers(folder: &Folder, address: &str) -> bool {
             ClientConnection::new(tls.clone(), server_name()).map_err(io::Error::other)?;
         call.complete_io(&mut stream)
     };
-    shake_hands().err().is_none_or(|error| error.kind() == ErrorKind::WouldBlock)
+    Some(shake_hands().err().is_none_or(|error| error.kind() == ErrorKind::WouldBlock))
 }
 
 /// Whatever a controller on another machine has yet to write then goes to a file that nobody reads.

@@ -6,6 +6,7 @@ use super::ledger::{
 };
 use super::raft::{LogId, until_leading};
 use super::roster::RosterDelta;
+use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
@@ -179,6 +180,7 @@ pub struct View {
     pub voters: BTreeMap<NodeId, String>,
     /// The addresses of the nodes that are about to become controllers.
     pub learners: Vec<String>,
+    pub group: GroupState,
     pub bulletin: Bulletin,
     /// When a result, or somebody's access to one, was last taken away.
     pub withdrawn: Moment,
@@ -335,6 +337,7 @@ impl Controller {
                 wire::encode(&jobs.collect::<Vec<_>>())
             }
             LeaderRequest::Machines => {
+                let group = GroupState::of(self.raft()?, self.voters, None);
                 let voters = settled_voters(self.raft()?);
                 let ledger = self.ledger.borrow();
                 let mut busy = BTreeMap::<_, (usize, u64)>::new();
@@ -349,11 +352,12 @@ impl Controller {
                 let has_no_heir = !self.node.has_shared_disk()
                     && ledger.members.values().all(|m| ledger.is_drained(m));
                 let staying = voters.iter().filter_map(|id| ledger.members.get(id));
-                let has_majority =
-                    2 * staying.filter(|m| !ledger.is_drained(m)).count() > self.voters;
+                let staying = staying.filter(|m| soft_state.stays(m) && !ledger.is_drained(m));
+                let has_majority = !group.is_changing && 2 * staying.count() > voters.len();
                 let drain = |member: &Member| {
                     let &since = ledger.notices.drained.get(&member.address)?;
-                    let is_spared = has_majority || !voters.contains(&member.id);
+                    let has_a_say = voters.contains(&member.id) || group.is_changing;
+                    let is_spared = has_majority || !has_a_say || member.down_since.is_some();
                     let is_relieved = self.voters == 1 || (successors == voters && is_spared);
                     let is_tidy = member.down_since.is_some()
                         || (!has_no_heir && soft_state.is_tidy(member.boot, since));
@@ -419,10 +423,15 @@ impl Controller {
         match &mut command {
             Command::Submit { user, spec, searched, owned, .. } => {
                 *searched = self.search_for(user, spec).await?;
+                self.ledger.borrow().suit_to_checkpoints(user, spec);
                 *owned = self.search_for_owned(user, spec).await;
             }
             Command::Restore { job, searched, .. } => {
                 *searched = self.search_to_restore(*job).await?.1
+            }
+            // First, so that it is never called saved without its note.
+            &mut Command::Report(job, _, Report::Saved { result, .. }) => {
+                self.note_zones(&[(job, result)]).await
             }
             Command::Reserve(user, _) => {
                 let stranded = {
@@ -545,6 +554,7 @@ impl Controller {
             committed,
             voters,
             learners,
+            group: GroupState::of(self.raft()?, self.voters, soft_state.planned_voters),
             bulletin,
             withdrawn: ledger.history.withdrawn,
             roster: self.rosters.lock().unwrap().since(beat.roster_stamp, &ledger),

@@ -10,13 +10,15 @@ use super::raft::{Raft, Vote, pause_as_leader};
 use super::{Controller, Request};
 use ebbtide_protocol::timeouts::{
     DOUBTFUL, ELECTION_MAX, OPINION_PATIENCE, REACH_PATIENCE, SEARCH_INTERVAL, SLOW_WRITE,
-    SLOWNESS_DOUBTED, STEPPED_ASIDE, TICK,
+    SLOWNESS_DOUBTED, STALL_BORNE, STEPPED_ASIDE, TICK,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
 /// The most nodes that a controller is asked to call at once.
 const SAMPLE: usize = 64;
@@ -75,6 +77,11 @@ impl Controller {
             let term = self.log.vote();
             if !raft.is_leader() || self.soft_state.lock().unwrap().term != term {
                 slow_since = None;
+                continue;
+            }
+            if let Some(successor) = self.successor_of_the_sick(raft) {
+                tracing::warn!(event = "stepping_aside", reason = "its disk does not work");
+                self.pass_the_lead(raft, successor).await;
                 continue;
             }
             let suspects = {
@@ -157,6 +164,11 @@ impl Controller {
         };
         let write_s = own.write_time.map(|time| time.as_secs_f64());
         tracing::warn!(event = "stepping_aside", unreached = cut_off.len(), write_s);
+        self.pass_the_lead(raft, successor).await;
+        true
+    }
+
+    async fn pass_the_lead(&self, raft: &Raft, successor: NodeId) {
         self.handovers.lock().unwrap().push(Instant::now());
         _ = raft.trigger().transfer_leader(successor).await;
         let me = Some(self.log.id());
@@ -164,7 +176,44 @@ impl Controller {
             .wait(Some(ELECTION_MAX))
             .metrics(|now| now.current_leader != me, "a handover")
             .await;
-        true
+    }
+
+    fn successor_of_the_sick(&self, raft: &Raft) -> Option<NodeId> {
+        let (ledger, soft_state) = (self.ledger.borrow(), self.soft_state.lock().unwrap());
+        let is_due = soft_state.is_sick(ledger.members.get(&self.log.id())?.boot)
+            && self.recent_handovers() < MOST_HANDOVERS;
+        let stays = |id: &NodeId| ledger.members.get(id).is_some_and(|it| soft_state.stays(it));
+        raft.voter_ids().find(|id| is_due && stays(id))
+    }
+
+    /// Raft has threads of its own, and would keep the lead for a node whose others all hang.
+    pub(super) async fn fall_silent_if_stalled(&self, raft: &Raft) {
+        let (raft, others, mut watch) = (raft.clone(), Handle::current(), JoinSet::new());
+        let watching = async move {
+            loop {
+                pause_as_leader(&raft, 5 * TICK).await;
+                let sign_of_life = others.spawn(async {});
+                // Counted in ticks, so that a pause of the whole node is no stall.
+                let mut waited = Duration::ZERO;
+                while !sign_of_life.is_finished() && waited < STALL_BORNE {
+                    sleep(5 * TICK).await;
+                    waited += 5 * TICK;
+                }
+                if !sign_of_life.is_finished() {
+                    let speak = |is_on| {
+                        raft.runtime_config().heartbeat(is_on);
+                        raft.runtime_config().elect(is_on);
+                    };
+                    speak(false);
+                    _ = sign_of_life.await;
+                    speak(true);
+                }
+            }
+        };
+        if self.voters > 1 {
+            watch.spawn_on(watching, &self.node.raft_runtime());
+            watch.join_next().await;
+        }
     }
 
     /// This controller's fitness, and that of the others which answer. Unless it `asks_all`, it

@@ -173,6 +173,7 @@ impl Controller {
                 self.probe(raft),
                 self.step_aside_if_unfit(raft),
                 self.step_aside_for_the_absent(raft),
+                self.fall_silent_if_stalled(raft),
                 self.replace_voters(raft),
                 self.keep_archive(raft),
                 self.keep_transcripts(raft),

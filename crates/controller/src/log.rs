@@ -329,6 +329,30 @@ impl Log {
         self.rewrite(fork, entries, image)
     }
 
+    /// The entry with which the group began to shrink to one voter, unless a snapshot has it.
+    pub fn shrunk_at(&self) -> Option<u64> {
+        let memory = self.memory();
+        let changes =
+            memory.entries.iter().rev().filter_map(|(&index, entry)| match &entry.payload {
+                EntryPayload::Membership(group) => Some((index, group.get_joint_config())),
+                _ => None,
+            });
+        let mut since = changes.take_while(|(_, all)| all.last().is_some_and(|new| new.len() == 1));
+        let (index, _) = since.find(|(_, all)| all[0].len() > 1)?;
+        let applied = memory.image.as_ref().and_then(Image::applied);
+        applied.is_none_or(|applied| applied.index < index).then_some(index)
+    }
+
+    /// Forgets this entry and all later ones, as an old disk has. No controller may be running on it.
+    pub fn rewind(&self, first: u64) -> io::Result<()> {
+        let (mut entries, image) = {
+            let memory = self.memory();
+            (memory.entries.clone(), memory.image.clone())
+        };
+        entries.split_off(&first);
+        self.rewrite(|_| {}, entries, image)
+    }
+
     /// Empties the log, for a node that is to be a new one. No controller may be running on it.
     pub fn renew(&self, id: NodeId, address: &str) -> io::Result<()> {
         let renew = |head: &mut Head| {

@@ -21,9 +21,14 @@ const REST_A_SEARCH: u32 = 4;
 /// However large the archive, a round goes on with it for only about so long.
 const ARCHIVE_TURN: Duration = Duration::from_secs(5);
 
-/// The results of which some part was on no machine that is up, when it was last looked for.
+/// What was amiss with results when they were last looked for.
 #[derive(Default)]
-pub struct Losses(BTreeMap<JobId, Missing>);
+pub struct Losses {
+    /// Some part was on no machine that is up.
+    missing: BTreeMap<JobId, Missing>,
+    /// Some part was in this zone alone.
+    confined: BTreeMap<JobId, (Blob, Option<String>)>,
+}
 
 struct Missing {
     result: Blob,
@@ -34,7 +39,7 @@ struct Missing {
 impl Losses {
     /// `Lost`, or `Unavailable` while its holders may yet come back.
     pub fn of(&self, job: JobId, result: Blob) -> Option<Error> {
-        let missing = self.0.get(&job).filter(|missing| missing.result == result)?;
+        let missing = self.missing.get(&job).filter(|missing| missing.result == result)?;
         Some(match missing.is_lost {
             true => Error::Lost(format!(
                 "the result of job {job} is lost: no machine that is up has a sound copy; submit \
@@ -48,15 +53,23 @@ impl Losses {
         })
     }
 
+    /// Says so if losing one zone would lose the result.
+    pub fn lone_zone(&self, job: JobId) -> Option<String> {
+        let (_, zone) = self.confined.get(&job)?;
+        let zone =
+            zone.as_ref().map_or("the machines with no zone".into(), |it| format!("zone {it}"));
+        Some(format!("only {zone} could take some of the result, which is there until another can"))
+    }
+
     /// How many are lost, and how many are only out of reach.
     pub fn counts(&self) -> (usize, usize) {
-        let lost = self.0.values().filter(|missing| missing.is_lost).count();
-        (lost, self.0.len() - lost)
+        let lost = self.missing.values().filter(|missing| missing.is_lost).count();
+        (lost, self.missing.len() - lost)
     }
 
     fn miss(&mut self, job: JobId, result: Blob, is_certain: bool) {
         let new = || Missing { result, since: Instant::now(), is_lost: false };
-        let missing = self.0.entry(job).or_insert_with(new);
+        let missing = self.missing.entry(job).or_insert_with(new);
         if missing.result != result {
             *missing = new();
         }
@@ -72,7 +85,8 @@ impl Controller {
     /// Looks for a job's result now, and tells what is amiss with it.
     pub(super) async fn look_for(&self, job: JobId, result: Blob) -> Option<Error> {
         let patience = SEARCH_PATIENCE * self.slack();
-        _ = timeout(patience, self.search(&[(job, result)])).await;
+        let one = [(job, result)];
+        _ = futures::join!(timeout(patience, self.search(&one)), self.note_zones(&one));
         self.soft_state.lock().unwrap().losses.of(job, result)
     }
 
@@ -90,9 +104,15 @@ impl Controller {
                     (self.ledger.borrow(), self.soft_state.lock().unwrap());
                 let state = Some((soft_state.term, ledger.members_stamp));
                 let is_due = audited != state || last.elapsed() > AUDIT_INTERVAL;
-                let missing = &mut soft_state.losses.0;
+                let Losses { missing, confined } = &mut soft_state.losses;
+                // One that is about to be saved is noted first.
+                confined.retain(|job, (result, _)| {
+                    ledger.jobs.contains_key(job) || is_saved(&ledger, *job, *result)
+                });
                 missing.retain(|&job, missing| is_saved(&ledger, job, missing.result));
                 let mut due = BTreeMap::from_iter(missing.iter().map(|(&job, m)| (job, m.result)));
+                let at_hand = confined.iter().filter(|(job, _)| ledger.saved.contains_key(job));
+                due.extend(at_hand.map(|(&job, &(result, _))| (job, result)));
                 if is_due {
                     (audited, last) = (state, Instant::now());
                     due.extend(ledger.saved.iter().map(|(&job, receipt)| (job, receipt.result)));
@@ -124,6 +144,11 @@ impl Controller {
         for batch in results.chunks(RESULTS_AT_ONCE) {
             let start = Instant::now();
             self.search(batch).await;
+            // Only those are listed. Any other is looked for when its status is asked.
+            let is_at_hand =
+                |(job, _): &(JobId, Blob)| self.ledger.borrow().saved.contains_key(job);
+            let at_hand = Vec::from_iter(batch.iter().copied().filter(is_at_hand));
+            self.note_zones(&at_hand).await;
             sleep(SEARCH_INTERVAL.min(REST_A_SEARCH * start.elapsed())).await;
         }
     }
@@ -159,6 +184,18 @@ impl Controller {
         is_lost.then(|| Error::Lost(why.into()))
     }
 
+    pub(super) async fn note_zones(&self, results: &[(JobId, Blob)]) {
+        let blobs = Vec::from_iter(results.iter().map(|&(_, result)| result));
+        let zones = self.node.store().confined(&blobs).await;
+        let confined = &mut self.soft_state.lock().unwrap().losses.confined;
+        for &(job, result) in results {
+            match zones.get(&result.group) {
+                Some(zone) => confined.insert(job, (result, zone.clone())),
+                None => confined.remove(&job),
+            };
+        }
+    }
+
     async fn search(&self, results: &[(JobId, Blob)]) {
         let blobs = Vec::from_iter(results.iter().map(|&(_, result)| result));
         let Some((roster_stamp, unheld)) = self.node.unheld(&blobs).await else { return };
@@ -170,7 +207,7 @@ impl Controller {
                 Some(why) => {
                     losses.miss(job, result, asked_all && matches!(why, store::Error::Lost(_)))
                 }
-                None => _ = losses.0.remove(&job),
+                None => _ = losses.missing.remove(&job),
             }
         }
     }

@@ -27,13 +27,16 @@ pub struct ClusterRecord {
     pub committed: Option<LogId>,
     pub controllers: Vec<String>,
     pub members: Vec<String>,
+    /// How many controllers the leader would keep. There are fewer when too few nodes have stayed.
+    #[serde(default)]
+    pub seats: usize,
 }
 
 impl ClusterRecord {
     /// How many controllers the cluster is to have. A file whose addresses have been edited, as a
     /// client's may be, makes no cluster of several into one that has a lone controller.
     pub fn voters(&self, founders: usize) -> usize {
-        match (self.controllers.len(), founders) {
+        match (self.controllers.len().max(self.seats), founders) {
             (1, _) => 1,
             (_, 3 | 5) => founders,
             (..=4, _) => 3,
@@ -46,7 +49,7 @@ impl ClusterRecord {
         let (head, tail) = self.members.split_at(draw as usize % self.members.len().max(1));
         let members = tail.iter().chain(head).take(WITNESSES + self.controllers.len());
         let (committed, controllers) = (self.committed, self.controllers.clone());
-        Self { committed, controllers, members: members.cloned().collect() }
+        Self { committed, controllers, members: members.cloned().collect(), seats: self.seats }
     }
 }
 

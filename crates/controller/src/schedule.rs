@@ -45,6 +45,8 @@ pub struct SoftState {
     shunning: BTreeMap<(JobId, usize), Ticks>,
     pub disks: Disks,
     pub followers: super::voters::Followers,
+    /// How many voters there are about to be.
+    pub planned_voters: Option<usize>,
     last_expiry: Option<Ticks>,
     /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
     /// do not wait, or each gradient of a calibration would.
@@ -112,26 +114,12 @@ impl SoftState {
         heard.map(|status| status.scratch.free_bytes).max().unwrap_or(0)
     }
 
-    /// Says so if the cluster has zones, and only one of them can take copies.
-    pub fn lone_zone(&self, ledger: &Ledger) -> Option<String> {
-        let is_full = |boot| self.store_status.get(&boot).is_some_and(|status| status.is_full);
-        let able = ledger.up().filter(|m| !ledger.is_drained(m) && !self.is_sick(m.boot));
-        let mut zones = able.filter(|member| !is_full(member.boot)).map(|member| &member.zone);
-        let first = zones.next()?;
-        let is_alone = ledger.members.values().any(|member| member.zone.is_some())
-            && zones.all(|zone| zone == first);
-        let zone =
-            first.as_ref().map_or("the machines with no zone".into(), |it| format!("zone {it}"));
-        is_alone
-            .then(|| format!("only {zone} can take copies, so all may be there until another can"))
-    }
-
     pub fn has_sick(&self, ledger: &Ledger) -> bool {
         ledger.up().any(|member| self.is_sick(member.boot))
     }
 
     /// Whether its node answers, but its disk does not work.
-    fn is_sick(&self, boot: Boot) -> bool {
+    pub fn is_sick(&self, boot: Boot) -> bool {
         self.store_status.get(&boot).is_some_and(|status| status.scratch.is_failing)
     }
 
@@ -281,7 +269,7 @@ impl SoftState {
             let waited = self.detector.now
                 - *self.queued.entry((id, job.changed)).or_insert(self.detector.now);
             let cause = job.setbacks.last().map(|setback| setback.cause);
-            if let Some(Cause::HoldersAway { .. } | Cause::CutOff(_)) = cause {
+            if let Some(Cause::HoldersAway { .. }) = cause {
                 let run = (job.changed - job.submitted) / TICK.as_micros() as u64;
                 let patience = run.clamp(CHECKPOINT_AWAITED.0, CHECKPOINT_AWAITED.1);
                 self.deadlines.entry(id).or_insert(self.detector.now + patience);

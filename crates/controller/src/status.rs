@@ -37,7 +37,7 @@ impl Controller {
         let loss = soft_state.losses.of(id, receipt.result);
         let times = times_of(ledger, receipt);
         Status {
-            note: loss.as_ref().map(Error::to_string).or_else(|| soft_state.lone_zone(ledger)),
+            note: loss.as_ref().map(Error::to_string).or_else(|| soft_state.losses.lone_zone(id)),
             stage: loss.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
             progress: Progress {
                 forward_steps: receipt.steps,

@@ -1,14 +1,41 @@
-//! Keeping up the voters: one that is gone, or no longer writes its log, makes way for a spare.
+//! Keeping up the voters: one that is gone, or no longer writes its log, makes way for a spare. If
+//! those that are stopping would take the majority and too few nodes stay, the group shrinks for a time.
 
-use super::ledger::{Ledger, NodeId};
+use super::ledger::{Ledger, Member, NodeId};
 use super::raft::{Raft, pause_as_leader};
 use super::schedule::SoftState;
 use super::{Controller, with_quorum};
-use ebbtide_protocol::timeouts::{DOWN, LEARNER_PATIENCE, TICK, Ticks};
+use ebbtide_protocol::timeouts::{
+    DOUBTFUL, DOWN, LEARNER_PATIENCE, SHRINKING_DOUBTED, TICK, Ticks,
+};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
+
+/// What nodes are told of the group, besides who is in it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct GroupState {
+    /// How many voters it has when enough nodes stay.
+    pub seats: usize,
+    /// The fewest that it may have before the nodes hear again.
+    pub fewest: usize,
+    /// Until a change is committed, it needs the voters that go too.
+    pub is_changing: bool,
+}
+
+impl GroupState {
+    pub(super) fn of(raft: &Raft, seats: usize, planned: Option<usize>) -> Self {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let [latest, committed] =
+            [&metrics.membership_config, &metrics.committed_membership_config]
+                .map(|group| group.membership().get_joint_config());
+        let fewest = latest.iter().map(BTreeSet::len).chain(planned).fold(seats, usize::min);
+        Self { seats, fewest, is_changing: latest.len() > 1 || latest != committed }
+    }
+}
 
 /// How other nodes have kept up with the leader's log. One whose disk hangs still sends heartbeats.
 #[derive(Default)]
@@ -20,6 +47,10 @@ pub struct Followers {
 }
 
 impl Followers {
+    fn is_behind(&self, id: &NodeId, now: Ticks) -> bool {
+        self.owed.get(id).is_some_and(|(_, since)| now - since >= DOUBTFUL)
+    }
+
     fn note(&mut self, now: Ticks, last: Option<u64>, stored: &BTreeMap<NodeId, Option<u64>>) {
         self.owed.retain(|id, _| stored.contains_key(id));
         for (&id, &stored) in stored {
@@ -36,18 +67,39 @@ impl Followers {
 }
 
 impl SoftState {
+    /// Whether it is up, works, and has not been told to stop.
+    pub(super) fn stays(&self, member: &Member) -> bool {
+        member.down_since.is_none()
+            && self.is_fit(member.boot)
+            && !self.followers.is_behind(&member.id, self.detector.now)
+    }
+
+    /// The nodes that a majority can rest on. Drained ones count only for want of others.
+    fn heirs(&self, ledger: &Ledger) -> BTreeSet<NodeId> {
+        let staying = ledger.up().filter(|member| self.stays(member));
+        let (drained, others): (Vec<_>, Vec<_>) = staying.partition(|it| ledger.is_drained(it));
+        if others.is_empty() { drained } else { others }.iter().map(|it| it.id).collect()
+    }
+
     /// The voters that there should be, spread over the zones. One that is drained stays only for
-    /// want of another.
+    /// want of another. One that is leaving keeps its vote if the majority can do without it, since
+    /// most are only being restarted.
     pub(super) fn voters(
         &self,
         ledger: &Ledger,
         current: &BTreeSet<NodeId>,
-        count: usize,
+        seats: usize,
     ) -> BTreeSet<NodeId> {
-        let must_relieve = ledger.notices.must_relieve(current, ledger.members.values());
-        let should_go = |id: &NodeId| {
-            let is_leaving = |boot| must_relieve && self.is_leaving(boot);
-            ledger.members.get(id).is_some_and(|m| ledger.is_drained(m) || is_leaving(m.boot))
+        let heirs = self.heirs(ledger);
+        let must_relieve = ledger.up().any(|m| current.contains(&m.id) && self.is_leaving(m.boot))
+            && !heirs.is_empty()
+            && 2 * heirs.intersection(current).count() <= current.len();
+        // The largest group of which the heirs are a majority.
+        let borne = (2 * heirs.len()).saturating_sub(1);
+        let count = seats.min(if must_relieve { borne } else { borne.max(current.len()) });
+        let should_go = |id: &NodeId| match must_relieve {
+            true => !heirs.contains(id),
+            false => ledger.members.get(id).is_some_and(|member| ledger.is_drained(member)),
         };
         let lost = |id: &NodeId| match ledger.members.get(id) {
             Some(member) => self.detector.is_gone_for_good(member),
@@ -63,7 +115,9 @@ impl SoftState {
         able.sort_by_key(|id| self.term.is_none_or(|term| term.leader_id.node_id != *id));
         let zone = |id: &NodeId| ledger.members.get(id).and_then(|member| member.zone.as_ref());
         let mut chosen = BTreeSet::new();
-        for _ in 0..count {
+        // An even number would outlast no more losses than one fewer, and be stopped by more.
+        let count = count.min(able.len() + lost.len());
+        for _ in 0..count - usize::from(count > current.len() && count.is_multiple_of(2)) {
             let best = able.iter().filter(|id| !chosen.contains(*id)).min_by_key(|id| {
                 let neighbours = chosen.iter().filter(|other| zone(other) == zone(id)).count();
                 // Each that has failed gets its next try after all the others.
@@ -76,20 +130,24 @@ impl SoftState {
 }
 
 impl Controller {
-    /// Whether a newcomer has been told to stop since it was chosen. One that is told later finds
-    /// itself a learner or a voter, and waits.
-    fn any_leaves(&self, wanted: &BTreeSet<NodeId>, current: &BTreeSet<NodeId>) -> bool {
+    /// Not if a newcomer has been told to stop since it was chosen. One that is told later finds
+    /// itself a learner or a voter, and waits. A smaller group must also still have its majority.
+    fn is_still_wanted(&self, wanted: &BTreeSet<NodeId>, current: &BTreeSet<NodeId>) -> bool {
         let (ledger, soft_state) = (self.ledger.borrow(), self.soft_state.lock().unwrap());
         let mut newcomers = wanted.difference(current).filter_map(|id| ledger.members.get(id));
-        newcomers.any(|member| soft_state.is_leaving(member.boot))
+        let staying = ledger.up().filter(|it| wanted.contains(&it.id) && soft_state.stays(it));
+        !newcomers.any(|member| soft_state.is_leaving(member.boot))
+            && (wanted.len() >= current.len() || 2 * staying.count() > wanted.len())
     }
 
     pub(super) async fn replace_voters(&self, raft: &Raft) {
         if self.voters == 1 {
             return;
         }
+        let mut too_few_since = None;
         loop {
             pause_as_leader(raft, 5 * TICK).await;
+            let doubted_since = too_few_since.take();
             if !raft.is_leader() || self.confirm_lead().await.is_err() {
                 continue;
             }
@@ -105,14 +163,21 @@ impl Controller {
                 let now = soft_state.detector.now;
                 soft_state.followers.note(now, metrics.last_log_index, &stored);
                 let wanted = soft_state.voters(&ledger, &current, self.voters);
+                soft_state.planned_voters = Some(wanted.len());
                 let address = |id: &NodeId| (*id, BasicNode::new(&ledger.members[id].address));
                 let newcomers: Vec<_> = wanted.difference(&current).map(address).collect();
                 (wanted, newcomers)
             };
+            if wanted.len() < current.len() {
+                too_few_since = doubted_since.or(Some(Instant::now()));
+            }
             if configs.len() > 1 {
                 // An earlier leader left a change half done.
                 _ = with_quorum(raft.change_membership(current, false)).await;
             } else if wanted != current {
+                if too_few_since.is_some_and(|since| since.elapsed() < SHRINKING_DOUBTED) {
+                    continue;
+                }
                 // One at a time, since Raft refuses a change while another is under way.
                 let mut have_learnt = true;
                 for (id, node) in newcomers {
@@ -128,7 +193,7 @@ impl Controller {
                 // A node renews its lease by asking the controllers, so it must know who they may be.
                 if have_learnt
                     && self.tell_all().await.is_ok()
-                    && !self.any_leaves(&wanted, &current)
+                    && self.is_still_wanted(&wanted, &current)
                 {
                     tracing::warn!(event = "replacing_controller");
                     _ = with_quorum(raft.change_membership(wanted, false)).await;

@@ -4,9 +4,7 @@
 use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::LeaderRequest;
-use ebbtide_controller::ledger::{
-    Applied, Command, DURABLE_COPIES, Ledger, Page, RESULT_SERIAL, Rights,
-};
+use ebbtide_controller::ledger::{Applied, Command, Ledger, Page, RESULT_SERIAL, Rights};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{Error, JobId, Part, Result, Upload};
 use ebbtide_store::{Blob, CHUNK_BYTES, Group};
@@ -64,9 +62,8 @@ impl Node {
     /// Whether it has the copies that a write would wait for.
     pub async fn has_part(&self, part: Part) -> Result<bool> {
         self.ready().await?;
-        let required = self.copies(DURABLE_COPIES).required;
         let chunks = part.chunks().map(|index| blob_of(part).chunk(index));
-        Ok(self.store.copies(chunks, required).await >= required)
+        Ok(self.store.shortfall(chunks, self.result_copies()).await.is_empty())
     }
 
     pub async fn write_part(&self, part: Part, bytes: Bytes) -> Result<()> {
@@ -77,7 +74,7 @@ impl Node {
         }
         let start = start as usize;
         let read = |at: Range<usize>| Ok(bytes.slice(at.start - start..at.end - start));
-        self.store.put_chunks(blob_of(part), part.chunks(), read, self.copies(DURABLE_COPIES)).await
+        self.store.put_chunks(blob_of(part), part.chunks(), read, self.result_copies()).await
     }
 
     /// Once this returns, the results are as safe as any that are saved.
@@ -87,7 +84,14 @@ impl Node {
             if let Some((_, error)) = self.store.unheld(&[receipt.result]).await.pop_first() {
                 return Err(error.into());
             }
-            self.store.label(receipt.result, job.label(), self.copies(DURABLE_COPIES)).await?;
+            // Each part has been read or written, but machines may have gone since. Repair mends that.
+            let (result, copies) = (receipt.result, self.result_copies());
+            if !self.store.lacking(result.group, result.chunks(), copies.required).await.is_empty()
+            {
+                let why = format!("the result of job {job} has too few copies as yet");
+                return Err(Error::Unavailable(why));
+            }
+            self.store.label(result, job.label(), copies).await?;
             let command =
                 Command::Restore { job, receipt: receipt.into(), searched: None, request };
             self.ask_leader::<Applied>(LeaderRequest::Commit(command)).await?;

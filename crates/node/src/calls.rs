@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ebbtide_controller as controller;
 use ebbtide_controller::ledger::{DURABLE_COPIES, NodeId, Origin, Stamp};
 use ebbtide_controller::{Environment, LeaderRequest, Message, Probe};
-use ebbtide_protocol::timeouts::SHELF_PATIENCE;
+use ebbtide_protocol::timeouts::{DISK_HUNG, SHELF_PATIENCE};
 use ebbtide_protocol::{At, Error, Result, Vectors, wire};
 use ebbtide_store::{self as store, Blob, Group};
 use serde::de::DeserializeOwned;
@@ -30,6 +30,8 @@ pub enum Request {
     /// Is answered once the node has had an answer to a `Ping` at this address.
     CallBack(String),
     Greet(super::founding::Greeting),
+    /// From a node that is stopping. Gives whether this one stays.
+    Farewell(super::farewells::Farewell),
     /// Gives the revocations that the node knows of.
     Revoked,
     /// Gives what the node has lately had to do with a leader.
@@ -286,7 +288,9 @@ impl store::Peers for Calls {
         let stopping = || store::Error::Unavailable("the node is stopping".into());
         let node = self.node.upgrade().ok_or_else(stopping)?;
         if address == self.address {
-            return node.shelf.serve(request);
+            // With a shared disk there is no other to turn to.
+            let patience = if self.shared_disk { Duration::MAX } else { DISK_HUNG };
+            return node.shelf.in_turn(request, store::Shelf::serve, patience).await;
         }
         let reply = tokio::select! {
             biased;

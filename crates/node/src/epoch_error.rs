@@ -5,7 +5,7 @@ use ebbtide_controller::ledger::{Cause, Setback, Stamp};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::LINK_STALL;
 use ebbtide_runtime::Boundary;
-use ebbtide_store::Store;
+use ebbtide_store::{self as store, Store};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use tokio::time::Instant;
@@ -34,6 +34,10 @@ impl EpochError {
             Self::Fatal(Error::Rejected(reason)) => Self::setback(Cause::Unexplained(None), reason),
             other => other,
         }
+    }
+
+    pub fn lost_checkpoint(at: Boundary, error: Error) -> Self {
+        Self::setback(Cause::LostCheckpoint(at), format_args!("a checkpoint is lost: {error}"))
     }
 
     pub fn out_of_turn() -> Self {
@@ -100,15 +104,14 @@ impl MembershipSnapshot<'_> {
         Some(EpochError::setback(cause, format_args!("cannot read {what}: {why}")))
     }
 
-    /// An `impatient` job has stopped hoping that the holders will come back.
-    pub fn on_checkpoint(&self, at: Boundary, error: Error, impatient: bool) -> EpochError {
-        let if_down = Cause::HoldersAway { as_of: Some(self.roster_stamp) };
-        self.holders_away("a checkpoint", if_down, &error).filter(|_| !impatient).unwrap_or_else(
-            || {
-                let reason = format!("a checkpoint is lost: {error}");
-                EpochError::setback(Cause::LostCheckpoint(at), reason)
-            },
-        )
+    /// Only its holders can say that a checkpoint is gone, so one that this node cannot reach never
+    /// is. An `impatient` job has stopped hoping for those that are down, or whose disks have failed.
+    pub fn on_checkpoint(&self, at: Boundary, error: store::Error, impatient: bool) -> EpochError {
+        let has_given_up = impatient && !matches!(error, store::Error::Unavailable(_));
+        let (error, if_down) =
+            (error.into(), Cause::HoldersAway { as_of: Some(self.roster_stamp) });
+        let away = self.holders_away("a checkpoint", if_down, &error).filter(|_| !has_given_up);
+        away.unwrap_or_else(|| EpochError::lost_checkpoint(at, error))
     }
 
     pub fn on_input(&self, error: Error) -> EpochError {

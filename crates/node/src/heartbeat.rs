@@ -72,6 +72,7 @@ impl Node {
             match answer {
                 Ok(view) => {
                     self.obey(view, asked);
+                    self.note_leavers();
                     pause = Backoff::default();
                 }
                 Err(_) => self.back_off(&mut pause).await,
@@ -108,6 +109,7 @@ impl Node {
             };
             let addresses: BTreeSet<_> = view.voters.iter().map(address).collect();
             known.record.controllers = addresses.into_iter().collect();
+            known.record.seats = view.group.seats;
             for (_, worker_group) in
                 known.worker_groups.extract_if(.., |id, _| !view.roles.contains_key(id))
             {

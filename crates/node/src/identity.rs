@@ -32,6 +32,8 @@ pub struct Allegiance {
     inherited: BTreeMap<Group, Option<LedgerId>>,
     /// Where the node has last joined, so that a drain goes with its folder.
     address: Option<String>,
+    /// Until that is known: the id that its log had when this version found it. A move renews that.
+    former_id: Option<NodeId>,
     /// With the format of the version that it was lived under.
     life: Option<(u32, Life)>,
 }
@@ -102,8 +104,10 @@ impl Identity {
                 "{place}: its raft.redb and its store belong to two different clusters"
             )));
         }
-        let allegiance = Allegiance { ledger: ledger.or(logged), ..written.clone() };
-        let former = Former { address: written.address.clone(), id: log.map(Log::id) };
+        let (ledger, id) = (ledger.or(logged), written.former_id.or(log.map(Log::id)));
+        let former_id = id.filter(|_| ledger.is_some() && written.address.is_none());
+        let allegiance = Allegiance { ledger, former_id, ..written.clone() };
+        let former = Former { address: written.address.clone(), id };
         let kept = written.life.or(log.and_then(Log::life));
         let found = match kept {
             Some((format, life)) if format == stored::SCHEMA.version() => life,
@@ -340,6 +344,14 @@ impl Node {
         log.set_life((stored::SCHEMA.version(), self.life()))
     }
 
+    /// If the log has just been renewed, nothing else says which member this folder was.
+    pub(super) fn note_former_id(&self) {
+        let former = self.identity.allegiance.lock().unwrap().former_id;
+        if self.controller.is_some() && former.is_some_and(|id| id != self.me.id) {
+            self.write_allegiance();
+        }
+    }
+
     /// For a change that the next start must not miss.
     pub(super) fn note_allegiance(&self) -> Result<()> {
         let failure = || Error::unavailable("it cannot note its ledger's id and life");
@@ -356,7 +368,8 @@ impl Node {
             let mut written = self.identity.written.lock().unwrap();
             let has_joined = self.known.borrow().heard.is_some();
             if has_joined && !self.shared_disk {
-                self.identity.allegiance.lock().unwrap().address = Some(self.me.address.clone());
+                let mut allegiance = self.identity.allegiance.lock().unwrap();
+                (allegiance.address, allegiance.former_id) = (Some(self.me.address.clone()), None);
             }
             let mut now = self.identity.allegiance.lock().unwrap().clone();
             now.life = now.ledger.map(|_| (stored::SCHEMA.version(), self.life()));

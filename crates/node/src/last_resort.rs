@@ -81,8 +81,8 @@ impl Node {
             Found::Closed => self.ends.seen(at) <= lease.asked,
             Found::Led | Found::Silent => true,
         };
-        let is_leaderless =
-            2 * controllers.iter().zip(&found).filter(may_vote).count() <= self.voters;
+        let fewest = self.known.borrow().view.group.fewest;
+        let is_leaderless = 2 * controllers.iter().zip(&found).filter(may_vote).count() <= fewest;
         self.known.send_if_modified(|known| {
             if is_leaderless && known.lease.asked == lease.asked && lease.is_valid(slack) {
                 known.lease.renewed = Some(began);

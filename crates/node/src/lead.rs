@@ -9,6 +9,7 @@ mod inputs;
 mod merging;
 mod pacing;
 mod preparation;
+mod saving;
 mod search;
 mod speeds;
 mod stragglers;
@@ -26,14 +27,10 @@ use crate::spool::Spool;
 use crate::tree::SeatError;
 use crate::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
 use bytes::Bytes;
-use ebbtide_controller::ledger::{
-    Cause, Command, DURABLE_COPIES, Member, RESULT_SERIAL, Report, Seat, Setback,
-};
+use ebbtide_controller::ledger::{Cause, Command, Member, Report, Seat, Setback};
 use ebbtide_controller::{Allocation, EpochStatus, PROCESS_BYTES};
-use ebbtide_protocol::backoff::Backoff;
-use ebbtide_protocol::timeouts::{SAVING_PATIENCE, SHEDDING};
 use ebbtide_protocol::{Error, Profile, Result, Spent, Stage};
-use ebbtide_store::{Blob, Group};
+use ebbtide_store::Group;
 use ebbtide_worker::{Merging, Order, Planned, RunConfig};
 use futures::future::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -43,10 +40,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{OnceCell, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use view::NodeView;
 
 /// With the pauses between them, so many attempts outlast the leader's patience with a dead node.
@@ -342,51 +339,6 @@ impl Lead {
         let (result, misfit, sweeps) = self.feed(merger).await?;
         self.tell(|status| status.spent.settle(&sweeps, earlier));
         Ok((result, misfit))
-    }
-
-    /// Waits for as long as it takes for enough nodes to be up, and for a while for room on their disks.
-    async fn save(&self, result: Spool) -> Result<Blob, EpochError> {
-        let (group, hash) = (self.group(RESULT_SERIAL), result.hash().await?);
-        let (blob, unread) = (Blob { group, hash, len: result.len(), home: None }, OnceLock::new());
-        let read = |part| result.read(part).inspect_err(|error| _ = unread.set(error.clone()));
-        let mut reachable_since = Instant::now();
-        let (store, mut pause, mut full_since) = (self.node.store(), Backoff::default(), None);
-        loop {
-            let copies = self.node.copies(DURABLE_COPIES);
-            let write = async {
-                store.put_from(blob, read, copies).await?;
-                store.label(blob, self.allocation.job.label(), copies).await?;
-                Ok(blob)
-            };
-            match write.await {
-                // Waiting would not mend this machine's own copy.
-                Err(_) if let Some(error) = unread.get() => return Err(error.clone().into()),
-                Err(Error::Unavailable(why)) => {
-                    if self.node.shelves_up() <= copies.required {
-                        reachable_since = Instant::now();
-                    } else if reachable_since.elapsed() > SAVING_PATIENCE {
-                        let reason = format!("cannot save the result: {why}");
-                        return Err(EpochError::setback(
-                            Cause::CutOff(self.node.me().boot),
-                            reason,
-                        ));
-                    }
-                    self.tell(|status| status.note = Some(why))
-                }
-                Err(full @ Error::Full(_))
-                    if full_since.is_none_or(|at: Instant| at.elapsed() < SAVING_PATIENCE) =>
-                {
-                    self.tell(|status| status.note = Some(format!("waiting for room: {full}")));
-                    if full_since.is_none() {
-                        full_since = Some(Instant::now());
-                        self.report(Report::Shed).await;
-                    }
-                    sleep(SHEDDING).await;
-                }
-                saved => return Ok(saved?),
-            }
-            self.node.back_off(&mut pause).await;
-        }
     }
 
     /// Returns once the ledger has the report, or has refused it because the epoch is over.

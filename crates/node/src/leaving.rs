@@ -1,12 +1,20 @@
 //! Stopping a node: a drain with a deadline, since the machine may be about to be taken away.
 
 use super::Node;
+use crate::farewells::{CALLED_AT_ONCE, Canvass};
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, HANDOVER_LIMIT, IDLE_HOLD, LEADING_HOLD, LEAVING_LINGER,
 };
 use ebbtide_store::Parting;
 use std::collections::BTreeSet;
 use tokio::time::{Instant, sleep, timeout_at};
+
+struct Vote {
+    /// At any time since the node was told to stop.
+    was_voter: bool,
+    /// Whether the others may have no leader without it.
+    is_needed: bool,
+}
 
 impl Node {
     /// Hands over the node's jobs, then its chunks, and its vote if that is needed. Returns when it
@@ -22,9 +30,11 @@ impl Node {
         }
         if !self.shared_disk {
             let mut parting = Parting::new(self.shelf.clone(), self.store.clone());
-            if timeout_at(deadline, self.part(&mut parting, was_voter)).await.is_err() {
+            let mut vote = Vote { was_voter, is_needed: was_voter };
+            _ = timeout_at(deadline, self.part(&mut parting, &mut vote)).await;
+            if parting.backlog().is_some() || vote.is_needed {
                 let chunks = parting.backlog().map(|backlog| backlog.chunks);
-                tracing::warn!(event = "handover_cut_short", chunks);
+                tracing::warn!(event = "handover_cut_short", chunks, vote = vote.is_needed);
             }
         }
         if start.elapsed() >= LEADING_HOLD && self.controller.is_some() {
@@ -33,24 +43,57 @@ impl Node {
         }
     }
 
-    /// A cluster that stops as a whole has nobody to hand anything to.
-    async fn part(&self, parting: &mut Parting, mut was_voter: bool) {
-        while parting.has_heir(&self.record().controllers).await {
-            was_voter |= self.is_voter();
-            while parting.hand_over().await {}
-            if parting.backlog().is_none() && !self.is_needed_as_voter() {
+    /// Ends once nothing is left, or all who could take it have said that they are stopping too.
+    async fn part(&self, parting: &mut Parting, vote: &mut Vote) {
+        let (mut canvass, controllers) = (Canvass::default(), self.record().controllers);
+        loop {
+            self.canvass(&mut canvass).await;
+            let has_heir = !canvass.staying.is_subset(&self.draining());
+            // Otherwise every stopping node would offer its chunks to every other.
+            let has_worked = (has_heir || parting.is_empty()) && parting.hand_over().await;
+            vote.was_voter |= self.is_voter();
+            vote.is_needed = vote.was_voter && self.is_vote_needed(&canvass.staying);
+            // Nobody can take over from a lone controller.
+            let is_voting = self.voters > 1 && (vote.is_needed || self.may_get_a_vote());
+            if parting.backlog().is_none() && !is_voting {
                 break;
             }
-            sleep(LEADING_HOLD / 4).await;
+            let may_pass_vote = is_voting && !canvass.staying.is_empty();
+            if !has_heir && !may_pass_vote && !self.awaits_anyone() {
+                if self.size() > CALLED_AT_ONCE {
+                    // Those that it has not called may have yet to hear that all are stopping.
+                    sleep(LEAVING_LINGER).await;
+                }
+                return;
+            }
+            if !has_worked {
+                sleep(LEADING_HOLD / 4 * self.slack()).await;
+            }
         }
-        if was_voter && !self.is_voter() {
+        if vote.was_voter && (!self.is_voter() || self.record().controllers != controllers) {
             // Idle nodes learn of the new controllers from the old, with their next heartbeat.
             sleep(2 * IDLE_HOLD * self.slack()).await;
         }
     }
 
+    /// The nodes of `up` have one disk between them, so none need wait for another to come back.
+    fn awaits_anyone(&self) -> bool {
+        let (stopping, draining) = (self.stopping(), self.draining());
+        let may_stay = |node: &String| {
+            *node != self.me.address && !stopping.contains(node) && !draining.contains(node)
+        };
+        !self.knows_all && self.shelves().keys().any(may_stay)
+    }
+
     fn is_voter(&self) -> bool {
-        self.known.borrow().view.voters.contains_key(&self.me.id)
+        let known = self.known.borrow();
+        match known.heard {
+            Some(_) => known.view.voters.contains_key(&self.me.id),
+            None => {
+                known.record.committed.is_some()
+                    && known.record.controllers.contains(&self.me.address)
+            }
+        }
     }
 
     fn is_forsaken(&self) -> bool {
@@ -67,30 +110,39 @@ impl Node {
         !is_forsaken && (!known.worker_groups.is_empty() || is_awaited || is_stale)
     }
 
-    fn is_needed_as_voter(&self) -> bool {
+    /// Unless the voters that are up and will stay are a majority of a group that is settled.
+    fn is_vote_needed(&self, staying: &BTreeSet<String>) -> bool {
+        let (is_voter, draining, known) = (self.is_voter(), self.draining(), self.known.borrow());
+        let (voters, members) = (&known.record.controllers, &known.roster.members);
+        // Drained ones may be switched off at any time, so they count only for want of others.
+        let counts = |node: &String| !draining.contains(node) || staying.is_subset(&draining);
+        // One that has lost its log answers at the same address.
+        let has_its_vote = |node: &String| {
+            members.iter().all(|it| it.address != *node || known.view.voters.contains_key(&it.id))
+        };
+        let sitting =
+            voters.iter().filter(|it| staying.contains(*it) && counts(it) && has_its_vote(it));
+        known.view.group.is_changing || (is_voter && 2 * sitting.count() <= voters.len())
+    }
+
+    fn may_get_a_vote(&self) -> bool {
         let (is_forsaken, known) = (self.is_forsaken(), self.known.borrow());
-        let (voters, roster) =
-            (BTreeSet::from_iter(known.view.voters.keys().copied()), &known.roster);
-        if is_forsaken || self.voters == 1 {
-            return false;
-        }
-        let has_spares = roster.members.iter().any(|member| !voters.contains(&member.id));
-        // Only a roster that lists this node is sure to list those that left before it, and to come
-        // with any vote that it has just been given.
+        let (view, roster) = (&known.view, &known.roster);
+        let has_spares = roster.members.iter().any(|member| !view.voters.contains_key(&member.id));
+        // Only a roster that lists this node is sure to come with any vote that it has just been given.
         let is_stale = has_spares && !roster.notices.leaving.contains(&self.me.boot);
-        let is_changing = voters.len() > self.voters;
-        let must_relieve = || roster.notices.must_relieve(&voters, roster.members.iter());
-        is_stale
-            || known.view.learners.contains(&self.me.address)
-            || (voters.contains(&self.me.id) && (is_changing || must_relieve()))
+        !is_forsaken && (is_stale || view.learners.contains(&self.me.address))
     }
 
     /// The nodes that have been told to stop.
     pub(super) fn leavers(&self) -> BTreeSet<String> {
+        // One that is leaving itself cannot wait for a leader to tell it.
+        let is_leaving = *self.leaving.borrow();
+        let heard = if is_leaving { self.stopping() } else { BTreeSet::new() };
         let known = self.known.borrow();
         let (members, leaving) = (&known.roster.members, &known.roster.notices.leaving);
         let told = members.iter().filter(|member| leaving.contains(&member.boot));
-        let me = self.leaving.borrow().then_some(&self.me);
-        told.chain(me).map(|member| member.address.clone()).collect()
+        let me = is_leaving.then_some(&self.me);
+        told.chain(me).map(|member| member.address.clone()).chain(heard).collect()
     }
 }

@@ -15,6 +15,7 @@ mod compiled;
 mod compilers;
 mod ends;
 mod epoch_error;
+mod farewells;
 mod founding;
 mod health;
 mod heartbeat;
@@ -38,6 +39,7 @@ mod spool;
 mod tree;
 mod upkeep;
 mod upload_parts;
+mod upload_proofs;
 mod uploads;
 mod worker_group;
 mod worker_process;
@@ -51,10 +53,10 @@ pub use uploads::check_room;
 
 use bytes::Bytes;
 use calls::Calls;
-use ebbtide_controller::ledger::{Life, Member, Stamp};
+use ebbtide_controller::ledger::{DURABLE_COPIES, Life, Member, Stamp};
 use ebbtide_controller::metrics::METRICS;
 use ebbtide_controller::{ClusterRecord, Controller, Log, RaftStatus, Roster, StoreStatus, View};
-use ebbtide_protocol::timeouts::{REACH_PATIENCE, RECORD_INTERVAL};
+use ebbtide_protocol::timeouts::{DISK_HUNG, REACH_PATIENCE, RECORD_INTERVAL};
 use ebbtide_protocol::{At, Error, Result, scaling, stored, wire};
 use ebbtide_store::{Copies, Disk, Group, Shelf, Store};
 use std::collections::{BTreeMap, BTreeSet};
@@ -103,9 +105,11 @@ pub struct Node {
     screening: screening::Screening,
     rating: lead::Rating,
     inputs: inputs::Files,
+    proofs: upload_proofs::Proofs,
     caches: caches::Caches,
     revocations: revocations::Revocations,
     ends: ends::Ends,
+    farewells: farewells::Farewells,
 }
 
 /// What this node has heard from the leader.
@@ -174,6 +178,14 @@ impl Node {
             record.controllers = Vec::from_iter(moved);
             disk.write(RECORD_FILE, &[&stored::seal(&record)]).needed_at(&place)?;
         }
+        // The group may have shrunk just before a power cut, and the rest would be awaited for ever.
+        if let Some(log) = log.as_ref().filter(|log| voters > 1 && log.last() > record.committed)
+            && let [group] = &log.voters()[..]
+            && (1..record.controllers.len()).contains(&group.len())
+        {
+            (record.controllers, record.seats) = (group.values().cloned().collect(), voters);
+            record.controllers.sort();
+        }
         let id = log.as_ref().map_or(boot, |log| log.id());
         let shelf = Arc::new(Shelf::new(disk.clone(), place));
         let groups = if shared_disk { Vec::new() } else { shelf.groups().unwrap_or_default() };
@@ -201,9 +213,11 @@ impl Node {
                 screening: Default::default(),
                 rating: Default::default(),
                 inputs: Default::default(),
+                proofs: Default::default(),
                 caches: Default::default(),
                 revocations,
                 ends: Default::default(),
+                farewells: Default::default(),
                 host,
                 founders,
                 voters,
@@ -218,6 +232,7 @@ impl Node {
             }
         });
         node.note_life_at_start(declared)?;
+        node.note_former_id();
         Ok(node)
     }
 
@@ -295,6 +310,10 @@ impl Node {
                 }))
             }
             Request::Greet(greeting) => Ok(wire::encode(&self.hear_greeting(greeting))),
+            Request::Farewell(farewell) => {
+                self.hear_farewell(&farewell);
+                Ok(wire::encode(&self.farewell()))
+            }
             Request::Revoked => Ok(wire::encode(&self.revocations.all())),
             Request::Contact => Ok(wire::encode(&self.contact())),
             Request::Salvage => Ok(wire::encode(&self.begin_salvage())),
@@ -316,7 +335,9 @@ impl Node {
             Request::HasCompiler => Ok(wire::encode(&self.has_compiler())),
             Request::Build(source, isa) => Ok(wire::encode(&self.build_here(source, isa).await)),
             Request::Compile(it) => Ok(wire::encode(&self.compile_here(it).await.ok())),
-            Request::Shelf(request) => Ok(wire::encode(&self.shelf.serve_peer(request))),
+            Request::Shelf(request) => {
+                Ok(wire::encode(&self.shelf.in_turn(request, Shelf::serve_peer, DISK_HUNG).await))
+            }
             Request::WorkerGroup { epoch, turn, task } => self.work(epoch, turn, task).await,
         }
     }
@@ -376,6 +397,15 @@ impl Node {
         let is_large = !self.shared_disk && nodes >= 3;
         let required = if is_large { nodes.saturating_sub(drained) } else { up }.clamp(1, 2);
         Copies { required, wanted: wanted + ebbtide_store::extra_copies(nodes) }
+    }
+
+    /// A result cannot be sent again, so it does not make do with one copy while drained nodes are
+    /// still there. Once they are switched off, the cluster has shrunk.
+    fn result_copies(&self) -> Copies {
+        let (usual, draining) = (self.copies(DURABLE_COPIES), self.draining());
+        let gone = self.shelves().into_iter().filter(|(node, up)| !up && draining.contains(node));
+        let is_large = !self.shared_disk && self.size() >= 3 + gone.count();
+        Copies { required: if is_large { 2 } else { usual.required }, ..usual }
     }
 
     fn some_are_down(&self) -> bool {

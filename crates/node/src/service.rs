@@ -59,7 +59,7 @@ impl Node {
             (search.owner, spec.detached) = (user.into(), true);
         }
         let owns = LeaderRequest::Owns(user.into(), Box::new(spec.clone()));
-        let blobs = match self.uploads_of(user, &spec).await {
+        let blobs = match self.uploads_of(user, &spec, is_followed).await {
             // Its owner has sent them once, and may have no room to send them again.
             Err(Error::Lost(_)) if self.ask_leader(owns).await? => Vec::new(),
             blobs => blobs?,
@@ -91,7 +91,7 @@ impl Node {
     /// Reading a large result would outlast its client's patience. Its fetching finds any damage.
     async fn is_readable(&self, blob: Blob) -> bool {
         match blob.len > limits::BLOB_BYTES {
-            true => self.store.lacking(blob.group, blob.chunks(), 1).await.is_empty(),
+            true => self.store.unheld(&[blob]).await.is_empty(),
             false => self.store.copies(blob.chunks(), 1).await > 0,
         }
     }

@@ -54,7 +54,7 @@ impl Node {
         Ok(())
     }
 
-    /// It reads no chunk. Damage that no shelf has found yet shows when a job reads it.
+    /// It reads no chunk, and so misses damage that no shelf has found yet.
     pub(super) async fn lack_of_parts(&self, user: &str, held: Reservation) -> Lack {
         let Reservation { blob: blob @ Blob { hash, len, .. }, is_sent } = held;
         let unproved = 0..if is_sent { 0 } else { Upload { hash, len }.parts() };

@@ -99,9 +99,20 @@ impl Node {
     }
 
     /// The blobs of a job's inputs and its program, if the user has sent them all, and they are whole.
-    pub(super) async fn uploads_of(&self, user: &str, spec: &Spec) -> Result<Vec<Blob>> {
+    /// Large ones are not read if the job `is_followed`, since its client sends again what it finds lost.
+    pub(super) async fn uploads_of(
+        &self,
+        user: &str,
+        spec: &Spec,
+        is_followed: bool,
+    ) -> Result<Vec<Blob>> {
         let uploads = Vec::from_iter(spec.uploads());
         let reservations = self.reservations(user, &uploads).await?;
+        for (upload, held) in uploads.iter().zip(&reservations) {
+            if !is_followed && upload.is_large() && held.is_sent {
+                self.proofs.read(&self.store, held.blob, self.copies(DURABLE_COPIES)).await;
+            }
+        }
         match self.missing(user, &uploads, &reservations).await?.0.first() {
             Some(Upload { hash, .. }) => {
                 Err(Error::Lost(format!("upload {hash} is not in the store")))
@@ -150,8 +161,9 @@ impl Node {
     }
 
     async fn is_whole(&self, blob: Blob) -> bool {
-        let required = self.copies(DURABLE_COPIES).required;
-        self.store.copies(blob.chunks(), required).await >= required
+        // One that only a single zone could take is left to repair.
+        let shortfall = self.store.shortfall(blob.chunks(), self.copies(DURABLE_COPIES)).await;
+        shortfall.values().all(|&lacking| lacking == 0)
     }
 }
 

@@ -133,7 +133,9 @@ impl From<ebbtide_store::Error> for Error {
         match error {
             ebbtide_store::Error::Full(_) => Self::Full(error.to_string()),
             ebbtide_store::Error::Lost(_) => Self::Lost(error.to_string()),
-            ebbtide_store::Error::Unavailable(reason) => Self::Unavailable(reason),
+            ebbtide_store::Error::Failing(reason) | ebbtide_store::Error::Unavailable(reason) => {
+                Self::Unavailable(reason)
+            }
         }
     }
 }

@@ -122,6 +122,8 @@ pub const SLOW_WRITE: Duration = ms(50);
 pub const SLOWNESS_DOUBTED: Duration = secs(2);
 /// A log's writes say how fast its disk is for this long.
 pub const WRITES_REMEMBERED: Duration = secs(30);
+/// A leader whose node gets nothing done for this long, while its Raft runs, lets another be elected.
+pub const STALL_BORNE: Duration = secs(5);
 /// A controller that has stepped aside is not soon asked to lead again for a slight gain.
 pub const STEPPED_ASIDE: Duration = mins(1);
 
@@ -239,6 +241,10 @@ pub const KILLS_REMEMBERED: Duration = secs(5);
 
 /// A chunk may queue behind many others, on the link and on the disk.
 pub const SHELF_PATIENCE: Duration = secs(30);
+/// A node that has waited so long for its disk says so, just before its caller gives up.
+pub const DISK_HUNG: Duration = ms(29_500);
+/// A long reading of an upload's copies holds for this long, so that the client's next try finds it done.
+pub const PROOF_KEPT: Duration = mins(10);
 /// A compiled job whose holders are silent for this long is made again.
 pub const COMPILED_SILENCE: Duration = secs(2);
 /// Between a node's questions about which of its blobs are still wanted.
@@ -334,6 +340,9 @@ pub const RESTART_PAUSE: Duration = secs(2);
 /// Nodes that are told to leave together need each other's disks and votes until the last
 /// checkpoint is committed. This is time for the leader to hear from them all.
 pub const LEAVING_LINGER: Duration = secs(2);
+/// Before the controllers become fewer, those that seem to stay may get their signal too, or be
+/// found dead.
+pub const SHRINKING_DOUBTED: Duration = secs(3);
 /// For a node to hand over its jobs, chunks and vote. Slurm sends SIGKILL 30 s after SIGTERM.
 pub const HANDOVER_LIMIT: Duration = secs(25);
 /// For a stopping node's threads to come back from the disk.
@@ -399,6 +408,7 @@ ascending!(sum(LIFE_CHECK, NODE_SILENCE), sum(ELECTION_MAX, ELECTION_MIN), time(
 ascending!(sum(JOIN_PATIENCE, ELECTION_PATIENCE), ANSWER_PATIENCE);
 ascending!(sum(ELECTION_PATIENCE, SCREENING_PATIENCE), ANSWER_PATIENCE);
 ascending!(TURN_PATIENCE.saturating_mul(2), ELECTION_PATIENCE);
+ascending!(DISK_PATIENCE, DISK_HUNG, SHELF_PATIENCE);
 // Uploads outlast a client's attempts to submit them.
 ascending!(FOLLOWING_PATIENCE, UPLOADS_KEPT);
 // A machine that is remembered has missed no removal, and a result waits for no forgotten one.
@@ -406,6 +416,7 @@ ascending!(ABSENCE_NOTED, RESULT_AWAITED, ABSENT_MEMBERS_KEPT, BURIALS_KEPT);
 ascending!(LINK_INTERVAL, IDLE_LIMIT);
 // A command hears why its node cannot start, and kills none that is handing over.
 ascending!(LOG_PATIENCE, START_PATIENCE);
+ascending!(time(DOUBTFUL), SHRINKING_DOUBTED, HANDOVER_LIMIT.saturating_sub(LEASE));
 ascending!(LEAVING_LINGER, HANDOVER_LIMIT, STOP_PATIENCE, EXIT_PATIENCE);
 
 const fn is_ascending(times: &[Duration]) -> bool {

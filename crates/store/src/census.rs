@@ -1,24 +1,27 @@
 //! What the shelves hold and have room for, without reading any chunk.
 
-use crate::{ChunkId, Group, Reply, Request, Store};
+use crate::ranking::USUAL_HOLDERS;
+use crate::{Blob, ChunkId, Group, Reply, Request, Shortfall, Store, blocking};
 use futures::stream::{FuturesUnordered, StreamExt};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// The nodes that are still silent so long after the last answer count as having nothing.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// For a look that a user waits for.
+const GLANCE: Duration = Duration::from_secs(1);
 
 impl Store {
-    /// Those of a group's chunks that fewer than `enough` nodes list, each with the copies that it
-    /// lacks. A node does not list one that it has found damaged.
+    /// What a [shortfall](Self::shortfall) would at least come to, since a node does not list a
+    /// chunk that it has found damaged.
     pub async fn lacking(
         &self,
         group: Group,
         chunks: impl Iterator<Item = ChunkId>,
         enough: usize,
-    ) -> BTreeMap<ChunkId, usize> {
+    ) -> Shortfall {
         let mut lacking = BTreeMap::from_iter(chunks.map(|id| (id, enough)));
         let count = |reply| {
             for id in if let Reply::Listing(held) = reply { held } else { Vec::new() } {
@@ -29,7 +32,7 @@ impl Store {
             }
             if lacking.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        self.ask_everyone(Request::List(vec![group]), count).await;
+        self.ask_all_but(self.peers.draining(), Request::List(vec![group]), count).await;
         lacking
     }
 
@@ -42,12 +45,63 @@ impl Store {
             }
             ControlFlow::Continue(())
         };
-        self.ask_everyone(Request::Room, add).await;
+        self.ask_all_but(BTreeSet::new(), Request::Room, add).await;
         (unheard == 0).then_some(all)
     }
 
-    async fn ask_everyone(&self, request: Request, mut take: impl FnMut(Reply) -> ControlFlow<()>) {
-        let up = Vec::from_iter(self.peers.nodes().into_iter().filter(|(_, is_up)| *is_up));
+    /// The groups of those blobs that have a chunk which can be found in only one zone, each with that
+    /// zone. It takes a moment at most, and none if the cluster has no zones.
+    pub async fn confined(&self, blobs: &[Blob]) -> BTreeMap<Group, Option<String>> {
+        let zones = self.peers.zones();
+        if zones.0.is_empty() {
+            return BTreeMap::new();
+        }
+        // Those that are yet to be seen in a second zone, each with the first.
+        let chunks = blobs.iter().flat_map(|blob| blob.chunks());
+        let mut sought = BTreeMap::from_iter(chunks.map(|id| (id, None)));
+        for ranks in [0..USUAL_HOLDERS, USUAL_HOLDERS..usize::MAX] {
+            let mut by_node = BTreeMap::<_, BTreeSet<_>>::new();
+            blocking(|| {
+                for (&id, &first) in &sought {
+                    let nodes = self.keepers(id).into_iter().take(ranks.end).skip(ranks.start);
+                    for node in nodes.filter(|node| first != Some(zones.0.get(node))) {
+                        by_node.entry(node).or_default().insert(id.group);
+                    }
+                }
+            });
+            let mut listings = FuturesUnordered::new();
+            for (node, groups) in by_node {
+                let (zone, list) = (zones.0.get(&node), Request::List(Vec::from_iter(groups)));
+                listings.push(async move { (zone, self.peers.ask(&node, list).await) });
+            }
+            let take_in = async {
+                while !sought.is_empty()
+                    && let Some((zone, reply)) = listings.next().await
+                {
+                    for id in if let Ok(Reply::Listing(held)) = reply { held } else { Vec::new() } {
+                        if sought
+                            .get_mut(&id)
+                            .is_some_and(|first| *first.get_or_insert(zone) != zone)
+                        {
+                            sought.remove(&id);
+                        }
+                    }
+                }
+            };
+            _ = timeout(GLANCE * self.peers.slack(), take_in).await;
+        }
+        sought.into_iter().filter_map(|(id, zone)| Some((id.group, zone?.cloned()))).collect()
+    }
+
+    async fn ask_all_but(
+        &self,
+        spared: BTreeSet<String>,
+        request: Request,
+        mut take: impl FnMut(Reply) -> ControlFlow<()>,
+    ) {
+        let up = Vec::from_iter(
+            self.peers.nodes().into_iter().filter(|(node, is_up)| *is_up && !spared.contains(node)),
+        );
         let mut replies = FuturesUnordered::new();
         up.iter().for_each(|(node, _)| replies.push(self.peers.ask(node, request.clone())));
         while let Ok(Some(reply)) = timeout(PATIENCE * self.peers.slack(), replies.next()).await {

@@ -12,6 +12,7 @@ mod parting;
 mod ranking;
 mod repair;
 mod replicas;
+mod safety;
 mod sections;
 mod shelf;
 mod silence;
@@ -26,6 +27,7 @@ pub use parting::Parting;
 pub use ranking::extra_copies;
 pub use repair::Backlog;
 pub use replicas::{Copies, Peers, Store};
+pub use safety::Shortfall;
 pub use sections::{SECTION_BYTES, Sections};
 pub use shelf::{RESERVE_BYTES, Reply, Request, Shelf};
 pub use silence::Watched;
@@ -41,6 +43,9 @@ pub enum Error {
     /// Every node that is up has answered, and none has a whole copy.
     #[error("no undamaged copy is left of {0}")]
     Lost(String),
+    /// A node has itself said that its disk gives errors, or hangs.
+    #[error("{0}")]
+    Failing(String),
     #[error("{0}")]
     Unavailable(String),
 }

@@ -20,26 +20,22 @@ pub fn extra_copies(nodes: usize) -> usize {
 ///
 /// The first is its home, or else is drawn by rendezvous hashing, which spreads the load. Neighbours
 /// on a fixed ring follow it. If they were drawn too, any two nodes would between them hold both
-/// copies of some chunk of every large blob. With zones its [partners](Zones::partners) follow it, and
-/// then the whole ring.
+/// copies of some chunk of every large blob. For the same reason, it is the next on the ring that
+/// stands in for one that is away. With zones the first's [partners](Zones::partners) come before those.
 pub fn ranked(nodes: BTreeMap<String, bool>, zones: &Zones, id: ChunkId) -> Vec<String> {
     let mut ring: Vec<_> = nodes.into_iter().collect();
     ring.sort_by_cached_key(|(node, _)| Home::of(node));
     let mut places: Vec<_> = (0..ring.len()).collect();
-    if let Some(home) = id.home {
-        places.rotate_left(ring.partition_point(|(node, _)| Home::of(node) < home));
-    } else {
-        let key = blake3::hash(id.path().as_bytes());
-        places.sort_by_cached_key(|&i| {
-            *blake3::keyed_hash(key.as_bytes(), ring[i].0.as_bytes()).as_bytes()
-        });
-        let (runs, run) = match zones.0.is_empty() {
-            true => (ring.len(), USUAL_HOLDERS + extra_copies(ring.len())),
-            false => (1, ring.len()),
-        };
-        let with_neighbours = |first| (first..first + run).map(|i| i % ring.len());
-        places = places.into_iter().take(runs).flat_map(with_neighbours).collect();
-    }
+    let first = match id.home {
+        Some(home) => ring.partition_point(|(node, _)| Home::of(node) < home),
+        None => {
+            let key = blake3::hash(id.path().as_bytes());
+            let lot =
+                |i: &usize| *blake3::keyed_hash(key.as_bytes(), ring[*i].0.as_bytes()).as_bytes();
+            (0..ring.len()).min_by_key(lot).unwrap_or(0)
+        }
+    };
+    places.rotate_left(first);
     if let Some(&first) = places.first().filter(|_| !zones.0.is_empty()) {
         places.splice(1..1, zones.partners(ring.iter().map(|(node, _)| node), first));
     }
@@ -83,6 +79,16 @@ mod tests {
             let fatal = (0..TRIALS).filter(is_fatal).count();
             assert!(fatal < TRIALS / 20, "{fatal} of {TRIALS}, on {nodes} nodes in {zones} zones");
         }
+    }
+
+    #[test]
+    fn nodes_that_are_away_add_no_sets_of_holders() {
+        let all = BTreeMap::from_iter((0..62).map(|node| (node.to_string(), node < 50)));
+        let of = |lease| {
+            let id = ChunkId::label(Group { lease, serial: 0 }, Hash([0; 32]));
+            ranked(all.clone(), &Zones::default(), id)[..USUAL_HOLDERS].to_vec()
+        };
+        assert_eq!(BTreeSet::from_iter((0..2000).map(of)).len(), 50);
     }
 
     #[test]

@@ -27,6 +27,8 @@ const REQUESTS_AT_ONCE: usize = 16;
 /// Small chunks wait only for round trips, so more of them are sent together than of large ones.
 const CHUNKS_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: usize = REQUESTS_AT_ONCE * CHUNK_BYTES;
+/// A holder reads so many for one answer, which must come in time.
+const CHUNKS_IN_A_PROOF: usize = 32;
 /// A chunk that is out of place may have copies on this many of the next nodes.
 const FORMER_HOLDERS: usize = 3;
 /// A copy is trimmed only once it has been out of place for so long, since its node may soon be
@@ -64,6 +66,8 @@ pub(crate) struct Repair {
     groups: BTreeMap<Group, Standing>,
     /// Until when each node that has failed is passed over.
     shunned: Mutex<BTreeMap<String, Instant>>,
+    /// Whether a copy counts only once its holder has read it, since this node's is about to go.
+    wants_proof: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +84,10 @@ struct Standing {
     tries: u32,
     /// Since when some of its chunks have belonged on other nodes alone.
     astray_since: Option<Instant>,
+    /// Whether it may still be being written, and so has no copies to spare.
+    is_open: bool,
+    /// The nodes that have given proof of all that they listed.
+    proved_by: BTreeSet<String>,
 }
 
 /// A chunk that is not yet on all the nodes that should have it.
@@ -105,7 +113,17 @@ type Listings = BTreeMap<String, BTreeSet<ChunkId>>;
 
 impl Repair {
     pub fn new(shelf: Arc<Shelf>, store: Store) -> Self {
-        Self { shelf, store, version: 1, groups: BTreeMap::new(), shunned: Mutex::default() }
+        let (groups, shunned) = Default::default();
+        Self { shelf, store, version: 1, groups, shunned, wants_proof: false }
+    }
+
+    /// No earlier count or proof holds after this.
+    pub fn set_wants_proof(&mut self, wants_proof: bool) {
+        self.wants_proof = wants_proof;
+        for standing in self.groups.values_mut() {
+            standing.counted = 0;
+            standing.proved_by.clear();
+        }
     }
 
     pub fn nodes_changed(&mut self, version: u64) {
@@ -119,9 +137,16 @@ impl Repair {
 
     pub fn keep(&mut self, group: Group, copies: usize) {
         let standing = self.groups.entry(group).or_default();
+        standing.is_open = false;
         if std::mem::replace(&mut standing.wanted, copies) != copies {
             standing.counted = 0;
         }
+    }
+
+    /// For a group that may still be being written.
+    pub fn keep_open(&mut self, group: Group) {
+        self.keep(group, SAFE_COPIES);
+        self.standing(group).is_open = true;
     }
 
     pub fn forget(&mut self, group: Group) {
@@ -187,7 +212,7 @@ impl Repair {
     /// Some of the groups of which the shelf has long had copies that belong elsewhere.
     pub fn surplus(&self) -> Vec<Group> {
         let is_due = |it: &Standing| it.astray_since.is_some_and(|at| at.elapsed() > SURPLUS_KEPT);
-        let due = self.groups.iter().filter(|(_, standing)| is_due(standing));
+        let due = self.groups.iter().filter(|(_, standing)| !standing.is_open && is_due(standing));
         due.map(|(&group, _)| group).take(GROUPS_COUNTED_AT_ONCE).collect()
     }
 
@@ -259,8 +284,11 @@ impl Repair {
         let draining = self.store.peers.draining();
         let staying = self.store.peers.nodes().into_keys().filter(|node| !draining.contains(node));
         // It waits for machines that are down, rather than leave a chunk with one copy or none.
-        let waits = self.shelf.is_closed() && !self.shelf.is_shut();
-        let least = if waits { staying.count().clamp(1, SAFE_COPIES) } else { 0 };
+        let least = match (self.shelf.is_shut(), self.shelf.is_closed()) {
+            (true, _) => 1,
+            (false, true) => staying.count().clamp(1, SAFE_COPIES),
+            (false, false) => 0,
+        };
         for group in groups {
             let version = self.version;
             let (ids, standing) = (self.shelf.chunks(group), self.standing(group));
@@ -283,9 +311,11 @@ impl Repair {
         }
         let mut listings = Listings::new();
         let usual = chunks.iter().map(|(id, wanted, nodes)| (id.group, part(nodes, 0, *wanted)));
-        self.list(usual.collect(), &mut listings).await;
+        let own = BTreeSet::from_iter(chunks.iter().map(|(id, ..)| *id));
+        self.list(usual.collect(), &own, &mut listings).await;
+        let me = self.store.me.clone();
         let has = |listings: &Listings, node: &String, id: &ChunkId| {
-            *node == self.store.me || listings.get(node).is_some_and(|held| held.contains(id))
+            *node == me || listings.get(node).is_some_and(|held| held.contains(id))
         };
         let placed = chunks.extract_if(.., |(id, wanted, nodes)| {
             nodes.get(..*wanted).is_some_and(|usual| usual.iter().all(|n| has(&listings, n, id)))
@@ -299,7 +329,7 @@ impl Repair {
         let next = chunks
             .iter()
             .map(|(id, wanted, nodes)| (id.group, part(nodes, *wanted, FORMER_HOLDERS)));
-        self.list(next.collect(), &mut listings).await;
+        self.list(next.collect(), &own, &mut listings).await;
         let zones = self.store.peers.zones();
         let want = |(id, wanted, nodes): (ChunkId, usize, Vec<String>)| {
             let holders = nodes.iter().filter(|node| has(&listings, node, &id)).cloned();
@@ -327,23 +357,52 @@ impl Repair {
         self.store.peers.zones().spread(nodes)
     }
 
-    /// One request to each node, however many groups it is asked about.
-    async fn list(&self, questions: Vec<(Group, &[String])>, listings: &mut Listings) {
+    /// One listing from each node, however many groups it is asked about. Only the chunks that are
+    /// this node's `own` too are of interest.
+    async fn list(
+        &mut self,
+        questions: Vec<(Group, &[String])>,
+        own: &BTreeSet<ChunkId>,
+        listings: &mut Listings,
+    ) {
         let mut by_node = BTreeMap::<&String, BTreeSet<Group>>::new();
         for (group, nodes) in questions {
             for node in nodes.iter().filter(|node| **node != self.store.me) {
                 by_node.entry(node).or_default().insert(group);
             }
         }
+        let this = &*self;
         let asks = by_node.into_iter().map(|(node, groups)| async move {
-            (node, self.ask(node, Request::Vouch(groups.into_iter().collect())).await)
+            let reply = this.ask(node, Request::Vouch(groups.into_iter().collect())).await;
+            let mut listed = if let Ok(Reply::Listing(held)) = reply { held } else { Vec::new() };
+            listed.retain(|id| own.contains(id));
+            (node, this.unproved(node, &listed).await, listed)
         });
-        let mut replies = stream::iter(Vec::from_iter(asks)).buffer_unordered(REQUESTS_AT_ONCE);
-        while let Some((node, reply)) = replies.next().await {
-            if let Ok(Reply::Listing(held)) = reply {
-                listings.entry(node.clone()).or_default().extend(held);
+        let replies = stream::iter(Vec::from_iter(asks)).buffer_unordered(REQUESTS_AT_ONCE);
+        for (node, unproved, listed) in replies.collect::<Vec<_>>().await {
+            if self.wants_proof {
+                let doubted = BTreeSet::from_iter(unproved.iter().map(|id| id.group));
+                for group in &BTreeSet::from_iter(listed.iter().map(|id| id.group)) - &doubted {
+                    self.standing(group).proved_by.insert(node.clone());
+                }
+            }
+            let held = listed.into_iter().filter(|id| !unproved.contains(id));
+            listings.entry(node.clone()).or_default().extend(held);
+        }
+    }
+
+    /// Those of the chunks that a node has `listed` for which proof is wanted, and not given.
+    async fn unproved(&self, node: &String, listed: &[ChunkId]) -> BTreeSet<ChunkId> {
+        let is_due =
+            |id: &ChunkId| self.wants_proof && !self.groups[&id.group].proved_by.contains(node);
+        let due = Vec::from_iter(listed.iter().copied().filter(is_due));
+        let mut unproved = BTreeSet::from_iter(due.clone());
+        for batch in due.chunks(CHUNKS_IN_A_PROOF) {
+            if let Ok(Reply::Listing(whole)) = self.ask(node, Request::Prove(batch.into())).await {
+                whole.iter().for_each(|id| _ = unproved.remove(id));
             }
         }
+        unproved
     }
 
     /// A node that fails is passed over for longer than its failure took, so that one which hangs

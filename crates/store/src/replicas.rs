@@ -16,7 +16,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 /// Chunks of one blob that are in flight together.
-const CHUNKS_AT_ONCE: usize = 8;
+pub(crate) const CHUNKS_AT_ONCE: usize = 8;
 /// After this long without an answer, one more node is asked as well.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// So many may be asked at once in place of nodes that have been silent for that long already.
@@ -60,9 +60,9 @@ pub struct Copies {
 pub(crate) const ONE: Copies = Copies { required: 1, wanted: 1 };
 
 #[derive(Default)]
-struct Gathered {
+pub(crate) struct Gathered {
     /// Those that have said yes, and what each has said.
-    nodes: Vec<String>,
+    pub nodes: Vec<String>,
     replies: Vec<Reply>,
     /// The one that says the most.
     failure: Option<Error>,
@@ -127,12 +127,12 @@ impl Store {
     pub async fn put_chunks<E: From<Error>>(
         &self,
         blob: Blob,
-        indices: std::ops::Range<u64>,
+        indices: impl IntoIterator<Item = u64>,
         read: impl Fn(std::ops::Range<usize>) -> Result<Bytes, E>,
         copies: Copies,
     ) -> Result<(), E> {
         let (read, len) = (&read, blob.len as usize);
-        let writes = indices.map(|index| blob.chunk(index)).map(|id| async move {
+        let writes = indices.into_iter().map(|index| blob.chunk(index)).map(|id| async move {
             let start = id.index as usize * CHUNK_BYTES;
             let payload = read(start..len.min(start + CHUNK_BYTES))?;
             let hash = (payload.len() == len).then_some(blob.hash);
@@ -360,25 +360,51 @@ impl Store {
     ) -> Result<()> {
         let hash = hash.unwrap_or_else(|| Hash::of(&payload));
         let request = Request::Put(id, id.seal(payload, hash));
-        let (mut takers, leaving) = (self.keepers(id), self.peers.leaving());
-        let wanted = copies.wanted.min(takers.len()).max(copies.required);
-        let zones = Some(self.peers.zones()).filter(|it| copies.required > 1 && it.part(&takers));
-        if !leaving.is_empty() {
-            let (draining, kept) = (self.peers.draining(), BTreeSet::from_iter(takers.clone()));
-            let is_left = |node: &String| !kept.contains(node) && !draining.contains(node);
-            takers.extend(self.ranked(id).into_iter().filter(is_left));
-        }
-        let Gathered { nodes: holders, failure, .. } =
-            self.gather_across(zones.as_ref(), takers, request, Copies { wanted, ..copies }).await;
+        let Gathered { nodes: holders, failure, .. } = self.ask_takers(id, request, copies).await;
         if holders.len() >= copies.required {
-            let Some(zones) = zones.filter(|zones| !zones.part(&holders)) else { return Ok(()) };
+            let confining = self.zones_for(copies).filter(|zones| !zones.part(&holders));
+            let Some(zones) = confining else { return Ok(()) };
             if self.is_only_zone_with_room(&zones, &holders[0], id).await {
                 return Ok(());
             }
         }
         Err(failure.unwrap_or_else(|| {
-            Error::Unavailable(format!("too few nodes are up to hold {} copies", copies.required))
+            let drained = if self.peers.draining().is_empty() { "" } else { " and not drained" };
+            let copies = copies.required;
+            Error::Unavailable(format!("too few nodes are up{drained} to hold {copies} copies"))
         }))
+    }
+
+    /// Asks the nodes whose copies count, until enough have said yes. Those that are leaving come
+    /// last, and say yes only while they have yet to hand their chunks over.
+    pub(crate) async fn ask_takers(
+        &self,
+        id: ChunkId,
+        request: Request,
+        copies: Copies,
+    ) -> Gathered {
+        let mut takers = self.keepers(id);
+        let wanted = copies.wanted.min(takers.len()).max(copies.required);
+        if !self.peers.leaving().is_empty() {
+            let (draining, kept) = (self.peers.draining(), BTreeSet::from_iter(takers.clone()));
+            let is_left = |node: &String| !kept.contains(node) && !draining.contains(node);
+            takers.extend(self.ranked(id).into_iter().filter(is_left));
+        }
+        let zones = self.zones_for(copies);
+        self.gather_across(zones.as_ref(), takers, request, Copies { wanted, ..copies }).await
+    }
+
+    /// The nodes that are up, and neither drained nor leaving.
+    pub(crate) fn staying(&self) -> Vec<String> {
+        let (draining, leaving) = (self.peers.draining(), self.peers.leaving());
+        let up = self.peers.nodes().into_iter().filter_map(|(node, up)| up.then_some(node));
+        up.filter(|node| !draining.contains(node) && !leaving.contains(node)).collect()
+    }
+
+    /// The zones, if so many copies are to be in two of them.
+    pub(crate) fn zones_for(&self, copies: Copies) -> Option<Zones> {
+        let zones = self.peers.zones();
+        (copies.required > 1 && !zones.0.is_empty() && zones.part(&self.staying())).then_some(zones)
     }
 
     /// For when no node of another zone has taken a copy. Silent ones are waited for until they
@@ -495,6 +521,8 @@ impl Store {
                 Ok(Some(Ok((Err(full @ Error::Full(_)), _)))) => {
                     _ = got.failure.get_or_insert(full)
                 }
+                Ok(Some(Ok((Err(Error::Failing(_)), _))))
+                    if matches!(got.failure, Some(Error::Unavailable(_))) => {}
                 Ok(Some(Ok((Err(error), _)))) => got.failure = Some(error),
                 Ok(Some(Err(ended))) => got.failure = Some(Error::Unavailable(ended.to_string())),
             }

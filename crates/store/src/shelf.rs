@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 
 /// Left free, so that a full store does not stop the node's other, small writes.
 pub const RESERVE_BYTES: u64 = 16 << 20;
@@ -18,6 +19,8 @@ const READS_OF_A_WRONG_CHUNK: usize = 2;
 const STAGING_PREFIX: &str = ".tmp";
 /// A chunk that cannot be read is waited for this long, and then counts as missing.
 const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
+/// Each request that is at the disk holds a thread, and for good if the disk hangs.
+const REQUESTS_AT_THE_DISK: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -29,6 +32,8 @@ pub enum Request {
     Check(ChunkId),
     /// The same, for one who would delete its own copy. A node that is leaving or drained refuses.
     Confirm(ChunkId),
+    /// Reads these chunks, and lists those that are whole and that it would take now.
+    Prove(Vec<ChunkId>),
     List(Vec<Group>),
     /// The same, for one who would count them as copies. A node that is leaving refuses.
     Vouch(Vec<Group>),
@@ -64,6 +69,9 @@ pub struct Shelf {
     /// Whether its node has been told to stop, and whether it has since begun to hand its chunks over.
     is_leaving: AtomicBool,
     is_shut: AtomicBool,
+    /// They take their turns apart, since a disk that takes no writes may still be read.
+    writers: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
     pub tally: Tally,
 }
 
@@ -84,7 +92,37 @@ pub struct Tally {
 impl Shelf {
     pub fn new(disk: Arc<dyn Disk>, place: String) -> Self {
         let (damaged, flawed, disowned, is_closed, is_leaving, is_shut, tally) = Default::default();
-        Self { disk, place, damaged, flawed, disowned, is_closed, is_leaving, is_shut, tally }
+        let [writers, readers] = [(); 2].map(|()| Arc::new(Semaphore::new(REQUESTS_AT_THE_DISK)));
+        Self {
+            disk,
+            place,
+            damaged,
+            flawed,
+            disowned,
+            is_closed,
+            is_leaving,
+            is_shut,
+            writers,
+            readers,
+            tally,
+        }
+    }
+
+    /// Has a request wait for its turn with no thread, and then be answered by `serve`.
+    pub async fn in_turn(
+        self: &Arc<Self>,
+        request: Request,
+        serve: fn(&Self, Request) -> Result<Reply>,
+        patience: Duration,
+    ) -> Result<Reply> {
+        let turns = if let Request::Put(..) = request { &self.writers } else { &self.readers };
+        let answer = async {
+            let (shelf, turn) = (self.clone(), turns.clone().acquire_owned().await);
+            let task = tokio::spawn(async move { (serve(&shelf, request), turn).0 });
+            task.await.map_err(|ended| Error::Unavailable(ended.to_string()))?
+        };
+        let hung = |_| Error::Failing(format!("{}: the disk does not answer", self.place));
+        timeout(patience, answer).await.map_err(hung)?
     }
 
     /// What another node sends may have been damaged on its way.
@@ -111,6 +149,14 @@ impl Shelf {
             Request::Confirm(id) => {
                 self.check_keeps(id)?;
                 self.get(id)?.map(|_| Reply::Whole)
+            }
+            Request::Prove(chunks) => {
+                let mut whole = Vec::new();
+                for id in chunks {
+                    whole.extend(self.get(id)?.map(|_| id));
+                    self.check_keeps(id)?;
+                }
+                (!whole.is_empty()).then_some(Reply::Listing(whole))
             }
             Request::List(groups) => Some(Reply::Listing(self.sound_chunks(groups)?)),
             Request::Vouch(groups) => {
@@ -313,7 +359,7 @@ impl Shelf {
     fn with_disk<T>(&self, work: impl FnOnce(&dyn Disk) -> io::Result<T>) -> Result<T> {
         blocking(|| work(&*self.disk)).map_err(|error| match is_full(&error) {
             true => Error::Full(self.place.clone()),
-            false => Error::Unavailable(format!("{}: {error}", self.place)),
+            false => Error::Failing(format!("{}: {error}", self.place)),
         })
     }
 }

@@ -1,17 +1,20 @@
 //! Keeping one node's shelf in order: clean-up, scrubbing, repair and trimming.
 
-use crate::repair::{Repair, SAFE_COPIES};
-use crate::{Backlog, ChunkId, Error, Group, Result, Shelf, Store};
+use crate::repair::Repair;
+use crate::{Backlog, Error, Group, Result, Shelf, Store};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 
 /// How often every chunk is read, and its other copies are counted again.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 /// However large the shelf, a round spends only about so long on that, and the next goes on.
 const SCRUBBING: Duration = Duration::from_millis(200);
+/// A round waits so long for its deletions, and then goes on beside them.
+const TIDYING: Duration = Duration::from_millis(200);
 
 /// What is to become of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +46,11 @@ pub struct Upkeep {
     /// The versions of the nodes under which this one began to drain, and last took in its fates.
     draining_since: Option<u64>,
     tended: u64,
+    /// The dead groups whose deletion is yet to begin.
+    doomed: BTreeSet<Group>,
+    /// All that changes the disk is done in this one task, since it may hang and repair must not.
+    /// It gives the groups that it could not delete.
+    tidying: JoinSet<BTreeMap<Group, Error>>,
 }
 
 impl Upkeep {
@@ -57,6 +65,8 @@ impl Upkeep {
             scrubbed: Instant::now(),
             draining_since: None,
             tended: 0,
+            doomed: BTreeSet::new(),
+            tidying: JoinSet::new(),
         }
     }
 
@@ -66,6 +76,7 @@ impl Upkeep {
         let is_draining = self.store.peers.draining().contains(&self.store.me);
         if self.shelf.set_closed(is_draining) {
             self.draining_since = is_draining.then(|| self.repair.version());
+            self.repair.set_wants_proof(is_draining);
         }
     }
 
@@ -102,10 +113,12 @@ impl Upkeep {
     /// tried again in the next round.
     pub async fn tend(&mut self, fates: &[(Group, Fate)]) -> Result<()> {
         for &(group, fate) in fates {
+            self.doomed.remove(&group);
             match fate {
-                // It may be a result a moment from now, when this machine has been switched off.
-                Fate::Open if self.shelf.is_closed() => self.repair.keep(group, SAFE_COPIES),
-                Fate::Open => {}
+                // The leader is about to merge it, and learns of it from its holders.
+                Fate::Open if group.is_log() && !self.shelf.is_closed() => {}
+                // It may be a result a moment from now, whichever machines have gone by then.
+                Fate::Open => self.repair.keep_open(group),
                 Fate::Kept { copies } if group.is_log() => {
                     self.repair.keep(group, copies);
                     // One piece that a holder has missed makes all its later ones useless.
@@ -123,20 +136,21 @@ impl Upkeep {
                     self.repair.forget(group);
                     self.lasting.remove(&group);
                     self.log_ends.remove(&group);
+                    self.doomed.insert(group);
                 }
             }
         }
         self.tended = self.repair.version();
-        self.shelf.clean(fates)?;
-        self.scrub()?;
-        for id in self.shelf.take_damaged() {
-            match self.fetch_again(id).await {
-                // The search has read this copy too. A holder that returns will send its own.
-                Ok(()) | Err(Error::Lost(_)) => self.shelf.forget_damaged(id),
-                Err(_) => self.shelf.note_damaged(id),
-            }
+        let scrubbed = self.scrub();
+        if self.tidying.is_empty() {
+            let doomed = std::mem::take(&mut self.doomed);
+            self.tidying.spawn(tidy(self.shelf.clone(), self.store.clone(), doomed));
         }
-        Ok(())
+        if let Ok(Some(Ok(mut failures))) = timeout(TIDYING, self.tidying.join_next()).await {
+            self.doomed.extend(failures.keys());
+            failures.pop_first().map_or(Ok(()), |(_, error)| Err(error))?;
+        }
+        scrubbed
     }
 
     /// Counts and makes copies for a few seconds, and tells how things stand after each. Gives
@@ -179,11 +193,21 @@ impl Upkeep {
         }
         Ok(())
     }
+}
 
-    async fn fetch_again(&self, id: ChunkId) -> Result<()> {
-        let (payload, hash) = self.store.get_chunk(id).await?;
-        self.shelf.put(id, &id.seal(payload, hash))
+/// Deletes these groups, and fetches the damaged chunks again.
+async fn tidy(shelf: Arc<Shelf>, store: Store, doomed: BTreeSet<Group>) -> BTreeMap<Group, Error> {
+    let failure = |group| Some((group, shelf.remove(group).err()?));
+    let failures = doomed.into_iter().filter_map(failure).collect();
+    for id in shelf.take_damaged() {
+        let fetched = store.get_chunk(id).await;
+        match fetched.and_then(|(payload, hash)| shelf.put(id, &id.seal(payload, hash))) {
+            // The search has read this copy too. A holder that returns will send its own.
+            Ok(()) | Err(Error::Lost(_)) => shelf.forget_damaged(id),
+            Err(_) => shelf.note_damaged(id),
+        }
     }
+    failures
 }
 
 impl Shelf {

@@ -426,11 +426,10 @@ async fn a_drain_waits_for_no_write_and_one_that_it_overtakes_does_not_count() {
 }
 
 #[test]
-#[should_panic = "the drain waits"]
 fn a_drain_waits_for_no_removal() {
     let nodes = Nodes::new(3);
     *nodes.draining.lock().unwrap() = [0].into();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build().unwrap();
     runtime.block_on(nodes.store(1).put(GROUP, content(30), ONE)).unwrap();
     let holder = (1..3).find(|&node| !nodes.files(node).is_empty()).unwrap();
     let folder = FileDisk::open(&nodes.root.path().join(holder.to_string())).unwrap();
@@ -440,7 +439,62 @@ fn a_drain_waits_for_no_removal() {
     let (tell, told) = std::sync::mpsc::channel();
     std::thread::spawn(move || tell.send(runtime.block_on(upkeep.tend(&[(GROUP, Fate::Dead)]))));
     disk.1.wait();
-    assert!(told.recv_timeout(Duration::from_secs(1)).is_ok(), "the drain waits");
+    assert!(told.recv_timeout(Duration::from_secs(60)).is_ok(), "the drain waits");
+}
+
+#[test]
+fn writes_that_hang_leave_threads_for_reads() {
+    let nodes = Nodes::new(1);
+    let mut threads = tokio::runtime::Builder::new_multi_thread();
+    let runtime =
+        threads.worker_threads(2).max_blocking_threads(100).enable_time().build().unwrap();
+    let blob = runtime.block_on(nodes.store(0).put(GROUP, content(30), ONE)).unwrap();
+    let get = Request::Get(blob.chunk(0));
+    let Ok(Reply::Chunk(id, sealed)) = nodes.shelves[0].serve(get.clone()) else {
+        panic!("it is missing")
+    };
+    let disk = Hanging(FileDisk::open(&nodes.root.path().join("0")).unwrap(), Barrier::new(1000));
+    let (shelf, (tell, told)) =
+        (Arc::new(Shelf::new(Arc::new(disk), "0".into())), std::sync::mpsc::channel());
+    runtime.spawn(async move {
+        let patience = Duration::from_millis(200);
+        let put = |_| shelf.in_turn(Request::Put(id, sealed.clone()), Shelf::serve, patience);
+        let writes = futures::future::join_all(Vec::from_iter((0..300).map(put))).await;
+        _ = tell.send((writes, shelf.in_turn(get, Shelf::serve, Duration::MAX).await));
+    });
+    let answers = told.recv_timeout(Duration::from_secs(60));
+    runtime.shutdown_background();
+    let (writes, read) = answers.expect("every thread hangs");
+    assert!(writes.iter().all(|write| matches!(write, Err(Error::Failing(_)))));
+    assert!(matches!(read, Ok(Reply::Chunk(..))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_still_being_written_is_repaired_and_in_the_backlog() {
+    let nodes = Nodes::new(3);
+    nodes.store(0).put_here(GROUP, content(30), ONE).await.unwrap();
+    let mut upkeep = nodes.upkeep(0);
+    upkeep.tend(&[(GROUP, Fate::Open)]).await.unwrap();
+    assert_ne!(upkeep.backlog(), Backlog::default());
+    while upkeep.repair(|_| {}).await {}
+    assert_eq!((0..3).map(|node| nodes.files(node).len()).sum::<usize>(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_does_not_count_if_its_holder_is_wiped_while_the_others_are_read() {
+    let (nodes, two) = (Nodes::new(2), Copies { required: 2, wanted: 2 });
+    let (store, mut chunks) = (nodes.store(0), Vec::new());
+    for len in 0..20 {
+        chunks.push(store.put(GROUP, content(len), two).await.unwrap().chunk(0));
+    }
+    *nodes.delay.lock().unwrap() = Duration::from_millis(100);
+    let wipe = async {
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        let first = format!("1/7-1/{}-0", chunks[0].name);
+        std::fs::remove_file(nodes.root.path().join(first)).unwrap();
+    };
+    let (shortfall, ()) = tokio::join!(store.shortfall(chunks.iter().copied(), two), wipe);
+    assert_eq!(shortfall, [(chunks[0], 1)].into());
 }
 
 #[tokio::test(start_paused = true)]

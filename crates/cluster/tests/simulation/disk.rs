@@ -26,6 +26,8 @@ pub struct State {
     pub full: bool,
     /// The store leaves some room, which the log may have even when the disk is `full`.
     pub has_reserve: bool,
+    /// Whether the store has filled it, and so has left just its reserve.
+    pub is_brimming: bool,
     /// Nothing that a process does while it is being torn down reaches the disk.
     pub off: bool,
     /// Every file that was ever written here.
@@ -147,7 +149,11 @@ impl ebbtide_store::Disk for Disk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(if self.state().full { 0 } else { u64::MAX })
+        Ok(match &*self.state() {
+            State { full: true, .. } => 0,
+            State { is_brimming: true, .. } => ebbtide_store::RESERVE_BYTES,
+            _ => u64::MAX,
+        })
     }
 }
 

@@ -18,6 +18,7 @@ mod keeping;
 mod operators;
 mod outliving;
 mod reckless;
+mod safety;
 mod scenes;
 mod setbacks;
 mod speeds;
@@ -80,10 +81,11 @@ fn one_seed() {
             .chain(upgrade::SCENES)
             .chain(keeping::SCENES)
             .chain(operators::SCENES)
-            .chain([operators::SCATTERED, operators::UNNOTED])
+            .chain([operators::SCATTERED])
             .chain(outliving::SCENES)
             .chain(outliving::UNDECIDABLE)
             .chain([(RECKLESS, reckless::simulate as fn())])
+            .chain(safety::SCENES)
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
             .chain(stopping::SCENES)
@@ -266,9 +268,10 @@ fn survivors_at_new_addresses_find_one_anothers_chunks() {
 }
 
 #[test]
-#[should_panic = "the drain is lost"]
-fn a_releases_drain_outlasts_two_starts_at_a_new_address() {
-    assert_all_pass(operators::UNNOTED.0, 0..1);
+fn only_copies_and_votes_that_are_there_are_counted_on() {
+    for (scene, _) in safety::SCENES {
+        assert_all_pass(scene, seeds(if scene.starts_with("crowd ") { "0..1" } else { "0..8" }));
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 26] = [
+pub const SCENES: [(&str, fn()); 27] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("reinstalled at once", founders_that_come_back_empty_at_once_found_nothing),
@@ -29,6 +29,7 @@ pub const SCENES: [(&str, fn()); 26] = [
     ("moves missed", moves::a_node_may_miss_a_move_and_the_move_back),
     ("one more move", moves::a_node_may_miss_a_move_of_most_and_then_of_one),
     ("moved drained", a_drain_goes_with_a_folder_to_a_new_address),
+    ("unnoted", a_drain_outlasts_two_starts_with_no_allegiance),
     ("moved unsworn", moves::folders_with_no_allegiance_move_too),
     ("cold copies", moves::copies_that_start_while_the_originals_are_off_stay_apart),
     ("moved retirees", moves::former_controllers_that_move_take_nobody_along),
@@ -44,8 +45,6 @@ pub const SCENES: [(&str, fn()); 26] = [
     ("failing leader", a_leader_whose_log_has_failed_lets_another_lead),
 ];
 
-/// A known issue.
-pub const UNNOTED: (&str, fn()) = ("unnoted", a_drain_outlasts_two_starts_with_no_allegiance);
 /// A known issue.
 pub const SCATTERED: (&str, fn()) = ("scattered", moves::survivors_at_new_addresses_serve_results);
 

@@ -175,6 +175,6 @@ pub fn save_some(storm: &mut Storm, user: &User) -> Vec<(JobId, Arc<Work>)> {
     works.map(|work| (save(storm, user, &work).job, work)).collect()
 }
 
-fn until_stopped(storm: &mut Storm, machines: &BTreeSet<usize>) {
+pub fn until_stopped(storm: &mut Storm, machines: &BTreeSet<usize>) {
     storm.pass_until("the stops", |storm| machines.iter().all(|&m| !storm.world.is_running(m)));
 }

@@ -40,7 +40,30 @@ pub fn tell_of_nodes() {
         |out| write!(out, "[{:7.2}]", now().as_secs_f64());
     let format = fmt::layer().with_timer(clock).with_target(false);
     let ours = Targets::new().with_target("ebbtide", tracing::Level::INFO);
-    tracing_subscriber::registry().with(format).with(ours).init();
+    tracing_subscriber::registry().with(format).with(Warnings).with(ours).init();
+}
+
+thread_local! {
+    /// The machine whose turn it is.
+    static LIVING: Cell<usize> = const { Cell::new(0) };
+    /// Those whose nodes have said, since they last started, that their disks must be kept.
+    static WARNED: RefCell<BTreeSet<usize>> = const { RefCell::new(BTreeSet::new()) };
+}
+
+pub fn has_warned(machine: usize) -> bool {
+    WARNED.with_borrow(|warned| warned.contains(&machine))
+}
+
+struct Warnings;
+
+impl<S: tracing::Subscriber> tracing_subscriber::Layer<S> for Warnings {
+    fn on_event(&self, event: &tracing::Event, _: tracing_subscriber::layer::Context<S>) {
+        event.record(&mut |_: &tracing::field::Field, value: &dyn std::fmt::Debug| {
+            if format!("{value:?}").contains("handover_cut_short") {
+                WARNED.with_borrow_mut(|warned| warned.insert(LIVING.get()));
+            }
+        });
+    }
 }
 
 /// Work for a node, to be started on its machine.
@@ -305,6 +328,7 @@ impl World {
             declared: self.machines[machine].declared,
         });
         let Ok(node) = node else { return };
+        WARNED.with_borrow_mut(|warned| warned.remove(&machine));
         (self.machines[machine].waiting_since, self.machines[machine].declared) = (None, None);
         let (door, mut errands) = mpsc::unbounded_channel::<Errand>();
         self.network.shared().doors[machine] = Some(door);
@@ -351,6 +375,7 @@ impl World {
             else {
                 continue;
             };
+            LIVING.set(machine);
             let missed = (now() - std::mem::replace(&mut process.seen, now())).saturating_sub(TICK);
             process.runtime.block_on(async {
                 if !missed.is_zero() {

@@ -172,7 +172,11 @@ fn the_controllers_keep_their_copies_of_a_page() {
     assert_eq!([0, 1, 2].map(chunks), with_the_page);
 }
 
-fn zoned(machines: usize, controllers: usize, zone_of: impl Fn(usize) -> usize) -> (Storm, User) {
+pub fn zoned(
+    machines: usize,
+    controllers: usize,
+    zone_of: impl Fn(usize) -> usize,
+) -> (Storm, User) {
     let (mut storm, user) = Storm::new(machines, controllers, None);
     for (number, machine) in storm.world.machines.iter_mut().enumerate() {
         machine.zone = Some(zone_of(number).to_string());

@@ -3,13 +3,29 @@
 //! Besides the latest there are *anchors*: those that hold a state of the first pass, from which a
 //! resumed reverse pass recomputes. Some were taken in the first pass, and some among repeats.
 
-use super::Checkpoint;
+use super::{Checkpoint, Ledger};
+use ebbtide_protocol::Spec;
 use ebbtide_runtime::Boundary;
 
 /// The newest, and one to fall back to.
 const LATEST_KEPT: usize = 2;
 /// Unless a job asks for more.
 const ANCHORS_KEPT: usize = 30;
+
+impl Ledger {
+    /// Kernels and the interpreter give the same bits, but cannot read each other's checkpoints. So a
+    /// job that has some goes on as it began.
+    pub fn suit_to_checkpoints(&self, user: &str, spec: &mut Spec) {
+        let mut other = spec.clone();
+        other.options.compiled = !spec.options.compiled;
+        if let Some(job) = self.jobs.get(&self.id_for(user, &other))
+            && job.spec.options.compiled == other.options.compiled
+            && !job.checkpoints.is_empty()
+        {
+            *spec = Spec { forecast: job.spec.forecast.clone(), ..other };
+        }
+    }
+}
 
 fn most_anchors(newest: &Checkpoint) -> usize {
     ANCHORS_KEPT.max(newest.anchors.map_or(0, usize::from))

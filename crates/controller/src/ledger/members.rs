@@ -1,6 +1,6 @@
 //! The machines: joining, leaving, going down, and being forgotten.
 
-use super::{Boot, Cause, Ledger, NodeId, Notices, Setback, Stamp};
+use super::{Boot, Cause, Ledger, NodeId, Setback, Stamp};
 use ebbtide_protocol::Capacity;
 use ebbtide_protocol::timeouts::ABSENT_MEMBERS_KEPT;
 use serde::{Deserialize, Serialize};
@@ -15,21 +15,6 @@ pub struct Member {
     pub down_since: Option<Stamp>,
     /// The machines of a zone may all fail together.
     pub zone: Option<String>,
-}
-
-impl Notices {
-    /// Whether the voters that are leaving would take the majority with them, and spares can keep
-    /// it. Otherwise they keep their votes, since most are only being restarted.
-    pub fn must_relieve<'a>(
-        &self,
-        voters: &BTreeSet<NodeId>,
-        members: impl Iterator<Item = &'a Member>,
-    ) -> bool {
-        let staying = members.filter(|m| m.down_since.is_none() && !self.leaving.contains(&m.boot));
-        let (sitting, mut spares): (Vec<_>, Vec<_>) = staying.partition(|m| voters.contains(&m.id));
-        spares.retain(|member| !self.drained.contains_key(&member.address));
-        (sitting.len()..sitting.len() + spares.len()).contains(&(voters.len() / 2))
-    }
 }
 
 impl Ledger {

@@ -20,7 +20,12 @@ struct Others(BTreeMap<&'static str, RaftStatus>);
 
 fn record() -> ClusterRecord {
     let addresses = |all: &str| all.chars().map(String::from).collect();
-    ClusterRecord { committed: None, controllers: addresses("abc"), members: addresses("abcd") }
+    ClusterRecord {
+        committed: None,
+        controllers: addresses("abc"),
+        members: addresses("abcd"),
+        seats: 3,
+    }
 }
 
 fn status(last: Option<u64>, heard: Option<u64>) -> RaftStatus {

@@ -56,7 +56,7 @@ impl Stored {
         }
         let (membership, _turn) = (node.membership(), self.room.acquire().await);
         let read = node.epochs_store().get(piece).await;
-        read.map_err(|error| membership.on_checkpoint(need.boundary, error.into(), self.impatient))
+        read.map_err(|error| membership.on_checkpoint(need.boundary, error, self.impatient))
     }
 
     /// A block asks for one piece at a time, while all its threads wait. So this starts on the `later`

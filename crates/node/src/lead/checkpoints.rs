@@ -42,14 +42,13 @@ impl Lead {
     pub async fn manifests(&self) -> Result<&Manifests, EpochError> {
         let reads = self.allocation.resume.iter().map(|checkpoint| async move {
             let (at, membership) = (checkpoint.reached.boundary, self.node.membership());
-            let read =
-                async { stored::decode(&self.node.epochs_store().get(checkpoint.manifest).await?) };
-            (
-                at,
-                read.await.map_err(|error| {
-                    membership.on_checkpoint(at, error, self.allocation.impatient)
-                }),
-            )
+            let manifest = match self.node.epochs_store().get(checkpoint.manifest).await {
+                Ok(bytes) => {
+                    stored::decode(&bytes).map_err(|it| EpochError::lost_checkpoint(at, it))
+                }
+                Err(error) => Err(membership.on_checkpoint(at, error, self.allocation.impatient)),
+            };
+            (at, manifest)
         });
         let reads = join_all(reads.collect::<Vec<_>>());
         let manifests = self.manifests.get_or_init(|| reads.map(Manifests::from_iter)).await;

@@ -6,7 +6,6 @@ use crate::spool::Spool;
 use crate::worker_group::Task;
 use crate::worker_process::WorkerProcess;
 use bytes::Bytes;
-use ebbtide_controller::ledger::DURABLE_COPIES;
 use ebbtide_protocol::Error;
 use ebbtide_protocol::parts::PART_BYTES;
 use ebbtide_runtime::{Size, Statistics};
@@ -26,7 +25,7 @@ impl Lead {
             )
         };
         // The whole is on this machine, first beside the ranks' rows, and then beside its copies.
-        let needed = result_bytes * (self.node.copies(DURABLE_COPIES).required as u64 + 1);
+        let needed = result_bytes * (self.node.result_copies().required as u64 + 1);
         if let Some(room) = self.node.epochs_store().room().await.filter(|&room| room < needed) {
             return Err(EpochError::Fatal(Error::Refused(lack(needed, ", and the cluster", room))));
         }

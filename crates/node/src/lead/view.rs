@@ -89,8 +89,8 @@ impl NodeView {
         Entries { node: &self.0, spec, program, fallen_back: 0, is_careful: false }
     }
 
-    pub fn copies(&self, wanted: usize) -> Copies {
-        self.0.copies(wanted)
+    pub fn result_copies(&self) -> Copies {
+        self.0.result_copies()
     }
 
     pub fn checkpoint_copies(&self) -> Copies {

@@ -1,0 +1,291 @@
+//! Stories in which a copy or a vote that a node might count on is not there, or only seems gone.
+
+use crate::chance;
+use crate::faults::{Fault, Storm};
+use crate::keeping::{fetch, is_result, machines, operate, save, started, status};
+use crate::stopping::{save_some, until_stopped};
+use crate::storage::until;
+use crate::users::{Plan, STEPS, User, Work, work};
+use crate::worker::Ailment;
+use crate::world::{TICK, address, has_warned, machine_at, now};
+use crate::zones::zoned;
+use ebbtide_protocol::{Change, Drain, JobId, Stage};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const SCENES: [(&str, fn()); 14] = [
+    ("lost while saving", a_result_whose_first_copies_are_lost_is_written_again),
+    ("rotten heir", a_machine_does_not_go_while_its_copy_is_the_only_sound_one),
+    ("drained but up", a_result_waits_for_a_second_copy_until_the_cluster_has_shrunk),
+    ("brimming zone", a_result_that_one_zone_has_taken_says_so),
+    ("heirs restart", stopping_nodes_wait_for_those_that_are_restarting),
+    ("heirs stay away", a_node_that_leaves_an_only_copy_or_a_needed_vote_says_so),
+    ("few voters", the_controllers_shrink_to_those_that_stay_and_grow_back),
+    ("node by node", a_cluster_that_is_stopped_node_by_node_comes_back_whole),
+    ("shrunk and cut", a_lone_voter_is_not_taken_for_a_minority),
+    ("crowd leaves", the_few_that_stay_are_found),
+    ("crowd stops", a_large_cluster_that_stops_as_a_whole_is_quick),
+    ("needed voter", a_drain_counts_no_dead_controller),
+    ("cut from holders", a_checkpoint_that_is_out_of_reach_is_kept),
+    ("sick leader", a_leader_whose_disk_hangs_lets_another_lead),
+];
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn a_result_whose_first_copies_are_lost_is_written_again() {
+    let (mut storm, user) = started(3, 3);
+    storm.world.network.shared().latency = Some(Duration::from_millis(100));
+    let (job, work) = submit(&mut storm, &user);
+    let has_it =
+        |disk: &crate::disk::Disk| disk.state().contents.files.keys().any(|it| is_result(it));
+    while !user.disks.iter().all(has_it) {
+        storm.pass(TICK);
+    }
+    user.disks.iter().for_each(|disk| disk.state().contents.files.retain(|it, _| !is_result(it)));
+    until(&mut storm, &user, job, |status| status.stage.is_final());
+    fetch(&mut storm, &user, job, &work);
+}
+
+fn a_machine_does_not_go_while_its_copy_is_the_only_sound_one() {
+    let going = 1 + chance::below(2);
+    let (mut storm, mut user) = started(going + 1, 1);
+    user.machines.truncate(going);
+    let saved = save_some(&mut storm, &user);
+    storm.pass(seconds(5));
+    for disk in &user.disks[..going] {
+        let files = &mut disk.state().contents.files;
+        files.iter_mut().filter(|file| is_result(file.0)).for_each(|file| file.1.truncate(50));
+    }
+    if chance::one_in(2) {
+        drain(&mut storm, &user, going, false);
+        while drain_of(&mut storm, &user, going) != Some(Drain::Drained) {}
+        storm.hold(Fault::Crash(going));
+    } else {
+        assert_eq!(stop(&mut storm, [going]), [0; 0]);
+    }
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn a_result_waits_for_a_second_copy_until_the_cluster_has_shrunk() {
+    let (mut storm, mut user) = started(3, [1, 3][chance::below(2)]);
+    user.machines.truncate(1);
+    (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
+    let (job, work) = submit(&mut storm, &user);
+    storm.pass(seconds(60));
+    let waiting = status(&mut storm, &user, job).unwrap();
+    assert_eq!(waiting.stage, Stage::Saving);
+    assert!(waiting.note.is_some_and(|note| note.contains("not drained")));
+    match chance::one_in(2) {
+        true => drain(&mut storm, &user, 1, true),
+        false => assert_eq!(stop(&mut storm, 1..3), [0; 0]),
+    }
+    until(&mut storm, &user, job, |status| status.stage == Stage::Saved);
+    fetch(&mut storm, &user, job, &work);
+}
+
+fn a_result_that_one_zone_has_taken_says_so() {
+    let (mut storm, user) = zoned(5, 1, |machine| machine / 3);
+    user.disks[3..].iter().for_each(|disk| disk.state().is_brimming = true);
+    let saved = save(&mut storm, &user, &Arc::new(work(Plan::Wait, STEPS)));
+    assert!(saved.note.as_ref().is_some_and(|note| note.contains("only zone 0")), "no note");
+    storm.world.cut_power(0);
+    storm.pass(seconds(5));
+    assert_eq!(status(&mut storm, &user, saved.job).unwrap().note, saved.note);
+    user.disks[3].state().is_brimming = false;
+    storm.pass(seconds(20));
+    assert_eq!(status(&mut storm, &user, saved.job).unwrap().note, None);
+}
+
+fn stopping_nodes_wait_for_those_that_are_restarting() {
+    let staying = [1, 3][chance::below(2)];
+    let (mut storm, mut user) = started(7, staying);
+    user.machines.truncate(staying);
+    let saved = save_some(&mut storm, &user);
+    storm.pass(seconds(5));
+    storm.world.network.shared().only_processes_die = true;
+    (0..staying).for_each(|machine| storm.hold(Fault::Crash(machine)));
+    gather_on(&user, 6, is_result);
+    (staying..7).for_each(|machine| storm.hold(Fault::Leave(machine)));
+    storm.pass(chance::millis(2000..10_000));
+    (0..staying).for_each(|machine| storm.world.start(machine));
+    until_stopped(&mut storm, &(staying..7).collect());
+    assert!(!(staying..7).any(has_warned));
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn a_node_that_leaves_an_only_copy_or_a_needed_vote_says_so() {
+    let (mut storm, user) = started(4, 3);
+    save_some(&mut storm, &user);
+    // With two dead, there is no majority to move a vote. With three, nobody takes a chunk either.
+    let dead = 2 + chance::below(2);
+    (0..dead).for_each(|machine| storm.hold(Fault::Crash(machine)));
+    storm.pass(chance::millis(0..10_000));
+    assert_eq!(stop(&mut storm, [dead]), [dead]);
+}
+
+fn the_controllers_shrink_to_those_that_stay_and_grow_back() {
+    let (count, staying) = [(3, 1), (5, 1), (5, 2)][chance::below(3)];
+    let (mut storm, mut user) = started(count, count);
+    let mut saved = save_some(&mut storm, &user);
+    user.machines.rotate_left(chance::below(count));
+    let leaving = user.machines.split_off(staying);
+    assert_eq!(stop(&mut storm, leaving.clone()), [0; 0]);
+    leaving.iter().for_each(|&machine| user.disks[machine].state().contents = Default::default());
+    if chance::one_in(2) {
+        user.machines.iter().for_each(|&machine| storm.world.cut_power(machine));
+    }
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+    storm.relent();
+    saved.extend(save_some(&mut storm, &user));
+    assert_eq!(controllers_up(&mut storm, &user), count);
+    std::mem::replace(&mut user.machines, leaving)
+        .into_iter()
+        .for_each(|it| storm.hold(Fault::Crash(it)));
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn a_cluster_that_is_stopped_node_by_node_comes_back_whole() {
+    let count = 3 + chance::below(3);
+    let (mut storm, mut user) = started(count, 3);
+    storm.world.network.shared().only_processes_die = true;
+    let saved = save_some(&mut storm, &user);
+    user.machines.rotate_left(chance::below(count));
+    for (turn, &machine) in (1..).zip(&user.machines) {
+        let start = now();
+        assert_eq!(stop(&mut storm, [machine]).len(), usize::from(turn == count));
+        assert!(now() - start < seconds(15), "it took {:?}", now() - start);
+    }
+    // The last has the only vote, but one lost disk must not end the cluster.
+    if !chance::one_in(3) {
+        user.disks[user.machines[count - 1]].state().contents = Default::default();
+    }
+    storm.relent();
+    storm.pass(seconds(60));
+    assert_eq!(controllers_up(&mut storm, &user), 3);
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+/// A drained node sees two of three controllers end, and must not conclude that nobody leads.
+fn a_lone_voter_is_not_taken_for_a_minority() {
+    let (mut storm, mut user) = started(4, 3);
+    storm.world.network.shared().only_processes_die = true;
+    let job = save(&mut storm, &user, &Arc::new(work(Plan::Wait, STEPS))).job;
+    drain(&mut storm, &user, 3, false);
+    storm.pass(seconds(10));
+    let results = user.disks[0].state().contents.files.clone().into_iter();
+    user.disks[3].state().contents.files.extend(results.filter(|file| is_result(&file.0)));
+    (1..3).for_each(|machine| storm.hold(Fault::Leave(machine)));
+    storm.pass(chance::millis(2000..9000));
+    storm.hold(Fault::Cut(0, 3));
+    until_stopped(&mut storm, &(1..3).collect());
+    user.machines = vec![0];
+    operate(&mut storm, &user, Change::Remove { job, saved_by: None });
+    let (network, read) =
+        (user.network, async move |node: Arc<ebbtide_node::Node>| node.result("user", job).await);
+    let answer = storm.complete("an answer", async move { network.visit(None, 3, read).await });
+    assert!(answer.unwrap().is_err(), "a removed result is served");
+}
+
+fn the_few_that_stay_are_found() {
+    let (mut storm, mut user) = started(100, 3);
+    user.machines.drain(..98);
+    let saved = save_some(&mut storm, &user);
+    assert_eq!(stop(&mut storm, 0..98), [0; 0]);
+    assert!(controllers_up(&mut storm, &user) > 0);
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn a_large_cluster_that_stops_as_a_whole_is_quick() {
+    let (mut storm, user) = started(100, 3);
+    storm.world.network.shared().only_processes_die = true;
+    save_some(&mut storm, &user);
+    let start = now();
+    assert!(!stop(&mut storm, 0..100).is_empty(), "no disk is to be kept");
+    assert!(now() - start < seconds(8), "they took {:?}", now() - start);
+}
+
+fn a_drain_counts_no_dead_controller() {
+    let (mut storm, mut user) = started(5, 5);
+    user.machines.truncate(3);
+    (3..5).for_each(|machine| storm.hold(Fault::Crash(machine)));
+    storm.pass(chance::millis(0..30_000));
+    drain(&mut storm, &user, 0, false);
+    storm.pass(seconds(30));
+    assert_eq!(drain_of(&mut storm, &user, 0), Some(Drain::Draining));
+    storm.relent();
+    storm.pass(seconds(20));
+    assert_eq!(drain_of(&mut storm, &user, 0), Some(Drain::Drained));
+}
+
+/// The leader reaches all, but runs no job. Machine 3 has the checkpoints, and the others the inputs.
+fn a_checkpoint_that_is_out_of_reach_is_kept() {
+    let (mut storm, mut user) = started(4, 1);
+    user.machines.truncate(1);
+    drain(&mut storm, &user, 0, false);
+    let job = storm.complete("a submission", user.clone().submit_long_job());
+    let before = until(&mut storm, &user, job, |status| status.checkpoint.is_some());
+    storm.world.network.shared().cuts_refuse = chance::one_in(2);
+    (1..3).for_each(|machine| storm.hold(Fault::Cut(machine, 3)));
+    (1..4).for_each(|machine| storm.world.cut_power(machine));
+    gather_on(&user, 3, |path| path.matches('-').count() == 3 && !path.starts_with("log."));
+    user.disks[3].state().contents.files.retain(|path, _| path.matches('-').count() != 2);
+    for _ in 0..60 {
+        storm.pass(seconds(5));
+        let now = status(&mut storm, &user, job).unwrap();
+        assert!(now.checkpoint.is_some() && now.stage != Stage::Running, "{:?}", now.note);
+    }
+    storm.relent();
+    let after = until(&mut storm, &user, job, |status| status.stage == Stage::Running);
+    assert!(after.resumed_from.unwrap().fraction >= before.checkpoint.unwrap().fraction);
+}
+
+fn a_leader_whose_disk_hangs_lets_another_lead() {
+    let (mut storm, user) = started(3, 3);
+    let leader = |storm: &mut Storm| {
+        machine_at(&machines(storm, &user).iter().find(|machine| machine.leader).unwrap().address)
+    };
+    let sick = leader(&mut storm);
+    storm.world.network.shared().workers.ailments.insert(sick, Ailment::HungDisk);
+    storm.pass(seconds(25));
+    assert_ne!(leader(&mut storm), sick);
+}
+
+/// Gives them SIGTERM together, and then those that have said that their disks must be kept.
+pub fn stop(storm: &mut Storm, machines: impl IntoIterator<Item = usize>) -> Vec<usize> {
+    let (machines, start) = (BTreeSet::from_iter(machines), now());
+    machines.iter().for_each(|&machine| storm.hold(Fault::Leave(machine)));
+    until_stopped(storm, &machines);
+    assert!(now() - start < seconds(28), "they took {:?}", now() - start);
+    machines.into_iter().filter(|&machine| has_warned(machine)).collect()
+}
+
+pub fn drain(storm: &mut Storm, user: &User, machine: usize, undo: bool) {
+    operate(storm, user, Change::Drain { address: address(machine), undo });
+}
+
+pub fn drain_of(storm: &mut Storm, user: &User, machine: usize) -> Option<Drain> {
+    machines(storm, user).into_iter().find(|it| it.address == address(machine))?.drain
+}
+
+fn controllers_up(storm: &mut Storm, user: &User) -> usize {
+    machines(storm, user).iter().filter(|machine| machine.up && machine.controller).count()
+}
+
+fn submit(storm: &mut Storm, user: &User) -> (JobId, Arc<Work>) {
+    let work = Arc::new(work(Plan::Wait, STEPS));
+    let (user, asked) = (user.clone(), work.clone());
+    (storm.complete("a submission", async move { user.submit(&asked).await }), work)
+}
+
+/// Leaves the only copies of some files on one machine.
+fn gather_on(user: &User, machine: usize, is_meant: fn(&str) -> bool) {
+    let mut taken = Vec::new();
+    for disk in &user.disks {
+        taken.extend(disk.state().contents.files.extract_if(.., |path, _| is_meant(path)));
+    }
+    assert!(!taken.is_empty());
+    user.disks[machine].state().contents.files.extend(taken);
+}
