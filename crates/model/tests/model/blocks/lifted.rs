@@ -39,10 +39,6 @@ fn padded_state_with_layers_and_a_fill() {
             let new = grid.exchange(&[u, v]);
             (new[0], new[1])
         });
-        // Only the bay has cells far inland, where a block can check nothing.
-        if grid.is_wet(SHAPE[0] - 1, SHAPE[1] - 1) {
-            check(v.isfinite(), "v has grown");
-        }
         grid.record("v", v);
         add_misfit(grid.sum(u * v));
     });
@@ -149,6 +145,21 @@ fn a_check_of_a_field_fails_in_any_wet_cell_and_in_no_masked_one() {
     };
     assert!([0, 10].map(checked).iter().all(|x| x.as_ref().unwrap().contains("k is that number")));
     assert_eq!([11, 12].map(checked), [None, None]);
+}
+
+#[test]
+fn a_check_with_no_mask_lifts_unless_there_are_cells_far_inland() {
+    let model = |comm: &Comm, mask| {
+        let grid = grid(comm, 1, mask);
+        let padded = grid.exchange(&[grid.read(&input("x"))])[0];
+        check(padded.isfinite(), "x has grown");
+        add_misfit(grid.sum(padded));
+    };
+    for mask in [None, Some("shore")] {
+        assert_lifts(&|comm| model(comm, mask));
+    }
+    let inland = traced(1, &|comm| model(comm, Some("bay"))).blocks;
+    assert!(matches!(inland, Blocks::Obstacle(why) if why.contains("far inland")));
 }
 
 #[test]
