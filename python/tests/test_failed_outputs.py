@@ -1,6 +1,7 @@
 """`error.outputs` has what a failed run had recorded."""
 
 import pickle
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -64,3 +65,59 @@ def test_a_failure_of_the_reverse_pass_leaves_them_whole(tmp_path):
     copy = pickle.loads(pickle.dumps(caught.value))
     assert str(copy) == str(caught.value) and not hasattr(copy, "outputs")
     assert caught.value.outputs["root"].values.tolist() == [0, 2]
+
+
+def recorded(forward, model, inputs, **options):
+    with pytest.raises(eb.RunError) as caught:
+        forward(model, inputs, interpret=True, **options)
+    return {name: x.values.tolist() for name, x in caught.value.outputs.items()}
+
+
+@pytest.mark.parametrize("plain_ranks", [False, True])
+@pytest.mark.parametrize("steps", [9, 10, 11])
+def test_so_they_do_amid_a_group_of_steps(forward, steps, plain_ranks):
+    def channel(comm, inputs):
+        grid = eb.Grid(comm, (16, 16), halo=1, exchange_every=3)
+
+        def step(heat, n):
+            eb.record("step", n)
+            eb.when(n % 2 == 0, lambda: eb.record("even", n))
+            eb.check(n < inputs["last"], "it blew up")
+            return heat + grid.at(grid.exchange(heat), x=1)
+
+        eb.add_misfit(eb.time_loop(step, grid.read(inputs["start"]), steps))
+
+    program = eb.trace(channel, {"start": START, "last": 0}, ranks=2, plain_ranks=plain_ranks)
+    assert not plain_ranks or "later 2" in program.text()
+    for last in range(1, 9):
+        found = recorded(forward, program, {"start": START, "last": last})
+        assert found == {"step": [*range(last)], "even": [*range(0, last, 2)]}
+
+
+FAULTS = {
+    "a check": lambda x: eb.check(x > 0, "it fell dry"),
+    "a term": lambda x: eb.add_misfit(np.log(x)),
+}
+
+
+@pytest.mark.parametrize("plain_ranks", [False, True])
+@pytest.mark.parametrize("fault", FAULTS)
+def test_they_end_wherever_the_failure_is(forward, fault, plain_ranks):
+    def seasons(comm, inputs):
+        grid = eb.Grid(comm, (16, 16))
+
+        def ebb(name, level):
+            FAULTS[fault](level)
+            eb.record(name, grid.max(level))
+            return level - 1
+
+        level = ebb("start", grid.read(inputs["start"]))
+        level = eb.time_loop(lambda level, n: ebb("winter", level), level, 2)
+        level = ebb("may", ebb("april", level))
+        ebb("end", eb.time_loop(lambda level, n: ebb("summer", level), level, 2))
+
+    order = ["start", "winter", "winter", "april", "may", "summer", "summer"]
+    program = eb.trace(seasons, {"start": START}, ranks=2, plain_ranks=plain_ranks)
+    for depth in range(len(order) + 1):
+        found = recorded(forward, program, {"start": depth * START})
+        assert {name: np.size(x) for name, x in found.items()} == Counter(order[:depth])

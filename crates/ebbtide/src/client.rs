@@ -73,18 +73,19 @@ impl Client {
             with_submission(&problem, &options, Goal::Forward, false, |job| {
                 match self.see_through(job, watch) {
                     Err(ebbtide_protocol::Error::Job(ebbtide_runtime::Error::Model(failure))) => {
-                        Ok(Err(failure.step))
+                        Ok(Err(failure))
                     }
                     saved => Ok(Ok(Outcome::new(saved?, started))),
                 }
             })
         };
         let whole = problem.program.uncompared();
-        let step = match run(whole.clone())? {
+        let ebbtide_runtime::ModelFailure { rank, site, step, .. } = match run(whole.clone())? {
             Ok(outcome) => return Ok(Some(outcome)),
-            Err(step) => step,
+            Err(failure) => failure,
         };
-        let mut beginnings = ebbtide_products::beginnings(&whole, step);
+        let mut beginnings =
+            ebbtide_products::beginnings(&whole, rank.0 as usize, site.as_deref(), step);
         beginnings.find_map(|program| run(program).map(Result::ok).transpose()).transpose()
     }
 
