@@ -99,6 +99,35 @@ def test_nor_a_plain_array_that_may_be_from_it(forward, make):
     assert found == pytest.approx((SEA.h.values * make(SEA)).sum())
 
 
+@pytest.mark.parametrize(
+    "make",
+    [
+        row,
+        lambda ds: np.diff(ds.lat)[0],
+        lambda ds: float(np.diff(ds.lat)[0]),
+        lambda ds: ds.lat[1] - ds.lat[0],
+        lambda ds: [row(ds)],
+        lambda ds: np.flatnonzero(ds.lat > 35),
+    ],
+)
+def test_nor_a_number_that_may_be_from_a_dataset_at_hand(forward, tmp_path, make):
+    def model_of(number):
+        return rising(lambda _, inputs: eb.add_misfit(inputs["h"][0] * np.asarray(number).sum()))
+
+    with pytest.raises(eb.InputError, match=r"uses the number `number.*`sortby`"):
+        eb.trace(model_of(make(SOUTHWARDS)), SOUTHWARDS)
+    SOUTHWARDS.to_netcdf(path := tmp_path / "sea.nc")
+    found = [forward(model_of(make(SEA)), x, interpret=True).misfit for x in (SEA, path)]
+    assert found == [15 * np.sum(make(SEA))] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is only a number")
+def test_a_spacing_among_the_inputs_turns_with_its_axis(forward):
+    model = rising(lambda _, x: eb.add_misfit((np.diff(x["h"][...], axis=0) / x["dy"]).mean()))
+    inputs = SOUTHWARDS.assign(dy=np.diff(SOUTHWARDS.lat)[0])
+    assert forward(model, inputs, interpret=True).misfit > 0
+
+
 def test_arrays_from_the_inputs_and_those_of_other_lengths_pass(forward):
     layers, even = np.array([1.0, 2, 3]), np.ones((6, 6))
 

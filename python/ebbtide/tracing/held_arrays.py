@@ -1,5 +1,6 @@
 """What can be checked of `eb.axes_rise()`: that the model brings no array which may be in a
-file's own order. Its row numbers and spacings are only numbers, and show nothing."""
+file's own order. A row number or a spacing shows nothing, so any number counts as one if the
+caller, who made it, has the dataset at hand."""
 
 import types
 from typing import Any
@@ -14,7 +15,9 @@ from ebbtide.tracing.reach import Reach
 from ebbtide.user_modules import is_library
 
 
-def check_held_arrays(name: str, model: Any, inputs: WatchedDataset) -> None:
+def check_held_arrays(name: str, model: Any, inputs: WatchedDataset, *, is_named: bool) -> None:
+    """A model that `is_named` is imported afresh, and so has nothing from its caller."""
+    has_dataset = not inputs.path and not is_named and package_of(model) != "ebbtide"
     labels = filter(None, map(inputs.reordered, sorted(inputs.read_names)))
     sizes = {dim: x.shape[x.dims.index(dim)] for x in labels for dim in sorted(x.reordered)}
 
@@ -25,7 +28,8 @@ def check_held_arrays(name: str, model: Any, inputs: WatchedDataset) -> None:
         own, package = package_of(model), package_of(held)
         return package != own and (own == "ebbtide" or is_library(package))
 
-    for called, held in Reach({name: model}).named(is_whole) if sizes else ():
+    reached = [*Reach({name: model}).named(is_whole, with_atoms=has_dataset)] if sizes else []
+    for called, held in reached:
         if _is_array(held) and (dim := _doubtful_axis(held, sizes, inputs)):
             raise InputError(
                 f"`{name}` calls `eb.axes_rise()`, but uses `{called}`, which was made outside it "
@@ -33,6 +37,23 @@ def check_held_arrays(name: str, model: Any, inputs: WatchedDataset) -> None:
                 "transposed. Make it an input with named axes, or compute it in the model from "
                 "`inputs`, or `sortby` and `transpose` the dataset first"
             )
+    for called, held in reached if has_dataset else ():
+        if _is_number(held):
+            raise InputError(
+                f"`{name}` calls `eb.axes_rise()`, but uses the number `{called}`, which was made "
+                f"outside it and may be a row number or a spacing of `{min(sizes)}` as your dataset "
+                "has that. A model sees its inputs flipped or transposed. `sortby` and `transpose` "
+                "the dataset first, and make such numbers from the sorted one"
+            )
+
+
+def _is_number(held: Any) -> bool:
+    """Or a few of them, such as the rows of some gauges."""
+    if isinstance(held, np.ndarray | list) and _is_array(held):
+        array = np.asarray(held, object if isinstance(held, list) else None)
+        return array.dtype.kind in "iu" or (array.size == 1 and array.dtype.kind != "b")
+    is_lone = _is_array(held) and getattr(held, "ndim", None) == 0
+    return is_lone or (isinstance(held, int | float | np.number | range) and type(held) is not bool)
 
 
 def _is_array(held: Any) -> bool:

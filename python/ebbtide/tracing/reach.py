@@ -225,13 +225,17 @@ class Reach:
     def _opaque(self) -> Iterator[tuple[str, Any]]:
         return (each for each in self.named() if self._nodes[id(each[1])][1][0] is OPAQUE)
 
-    def named(self, is_whole: Callable[[Any], bool] = lambda _: False) -> Iterator[tuple[str, Any]]:
+    def named(
+        self, is_whole: Callable[[Any], bool] = lambda _: False, *, with_atoms: bool = False
+    ) -> Iterator[tuple[str, Any]]:
         """The objects with their names, but not the parts of one that `is_whole`. An installed
         library is trusted with its own."""
         own = OWN_PACKAGES.get()
         queue, seen = collections.deque(self._roots.items()), set()
         while queue:
             name, value = queue.popleft()
+            if with_atoms and id(value) not in self._nodes:
+                yield name.removesuffix(INSIDE), value
             if id(value) not in self._nodes or id(value) in seen:
                 continue
             seen.add(id(value))
