@@ -26,7 +26,7 @@ checks before the job starts. That costs one more start of Python if a NetCDF or
 The kernel now tells, through inotify, whether the output is opened while the model is imported and traced. That was first turned down because it does not say who opened the file, so a look at
 last week's result would fail a calibration. But a model reads files only while it is traced, which takes seconds, and a wrong refusal then costs only a second try.
 
-**Left.** A result that a user has added to is replaced.
+A result that a user has added to was still replaced, until [it got such a list after all](bugs/additions-to-a-result-were-lost.md).
 
 **Wrong guess.** Raising from the audit hook seemed enough. xarray catches that while it chooses an engine, and reports that it has none.
 

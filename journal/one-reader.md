@@ -26,3 +26,18 @@ Each short reader got some arrays wrong with no message.
 
 A Rust `Stream` that is given to one plain job after another is still hashed for each, since its
 source may be meant to change.
+
+## Costs
+
+These are seconds, in three runs of each, on a machine with a load of over 100 on 32 cores.
+
+| What | 1bae5f4c | Now |
+|---|---|---|
+| Opening a Zarr store of 10,000 chunks | 0.01, 0.01, 0.01 | 0.58, 0.31, 0.28 |
+| That, and taking a stream's version | 0.61, 0.39, 0.48 | 1.55, 2.13, 1.67 |
+| The same, with one sync after another, which was dropped | | 35.8, 10.9, 18.3 |
+| A later trace of a named model, with JAX loaded | 0.01, 0.01, 0.01 | 0.28, 0.28, 0.14 |
+| Reading an output of 520 MiB from its file | 1.15, 0.14, 0.08 | 0.76, 0.10, 0.13 |
+
+PyTorch's usual wheel brings its libraries for GPUs. With dask it took 79 s to install from a nearby
+cache, and the environment then took 6.7 GB.

@@ -8,8 +8,8 @@
 
 **Fix.** Every netCDF4 handle that writes is flushed, and a diskless one is refused.
 
-**Wrong guess.** The library's mode does not say that a new file is being written, so setting its fill mode is the test of that.
+**Wrong guess.** The library's mode does not say that a new file is being written, so setting its fill mode is the test of that. The first fix searched Python's objects for handles, which slowed every opening once JAX and PyTorch were loaded.
 
 **Test.** `test_a_writer_is_flushed_or_else_refused`.
 
-**Cost.** Each opening of a NetCDF file searches Python's objects once. See [the figures](../one-reader.md#costs).
+**Cost.** Each opening asks the NetCDF library for its open files, which was not timed alone.

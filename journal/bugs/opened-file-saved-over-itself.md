@@ -6,10 +6,10 @@
 
 **Cause.** `eb.open` holds no handle between reads, so nothing stopped xarray from emptying the file before it read the arrays.
 
-**Fix.** A dataset with unread arrays is of a subclass whose `to_netcdf` and `to_zarr` load them first, if the target is a file in use.
+**Fix.** A dataset with unread arrays, and each array that is taken out of it, is of a subclass whose `to_netcdf` and `to_zarr` load them first, if the target is a file in use.
 
 **Wrong guess.** A shared lock on the file was considered, but would not have covered classic NetCDF or Zarr.
 
 **Test.** `test_unread_inputs_may_be_saved_over_their_own_file`.
 
-**Cost.** `type(opened) is xarray.Dataset` is false. A single `DataArray`, or a dataset that `xarray.merge` has made anew, has no such guard.
+**Cost.** `type(opened) is xarray.Dataset` is false. A dataset that xarray builds anew from such arrays has no guard, and `test_so_may_a_new_dataset_of_them` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Only handles of that very class were found, and the file was otherwise opened beside the writer.
 
-**Fix.** Subclasses are found, and a file that is held is always read through an image. One that a library in C writes to, with no handle to flush, is refused.
+**Fix.** The library in C is asked for its handles, and a file that is held is always read through an image. One that a library in C writes to, with no handle to flush, is refused.
 
 **Wrong guess.** Refusing every descriptor that can write would refuse a `NamedTemporaryFile`. Python's own are told apart by not being inherited.
 

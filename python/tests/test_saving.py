@@ -1,6 +1,7 @@
 """Adding gauges and saving results lose nothing of what the user has."""
 
 import ctypes
+import os
 import struct
 import sys
 
@@ -242,6 +243,16 @@ def test_unread_inputs_may_be_saved_over_their_own_file(pier, tmp_path, monkeypa
     saved = xr.load_dataset(path)
     assert_array_equal(saved.depth, MAP[1])
     assert saved.drag == 0.5 and "observed_eta" in saved
+    save(eb.open(path).depth)
+    assert_array_equal(xr.load_dataset(path).depth, MAP[1])
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="xarray empties the file first")
+def test_so_may_a_new_dataset_of_them(tmp_path):
+    sea().to_netcdf(path := tmp_path / "sea.nc")
+    os.utime(path, (0, 0))
+    xr.Dataset({"h": eb.open(path).depth}).to_netcdf(path)
+    assert_array_equal(xr.load_dataset(path).h, MAP[1])
 
 
 @pytest.mark.parametrize("name", ["dh/dx", r"$\eta$"])

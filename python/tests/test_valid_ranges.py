@@ -240,6 +240,13 @@ def test_open_makes_flags_gaps_before_any_change(tmp_path, product, change, flag
     assert_allclose(seen(change(opened.v)), right, rtol=1e-6, atol=1e-4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Zarr's attributes have no types")
+def test_a_scaled_flag_in_a_store_becomes_no_value(tmp_path):
+    scaled = xr.load_dataset(two_files(tmp_path, "ice", [0])[0]) / 4
+    scaled.to_zarr(tmp_path / "scaled.zarr", consolidated=False)
+    assert np.nanmax(Dataset(tmp_path / "scaled.zarr")["v"]) <= 0.25
+
+
 def test_a_part_of_an_array_with_flags_is_still_its_files_own(tmp_path):
     path, _ = two_files(tmp_path, "ice", [0])
     part = {"time": 1, "lat": slice(None, 1, -1)}

@@ -72,26 +72,37 @@ def lazily(
     return _Local(unread) if is_local else layers.MemoryCachedArray(layers.CopyOnWriteArray(unread))
 
 
-class Dataset(xarray.Dataset):  # type: ignore[no-untyped-call]
+class _Guard:
     """xarray empties a file before it reads the arrays that it is to write there."""
 
     __slots__ = ()
 
     def to_netcdf(self, path: Any = None, *more: Any, **options: Any) -> Any:
-        return xarray.Dataset.to_netcdf(self._apart_from(path), path, *more, **options)
+        return self._apart_from(path).to_netcdf(path, *more, **options)
 
     def to_zarr(self, store: Any = None, *more: Any, **options: Any) -> Any:
-        return xarray.Dataset.to_zarr(self._apart_from(store), store, *more, **options)
+        return self._apart_from(store).to_zarr(store, *more, **options)
 
     def _apart_from(self, target: Any) -> Any:
+        plain: Any = super()
         is_path = isinstance(target, str | os.PathLike)
-        is_read = is_path and any(
-            overlap(x, os.path.expanduser(target)) for x in {*IN_USE.values()}
-        )
-        return self.load() if is_read else self
+        if is_path and any(overlap(x, os.path.expanduser(target)) for x in {*IN_USE.values()}):
+            plain.load()
+        return plain
 
 
-def guarded(dataset: Any) -> Any:
-    """Makes it safe to save over a file that it has yet to read."""
-    dataset.__class__ = Dataset
-    return dataset
+class DataArray(_Guard, xarray.DataArray):  # type: ignore[no-untyped-call,misc]
+    __slots__ = ()
+
+
+class Dataset(_Guard, xarray.Dataset):  # type: ignore[no-untyped-call,misc]
+    __slots__ = ()
+
+    def _construct_dataarray(self, name: Any) -> Any:
+        return guarded(super()._construct_dataarray(name))
+
+
+def guarded(arrays: Any) -> Any:
+    """Makes them safe to save over a file that they have yet to read."""
+    arrays.__class__ = Dataset if isinstance(arrays, xarray.Dataset) else DataArray
+    return arrays

@@ -2,15 +2,15 @@
 
 import ctypes
 import fcntl
-import gc
 import hashlib
 import os
 import sys
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache, cached_property
-from itertools import product
+from itertools import islice, product
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +23,8 @@ ZARR_HEADERS = "zarr.json", ".zarray", ".zattrs"
 COARSEST_TICK_NS = 2 * 10**9
 #: These write no page back, and so never note a later write through a map.
 IN_MEMORY = "tmpfs", "ramfs", "hugetlbfs"
+#: They share the disk's flushes, which even a clean file waits for.
+SYNCS_AT_ONCE = 64
 NC_DISKLESS = 0x8
 
 
@@ -51,7 +53,8 @@ class Version:
 
         files, settled = self._files_of(name), time.time_ns() - COARSEST_TICK_NS
         with suppress(OSError):
-            changes = [_change(file) for file in files]
+            with ThreadPoolExecutor(SYNCS_AT_ONCE) as pool:
+                changes = [*pool.map(_change, files)]
             is_on_disk = _devices_in_memory().isdisjoint(x[-1] for x in changes)
             if changes and max(changes)[0] < settled and is_on_disk:
                 self.require_unchanged(name)
@@ -168,44 +171,43 @@ def _descriptors(path: str | Path) -> list[bool]:
 
 def flush_writers(path: Path) -> None:
     """A handle that writes has the newest contents in its cache."""
-    kind: Any = getattr(sys.modules.get("netCDF4"), "Dataset", None)
-    is_found = False
-    for handle in _instances(kind) if kind else ():
-        with suppress(OSError, RuntimeError, ValueError):
-            if not kind.isopen(handle) or not _may_name(Path(kind.filepath(handle)), path):
-                continue
-            writes, is_diskless = _mode(kind._grpid.__get__(handle))
-            if writes and is_diskless and path.samefile(kind.filepath(handle)):
-                raise InputError(f"{path} is being written in memory (`diskless`): close it first")
-            if writes:
-                kind.sync(handle)
-                is_found = True
-    if not is_found and any(_descriptors(path)):
+    handles = [(number, name) for number, name in _handles() if _may_name(name, path)]
+    writers = [(number, name) for number, name in handles if _writes(number)]
+    for number, name in writers:
+        _library().nc_inq_format_extended(number, None, ctypes.byref(mode := ctypes.c_int()))
+        if mode.value & NC_DISKLESS and name.exists() and name.samefile(path):
+            raise InputError(f"{path} is being written in memory (`diskless`): close it first")
+    flushed = [number for number, _ in writers if _library().nc_sync(number) == 0]
+    if not flushed and any(_descriptors(path)):
         raise InputError(f"{path} is open for writing, and may not be up to date: close it first")
 
 
-def _instances(kind: type) -> list[Any]:
-    kinds = [kind]
-    for each in kinds:
-        kinds += each.__subclasses__()
-    ids = {*map(id, kinds)}
-    return [x for x in gc.get_objects() if id(type(x)) in ids]
+def _handles() -> Iterator[tuple[int, Path]]:
+    """The numbers and paths of NetCDF's open files, whichever Python objects stand for them."""
+    if "netCDF4._netCDF4" not in sys.modules:
+        return
+    ask, length = _library().nc_inq_path, ctypes.c_size_t()
+    numbers = (x for x in range(2**16, 2**31, 2**16) if ask(x, ctypes.byref(length), None) == 0)
+    for number in islice(numbers, getattr(_library(), "count_NCList", lambda: None)()):
+        ask(number, None, name := ctypes.create_string_buffer(length.value + 1))
+        yield number, Path(os.fsdecode(name.value))
 
 
-def _mode(number: int) -> tuple[bool, bool]:
-    """Whether a handle writes, and whether it is diskless. Only the library in C tells."""
-    fill, mode = ctypes.c_int(), ctypes.c_int()
+def _writes(number: int) -> bool:
+    """Only a writer may set its fill mode. The mode of a new file does not show that it is one."""
+    fill = ctypes.c_int()
     if writes := _library().nc_set_fill(number, 0, ctypes.byref(fill)) == 0:
         _library().nc_set_fill(number, fill, ctypes.byref(ctypes.c_int()))
-    _library().nc_inq_format_extended(number, None, ctypes.byref(mode))
-    return writes, bool(mode.value & NC_DISKLESS)
+    return writes
 
 
 @cache
 def _library() -> ctypes.CDLL:
-    return ctypes.CDLL(sys.modules["netCDF4._netCDF4"].__file__)
+    return ctypes.PyDLL(sys.modules["netCDF4._netCDF4"].__file__)
 
 
 def _may_name(opened: Path, path: Path) -> bool:
     """A relative path may be from before a change of the working folder."""
-    return (not opened.is_absolute() and opened.name == path.name) or opened.samefile(path)
+    with suppress(OSError):
+        return (not opened.is_absolute() and opened.name == path.name) or opened.samefile(path)
+    return False
