@@ -9,7 +9,7 @@ import sys
 import numpy as np
 import pytest
 import xarray as xr
-from harness import EXECUTABLE, ask, ebbtide
+from harness import EXECUTABLE, ask, ebbtide, request
 from manual import program
 
 import ebbtide as eb
@@ -272,3 +272,12 @@ def test_a_result_of_flipped_inputs_is_not_fetched_mirrored(folder, store):
     for words, column in (["--model-layout"], [2, 4]), (["--inputs", "sea.nc"], [4, 2]):
         assert ebbtide("result", job.id, *words, out="r.npz", dir=store).returncode == 0
         assert np.load("r.npz")["gradient_h"][:, 0].tolist() == column
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node has no coordinates")
+def test_nor_is_it_over_http(cluster):
+    h = xr.DataArray([[2.0, 2], [1, 1]], {"lat": [51.0, 50], "lon": [0.0, 1]})
+    options = {"wrt": "h", "cluster": cluster.folder, "interpret": True}
+    job = eb.submit(lambda comm, x: eb.add_misfit(x["h"] ** 2), {"h": h}, **options)
+    job.wait(progress=False)
+    assert request(cluster.folder, "GET", f"/v1/jobs/{job.id}/result.npz")[0] != 200

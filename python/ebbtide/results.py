@@ -16,6 +16,7 @@ from ebbtide.files import Dataset, Outline, save_result
 from ebbtide.files.labels import Label, label_of_output
 from ebbtide.files.streams import Stream
 from ebbtide.files.unloaded import OnDisk, labelled
+from ebbtide.files.writing import without_encoding
 from ebbtide.layouts import REARRANGED
 from ebbtide.summaries import Summarised
 
@@ -159,7 +160,7 @@ def as_dataset(arrays: "dict[str, xarray.DataArray]", attrs: dict[str, Any]) -> 
         array = arrays[name]
         others = [dim for dim, size in array.sizes.items() if sizes.setdefault(dim, size) != size]
         arrays[name] = _alike(array.rename({dim: f"{name}_{dim}" for dim in others}), coords)
-    return xarray.Dataset(_without_lone_rivals(arrays), attrs=attrs).drop_encoding()
+    return without_encoding(xarray.Dataset(_without_lone_rivals(arrays), attrs=attrs))
 
 
 def _without_lone_rivals(arrays: dict[str, Any]) -> dict[str, Any]:

@@ -140,10 +140,8 @@ class _Pieces:
         parts = []
         for home in np.unique(homes) if cells.size else [0]:
             own = cells[homes == home] - starts[home]
-            is_run = own.size and (np.diff(own) == 1).all()
-            part = self.pieces[home][
-                keys | {self.dim: slice(own[0], own[-1] + 1) if is_run else own}
-            ]
+            run = slice(own[0], own[-1] + 1) if own.size else slice(0)
+            part = self.pieces[home][keys | {self.dim: run if (np.diff(own) == 1).all() else own}]
             parts.append(part.compute().transpose(*keys, missing_dims="ignore"))
         axis = parts[0].dims.index(self.dim)
         found = np.concatenate([x.values for x in parts], axis)

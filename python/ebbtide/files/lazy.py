@@ -91,11 +91,11 @@ class _Guard:
         return plain
 
 
-class DataArray(_Guard, xarray.DataArray):  # type: ignore[no-untyped-call,misc]
+class DataArray(_Guard, xarray.DataArray):  # type: ignore[no-untyped-call]
     __slots__ = ()
 
 
-class Dataset(_Guard, xarray.Dataset):  # type: ignore[no-untyped-call,misc]
+class Dataset(_Guard, xarray.Dataset):  # type: ignore[no-untyped-call]
     __slots__ = ()
 
     def _construct_dataarray(self, name: Any) -> Any:

@@ -42,7 +42,7 @@ def _storable(given: Any) -> Any:
 
     stacked = [dim for dim in given.dims if isinstance(given.indexes.get(dim), pandas.MultiIndex)]
     # Packing belongs to the file that the arrays came from, whose format may be another.
-    dataset = given.reset_index(stacked).drop_encoding()
+    dataset = without_encoding(given.reset_index(stacked))
     for name, x in dict(dataset.variables).items():
         if not isinstance(x.dtype, np.dtype) or x.dtype.kind == "O":
             values = np.asarray(x).ravel()
@@ -57,6 +57,14 @@ def _storable(given: Any) -> Any:
         # Where a grid has several kinds of point, only this says which are the variable's.
         if "coordinates" in given.variables[name].encoding:
             dataset.variables[name].encoding["coordinates"] = given[name].encoding["coordinates"]
+    return dataset
+
+
+def without_encoding(given: Any) -> Any:
+    """In an older xarray, `drop_encoding` loads every array."""
+    dataset = given.copy()
+    for holder in dataset, *dataset.variables.values():
+        holder.encoding = {}
     return dataset
 
 

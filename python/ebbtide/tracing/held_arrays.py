@@ -41,8 +41,8 @@ def check_held_arrays(name: str, model: Any, inputs: WatchedDataset, *, is_named
         if _is_number(held):
             raise InputError(
                 f"`{name}` calls `eb.axes_rise()`, but uses the number `{called}`, which was made "
-                f"outside it and may be a row number or a spacing of `{min(sizes)}` as your dataset "
-                "has that. A model sees its inputs flipped or transposed. `sortby` and `transpose` "
+                f"outside it and may be a row number or a spacing of `{min(sizes)}` as that is "
+                "stored. A model sees its inputs flipped or transposed. `sortby` and `transpose` "
                 "the dataset first, and make such numbers from the sorted one"
             )
 
