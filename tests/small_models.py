@@ -112,12 +112,12 @@ def laggard(comm, inputs):
         x, [(mail, total), *queue] = state
         x = x + 1e-4 * np.sin(mail.wait() + total.wait())
         if comm.rank == 0:
-            eb.record("volume", np.sum(x))
+            eb.record("volume", np.sum(x), own=True)
         return x, [*queue, start(x)]
 
     x = share(comm, inputs["x"])
     x, queue = eb.time_loop(step, (x, [start(x) for _ in range(3)]), steps=int(inputs["steps"]))
-    eb.add_misfit(x * sum(mail.wait() for mail, _ in queue), own=True)
+    eb.add_misfit(x * sum(mail.wait() for mail, _ in queue), compare=False)
 
 
 def recorder(comm, inputs):

@@ -5,7 +5,7 @@ from signal import SIGKILL
 import numpy as np
 import pytest
 from faults import Cluster, strike
-from harness import MODELS, ebbtide, finish, parsed, workers
+from harness import MODELS, ebbtide, eventually, finish, parsed, workers
 from test_security import request
 
 import ebbtide as eb
@@ -56,25 +56,17 @@ def test_a_mistake_in_the_first_step_is_remembered(cluster, desk):
     assert status >= 400 and "changes with the rank count" in answer
 
 
-def test_a_comparison_with_more_ranks_outlives_its_lead(cluster, desk):
-    inputs = desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 2000, "leak": 0.0})
-    roomy = cluster.ask("gradient", MODEL, inputs, ranks=6, wrt="x", out=desk.folder / "a.npz")
-    assert roomy["rank_check"] == "compared with a run on 1 rank"
-    job = cluster.submit(inputs, MODEL, wrt="x", memory="4MiB", max_recompute=6, disk=0)
-    before = job.checkpointed("reverse")
-    lead = before["nodes"][0]
-    with cluster.without(cluster.nodes[lead], SIGKILL):
-        job.resumed(before, without=lead)
-        assert job.checksum() == roomy["checksum"]
-    tight = cluster.ask("result", job.id, out=desk.folder / "b.npz")
-    assert tight["rank_check"].endswith("too large, but with a run on 5 ranks")
+TIGHT = {"wrt": "x", "memory": "4MiB", "max_recompute": 6, "disk": 0}
+
+
+def long_rod(desk, leak=0.0):
+    # The forward sweep must outlast the two seconds before the first checkpoint is due.
+    return desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 6000, "leak": leak})
 
 
 @pytest.mark.parametrize("leak", [0.0, 1e-4])
-def test_a_comparison_on_ranks_of_its_own_outlives_a_node_in_each_sweep(cluster, desk, leak):
-    # The forward sweep must outlast the two seconds before the first checkpoint is due.
-    inputs = desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 6000, "leak": leak})
-    job = cluster.submit(inputs, MODEL, wrt="x", memory="1.82MiB", max_recompute=6, disk=0)
+def test_a_comparison_in_pooled_budgets_outlives_a_node_in_each_sweep(cluster, desk, leak):
+    job = cluster.submit(inputs := long_rod(desk, leak), MODEL, **TIGHT)
     for sweep, seat in ("forward", 0), ("reverse", -1):
         before = job.checkpointed(sweep)
         lost = before["nodes"][seat]
@@ -83,12 +75,30 @@ def test_a_comparison_on_ranks_of_its_own_outlives_a_node_in_each_sweep(cluster,
     if leak:
         done = ebbtide("wait", job.id, cluster=cluster.folder)
         assert done.returncode == 1 and "on 6 ranks and" in done.stderr
-        assert "on 25 ranks" in done.stderr
+        assert "on 1 rank" in done.stderr
     else:
         roomy = {"ranks": 6, "wrt": "x", "out": desk.folder / "a.npz", "fresh": True}
         tight = job.checksum(), cluster.ask("result", job.id, out=desk.folder / "b.npz")
-        assert "too large, but with a run on 25 ranks" in tight[1]["rank_check"]
+        assert tight[1]["rank_check"] == "compared with a run on 1 rank"
         assert tight[0] == cluster.ask("gradient", MODEL, inputs, **roomy)["checksum"]
+
+
+def test_a_compared_job_goes_on_with_any_budget(cluster, desk):
+    job = cluster.submit(inputs := long_rod(desk), MODEL, **TIGHT | {"memory": "32MiB"})
+    before = job.checkpointed("forward")
+    for memory in "4MiB", "32MiB":
+        cluster.ask("cancel", job.id)
+        job = cluster.submit(inputs, MODEL, **TIGHT | {"memory": memory})
+        status = eventually(lambda job=job: running(job), "the job to go on")
+        assert status["resumed_from"]["fraction"] >= before["checkpoint"]["fraction"]
+    job.checksum()
+    result = cluster.ask("result", job.id, out=desk.folder / "a.npz")
+    assert result["rank_check"] == "compared with a run on 1 rank"
+
+
+def running(job):
+    status = job.status()
+    return status["stage"] not in ("queued", "starting") and status
 
 
 def test_the_command_warns_of_a_comparison_that_fell_short(desk):
@@ -111,3 +121,5 @@ def test_the_command_can_leave_the_comparison_out(desk):
         finish(desk.start("gradient", MODEL, inputs, ranks=6, wrt="x", no_compare=True))
     )
     assert report["rank_check"] == "not compared, since the comparison was turned off"
+    refusal = desk.failure(inputs, MODEL, ranks=6, wrt="x", compare_forward=True)
+    assert "the misfit changes with the rank count" in refusal

@@ -91,7 +91,7 @@ def test_a_possible_job_queues_and_a_saved_one_needs_no_budget(busy):
     assert saved.stats.reused
 
 
-def test_machines_with_no_room_to_compare_run_the_job(node):
+def test_machines_with_no_room_for_one_rank_refuse_the_job_and_name_a_word(node):
     def model(comm, inputs):
         x = eb.ones((12 << 20) // comm.size)
         eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 2))
@@ -100,23 +100,24 @@ def test_machines_with_no_room_to_compare_run_the_job(node):
         node(name, "127.0.0.1:0", memory="512MiB", threads=1, dir="desks")
         await_up("desks", count)
     options = {"ranks": 4, "wrt": "k", "cluster": "desks", "interpret": True, "progress": False}
-    with pytest.warns(UserWarning, match="too large, but with a run on 3 ranks"):
-        eb.gradient(model, {"k": 0.5}, **options)
+    for memory in None, "400MiB":
+        with pytest.raises(eb.Refused, match=r"the job needs .*`compare=False`"):
+            eb.gradient(model, {"k": 0.5}, memory=memory, **options)
+    eb.gradient(eb.trace(model, {"k": 0.5}, ranks=4, compare=False), {"k": 0.5}, **options)
 
 
-@pytest.mark.parametrize(
-    "compare",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=eb.Refused))],
-)
-def test_machines_that_fit_the_jobs_own_ranks_have_room_to_compare(node, compare):
+def test_a_machine_that_fits_the_jobs_own_ranks_compares_a_forward_run_if_asked(node):
     def model(comm, inputs):
         x = eb.ones((4 << 20) // comm.size)
         eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 2))
 
     node("desk", "127.0.0.1:0", memory="480MiB", threads=1)
     await_up("desk", 1)
-    program = eb.trace(model, {"k": 0.5}, ranks=2, compare=compare)
-    eb.gradient(program, {"k": 0.5}, wrt="k", cluster="desk", interpret=True, progress=False)
+    options = {"wrt": "k", "cluster": "desk", "interpret": True, "progress": False}
+    with pytest.raises(eb.Refused, match=r'the job needs .*`compare="forward"`'):
+        eb.gradient(model, {"k": 0.5}, ranks=2, **options)
+    program = eb.trace(model, {"k": 0.5}, ranks=2, compare="forward")
+    assert eb.gradient(program, {"k": 0.5}, **options).rank_check.endswith("a run on 1 rank")
 
 
 @pytest.mark.xfail(strict=True, raises=eb.Refused)
@@ -131,16 +132,17 @@ def test_what_plan_accepts_for_several_machines_is_not_refused(node):
         k = inputs["k"][own]
         eb.add_misfit(eb.time_loop(step, inputs["x"][own], 30) ** 2)
 
-    for count, size in enumerate([21, 14, 10], 1):
+    for count, size in enumerate([14, 10, 10], 1):
         node(f"n{count}", "127.0.0.1:0", memory=f"{size}MiB", threads=1, dir="desks")
         await_up("desks", count)
     inputs = {"k": np.full(2**17, 0.2), "x": np.linspace(0, 1, 2**17)}
     options = {"ranks": 8, "wrt": "k", "cluster": "desks", "interpret": True, "disk": 0}
+    program = eb.trace(model, inputs, ranks=8, compare=False)
     try:
-        eb.plan(model, inputs, **options)
+        eb.plan(program, inputs, **options)
     except eb.Refused:
         return
-    eb.gradient(model, inputs, progress=False, **options)
+    eb.gradient(program, inputs, progress=False, **options)
 
 
 def test_a_budget_that_the_machines_cannot_give_every_run_is_not_all_taken(node):
@@ -155,8 +157,8 @@ def test_a_budget_that_the_machines_cannot_give_every_run_is_not_all_taken(node)
     node("desk", "127.0.0.1:0", memory="380MiB", threads=1)
     await_up("desk", 1)
     options = {"ranks": 4, "wrt": "k", "cluster": "desk", "interpret": True, "progress": False}
-    with pytest.warns(UserWarning, match="too large, but with a run on 9 ranks"):
-        eb.gradient(model, {"k": 0.1}, memory="60MiB", disk=0, **options)
+    result = eb.gradient(model, {"k": 0.1}, memory="120MiB", disk=0, max_recompute=6, **options)
+    assert result.rank_check == "compared with a run on 1 rank"
 
 
 def test_a_job_that_could_not_be_planned_once_is_refused_the_next_time(node):

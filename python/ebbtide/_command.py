@@ -30,7 +30,6 @@ from ebbtide.linearization import arranged_input, arranged_weights, flat
 from ebbtide.program import load, traced
 from ebbtide.results import fetched
 from ebbtide.run import needed
-from ebbtide.tracing.control import COMPARES_OUTPUTS
 
 
 def as_inputs(path: str) -> File:
@@ -156,7 +155,6 @@ def main() -> int:
     tasks["check-place"] = lambda out: check_place_of_result(Path(out))
     task, *arguments = sys.argv[1:]
     OUTPUTS.extend(map(os.path.abspath, json.loads(os.environ.pop("EBBTIDE_OUTPUTS", "[]"))))
-    COMPARES_OUTPUTS.set(os.environ.pop("EBBTIDE_COMPARES_OUTPUTS", "") == "true")
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as answer:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # for whatever a model prints
         tasks["read"] = partial(read, answer)

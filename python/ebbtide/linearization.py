@@ -18,7 +18,6 @@ from ebbtide.program import Model, TracedModel, traced
 from ebbtide.results import Result
 from ebbtide.run import Cluster, Options, Place, Progress, connected, parse, problem, watcher
 from ebbtide.summaries import Summarised, labelled_lines
-from ebbtide.tracing.control import comparing_outputs
 
 
 class Product(dict[str, Any]):
@@ -46,27 +45,17 @@ class Linearization(Summarised):
         options: Options,
     ) -> None:
         self._options, self._dataset = parse(options, inputs), Dataset(inputs)
-
-        def trace() -> TracedModel:
-            return traced(model, self._dataset, ranks, self._options.wrt, plain_ranks)
-
-        def linearized(program: TracedModel) -> Any:
-            return _native.Linearization(problem(program, self._dataset, None, ()), self._options)
-
-        self._program = trace()
+        self._program = traced(model, self._dataset, ranks, self._options.wrt, plain_ranks)
         self.wrt: list[str] = list(dict.fromkeys(self._options.wrt or self._program.default_wrt))
-        # Products of the misfit alone are spared a comparison that only an output needs.
-        self._of_misfit = self._of_outputs = linearized(self._program)
-        if self._of_misfit.has_unchecked_outputs():
-            with comparing_outputs():
-                self._of_outputs = linearized(trace())
+        posed = problem(self._program, self._dataset, None, ())
+        self._native = _native.Linearization(posed, self._options)
         self._watcher, self._stack = watcher(progress), ExitStack()
         self._cluster = self._stack.enter_context(connected(cluster, dir))
 
     @cached_property
     def result(self) -> Result:
         """The misfit and the outputs themselves, from a forward run."""
-        return Result(self._of_misfit.forward(self._cluster._client, self._watcher), self._dataset)
+        return Result(self._native.forward(self._cluster._client, self._watcher), self._dataset)
 
     def at(self, values: Mapping[str, Any]) -> "Linearization":
         """The same model at other values of some inputs, with no new trace. It shares this one's
@@ -77,16 +66,14 @@ class Linearization(Summarised):
             check_stand_in(given, name, self._dataset, self._program)
         moved = copy.copy(self)
         vars(moved).pop("result", None)
-        moved._of_misfit = moved._of_outputs = self._of_misfit.at(arrays)
-        if self._of_outputs is not self._of_misfit:
-            moved._of_outputs = self._of_outputs.at(arrays)
+        moved._native = self._native.at(arrays)
         return moved
 
     def jvp(self, direction: Mapping[str, Any], *, outputs: Iterable[str] | None = None) -> Product:
         """The tangents of `"misfit"` and of each recorded output, or of those named in `outputs`,
         as the inputs of `wrt` change in this direction."""
         names = [outputs] if isinstance(outputs, str) else None if outputs is None else [*outputs]
-        result = self._multiply(self._of_outputs, "jvp", self._direction(direction), names)
+        result = self._multiply("jvp", self._direction(direction), names)
         misfit = {"misfit": result.misfit} if names is None or "misfit" in names else {}
         return Product(misfit | result.outputs, result)
 
@@ -100,18 +87,15 @@ class Linearization(Summarised):
             if not vector[name].ndim and name in self._program._program.outputs:
                 whole = np.full(self.result.outputs[name].shape, vector[name])
                 vector[name] = arranged_weights(name, whole, self._program, self._dataset)
-        linearized = self._of_misfit if [*vector] == ["misfit"] else self._of_outputs
-        return _gradient(self._multiply(linearized, "vjp", vector))
+        return _gradient(self._multiply("vjp", vector))
 
     def gauss_newton(self, direction: Mapping[str, Any]) -> Product:
         """`J.T @ J @ direction`, where `J` is the Jacobian of all that `add_residuals` is given."""
-        return _gradient(
-            self._multiply(self._of_misfit, "gauss_newton", self._direction(direction))
-        )
+        return _gradient(self._multiply("gauss_newton", self._direction(direction)))
 
     def hvp(self, direction: Mapping[str, Any]) -> Product:
         """The misfit's exact Hessian times a direction."""
-        return _gradient(self._multiply(self._of_misfit, "hvp", self._direction(direction)))
+        return _gradient(self._multiply("hvp", self._direction(direction)))
 
     def close(self) -> None:
         """Ends the cluster connection, unless it is the caller's."""
@@ -138,13 +122,12 @@ class Linearization(Summarised):
 
     def _multiply(
         self,
-        linearized: Any,
         product: str,
         vector: Mapping[str, NDArray[Any]],
         outputs: list[str] | None = None,
     ) -> Result:
         client = self._cluster._client
-        outcome = linearized.multiply(client, product, outputs, flat(vector), self._watcher)
+        outcome = self._native.multiply(client, product, outputs, flat(vector), self._watcher)
         return Result(outcome, self._dataset)
 
 

@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
@@ -84,7 +84,7 @@ def trace(
     inputs: Source,
     *,
     ranks: int | None = None,
-    compare: bool = True,
+    compare: bool | Literal["forward"] = True,
     plain_ranks: bool = False,
 ) -> TracedModel:
     """Traces a model once for each rank, so that many jobs can share the work.
@@ -92,6 +92,7 @@ def trace(
     `model` is a function, `"coastal"`, `"file.py:function"`, `"package.module:function"`, or the
     path of a saved program. A model that is not proved to give the answer of one rank is compared
     with a run on fewer ranks in every job. `compare=False` saves that run, and its results say so.
+    `compare="forward"` compares only the misfit and the outputs, which takes far less memory.
 
     A grid model that is wholly proved runs on blocks. Any other runs on plain ranks, and `plan`
     says why. `plain_ranks=True` asks for those, whose bits depend on their number.
@@ -99,6 +100,10 @@ def trace(
     # `plain_ranks=True` gains a check of blocks by other code, and the bits of earlier versions'
     # division. It is off because it is slower. See journal/blocks-by-default.md.
     program = traced(model, Dataset(inputs), ranks, (), plain_ranks)
+    if compare == "forward":
+        return TracedModel(program._program.compared_forward())
+    if isinstance(compare, str):
+        raise InputError(f'`compare` is {compare!r}, but must be True, False or "forward"')
     # `compare=False` saves the time and memory that journal/proved-or-compared.md lists. It is not
     # the default because a mistake may act only on some inputs. It suits timing a job, and a model
     # whose answer is known to depend on the ranks by more than the comparison allows.

@@ -148,7 +148,7 @@ def test_a_lack_of_memory_is_no_failure_of_the_model(calibrate):
                 u = u + 1e-9 * np.sin(old)
             return u
 
-        eb.add_misfit((eb.time_loop(step, inputs["x"][0], steps=600) - 2) ** 2, own=True)
+        eb.add_misfit((eb.time_loop(step, inputs["x"][0], steps=600) - 2) ** 2, compare=False)
 
     inputs = {"x": np.ones(1)}
     with pytest.raises(eb.Refused, match="more memory"):

@@ -16,6 +16,7 @@ SUMS = {
 @pytest.mark.parametrize("way", SUMS)
 def test_a_sum_over_ranks_is_exact_or_fails(forward, way, sign):
     def model(comm, inputs):
+        assert comm.size == 3
         eb.record("digit", SUMS[way](comm, inputs["keys"][comm.rank]) % 10)
 
     keys = sign * np.array([2**52 + 1, 2**52 + 1, -3])

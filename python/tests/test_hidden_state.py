@@ -352,7 +352,7 @@ def test_ranks_that_go_through_the_same_lines_are_checked_once(capsys):
         eb.time_loop(step, 0.0, 3)
 
     eb.trace(model, {}, ranks=4)
-    assert capsys.readouterr().out == "0 0 1 2 3 "
+    assert capsys.readouterr().out == "0 0 1 2 3 " + "0 "  # The last is the run on one rank.
 
 
 def test_a_counter_in_a_large_installed_package_is_refused(monkeypatch):

@@ -53,6 +53,7 @@ def agree(gradient):
 
     def check(parallel, serial, **options):
         def model(comm, inputs):
+            assert comm.size == RANKS
             got = parallel(comm, inputs["x"][comm.rank])
             if serial(X, comm.rank) is not None:
                 eb.record(f"rank{comm.rank}", got)

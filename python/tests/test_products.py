@@ -365,13 +365,13 @@ def test_an_output_that_changes_with_the_ranks_has_no_product(linearize, has_mis
 
     x, v = RNG.normal(size=(2, 4, 4))
     lin = linearize(model, {"x": x}, wrt="x", ranks=2)
-    with pytest.raises(eb.RunError, match="the tangent of `wrong` changes with the rank count"):
+    with pytest.raises(eb.RunError, match="the output `wrong` changes with the rank count"):
         lin.jvp({"x": v})
     with pytest.raises(eb.RunError, match="changes with the rank count"):
         lin.vjp({"wrong": v})
     close(lin.jvp({"x": v}, outputs="right")["right"], 2 * x * v)
-    assert not has_misfit or lin.hvp({"x": v}).result.rank_check.startswith("proved")
-    with pytest.raises(eb.InputError, match="nothing shows that the output `wrong`"):
+    assert not has_misfit or lin.hvp({"x": v}).result.rank_check.startswith("compared")
+    with pytest.raises(eb.RunError, match="changes with the rank count"):
         linearize(eb.trace(model, {"x": x}, ranks=2), {"x": x}, wrt="x").vjp({"wrong": v})
 
 

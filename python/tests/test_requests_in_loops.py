@@ -98,7 +98,7 @@ def in_a_branch_of_a_loop(requests, x):
 )
 def test_each_message_is_received_once(gradient, complete, ranks, sign):
     def model(comm, inputs):
-        eb.add_misfit(complete(posted(comm, inputs), inputs["x"][:]), own=True)
+        eb.add_misfit(complete(posted(comm, inputs), inputs["x"][:]), compare=False)
 
     result = gradient(model, {"x": np.array([sign, 1.0, 2])}, wrt="x", ranks=ranks, interpret=True)
     assert result.misfit == 3 * ranks * (sign + 3)
@@ -206,7 +206,7 @@ def test_a_wait_gives_what_came_earlier(gradient, complete, ranks, sign):
         once, twice = eb.waitall(complete(posted(comm, inputs), inputs["x"][:]), statuses)
         for status in statuses:
             eb.check((status.source == (comm.rank - 1) % comm.size) & (status.count == 3), "lost")
-        eb.add_misfit(once + 10 * twice, own=True)
+        eb.add_misfit(once + 10 * twice, compare=False)
 
     result = gradient(model, {"x": np.array([sign, 1.0, 2])}, wrt="x", ranks=ranks, interpret=True)
     assert result.misfit == 21 * ranks * (sign + 3)

@@ -253,7 +253,7 @@ import sys
 import ebbtide as eb
 
 def endless(comm, inputs):
-    eb.add_misfit(eb.time_loop(lambda x, n: comm.sum(x) / 2, 1.0, steps=10**7), own=True)
+    eb.add_misfit(eb.time_loop(lambda x, n: comm.sum(x) / 2, 1.0, steps=10**7), compare=False)
 
 def tell(progress):
     if progress.forward_steps:

@@ -1,9 +1,9 @@
-//! Compares the point that is reported with a run on other ranks. The points before it only steer
-//! the search, so they are spared that.
+//! Compares each iterate with a run on other ranks. The trials between them only choose the length
+//! of a step, so they are spared that.
 //!
 //! A fit makes the misfit and the gradient vanish, and leaves the model's rounding as it was, so a
-//! right model may differ there. It must then agree a short step to either side, and its end may
-//! differ by no more than the gentler side was allowed to.
+//! right model may differ there. It must then agree a short step to either side, and the iterate
+//! may differ by no more than the gentler side was allowed to.
 
 use crate::terrain::{Asking, Comparison, Failure, Point, Terrain};
 use crate::vector::{each, uneven};
@@ -15,11 +15,12 @@ const STEPS: [f64; 4] = [1e-2, 1e-3, 1e-4, 1e-5];
 /// An input that has come to zero is as large as this part of its scale.
 const LEAST_SIZE: f64 = 0.1;
 
-pub fn confirm(terrain: &Terrain, end: &Point) -> Asking<Result<Point, Failure>> {
-    let difference = match terrain.visit(end.z.to_vec(), Comparison::USUAL)? {
+pub fn confirm(terrain: &Terrain, z: &[f64]) -> Asking<Result<Point, Failure>> {
+    let difference = match terrain.visit(z.to_vec(), Comparison::USUAL)? {
         Ok(same) => return Ok(Ok(same)),
         Err(difference) => difference,
     };
+    let Ok(end) = &terrain.visit(z.to_vec(), Comparison::None)? else { return Ok(Err(difference)) };
     let mut allowed = None::<[f64; 2]>;
     for sign in [1.0, -1.0] {
         let Some(side) = beside(terrain, end, sign)? else { continue };

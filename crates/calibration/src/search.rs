@@ -21,7 +21,7 @@ pub struct Limits {
     pub iterations: usize,
     /// To converge, the gradient must fall to this part of its first size.
     pub tolerance: f64,
-    /// Whether the model is one that is compared with other ranks, so that its end must be.
+    /// Whether the model is one that is compared with other ranks, so that each iterate must be.
     pub is_compared: bool,
 }
 
@@ -142,7 +142,7 @@ impl Search {
     }
 
     /// Goes on until it has something to ask or to say. It repeats a question until it is told the
-    /// answer. It fails if the model does at the start, or if the end fails its comparison.
+    /// answer. It fails if the model does at the start, or if an iterate fails its comparison.
     pub fn advance(&mut self) -> Result<Step, Failure> {
         self.run().unwrap_or_else(|question| {
             let ((values, follows), comparison) =
@@ -170,7 +170,11 @@ impl Search {
     /// known, it does nothing.
     pub fn stop(&mut self) {
         if let Some(descent) = &mut self.descent {
-            (descent.stage, self.is_waiting) = (Stage::Confirming(End::Stopped), false);
+            let stage = match &mut descent.stage {
+                Stage::Confirming(next) => &mut **next,
+                stage => stage,
+            };
+            (*stage, self.is_waiting) = (Stage::Ended(Ok(End::Stopped)), false);
             self.answers.clear();
         }
     }
@@ -196,7 +200,12 @@ impl Search {
                     descent
                 }
                 None => {
-                    match terrain.visit(vec![0.0; self.controls.lower.len()], Comparison::USUAL)? {
+                    let z = vec![0.0; self.controls.lower.len()];
+                    let start = match self.limits.is_compared {
+                        true => confirm(&terrain, &z)?,
+                        false => terrain.visit(z, Comparison::USUAL)?,
+                    };
+                    match start {
                         Ok(start) => self.descent.insert(Descent::new(start, self.limits)),
                         Err(failure) => return Ok(Err(failure)),
                     }
@@ -233,7 +242,8 @@ enum Stage {
     Stalled,
     /// Those do not help either.
     Stuck,
-    Confirming(End),
+    /// Whether a new iterate has the answer of one rank, and what comes if it has.
+    Confirming(Box<Self>),
     Ended(Result<End, Failure>),
 }
 
@@ -316,17 +326,19 @@ impl Descent {
             Stage::Stuck => match levels::explore(&probes)? {
                 Finding::Lower(lower) => self.leave_a_level(lower, limits),
                 _ if !probes.is_least()? => {
-                    Stage::Confirming(self.failure.clone().map_or(End::Kink, End::FailsNearby))
+                    Stage::Ended(Ok(self.failure.clone().map_or(End::Kink, End::FailsNearby)))
                 }
-                Finding::Untried => Stage::Confirming(End::Untried),
-                Finding::Nothing => Stage::Confirming(End::CostSettled),
+                Finding::Untried => Stage::Ended(Ok(End::Untried)),
+                Finding::Nothing => Stage::Ended(Ok(End::CostSettled)),
             },
-            // The start has been compared already.
-            Stage::Confirming(end) if limits.is_compared && self.iterations > 0 => {
-                let confirmed = confirm(terrain, &best)?.map(|same| self.best = same);
-                Stage::Ended(confirmed.map(|()| end.clone()))
-            }
-            Stage::Confirming(end) => Stage::Ended(Ok(end.clone())),
+            Stage::Confirming(next) if limits.is_compared => match confirm(terrain, &best.z)? {
+                Ok(same) => {
+                    self.best = same;
+                    (**next).clone()
+                }
+                Err(difference) => Stage::Ended(Err(difference)),
+            },
+            Stage::Confirming(next) => (**next).clone(),
             ended @ Stage::Ended(_) => ended.clone(),
         })
     }
@@ -335,21 +347,21 @@ impl Descent {
     fn judge(&mut self, probes: &Probes, limits: Limits) -> Asking<Option<Stage>> {
         let (steepness, is_last) = (self.best.steepness, self.iterations == limits.iterations);
         if !steepness.is_finite() {
-            return Ok(Some(Stage::Confirming(End::TooSteep)));
+            return Ok(Some(Stage::Ended(Ok(End::TooSteep))));
         }
         if steepness <= self.enough {
             // A small part of a very steep first gradient is steep too.
             if probes.is_least()? {
                 return Ok(Some(match levels::explore(probes)? {
-                    Finding::Nothing => Stage::Confirming(End::GradientFell),
-                    Finding::Untried => Stage::Confirming(End::Untried),
-                    Finding::Lower(_) if is_last => Stage::Confirming(End::Iterations),
+                    Finding::Nothing => Stage::Ended(Ok(End::GradientFell)),
+                    Finding::Untried => Stage::Ended(Ok(End::Untried)),
+                    Finding::Lower(_) if is_last => Stage::Ended(Ok(End::Iterations)),
                     Finding::Lower(lower) => self.leave_a_level(lower, limits),
                 }));
             }
             self.enough = steepness / 10.0;
         }
-        Ok(is_last.then_some(Stage::Confirming(End::Iterations)))
+        Ok(is_last.then_some(Stage::Ended(Ok(End::Iterations))))
     }
 
     fn step_to(&mut self, lower: Point) -> Stage {
@@ -368,7 +380,7 @@ impl Descent {
     fn arrive(&mut self, at: Point, has_stalled: bool) -> Stage {
         self.last_move = most(&each(at.z.len(), |i| at.z[i] - self.best.z[i]));
         (self.best, self.iterations) = (at, self.iterations + 1);
-        Stage::Judging { has_stalled }
+        Stage::Confirming(Stage::Judging { has_stalled }.into())
     }
 
     fn forget(&mut self, at: &Point) {

@@ -66,6 +66,7 @@ fn run(
                 search
                     .tell(runs.then_some((misfit, &slopes[..])).ok_or(Failure("too large".into())));
                 path.push(values);
+                path.dedup();
             }
             Step::Reached { .. } => {}
             Step::Multiply { .. } => unreachable!("it is not by Gauss-Newton"),

@@ -25,7 +25,7 @@ pub fn insist_on(care: Care, notes: &mut Notes) {
     notes.extend(named.map(|&(_, name)| (NOTE.into(), name.into())));
 }
 
-/// The choice rests on the job's `own_phases` alone, since its budget chooses any that follow them.
+/// The choice rests on the job's `own_phases` alone, so that a comparison does not change it.
 pub(crate) fn lighter(
     notes: &Notes,
     own_phases: usize,

@@ -113,7 +113,7 @@ impl CompiledClasses {
 /// in the cache.
 fn differentiated(
     wrt: &[&str],
-    care: Care,
+    plain_phases: usize,
     watch: &Watch,
 ) -> Result<(Vec<Sweeps>, adjoint::Sums), Error> {
     let program = watch.program;
@@ -150,7 +150,7 @@ fn differentiated(
     })?;
 
     let sums = adjoint::Sums::of(&hoisted);
-    hoisted.iter_mut().for_each(|hoisted| hoisted.care = care);
+    hoisted.iter_mut().for_each(|hoisted| hoisted.plain_phases = plain_phases);
     let ranks = adjoint::differentiate(hoisted, &program.counts(), &program.inputs, wrt, &sums)?;
     watch.all(Pass::Differentiate, &ranks)?;
     Ok((ranks, sums))
@@ -165,7 +165,8 @@ fn run(
     let (program, frame) = (watch.program, frame_of(watch.program));
     let ((mut ranks, sums), care) = care::lighter(&program.notes, own_phases, |care| {
         watch.start_again();
-        differentiated(wrt, care, watch)
+        // A run that the job is compared with is always careful, so that it changes no bit of the job's.
+        differentiated(wrt, if care == Care::Alarms { own_phases } else { 0 }, watch)
     })?;
 
     if let Some(frame) = frame {

@@ -2,7 +2,7 @@
 
 use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Tensors, Watch};
-use ebbtide_ir::{DType, RankCheck, ShapeText, Type};
+use ebbtide_ir::{DType, ShapeText, Type};
 use ebbtide_products::{Purpose, Weighted, direction_of, tangent, weighted, weights_of};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -57,11 +57,6 @@ impl Linearization {
         self.problem.wrt(&self.options.gradient_goal()).to_vec()
     }
 
-    /// Whether `jvp` and `vjp` refuse some output, until the model calls [`compare_outputs`](crate::compare_outputs).
-    pub fn has_unchecked_outputs(&self) -> bool {
-        !ebbtide_products::unchecked_outputs(&self.problem.program).is_empty()
-    }
-
     /// The same model, at other values of some inputs.
     pub fn at(&self, values: Tensors) -> Result<Self> {
         let mut problem = self.problem.clone();
@@ -109,7 +104,7 @@ impl Linearization {
         }
         problem.inputs.extend(self.problem.inputs.clone());
         match product {
-            Product::Jvp(_) => agreed(client.forward(&problem, &self.options, watch)?.loaded()?),
+            Product::Jvp(_) => client.forward(&problem, &self.options, watch)?.loaded(),
             Product::Hvp => {
                 client.gradient(&problem, &self.options, watch).map_err(with_advice)?.loaded()
             }
@@ -203,18 +198,6 @@ fn with_advice(error: Error) -> Error {
              small number under it, or write the square itself"
         )),
         error => error,
-    }
-}
-
-/// A job only names an output that its reference writes differently. Here that is the answer itself.
-fn agreed(tangents: Outcome) -> Result<Outcome> {
-    let check = RankCheck::of(&tangents.origin.notes, tangents.origin.ranks as usize);
-    match tangents.outputs.keys().find(|name| check.differs_in(name)) {
-        None => Ok(tangents),
-        Some(name) => Err(Error::Model(format!(
-            "the tangent of `{name}` changes with the rank count. Look for a forgotten exchange, or a \
-             number that depends on the rank. If it is meant to change, name the others in `outputs`"
-        ))),
     }
 }
 

@@ -136,8 +136,10 @@ impl Objective {
             inputs.expect("`new` has checked them").into_par_iter().map(hash).collect();
         let version = ebbtide_runtime::NUMERICS_VERSION;
         // A gradient must not stand in for one that is to be compared more strictly.
-        let tolerance =
-            program.reference.as_ref().map(|x| Upload::of(&stored::naming(&x.tolerance)));
+        let tolerance = program
+            .reference
+            .as_ref()
+            .map(|x| Upload::of(&stored::naming(&(x.tolerance, x.is_forward))));
         let comparison = self.comparison.iter().filter(|_| self.is_compared()).chain(&tolerance);
         let instructions = Vec::from_iter(self.instructions.iter().chain(comparison));
         let all = (version, instructions, &program.inputs, values, self.wrt());

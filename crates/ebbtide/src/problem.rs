@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 static PROBLEM: Format = Format {
     kind: "problem",
-    schema: schema!("formats/problem.jsonl", "Reference.delicate_lines"),
+    schema: schema!("formats/problem.jsonl", "Reference.delicate_lines", "Reference.fallbacks"),
     deflated_from: None,
 };
 

@@ -14,17 +14,22 @@ pub fn add_misfit(x: impl Into<Traced>) {
     emit_effect(Op::AddMisfit, &[x.into()]);
 }
 
-/// Adds a term as it is, though other ranks hold the same numbers or it changes with their count.
-/// Only the other terms are then compared with one rank.
+/// Adds a term as it is on every rank, though others hold the same numbers. It is still compared with
+/// fewer ranks, unless those read only a part of its inputs, as with the members of an ensemble.
 #[track_caller]
 pub fn add_own_misfit(x: impl Into<Traced>) {
     let x = x.into();
-    // Gains a term that has no counterpart on one rank. It is not the default, since nothing then
-    // shows that term to be right. Use it only for such a term, as an ensemble member's. See
-    // journal/proved-or-compared.md.
-    let term = trace::mark(emit_as(Op::Reshape, &[x], &x.ty()), Mark::Own);
-    // The comparison knows such terms by their site, and a helper's line may add others too.
-    trace::at_site_with(", as its own", || add_misfit(term));
+    add_misfit(trace::mark(emit_as(Op::Reshape, &[x], &x.ty()), Mark::Own));
+}
+
+/// As [`add_own_misfit`], for a term that is meant to change with the rank count. Only the other terms
+/// are then compared.
+// Gains a term that has no counterpart on one rank. It is not the default, since nothing then shows
+// that term to be right. See journal/one-rank-is-the-reference.md.
+#[track_caller]
+pub fn add_uncompared_misfit(x: impl Into<Traced>) {
+    let x = x.into();
+    trace::at_site_with(trace::UNCOMPARED, || add_own_misfit(x));
 }
 
 /// Adds a term once for a team whose ranks all call this. The model is refused unless they make the
@@ -54,13 +59,14 @@ pub fn add_residuals_by(residuals: impl Into<Traced>, add: impl FnOnce(Traced)) 
     trace::at_site_with(AS_RESIDUALS, || add(0.5 * (residuals * residuals)));
 }
 
-/// Has the job compared with a run on fewer ranks unless all its outputs are proved, and not only its
-/// misfit. A product with an output's Jacobian needs that.
-// Off, since it may cost a gradient a second run that shows nothing of the misfit. Turn it on in a
-// model that is traced for `jvp` or `vjp`. See journal/products.md.
+/// Does nothing, since every output is proved or compared.
+pub fn compare_outputs() {}
+
+/// Says that an output changes with the rank count, as one rank's diagnostic does. Any other must be
+/// what one rank would write, or the job fails.
 #[track_caller]
-pub fn compare_outputs() {
-    trace::with(|recorder| recorder.compares_outputs = true);
+pub fn own_output(name: &str) {
+    trace::with(|recorder| recorder.own_outputs.insert(name.into()));
 }
 
 /// States how far the misfit and each gradient may be from those of the run that the job is compared

@@ -30,7 +30,7 @@ pub struct Manifest {
     /// The only one that may use the checkpoint.
     #[serde(default)]
     pub build: u64,
-    /// Which division the job is compared with, and which adjoint it has. No other fits the checkpoint.
+    /// Which adjoint the job has. No other fits the checkpoint.
     #[serde(default, rename = "fallen_back")]
     pub variant: u32,
     /// If its ranks are blocks, their areas.
@@ -41,13 +41,8 @@ pub struct Manifest {
 impl Manifest {
     const CAREFUL: u32 = 1 << 31;
 
-    /// Both are as in a compilation.
-    pub fn variant(fallen_back: u32, is_careful: bool) -> u32 {
-        if is_careful { fallen_back | Self::CAREFUL } else { fallen_back }
-    }
-
-    pub fn fallen_back(&self) -> u32 {
-        self.variant & !Self::CAREFUL
+    pub fn variant(is_careful: bool) -> u32 {
+        if is_careful { Self::CAREFUL } else { 0 }
     }
 
     pub fn is_careful(&self) -> bool {

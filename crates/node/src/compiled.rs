@@ -24,7 +24,6 @@ pub struct Entries<'a> {
     pub spec: &'a Spec,
     pub program: Blob,
     /// As in a [`Compilation`].
-    pub fallen_back: u32,
     pub is_careful: bool,
 }
 
@@ -40,8 +39,8 @@ impl Entries<'_> {
         let program =
             store.get(self.program).await.map_err(|error| membership.on_input(error.into()))?;
         let (goal, fuses) = (options.goal.clone(), options.compiled);
-        let (ranks, fallen_back, is_careful) = (*ranks, self.fallen_back, self.is_careful);
-        let compilation = Compilation { program, ranks, goal, fuses, fallen_back, is_careful };
+        let (ranks, is_careful) = (*ranks, self.is_careful);
+        let compilation = Compilation { program, ranks, goal, fuses, is_careful };
         let compiled = self.node.compile(compilation).await?;
         let keeping = self.keep(None, &compiled);
         Ok((compiled, Some(keeping)))
@@ -59,7 +58,7 @@ impl Entries<'_> {
     /// Of the job, or of its kernels for some processors. Encoding adds the engine's build.
     fn name(&self, vectors: Option<Vectors>) -> Hash {
         let Spec { program, ranks, options, .. } = self.spec;
-        let compilation = (program, ranks, &options.goal, options.compiled, self.fallen_back);
+        let compilation = (program, ranks, &options.goal, options.compiled);
         Hash::of(&wire::encode(&(compilation, self.is_careful, vectors)))
     }
 

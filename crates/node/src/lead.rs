@@ -4,7 +4,6 @@
 
 mod balance;
 mod checkpoints;
-mod fallback;
 mod inputs;
 mod merging;
 mod pacing;
@@ -16,7 +15,6 @@ mod stragglers;
 mod tasks;
 mod view;
 
-pub use fallback::next_choice;
 pub use preparation::Deals;
 pub use speeds::Rating;
 
@@ -39,7 +37,7 @@ use speeds::Timesheet;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{OnceCell, watch};
@@ -62,7 +60,6 @@ struct Lead {
     /// Whether the job has a checkpoint to go on from.
     has_checkpoint: AtomicBool,
     /// That of the compiled job, once it is ready.
-    fallen_back: AtomicU32,
     is_careful: AtomicBool,
     /// By seat.
     seat_statuses: watch::Sender<Vec<SeatStatus>>,
@@ -98,7 +95,6 @@ impl Node {
             born: Instant::now(),
             manifests: OnceCell::new(),
             has_checkpoint: (!allocation.resume.is_empty()).into(),
-            fallen_back: AtomicU32::new(0),
             is_careful: AtomicBool::new(false),
             timesheet: Mutex::default(),
             seats_of_workers: Mutex::default(),

@@ -3,7 +3,6 @@
 use super::Node;
 use super::compiled::Entries;
 use super::epoch_error::EpochError;
-use super::lead::next_choice;
 use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Prospect;
@@ -79,25 +78,17 @@ impl Node {
                 result_bytes = known;
                 return Ok(());
             }
-            let mut entries =
-                Entries { node: self, spec, program, fallen_back: 0, is_careful: false };
-            let answer = loop {
-                let (job, keeping) = entries.compiled().await?;
-                result_bytes = job.result_bytes;
-                // The leader's figures are some seconds old.
-                let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
-                options.free_disk_bytes.get_or_insert(roomiest.saturating_mul(seats.len() as u64));
-                let room = Room { options: options.clone(), seats: seats.clone() };
-                let mut worker =
-                    WorkerProcess::start(&*self.host, Order::Screen(job.summary.clone(), room))?;
-                // The job's lead will then find it in the store.
-                match futures::join!(worker.answer(), OptionFuture::from(keeping)).0 {
-                    Err(failure) if let Some(next) = next_choice(&job, &failure) => {
-                        entries.fallen_back = next
-                    }
-                    answer => break answer,
-                }
-            };
+            let entries = Entries { node: self, spec, program, is_careful: false };
+            let (job, keeping) = entries.compiled().await?;
+            result_bytes = job.result_bytes;
+            // The leader's figures are some seconds old.
+            let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
+            options.free_disk_bytes.get_or_insert(roomiest.saturating_mul(seats.len() as u64));
+            let room = Room { options: options.clone(), seats: seats.clone() };
+            let mut worker =
+                WorkerProcess::start(&*self.host, Order::Screen(job.summary.clone(), room))?;
+            // The job's lead will then find it in the store.
+            let (answer, _) = futures::join!(worker.answer(), OptionFuture::from(keeping));
             // The plan had the roomiest disk. Any earlier lack of room was only this node's.
             are_disks_full = matches!(answer, Err(EpochError::Fatal(Error::Full(_))));
             if let Event::Screened = answer? {

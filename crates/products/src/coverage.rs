@@ -1,12 +1,12 @@
-//! A gradient needs only the misfit to be that of one rank. A product needs its outputs to be so too.
+//! A product needs its outputs to be those of one rank, which earlier releases did not always show.
 
 use crate::Error;
 use ebbtide_ir::{ClassedProgram, Op};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// The outputs that are neither proved nor compared, and would be if the model asked for that.
-pub fn unchecked_outputs(program: &ClassedProgram) -> BTreeSet<Arc<str>> {
+/// The outputs that are neither proved nor compared.
+fn unchecked_outputs(program: &ClassedProgram) -> BTreeSet<Arc<str>> {
     let (check, mut names) = (program.rank_check(), BTreeSet::new());
     for class in program.classes.iter().filter(|_| program.reference.is_none()) {
         class.main.visit(&mut |inst| match &inst.op {

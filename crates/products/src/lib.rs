@@ -5,6 +5,7 @@
 
 mod beginnings;
 mod coverage;
+mod offset;
 mod residuals;
 mod tangent;
 mod unfolded;
@@ -12,8 +13,8 @@ mod weights;
 mod writer;
 
 pub use beginnings::beginnings;
-pub use coverage::unchecked_outputs;
 pub use ebbtide_adjoint::check_input;
+pub use offset::with_term;
 pub use residuals::with_residuals_recorded;
 pub use tangent::{Purpose, direction_of, tangent};
 pub use weights::{Arrays, Weighted, weighted, weights_of};
@@ -31,8 +32,8 @@ pub enum Error {
     #[error("the model records no output `{name}`. It gives: {known}")]
     UnknownOutput { name: Arc<str>, known: String },
     #[error(
-        "nothing shows that the output `{0}` is that of one rank. Give the model as a function and \
-         not as a traced program, or call `compare_outputs()` in it"
+        "nothing shows that the output `{0}` is that of one rank. An earlier version traced this \
+         program, so trace it again"
     )]
     Unchecked(Arc<str>),
     #[error(

@@ -50,12 +50,9 @@ impl Unfolded {
         self.program.into()
     }
 
-    /// The job's own ranks, those of its reference, and those of each fallback.
+    /// The job's own ranks, and those of its reference.
     pub fn divisions(&mut self) -> impl Iterator<Item = &mut Vec<RankProgram>> {
-        let others =
-            self.program.reference.iter_mut().flat_map(|Reference { ranks, fallbacks, .. }| {
-                [ranks].into_iter().chain(fallbacks.iter_mut().map(|fallback| &mut fallback.ranks))
-            });
+        let others = self.program.reference.iter_mut().map(|it| &mut it.ranks);
         [&mut self.program.ranks].into_iter().chain(others)
     }
 

@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 /// A program is uploaded as it is saved.
 pub static PROGRAM: Format = Format {
     kind: "program",
-    schema: schema!("formats/program.jsonl", "Reference.delicate_lines"),
+    schema: schema!("formats/program.jsonl", "Reference.delicate_lines", "Reference.fallbacks"),
     deflated_from: Some(11),
 };
 

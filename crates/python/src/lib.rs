@@ -63,7 +63,7 @@ mod _native {
     #[pymodule_export]
     use crate::placing::among_centres;
     #[pymodule_export]
-    use crate::products::{Linearization, add_residuals, compare_outputs, record_adjoint};
+    use crate::products::{Linearization, add_residuals, record_adjoint};
     #[pymodule_export]
     use crate::profile::Profile;
     #[pymodule_export]
@@ -74,8 +74,8 @@ mod _native {
     use crate::stream::Stream;
     #[pymodule_export]
     use crate::trace::{
-        Input, add_misfit, add_shared_misfit, check, default_wrt, has_input, rank_tolerance,
-        record, record_part, trace,
+        Input, add_misfit, add_shared_misfit, check, default_wrt, has_input, own_output,
+        rank_tolerance, record, record_part, trace,
     };
     #[pymodule_export]
     use crate::trust::{check_gradient, inspect};

@@ -23,10 +23,6 @@ impl Linearization {
             .map_err(from_job)
     }
 
-    fn has_unchecked_outputs(&self) -> bool {
-        self.0.has_unchecked_outputs()
-    }
-
     fn at(&self, py: Python, values: BTreeMap<String, Plain>) -> PyResult<Self> {
         py.detach(|| self.0.at(tensors(values))).map(Self).map_err(from_job)
     }
@@ -62,19 +58,19 @@ fn tensors(arrays: BTreeMap<String, Plain>) -> ebbtide::Tensors {
 }
 
 #[pyfunction]
-pub fn add_residuals(py: Python, x: Operand, own: bool, team: Option<&Comm>) -> Answer {
+pub fn add_residuals(
+    py: Python,
+    x: Operand,
+    own: bool,
+    compare: bool,
+    team: Option<&Comm>,
+) -> Answer {
     traced(py, || {
         model::add_residuals_by(x, |terms| match team {
             Some(team) => model::add_shared_misfit(terms, &team.0),
-            None if own => model::add_own_misfit(terms),
-            None => model::add_misfit(terms),
+            None => crate::trace::add_term(terms, own, compare),
         })
     })
-}
-
-#[pyfunction]
-pub fn compare_outputs(py: Python) -> Answer {
-    traced(py, model::compare_outputs)
 }
 
 /// `part` is a global shape, and the indices along each of its axes.

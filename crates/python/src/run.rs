@@ -110,6 +110,10 @@ impl Program {
         matches!(self.0.rank_check().standing, Standing::NoReference | Standing::Short)
     }
 
+    fn compared_forward(&self) -> Self {
+        Self(Arc::new(self.0.compared_forward()))
+    }
+
     fn uncompared(&self) -> Self {
         Self(Arc::new(self.0.uncompared()))
     }

@@ -125,8 +125,21 @@ pub fn default_wrt(py: Python, names: Vec<String>) -> Answer {
 }
 
 #[pyfunction]
-pub fn add_misfit(py: Python, x: Operand, own: bool) -> Answer {
-    traced(py, || if own { model::add_own_misfit(x) } else { model::add_misfit(x) })
+pub fn add_misfit(py: Python, x: Operand, own: bool, compare: bool) -> Answer {
+    traced(py, || add_term(x.into(), own, compare))
+}
+
+pub fn add_term(x: model::Traced, own: bool, compare: bool) {
+    match (own, compare) {
+        (_, false) => model::add_uncompared_misfit(x),
+        (true, true) => model::add_own_misfit(x),
+        (false, true) => model::add_misfit(x),
+    }
+}
+
+#[pyfunction]
+pub fn own_output(py: Python, name: &str) -> Answer {
+    traced(py, || model::own_output(name))
 }
 
 #[pyfunction]

@@ -155,20 +155,14 @@ pub fn stretches_to_deliver(
     let teams = program.teams();
     let of_rank = |rank: usize| {
         let mut reads = RankProgram::default();
-        reads
-            .main
-            .insts
-            .extend((rank < program.ranks.len()).then(|| of_job(rank)).into_iter().flatten());
-        for (run, team) in teams.iter().filter(|(_, team)| team.contains(&rank)) {
-            reads
-                .main
-                .insts
-                .extend(only_reads(&program.rank_of(*run, rank - team.start)).main.insts);
+        reads.main.insts.extend(of_job(rank));
+        for &(run, _) in teams.iter().filter(|&&(_, members)| rank < members) {
+            reads.main.insts.extend(only_reads(&program.rank_of(run, rank)).main.insts);
         }
         let inputs = program.given_inputs().filter(|(_, ty)| ty.elements() <= most);
         inputs.map(|(name, ty)| (name.clone(), stretches_read(&reads, name, &ty.shape))).collect()
     };
-    (0..program.joined_ranks()).into_par_iter().map(of_rank).collect()
+    (0..program.ranks.len()).into_par_iter().map(of_rank).collect()
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use crate::comparison::{Comparison, Tally, norm};
 use crate::rank::{Contribution, Entry};
 use crate::shares::Cut;
 use crate::{Ask, Error, ModelFailure, Outcome, Parcel, Plan, Share, ShareIndex, Tensor};
-use ebbtide_ir::{ExactSum, Pick, Rank, Run, add_selected, adjoint_output, write_selected};
+use ebbtide_ir::{ExactSum, Pick, Rank, add_selected, adjoint_output, write_selected};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -147,7 +147,6 @@ impl Merger {
                 }
             }
         }
-        let runs = Vec::from_iter(plan.compared.iter().flat_map(|it| &it.runs).map(|it| it.0));
         let gradients = outline.gradients.iter().map(|each| (each, true));
         let outputs = outline.outputs.iter().filter(|(name, _)| plan.original(name) == &***name);
         let mut all = Vec::from_iter(gradients.chain(outputs.map(|each| (each, false))));
@@ -158,18 +157,15 @@ impl Merger {
         });
         let mut steps = Vec::new();
         for ((name, shape), is_gradient) in all {
-            let (has_rows, others) = match is_gradient {
-                true => (
-                    !shape.is_empty() && !added_whole.contains(&**name),
-                    &[Run::Reference, Run::OwnTerms][..],
-                ),
-                false => (plan.outputs[name].has_rows, &[Run::Reference][..]),
+            let has_rows = match is_gradient {
+                true => !shape.is_empty() && !added_whole.contains(&**name),
+                false => plan.outputs[name].has_rows,
             };
-            let others = others.iter().filter(|run| runs.contains(run)).map(|run| run.alias(name));
+            let others = plan.compared.iter().flat_map(|it| it.counterparts(name, is_gradient));
             let others = others.filter(|it| is_gradient || outline.outputs.get(it) == Some(shape));
             let (first, len) = (arrays.len(), shape.iter().product());
             // A comparison needs the norm of each whole write.
-            let is_cut = (plan.block.is_some() && runs.is_empty() && len > WINDOW_ELEMENTS)
+            let is_cut = (plan.block.is_some() && plan.compared.is_none() && len > WINDOW_ELEMENTS)
                 && (is_gradient && !has_rows && !added_by_records.contains(&**name));
             let row_shape = if is_cut { &[] } else { &shape[usize::from(has_rows)..] };
             arrays.extend([name.clone()].into_iter().chain(others).map(|name| {
@@ -289,9 +285,9 @@ impl Merger {
             return Err(overflow(&format!("the gradient for `{name}`")));
         }
         let other = |run: usize| others.get(run).map_or(&[][..], |window| &window.elements);
-        match &mut self.comparison {
+        match self.comparison.as_mut().filter(|_| !others.is_empty()) {
             Some(it) if *is_gradient => it.note_gradient(name, elements, other(0), other(1)),
-            Some(it) => it.note_output(name, elements, other(0)),
+            Some(it) => it.note_output(name, elements, other(0), other(1)),
             None => {}
         }
         Ok(())

@@ -47,6 +47,16 @@ pub struct Limits {
     /// The cost of using a byte for the first time, in the unit of [`Phase::step_cost`].
     pub byte_cost: f64,
     pub disk: DiskLimits,
+    pub pool: Option<Pool>,
+}
+
+/// The first ranks also make a run that is none of their own work. For that they share as many
+/// budgets as there are ranks.
+#[derive(Clone, Copy, Debug)]
+pub struct Pool {
+    pub hosts: usize,
+    /// What one rank can hold, whatever its budget. Some schedule must be quick enough in that.
+    pub most_bytes: u64,
 }
 
 /// Why no schedule fits, and what would.
@@ -65,7 +75,7 @@ pub struct Refusal {
     /// Whether a loop's steps are grouped, which takes more memory than running them as written.
     #[serde(default)]
     pub is_grouped: bool,
-    /// Whether the sizes include a run on other ranks, with which the job is compared.
+    /// Whether the sizes include a run on fewer ranks, with which the job is compared.
     #[serde(default)]
     pub is_compared: bool,
 }
@@ -101,8 +111,9 @@ impl fmt::Display for Refusal {
         if self.is_compared {
             write!(
                 f,
-                ". That includes the run on other ranks with which the job is compared, which a \
-                 model that was traced with `compare=False` leaves out"
+                ". That includes the run on fewer ranks with which the job is compared. To compare only \
+                 the misfit and the outputs, in less memory, trace the model with `compare=\"forward\"` \
+                 or give `--compare-forward`. `compare=False` or `--no-compare` compares nothing"
             )?;
         }
         Ok(())
@@ -130,8 +141,16 @@ pub fn plan(
         .collect();
     let holders: Vec<_> = distinct.iter().map(|needs| Holder::new(needs)).collect();
     let all = Holder::new(&together);
+    let hosts = &ranks[..limits.pool.map_or(0, |pool| pool.hosts)];
     let sharing = |rank_bytes: u64, machine_bytes: u64| {
-        let each = holders.iter().map(|holder| (holder, rank_bytes));
+        let budget = |needs: &&[Need]| match limits.pool {
+            Some(pool) if hosts.iter().any(|host| host == needs) => {
+                let budgets = 1 + ranks.len().div_ceil(hosts.len()) as u64;
+                rank_bytes.saturating_mul(budgets).min(pool.most_bytes)
+            }
+            _ => rank_bytes,
+        };
+        let each = holders.iter().zip(distinct.iter().map(budget));
         Sharing { phases, holders: each.chain([(&all, machine_bytes)]).collect() }
     };
     let within = |rank_bytes, machine_bytes| sharing(rank_bytes, machine_bytes).cheapest();

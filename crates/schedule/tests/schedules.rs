@@ -154,6 +154,7 @@ const NEED: Need = Need { first: 300, reverse: 700, snapshot: 100 };
 
 fn limits(rank_bytes: u64) -> Limits {
     Limits {
+        pool: None,
         rank_bytes: Some(rank_bytes),
         machine_bytes: u64::MAX,
         max_recompute: 2.0,

@@ -13,12 +13,9 @@ use rayon::prelude::*;
 use std::path::Path;
 
 pub fn compile(compilation: Compilation) -> Result<Compiled> {
-    let Compilation { program, ranks, goal, fuses, fallen_back, is_careful } = compilation;
+    let Compilation { program, ranks, goal, fuses, is_careful } = compilation;
     let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
     let mut program: ClassedProgram = PROGRAM.decode(&program).map_err(unreadable)?;
-    let is_gradient = goal != ebbtide_runtime::Goal::Forward;
-    let fallbacks = program.fallbacks(is_gradient);
-    program.fall_back(fallen_back, is_gradient);
     if is_careful {
         ebbtide_runtime::insist_on(ebbtide_runtime::Care::Full, &mut program.notes);
     }
@@ -36,8 +33,6 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
         notes: program.notes.clone(),
         shaped_by: program.shaped_by.clone(),
         result_bytes: job.summary.result.least_bytes,
-        fallen_back,
-        fallbacks,
     };
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));

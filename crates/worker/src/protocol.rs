@@ -124,8 +124,6 @@ pub struct Compilation {
     pub ranks: u32,
     pub goal: Goal,
     pub fuses: bool,
-    /// Which of its fallbacks the job is compared with, or 0 for its reference.
-    pub fallen_back: u32,
     /// Whether its plain adjoint has been tried, and gave up.
     pub is_careful: bool,
 }
@@ -144,10 +142,6 @@ pub struct Compiled {
     pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
     /// The least that its result takes.
     pub result_bytes: u64,
-    /// As in its [`Compilation`].
-    pub fallen_back: u32,
-    /// What else it could be compared with, in less memory.
-    pub fallbacks: ebbtide_ir::Fallbacks,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

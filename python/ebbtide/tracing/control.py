@@ -8,8 +8,7 @@ requests.
 import json
 import math
 import operator
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from enum import Enum
 from functools import wraps
@@ -32,7 +31,6 @@ from ebbtide.tracing.watched import watched
 State = TypeVar("State")
 NOTES: ContextVar[dict[str, str]] = ContextVar("what the model being traced says of itself")
 IS_IN_A_STEP = ContextVar("whether a time loop's step is being traced", default=False)
-COMPARES_OUTPUTS = ContextVar("whether outputs must be proved or compared", default=False)
 
 
 def time_loop(
@@ -204,30 +202,34 @@ def custom_gradient(reverse: Callable[..., Any]) -> Callable[[Callable[..., Any]
     return decorate
 
 
-def add_misfit(x: Any, *, own: bool = False, shared: Comm | None = None) -> None:
+def add_misfit(
+    x: Any, *, own: bool = False, shared: Comm | None = None, compare: bool = True
+) -> None:
     """Adds every element to the job's misfit, exactly. The ranks' terms add up to what one rank
     would add, or the job fails. So a global sum or a prior that all ranks add counts once.
 
-    With `own`, `x` counts as it is, though other ranks hold the same numbers or it changes with
-    their count. Only the terms on other lines are then compared with one rank.
+    With `own`, `x` counts as it is on every rank, though others hold the same numbers. With
+    `compare=False` it also may change with the rank count, and only the other terms are compared.
 
     With `shared`, a communicator whose ranks all make this call with one value, `x` counts once
     for them all. If one rank cannot run the whole model, a term that several ranks may repeat
     needs one of these two.
     """
-    # `own` gains a term that has no counterpart on one rank. Off, since nothing then shows that
-    # term to be right. Turn it on only for such a term, as an ensemble member's. See
-    # journal/proved-or-compared.md.
+    # `compare=False` gains a term that has no counterpart on one rank. It is not the default, since
+    # nothing then shows that term to be right. See journal/one-rank-is-the-reference.md.
     if shared is None:
-        _native.add_misfit(x, own)
+        _native.add_misfit(x, own, compare)
     else:
-        _native.add_shared_misfit(x, _team(shared, own))
+        _native.add_shared_misfit(x, _team(shared, own or not compare))
 
 
-def add_residuals(residuals: Any, *, own: bool = False, shared: Comm | None = None) -> None:
+def add_residuals(
+    residuals: Any, *, own: bool = False, shared: Comm | None = None, compare: bool = True
+) -> None:
     """Adds half the sum of their squares to the misfit. Gauss-Newton products and error bars need
     the residuals themselves, each divided by its standard error. See also `add_misfit`."""
-    _native.add_residuals(residuals, own, None if shared is None else _team(shared, own))
+    team = None if shared is None else _team(shared, own or not compare)
+    _native.add_residuals(residuals, own, compare, team)
 
 
 def _team(shared: Comm, own: bool) -> Any:
@@ -239,19 +241,7 @@ def _team(shared: Comm, own: bool) -> Any:
 
 
 def compare_outputs() -> None:
-    """Has the job compared with a run on fewer ranks unless all its outputs are proved. `jvp` and
-    `vjp` need that of a program that is traced beforehand."""
-    _native.compare_outputs()
-
-
-@contextmanager
-def comparing_outputs() -> Iterator[None]:
-    """Models that are traced meanwhile call `compare_outputs` as they record."""
-    token = COMPARES_OUTPUTS.set(True)
-    try:
-        yield
-    finally:
-        COMPARES_OUTPUTS.reset(token)
+    """Does nothing, since every output is proved or compared."""
 
 
 def rank_tolerance(tolerance: float) -> None:
@@ -265,14 +255,18 @@ def check(condition: Any, message: str) -> None:
     _native.check(condition, message)
 
 
-def record(name: str, x: Any, *, shape: Any = None, at: Any = ()) -> None:
+def record(name: str, x: Any, *, shape: Any = None, at: Any = (), own: bool = False) -> None:
     """Writes an output. In a time loop, the output gains a row for each step that writes it.
 
     With `shape`, the output is a global array, and `x` is the part `at`: a slice or a list of
     indices for each axis. Where parts overlap, the lowest rank wins; what none writes is NaN.
     Ranks that write a whole output must hold one value.
+
+    An output must be what one rank would write, unless `own` says that it changes with their count.
     """
     x = asarray(x)
+    if own:
+        _native.own_output(name)
     note_rows(name)
     if len(x.shape if shape is None else as_shape(shape)) == 1:
         note_no_map(name)
@@ -323,8 +317,6 @@ def _picked(shape: tuple[int, ...], at: Any) -> list[Any]:
 
 def note_rows(name: str) -> None:
     """Goes with every record. A time loop may take as many steps as an input has layers."""
-    if COMPARES_OUTPUTS.get():
-        compare_outputs()
     if IS_IN_A_STEP.get():
         NOTES.get()[f"rows in {name}"] = ""
 

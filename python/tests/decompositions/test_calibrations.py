@@ -1,4 +1,4 @@
-"""A calibration compares its first point and the one that it reports, however it ends."""
+"""A calibration compares each of its iterates, however it ends."""
 
 import numpy as np
 import pytest
@@ -52,22 +52,31 @@ def test_a_mistake_at_the_start_fails_before_any_iteration(calibrate):
     assert not seen
 
 
-def test_only_two_gradients_are_compared_and_that_changes_no_bit(calibrate):
+def test_each_iterate_is_compared_and_that_changes_no_bit(calibrate):
     seen = []
     best = calibrate(turning(False), callback=seen.append)
-    checks = [each.provenance["rank_check"] for each in seen]
-    assert checks[0] == COMPARED and len(checks) > 2
-    assert all(check.startswith("not compared") for check in checks[1:])
+    assert len(seen) > 2 and {each.provenance["rank_check"] for each in seen} == {COMPARED}
     alone = calibrate(eb.trace(turning(False), INPUTS, ranks=4, compare=False))
-    assert (best.checksum, best.stats.gradients) == (alone.checksum, alone.stats.gradients + 1)
+    assert best.checksum == alone.checksum
+    assert best.stats.gradients == alone.stats.gradients + len(seen) - 1
     assert calibrate(turning(False)).stats.computed == 0
     assert calibrate(turning(False), iterations=0).stats.gradients == 1
+
+
+def test_a_mistake_between_the_start_and_the_end_fails(calibrate):
+    def model(comm, inputs):
+        k = inputs["k"][()]
+        lost = np.where((abs(k + 1) > 0.05) & (k < 0.1), 0.01 * (comm.size > 1), 0.0)
+        eb.add_misfit(np.cosh(k + 1) + lost * (k - eb.stop_gradient(k)))
+
+    with pytest.raises(eb.RunError, match="gradient for `k` changes with the rank count"):
+        calibrate(model, scale=0.3)
 
 
 def test_a_tolerance_that_is_stated_after_a_failure_repeats_only_the_comparisons(calibrate):
     with pytest.raises(eb.RunError, match="rank_tolerance"):
         calibrate(turning(True))
-    assert calibrate(turning(True, tolerance=2)).stats.computed == 2
+    assert calibrate(turning(True, tolerance=2), iterations=1).stats.computed == 2
     with pytest.raises(eb.RunError, match="the tolerance is 1e-6"):
         calibrate(turning(True, tolerance=1e-6))
 

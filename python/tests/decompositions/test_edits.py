@@ -27,6 +27,7 @@ def test_two_sums_from_one_line_both_count(forward):
         return comm.sum(x)
 
     def model(comm, inputs):
+        assert comm.size == 4
         member = inputs["members"][comm.rank]
         before = total(comm, member)
         after = total(comm, eb.time_loop(lambda x, n: 2 * x, member, 2))
@@ -39,6 +40,7 @@ def test_two_sums_from_one_line_both_count(forward):
 
 def test_gathers_to_two_roots_from_one_line_both_count(forward):
     def model(comm, inputs):
+        assert comm.size == 4
         for root in range(2):
             rows = comm.gather((root + 1) * inputs["members"][comm.rank], root=root)
             if rows is not None:

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from divided import INPUTS, along_a_rod, assert_refused, on_grid, rod, share
+from divided import INPUTS, along_a_rod, assert_needs_a_word, assert_refused, on_grid, rod, share
 
 import ebbtide as eb
 
@@ -53,7 +53,7 @@ OWN_TERMS = {
 def beside_an_own_term(term, swaps_ends):
     def model(comm, inputs):
         rod(swaps_ends)(comm, inputs)
-        eb.add_misfit(OWN_TERMS[term](comm, inputs), own=True)
+        eb.add_misfit(OWN_TERMS[term](comm, inputs), own=True, compare=term != "of_all_members")
 
     return model
 
@@ -87,7 +87,7 @@ def test_the_terms_beside_an_own_term_may_be_proved():
     def model(comm, inputs):
         grid, f = on_grid(comm, inputs)
         eb.add_misfit(grid.sum(f))
-        eb.add_misfit(f.mean(), own=True)
+        eb.add_misfit(f.mean(), compare=False)
 
     assert eb.trace(model, INPUTS, ranks=4).rank_check.endswith("proved to be that of one rank")
 
@@ -105,6 +105,7 @@ def test_members_may_share_a_start_and_a_prior(forward):
 
 def test_members_may_keep_totals_and_one_may_add_a_prior(forward):
     def model(comm, inputs):
+        assert comm.size == 4
         own, prior = inputs["e"][comm.rank].sum(), inputs["k"] if comm.rank == 0 else 0.0
         eb.add_misfit(eb.time_loop(lambda total, n: total + own + prior, 0.0, 2))
 
@@ -115,3 +116,35 @@ def test_members_may_keep_totals_and_one_may_add_a_prior(forward):
 @pytest.mark.parametrize("model", WRONG)
 def test_a_wrong_model_is_refused_with_a_line(forward, model):
     assert_refused(forward, model)
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("model", WRONG[1:])
+def test_it_is_refused_too_if_it_has_no_run_on_fewer_ranks(forward, model):
+    def on_four(comm, inputs):
+        assert comm.size == 4
+        model(comm, inputs)
+
+    assert_refused(forward, on_four)
+
+
+CHOICES = {
+    "where": lambda prior, own: np.where(own > 9, prior, prior + own),
+    "nan_to_num": lambda prior, own: np.nan_to_num(prior + own),
+    "minimum": lambda prior, own: np.minimum(prior + own, 1e9),
+    "abs": lambda prior, own: abs(prior + own),
+    "sort": lambda prior, own: np.sort(np.stack([own, eb.asarray(prior)])),
+}
+
+
+@pytest.mark.filterwarnings("ignore:.*not compared")
+@pytest.mark.parametrize("choice", CHOICES)
+def test_a_choice_hides_no_prior(forward, choice):
+    def model(comm, inputs, has_prior=True):
+        assert comm.size == 4
+        prior = inputs["k"] ** 2 if has_prior else 0.0
+        eb.add_misfit(CHOICES[choice](prior, inputs["e"][comm.rank].sum()))
+
+    assert_needs_a_word(forward, model)
+    right = forward(lambda *given: model(*given, False), INPUTS, ranks=4, interpret=True)
+    assert right.misfit == pytest.approx(INPUTS["e"].sum(), rel=1e-14)

@@ -114,6 +114,7 @@ def handing_out_tasks(comm, inputs):
 
 @ON_SEVERAL.append
 def an_idle_leader(comm, inputs):
+    assert comm.size > 1
     if comm.rank:
         for t in range(comm.rank - 1, 6, comm.size - 1):
             eb.add_misfit((inputs["x"][4 * t : 4 * t + 4].mean() - 1) ** 2)

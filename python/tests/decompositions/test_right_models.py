@@ -106,9 +106,10 @@ PARTITIONS = {
 @pytest.mark.parametrize("cut", PARTITIONS)
 def test_a_whole_field_may_be_cut_by_a_partition_file(forward, cut):
     def model(comm, inputs):
+        assert comm.size == 4
         eb.add_misfit(PARTITIONS[cut](inputs["f"], np.asarray(inputs["owner"]) == comm.rank))
 
-    with pytest.warns(UserWarning, match="only a part of the model"):
+    with pytest.warns(UserWarning, match="not compared with fewer ranks"):
         result = forward(model, INPUTS | {"owner": OWNER}, ranks=4, interpret=True)
     assert result.misfit == pytest.approx(np.sum(INPUTS["f"] ** 2), rel=1e-14)
 

@@ -1,4 +1,4 @@
-"""One rank is the serial run unless it raises, or leaves inputs or messages out."""
+"""One rank is the serial run unless the model raises on it."""
 
 import numpy as np
 import pytest
@@ -399,12 +399,13 @@ def test_an_input_that_only_divides_the_work_leaves_one_rank_the_reference(forwa
 @pytest.mark.filterwarnings("ignore:.*not compared")
 def test_members_with_an_input_each_have_no_reference_on_one_rank(forward):
     def model(comm, inputs):
+        assert comm.size > 1
         member = comm.rank % 2
         cells = share(comm.split(member, comm.rank))
         eb.add_misfit(inputs["xy"[member]][cells] ** 2 / min(comm.size, 2))
 
     result = forward(model, {"x": X, "y": 2 * X}, ranks=4, interpret=True)
-    assert result.rank_check.startswith("not compared with one rank")
+    assert result.rank_check == "compared with a run on 2 ranks"
     assert result.misfit == pytest.approx(2.5 * np.sum(X**2), rel=1e-14)
 
 
@@ -413,7 +414,7 @@ def test_members_with_an_input_each_have_no_reference_on_one_rank(forward):
 def test_a_lone_member_that_is_not_perturbed_is_no_reference(forward, ranks):
     def model(comm, inputs):
         x = inputs["x"][:] + inputs["e"][comm.rank] if comm.size > 1 else inputs["x"][:]
-        eb.add_misfit(x**2 / comm.size)
+        eb.add_misfit(x**2 / comm.size, own=True)
 
     noise = np.random.default_rng(0).random((ranks, 24))
     result = forward(model, {"x": X, "e": noise}, ranks=ranks, interpret=True)
@@ -423,6 +424,7 @@ def test_a_lone_member_that_is_not_perturbed_is_no_reference(forward, ranks):
 @pytest.mark.filterwarnings("ignore:.*not compared")
 def test_components_on_the_same_lines_may_divide_a_term_between_them(forward):
     def model(comm, inputs):
+        assert comm.size > 1
         is_ocean = comm.rank >= comm.size // 2
         team = comm.split(int(is_ocean), comm.rank)
         eb.add_misfit(inputs["x" if is_ocean else "y"][share(team)] ** 2)

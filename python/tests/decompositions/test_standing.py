@@ -164,13 +164,13 @@ def test_the_coastal_model_is_proved_with_a_table_of_gauges(ranks, mean_over):
 def test_a_compared_job_gives_its_own_answer(gradient):
     def model(comm, inputs):
         x = eb.time_loop(lambda x, n: 2 * x[::-1], inputs["x"][share(comm)], 3)
-        eb.record("ranks", comm.size)
+        eb.record("ranks", comm.size, own=True)
         eb.record("total", comm.sum(x))
         eb.add_misfit(np.sqrt(x))
 
     inputs = {"x": np.arange(24.0) + 1}
     result = gradient(model, inputs, wrt="x", ranks=4)
-    note = f"{COMPARED}, which has other numbers for the output `ranks`"
+    note = f"{COMPARED}, but for the output `ranks`"
     assert result.provenance["rank_check"] == note and note in str(result)
     assert list(result.outputs) == ["ranks", "total"]
     assert result.misfit == pytest.approx(np.sqrt(8 * inputs["x"]).sum(), rel=1e-14)
@@ -178,19 +178,19 @@ def test_a_compared_job_gives_its_own_answer(gradient):
     assert (list(result.gradient), result.outputs["ranks"]) == (["x"], 4)
 
 
-def test_a_proof_names_the_outputs_that_it_does_not_cover():
-    def model(comm, inputs):
+def test_a_proof_covers_all_outputs_but_the_ranks_own():
+    def model(comm, inputs, own=True):
         grid, f = on_grid(comm, inputs, wet=WET)
         gauges = grid.gauges([1, 10], [1, 10])
         grid.record("field", f)
         gauges.record("samples", gauges.sample(f))
         eb.record("total", grid.sum(f))
         if comm.rank == 0:
-            eb.record("mean", f.mean())
-            grid.record("corner", f)
+            eb.record("mean", f.mean(), own=own)
         eb.add_misfit(grid.sum(f))
 
-    assert standing(model) == f"{PROVED}, but for the outputs `corner`, `mean`"
+    assert standing(model) == f"{PROVED}, but for the output `mean`"
+    assert standing(lambda *given: model(*given, False)) == COMPARED
 
 
 def test_the_comparison_may_be_turned_off(gradient):
@@ -279,6 +279,7 @@ def test_a_perfect_fit_needs_an_exact_sum(gradient):
 
 
 def served(comm, inputs):
+    assert comm.size > 1
     if comm.rank == 0:
         for worker in range(1, comm.size):
             comm.send(inputs["k"], worker)
@@ -294,19 +295,19 @@ def served(comm, inputs):
 def test_a_server_alone_is_no_reference(forward):
     with pytest.warns(UserWarning, match="not compared with fewer ranks"):
         two = forward(served, INPUTS, ranks=2)
-    with pytest.warns(UserWarning, match="not compared with one rank"):
-        five = forward(served, INPUTS, ranks=5)
-    assert five.provenance["rank_check"].endswith("but with a run on 2 ranks")
+    five = forward(served, INPUTS, ranks=5)
+    assert five.provenance["rank_check"] == "compared with a run on 2 ranks"
     wanted = INPUTS["k"] * (INPUTS["k"] + INPUTS["x"].sum())
     assert [two.misfit, five.misfit] == pytest.approx([wanted] * 2, rel=1e-14)
 
 
 def test_a_partition_for_one_rank_count_has_no_reference(forward):
     def model(comm, inputs):
+        assert comm.size == 4
         mine = np.flatnonzero(np.asarray(inputs["owner"]) == comm.rank)
         eb.add_misfit(inputs["x"][mine] * comm.sum(inputs["x"][mine]))
 
-    with pytest.warns(UserWarning, match="only a part of the model"):
+    with pytest.warns(UserWarning, match="not compared with fewer ranks"):
         result = forward(model, INPUTS | {"owner": np.arange(24) % 4}, ranks=4)
     assert result.misfit == pytest.approx(INPUTS["x"].sum() ** 2, rel=1e-14)
     assert result.provenance["rank_check"].startswith("not compared")
@@ -314,6 +315,7 @@ def test_a_partition_for_one_rank_count_has_no_reference(forward):
 
 def test_members_with_teams_are_compared_with_a_rank_for_each(forward):
     def model(comm, inputs):
+        assert comm.size > 1
         member = comm.rank // max(comm.size // 2, 1)
         team = comm.split(member, comm.rank)
         start = inputs["starts"][member, share(team)]

@@ -59,25 +59,25 @@ SHARES = {
     "cell_by_cell": cell_by_cell,
     "in_a_loop_over_cells": in_a_loop_over_cells,
 }
-# The ranks, each one's member, each member's cells, and the step of the counts that it runs on.
+# The ranks, each one's member, each member's cells, and the fewest ranks that have all the members.
 LAYOUTS = {
-    "in_turn": (4, lambda rank: rank % 2, [24, 12], 1),
-    "in_pairs": (4, lambda rank: rank // 2, [24, 12], 1),
-    "first_alone": (4, lambda rank: min(rank, 1), [24, 12], 1),
-    "one_cell_each": (4, lambda rank: rank % 2, [24, 2], 1),
-    "no_reference": (6, lambda rank: rank // 2, [24, 12, 6], 1),
-    "always_two": (6, lambda rank: rank // 2, [24] * 3, 2),
-    "always_three": (9, lambda rank: rank // 3, [24] * 3, 3),
-    "always_four": (12, lambda rank: rank // 4, [24] * 3, 4),
+    "in_turn": (4, lambda rank: rank % 2, [24, 12], 2),
+    "in_pairs": (4, lambda rank: rank // 2, [24, 12], 3),
+    "first_alone": (4, lambda rank: min(rank, 1), [24, 12], 2),
+    "one_cell_each": (4, lambda rank: rank % 2, [24, 2], 2),
+    "no_reference": (6, lambda rank: rank // 2, [24, 12, 6], 5),
+    "always_two": (6, lambda rank: rank // 2, [24] * 3, 6),
+    "always_three": (9, lambda rank: rank // 3, [24] * 3, 9),
+    "always_four": (12, lambda rank: rank // 4, [24] * 3, 12),
 }
 
 
 def ensemble(term, layout, word=None):
     """The model, its rank count and its inputs."""
-    ranks, member, cells, step = LAYOUTS[layout]
+    ranks, member, cells, fewest = LAYOUTS[layout]
 
     def model(comm, inputs):
-        assert comm.size % step == 0
+        assert comm.size >= fewest
         team, n = comm.split(member(comm.rank)), cells[member(comm.rank)]
         x = inputs["e"][member(comm.rank), share(team, n)]
         add(term(team, x, inputs["k"][()], n), word, team)
@@ -125,6 +125,7 @@ def test_a_members_count_that_grows_with_its_team_is_found(forward):
 
 def across_the_members(term, reads_whole, word):
     def model(comm, inputs):
+        assert comm.size > 1
         team = comm.split(comm.rank % 2)
         across = comm.split(team.rank)
         x = (inputs["e"][...] if reads_whole else inputs["e"])[comm.rank % 2, share(team)]
@@ -214,6 +215,7 @@ def test_a_total_may_count_for_each_cell_or_end(forward, gradient, way, layout):
 
 def test_a_total_may_be_divided_by_the_number_of_members(forward):
     def model(comm, inputs):
+        assert comm.size == 6
         team = comm.split(comm.rank // 2)
         total = team.sum(inputs["e"][comm.rank // 2, share(team)])
         eb.add_misfit(total / (comm.size // team.size * inputs["k"][()]), shared=team)

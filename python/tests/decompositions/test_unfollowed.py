@@ -230,11 +230,11 @@ def test_three_gauges_that_may_miss_the_lost_exchange_give_no_wrong_gradient(gra
     assert_no_wrong_gradient(gradient, model, make_inputs(size), "a")
 
 
-def diffusing(left, steps=4, due=None, own=False):
+def diffusing(left, steps=4, due=None, **words):
     def model(comm, inputs):
         def step(x, n):
             x = x + 0.1 * np.diff(traded(comm, x, left), 2)
-            eb.when(n == (due or steps - 1), lambda: eb.add_misfit((x - 1) ** 2, own=own))
+            eb.when(n == (due or steps - 1), lambda: eb.add_misfit((x - 1) ** 2, **words))
             return x
 
         eb.time_loop(step, rows(comm, inputs["x"]), steps)
@@ -262,8 +262,10 @@ def test_a_late_term_is_waited_for(forward):
     assert_refused(forward, diffusing(0, 1000, due=50), inputs=make_inputs(SMALL))
 
 
-def test_terms_that_are_each_ranks_own_are_not_compared(forward):
-    result = forward(diffusing(0, own=True), make_inputs(SMALL), ranks=4, interpret=True)
+def test_only_terms_that_say_so_are_not_compared(forward):
+    with pytest.raises(eb.RunError, match="changes with the rank count"):
+        forward(diffusing(0, own=True), make_inputs(SMALL), ranks=4, interpret=True)
+    result = forward(diffusing(0, compare=False), make_inputs(SMALL), ranks=4, interpret=True)
     assert result.provenance["rank_check"].startswith("not compared")
 
 

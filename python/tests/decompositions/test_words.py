@@ -270,6 +270,7 @@ def test_a_grids_exchange_leaves_a_field_its_ranks_own(forward):
 
 def test_ranks_with_no_share_add_nothing_alike(forward):
     def model(on_all, comm, inputs):
+        assert comm.size == 6
         x = inputs["x"][np.flatnonzero(np.asarray(inputs["district"]) == comm.rank)]
         bias = comm.allreduce(x.sum()) / 24
         total = comm.allreduce(eb.time_loop(lambda j, n: j + np.sum((x - bias) ** 2), 0.0, 2))
@@ -439,6 +440,7 @@ def test_two_ranks_may_not_both_square_the_sum_of_what_they_trade(forward):
 
 def test_a_total_that_is_sent_round_an_ensemble_does_not_count_for_each_member(forward):
     def model(comm, inputs):
+        assert comm.size == 8
         eb.add_misfit(sent_to_all(comm, by_hand(comm, inputs["e8"][comm.rank].sum())) ** 2)
 
     assert_needs_a_word(forward, model, 8)

@@ -17,7 +17,6 @@ pub use poles::{is_logarithm, pole};
 use crate::Hoisted;
 use crate::emit::Emitter;
 use crate::graph::{Graph, Node, Shared};
-use crate::reverse::Care;
 use closures::Closures;
 use ebbtide_ir::{
     Block, Context, DType, Inst, Op, Tables, Unary, Value, array_ops, control_ops, impure_ops,
@@ -38,7 +37,7 @@ pub struct Activity<'a> {
     channels: &'a Channels,
     /// Whether any rank has a custom rule, which may do anything with a cotangent.
     pub has_rules: bool,
-    pub care: Care,
+    plain_phases: usize,
 }
 
 impl<'a> Activity<'a> {
@@ -48,7 +47,7 @@ impl<'a> Activity<'a> {
         wrt: &[&str],
         loose: &FxHashSet<Context>,
     ) -> Vec<Self> {
-        let care = ranks.first().map_or(Care::Full, |rank| rank.care);
+        let plain_phases = ranks.first().map_or(0, |rank| rank.plain_phases);
         let flow = |rank| Flow::new(rank, channels, wrt, None);
         let flows: Vec<_> = ranks.par_iter().map(flow).collect();
         let active = active(&flows);
@@ -71,7 +70,7 @@ impl<'a> Activity<'a> {
                     after_powers,
                     channels,
                     has_rules,
-                    care,
+                    plain_phases,
                 }
             }));
         let found = carriers::find(ranks, &flows, &activities, loose);
@@ -106,19 +105,19 @@ impl<'a> Activity<'a> {
         self.follows_quotient(value) || self.after_powers.reached(value)
     }
 
-    /// Whether a value may have a faint cotangent.
-    pub fn is_carrier(&self, value: Value) -> bool {
-        self.care == Care::Full && self.needs_faint(value)
+    /// Whether a phase has the careful adjoint.
+    pub fn is_careful(&self, phase: usize) -> bool {
+        phase >= self.plain_phases
     }
 
-    /// Whether it may in the careful adjoint.
+    /// Whether a value may have a faint cotangent in the careful adjoint.
     pub fn needs_faint(&self, value: Value) -> bool {
         self.carriers.reached(value)
     }
 
     /// Whether what an instruction of the given phase sends or receives may have one. All ranks agree on it.
     pub fn carries(&self, op: &Op, phase: usize) -> bool {
-        self.care == Care::Full
+        self.is_careful(phase)
             && self.shared(op, phase).is_some_and(|node| self.carriers.reached(node))
     }
 

@@ -1,7 +1,7 @@
 //! The pass that sends a whole traced program through the emitter.
 
 use super::{Emitter, Names, Runs};
-use crate::reverse::{Care, NEEDS_CARE};
+use crate::reverse::NEEDS_CARE;
 use ebbtide_ir::{Block, RankProgram, Tables};
 
 /// A rank's program without repeated or needlessly looped work.
@@ -9,8 +9,8 @@ pub struct Hoisted {
     /// It goes on to write the adjoint, with what it knows of the forward values.
     pub(crate) emitter: Emitter,
     pub main: Block,
-    /// All ranks must have the same.
-    pub care: Care,
+    /// How many of the first phases get the plain adjoint. All ranks must have the same.
+    pub plain_phases: usize,
 }
 
 pub fn hoist(rank: &RankProgram) -> Hoisted {
@@ -18,7 +18,7 @@ pub fn hoist(rank: &RankProgram) -> Hoisted {
     emitter.open(Runs::AtMostOnce);
     emitter.inline(&rank.main, &mut Names::default(), Some(&rank.tables.types));
     let main = emitter.close(Vec::new());
-    Hoisted { emitter, main, care: Care::Full }
+    Hoisted { emitter, main, plain_phases: 0 }
 }
 
 impl Hoisted {

@@ -39,15 +39,20 @@ pub enum Lane {
 pub type Slot = (Value, Lane);
 
 impl Reverser<'_> {
+    /// Whether a value may have a faint cotangent.
+    fn is_carrier(&self, value: Value) -> bool {
+        self.activity.is_careful(self.phase) && self.activity.needs_faint(value)
+    }
+
     /// The cotangents that these values may have.
     pub fn slots(&self, values: &[Value]) -> Vec<Slot> {
-        let faint = values.iter().filter(|&&value| self.activity.is_carrier(value));
+        let faint = values.iter().filter(|&&value| self.is_carrier(value));
         values.iter().map(|&x| (x, Lane::Plain)).chain(faint.map(|&x| (x, Lane::Faint))).collect()
     }
 
     /// A value that has no faint cotangent gets such a term in its plain one.
     pub fn add_to(&mut self, (value, lane): Slot, term: Scaled) {
-        if lane == Lane::Faint && !self.activity.is_carrier(value) {
+        if lane == Lane::Faint && !self.is_carrier(value) {
             self.lose(value, term);
             let term = self.lowered(term);
             return self.add(value, term);
@@ -80,7 +85,7 @@ impl Reverser<'_> {
 
     /// Notes a faint cotangent for a value that cannot carry it.
     fn lose(&mut self, value: Value, faint: Scaled) {
-        if self.activity.may_be_huge(value) && !self.activity.is_carrier(value) {
+        if self.activity.may_be_huge(value) && !self.is_carrier(value) {
             self.cotangents.lost.push((value, faint.value));
         }
     }
@@ -100,7 +105,7 @@ impl Reverser<'_> {
         let is_flattened = activity.flattened(inst, self.e) == Some(at);
         let is_quotient = matches!((&inst.op, at), (Op::Binary(Div), 1) | (Op::Binary(Pow), 0));
         let can_lose = match inst.op {
-            _ if is_flattened => !activity.is_carrier(arg),
+            _ if is_flattened => !self.is_carrier(arg),
             Op::Binary(Atan2) | Op::Tridiagonal { .. } => true,
             _ => is_quotient,
         };
@@ -128,7 +133,7 @@ impl Reverser<'_> {
     /// Both ends know the value, so that can set the unit of each cell.
     pub fn take_packed(&mut self, value: Value) -> Value {
         let plain = self.take_or_zeros(value);
-        if !self.activity.is_carrier(value) {
+        if !self.is_carrier(value) {
             return plain;
         }
         let faint = self.take_from((value, Lane::Faint));
@@ -167,7 +172,7 @@ impl Reverser<'_> {
     /// Comes before the instruction's own rule, and takes its faint cotangent to the arguments.
     pub fn pass_faint(&mut self, inst: &Inst) {
         let activity = self.activity;
-        let Some(&y) = inst.outs.first().filter(|&&y| activity.is_carrier(y)) else { return };
+        let Some(&y) = inst.outs.first().filter(|&&y| self.is_carrier(y)) else { return };
         self.cotangents.swap_lanes();
         let mut plain = Vec::new();
         if let Some((at, power)) = activity.divisor(inst, self.e) {
@@ -195,7 +200,7 @@ impl Reverser<'_> {
                 self.add(y, g.on(value));
             }
             self.rule(inst, Default::default());
-            for &x in inst.args.iter().filter(|&&x| !activity.is_carrier(x)) {
+            for &x in inst.args.iter().filter(|&&x| !activity.needs_faint(x)) {
                 let Some(term) = self.take(x) else { continue };
                 plain.push((x, self.lowered(term)));
                 self.lose(x, term);
@@ -208,7 +213,7 @@ impl Reverser<'_> {
     /// Takes the cells in which an argument is huge out of its term, and gives them a faint one.
     pub fn split_faint(&mut self, inst: &Inst, at: usize, g: Scaled, term: Scaled) -> Scaled {
         let is_divisor = self.activity.flattened(inst, self.e) == Some(at);
-        if !is_divisor || !self.activity.is_carrier(inst.args[at]) {
+        if !is_divisor || !self.is_carrier(inst.args[at]) {
             return term;
         }
         let (x, lift, zero) =

@@ -12,10 +12,10 @@
 //! All this steering changes a term only where the cotangent is NaN, and is written as a selection on
 //! that. A kernel's quick form then leaves it out, so it costs nothing until there is such a NaN.
 
+use super::Reverser;
 use super::kinks::Kinks;
 use super::roots::{Roots, data_exponent, may_be_root};
 use super::survey::Singularities;
-use super::{Care, Reverser};
 use crate::activity::{is_logarithm, pole};
 use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary, Block, Inst, Op, Reduction, Unary, Value};
@@ -108,7 +108,7 @@ impl<'a> Reverser<'a> {
             return Steering::default();
         };
         let absorbed = Vec::from_iter((0..inst.args.len()).filter(|&at| self.absorbs(inst, at)));
-        if self.activity.care == Care::Alarms {
+        if !self.activity.is_careful(self.phase) {
             self.set_alarms(inst);
             absorbed.into_iter().for_each(|at| self.watch_for_kinks(inst, at, kinks));
             return Steering::default();

@@ -117,7 +117,7 @@ fn sums_feed_back_though_only_one_rank_reads_them() {
                 x * read("p")
             }
         });
-        add_misfit(last);
+        add_own_misfit(last);
     }));
 }
 
@@ -197,7 +197,7 @@ fn ranks_finish_a_sum_in_different_steps() {
         let last = time_loop(5, x, |x, n| {
             when(n.eq(2 * comm.rank()), || x * open.wait().data, || x.sin())
         });
-        add_misfit(last);
+        add_own_misfit(last);
     }));
 }
 
@@ -212,7 +212,7 @@ fn a_sum_is_polled_by_some_ranks_and_never_awaited_by_another() {
             let (_, early) = open.test();
             (x + 0.3 * early.data + 0.3 * open.wait().data).sin()
         });
-        add_misfit(last);
+        add_own_misfit(last);
     }));
 }
 

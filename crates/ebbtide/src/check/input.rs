@@ -18,6 +18,8 @@ const MOST_BANDS: i32 = 3;
 pub struct Found {
     pub misfit: f64,
     pub gradient: Vec<f64>,
+    /// The greatest tolerance of the solvers that gave them.
+    pub loosest_solve: f64,
 }
 
 /// Runs the model with these elements, for its gradient too if asked. Gives `None` if it fails.
@@ -64,6 +66,15 @@ pub fn check(start: &[f64], found: &Found, run: &mut Run) -> Result<Sweep> {
     Ok(whole)
 }
 
+/// The magnitudes of the terms that cancel at a fit, in the misfit and in the gradient. Those are what
+/// the residuals would be if the input moved by its own size, which the curvature tells.
+pub fn terms(start: &[f64], misfit: f64, sweep: &Sweep) -> [f64; 2] {
+    let (size, way) =
+        (norm(start.iter().copied().filter(|x| x.is_finite())), norm(direction(start, 0)));
+    let of_gradient = sweep.curvature() / way * (size / way);
+    [(of_gradient * size).sqrt() * misfit.abs().sqrt(), of_gradient]
+}
+
 /// Sweeps all the elements. A kink passes only if the gradient is right on either side of it.
 fn judge(start: &[f64], found: &Found, run: &mut Run) -> Result<Sweep> {
     let way = direction(start, 0);
@@ -104,7 +115,8 @@ fn along(
 ) -> Result<Sweep> {
     let terms = || way.iter().zip(&found.gradient).map(|(d, g)| d * g);
     let (slope, size) = (terms().sum(), norm(terms()));
-    let claim = Claim { misfit: found.misfit, slope, size, noise: noise.unwrap_or(0.0) };
+    let Found { misfit, loosest_solve, .. } = *found;
+    let claim = Claim { misfit, slope, size, noise: noise.unwrap_or(0.0), loosest_solve };
     sweep(claim, noise.is_none(), |step| {
         Ok(run(moved(start, way, step), false)?.map(|plain| plain.misfit))
     })
@@ -151,6 +163,7 @@ mod tests {
         let at = |x: &[f64]| Found {
             misfit: x.iter().map(|&x| term(x)).sum(),
             gradient: x.iter().enumerate().map(|(i, &x)| slope(i, x)).collect(),
+            loosest_solve: 0.0,
         };
         let mut run = |x: Vec<f64>, _| Ok(Some(at(&x)).filter(|found| found.misfit.is_finite()));
         check(start, &at(start), &mut run).unwrap().verdict

@@ -6,6 +6,7 @@ mod sweep;
 pub use sweep::{Step, Sweep};
 
 use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Watch};
+use ebbtide_ir::{Agreement, Gap, RankTolerance};
 use input::Found;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -58,38 +59,49 @@ impl Client {
         let (compared, program) = (problem, Arc::new(problem.program.uncompared()));
         let problem = &Problem { program, ..problem.clone() };
         let outcome = self.gradient(problem, options, watch)?.with_gradient_loaded()?;
-        let mut inputs = BTreeMap::new();
+        let (mut inputs, mut terms) = (BTreeMap::new(), BTreeMap::new());
         for (name, gradient) in &outcome.gradient {
-            let streamed = || Error::Input(format!("a check cannot move the stream `{name}`"));
-            let (start, mut moved) =
-                (problem.inputs.get(name).ok_or_else(streamed)?, problem.clone());
-            let mut run = |elements: Vec<f64>, wants_gradient: bool| {
-                let shape = start.shape.clone();
-                moved.inputs.insert(name.clone(), Tensor { shape, elements });
-                let outcome = match wants_gradient {
-                    true => self.gradient(&moved, options, watch),
-                    false => self.forward(&moved, options, watch),
-                };
-                match outcome.and_then(Outcome::with_gradient_loaded) {
-                    Ok(Outcome { misfit, mut gradient, .. }) if misfit.is_finite() => {
-                        let gradient = gradient.remove(name).map(|x| x.elements.to_vec());
-                        Ok(Some(Found { misfit, gradient: gradient.unwrap_or_default() }))
-                    }
-                    Ok(_) | Err(Error::Model(_)) => Ok(None),
-                    Err(error) => Err(error),
-                }
-            };
-            let found = Found { misfit: outcome.misfit, gradient: gradient.elements.to_vec() };
-            inputs.insert(name.clone(), input::check(&start.elements, &found, &mut run)?);
+            let mut sweep = self.sweep(problem, name, outcome.misfit, gradient, options, watch)?;
+            if sweep.verdict == Verdict::Right && sweep.is_flat() {
+                // The terms are summed exactly, so one that cancels their sum shows what it rounded away.
+                let program = ebbtide_products::with_term(&problem.program, -outcome.misfit).into();
+                let rest = &Problem { program, ..problem.clone() };
+                let misfit = self.forward(rest, options, watch)?.misfit;
+                sweep = self.sweep(rest, name, misfit, gradient, options, watch)?;
+            }
+            terms
+                .insert(name, input::terms(&problem.inputs[name].elements, outcome.misfit, &sweep));
+            inputs.insert(name.clone(), sweep);
         }
 
+        let usual = RankTolerance::with_solvers(loosest_solve(problem));
+        let tolerance = compared.program.reference.as_ref().map_or(usual, |it| it.tolerance);
+        let mut ranks = Verdict::Right;
+        let mut weigh = |[ours, theirs]: [&[f64]; 2], terms, tolerance| {
+            let width = norm(ours.iter().zip(theirs).map(|(a, b)| a - b));
+            let size = norm(ours.iter().copied()).max(norm(theirs.iter().copied()));
+            let gap = Gap { width, size, terms };
+            if gap.judge(tolerance) == Agreement::None {
+                ranks = Verdict::DependsOnRanks;
+            }
+            gap.relative()
+        };
+        let mut difference = |serial: Outcome| {
+            let of_misfit = terms.values().map(|terms| terms[0]).fold(0.0, f64::max);
+            let misfits = weigh([&[outcome.misfit], &[serial.misfit]], of_misfit, tolerance.misfit);
+            let gradients = outcome.gradient.iter().zip(serial.gradient.values());
+            let each = gradients.map(|((name, ours), theirs)| {
+                weigh([&ours.elements, &theirs.elements], terms[name][1], tolerance.gradient)
+            });
+            each.fold(misfits, f64::max)
+        };
         let alone = Options { memory: None, machines: None, ..options.clone() };
         let one_rank = match problem.program.ranks.len() {
             1 => OneRank::Skipped("the model already runs on one rank".into()),
             _ => match one_rank()
                 .and_then(|problem| self.gradient(&problem, &alone, watch)?.with_gradient_loaded())
             {
-                Ok(serial) => OneRank::Difference(difference(&outcome, &serial)),
+                Ok(serial) => OneRank::Difference(difference(serial)),
                 Err(Error::Input(why) | Error::Model(why) | Error::Refused(why)) => {
                     OneRank::Skipped(why)
                 }
@@ -99,14 +111,6 @@ impl Client {
         if matches!(one_rank, OneRank::Skipped(_)) && compared.program.reference.is_some() {
             self.gradient(compared, options, watch)?;
         }
-        let tolerance =
-            compared.program.reference.as_ref().map(|x| x.tolerance).unwrap_or_default();
-        let ranks = match one_rank {
-            OneRank::Difference(difference) if difference > tolerance.gradient => {
-                Verdict::DependsOnRanks
-            }
-            _ => Verdict::Right,
-        };
         let verdict = inputs.values().map(|sweep| sweep.verdict).fold(ranks, Verdict::max);
         Ok(Check {
             verdict,
@@ -116,20 +120,52 @@ impl Client {
             one_rank,
         })
     }
+
+    /// Tests the gradient for one input.
+    fn sweep(
+        &self,
+        problem: &Problem,
+        name: &Arc<str>,
+        misfit: f64,
+        gradient: &Tensor,
+        options: &Options,
+        watch: Watch,
+    ) -> Result<Sweep> {
+        let streamed = || Error::Input(format!("a check cannot move the stream `{name}`"));
+        let (start, mut moved) = (problem.inputs.get(name).ok_or_else(streamed)?, problem.clone());
+        let loosest_solve = loosest_solve(problem);
+        let mut run = |elements: Vec<f64>, wants_gradient: bool| {
+            let shape = start.shape.clone();
+            moved.inputs.insert(name.clone(), Tensor { shape, elements });
+            let outcome = match wants_gradient {
+                true => self.gradient(&moved, options, watch),
+                false => self.forward(&moved, options, watch),
+            };
+            match outcome.and_then(Outcome::with_gradient_loaded) {
+                Ok(Outcome { misfit, mut gradient, .. }) if misfit.is_finite() => {
+                    let gradient = gradient.remove(name).map(|x| x.elements.to_vec());
+                    Ok(Some(Found {
+                        misfit,
+                        gradient: gradient.unwrap_or_default(),
+                        loosest_solve,
+                    }))
+                }
+                Ok(_) | Err(Error::Model(_)) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        let found = Found { misfit, gradient: gradient.elements.to_vec(), loosest_solve };
+        input::check(&start.elements, &found, &mut run)
+    }
+}
+
+fn loosest_solve(problem: &Problem) -> f64 {
+    let note = problem.program.notes.get(RankTolerance::LOOSEST_SOLVE);
+    note.and_then(|note| note.parse().ok()).unwrap_or(0.0)
 }
 
 pub(crate) fn norm(elements: impl IntoIterator<Item = f64>) -> f64 {
     elements.into_iter().fold(0.0, f64::hypot)
-}
-
-fn difference(parallel: &Outcome, serial: &Outcome) -> f64 {
-    let relative = |a: &[f64], b: &[f64]| {
-        let size = norm(a.iter().copied()).max(norm(b.iter().copied()));
-        norm(a.iter().zip(b).map(|(a, b)| a - b)) / size.max(f64::MIN_POSITIVE)
-    };
-    let gradients = parallel.gradient.values().zip(serial.gradient.values());
-    let misfits = relative(&[parallel.misfit], &[serial.misfit]);
-    gradients.map(|(a, b)| relative(&a.elements, &b.elements)).fold(misfits, f64::max)
 }
 
 impl fmt::Display for Verdict {
@@ -145,7 +181,8 @@ impl fmt::Display for Verdict {
             }
             Self::Inconclusive => {
                 "inconclusive. No step size gives a steady slope: the model fails or is too rough \
-                 nearby, or the misfit hardly changes. Try a shorter run, or another point."
+                 nearby, its solvers stop too soon, or the misfit hardly changes. Try a shorter run, \
+                 a smaller tolerance, or another point."
             }
             Self::DependsOnRanks => {
                 "the answer depends on the rank count. Look at the model's halos, and at what each \

@@ -5,6 +5,7 @@
 
 use super::Verdict;
 use crate::Result;
+use ebbtide_ir::{Agreement, Gap};
 use serde::Serialize;
 use std::fmt;
 
@@ -15,6 +16,12 @@ const HIGHEST_POWER: i32 = 8;
 const RESOLVED: f64 = 1e-3;
 /// A smaller part of the slope than this is never held against a gradient.
 const NEGLIGIBLE: f64 = 1e-6;
+/// Steps that change signs may see nothing of a term that is bounded. So they pass a gradient only if
+/// the usual ones measure the slope to this part.
+const GLIMPSED: f64 = 1e-2;
+/// A solver's slopes are those of its equation. Those of an iteration that closes in slowly differ from
+/// them by up to so many times its tolerance.
+const SOLVER_ERROR: f64 = 1e3;
 /// How many error bars apart two slopes must be to differ.
 const BARS: f64 = 5.0;
 
@@ -27,6 +34,8 @@ pub struct Claim {
     pub size: f64,
     /// The misfit's noise, as far as another sweep has shown it.
     pub noise: f64,
+    /// The greatest tolerance of the model's solvers.
+    pub loosest_solve: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -50,6 +59,15 @@ impl Sweep {
         self.verdict == Verdict::Right && self.difference.is_some_and(|slope| slope != 0.0)
     }
 
+    pub(super) fn curvature(&self) -> f64 {
+        curvature(&self.steps)
+    }
+
+    /// Whether none of the usual steps moves the misfit.
+    pub(super) fn is_flat(&self) -> bool {
+        is_flat(&self.steps)
+    }
+
     pub(super) fn noise(&self) -> f64 {
         let felt = Vec::from_iter(self.steps.iter().copied().filter(|step| step.change() > 0.0));
         noise(&felt[felt.len().saturating_sub(2)..])
@@ -67,6 +85,10 @@ pub struct Step {
 }
 
 impl Step {
+    fn is_usual(&self) -> bool {
+        self.size < 1.0
+    }
+
     fn central(&self) -> f64 {
         0.5 * (self.ahead + self.behind)
     }
@@ -132,6 +154,8 @@ pub fn sweep(
 struct Estimate {
     slope: f64,
     bar: f64,
+    /// What the bar is measured against.
+    scale: f64,
 }
 
 impl Estimate {
@@ -174,33 +198,46 @@ impl Claim {
         let matters = |step: &&Step| step.gap().abs() > NEGLIGIBLE * self.scale(step.central());
         if let Some(step) = lasting_gap(steps, noise).filter(matters) {
             // Any slope between the two sides is a fair convention; kinks of both signs need room.
-            let sides = Estimate { slope: step.central(), bar: step.gap().abs() };
+            let sides = Estimate { slope: step.central(), bar: step.gap().abs(), scale: 0.0 };
             let verdict =
                 if sides.admits(self.slope, 0.0) { Verdict::Kink } else { Verdict::Wrong };
             return (verdict, Some(sides.slope));
         }
 
-        let estimate = |pair: &[Step]| {
-            let (slope, next) = (pair[0].central(), pair[1].central());
-            Estimate { slope, bar: (slope - next).abs().max(noise / pair[0].size) }
+        let estimate = |index: usize| {
+            let (slope, next) = (steps[index].central(), steps[index + 1].central());
+            // Where the slope vanishes, as at a fit, those just beside it do not.
+            let beside = steps[index.saturating_sub(2)..=index].iter().filter(|x| x.is_usual());
+            let scale = beside.map(|x| x.change() / x.size).fold(self.scale(slope), f64::max);
+            Estimate { slope, bar: (slope - next).abs().max(noise / steps[index].size), scale }
         };
-        let estimates: Vec<_> = steps.windows(2).map(estimate).collect();
-        let flat = || estimates.iter().rev().take(2).all(|found| found.admits(0.0, 0.0));
-        match self.sharpest(&estimates) {
-            Some(found) if found.admits(self.slope, NEGLIGIBLE * self.scale(found.slope)) => {
-                (Verdict::Right, Some(found.slope))
+        let estimates: Vec<_> = (0..steps.len() - 1).map(estimate).collect();
+        let Some(found) = self.sharpest(&estimates) else {
+            return match self.size == 0.0 && is_flat(steps) {
+                true => (Verdict::Right, Some(0.0)),
+                false => (Verdict::Inconclusive, None),
+            };
+        };
+        let width = (found.slope - self.slope).abs() - BARS * found.bar;
+        let gap = Gap { width, size: self.scale(found.slope), terms: curvature(steps) };
+        let is_within = |tolerance| gap.judge(tolerance) != Agreement::None;
+        let mut usual = estimates.iter().zip(steps).filter(|(_, step)| step.is_usual());
+        let is_glimpsed = usual.any(|(found, _)| found.bar < GLIMPSED * found.scale);
+        let verdict = match () {
+            _ if is_within(NEGLIGIBLE) && is_glimpsed => Verdict::Right,
+            _ if is_within(NEGLIGIBLE.max(SOLVER_ERROR * self.loosest_solve)) => {
+                Verdict::Inconclusive
             }
-            Some(found) => (Verdict::Wrong, Some(found.slope)),
-            None if self.size == 0.0 && flat() => (Verdict::Right, Some(0.0)),
-            None => (Verdict::Inconclusive, None),
-        }
+            _ => Verdict::Wrong,
+        };
+        (verdict, Some(found.slope))
     }
 
     /// A slope is a limit, so an estimate counts only if every smaller step bears it out.
     fn sharpest(&self, estimates: &[Estimate]) -> Option<Estimate> {
         let counts = |(index, found): &(usize, Estimate)| {
             let agrees = |smaller: &Estimate| smaller.admits(found.slope, BARS * found.bar);
-            found.bar < RESOLVED * self.scale(found.slope) && estimates[*index..].iter().all(agrees)
+            found.bar < RESOLVED * found.scale && estimates[*index..].iter().all(agrees)
         };
         let counted = estimates.iter().copied().enumerate().filter(counts);
         counted.map(|(_, found)| found).min_by(|a, b| a.bar.total_cmp(&b.bar))
@@ -210,6 +247,16 @@ impl Claim {
 /// At the smallest steps curvature has died away, and what is left is the model's noise.
 fn noise(smallest: &[Step]) -> f64 {
     greatest(smallest, |step| step.size * step.gap().abs())
+}
+
+/// The second derivative, by the usual step that makes it least. Noise swells it at the small ones.
+fn curvature(steps: &[Step]) -> f64 {
+    let usual = steps.iter().filter(|step| step.is_usual() && step.gap() != 0.0);
+    usual.map(|step| step.gap().abs() / step.size).reduce(f64::min).unwrap_or(0.0)
+}
+
+fn is_flat(steps: &[Step]) -> bool {
+    steps.iter().filter(|step| step.is_usual()).all(|step| step.change() == 0.0)
 }
 
 fn greatest(steps: &[Step], of: impl Fn(&Step) -> f64) -> f64 {
@@ -261,7 +308,8 @@ mod tests {
     use super::*;
 
     fn verdict(misfit: impl Fn(f64) -> f64, at: f64, slope: f64) -> Verdict {
-        let claim = Claim { misfit: misfit(at), slope, size: slope.abs(), noise: 0.0 };
+        let claim =
+            Claim { misfit: misfit(at), slope, size: slope.abs(), noise: 0.0, loosest_solve: 0.0 };
         sweep(claim, true, |step| Ok(Some(misfit(at + step)).filter(|x| x.is_finite())))
             .unwrap()
             .verdict
@@ -307,6 +355,27 @@ mod tests {
             assert_eq!(verdict(misfit, 0.0, 0.0), Verdict::Right);
         }
         assert_eq!(verdict(|_| 3.0, 0.0, 1.0), Verdict::Wrong);
+    }
+
+    #[test]
+    fn no_constant_passes_a_wrong_slope() {
+        for constant in (0..=14).map(|power| 10f64.powi(power)) {
+            assert_ne!(verdict(|p| constant + p.sin(), 0.5, 0.0), Verdict::Right, "{constant}");
+            assert_ne!(verdict(|p| constant + p + p.sin(), 0.5, 1.0), Verdict::Right, "{constant}");
+        }
+    }
+
+    #[test]
+    fn a_slope_that_has_vanished_is_held_against_those_beside_it() {
+        for least in [0.0, 1.0, 1e3] {
+            for off in (3..=16).map(|power| 10f64.powi(-power)) {
+                let misfit = |p: f64| least + (p.exp() - 1f64.exp()).powi(2);
+                let at = 1.0 + off;
+                let slope = 2.0 * (at.exp() - 1f64.exp()) * at.exp();
+                assert_eq!(verdict(misfit, at, slope), Verdict::Right, "{least}, {off}");
+                assert_eq!(verdict(misfit, at, slope + 1e-4), Verdict::Wrong, "{least}, {off}");
+            }
+        }
     }
 
     #[test]

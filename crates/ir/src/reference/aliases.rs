@@ -20,16 +20,21 @@ pub struct Aliases(BTreeMap<Arc<str>, (Run, Arc<str>)>);
 impl Aliases {
     pub fn of(program: &ClassedProgram) -> Self {
         let Some(reference) = &program.reference else { return Self::default() };
-        let mut names = BTreeSet::from_iter(program.inputs.keys());
+        let mut names = BTreeSet::from_iter(program.inputs.keys().cloned());
         for rank in &reference.ranks {
             rank.main.visit(&mut |Inst { op, .. }| {
                 if let Op::Record { output, .. } = op {
-                    names.insert(output);
+                    names.extend([output.clone(), Self::of_magnitudes(output)]);
                 }
             });
         }
-        let of_run = |run: Run| names.iter().map(move |&x| (run.alias(x), (run, x.clone())));
+        let of_run = |run: Run| names.iter().map(move |x| (run.alias(x), (run, x.clone())));
         Self(reference.runs().flat_map(of_run).collect())
+    }
+
+    /// The output in which a reference records the magnitudes of another's terms.
+    pub fn of_magnitudes(output: &str) -> Arc<str> {
+        format!("../the terms of {output}").into()
     }
 
     /// The later run that has this name, unless it is the job's own.

@@ -1,12 +1,11 @@
 //! Makes one program of a job and the runs that it is compared with. The job's ranks do their own
-//! work, and then the first of them do that of each later run. A reference on more ranks is for a
-//! budget that the job's own run fills, so each later run then has ranks of its own.
+//! work, and then the first of them do that of each later run.
 
+use super::magnitudes;
 use super::team::{Team, idle, time_loops};
 use crate::*;
 use rayon::prelude::*;
 use std::borrow::Cow;
-use std::ops::Range;
 
 /// Keeps a later run's messages apart from the job's, and from the other runs'.
 const APART: u64 = 0x7265_6665_7265_6e63;
@@ -15,17 +14,13 @@ impl ClassedProgram {
     /// The verified program as it runs, with the later runs after it.
     pub fn joined(&self) -> Cow<'_, Self> {
         let Some(reference) = &self.reference else { return Cow::Borrowed(self) };
-        let (ranks, teams) = (self.joined_ranks(), self.teams());
+        let (ranks, teams) = (self.ranks.len(), self.teams());
         let join = |rank| {
-            let job = Team { members: 0..self.ranks.len(), ranks };
-            let mut program = job.members.contains(&rank).then(|| self.rank(rank));
-            let main = program.as_mut().map(|own| std::mem::take(&mut own.main));
-            let mut program = program.unwrap_or_default();
-            job.append(main, &self.classes[0].main, &mut program);
-            for (run, members) in teams.iter().cloned() {
-                let own = members.contains(&rank).then(|| {
-                    let own = reference.edited_for(run, self.rank_of(run, rank - members.start));
-                    run.moved_into(&mut program.tables, own, members.len())
+            let mut program = self.rank(rank);
+            for &(run, members) in &teams {
+                let own = (rank < members).then(|| {
+                    let own = reference.edited_for(run, self.rank_of(run, rank));
+                    run.moved_into(&mut program.tables, own, members)
                 });
                 // A loop of no steps makes each run begin and end its own phases.
                 idle(&mut program, 0, 1, false);
@@ -43,21 +38,10 @@ impl ClassedProgram {
         )
     }
 
-    /// The later runs, each with the ranks of the joined program that make it.
-    pub fn teams(&self) -> Vec<(Run, Range<usize>)> {
-        let (ranks, mut end) = (self.ranks.len(), self.ranks.len());
-        let Some(reference) = &self.reference else { return Vec::new() };
-        let team = |run| {
-            let size = self.division_of(run).map_or(ranks, <[_]>::len);
-            end += size;
-            (run, if reference.ranks.len() > ranks { end - size..end } else { 0..size })
-        };
-        reference.runs().map(team).collect()
-    }
-
-    /// How many ranks the joined program has.
-    pub fn joined_ranks(&self) -> usize {
-        self.teams().iter().map(|(_, team)| team.end).fold(self.ranks.len(), usize::max)
+    /// The later runs, each with how many of the first ranks make it.
+    pub fn teams(&self) -> Vec<(Run, usize)> {
+        let team = |run| (run, self.division_of(run).map_or(self.ranks.len(), <[_]>::len));
+        self.reference.iter().flat_map(Reference::runs).map(team).collect()
     }
 
     /// One of a later run's ranks, as it was traced.
@@ -70,7 +54,6 @@ impl ClassedProgram {
         let reference = self.reference.as_ref()?;
         match run {
             Run::Reference => Some(&reference.ranks),
-            Run::Serial => Some(&reference.serial.as_ref()?.ranks),
             Run::OwnTerms => None,
         }
     }
@@ -103,10 +86,12 @@ impl Reference {
         let is_own = |site: Site| self.own_lines.contains(&rank.tables.sites[site.line as usize]);
         retain(&mut rank.main, &|inst| match inst.op {
             Op::AddMisfit => is_own(inst.site) == (run == Run::OwnTerms),
-            Op::Record { .. } => run == Run::Reference,
-            Op::Check { .. } => matches!(run, Run::Reference | Run::Serial),
+            Op::Record { .. } | Op::Check { .. } => run == Run::Reference,
             _ => true,
         });
+        if run == Run::Reference {
+            magnitudes::add_to(&mut rank);
+        }
         rank
     }
 }

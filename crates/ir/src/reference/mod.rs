@@ -1,17 +1,18 @@
-//! A second division of a job among other ranks, whose answer the job's must agree with.
+//! A second division of a job among fewer ranks, whose answer the job's must agree with.
 //!
 //! They run as one program, which `join` makes. So schedules, checkpoints and recoveries cover both,
 //! and know of neither.
 
 mod aliases;
-mod fallback;
+mod gap;
 mod join;
+mod magnitudes;
 mod rank_check;
 mod released;
 mod team;
 
 pub use aliases::Aliases;
-pub use fallback::Fallbacks;
+pub use gap::{Agreement, Gap};
 pub use rank_check::{OutputStanding, RankCheck, Standing};
 
 use crate::*;
@@ -19,20 +20,13 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// The shortfall of a job that has no room or no time for one rank.
-pub const TOO_LARGE: &str = "for which it is too large";
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reference {
     #[serde(deserialize_with = "crate::classes::one_for_a_rank")]
     pub ranks: Vec<RankProgram>,
     /// Where to look if the answers differ.
     pub advice: Arc<str>,
-    /// Divisions among more and more ranks. A job takes the first that it has the memory for. The
-    /// last may have more ranks than the job.
-    #[serde(default)]
-    pub fallbacks: Vec<Division>,
-    /// The lines whose terms are each rank's own. The reference takes them from the job's ranks.
+    /// The lines whose terms are not compared. The reference takes them from the job's ranks.
     #[serde(default)]
     pub own_lines: Vec<Arc<str>>,
     /// The messages of the model's own checks. They may fail in a later run and not end the job, since
@@ -41,15 +35,9 @@ pub struct Reference {
     pub excused_checks: BTreeSet<Arc<str>>,
     #[serde(default)]
     pub tolerance: RankTolerance,
-    /// The model on one rank, if a job that has fallen back still has room for its forward run.
-    #[serde(skip)]
-    pub serial: Option<Division>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Division {
-    #[serde(deserialize_with = "crate::classes::one_for_a_rank")]
-    pub ranks: Vec<RankProgram>,
+    /// Whether the user has accepted a comparison of the misfit and the outputs alone.
+    #[serde(default)]
+    pub is_forward: bool,
 }
 
 /// How far two divisions may be apart, relative to the L2 norm.
@@ -67,27 +55,36 @@ impl Default for RankTolerance {
     }
 }
 
+impl RankTolerance {
+    /// The note that has the greatest tolerance of a model's solvers.
+    pub const LOOSEST_SOLVE: &str = "loosest solve";
+
+    /// The library's solvers take the same turns on any ranks, so they loosen nothing in the misfit.
+    /// But the division rounds the cotangents that they are given.
+    pub fn with_solvers(loosest: f64) -> Self {
+        let usual = Self::default();
+        Self { gradient: usual.gradient.max(loosest), ..usual }
+    }
+}
+
 /// What may follow the job's own run.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Run {
-    /// The model on fewer ranks, without the terms that are each rank's own.
+    /// The model on fewer ranks, without the terms that are not compared.
     Reference,
     /// The job again, with only those terms.
     OwnTerms,
-    /// The model on one rank, with no gradient, beside a reference that has more.
-    Serial,
 }
 
 impl Run {
-    pub const COUNT: usize = 3;
+    pub const COUNT: usize = 2;
 }
 
 impl Reference {
     /// In their order.
     pub fn runs(&self) -> impl Iterator<Item = Run> + use<> {
         let own = (!self.own_lines.is_empty()).then_some(Run::OwnTerms);
-        let serial = self.serial.is_some().then_some(Run::Serial);
-        [serial, Some(Run::Reference), own].into_iter().flatten()
+        [Run::Reference].into_iter().chain(own)
     }
 
     /// What a result says if the two agree. The `shortfall` is why this is no run on one rank, or
@@ -120,13 +117,6 @@ impl Reference {
             false => RankCheck { text: format!("{own}. The rest is {check}").into(), ..check },
         }
     }
-
-    /// Moves on to the next division, if there is one.
-    pub fn fall_back(&mut self) {
-        if !self.fallbacks.is_empty() {
-            self.ranks = self.fallbacks.remove(0).ranks;
-        }
-    }
 }
 
 /// Prints as ``the output `a` `` or ``the outputs `a`, `b` ``.
@@ -154,6 +144,21 @@ impl ClassedProgram {
         if program.reference.take().is_some() {
             let text = "not compared, since the comparison was turned off";
             Standing::Waived.saying(text).note_in(&mut program.notes);
+        }
+        program
+    }
+
+    /// The program with only a forward run of its reference, which holds no snapshots.
+    pub fn compared_forward(&self) -> Self {
+        let mut program = self.clone();
+        if let Some(reference) = program.reference.as_mut().filter(|it| !it.is_forward) {
+            reference.is_forward = true;
+            let mut check = self.rank_check();
+            check.text = format!("not compared in its gradient. Its forward run is {check}").into();
+            if check.standing == Standing::Shown {
+                check.standing = Standing::Waived;
+            }
+            check.note_in(&mut program.notes);
         }
         program
     }

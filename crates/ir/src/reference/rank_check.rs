@@ -32,7 +32,7 @@ pub enum Standing {
     NoReference,
     /// The comparison shows less than one with the serial run would.
     Short,
-    /// There is no misfit, or every term is a rank's own.
+    /// Release 0.3.0 and earlier found no term to compare, and so looked at no output.
     NoSharedMisfit,
 }
 
@@ -40,8 +40,11 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[derive(strum::EnumString, strum::IntoStaticStr)]
 pub enum OutputStanding {
+    /// The model says that it changes with the rank count.
+    Own,
+    /// Release 0.3.0 and earlier did not compare it if the misfit was proved.
     Unproved,
-    /// The reference wrote other numbers.
+    /// Those releases saved it though the reference wrote other numbers.
     Differing,
 }
 
@@ -55,15 +58,11 @@ impl RankCheck {
     /// The note that names the first line which keeps a compared model from being proved.
     pub const LOST_AT: &str = "unproved_at";
 
-    /// Sets these outputs apart, and says so.
-    pub fn except(mut self, outputs: &[Arc<str>], standing: OutputStanding) -> Self {
+    /// Sets apart the outputs that are the ranks' own, and says so.
+    pub fn except(mut self, outputs: &[Arc<str>]) -> Self {
         if !outputs.is_empty() {
-            let words = match standing {
-                OutputStanding::Unproved => "but for",
-                OutputStanding::Differing => "which has other numbers for",
-            };
-            self.text = format!("{self}, {words} {}", outputs_text(outputs)).into();
-            self.exceptions.extend(outputs.iter().map(|output| (output.clone(), standing)));
+            self.text = format!("{self}, but for {}", outputs_text(outputs)).into();
+            self.exceptions.extend(outputs.iter().map(|name| (name.clone(), OutputStanding::Own)));
         }
         self
     }
@@ -73,14 +72,14 @@ impl RankCheck {
         self.text = format!("{self}. {sentence}").into();
     }
 
-    /// Whether an output is left unchecked only because the misfit needs no comparison.
+    /// Whether an output was left unchecked by an earlier release.
     pub fn passes_over(&self, output: &str) -> bool {
         self.standing == Standing::NoSharedMisfit
             || self.exceptions.get(output) == Some(&OutputStanding::Unproved)
     }
 
-    pub fn differs_in(&self, output: &str) -> bool {
-        self.exceptions.get(output) == Some(&OutputStanding::Differing)
+    pub fn is_own(&self, output: &str) -> bool {
+        self.exceptions.get(output) == Some(&OutputStanding::Own)
     }
 
     /// That of a program on so many ranks, or of its result.

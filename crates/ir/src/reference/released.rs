@@ -38,8 +38,7 @@ fn standing(text: &str) -> Standing {
 impl Reference {
     /// It marked an excused check by a NUL before its message.
     pub(crate) fn convert_released_checks(&mut self) {
-        let fallbacks = self.fallbacks.iter_mut().flat_map(|division| &mut division.ranks);
-        for rank in self.ranks.iter_mut().chain(fallbacks) {
+        for rank in &mut self.ranks {
             each_mut(&mut rank.main, &mut |inst| {
                 if let Op::Check { message } = &mut inst.op
                     && let Some(said) = message.strip_prefix('\0')
@@ -54,7 +53,7 @@ impl Reference {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Notes, RankCheck};
+    use crate::{Notes, OutputStanding, RankCheck};
 
     #[test]
     fn a_program_from_before_the_comparison_falls_short() {
@@ -80,7 +79,8 @@ mod tests {
                 String::from_iter(outputs.clone().filter(|x| check.passes_over(x))),
                 unchecked
             );
-            assert_eq!(String::from_iter(outputs.filter(|x| check.differs_in(x))), differing);
+            let differs = |x: &&str| check.exceptions.get(*x) == Some(&OutputStanding::Differing);
+            assert_eq!(String::from_iter(outputs.filter(differs)), differing);
         }
     }
 }

@@ -1,16 +1,15 @@
 //! Puts a run on some of a joined program's ranks. The others go through its loops with no work.
 
+use crate::classes::each_mut;
 use crate::*;
-use rustc_hash::FxHashMap;
-use std::ops::Range;
 
 /// Where the ranks that have no part in a loop learn that it has stopped early.
 const STOPS: Context = Context(0x7374_6f70_7065_6421);
 const DISAGREEMENT: &str = "this rank stops the time loop, but another goes on";
 
-/// The `members` among so many `ranks`.
+/// The first `members` of so many `ranks`.
 pub(super) struct Team {
-    pub members: Range<usize>,
+    pub members: usize,
     pub ranks: usize,
 }
 
@@ -21,11 +20,14 @@ impl Team {
             return time_loops(first)
                 .for_each(|(steps, stride, may_stop)| idle(program, steps, stride, may_stop));
         };
-        if self.members.len() < self.ranks {
+        if self.members < self.ranks {
             let tables = &mut program.tables;
-            let all = Group::Only(self.members.clone().map(|rank| Rank(rank as u32)).collect());
-            let (first_rank, known) = (self.members.start as u32, FxHashMap::default());
-            Renumbering { tables, all, first: first_rank, known }.block(&mut own);
+            let all = Group::Only((0..self.members as u32).map(Rank).collect());
+            each_mut(&mut own, &mut |inst| {
+                if let Op::StartSum { group: group @ Group::All, .. } = &mut inst.op {
+                    *group = all.clone();
+                }
+            });
             let loops = own.insts.iter_mut().filter(|inst| matches!(inst.op, Op::TimeLoop { .. }));
             for (inst, (.., may_stop)) in loops.zip(time_loops(first)) {
                 for body in inst.op.blocks_mut().filter(|_| may_stop) {
@@ -71,58 +73,6 @@ fn may_stop(body: &Block) -> bool {
     !body.insts.iter().any(goes_on)
 }
 
-/// Turns the ranks that a run names into those of the joined program.
-struct Renumbering<'a> {
-    tables: &'a mut Tables,
-    all: Group,
-    first: u32,
-    /// Planning follows only the peers that are constants.
-    known: FxHashMap<Value, f64>,
-}
-
-impl Renumbering<'_> {
-    fn block(&mut self, block: &mut Block) {
-        let by = f64::from(self.first);
-        for mut inst in std::mem::take(&mut block.insts) {
-            inst.op.blocks_mut().for_each(|nested| self.block(nested));
-            let mut to = Writer(self.tables, &mut block.insts, inst.site);
-            let peer = match &mut inst.op {
-                Op::StartSum { group: group @ Group::All, .. } => {
-                    *group = self.all.clone();
-                    None
-                }
-                _ if self.first == 0 => None,
-                Op::StartSum { group: Group::Only(members), .. } => {
-                    *members = members.iter().map(|rank| Rank(rank.0 + self.first)).collect();
-                    None
-                }
-                Op::Const(numbers) if numbers.len() == 1 => {
-                    self.known.insert(inst.outs[0], numbers[0]);
-                    None
-                }
-                Op::Send(_) => Some(&mut inst.args[1]),
-                Op::Post { .. } | Op::Probe { .. } => Some(&mut inst.args[0]),
-                _ => None,
-            };
-            if let Some(peer) = peer {
-                *peer = match self.known.get(peer) {
-                    Some(&rank) => to.number(if rank < 0.0 { rank } else { rank + by }, DType::Int),
-                    None => to.moved(*peer, by),
-                };
-            }
-            if self.first > 0 && matches!(inst.op, Op::Wait(_) | Op::Probe { .. }) {
-                let given = to.0.new_value(Type::scalar(DType::Int));
-                let source = std::mem::replace(&mut inst.outs[1], given);
-                to.1.push(inst);
-                let args = vec![to.moved(given, -by)];
-                to.1.push(Inst { op: Op::Reshape, args, outs: vec![source], site: to.2 });
-            } else {
-                to.1.push(inst);
-            }
-        }
-    }
-}
-
 /// Adds instructions on single numbers.
 struct Writer<'a>(&'a mut Tables, &'a mut Vec<Inst>, Site);
 
@@ -135,14 +85,6 @@ impl Writer<'_> {
 
     fn number(&mut self, x: f64, dtype: DType) -> Value {
         self.emit(Op::Const([x].into()), &[], dtype)
-    }
-
-    /// `ANY` and `NOBODY` stay as they are.
-    fn moved(&mut self, rank: Value, by: f64) -> Value {
-        let [zero, by] = [0.0, by].map(|x| self.number(x, DType::Int));
-        let is_none = self.emit(Op::Binary(Binary::Less), &[rank, zero], DType::Bool);
-        let moved = self.emit(Op::Binary(Binary::Add), &[rank, by], DType::Int);
-        self.emit(Op::Select, &[is_none, rank, moved], DType::Int)
     }
 
     fn on_any_rank(&mut self, flag: Value) -> Value {

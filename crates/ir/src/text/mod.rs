@@ -49,14 +49,12 @@ impl Display for Program {
         };
         print(f, &self.ranks)?;
         let Some(reference) = &self.reference else { return Ok(()) };
-        let Reference { ranks, advice, fallbacks, own_lines, tolerance, .. } = reference;
+        let Reference { ranks, advice, own_lines, tolerance, is_forward, .. } = reference;
         let excused = Vec::from_iter(&reference.excused_checks);
         write!(f, "\nreference {advice:?} own {own_lines:?} excused {excused:?} ")?;
-        writeln!(f, "misfit {:?} gradient {:?}", tolerance.misfit, tolerance.gradient)?;
-        print(f, ranks)?;
-        fallbacks
-            .iter()
-            .try_for_each(|x| writeln!(f, "\nfallback").and_then(|()| print(f, &x.ranks)))
+        write!(f, "misfit {:?} gradient {:?}", tolerance.misfit, tolerance.gradient)?;
+        writeln!(f, "{}", if *is_forward { " forward" } else { "" })?;
+        print(f, ranks)
     }
 }
 
@@ -157,16 +155,13 @@ impl std::str::FromStr for Program {
                         own_lines,
                         excused_checks: excused.iter().cloned().collect(),
                         tolerance: RankTolerance { misfit, gradient },
-                        ..Default::default()
+                        is_forward: from.take("forward"),
+                        ranks: Vec::new(),
                     });
-                }
-                "fallback" if let Some(reference) = &mut program.reference => {
-                    reference.fallbacks.push(Default::default())
                 }
                 "rank" => {
-                    let ranks = program.reference.as_mut().map_or(&mut program.ranks, |x| {
-                        x.fallbacks.last_mut().map_or(&mut x.ranks, |last| &mut last.ranks)
-                    });
+                    let ranks =
+                        program.reference.as_mut().map_or(&mut program.ranks, |x| &mut x.ranks);
                     from.expect(&ranks.len().to_string())?;
                     let mut bounds = std::collections::BTreeMap::new();
                     while from.take("bound") {

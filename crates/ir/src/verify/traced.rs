@@ -29,13 +29,9 @@ pub(super) struct Job<'a> {
 
 impl<'a> Job<'a> {
     pub fn verify_reference(self, reference: Option<&'a Reference>) -> Result<(), VerifyError> {
-        let Some(Reference { ranks, fallbacks, .. }) = reference else { return Ok(()) };
-        [ranks].into_iter().chain(fallbacks.iter().map(|x| &x.ranks)).try_for_each(|ranks| {
-            require!(ranks.len() != self.ranks, Malformed, "a reference must have other ranks");
-            let fits = ranks.len() < self.ranks || 2 * (ranks.len() + self.ranks) <= MAX_RANKS;
-            require!(fits, Limit, "a job and its references have at most {MAX_RANKS} ranks");
-            Self { ranks: ranks.len(), ..self }.verify(&Vec::from_iter(ranks.iter().enumerate()))
-        })
+        let Some(Reference { ranks, .. }) = reference else { return Ok(()) };
+        require!(ranks.len() < self.ranks, Malformed, "a reference must have fewer ranks");
+        Self { ranks: ranks.len(), ..self }.verify(&Vec::from_iter(ranks.iter().enumerate()))
     }
 
     pub fn verify_blocks(self, blocks: &'a Blocks) -> Result<(), VerifyError> {

@@ -1,13 +1,13 @@
-//! Whether a trace on fewer ranks is the whole model, or only a part such as its server or the first
-//! member of its ensemble.
+//! Whether fewer ranks read all that some terms are made from. If they lack some of what the ranks'
+//! own terms need, they are only the first members of an ensemble.
 
-use super::{Sources, Trace, own};
-use ebbtide_ir::{Op, Pick, Span};
+use super::{Source, Sources, Trace, own};
+use ebbtide_ir::{Op, Pick, Span, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
 pub(super) struct Coverage {
-    /// By input and axis, the indices that some rank may read, unless only for a term of its own.
+    /// By input and axis, the indices that some rank may read for those terms.
     read: FxHashMap<(Arc<str>, usize), Vec<bool>>,
     /// The inputs that every rank reads whole. Those are no member's or component's data, and fewer
     /// ranks may do without them, as one does without an ordering of the cells.
@@ -15,16 +15,44 @@ pub(super) struct Coverage {
 }
 
 impl Coverage {
-    pub fn of(trace: &Trace) -> Self {
-        let (Trace { program, recorders, marks }, mut picks) = (trace, FxHashSet::default());
+    pub fn of_all(trace: &Trace) -> Self {
+        Self::of(trace, &[])
+    }
+
+    /// Of the terms that are each rank's own, or of the others.
+    pub fn of_terms(trace: &Trace, are_own: bool) -> Self {
+        let each = trace.program.ranks.iter().zip(&trace.marks).map(|(rank, marks)| {
+            let (mut terms, mut choices, mut sent) = (Vec::new(), Vec::new(), Vec::new());
+            rank.main.visit(&mut |inst| match &inst.op {
+                Op::AddMisfit if own::is_own(inst, marks) == are_own => terms.push(inst.args[0]),
+                Op::When { .. } => choices.push(inst.args[0]),
+                Op::TimeLoop { body, .. } => choices.push(body.results[0]),
+                Op::Repeat { body, .. } => choices.extend([inst.args[0], body.results[0]]),
+                op if op.communicates() => sent.extend(&inst.args),
+                _ => {}
+            });
+            let sources = Sources::new(rank);
+            let [terms, choices, sent] = [terms, choices, sent].map(|x| leading_to(&sources, x));
+            let has_mail = terms.iter().any(|&value| matches!(sources[value], Source::Opaque));
+            (&terms | &choices, sent, has_mail)
+        });
+        let each = Vec::from_iter(each);
+        let has_mail = each.iter().any(|&(.., has_mail)| has_mail);
+        let needed =
+            each.into_iter().map(|(own, sent, _)| if has_mail { &own | &sent } else { own });
+        Self::of(trace, &Vec::from_iter(needed))
+    }
+
+    /// Of the reads that each rank has `needed`, or with an empty list of all.
+    fn of(trace: &Trace, needed: &[FxHashSet<Value>]) -> Self {
+        let (Trace { program, recorders, .. }, mut picks) = (trace, FxHashSet::default());
         let mut common = FxHashSet::from_iter(program.inputs.keys().cloned());
-        for ((rank, recorder), marks) in program.ranks.iter().zip(recorders).zip(marks) {
+        for (nth, (rank, recorder)) in program.ranks.iter().zip(recorders).enumerate() {
             let mut whole = FxHashSet::default();
-            let private = own::private_values(rank, marks);
             let sources = std::cell::LazyCell::new(|| Sources::new(rank));
             rank.main.visit(&mut |inst| {
                 let Op::Read { input, selection } = &inst.op else { return };
-                if private.contains(&inst.outs[0]) {
+                if needed.get(nth).is_some_and(|needed| !needed.contains(&inst.outs[0])) {
                     return;
                 }
                 let shape = &program.inputs[input].shape;
@@ -62,21 +90,22 @@ impl Coverage {
         Self { read, common }
     }
 
-    /// Whether a trace reads all of this, and has both ends of its messages.
+    /// Whether a trace reads all of this.
     pub fn is_met_by(&self, trace: &Trace) -> bool {
-        let (mut sent, mut awaited) = (FxHashSet::default(), FxHashSet::default());
-        for rank in &trace.program.ranks {
-            rank.main.visit(&mut |inst| match inst.op {
-                Op::Send(channel) => _ = sent.insert(channel.context),
-                Op::Post { channel, .. } => _ = awaited.insert(channel.context),
-                _ => {}
-            });
-        }
-        let Self { read, .. } = Self::of(trace);
+        let Self { read, .. } = Self::of_all(trace);
         let is_read = |(axis, wanted): (&(Arc<str>, usize), &Vec<bool>)| match read.get(axis) {
             Some(read) => wanted.iter().zip(read).all(|(wanted, read)| read >= wanted),
             None => self.common.contains(&axis.0),
         };
-        sent == awaited && self.read.iter().all(is_read)
+        self.read.iter().all(is_read)
     }
+}
+
+fn leading_to(sources: &Sources, ends: Vec<Value>) -> FxHashSet<Value> {
+    let mut found = FxHashSet::default();
+    sources.walk(ends, |value, source| {
+        found.insert(value);
+        source.inputs().to_vec()
+    });
+    found
 }

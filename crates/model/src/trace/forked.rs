@@ -65,7 +65,7 @@ fn prove(
     let serial = super::retrace(job, 1, round)?;
     lock(&job.notices).clear();
     let Ok(mut serial) = serial else { return Ok(None) };
-    let [_, terms] = own::lines_of_terms(&serial);
+    let [_, terms, _] = own::lines_of_terms(&serial);
     if terms.is_empty() || standing::settle(&mut serial).is_err() {
         return Ok(None);
     }

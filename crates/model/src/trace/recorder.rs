@@ -35,7 +35,7 @@ pub(crate) struct Recorder {
     pub loosest_solve: f64,
     /// The greatest that the model has stated for the comparison.
     pub rank_tolerance: Option<f64>,
-    pub compares_outputs: bool,
+    pub own_outputs: rustc_hash::FxHashSet<Arc<str>>,
     /// In a time loop, the number of the step, and how many it takes.
     pub step: Option<(Traced, u64)>,
     /// The communicators that `split` has given this rank, each with its size.
@@ -76,7 +76,7 @@ impl Recorder {
             checks: Default::default(),
             loosest_solve: 0.0,
             rank_tolerance: None,
-            compares_outputs: false,
+            own_outputs: Default::default(),
             step: None,
             teams: Vec::new(),
             tie_counts: Default::default(),

@@ -2,7 +2,6 @@
 //! job makes as it runs, or nothing, which its result then says.
 
 mod comparing;
-mod fallbacks;
 mod fewest;
 mod series;
 mod ties;
@@ -12,10 +11,7 @@ use super::{Aim, Trace, lift, own, proof};
 use crate::{Error, Grid};
 use ebbtide_ir::*;
 use fewest::Search;
-
-/// The most ranks that are tried for a model that cannot be traced whole on fewer. A job of no more
-/// is compared with its fewest, however long that takes.
-const FEW: usize = 4;
+use std::collections::BTreeSet;
 
 /// Traces the model again on so many ranks. A model need not have been written for them, and the
 /// inner error is how it then fails. The outer one ends all tracing.
@@ -23,27 +19,24 @@ pub(super) type Retrace<'a> = dyn FnMut(usize) -> Result<Result<Trace, String>, 
 
 /// Makes shared terms count once and ties share alike, and gives the program its reference and its note.
 pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Result<Hashes, Error> {
-    let (ranks, [own_lines, lines]) = (job.program.ranks.len(), own::lines_of_terms(job));
-    let Search { mut fewest, part, obstacle } = match own_lines.len() + lines.len() {
-        0 => Search::default(),
-        _ => fewest::search(job, retrace)?,
-    };
-    let has_part = part.is_some();
-    let Findings { edits, hashes, objection, doubt, has_members, rows_left_over } =
-        terms::examine(job, fewest.as_ref(), part.as_ref())?;
-    fewest = fewest.filter(|_| !has_members);
+    let loosest = Some(comparing::loosest_solve(&job.recorders)).filter(|&it| it > 0.0);
+    let note = loosest.map(|it| (RankTolerance::LOOSEST_SOLVE.into(), format!("{it:e}").into()));
+    job.program.notes.extend(note);
+    let Search { mut fewest, lacks_members, obstacle } = fewest::search(job, retrace)?;
+    let Findings { edits, hashes, objection, doubt, own_copies } =
+        terms::examine(job, fewest.as_ref())?;
     if let Some(doubt) = doubt {
         return Err(Error::Job(doubt));
-    } else if let Some(line) = rows_left_over.filter(|_| fewest.is_none() && !lines.is_empty()) {
-        return Err(refusal(format!("{line}: {ROWS_LEFT_OVER}")));
     }
-    let reference = fewest.as_mut().filter(|_| !lines.is_empty());
-    let of_fewest = reference.map(settle).transpose()?.flatten();
+    for (trace, copies) in [&mut *job].into_iter().chain(&mut fewest).zip(own_copies) {
+        own::exempt(trace, |rank, term| lacks_members || copies.contains(&(rank, term)));
+    }
+    let of_fewest = fewest.as_mut().map(settle).transpose()?.flatten();
     edits.apply(&mut job.program);
     series::even_out(&mut job.program, &hashes);
     let has_grid = job.recorders.iter().any(|rank| Grid::first_of(rank).is_some());
     if has_grid && !matches!(aim, Aim::PlainRanks) {
-        job.program.blocks = blocks(job, fewest.as_ref().filter(|_| !lines.is_empty()), retrace)?;
+        job.program.blocks = blocks(job, fewest.as_ref(), retrace)?;
     }
     if let (Aim::Blocks(review), Blocks::Whole(_)) = (aim, &job.program.blocks)
         && let Some(obstacle) = review(&job.program)
@@ -52,52 +45,49 @@ pub(super) fn establish(job: &mut Trace, aim: Aim, retrace: &mut Retrace) -> Res
     }
     let is_whole = matches!(job.program.blocks, Blocks::Whole(_));
 
-    let check = match (fewest, lines.first()) {
+    let both = || [&*job].into_iter().chain(&fewest);
+    let outputs = BTreeSet::from_iter(both().flat_map(|trace| own::outputs(trace).into_keys()));
+    let declared = own::own_outputs(job, fewest.as_ref());
+    let is_map = |name: &str| fewest.is_some() && !is_whole && own::holds_rank_numbers(job, name);
+    let (own_outputs, outputs): (Vec<_>, Vec<_>) =
+        outputs.into_iter().partition(|x| lacks_members || declared.contains(x) || is_map(x));
+    let lines = Vec::from_iter(both().map(own::lines_of_terms));
+    let [own_lines, mut terms, records] =
+        [0, 1, 2].map(|kind| lines.iter().flat_map(move |lines| &lines[kind]).cloned());
+    let own_lines = Vec::from_iter(BTreeSet::from_iter(own_lines));
+    let line = terms.next().or(records.take(outputs.len()).next());
+
+    let check = match (fewest, line) {
         (Some(_), Some(_)) if is_whole => Standing::Shown.saying(PROVED),
-        (Some(fewest), Some(line)) => {
+        (Some(mut fewest), Some(line)) => {
             let mut reference = Reference { own_lines, ..Reference::default() };
-            let proof = proof::prove(job, &fewest);
-            if let Ok(outputs) = &proof
-                && (outputs.is_empty() || !own::compares_outputs(job))
-            {
-                let proved = Standing::Shown.saying(PROVED);
-                reference.but_for_own(proved.except(outputs, OutputStanding::Unproved))
-            } else if let Some(objection) = of_fewest {
-                return Err(refusal(objection));
-            } else {
-                let loss = proof.err().flatten();
-                job.program.notes.extend(loss.map(|line| (RankCheck::LOST_AT.into(), line)));
-                let looks_wrong = objection.is_some();
-                let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
-                reference.advice = format!("{advice}. {OTHER_MODEL}").into();
-                let others = fallbacks::other_cuts(job, &fewest, looks_wrong, retrace)?;
-                // Another count may share a mistake, so a job that looks wrong has all the time.
-                let has_deadline = ranks > FEW && !looks_wrong;
-                let shortfall = match has_part {
-                    true => Some(ONLY_A_PART),
-                    false => share_a_team(job, &fewest).then_some(SAME_TEAM),
-                };
-                let divisions = [fewest].into_iter().chain(others).map(|mut trace| {
-                    ties::count(&mut trace);
-                    trace
-                });
-                comparing::attach(job, reference, divisions, has_deadline, shortfall)
-            }
+            let check = match proof::prove(job, &fewest, &own_outputs) {
+                Ok(()) => reference.but_for_own(Standing::Shown.saying(PROVED)),
+                Err(_) if let Some(objection) = of_fewest => return Err(refusal(objection)),
+                Err(loss) => {
+                    job.program.notes.extend(loss.map(|line| (RankCheck::LOST_AT.into(), line)));
+                    let advice = objection.unwrap_or_else(|| format!("{line}: {ADVICE}"));
+                    reference.advice = format!("{advice}. {OTHER_MODEL}").into();
+                    ties::count(&mut fewest);
+                    comparing::attach(job, reference, fewest)
+                }
+            };
+            check.except(&own_outputs)
         }
         _ if let Some(objection) = objection => return Err(refusal(objection)),
-        _ if ranks == 1 => return Ok(hashes),
+        _ if job.program.ranks.len() == 1 => return Ok(hashes),
         (_, None) if own_lines.is_empty() => {
-            Standing::NoSharedMisfit.saying("nothing to compare, since the model has no misfit")
+            Standing::Waived.saying("nothing to compare, since the model has no misfit")
         }
-        (_, None) => Standing::NoSharedMisfit
+        (_, None) => Standing::Waived
             .saying("not compared, since the model says that its terms are each rank's own"),
-        _ if !own_lines.is_empty() => Standing::Waived.saying(
-            "not compared, since fewer ranks cannot do the terms that are not each rank's own",
-        ),
-        _ => Standing::NoReference.saying(match obstacle {
-            Some(why) => format!("not compared with fewer ranks, on which the model fails: {why}"),
-            None => "not compared with fewer ranks, which do only a part of the model".into(),
-        }),
+        _ => match obstacle.filter(|_| !lacks_members) {
+            Some(why) => Standing::NoReference
+                .saying(format!("not compared with fewer ranks, on which the model fails: {why}")),
+            None => Standing::Waived.saying(
+                "not compared, since fewer ranks cannot do the terms that are not each rank's own",
+            ),
+        },
     };
     ties::count(job);
     check.note_in(&mut job.program.notes);
@@ -116,26 +106,17 @@ fn blocks(job: &Trace, fewest: Option<&Trace>, retrace: &mut Retrace) -> Result<
 /// Makes the reference's shared terms count once, and gives any objection to them. A doubt is none,
 /// since the comparison checks what comes of it.
 pub(super) fn settle(fewest: &mut Trace) -> Result<Option<String>, Error> {
-    let Findings { edits, hashes, objection, .. } = terms::examine(fewest, None, None)?;
+    let Findings { edits, hashes, objection, .. } = terms::examine(fewest, None)?;
     edits.apply(&mut fewest.program);
     series::even_out(&mut fewest.program, &hashes);
     Ok(objection)
 }
 
-/// Whether some team has several ranks, and as many in both, so that a comparison shows nothing of it.
-fn share_a_team(job: &Trace, fewest: &Trace) -> bool {
-    let has = |team| job.recorders.iter().any(|rank| rank.teams.contains(team));
-    fewest.recorders.iter().flat_map(|rank| &rank.teams).any(|team| team.1 > 1 && has(team))
-}
-
-const SAME_TEAM: &str = "nor with another size of one of its teams";
 pub(super) const PROVED: &str = "proved to be that of one rank";
-const ONLY_A_PART: &str = "which does only a part of the model";
-const ROWS_LEFT_OVER: &str = "each rank takes the row with its number, and rows are left over, so the misfit \
-    changes with the rank count. Run one rank for each row, or share the rows out";
-const OTHER_MODEL: &str = "If one rank is only a part of the model, such as its server, begin with \
-    `assert comm.size > 1`. Only if all fewer ranks run another model, as with a partition that was made for one \
-    rank count, trace it with `compare=False`";
+const OTHER_MODEL: &str = "If fewer ranks do only a part of the model, such as its server, the first members of an \
+    ensemble or some shares of a partition file, say so: begin with `assert comm.size > 1`, or assert the count that \
+    it needs. Only a term that is meant to change with the rank count needs `add_misfit(x, compare=False)`, or in \
+    Rust `add_uncompared_misfit`";
 const ADVICE: &str = "among what leads to the misfit, look for a forgotten or wrong exchange, a boundary condition \
     that every rank applies to its own edge, a number that depends on the rank or on the size of its share, or a \
     custom rule that treats an edge or a share in a way of its own";

@@ -17,7 +17,7 @@ fn assert_gives(
         };
         let data = x(&[ranks, width(ranks)], &numbers(ranks * width(ranks)));
         assert_like_serial(ranks, &data, serial, |comm| {
-            add_own_misfit(traced_score(call(comm, own_row(comm))) * (comm.rank() + 1));
+            add_uncompared_misfit(traced_score(call(comm, own_row(comm))) * (comm.rank() + 1));
         });
     }
 }
@@ -126,7 +126,7 @@ fn scans() {
 
 #[test]
 fn a_product_with_a_zero_has_a_gradient() {
-    let outcome = gradient(3, &x(&[3], &[2.0, 0.0, 5.0]), |comm| {
+    let outcome = of_members(3, &x(&[3], &[2.0, 0.0, 5.0]), |comm| {
         add_misfit(comm.allreduce(own_row(comm), Product));
     });
     assert_result(&outcome, 0.0, &[0.0, 10.0, 0.0]);
@@ -227,9 +227,9 @@ fn ties_go_to_the_lowest_global_index_for_every_rank_count() {
         assert_eq!(outcome.outputs["where"].elements, [1.0, 2.0]);
     }
     let outcome =
-        gradient(7, &x(&[7], &values), |comm| add_misfit(comm.allreduce(own_row(comm), Min)));
+        of_members(7, &x(&[7], &values), |comm| add_misfit(comm.allreduce(own_row(comm), Min)));
     assert_result(&outcome, 1.0, &values.map(|x| f64::from(x == 1.0) / 3.0));
-    let outcome = gradient(7, &x(&[7], &values), |comm| {
+    let outcome = of_members(7, &x(&[7], &values), |comm| {
         let (own, index) = (own_row(comm), 60 - 10 * comm.rank());
         let [least, most] = [comm.iminloc(own, index), comm.imaxloc(own, index)];
         add_shared_misfit(least.wait().data + most.wait().data, comm);
@@ -241,7 +241,7 @@ fn ties_go_to_the_lowest_global_index_for_every_rank_count() {
 fn extremes_have_the_same_bits_however_many_there_are() {
     let rows = [[0.0, -0.0, 1.0, 2.0], [-0.0, 0.0, f64::NAN, f64::NEG_INFINITY], [0.0; 4]];
     for copies in [1, 2000] {
-        let outcome = gradient(3, &x(&[3], &[2.0, 5.0, 5.0]), |comm| {
+        let outcome = of_members(3, &x(&[3], &[2.0, 5.0, 5.0]), |comm| {
             let own = constant(DType::Float, &[4], &rows[comm.rank()]).broadcast_to(&[copies, 4]);
             let all = [Min, Max].map(|kind| comm.allreduce(own, kind).get(index![0]));
             record("extremes", stack(&all, 0));
@@ -286,7 +286,7 @@ fn split_communicators_order_ranks_by_key() {
 
 #[test]
 fn a_split_may_be_split_again_and_leave_ranks_out() {
-    let outcome = gradient(5, &x(&[5], &[1.0, 2.0, 3.0, 4.0, 5.0]), |world| {
+    let outcome = of_members(5, &x(&[5], &[1.0, 2.0, 3.0, 4.0, 5.0]), |world| {
         let Some(four) = world.split((world.rank() > 0).then_some(0), 0) else { return };
         let pair = four.split(Some(four.rank() as i64 / 2), 0).unwrap();
         add_misfit(pair.allreduce(own_row(world), Product));
@@ -299,7 +299,7 @@ fn a_split_may_be_split_again_and_leave_ranks_out() {
 fn barriers_keep_phases_apart() {
     let barriers: [fn(&Comm); 2] = [|comm| comm.barrier(), |comm| _ = comm.ibarrier().wait()];
     for barrier in barriers {
-        let outcome = gradient(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
+        let outcome = of_members(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
             let (own, room) = (own_row(comm), float(&[]));
             match comm.rank() {
                 0 => add_misfit(10.0 * comm.recv(&room, ANY, 0).data),
@@ -399,7 +399,7 @@ fn like_non_blocking_collectives_may_be_waited_for_out_of_order() {
 
 #[test]
 fn ranks_may_finish_a_sum_in_different_steps() {
-    let outcome = gradient(2, &x(&[2], &[2.0, 3.0]), |comm| {
+    let outcome = of_members(2, &x(&[2], &[2.0, 3.0]), |comm| {
         let own = own_row(comm);
         let request = comm.isum(own * own);
         time_loop(2, (), |(), n| {

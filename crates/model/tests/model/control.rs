@@ -86,7 +86,7 @@ fn spin_up_is_cut_off_by_stop_gradient() {
 
 #[test]
 fn a_custom_rule_replaces_the_derivative() {
-    let outcome = gradient(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
+    let outcome = of_members(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
         add_misfit(time_loop(2, own_row(comm), |u, _| {
             custom(u, |u| u * u, |u, y, dy| dy * (u + y))
         }));

@@ -71,6 +71,29 @@ pub fn gradient(ranks: usize, data: &Arrays, model: impl Fn(&Comm) + Sync) -> Ou
     run_with(interpreted(), local(), ranks, data, model).unwrap()
 }
 
+/// The model of an ensemble, which says that it has no run on fewer ranks.
+pub fn only_on(ranks: usize, model: impl Fn(&Comm) + Sync) -> impl Fn(&Comm) + Sync {
+    move |comm| {
+        assert_eq!(comm.size(), ranks);
+        model(comm)
+    }
+}
+
+#[track_caller]
+pub fn of_members(ranks: usize, data: &Arrays, model: impl Fn(&Comm) + Sync) -> Outcome {
+    gradient(ranks, data, only_on(ranks, model))
+}
+
+#[track_caller]
+pub fn assert_members_fail(
+    ranks: usize,
+    data: &Arrays,
+    words: &[&str],
+    model: impl Fn(&Comm) + Sync,
+) {
+    assert_fails(ranks, data, words, only_on(ranks, model));
+}
+
 #[track_caller]
 pub fn forward(ranks: usize, data: &Arrays, model: impl Fn(&Comm) + Sync) -> Outcome {
     run_with(Options { goal: Goal::Forward, ..interpreted() }, local(), ranks, data, model).unwrap()

@@ -56,7 +56,7 @@ fn a_term_that_two_teams_add_counts_once_or_is_refused() {
             add_misfit(grid.sum(roughness(&grid)));
         });
         let weighed = gradient(ranks, &field(), |world| {
-            add_own_misfit(roughness(&team_grid(world)) * [0.25, 0.75][world.rank() % 2]);
+            add_uncompared_misfit(roughness(&team_grid(world)) * [0.25, 0.75][world.rank() % 2]);
         });
         assert_result(&weighed, whole.misfit, &whole.gradients["x"].elements);
     }
@@ -107,11 +107,11 @@ fn a_term_over_land_that_is_partly_dropped_is_refused() {
 fn a_shared_term_inside_a_global_sum_is_refused() {
     let total = |comm: &Comm| own_row(comm).sum() + input("x").read().pow(2).sum();
     let words = ["overlaps.rs", "a sum of both kinds"];
-    assert_fails(4, &field(), &words, |comm| add_misfit(0.5 * comm.sum(total(comm))));
-    assert_fails(4, &field(), &words, |comm| {
+    assert_members_fail(4, &field(), &words, |comm| add_misfit(0.5 * comm.sum(total(comm))));
+    assert_members_fail(4, &field(), &words, |comm| {
         comm.gather(total(comm), 1 % comm.size()).inspect(|&x| add_misfit(x));
     });
-    assert_fails(4, &field(), &words, |comm| {
+    assert_members_fail(4, &field(), &words, |comm| {
         comm.reduce(total(comm), Reduction::Sum, 0).inspect(|&x| add_misfit(x));
     });
 }
@@ -126,7 +126,7 @@ fn a_rule_that_clips_a_shared_cotangent_must_see_all_of_it() {
     };
     let data = x(&[2], &[1.0, 3.0]);
     assert_fails(2, &data, &["overlaps.rs", "not linear"], model(|_, part| part));
-    assert_result(&gradient(2, &data, model(|comm, part| comm.sum(part))), 16.0, &[6.0; 2]);
+    assert_result(&of_members(2, &data, model(|comm, part| comm.sum(part))), 16.0, &[6.0; 2]);
 }
 
 #[test]

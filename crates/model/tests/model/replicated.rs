@@ -12,7 +12,7 @@ fn assert_scores(misfit: f64, slopes: [f64; 3], model: impl Fn(&Comm, Traced) + 
 /// The same for an ensemble, which has no serial run.
 #[track_caller]
 fn assert_members_score(misfit: f64, slopes: [f64; 3], model: impl Fn(&Comm, Traced) + Sync) {
-    let outcome = gradient(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| model(comm, own_row(comm)));
+    let outcome = of_members(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| model(comm, own_row(comm)));
     assert_result(&outcome, misfit, &slopes);
 }
 
@@ -141,7 +141,7 @@ fn a_shared_value_among_a_ranks_own_is_refused() {
         add_misfit(own / first());
         add_shared_misfit(first() / first(), comm);
     });
-    assert_scores(9.0, [4.0, 1.0, 1.0], |_, own| add_own_misfit(own + first()));
+    assert_scores(9.0, [4.0, 1.0, 1.0], |_, own| add_uncompared_misfit(own + first()));
     assert_scores(14.0, [4.0, 2.0, 2.0], |comm, own| {
         let prior = if comm.rank() == 0 { first().abs() } else { 0.0.into() };
         add_misfit(time_loop(2, 0.0.into(), |total: Traced, _| total + own.sum() + prior));
@@ -165,7 +165,7 @@ fn a_model_that_needs_several_ranks_may_add_a_total_but_no_other_shared_term() {
 fn a_total_that_is_divided_by_the_rank_count_is_refused() {
     let refused = |ranks: usize, term: fn(Traced, Traced, usize) -> Traced| {
         let words = ["replicated.rs", "add_own_misfit", "add_shared_misfit"];
-        assert_fails(ranks, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
+        assert_members_fail(ranks, &x(&[3], &[1.0, 2.0, 3.0]), &words, |comm| {
             add_misfit(term(comm.sum(own_row(comm)), own_row(comm), comm.size()));
         });
     };
@@ -180,7 +180,7 @@ fn a_total_that_is_divided_by_the_rank_count_is_refused() {
         (comm.rank() == 0).then(|| add_misfit(mean));
     });
     let half = |comm: &Comm| add_shared_misfit(0.5 * comm.sum(own_row(comm)), comm);
-    assert_result(&gradient(2, &x(&[2], &[1.0, 2.0]), half), 1.5, &[0.5; 2]);
+    assert_result(&of_members(2, &x(&[2], &[1.0, 2.0]), half), 1.5, &[0.5; 2]);
 }
 
 #[test]
@@ -189,6 +189,7 @@ fn one_rank_at_a_time_records_a_value_of_its_own() {
         record("any", own_row(comm));
     });
     let outcome = forward(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
+        own_output("in_turn");
         time_loop(3, (), |(), n| {
             (comm.rank() == 0).then(|| record("lowest", own_row(comm)));
             only_when(n.eq(comm.rank()), || record("in_turn", own_row(comm)));

@@ -19,7 +19,7 @@ fn a_global_score_is_seeded_once() {
 
 #[test]
 fn two_global_sums_add() {
-    let outcome = gradient(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
+    let outcome = of_members(3, &x(&[3], &[1.0, 2.0, 3.0]), |comm| {
         let x = own_row(comm);
         add_shared_misfit(comm.sum(comm.sum(x) * x) + comm.sum(x * x), comm);
     });
@@ -125,7 +125,7 @@ fn any_step_count_and_snapshot_count() {
 #[test]
 fn a_matrix_that_follows_the_state_is_recomputed_with_it() {
     let schedules = under_every_budget(2, &x(&[2 * CELLS], &numbers(2 * CELLS)), |comm| {
-        add_own_misfit(time_loop(60, own_share(comm), |level, _| {
+        add_uncompared_misfit(time_loop(60, own_share(comm), |level, _| {
             let ratio = 0.1 * level * level + 1e-4 * comm.sum(level);
             tridiagonal(-ratio, 1.0 + 2.0 * ratio, -ratio, level, 0)
         }));

@@ -203,8 +203,7 @@ impl Lead {
         if !all.all(|other| *other == Some(reached)) {
             return Ok(());
         }
-        let variant =
-            Manifest::variant(self.fallen_back.load(Relaxed), self.is_careful.load(Relaxed));
+        let variant = Manifest::variant(self.is_careful.load(Relaxed));
         let areas = workers.iter().filter_map(|portion| portion.area.clone()).collect();
         let mut manifest = Manifest { build: BUILD, variant, areas, ..Manifest::default() };
         for Captured { written, .. } in captured {

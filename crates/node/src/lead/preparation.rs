@@ -63,10 +63,7 @@ impl Deals {
 impl Lead {
     /// What the ranks may use of each machine, and the memory for one of them.
     pub fn room(&self) -> (Vec<Capacity>, u64) {
-        self.room_in(&Vec::from_iter(self.allocation.seats.iter().map(|seat| seat.share)))
-    }
-
-    pub fn room_in(&self, shares: &[Capacity]) -> (Vec<Capacity>, u64) {
+        let shares = Vec::from_iter(self.allocation.seats.iter().map(|seat| seat.share));
         let spec = &self.allocation.spec;
         let ranks = u64::from(spec.ranks);
         // A machine takes whole ranks, so each but one may be left with room for almost another.
@@ -123,19 +120,11 @@ impl Lead {
         } else {
             "differentiating and fusing"
         });
-        let (compiled, planned) =
-            self.with_room_to_compare(&mut entries, compiled, &earlier).await?;
         let widths = seats.iter().map(|seat| seat.share.vectors);
         let build = |vectors| entries.kernels(&compiled, vectors).map(move |k| Ok((vectors, k?)));
         let kernels = try_join_all(BTreeSet::from_iter(widths).into_iter().map(build));
         // A refusal ends the wait for the kernels, and says more than their failure would.
-        let planned = async {
-            match planned {
-                Some(planned) => Ok(planned),
-                None => self.plan(&compiled, earlier).await,
-            }
-        };
-        let planned = planned.inspect(|_| lap("planning"));
+        let planned = self.plan(&compiled, earlier).inspect(|_| lap("planning"));
         let (planned, kernels) = futures::try_join!(planned, kernels.map(Ok))?;
         let kernels = Result::<_, EpochError>::map(kernels, BTreeMap::from_iter)?;
         lap("compiling");

@@ -86,7 +86,7 @@ impl NodeView {
     }
 
     pub fn entries<'a>(&'a self, spec: &'a Spec, program: Blob) -> Entries<'a> {
-        Entries { node: &self.0, spec, program, fallen_back: 0, is_careful: false }
+        Entries { node: &self.0, spec, program, is_careful: false }
     }
 
     pub fn result_copies(&self) -> Copies {

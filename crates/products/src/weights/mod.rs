@@ -45,10 +45,6 @@ pub fn weighted<E: From<Error>>(
     coverage::require_checked(program, results)?;
     let mut job = Unfolded::new(program, "vjp");
     let outputs = job.keep_only(results)?;
-    // Each would need a run of its own.
-    for Reference { fallbacks, .. } in job.program.reference.iter_mut() {
-        fallbacks.retain(|fallback| contested(&fallback.ranks).is_empty());
-    }
 
     let mut tables = Arrays::new();
     let contests = Vec::from_iter(job.divisions().map(|ranks| contested(ranks)));

@@ -75,7 +75,7 @@ impl Summary {
         let planned = |thrift, shelving: fn(Windows) -> u64| {
             let together =
                 self.account_of(true, seats.len() - 1, field_shares.iter().sum(), thrift);
-            self.plan_pieces(&pooled, windows, &[queuing(together, thrift)], shelving)
+            self.plan_pieces(&pooled, None, windows, &[queuing(together, thrift)], shelving)
                 .map(|job| (job, thrift))
         };
         let mut found = planned(Thrift::None, shelving_period)

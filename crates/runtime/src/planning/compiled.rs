@@ -11,13 +11,12 @@ use ebbtide_compiler::{
     Care, CompiledClasses, Kernels, as_compiled, compile_joined, frame_of, insist_on,
 };
 use ebbtide_ir::{
-    Block, Blocks, ClassedProgram, Group, Inst, Member, Op, Rank, Reference, Run, Sweeps, Type,
+    Block, Blocks, ClassedProgram, Group, Inst, Member, Op, Rank, Reference, Sweeps, Type,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 /// A program that has been verified, differentiated, fused and accounted for.
@@ -96,8 +95,7 @@ impl CompiledJob {
         program.classes.iter().try_for_each(limits::check)?;
         let wrt = wrt(program, goal)?;
         let (inputs, compared) = (program.inputs.clone(), Compared::of(program));
-        let runs =
-            program.reference.iter().flat_map(Reference::runs).filter(|&run| run != Run::Serial);
+        let runs = program.reference.iter().filter(|it| !it.is_forward).flat_map(Reference::runs);
         let aliases = runs.flat_map(|run| wrt.iter().map(move |name| run.alias(name)));
         let both = Vec::from_iter(wrt.iter().cloned().chain(aliases));
         let own_phases = program.later_runs().first().map_or(usize::MAX, |&(_, phase)| phase);
@@ -162,11 +160,10 @@ pub(super) fn hash(value: &impl Serialize) -> [u8; 32] {
 fn teams(program: &ClassedProgram) -> Vec<(usize, Option<Group>)> {
     let later = program.later_runs().into_iter().zip(program.teams());
     let later = later.map(|((_, phase), (_, team))| (phase, team));
-    let group = |team: Range<usize>| {
-        let is_part = team.len() < program.joined_ranks();
-        is_part.then(|| Group::Only(team.map(|rank| Rank(rank as u32)).collect()))
+    let group = |team: usize| {
+        (team < program.ranks.len()).then(|| Group::Only((0..team as u32).map(Rank).collect()))
     };
-    let all = [(0, 0..program.ranks.len())].into_iter().chain(later);
+    let all = [(0, program.ranks.len())].into_iter().chain(later);
     all.map(|(phase, team)| (phase, group(team))).collect()
 }
 

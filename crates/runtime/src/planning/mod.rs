@@ -42,7 +42,7 @@ use compiled::PhaseSummary;
 use cost::StepCosts;
 use ebbtide_comm::{Allotment, Gather, Reserve};
 use ebbtide_ir::{AsClasses, Member, Rank, Sweeps};
-use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Refusal, Schedule, peak_bytes};
+use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Pool, Refusal, Schedule, peak_bytes};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -160,28 +160,11 @@ pub fn prepare_on(
     machines: &Machines,
 ) -> Result<PlannedJob, Error> {
     options.check()?;
-    let (whole, is_gradient) = (program.as_classes(), options.goal != Goal::Forward);
-    let (fallbacks, mut choice) = (whole.fallbacks(is_gradient), 0);
-    loop {
-        let mut program = std::borrow::Cow::Borrowed(&*whole);
-        if choice > 0 {
-            program.to_mut().fall_back(choice, is_gradient);
-        }
-        let CompiledJob { summary, classes, source } =
-            CompiledJob::new(&program, &options.goal, options.compiled)?;
-        match summary.plan(options, machines) {
-            Err(Error::Refused(refusal))
-                if let Some(next) = fallbacks.after(choice, refusal.of_machines) =>
-            {
-                choice = next
-            }
-            planned => {
-                let mut job = PlannedJob { source, ..planned? };
-                Piece::join(&mut job.pieces, (0..).zip(classes));
-                return Ok(job);
-            }
-        }
-    }
+    let CompiledJob { summary, classes, source } =
+        CompiledJob::new(&program.as_classes(), &options.goal, options.compiled)?;
+    let mut job = PlannedJob { source, ..summary.plan(options, machines)? };
+    Piece::join(&mut job.pieces, (0..).zip(classes));
+    Ok(job)
 }
 
 impl Piece {
@@ -208,12 +191,7 @@ impl Summary {
         options.check()?;
         let own = match self.block_ranks {
             Some(ranks) => self.plan_blocks(options, ranks, machines),
-            None => self.plan_pieces(
-                options,
-                Windows::narrow(&self.accounts),
-                &self.accounts,
-                shelving_period,
-            ),
+            None => self.plan_ranks(options, machines),
         };
         match &self.careful {
             Some(careful) => care::with_room_for(own, careful.plan(options, machines)),
@@ -221,9 +199,34 @@ impl Summary {
         }
     }
 
+    /// A run that the job is compared with is none of its ranks. If one budget is too small for it,
+    /// it may use them all, as far as one machine has the room.
+    fn plan_ranks(&self, options: &Options, machines: &Machines) -> Result<PlannedJob, Error> {
+        let windows = Windows::narrow(&self.accounts);
+        let plan = |options: &_, pool| {
+            self.plan_pieces(options, pool, windows, &self.accounts, shelving_period)
+        };
+        let most_bytes = machines.shares.iter().map(|share| share.bytes).max().unwrap_or(u64::MAX);
+        match (plan(options, None), &self.compared) {
+            (Err(Error::Refused(refusal)), Some(compared))
+                if !refusal.of_machines && refusal.given_bytes < most_bytes =>
+            {
+                if refusal.least_bytes > most_bytes {
+                    return Err(Error::TooLarge(format!(
+                        "no machine has more than {} for one of this job's ranks: {refusal}",
+                        ebbtide_schedule::Size(most_bytes)
+                    )));
+                }
+                plan(options, Some(Pool { hosts: compared.ranks as usize, most_bytes }))
+            }
+            (planned, _) => planned,
+        }
+    }
+
     fn plan_pieces(
         &self,
         options: &Options,
+        pool: Option<Pool>,
         narrow: Windows,
         accounts: &[Account],
         shelving: fn(Windows) -> u64,
@@ -246,7 +249,7 @@ impl Summary {
         let planned = |windows: Windows, keeps_payloads| {
             let of_rank = |rank| accounts[class(rank)].needs(windows, keeps_payloads);
             let needs = Vec::from_iter((0..members.len()).map(of_rank));
-            schedules(&outlines, &needs, options, machine_bytes, disk(shelving(windows)))
+            schedules(&outlines, &needs, options, machine_bytes, disk(shelving(windows)), pool)
                 .map(|schedules| (schedules, needs))
         };
         let is_compared = self.compared.is_some();
@@ -289,8 +292,9 @@ impl Summary {
         let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
         // The slots of snapshots on disk have no room to grow.
         let share = if plan.disk_snapshots > 0 { 0 } else { share };
-        let spare =
-            |load: &Load| options.rank_bytes.map_or(share, |all| share.min(all - load.bytes));
+        let spare = |load: &Load| {
+            options.rank_bytes.map_or(share, |all| share.min(all.saturating_sub(load.bytes)))
+        };
         let ranks = u64::from(plan.ranks);
         let most_waiting = options
             .rank_bytes
@@ -348,15 +352,21 @@ fn schedules(
     options: &Options,
     all: u64,
     disk: DiskLimits,
+    pool: Option<Pool>,
 ) -> Result<Vec<Schedule>, Refusal> {
     let Options { rank_bytes, max_recompute, .. } = *options;
     let byte_cost = if options.networked { 0.0 } else { cost::FRESH_BYTE };
     let within = |machine_bytes| {
-        let limits = Limits { rank_bytes, machine_bytes, max_recompute, byte_cost, disk };
+        let limits = Limits { rank_bytes, machine_bytes, max_recompute, byte_cost, disk, pool };
         ebbtide_schedule::plan(phases, needs, limits)
     };
-    match rank_bytes {
-        Some(_) => within(all),
-        None => within(all / 2).or_else(|refusal| within(refusal.least_bytes.min(all))),
-    }
+    let usual = match rank_bytes {
+        Some(_) if pool.is_none() => return within(all),
+        Some(bytes) => bytes.saturating_mul(needs.len() as u64).min(all),
+        None => all / 2,
+    };
+    within(usual).or_else(|refusal| match refusal.of_machines {
+        true => within(refusal.least_bytes.min(all)),
+        false => Err(refusal),
+    })
 }

@@ -252,7 +252,7 @@ impl fmt::Display for Plan {
         let Self { ranks, steps, recomputed_steps, reverse_estimate, .. } = *self;
         let [fullest, budget, total] =
             [self.rank_bytes, self.budget_bytes, self.total_bytes].map(Size);
-        writeln!(f, "ranks       {}", self.compared.as_ref().map_or(ranks, |x| x.job_ranks))?;
+        writeln!(f, "ranks       {ranks}")?;
         match (self.block, &self.obstacle) {
             (Some(block), _) => writeln!(f, "blocks      {block}")?,
             (None, Some(obstacle)) => writeln!(f, "blocks      none: {obstacle}")?,
@@ -263,7 +263,13 @@ impl fmt::Display for Plan {
             let count = RankCount(compared.ranks as usize);
             writeln!(f, "compared    with a run on {count}, which these figures include")?;
         }
-        let whose = self.block.map_or("on the fullest rank", |_| "as each rank's share");
+        let whose = match self.block {
+            Some(_) => "as each rank's share",
+            None if self.compared.is_some() && self.rank_bytes > self.budget_bytes => {
+                "on the fullest rank, which has the others' budgets for that run"
+            }
+            None => "on the fullest rank",
+        };
         writeln!(f, "memory      {fullest} of {budget} {whose}, {total} in all")?;
         let ResultSize { least_bytes, most_bytes, saving_bytes, .. } = self.result;
         write!(f, "result      {}, saved in {} of memory", Size(least_bytes), Size(saving_bytes))?;

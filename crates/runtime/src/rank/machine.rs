@@ -9,7 +9,7 @@ use crate::code::{Code, FieldWork, Instruction, Kind, Message, Operand, Target, 
 use crate::origin::Symptom;
 use crate::{Boundary, ModelFailure};
 use ebbtide_comm::{Endpoint, Pass, Step};
-use ebbtide_ir::{Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Run, Site, Tables};
+use ebbtide_ir::{Array, BlockError, Fused, Inst, Pick, PreparedBlock, Rank, Site, Tables};
 use ebbtide_kernels::Verdict;
 use smallvec::SmallVec;
 use std::fmt::Display;
@@ -316,14 +316,9 @@ impl Machine {
     #[cold]
     fn fail_check(&mut self, message: &str, site: Site) -> Result<(), Stop> {
         let plan = &self.around.plan;
-        // The budget chooses the later runs, so only the job's own may decide which adjoint it gets.
-        if plan.is_reference(self.step.number) && ebbtide_compiler::needs_care(message) {
-            return Ok(());
-        }
         let is_excused = plan.compared.iter().any(|it| it.excused_checks.contains(message));
         match plan.run_of(self.step.number).filter(|_| is_excused) {
             None => return Err(self.failure(message, site)),
-            Some(Run::Serial) => self.ledger.reference.is_serial_void = true,
             Some(_) if self.ledger.reference.failed_check.is_some() => {}
             Some(_) => self.ledger.reference.failed_check = Some(self.place(message.into(), site)),
         }
@@ -404,11 +399,7 @@ impl Machine {
             if !self.around.plan.is_reference(self.step.number) {
                 self.require_finite(args[0], format_args!("the gradient for `{name}`"), site)?;
             }
-            let record = self.record(name, args.get(1).copied(), site)?;
-            if self.around.plan.compared.is_some() {
-                self.note_input(target, record, args[0])?;
-            }
-            record
+            self.record(name, args.get(1).copied(), site)?
         } else {
             self.step.in_loop.map(|_| self.step.number << u8::BITS | u64::from(site.later))
         };
@@ -426,33 +417,6 @@ impl Machine {
                 .check_parts(self.around.parts_bytes.get().fetch_add(new, Relaxed) + new)
                 .map_err(|error| Stop::Fault(error.into())),
         }
-    }
-
-    /// Notes the input where a part of its gradient lies, a few rows at a time, since no plan has room
-    /// for all of them.
-    fn note_input(
-        &mut self,
-        target: usize,
-        record: Option<u64>,
-        part: Operand,
-    ) -> Result<(), Stop> {
-        let (Target { name, selection, .. }, part) = (&self.targets[target], &self.slots[part]);
-        let (name, mut picks) = (self.around.plan.original(name), selection.to_vec());
-        let row = picks.iter().skip(1).map(Pick::count).product::<usize>().max(1);
-        let rows = (super::PAGE_ELEMENTS / row).max(1);
-        let mut cells = vec![0.0; part.len().min(rows * row)];
-        for (start, slopes) in (0..).step_by(rows).zip(part.chunks(rows * row)) {
-            if let Some(first) = selection.first() {
-                let some = start..start + slopes.len() / row;
-                picks[0] = Pick::List(some.map(|i| first.index(i)).collect());
-            }
-            let cells = &mut cells[..slopes.len()];
-            self.around.inputs[name]
-                .read(record, &picks, cells)
-                .map_err(|it| unreadable(name, it))?;
-            self.ledger.reference.note_input(name, cells);
-        }
-        Ok(())
     }
 
     fn require_finite(&self, terms: Operand, what: impl Display, site: Site) -> Result<(), Stop> {

@@ -493,7 +493,7 @@ fn a_backlog_that_is_planned_for_is_no_leak() {
         let x = time_loop(STEPS, field.mean(), |x, _| x.sin());
         let turns = if comm.rank() == 0 { RANKS as u64 - 1 } else { 1 };
         let source = if comm.rank() == 0 { ANY } else { NOBODY };
-        add_own_misfit(for_loop(turns, x, |x, _| {
+        add_uncompared_misfit(for_loop(turns, x, |x, _| {
             x + comm.recv(&field.ty(), source, 0).data.mean()
         }));
     });

@@ -120,7 +120,7 @@ impl Source for Flaky {
 fn a_failing_disk_or_a_drifting_recomputation_is_the_machines_fault() {
     let mut case = Case::new(2, &[("x", &[60], &[1.0; 60])], |comm| {
         let step = |u: Traced, n| (u + input("x").read_record(n, &[])).sin() + comm.sum(u) / 9.0;
-        add_own_misfit(time_loop(60, Traced::from(0.0), step));
+        add_uncompared_misfit(time_loop(60, Traced::from(0.0), step));
     });
     let job = case.with_snapshots(3);
     let broken: fn(&mut [f64]) -> _ = |_| Err(std::io::Error::other("bad sector"));
@@ -142,7 +142,7 @@ fn a_failing_disk_or_a_drifting_recomputation_is_the_machines_fault() {
 #[test]
 fn a_watcher_sees_progress_and_can_cancel() {
     let mut case = Case::new(3, &[("x", &[], &[1.0])], |comm| {
-        add_own_misfit(time_loop(50_000_000, input("x").read(), |x, _| comm.sum(x).sin()));
+        add_uncompared_misfit(time_loop(50_000_000, input("x").read(), |x, _| comm.sum(x).sin()));
     });
     case.options.goal = Goal::Forward;
     let local = Local { threads: Some(2), ..Local::default() };

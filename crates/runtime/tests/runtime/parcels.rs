@@ -17,7 +17,7 @@ fn parcels_are_merged_in_rank_order_on_any_placement() {
         time_loop(STEPS as u64, Traced::from(0.0), |u, n| {
             let row = input("x").read_record(n, index![..]);
             (comm.rank() == 0).then(|| record("rank", row + 10 * n));
-            add_own_misfit(row * WEIGHTS[comm.rank()] * (n + 1));
+            add_uncompared_misfit(row * WEIGHTS[comm.rank()] * (n + 1));
             u
         });
     });

@@ -52,6 +52,7 @@ fn rows_that_the_step_decides_are_counted_exactly() {
         let (steps, ranks, from) = (rng.u64(1..90), rng.usize(1..4), rng.usize(..60));
         let periods = [(); 3].map(|()| rng.usize(1..12));
         let case = case(ranks, |comm, x| {
+            assert_eq!(comm.size(), ranks);
             let x = comm.bcast(x, 0);
             record("start", x);
             for _ in 0..2 {

@@ -31,6 +31,7 @@ fn gradients_agree_with_differences() {
 fn an_output_has_a_row_for_each_step_that_wrote_it_and_the_lowest_rank_wins() {
     let case = Case::new(3, &[("x", &[], &[2.0])], |comm| {
         let rank = comm.rank();
+        own_output("rows");
         let x = time_loop(3000, input("x").read(), |x, n| {
             let part = full(&[2], n + 10_000 * rank);
             only_when((n % 4).eq(rank / 2), || {
@@ -59,7 +60,7 @@ fn an_output_has_a_row_for_each_step_that_wrote_it_and_the_lowest_rank_wins() {
 fn gradients_add_in_rank_order_onto_positive_zero() {
     let factors = [1e16, 1.0, -1e16, 1.0];
     let case = Case::new(4, &[("p", &[2], &[0.0, 0.0])], |comm| {
-        add_own_misfit(
+        add_uncompared_misfit(
             input("p").read() * constant(DType::Float, &[2], &[factors[comm.rank()], -0.0]),
         );
     });

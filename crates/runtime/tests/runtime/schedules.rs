@@ -62,7 +62,7 @@ fn a_loop_that_stops_early_is_reversed_from_there() {
             (u, comm.sum(u).lt(3.0 / 17.5))
         });
         if comm.rank() == 1 {
-            add_own_misfit(end);
+            add_uncompared_misfit(end);
         }
     });
     for snapshots in [1, 2, 5, 100] {

@@ -208,6 +208,11 @@ pub struct Model {
     /// Leave out the run on other ranks that a model is compared with if it is not proved
     #[arg(long)]
     pub no_compare: bool,
+    // Saves that run's snapshots. Off, since a mistake may act only on the gradient. Use it if no machine
+    // has room for them. See journal/one-rank-is-the-reference.md.
+    /// Compare only the misfit and the outputs with that run, and not the gradient
+    #[arg(long, conflicts_with = "no_compare")]
+    pub compare_forward: bool,
     #[command(flatten)]
     pub reading: Reading,
 }

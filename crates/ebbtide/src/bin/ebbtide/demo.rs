@@ -34,6 +34,7 @@ pub fn run(full: bool, out: &Path, dir: Option<PathBuf>) -> Result<()> {
         ranks: NonZeroUsize::new(ranks),
         plain_ranks: false,
         no_compare: false,
+        compare_forward: false,
         reading: Reading::default(),
     };
     let asking = Asking { cluster: None, dir, json: false };

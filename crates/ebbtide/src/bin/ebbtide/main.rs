@@ -53,8 +53,7 @@ fn main() -> ExitCode {
 
 fn dispatch(command: Command) -> Result<()> {
     let valid_range = command.reading().cloned().unwrap_or_default().valid_range;
-    let compares_outputs = matches!(&command, Command::Product(it) if it.uses_outputs());
-    python::tell_every_task(&overwrites::check(&command)?, valid_range, compares_outputs);
+    python::tell_every_task(&overwrites::check(&command)?, valid_range);
     match command {
         Command::Gradient { job, out } => run::gradient(&job, &out),
         Command::Forward { job, out } => run::forward(&job, &out),

@@ -45,10 +45,6 @@ impl Command {
         }
     }
 
-    pub fn uses_outputs(&self) -> bool {
-        matches!(self, Self::Jvp { .. } | Self::Vjp(_))
-    }
-
     fn product(&self) -> Product {
         match self {
             Self::Jvp { outputs, .. } => Product::Jvp(

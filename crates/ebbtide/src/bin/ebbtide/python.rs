@@ -14,16 +14,12 @@ use std::sync::OnceLock;
 /// The installer writes this script, so it starts the very Python that has the package.
 const LAUNCHER: &str = "ebbtide-python";
 
-static ENVIRONMENT: OnceLock<[(&str, String); 3]> = OnceLock::new();
+static ENVIRONMENT: OnceLock<[(&str, String); 2]> = OnceLock::new();
 
 /// `outputs` are what the command will write. Only Python can see whether a model opens one itself.
-pub fn tell_every_task(outputs: &[PathBuf], valid_range: Vec<String>, compares_outputs: bool) {
+pub fn tell_every_task(outputs: &[PathBuf], valid_range: Vec<String>) {
     let outputs = Value::from_iter(outputs.iter().map(|out| out.to_string_lossy()));
-    let lists = [
-        ("EBBTIDE_OUTPUTS", outputs),
-        ("EBBTIDE_VALID_RANGE", valid_range.into()),
-        ("EBBTIDE_COMPARES_OUTPUTS", compares_outputs.into()),
-    ];
+    let lists = [("EBBTIDE_OUTPUTS", outputs), ("EBBTIDE_VALID_RANGE", valid_range.into())];
     let texts = lists.map(|(name, list)| (name, list.to_string()));
     ENVIRONMENT.set(texts).expect("a process runs one command");
 }

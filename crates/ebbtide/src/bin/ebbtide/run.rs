@@ -150,6 +150,8 @@ pub fn load(model: &Model, wrt: &[String]) -> Result<Problem> {
     let mut problem = as_traced(model, wrt)?;
     if model.no_compare {
         problem.program = problem.program.uncompared().into();
+    } else if model.compare_forward {
+        problem.program = problem.program.compared_forward().into();
     }
     Ok(problem)
 }

@@ -191,7 +191,7 @@ impl<'a> Forms<'a> {
                     self.custom(inst, [forward, reverse], depth)
                 }
                 Op::Custom { forward, .. } => self.block(forward, depth),
-                Op::AddMisfit if crate::trace::own::is_own(inst, self.marks) => {}
+                Op::AddMisfit if crate::trace::own::is_uncompared(inst, self.tables) => {}
                 Op::AddMisfit if self.tables[inst.args[0]].elements() > 0 => {
                     let whole = self.whole(inst.args[0]).map(|formula| (formula, None));
                     let part = || self.subtotal(inst.args[0]).map(|(x, share)| (x, Some(share)));

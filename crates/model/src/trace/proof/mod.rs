@@ -1,4 +1,4 @@
-//! Proves that a job's misfit is the same function of the inputs as on one rank.
+//! Proves that a job's misfit and outputs are the same functions of the inputs as on one rank.
 //!
 //! Each value gets a `Form`: a hash of the formula that makes it, in terms of whole fields, and the
 //! part of that which the rank holds. `rules` is the short list of what keeps a form, and `forms`
@@ -24,6 +24,7 @@ use ebbtide_ir::{DType, Reduction, Value};
 pub use effects::Digest;
 pub(super) use effects::{Effects, Wanted};
 pub(super) use forms::{Forms, Layout};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// What the library vouches for of an array that it makes by other instructions on each rank.
@@ -93,19 +94,26 @@ pub(crate) struct Share {
     pub all: usize,
 }
 
-/// For plain ranks. If the proof holds, it gives the outputs that it does not cover. Otherwise it gives
-/// the first line that lost it, if one is to blame.
-pub(super) fn prove(job: &Trace, serial: &Trace) -> Result<Vec<Arc<str>>, Option<Arc<str>>> {
-    let judge = |both: &Effects| {
+/// For plain ranks, and for all but their `own_outputs`. If the proof does not hold, this gives the
+/// first line that lost it, if one is to blame.
+pub(super) fn prove(
+    job: &Trace,
+    serial: &Trace,
+    own_outputs: &[Arc<str>],
+) -> Result<(), Option<Arc<str>>> {
+    // The outputs that are left, each with its line.
+    let judge = |both: &Effects| -> Result<BTreeMap<_, Arc<str>>, Option<Arc<str>>> {
         both.adds_up().and_then(|()| both.calls_agree()).map_err(|line| Some(line.into()))?;
-        Ok(Vec::from_iter(both.unwritten().map(|(name, _)| name.clone())))
+        let left = both.unwritten().filter(|(name, _)| !own_outputs.contains(name));
+        Ok(left.map(|(name, line)| (name.clone(), line.into())).collect())
     };
     let narrow = judge(&Effects::with_few_rules(job, serial).ok_or(None)?);
-    if narrow.as_ref().is_ok_and(Vec::is_empty) {
-        return narrow;
+    if narrow.as_ref().is_ok_and(BTreeMap::is_empty) {
+        return Ok(());
     }
-    match (narrow, judge(&Effects::with_all_rules(job, serial))) {
-        (Ok(narrow), Ok(wide)) => Ok(wide.into_iter().filter(|x| narrow.contains(x)).collect()),
-        (narrow, wide) => narrow.or(wide),
-    }
+    let left = match (narrow, judge(&Effects::with_all_rules(job, serial))) {
+        (Ok(narrow), Ok(wide)) => wide.into_iter().filter(|x| narrow.contains_key(&x.0)).collect(),
+        (narrow, wide) => narrow.or(wide)?,
+    };
+    left.into_values().next().map_or(Ok(()), |line| Err(Some(line)))
 }

@@ -1,36 +1,55 @@
-//! Finds the fewest ranks that do the whole model.
+//! Finds the fewest ranks on which the model can be traced.
+//!
+//! Those are the reference, whatever they read or add, since a mistake may change just that. Only a
+//! model with terms of each rank's own has said that it may be an ensemble.
 
-use super::{FEW, Retrace};
+use super::Retrace;
 use crate::Error;
 use crate::trace::coverage::Coverage;
-use crate::trace::{Trace, own, partitions};
+use crate::trace::{Trace, own};
+use ebbtide_ir::Op;
+use std::cell::LazyCell;
+
+/// The most ranks that are tried for a model that cannot be traced on fewer.
+const FEW: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Search {
     pub fewest: Option<Trace>,
-    /// The first trace that has terms, but is only a part of the model.
-    pub part: Option<Trace>,
+    /// Whether those, or else all that were tried, lack some members of an ensemble.
+    pub lacks_members: bool,
     /// How the model first failed.
     pub obstacle: Option<String>,
 }
 
 pub(super) fn search(job: &Trace, retrace: &mut Retrace) -> Result<Search, Error> {
-    let coverage = std::cell::LazyCell::new(|| Coverage::of(job));
+    let has_own = own::has_own_terms(job);
+    let [of_own, of_others] =
+        [true, false].map(|are_own| LazyCell::new(move || Coverage::of_terms(job, are_own)));
+    let of_all = LazyCell::new(|| Coverage::of_all(job));
     let mut found = Search::default();
     for count in 1..job.program.ranks.len().min(FEW + 1) {
-        let trace = match retrace(count)? {
-            Ok(trace) if own::lines_of_terms(&trace).iter().all(Vec::is_empty) => continue,
-            Ok(trace) => trace,
-            Err(why) => {
-                found.obstacle.get_or_insert(why);
-                continue;
+        match retrace(count)? {
+            Ok(trace) => {
+                found.lacks_members = match found.lacks_members {
+                    true => !of_all.is_met_by(&trace),
+                    false => has_own && !of_own.is_met_by(&trace),
+                };
+                if !found.lacks_members || has_other_terms(job) && of_others.is_met_by(&trace) {
+                    found.fewest = Some(trace);
+                    break;
+                }
             }
-        };
-        if !partitions::lacks_a_share(&trace.program, &job.program) && coverage.is_met_by(&trace) {
-            found.fewest = Some(trace);
-            break;
+            Err(why) => _ = found.obstacle.get_or_insert(why),
         }
-        found.part.get_or_insert(trace);
     }
     Ok(found)
+}
+
+fn has_other_terms(trace: &Trace) -> bool {
+    let mut has = false;
+    for (rank, marks) in trace.program.ranks.iter().zip(&trace.marks) {
+        rank.main.visit(&mut |inst| has |= inst.op == Op::AddMisfit && !own::is_own(inst, marks));
+    }
+    has
 }

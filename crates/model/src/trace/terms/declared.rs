@@ -39,6 +39,45 @@ pub(super) fn check_shared(ranks: &[Survey], effects: &[Effects]) -> Result<(), 
     Ok(())
 }
 
+/// An own term that is one value on any ranks counts as often as the model says. So only its first
+/// copy is compared, and this gives the others: of the job's `ranks`, and of the fewer after them.
+pub(super) fn own_copies(
+    surveys: &[Survey],
+    effects: &[Effects],
+    ranks: usize,
+) -> [FxHashSet<(usize, Value)>; 2] {
+    let adders = [0..ranks, ranks..surveys.len()].map(|run| {
+        let (mut adders, mut givers) = <(FxHashMap<_, Vec<_>>, FxHashMap<_, usize>)>::default();
+        let gift =
+            |survey: &Survey, (call, x): (Context, Value)| Some((call, survey.recipes[x]?.hash));
+        for i in run.clone() {
+            let gifts =
+                FxHashSet::from_iter(effects[i].summed().filter_map(|x| gift(&surveys[i], x)));
+            gifts.into_iter().for_each(|gift| *givers.entry(gift).or_default() += 1);
+        }
+        for (rank, (survey, effects)) in run.map(|i| (&surveys[i], &effects[i])).enumerate() {
+            for term in effects.terms.iter().filter(|term| term.is_own) {
+                let recipe = survey.recipes[survey.sources[term.value].inputs()[0]];
+                if let Some(value) = recipe.map(|x| x.hash).zip(survey.occasion(term)) {
+                    // A total has one recipe on any ranks, though it counts them or is divided by that.
+                    let calls = survey.calls_in(term.value);
+                    let weights = effects.summed().filter(|x| calls.contains(&x.0)).map(|x| {
+                        let alike = gift(survey, x).map_or(1, |gift| givers[&gift]);
+                        (survey.plain_factor(x.1) * alike as f64).to_bits()
+                    });
+                    let key = (survey.line(term.site), value, Vec::from_iter(weights));
+                    adders.entry(key).or_default().push((rank, term.value));
+                }
+            }
+        }
+        adders
+    });
+    [0, 1].map(|run| {
+        let in_both = adders[run].iter().filter(|(key, _)| adders[1 - run].contains_key(key));
+        in_both.flat_map(|(_, all)| all.iter().copied().filter(|x| x.0 > all[0].0)).collect()
+    })
+}
+
 /// Leaves each untouched total to its first rank, and gives the refusal of any term in doubt.
 /// `needed` has each rank's values that the misfit depends on.
 pub(super) fn count(
@@ -157,6 +196,18 @@ impl Survey<'_> {
             (_, Source::Inst(Inst { op: Op::Reshape, args, .. })) => self.total(args[0]),
             _ => None,
         }
+    }
+
+    /// The calls whose results a value is made from.
+    fn calls_in(&self, value: Value) -> FxHashSet<Context> {
+        let mut calls = FxHashSet::default();
+        self.sources.walk([value], |value, source| {
+            if let Some(&Mark::Result { call, .. }) = self.marks.get(&value) {
+                calls.insert(call);
+            }
+            source.inputs().to_vec()
+        });
+        calls
     }
 
     /// The calls whose results are summands of a value, with weights that no collective goes into.

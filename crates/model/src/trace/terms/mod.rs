@@ -26,7 +26,6 @@ mod reach;
 mod recipe;
 mod records;
 mod repeats;
-mod rows;
 mod survey;
 mod tally;
 mod totals;
@@ -50,7 +49,6 @@ use ledger::{Entry, Verdict};
 use parts::{Effects, Term};
 use rayon::prelude::*;
 use recipe::{Recipe, name_calls};
-use rows::Rows;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use survey::{Comparison, Survey};
@@ -74,10 +72,8 @@ pub(super) struct Findings {
     pub objection: Option<String>,
     /// The refusal of a term that the model must say is shared or each rank's own.
     pub doubt: Option<String>,
-    /// Whether the ranks are members of an ensemble, of which the job of fewer ranks lacks some.
-    pub has_members: bool,
-    /// A line at which each rank takes the row with its number, and none takes the rest.
-    pub rows_left_over: Option<String>,
+    /// For the job and for the fewest ranks, the own terms that are copies of a lower rank's.
+    pub own_copies: [FxHashSet<(usize, Value)>; 2],
 }
 
 #[derive(Default)]
@@ -89,19 +85,15 @@ impl JobEdits {
     }
 }
 
-/// `fewest` is the whole model on fewer ranks, and `part` is less than that.
-pub(super) fn examine(
-    job: &Trace,
-    fewest: Option<&Trace>,
-    part: Option<&Trace>,
-) -> Result<Findings, Error> {
+/// `fewest` is the model on fewer ranks.
+pub(super) fn examine(job: &Trace, fewest: Option<&Trace>) -> Result<Findings, Error> {
     let Trace { program, marks, .. } = job;
     let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
     if program.ranks.len() == 1 && !marks[0].values().any(has_land) {
         return Ok(Findings::default());
     }
     let has_serial = fewest.is_some_and(|fewest| fewest.program.ranks.len() == 1);
-    let mut views = Vec::from_iter([job].into_iter().chain(fewest.or(part)).map(View::from));
+    let mut views = Vec::from_iter([job].into_iter().chain(fewest).map(View::from));
     if let ([job, serial], true) = (&mut views[..], has_serial) {
         counts::put_in(job, serial);
     }
@@ -112,10 +104,6 @@ pub(super) fn examine(
         .map(|((rank, marks), calls)| Survey::new(rank, marks, calls, &teamed, turns))
         .collect();
     let (ranks, fewer) = surveys.split_at(program.ranks.len());
-    let Rows { are_members, left_over } = Rows::new(ranks, fewer, &program.inputs);
-    if are_members && fewest.is_some() {
-        return examine(job, None, fewest);
-    }
     check_linear(program, marks, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;
     let effects: Vec<_> = surveys.par_iter().map(Survey::effects).collect();
     declared::check_shared(ranks, &effects)?;
@@ -151,10 +139,10 @@ pub(super) fn examine(
     } else if ranks.len() > 1 {
         doubt = declared::count(ranks, &effects, &needed, &mut edits);
     }
-    // The first member of an ensemble is no reference, but has the stencils that all should have.
-    if fewest.is_some() || are_members {
+    if fewest.is_some() {
         objections.extend(reach::check(ranks, fewer, &needed).err());
     }
+    let own_copies = declared::own_copies(&surveys, &effects, ranks.len());
     drop((comparison, effects));
     let recipes = surveys.into_par_iter().take(program.ranks.len()).map(|survey| survey.recipes);
     Ok(Findings {
@@ -162,8 +150,7 @@ pub(super) fn examine(
         hashes: Hashes(recipes.collect()),
         objection: objections.first().map(Error::to_string),
         doubt,
-        has_members: are_members,
-        rows_left_over: left_over,
+        own_copies,
     })
 }
 

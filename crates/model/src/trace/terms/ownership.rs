@@ -98,6 +98,10 @@ impl Owning<'_> {
         // The rank that it sends the array to may do the same, though.
         let may_be_sent = self.mail == Mail::BothWays && !args.iter().all(|&x| self.is_shared(x));
         let anew = || if may_be_sent { Foreign } else { self.by_recipe(out) };
+        // A choice hands on one of its sides as it is, with any summand that others hold too.
+        let chosen = |sides: &[Value]| {
+            if sides.iter().any(|&x| matches!(facts[x], Offset | Stacked)) { Offset } else { Own }
+        };
         match &inst.op {
             Op::Const(_) | Op::Read { .. } => self.by_recipe(out),
             Op::Binary(Binary::Add | Binary::Sub) if is_own(0) || is_own(1) => worst.min(Offset),
@@ -112,14 +116,19 @@ impl Owning<'_> {
             }
             Op::Binary(Binary::Div) if !is_own(1) => of(0),
             Op::Unary(Unary::Neg | Unary::Cast) => worst,
+            Op::Unary(Unary::Abs) | Op::Binary(Binary::Min | Binary::Max)
+                if (0..args.len()).any(is_own) =>
+            {
+                chosen(args)
+            }
             Op::Unary(_) | Op::Binary(_) | Op::Tridiagonal { .. } => match worst {
                 _ if (0..args.len()).any(is_own) => Own,
                 Stacked => Stacked,
                 _ => anew(),
             },
-            Op::Select if is_own(0) => Own,
+            Op::Select if is_own(0) => chosen(&args[1..]),
             Op::Select => self.side_by_side([args[1], args[2]], facts),
-            Op::Gather { .. } if is_own(1) => Own,
+            Op::Gather { .. } if is_own(1) => chosen(&args[..1]),
             Op::Window { .. } | Op::Slice(_) if survey.keeps_all(inst) => worst,
             Op::Window { .. } | Op::Slice(_) | Op::Gather { .. } => match of(0) {
                 Foreign => anew(),

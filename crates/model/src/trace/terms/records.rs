@@ -26,7 +26,7 @@ pub(super) fn check(ranks: &[Survey], effects: &[Effects]) -> Result<(), Error> 
                 return Err(Error::Job(format!(
                     "{}: several ranks write all of `{output}`, and nothing shows that they hold one value. Record a \
                      total such as `comm.sum(x)`, give each rank its part with `shape` and `at`, or record it only \
-                     `if comm.rank == 0`",
+                     `if comm.rank == 0`, with `own=True`",
                     survey.text(record.site)
                 )));
             }

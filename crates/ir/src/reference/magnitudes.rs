@@ -1,0 +1,250 @@
+//! Has a reference work out how large the terms of its misfit and of its outputs are.
+//!
+//! A number such as the drift of a conserved total is only the rounding of its terms, which differs
+//! with the division. Its *magnitude* is what it would be if those terms did not cancel, as in a
+//! running error analysis. That is followed for a few operations and through no loop's state, so a
+//! model that makes rounding grow gains no allowance by it.
+
+use crate::*;
+use rustc_hash::FxHashMap;
+
+/// How many sums and products are followed.
+const DEPTH: u32 = 12;
+
+/// The magnitudes of an output become another output. Those of a term are added to the misfit with
+/// both signs, so that they leave its exact sum as it is, and count among its terms.
+pub(super) fn add_to(RankProgram { tables, main }: &mut RankProgram) {
+    let mut wanted = FxHashMap::default();
+    find_wanted(main, tables, &mut wanted);
+    let (known, insts, site) = Default::default();
+    Writer { tables, wanted, known, insts, site }.block(main);
+}
+
+/// The arguments from whose magnitudes that of the result comes, and what that adds to the depth.
+fn followed<'a>(inst: &'a Inst, tables: &Tables) -> (&'a [Value], u32) {
+    use Binary::*;
+    let (args, depth) = match inst.op {
+        Op::Binary(Add | Sub | Mul | Scale) | Op::Update { add: true, .. } => (&inst.args[..], 1),
+        Op::Binary(Div)
+        | Op::Unary(Unary::Sqrt)
+        | Op::Cumsum { .. }
+        | Op::StartSum { keys: 0, .. }
+        | Op::Reduce { kind: Reduction::Sum, .. } => (&inst.args[..1], 1),
+        Op::Binary(Min | Max) | Op::Update { .. } => (&inst.args[..], 0),
+        Op::Select => (&inst.args[1..], 0),
+        Op::Unary(Unary::Neg | Unary::Abs)
+        | Op::Reduce { kind: Reduction::Min | Reduction::Max, .. }
+        | Op::StartSum { .. }
+        | Op::Broadcast
+        | Op::Reshape
+        | Op::Transpose { .. }
+        | Op::Window { .. }
+        | Op::Slice(_)
+        | Op::Gather { .. }
+        | Op::StopGradient => (&inst.args[..1], 0),
+        Op::FinishSum { .. } if tables[inst.outs[0]].dtype == DType::Float => {
+            return (&inst.args, 0);
+        }
+        _ => return (&[], 0),
+    };
+    let is_float = |&x: &Value| tables[x].dtype == DType::Float;
+    let is_empty = |&x: &Value| tables[x].elements() == 0;
+    if args.iter().any(is_float) && !args.iter().all(is_empty) { (args, depth) } else { (&[], 0) }
+}
+
+/// By value, how much deeper its terms are to be followed.
+fn find_wanted(block: &Block, tables: &Tables, wanted: &mut FxHashMap<Value, u32>) {
+    for inst in block.insts.iter().rev() {
+        inst.op.blocks().for_each(|nested| find_wanted(nested, tables, wanted));
+        let (args, left) = match inst.op {
+            Op::AddMisfit | Op::Record { .. } => (&inst.args[..], Some(DEPTH)),
+            _ => {
+                let (args, depth) = followed(inst, tables);
+                (args, inst.outs.first().and_then(|out| wanted.get(out)?.checked_sub(depth)))
+            }
+        };
+        let Some(left) = left else { continue };
+        for &arg in args {
+            wanted.entry(arg).and_modify(|most| *most = left.max(*most)).or_insert(left);
+        }
+    }
+}
+
+struct Writer<'a> {
+    tables: &'a mut Tables,
+    wanted: FxHashMap<Value, u32>,
+    /// For each value in which terms may have cancelled, its magnitude, and how deep that goes.
+    known: FxHashMap<Value, (Value, u32)>,
+    insts: Vec<Inst>,
+    site: Site,
+}
+
+impl Writer<'_> {
+    fn block(&mut self, block: &mut Block) {
+        let outer = std::mem::take(&mut self.insts);
+        for mut inst in std::mem::take(&mut block.insts) {
+            inst.op.blocks_mut().for_each(|nested| self.block(nested));
+            let place = self.insts.len();
+            self.site = inst.site;
+            self.follow(&inst);
+            self.insts.insert(place, inst);
+        }
+        block.insts = std::mem::replace(&mut self.insts, outer);
+    }
+
+    fn follow(&mut self, inst: &Inst) {
+        match &inst.op {
+            Op::AddMisfit if self.known.contains_key(&inst.args[0]) => self.term(inst.args[0]),
+            Op::Record { output, shape, selection } => {
+                let (output, shape) = (Aliases::of_magnitudes(output), shape.clone());
+                let magnitude = self.of(inst.args[0]);
+                self.effect(Op::Record { output, shape, selection: selection.clone() }, magnitude);
+            }
+            _ if let [out] = inst.outs[..]
+                && self.wanted.contains_key(&out) =>
+            {
+                let (args, step) = followed(inst, self.tables);
+                let deepest = args.iter().filter_map(|arg| Some(self.known.get(arg)?.1)).max();
+                // Steps that are written out one after another may each have a term.
+                if deepest.is_some_and(|depth| depth + step > DEPTH) {
+                    args.iter().for_each(|arg| _ = self.known.remove(arg));
+                    return self.follow(inst);
+                }
+                let may_cancel = matches!(
+                    inst.op,
+                    Op::Binary(Binary::Add | Binary::Sub)
+                        | Op::Update { add: true, .. }
+                        | Op::Cumsum { .. }
+                        | Op::StartSum { keys: 0, .. }
+                        | Op::Reduce { kind: Reduction::Sum, .. }
+                );
+                if deepest.is_some() || may_cancel && !args.is_empty() {
+                    let magnitude = self.made(inst, args);
+                    self.known.insert(out, (magnitude, deepest.unwrap_or(0) + step));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn term(&mut self, term: Value) {
+        let total = self.totals(term, 1);
+        let [zero, most] = [0.0, 1e300].map(|x| self.number(x));
+        let is_finite = self.binary(Binary::Less, total, most);
+        let total = self.select(is_finite, total, zero);
+        let total = self.like(Op::StopGradient, &[total], total);
+        let negated = self.like(Op::Unary(Unary::Neg), &[total], total);
+        self.effect(Op::AddMisfit, total);
+        self.effect(Op::AddMisfit, negated);
+    }
+
+    fn made(&mut self, Inst { op, args, outs, .. }: &Inst, followed: &[Value]) -> Value {
+        use Binary::*;
+        let (x, out) = (args[0], outs[0]);
+        match *op {
+            Op::Unary(Unary::Neg | Unary::Abs) | Op::StartSum { keys: 1.., .. } => self.of(x),
+            Op::Binary(Add | Sub) => {
+                let [a, b] = [x, args[1]].map(|x| self.of(x));
+                self.binary(Add, a, b)
+            }
+            Op::Binary(times @ (Mul | Scale)) => {
+                let [a, b] = [[x, args[1]], [args[1], x]].map(|[x, factor]| {
+                    let (x, factor) = (self.of(x), self.abs(factor));
+                    self.binary(times, x, factor)
+                });
+                self.binary(Max, a, b)
+            }
+            Op::Binary(Div) | Op::Unary(Unary::Sqrt) => {
+                let (x, divisor) = (self.of(x), self.abs(*args.get(1).unwrap_or(&out)));
+                self.binary(Div, x, divisor)
+            }
+            Op::Binary(Min | Max) => {
+                let (is_first, [a, b]) =
+                    (self.binary(Equal, x, out), [x, args[1]].map(|x| self.of(x)));
+                self.select(is_first, a, b)
+            }
+            Op::Reduce { kind: Reduction::Sum, .. } | Op::Cumsum { .. } => {
+                let summands = self.as_summands(x);
+                self.like(op.clone(), &[summands], out)
+            }
+            Op::Reduce { axis, .. } => {
+                let (wins, all, zero) = (self.binary(Equal, x, out), self.of(x), self.number(0.0));
+                let winners = self.select(wins, all, zero);
+                self.like(Op::Reduce { kind: Reduction::Max, axis }, &[winners], out)
+            }
+            Op::StartSum { totals, .. } => self.totals(x, totals),
+            Op::FinishSum { .. } => self.like(Op::Reshape, &[self.known[&x].0], out),
+            _ => {
+                let first = usize::from(*op == Op::Select);
+                let mut args = args.clone();
+                args[first..][..followed.len()].iter_mut().for_each(|arg| *arg = self.of(*arg));
+                self.like(op.clone(), &args, out)
+            }
+        }
+    }
+
+    fn of(&mut self, x: Value) -> Value {
+        match self.known.get(&x) {
+            Some(&(magnitude, _)) => magnitude,
+            None => self.abs(x),
+        }
+    }
+
+    /// Cells that are exactly zero add nothing, though they are the difference of two fill values.
+    fn as_summands(&mut self, x: Value) -> Value {
+        let all = self.of(x);
+        if self.tables[x].elements() == 1 {
+            return all;
+        }
+        let zero = self.number(0.0);
+        let is_zero = self.binary(Binary::Equal, x, zero);
+        self.select(is_zero, zero, all)
+    }
+
+    /// Of the sums of so many equal runs.
+    fn totals(&mut self, x: Value, runs: usize) -> Value {
+        let (summands, length) = (self.as_summands(x), self.tables[x].elements() / runs);
+        let rows = self.emit(Op::Reshape, &[summands], Type::new(DType::Float, &[runs, length]));
+        let sum = Op::Reduce { kind: Reduction::Sum, axis: 1 };
+        self.emit(sum, &[rows], Type::new(DType::Float, &[runs, 1]))
+    }
+
+    fn abs(&mut self, mut x: Value) -> Value {
+        if self.tables[x].dtype != DType::Float {
+            x = self.like(Op::Unary(Unary::Cast), &[x], x);
+        }
+        self.like(Op::Unary(Unary::Abs), &[x], x)
+    }
+
+    fn number(&mut self, x: f64) -> Value {
+        self.emit(Op::Const([x].into()), &[], Type::scalar(DType::Float))
+    }
+
+    fn binary(&mut self, f: Binary, a: Value, b: Value) -> Value {
+        self.elementwise(Op::Binary(f), &[a, b])
+    }
+
+    fn select(&mut self, test: Value, a: Value, b: Value) -> Value {
+        self.elementwise(Op::Select, &[test, a, b])
+    }
+
+    fn elementwise(&mut self, op: Op, args: &[Value]) -> Value {
+        let types = crate::typing::output_types(&op, args, None, self.tables);
+        self.emit(op, args, types.expect("the model has combined such shapes").remove(0))
+    }
+
+    /// Floats in the shape of another value.
+    fn like(&mut self, op: Op, args: &[Value], other: Value) -> Value {
+        self.emit(op, args, Type::new(DType::Float, &self.tables[other].shape))
+    }
+
+    fn emit(&mut self, op: Op, args: &[Value], ty: Type) -> Value {
+        let out = self.tables.new_value(ty);
+        self.insts.push(Inst { op, args: args.to_vec(), outs: vec![out], site: self.site });
+        out
+    }
+
+    fn effect(&mut self, op: Op, x: Value) {
+        self.insts.push(Inst { op, args: vec![x], outs: Vec::new(), site: self.site });
+    }
+}
