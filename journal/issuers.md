@@ -24,6 +24,6 @@ starts or they get new files. That is the right side to err on, and the refusal 
 
 **Cost.** `grant` needs a running cluster. A node that has no entry for a token asks the leader once for each request, and the first grant of a ledger waits until all nodes have heard of it.
 
-**What is left.** A node's copy or a keepsake may be older than a revocation. If that is all that a new ledger finds, it honours the file until a better copy comes.
+A node's copy may be older than a revocation, so a new ledger [waits for every former member](bugs/stale-node-lets-a-revoked-user-in.md).
 
 **Tests.** `test_a_controller_that_is_wiped_while_alone_lets_no_revoked_user_in`, `test_a_grant_is_refused_while_the_cluster_is_down`, and `tests/test_upgrade.py` for the releases' files.

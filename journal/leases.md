@@ -19,21 +19,17 @@ and hears the same in both cases, so it must refuse in both. **Silence is never 
 
 **A lease.** An answered heartbeat gives a node 5 s from when it was sent. The leader calls a withdrawal done only once every node has
 heard of it, or has been silent for 5 s in which the leader never lacked a majority for 2 s. A node renews its lease whenever it finds that most
-controllers have closed ports, or have followed no leader for longer than that. A lease that has lapsed is not renewed. A heartbeat's answer
+controllers say that they have followed no leader for longer than that. A lease that has lapsed is not renewed. A heartbeat's answer
 names the last withdrawal, and the node uses no transcript that lacks it. A change of the controllers waits for the nodes in the same
 way, so that none watches the wrong ports. The code is in `controller/src/leases.rs` and `node/src/last_resort.rs`.
 
-A firewall that resets connections makes ports look closed too. So a closed port counts only if that very controller has closed a connection
-in good order since the node's last heartbeat, which the end of a process does and a firewall does not. The node keeps a line open to each
-controller for that, and opens a new one every 5 s, since a firewall may spare old connections (`node/src/ends.rs`).
 Before it calls a withdrawal done, the leader also calls each node that has not heard of it, which ends that node's lease.
 All this rests on monotonic clocks that run at about the same rate.
 
 **The operator's word.** `ebbtide salvage` tells every node that can be reached to serve from the newest transcript that it finds. It is refused
 if any of them has a leader. It is kept in memory alone, since a flag on the disk would outlive the loss that it was given for.
 
-The holder of the nodes' file is served after 6 s with neither, as has always been promised. That file holds the nodes' own key, so it can read
-any shelf anyway.
+The holder of the nodes' file needs no lease while most controllers answer.
 
 Whatever its evidence, a node first asks all others, and serves nobody if one has a leader. Its answer says that it has none, and a client then
 asks again at any node in its file that has one.
@@ -43,7 +39,7 @@ asks again at any node in its file that has one.
 **The operator on a node that is cut off.** In one story the controllers are lost for good, and the nodes' file must fetch a result from any node
 that is left. In the other they are only cut off, from that node and from the client, and have removed the result. The node and the client
 hear the same silence in both, and hold the same bytes. The first needs an answer and the second a refusal, so one promise is broken.
-Requiring `salvage` of the operator would break the first for every program that follows the manual of either release. The test is
+The removal comes first, so the operator needs `salvage` too. Up to 0.3.0 it was the other way round. The test is
 `a_removal_holds_for_the_operator_on_a_node_that_is_cut_off`.
 
 **Controllers that start again behind a firewall.** Most controllers' processes end, and a node sees each of them go. Three stories go on from there.
@@ -55,14 +51,12 @@ Requiring `salvage` of the operator would break the first for every program that
 | A firewall goes up between them, both ways, and refuses calls. They start again. | The node does not serve what they remove. |
 
 The node cannot tell the third from the first: a refusal is not signed, and the firewall's is the same packet as a machine's. The controllers
-cannot tell it from the second. So if the first two get their due, the third does not. Giving up the first would make owners wait for the operator
-after every crash of two nodes, and giving up the second would let one dead machine stop all removals and revocations after a restart.
-A relay that closes its connections in good order and then refuses new ones gives the third story too, and so does `salvage` for controllers that
-come back behind a cut. The test is `a_removal_holds_after_a_restart_behind_a_firewall`.
+cannot tell it from the second. So if the first two get their due, the third does not. Giving up the second would let one dead machine stop all removals
+and revocations after a restart. So the first is given up, and closed ports prove nothing. The test is `a_removal_holds_after_a_restart_behind_a_firewall`.
 
 ## The cost
 
-- Owners wait for the operator if most controllers went silent, or if the nodes that are left have restarted since.
+- Owners wait for the operator if most controllers are dead or silent, or if the nodes that are left have restarted since.
 - A withdrawal takes one more round of heartbeats. It takes up to 5 s just after a node has gone silent, or after an election with a node down.
   From 251 nodes on, that time grows with the heartbeats' spacing.
-- Each node makes one TLS handshake with each controller in 5 s. A withdrawal waits another 0.3 s while a member is silent.
+- A withdrawal waits another 0.3 s while a member is silent.

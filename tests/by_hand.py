@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -74,3 +75,42 @@ def save(number, cluster):
     np.savez("inputs.npz", x=np.arange(4.0) + number)
     options = {"ranks": 2, "wrt": "x", "interpret": True, "out": "out.npz", "cluster": cluster}
     return ask("gradient", f"{MODELS}:ring", "inputs.npz", **options)["job"]
+
+
+class Machines:
+    """The nodes of `cluster.json`, by their numbers. The first are its controllers."""
+
+    def __init__(self, node, count, controllers):
+        self.node, self.addresses, self.running = node, [free_address() for _ in range(count)], {}
+        first = ",".join(self.addresses[:controllers])
+        assert ebbtide("init", "cluster.json", controllers=first).returncode == 0
+        self.start(*range(count))
+        await_up("cluster.json", count)
+        assert ebbtide("grant", "ada", out="ada.json", cluster="cluster.json").returncode == 0
+
+    def start(self, *numbers, **options):
+        for n in numbers:
+            self.running[n] = self.node(
+                f"node{n}", self.addresses[n], cluster="cluster.json", **options
+            )
+
+    def stop(self, *numbers):
+        kill(*(self.running.pop(n) for n in numbers))
+
+    def copy(self, *numbers):
+        """Copies their folders while they are stopped."""
+        self.stop(*numbers)
+        for n in numbers:
+            shutil.copytree(f"node{n}", f"copy{n}")
+        self.start(*numbers)
+        await_up("cluster.json", len(self.running))
+
+    def wipe(self, *numbers):
+        Path("cluster.json.keepsake").unlink(missing_ok=True)
+        for n in numbers:
+            shutil.rmtree(f"node{n}")
+
+    def put_back(self, *numbers):
+        self.wipe(*numbers)
+        for n in numbers:
+            shutil.copytree(f"copy{n}", f"node{n}")

@@ -2,15 +2,20 @@
 
 import json
 import shutil
+import socket
 import subprocess
 import threading
 import time
+from contextlib import suppress
+from http.client import HTTPResponse
+from pathlib import Path
 
 import numpy as np
 import pytest
 from blake3 import blake3
+from by_hand import Machines, await_up, free_address, kill
 from callers import Caller, answer_on, name_of
-from harness import ask, ebbtide, nodes
+from harness import ask, ebbtide, eventually, nodes
 
 import ebbtide as eb
 
@@ -307,3 +312,101 @@ def test_remove_gives_up_an_interrupted_jobs_uploads(cluster, grant):
     assert vic.reserve(name_of(bytes(2 * 10**6)))[0] == 422
     assert ebbtide("remove", older_than="0s", cluster=vic.file).returncode == 0
     assert vic.reserve(name_of(bytes(2 * 10**6)))[0] == 200
+
+
+def test_the_operators_removal_for_one_user_takes_nothing_from_another(cluster, grant):
+    owner = grant("owner")
+    job = owner.run(owner.specify(np.full(3, 77.0)))["job"]
+    assert "--user" in ebbtide("remove", job, user="other", cluster=cluster).stderr
+    assert owner.ask("GET", f"/v1/jobs/{job}/result")[0] == 200
+
+
+def test_a_series_drops_only_its_own_users_hold_on_an_input(grant):
+    first, second = grant("first"), grant("second")
+    shared, other = np.full(5, 78.0), np.full(5, 79.0)
+    assert first.run(first.specify(shared))["stage"] == "Saved"
+    for number, x in enumerate([shared, other]):
+        spec = second.specify(x) | {"series": "storms", "fresh": number}
+        assert second.run(spec)["stage"] == "Saved"
+    name = name_of(shared.tobytes())
+    assert (first.reserve(name)[1], second.reserve(name)[1]) == ([], [name])
+
+
+def test_a_revocation_holds_after_a_return_with_a_clock_that_has_gone_back(node, ahead):
+    address, admin = free_address(), {"cluster": "cluster.json"}
+    assert ebbtide("init", "cluster.json", controllers=address).returncode == 0
+    running = node("node", address, **admin)
+    await_up("cluster.json", 1)
+    Caller.granted("eve", "cluster.json", Path("first.json"))
+    kill(running)
+    shutil.copytree("node", "copy")
+    running = ahead(node, "node", address, **admin)
+    await_up("cluster.json", 1)
+    ask("revoke", "eve", **admin)
+    eve = Caller.granted("eve", "cluster.json", Path("second.json"))
+    kill(running)
+    Path("cluster.json.keepsake").unlink(missing_ok=True)
+    node("copy", address, restored=True, **admin)
+    await_up("cluster.json", 1)
+    assert eve.is_admitted()
+    ask("revoke", "eve", **admin)
+    assert not eve.is_admitted()
+
+
+@pytest.mark.parametrize(
+    ("withdrawal", "form"), [("revoke", "result"), ("unshare", "result.npz"), ("remove", "result")]
+)
+def test_a_download_ends_with_the_right_to_it(cluster, grant, withdrawal, form):
+    host, guest = grant(f"host-{withdrawal}"), grant(name := f"guest-{withdrawal}")
+    job = host.run(host.specify(np.arange(5e6)) | {"fresh": len(withdrawal + form)})["job"]
+    ask("share", name, cluster=host.file)
+    with guest.begin("GET", f"/v1/jobs/{job}/{form}", 0) as link:
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        response = HTTPResponse(link)
+        response.begin()
+        ask("revoke", "bystander", cluster=cluster)
+        assert len(response.read(12 * MIB)) == 12 * MIB
+        words, file = {
+            "revoke": (["revoke", name], cluster),
+            "unshare": (["share", name, "--undo"], host.file),
+            "remove": (["remove", job], host.file),
+        }[withdrawal]
+        ask(*words, cluster=file)
+        got = 0
+        with suppress(OSError):
+            while piece := response.read(MIB):
+                got += len(piece)
+    assert got < 12 * MIB, "more came than the sockets can hold"
+
+
+def floods(comm, inputs):
+    def step(level, n):
+        eb.when(level.max() >= 10, lambda: eb.record("level", level))
+        return level + 1
+
+    eb.add_misfit(eb.time_loop(step, inputs["x"][...] * 1.0, 256))
+
+
+def test_a_quota_counts_the_rows_that_data_may_ask_for(cluster, grant):
+    user = grant("flooded")
+    ask("limit", "flooded", storage="1MiB", cluster=cluster)
+    code, answer = user.submit(user.specify(np.zeros(4096), floods))
+    assert code == 422 and "quota" in answer["message"]
+    assert user.run(user.specify(np.zeros(256), floods))["stage"] == "Saved"
+
+
+def test_a_controller_with_no_record_of_its_members_asks_them_before_it_answers(node):
+    machines = Machines(node, 3, controllers=1)
+    machines.copy(0)
+    Path("copy0/store/memento").unlink(missing_ok=True)
+    ask("revoke", "ada", cluster="cluster.json")
+    machines.stop(0)
+    machines.put_back(0)
+    machines.start(0)
+    ada = Caller(Path("ada.json"))
+
+    def answer():
+        with suppress(OSError):
+            return {ada.ask("GET", "/v1/jobs")[0]} - {503}
+
+    assert eventually(answer, "an answer") == {401}

@@ -5,11 +5,13 @@ import json
 import shutil
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
+from by_hand import free_address
 from callers import Caller, name_of, squares
 from faults import Cluster, flip_a_bit
 from harness import ask, ebbtide, eventually, finish, parsed, start
@@ -180,7 +182,8 @@ def test_damage_is_noticed_costs_no_other_result_and_is_mended_by_the_next_backu
     flip_a_bit(Path("backup/cluster.json"))
     assert "keys" in faults("restore", "backup", check=True)[0]
     old.ask("backup", "backup")
-    flip_a_bit(Path("backup/catalogue"))
+    for copy in Path("backup").glob("catalogue*"):
+        flip_a_bit(copy)
     assert "checksum" in refusal("restore", "backup", cluster="new")
     assert old.ask("backup", "backup")["copied"] == 0
     assert new.ask("restore", "backup")["copied"] == 3
@@ -344,3 +347,122 @@ def test_a_result_that_is_deleted_before_its_turn_is_left_out():
     process.send_signal(signal.SIGCONT)
     assert parsed(finish(process))["removed"] == [max(jobs)]
     assert ask("restore", "backup", check=True)["results"] == 29
+
+
+def test_a_damaged_catalogue_costs_no_result():
+    old = up("old", 1)
+    jobs = [save(operator(old), number) for number in range(3)]
+    old.ask("backup", "backup")
+    kept, new = files(), reinstalled(old, 1)
+    copies = sorted(Path("backup").glob("catalogue*"))
+    for copy in copies:
+        flip_a_bit(copy)
+        assert "3 results" in refusal("backup", "backup", cluster="new")
+        assert files() == kept
+    # The same bit again, which mends it.
+    flip_a_bit(copies[1])
+    (fault,) = faults("restore", "backup", cluster="new")
+    assert "`catalogue`" in fault
+    assert {result(operator(new), job) for job in jobs} == set(kept)
+
+
+def test_a_backup_deletes_only_what_it_knows_to_be_removed():
+    old = up("old", 1)
+    old.ask("backup", "backup")
+    jobs = [save(operator(old), each, 300_000) for each in range(20)]
+    process = caught(start("backup", "backup", cluster="old"), files)
+    process.kill()
+    finish(process)
+    stranger = name_of(b"unknown")["hash"]
+    Path("backup/results", stranger).write_bytes(b"unknown")
+    old.ask("remove", *jobs)
+    report = old.ask("backup", "backup")
+    assert (list(files()), report["unlisted"]) == ([stranger], 1)
+
+
+def test_backups_go_on_after_a_restore_and_a_removal():
+    old = up("old", 1)
+    jobs = [save(operator(old), number) for number in range(3)]
+    hashes = [result(operator(old), job) for job in jobs]
+    old.ask("backup", "backup")
+    new = reinstalled(old, 1)
+    away = Path("backup/results", hashes[2]).rename("away")
+    assert len(faults("restore", "backup", cluster="new")) == 1
+    away.rename(Path("backup/results", hashes[2]))
+    assert "restore them" in refusal("backup", "backup", cluster="new")
+    new.ask("restore", "backup")
+    new.ask("remove", jobs[0])
+    new.ask("backup", "backup")
+    assert set(files()) == set(hashes[1:])
+
+
+def test_a_restored_revocation_spares_the_new_clusters_files_and_jobs():
+    old = up("old", 1)
+    first = user("ada", old)
+    old.ask("revoke", "ada")
+    old.ask("backup", "backup")
+    new = reinstalled(old, 1)
+    ada = user("ada", new)
+    new.hold_jobs()
+    job = ada.submit(ada.specify(np.arange(4.0)))[1]["job"]
+    new.ask("restore", "backup")
+    assert (first.is_admitted(), ada.is_admitted()) == (False, True)
+    assert new.ask("status", job)["stage"] == "queued"
+    new.ask("revoke", "ada")
+    assert not ada.is_admitted()
+
+
+def test_each_limit_and_share_comes_from_the_later_backup():
+    old = up("old", 1)
+    ada = user("ada", old)
+    ask("share", "bob", cluster=ada.file)
+    old.ask("limit", "ada", retention="none", jobs=1)
+    old.ask("limit", retention="30days")
+    old.ask("backup", "earlier")
+    ask("share", "bob", undo=True, cluster=ada.file)
+    old.ask("limit", "ada", jobs=2)
+    old.ask("backup", "backup")
+    new = reinstalled(old, 1)
+    new.ask("limit", "ada", weight=5)
+    for folder in "backup", "earlier":
+        new.ask("restore", folder)
+        usage = new.ask("users")["users"]["ada"]
+        assert usage["terms"] == {"weight": 5, "jobs": 2, "storage_bytes": None, "keep_s": None}
+        assert usage["shared_with"] == {}
+
+
+def test_the_age_of_a_lost_result_counts_from_its_restore():
+    old = up("old", 1)
+    admin = operator(old)
+    lost = save(admin, 0)
+    (group,) = old.copies("*-ffffffffffffffff")
+    sound = save(admin, 1)
+    old.ask("backup", "backup")
+    shutil.rmtree(group)
+    time.sleep(3)
+    began = time.monotonic()
+    assert old.ask("restore", "backup")["copied"] == 1
+    # The line is drawn from 2 to 3 s before the restore.
+    change = {"RemoveOlder": {"user": None, "age_s": int(time.monotonic() - began) + 3}}
+    assert admin.ask("POST", "/v1/changes", change)[0] == 200
+    assert (result(admin, lost) in files(), result(admin, sound)) == (True, 400)
+
+
+def test_both_wait_for_a_cluster_with_no_leader():
+    old = up("old")
+    old.ask("backup", "earlier")
+    for node in list(old.nodes.values())[:2]:
+        node.kill()
+    both = [start(*line, cluster="old") for line in [("backup", "backup"), ("restore", "earlier")]]
+    # Each says every 5 s that it waits. Other commands give up within 20 s.
+    for process in both:
+        assert all("0 of 0 results" in process.stderr.readline() for _ in range(5))
+    old.up()
+    assert [finish(process).returncode for process in both] == [0, 0]
+
+
+def test_up_says_at_once_that_a_backups_file_needs_more_nodes():
+    Path("new").mkdir()
+    controllers = ",".join(free_address() for _ in range(3))
+    assert ebbtide("init", "new/cluster.json", controllers=controllers).returncode == 0
+    assert "all the 3 controllers" in refusal("up", nodes=2, dir="new")

@@ -81,6 +81,12 @@ def test_curl_gets_what_the_command_gets(ada):
     np.testing.assert_allclose(np.reshape(map["cells"], (map["rows"], map["columns"])), means)
 
 
+def test_a_numbered_form_makes_one_job(ada):
+    request = "/v1/submit?request=7", *form(fresh="")
+    ask("wait", first := ada.get(*request)["job"], cluster=ada.file)
+    assert ada.get(*request)["job"] == first != ada.job
+
+
 def test_every_route_and_field_is_in_the_manual(ada):
     sources = (DOCS.parent / "crates/gateway/src").glob("*.rs")
     routes = re.findall(r'route\(\s*"(.+?)"', "".join(file.read_text() for file in sources))

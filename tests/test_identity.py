@@ -84,6 +84,8 @@ def test_a_wiped_lone_controller_gets_its_ledger_back_with_most_members_off(node
     node("node0", addresses[0], **admin)
     await_up("cluster.json", 2)
     assert "revoked" in ebbtide("status", cluster="mallory.json").stderr
+    assert "`ebbtide salvage`" in ebbtide("status", cluster="ada.json").stderr
+    ask("salvage", cluster="cluster.json")
     later = save(1, "ada.json")
     for i in {1, 2, 3, 4} - {stays}:
         node(f"node{i}", addresses[i], **admin)

@@ -82,8 +82,12 @@ def test_the_last_of_three_nodes_serves_owners_alone(tmp_path):
         node.kill()
     for node in lost:
         shutil.rmtree(node.dir)
+    refused = ebbtide("result", kept["job"], out="again.npz", cluster="cluster")
+    assert "`ebbtide salvage`" in refused.stderr
+    cluster.ask("salvage")
     again = ask("result", kept["job"], out="again.npz", cluster="ada.json")
     assert again["checksum"] == kept["checksum"]
+    assert eb.Job(kept["job"], cluster="ada.json").result(progress=False).misfit == kept["misfit"]
     assert not is_served(kept, cluster="bob.json")
     assert not is_served(removed, cluster="ada.json")
 

@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from by_hand import await_event, await_up, free_address, kill, save
+from by_hand import Machines, await_event, await_up, free_address, kill, save
 from harness import ask, ebbtide, eventually
 
 ADMIN = {"cluster": "cluster.json"}
@@ -85,3 +85,33 @@ def test_a_wiped_controller_comes_back_to_the_life_of_its_cluster(returned):
     await_event("node0", "life_joined")
     await_up("cluster.json", 3)
     assert life_of("node0") == life and is_served(regained) and is_served(later)
+
+
+def lives_told(name):
+    lines = Path(f"{name}.log").read_text().splitlines()
+    return [json.loads(line) for line in lines if '"another_life"' in line]
+
+
+def test_only_a_life_that_can_be_joined_is_named_or_joined(node):
+    machines = Machines(node, 4, controllers=3)
+    job = save(0, "ada.json")
+    eventually(Path("node3/store/memento").exists, "the last node to note its life")
+    machines.stop(0, 1, 2, 3)
+    # Alone, the first cannot begin the new life.
+    machines.start(3)
+    machines.start(0, restored=True)
+    await_event("node0", "another_life")
+    machines.start(1, 2, restored=True)
+    await_up("cluster.json", 3)
+    await_event("node0", "life_joined")
+    told = eventually(lambda: lives_told("node3"), "the refusal")[0]
+    assert told["theirs"] == life_of("node0")
+
+    machines.stop(0, 1, 2)
+    machines.start(0, 1, 2, life=told["own"])
+    for number in range(3):
+        await_event(f"node{number}", "awaiting_a_life")
+    machines.stop(0, 1, 2)
+    machines.start(0, 1, 2)
+    await_up("cluster.json", 3)
+    assert is_served(job)

@@ -12,6 +12,5 @@
 
 **Cost.** With no leader, a request that no node can answer takes longer to fail.
 
-**Still open.** If the surviving disks are started at new addresses, each serves only the results that it holds whole. Nodes learn addresses from a leader, and there is
-none, so no node can know where the others are. Only the client could tell them, which needs a new request, and that was not tried. Nothing is lost, and at their old addresses
-they serve everything. The test is `survivors_at_new_addresses_find_one_anothers_chunks`.
+**Survivors at new addresses** each served only the results that they held whole, since nodes learn addresses from a leader. `salvage` now passes on the addresses
+in its file, and each node is told of all that answered. The test is `survivors_at_new_addresses_find_one_anothers_chunks`.

@@ -17,10 +17,9 @@ and was deleted. It takes two groups of controllers that lead apart, of which th
 
 After two ledgers that both had news were merged, `remove --older-than` took all results for younger than they were, by the time for which one ledger was ahead.
 That time has passed for every claim that this ledger knew. So the merger now notes the first stamp of a claim that it did not know, and the time counts for all
-claims before that (`Gap` in `ledger/leaps.rs`). If a page of receipts is lost at the time, it counts for none. The tests are `a_result_keeps_its_age_through_a_merger`,
+claims before that (`Gap` in `ledger/leaps.rs`). The tests are `a_result_keeps_its_age_through_a_merger`,
 `a_merger_ages_no_result_of_the_shorter_life` and `a_page_that_is_lost_during_a_merger_may_hold_young_results`.
 
-**Still open.** Results with later stamps than that claim still seem younger, in both ledgers. A removal is one stamp, below which all of a user's claims go, filed ones
-too, and no one stamp parts an old result from a young one that has a lower stamp. Going by each claim's time of retention was worked out and rejected: a merger cannot
-correct the claims on a page that is lost just then, so they would seem too old if it came back, and be deleted. The test is
-`a_result_keeps_its_age_though_the_other_life_has_saved_one_before_it`.
+No one stamp parts an old result from a young one that has a lower stamp. So a gap also notes the eras of that news, and a removal by age is kept with its age, by which
+each claim is judged, on a lost page too. Going by each claim's time of retention was rejected, since a merger cannot correct the claims on a page that is lost just then.
+The test is `a_result_keeps_its_age_though_the_other_life_has_saved_one_before_it`. The cost was not timed.

@@ -1,6 +1,7 @@
 """Jobs that go on after the Python that submitted them has ended."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import datetime
 from typing import Any, Unpack
 
@@ -119,8 +120,7 @@ class Job(Summarised):
 
     def result(self, progress: Progress = True) -> Any:
         """Waits for the `Result`, or for the `Calibration`, and fetches it."""
-        self.wait(progress)
-        outcome = self._ask(_native.result)
+        outcome = self._outcome(progress)
         if isinstance(self._inputs, Outline):
             result = Result(outcome, self._inputs)
         else:
@@ -137,6 +137,17 @@ class Job(Summarised):
     def verify(self) -> Report:
         """Reads every copy of the result, and gives its `checksum` and the sound `copies`."""
         return Report(*self._ask(_native.verify))
+
+    def _outcome(self, progress: Progress) -> Any:
+        try:
+            self.wait(progress)
+        except Error as error:
+            # A salvaged node gives results, but only a leader gives a status.
+            if type(error) is Error:
+                with suppress(Error):
+                    return self._ask(_native.result)
+            raise
+        return self._ask(_native.result)
 
     def _ask(self, question: Callable[..., Any], *arguments: Any) -> Any:
         with connected(self._cluster, self._dir) as connection:

@@ -2,8 +2,12 @@
 //!
 //! The catalogue is replaced in one step, after all that it lists has been synced, and before
 //! anything is deleted. So an interrupted backup leaves the one before it whole.
+//!
+//! A file is deleted only if some catalogue says whose it is, and that job's result has been removed.
+//! So a backup first notes the files that an interruption could leave unlisted.
 
 use ebbtide_controller::ledger::Catalogue;
+use ebbtide_persist::Verdict;
 use ebbtide_protocol::credentials::{Credentials, FILE_NAME};
 use ebbtide_protocol::local::durable;
 use ebbtide_protocol::{At, Error, PART_BYTES, Result, stored};
@@ -17,7 +21,10 @@ use tempfile::NamedTempFile;
 
 /// It marks the folder as a backup's, and is what gets locked.
 const MARK: &str = "ebbtide-backup";
-const CATALOGUE: &str = "catalogue";
+/// Written in this order, so the first that is whole is the newest.
+const CATALOGUES: [&str; 2] = ["catalogue", "catalogue.copy"];
+/// Lists the files that a backup is about to fetch or delete.
+const INTENT: &str = "intent";
 const RESULTS: &str = "results";
 /// Is there from the start of a backup until its catalogue is written.
 const UNFINISHED: &str = "unfinished";
@@ -55,8 +62,33 @@ impl Folder {
         Ok(Self { path: path.into(), _lock: lock })
     }
 
-    pub fn catalogue(&self) -> io::Result<Catalogue> {
-        stored::unseal(&fs::read(self.path.join(CATALOGUE))?)
+    /// The newest copy that is whole, and what is wrong with the others.
+    pub fn catalogue(&self) -> Result<(Option<Catalogue>, Vec<String>)> {
+        let (mut whole, mut faults, mut doubt) = (None, Vec::new(), None);
+        for name in CATALOGUES {
+            match self.read(name) {
+                Ok(catalogue) => whole = whole.or(catalogue),
+                Err(error) => {
+                    let fault = format!("cannot read `{name}` in {self}: {error}");
+                    doubt =
+                        doubt.or((Verdict::of(&error) != Verdict::Damaged).then(|| fault.clone()));
+                    faults.push(fault);
+                }
+            }
+        }
+        doubt.filter(|_| whole.is_none()).map_or(Ok((whole, faults)), |it| Err(Error::Rejected(it)))
+    }
+
+    /// That of a backup which was interrupted. Without it, its files merely stay.
+    pub fn intent(&self) -> Option<Catalogue> {
+        self.read(INTENT).ok()?
+    }
+
+    fn read(&self, name: &str) -> io::Result<Option<Catalogue>> {
+        match fs::read(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => stored::unseal(&bytes?).map(Some),
+        }
     }
 
     pub fn keys(&self) -> Result<Hash> {
@@ -79,12 +111,13 @@ impl Folder {
         Ok(files.filter_map(|file| file.ok()?.file_name().to_str()?.parse().ok()).collect())
     }
 
-    pub fn begin(&self) -> Result<()> {
+    pub fn begin(&self, intent: &Catalogue) -> Result<()> {
         for part in [UNFINISHED, RESULTS] {
             durable::create_folder(&self.path.join(part)).at(self)?;
         }
         let mut staged = self.path.join(UNFINISHED).read_dir().at(self)?;
-        staged.try_for_each(|file| fs::remove_file(file?.path())).at(self)
+        staged.try_for_each(|file| fs::remove_file(file?.path())).at(self)?;
+        durable::write(&self.path.join(INTENT), &stored::seal(intent)).at(self)
     }
 
     /// A file that is to become a result's.
@@ -92,14 +125,27 @@ impl Folder {
         NamedTempFile::new_in(self.path.join(UNFINISHED)).at(self)
     }
 
-    pub fn finish(&self, catalogue: &Catalogue, keys: &Credentials) -> Result<()> {
+    /// Deletes those of the `outdated` files that are not listed. Gives how many others are not listed.
+    pub fn finish(
+        &self,
+        catalogue: &Catalogue,
+        keys: &Credentials,
+        outdated: &BTreeSet<Hash>,
+    ) -> Result<usize> {
         File::open(self.path.join(RESULTS)).and_then(|names| names.sync_all()).at(self)?;
         keys.write(&self.path.join(FILE_NAME))?;
-        durable::write(&self.path.join(CATALOGUE), &stored::seal(catalogue)).at(self)?;
+        let sealed = stored::seal(catalogue);
+        for name in CATALOGUES {
+            durable::write(&self.path.join(name), &sealed).at(self)?;
+        }
         fs::remove_dir_all(self.path.join(UNFINISHED)).at(self)?;
         let listed = catalogue.receipts.values().map(|receipt| receipt.result.hash).collect();
-        let stale = &self.results()? - &listed;
-        stale.into_iter().try_for_each(|hash| fs::remove_file(self.result(hash))).at(self)
+        let unlisted = &self.results()? - &listed;
+        for &hash in unlisted.intersection(outdated) {
+            fs::remove_file(self.result(hash)).at(self)?;
+        }
+        fs::remove_file(self.path.join(INTENT)).at(self)?;
+        Ok(unlisted.difference(outdated).count())
     }
 }
 

@@ -39,6 +39,8 @@ pub struct Report {
     pub copied_bytes: u64,
     /// Those that were removed from the cluster before their turn came.
     pub removed: Vec<JobId>,
+    /// The files that a backup has left in its folder, since it cannot tell that they were removed.
+    pub unlisted: usize,
     /// What is lost or damaged. All else has been done.
     pub faults: Vec<String>,
 }

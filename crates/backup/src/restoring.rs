@@ -4,18 +4,21 @@ use crate::folder::{Folder, verify};
 use crate::{AT_ONCE, Report, Transfer, Watch, aside};
 use ebbtide_client::Client;
 use ebbtide_controller::ledger::{Catalogue, Page, Receipt};
-use ebbtide_protocol::timeouts::CLIENT_PATIENCE;
 use ebbtide_protocol::{At, Error, JobId, Part, Result, Upload, random, stored};
 use ebbtide_store::{Blob, Hash};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 /// A result's holders may die, or its owner remove it, between its last part and its receipt.
 const MOST_ATTEMPTS: usize = 3;
+/// The cluster does not note a restore that has left out more.
+const MOST_OMITTED: usize = 10_000;
 
 /// Reads all of a backup, with no cluster.
 pub fn check(path: &Path) -> Result<Report> {
@@ -36,11 +39,12 @@ pub fn restore(client: &Client, path: &Path, watch: Watch) -> Result<Report> {
 
 fn open(path: &Path) -> Result<(Folder, Catalogue, Report)> {
     let folder = Folder::to_read(path)?;
-    let catalogue = folder.catalogue().map_err(|error| match error.kind() {
-        ErrorKind::NotFound => Error::Rejected(format!("{folder} has no finished backup")),
-        _ => Error::Rejected(format!("cannot read the catalogue in {folder}: {error}")),
+    let (catalogue, damage) = folder.catalogue()?;
+    let catalogue = catalogue.ok_or_else(|| match damage.is_empty() {
+        true => Error::Rejected(format!("{folder} has no finished backup")),
+        false => Error::Rejected(damage.join("; ")),
     })?;
-    let mut faults = catalogue.losses.clone();
+    let mut faults = [catalogue.losses.clone(), damage].concat();
     if folder.keys() != Ok(catalogue.keys) {
         faults.push("the backup's copy of the cluster's keys is missing or damaged".into());
     }
@@ -57,13 +61,16 @@ fn unreadable(job: JobId, file: &Path, error: io::Error) -> String {
 
 impl Transfer<'_> {
     async fn restore(&self, path: &Path) -> Result<()> {
-        let (folder, Catalogue { keys, mut rights, receipts, .. }, report) = open(path)?;
+        let (folder, catalogue, report) = open(path)?;
+        let (listing, Catalogue { keys, rights, receipts, moment, .. }) =
+            (catalogue.listing(), catalogue);
+        let mut rights = rights.or_as_of(moment);
         self.report.replace(report);
-        // A cluster that is not running at all is not waited for.
-        self.client.request(Method::GET, "/v1/users", "".into(), CLIENT_PATIENCE).await?;
+        // An embedded cluster has no keys until it has started.
+        self.ask(Method::GET, "/v1/users", "").await?;
         if self.client.credentials()?.fingerprint()? != keys {
             // They would void this cluster's own tokens, and the backup's are no good here anyway.
-            rights.revoked.clear();
+            rights.revoked = Default::default();
         }
         self.ask(Method::POST, "/v1/backup/rights", stored::seal(&rights)).await?;
 
@@ -73,9 +80,20 @@ impl Transfer<'_> {
         let placed = stream::iter(&receipts).then(async |(job, receipt)| {
             Ok((*job, receipt, self.place(*job, receipt.result).await?))
         });
-        let send =
-            async |(job, receipt, place)| self.bring_back(&folder, job, receipt, place).await;
-        placed.try_for_each_concurrent(AT_ONCE, send).await
+        let omitted = RefCell::new(BTreeSet::new());
+        let send = async |(job, receipt, place)| {
+            if !self.bring_back(&folder, job, receipt, place).await? {
+                omitted.borrow_mut().insert(job);
+            }
+            Ok::<_, Error>(())
+        };
+        placed.try_for_each_concurrent(AT_ONCE, send).await?;
+        // By this the next backup tells the results that were removed from those that never came.
+        let omitted = omitted.take();
+        if omitted.len() <= MOST_OMITTED {
+            self.post(&format!("/v1/backup/restored/{listing}"), &omitted).await?;
+        }
+        Ok(())
     }
 
     async fn place(&self, job: JobId, Blob { hash, len, .. }: Blob) -> Result<Blob> {
@@ -83,20 +101,21 @@ impl Transfer<'_> {
         serde_json::from_slice(&place).map_err(Error::rejected)
     }
 
+    /// Tells whether its file could be read.
     async fn bring_back(
         &self,
         folder: &Folder,
         job: JobId,
         receipt: &Receipt,
         mut place: Blob,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let Blob { hash, len, .. } = receipt.result;
         let (file, read) = (folder.result(hash), folder.result(hash));
         let hashes = match aside(move || verify(&read, hash)).await {
             Ok(hashes) => hashes,
             Err(error) => {
                 self.report.borrow_mut().faults.push(unreadable(job, &file, error));
-                return Ok(());
+                return Ok(false);
             }
         };
         let mut is_copied = false;
@@ -119,7 +138,7 @@ impl Transfer<'_> {
             }
         }
         self.report.borrow_mut().count(len, is_copied);
-        Ok(())
+        Ok(true)
     }
 
     async fn is_held(&self, part: Part) -> Result<bool> {

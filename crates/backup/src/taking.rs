@@ -5,7 +5,6 @@ use crate::{AT_ONCE, Report, Transfer, Watch, aside};
 use ebbtide_client::Client;
 use ebbtide_controller::ledger::{Catalogue, Ledger, Page, Receipt};
 use ebbtide_persist::Verdict;
-use ebbtide_protocol::timeouts::CLIENT_PATIENCE;
 use ebbtide_protocol::{At, Error, JobId, Part, Result, stored};
 use ebbtide_store::{Blob, Hash};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -24,55 +23,74 @@ pub fn back_up(client: &Client, path: &Path, watch: Watch) -> Result<Report> {
 impl Transfer<'_> {
     async fn back_up(&self, path: &Path) -> Result<()> {
         let date_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let ledger =
-            self.client.request(Method::GET, "/v1/backup/ledger", "".into(), CLIENT_PATIENCE);
+        let ledger = self.ask(Method::GET, "/v1/backup/ledger", "");
         let ledger: Ledger = stored::unseal(&ledger.await?).at("the cluster's ledger")?;
         let credentials = self.client.credentials()?;
         let (keys, folder) = (credentials.fingerprint()?, Folder::to_write(path)?);
-        let earlier = match folder.catalogue() {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            Err(error) if Verdict::of(&error) == Verdict::Damaged => None,
-            read => Some(read.at(format_args!("the catalogue in {folder}"))?),
-        };
+        let (earlier, damage) = folder.catalogue()?;
         if earlier.as_ref().map(|it| it.keys).or(folder.keys().ok()).is_some_and(|it| it != keys) {
             let why = format!("{folder} has the backup of another cluster: give a new folder");
             return Err(Error::Rejected(why));
         }
-        let is_sequel = earlier.as_ref().is_none_or(|earlier| ledger.knows(earlier.moment));
-        let earlier = earlier.map(|earlier| earlier.receipts).unwrap_or_default();
+        let none = Page::new();
+        let spares = earlier.as_ref().map_or(&none, |earlier| &earlier.receipts);
+        let (listed, lost_pages) = self.receipts(&ledger, spares).await?;
 
-        let listed = self.receipts(&ledger, &earlier).await?;
-        // A nightly backup must not empty the folder when the cluster has been reinstalled.
-        let dropped = earlier.keys().filter(|job| !listed.contains_key(job)).count();
-        if dropped > 0 && !is_sequel {
+        // The results that are listed, and those that are known to have been removed.
+        let (mut known, mut outdated) = (listed.clone(), hashes(&listed));
+        for old in earlier.iter().chain(&folder.intent()) {
+            let has_had = ledger.has_had(old);
+            for (&job, receipt) in &old.receipts {
+                let is_removed = has_had(job) && !is_unknown(&ledger, &lost_pages, job);
+                if listed.contains_key(&job) || is_removed {
+                    outdated.insert(receipt.result.hash);
+                    known.entry(job).or_insert_with(|| receipt.clone());
+                }
+            }
+        }
+        // A nightly backup must not empty the catalogue when the cluster has been reinstalled.
+        let mut dropped = 0;
+        for (_, Receipt { result, .. }) in spares.iter().filter(|(job, _)| !known.contains_key(job))
+        {
+            dropped += usize::from(dropped > 0 || !is_ruined(&folder, result.hash).await);
+        }
+        if dropped > 0 {
             return Err(Error::Rejected(format!(
                 "{folder} has {dropped} results that this cluster may never have had, as after a \
                  reinstallation: restore them, or give a new folder"
             )));
         }
-        folder.begin()?;
+        let strangers = folder.results()?.difference(&outdated).count();
+        let is_first = damage.is_empty() && folder.is_unfinished();
+        if earlier.is_none() && !is_first && strangers > 0 {
+            return Err(Error::Rejected(format!(
+                "{folder} has {strangers} results that this cluster lacks, and no catalogue that \
+                 can be read: give a new folder"
+            )));
+        }
+        let (moment, rights) = (ledger.last_change(), ledger.rights());
+        let intent =
+            Catalogue { date_s, moment, keys, rights, receipts: known, losses: Vec::new() };
+        folder.begin(&intent)?;
         self.report.borrow_mut().date = date_s;
         self.report.borrow_mut().listed = listed.len();
         let copies = stream::iter(listed).map(async |(job, receipt)| {
-            let spare = earlier.get(&job).map(|earlier| earlier.result);
+            let spare = spares.get(&job).map(|earlier| earlier.result);
             let result = self.keep(&folder, job, receipt.result, spare).await?;
             Ok::<_, Error>(result.map(|result| (job, receipt.with_result(result))))
         });
         let kept: Vec<Option<(JobId, Receipt)>> =
             copies.buffer_unordered(AT_ONCE).try_collect().await?;
-        let catalogue = Catalogue {
-            date_s,
-            moment: ledger.last_change(),
-            keys,
-            rights: ledger.rights(),
-            receipts: kept.into_iter().flatten().collect(),
-            losses: self.report.borrow().faults.clone(),
-        };
-        folder.finish(&catalogue, &credentials)
+        let (receipts, losses) =
+            (kept.into_iter().flatten().collect(), self.report.borrow().faults.clone());
+        let catalogue = Catalogue { receipts, losses, ..intent };
+        self.report.borrow_mut().unlisted = folder.finish(&catalogue, &credentials, &outdated)?;
+        Ok(())
     }
 
-    /// Pages that are replaced meanwhile are kept for an hour. The earlier backup stands in for a lost one.
-    async fn receipts(&self, ledger: &Ledger, earlier: &Page) -> Result<Page> {
+    /// Pages that are replaced meanwhile are kept for an hour. The earlier backup stands in for
+    /// those that are lost, whose numbers are given too.
+    async fn receipts(&self, ledger: &Ledger, earlier: &Page) -> Result<(Page, BTreeSet<u8>)> {
         let pages = stream::iter(&ledger.results.pages);
         let pages = pages.map(async |(&n, page)| (n, self.post("/v1/backup/page", page).await));
         let mut pages = pages.buffer_unordered(AT_ONCE);
@@ -89,10 +107,9 @@ impl Transfer<'_> {
             }
         }
         let mut receipts = ledger.receipts(filed);
-        let is_unknown = |job: JobId| lost.contains(&job.page()) && ledger.page_for(job).is_some();
-        let unknown = earlier.iter().filter(|(job, _)| is_unknown(**job));
+        let unknown = earlier.iter().filter(|(job, _)| is_unknown(ledger, &lost, **job));
         receipts.extend(unknown.map(|(&job, receipt)| (job, receipt.clone())));
-        Ok(receipts)
+        Ok((receipts, lost))
     }
 
     /// Gives the blob that the folder has for the job. `spare` is the one that it had before.
@@ -122,6 +139,10 @@ impl Transfer<'_> {
                 _ => {
                     let fault = format!("the cluster has lost the result of job {job}");
                     self.report.borrow_mut().faults.push(fault);
+                    // It may be readable tomorrow, and no better copy is left.
+                    return Ok(
+                        spare.filter(|it| folder.result(it.hash).try_exists().unwrap_or(true))
+                    );
                 }
             },
             Err(error) => return Err(error),
@@ -149,4 +170,20 @@ impl Transfer<'_> {
         let keep = move || file.as_file().sync_data().and_then(|()| Ok(file.persist(name)?));
         aside(keep).await.map(drop).at(folder)
     }
+}
+
+fn hashes(receipts: &Page) -> BTreeSet<Hash> {
+    receipts.values().map(|receipt| receipt.result.hash).collect()
+}
+
+fn is_unknown(ledger: &Ledger, lost_pages: &BTreeSet<u8>, job: JobId) -> bool {
+    lost_pages.contains(&job.page()) && ledger.page_for(job).is_some()
+}
+
+/// Whether a result's file is missing or damaged, so that no restore could bring it back.
+async fn is_ruined(folder: &Folder, hash: Hash) -> bool {
+    let file = folder.result(hash);
+    aside(move || verify(&file, hash)).await.is_err_and(|error| {
+        error.kind() == ErrorKind::NotFound || Verdict::of(&error) == Verdict::Damaged
+    })
 }

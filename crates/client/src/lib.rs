@@ -132,7 +132,8 @@ impl Client {
 
     /// Says that most controllers are lost. Gives the nodes that now serve results without them.
     pub fn salvage(&self) -> Result<Vec<String>> {
-        self.runtime.block_on(self.link.send(Method::POST, "/v1/salvage", &(), CLIENT_PATIENCE))
+        let path = format!("/v1/salvage?nodes={}", self.credentials()?.addresses.join(","));
+        self.runtime.block_on(self.link.send(Method::POST, &path, &(), CLIENT_PATIENCE))
     }
 
     /// Returns once the job is saved or has failed.
@@ -150,9 +151,13 @@ impl Client {
         self.runtime.block_on(self.link.send(Method::DELETE, &path, &(), CLIENT_PATIENCE))
     }
 
+    /// How many sound copies the rarest chunk of a result has.
+    pub fn copies(&self, job: JobId) -> Result<usize> {
+        self.runtime.block_on(self.link.get(&format!("/v1/jobs/{job}/copies"), CLIENT_PATIENCE))
+    }
+
     pub fn verify(&self, job: JobId) -> Result<Verified> {
-        let path = format!("/v1/jobs/{job}/copies");
-        let copies = self.runtime.block_on(self.link.get(&path, CLIENT_PATIENCE))?;
+        let copies = self.copies(job)?;
         Ok(Verified { checksum: self.result(job)?.checksum(), copies })
     }
 

@@ -6,8 +6,8 @@ use super::pace::Pace;
 use bytes::Bytes;
 use ebbtide_protocol::backoff::Backoff;
 use ebbtide_protocol::credentials::Credentials;
-use ebbtide_protocol::http::ErrorBody;
-use ebbtide_protocol::local::Folder;
+use ebbtide_protocol::http::{ErrorBody, FOLDER_HEADER};
+use ebbtide_protocol::local::{Folder, Mark};
 use ebbtide_protocol::timeouts::{FULL_DISK_PATIENCE, SEARCH_PATIENCE, UPKEEP_INTERVAL};
 use ebbtide_protocol::{Error, Result, random};
 use futures::future::select_ok;
@@ -186,6 +186,7 @@ impl Link {
             credentials => credentials?,
         };
         Folder::check_addresses(&self.file, &credentials)?;
+        let mark = Mark::leave_in(&self.file)?;
         let mut nodes = Nodes { tls: self.tls(&credentials)?, addresses: credentials.addresses };
         let (count, turn) = (nodes.addresses.len(), only.unwrap_or(self.turn.load(Relaxed)));
         nodes.addresses.rotate_left(turn % count);
@@ -207,6 +208,7 @@ impl Link {
         let request =
             request.header(header::AUTHORIZATION, format!("Bearer {}", credentials.token));
         let request = request.header(header::CONTENT_LENGTH, body.len());
+        let request = mark.iter().fold(request, |it, mark| it.header(FOLDER_HEADER, mark.number));
         let (pieces, stalled) = pace.sending(body, &nodes);
         let request = request.body(pieces);
         let request = request.map_err(|_| Error::Rejected("the token is malformed".into()))?;

@@ -453,10 +453,6 @@ impl Host for System {
         self.network.call(address, lane, request).await
     }
 
-    async fn until_hung_up(&self, address: &str) -> io::Result<()> {
-        self.network.until_hung_up(address).await
-    }
-
     fn raft_runtime(&self) -> Handle {
         self.raft.clone()
     }

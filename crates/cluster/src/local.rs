@@ -53,6 +53,13 @@ pub fn up(
         let reason = format!("the cluster in {root} has {controllers} controllers, and needs most");
         return Err(Error::Rejected(reason));
     }
+    if nodes < controllers && places.iter().all(|place| !place.folder.raft_log().exists()) {
+        return Err(Error::Rejected(format!(
+            "a new cluster needs all the {controllers} controllers that {} names: start that many \
+             nodes, or cut its `addresses` to one or three",
+            file.display()
+        )));
+    }
     let whole = machine();
     let cores = threads.unwrap_or(whole.cores);
     let mut starting = Vec::new();

@@ -54,14 +54,6 @@ impl Pool {
         })
     }
 
-    /// Nothing is sent, since a process that ends with bytes unread resets its connection.
-    pub async fn until_hung_up(&self, address: &str) -> io::Result<()> {
-        match read_frame(&mut dial(&self.tls, address).await?).await {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
-            read => read.and(Err(io::ErrorKind::InvalidData.into())),
-        }
-    }
-
     pub fn round_trip(&self) -> Option<Duration> {
         *self.round_trip.lock().unwrap()
     }

@@ -10,8 +10,8 @@ use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
-use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::{HINT_KEPT, ROSTER_CALM, TURN_PATIENCE};
+use ebbtide_protocol::tokens::{Bearer, Revoked};
 use ebbtide_protocol::{
     Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Upload, Users, wire,
 };
@@ -47,8 +47,12 @@ pub enum LeaderRequest {
     IsRemoved(JobId, Blob),
     /// Gives the user's [`Reservation`](super::ledger::Reservation)s, if all these have one.
     Pinned(String, Vec<Hash>),
-    /// Gives the number up to which the user's tokens are void.
-    Revoked(String),
+    /// Whether a node has joined at this address since this life began by a return.
+    HasHad(String),
+    /// Gives the list of revocations.
+    Revoked,
+    /// Gives the jobs whose results were removed since the stamp, with the next stamp to ask with.
+    Removed(Stamp),
     /// A request that a user has caused. It is refused if that user's token is void by then.
     As(Bearer, Box<LeaderRequest>),
     /// Gives a submission's [`Prospect`](super::ledger::Prospect), if it is yet to be planned.
@@ -95,6 +99,8 @@ pub struct Beat {
     pub former: Former,
     /// Whether the node wants to stop, and so to be given no more work.
     pub leaving: bool,
+    /// Whether it has been told that the ledger is whole, or has waited long enough for that.
+    pub is_sure: bool,
     pub roster_stamp: Stamp,
     pub bulletin: Bulletin,
     /// Those on its shelf, each with its last stamp.
@@ -184,6 +190,8 @@ pub struct View {
     pub bulletin: Bulletin,
     /// When a result, or somebody's access to one, was last taken away.
     pub withdrawn: Moment,
+    /// Whether no machine that is silent can know more than the ledger.
+    pub is_sure: bool,
     pub roster: Option<RosterDelta>,
     pub roles: BTreeMap<Stamp, Role>,
     /// Whether any job runs, anywhere.
@@ -248,6 +256,28 @@ impl Controller {
         }
         by.iter().try_for_each(|bearer| self.ledger.borrow().check_token(bearer))?;
         METRICS.asks.with_label_values(&[<&str>::from(&ask)]).inc();
+        let job = match &ask {
+            &LeaderRequest::Status { job, .. }
+            | &LeaderRequest::Result { job, .. }
+            | &LeaderRequest::DashboardQuery {
+                query: super::DashboardQuery::History(job), ..
+            } => job,
+            // These speak of all results.
+            LeaderRequest::Ledger
+            | LeaderRequest::Commit(Command::Change(_, Change::RemoveOlder { .. }, _)) => {
+                self.check_sure()?;
+                return self.reply(by, ask).await;
+            }
+            _ => return self.reply(by, ask).await,
+        };
+        let (sureness, reply) = (self.check_sure(), self.reply(by, ask).await);
+        if reply == Err(Error::no_job(job)) && !self.ledger.borrow().knows_as_removed(job) {
+            sureness?;
+        }
+        reply
+    }
+
+    async fn reply(&self, by: Option<Bearer>, ask: LeaderRequest) -> Result<Bytes> {
         Ok(match ask {
             LeaderRequest::Ping => wire::encode(&()),
             LeaderRequest::Beat(beat) => wire::encode(&self.beat(beat).await?),
@@ -257,9 +287,13 @@ impl Controller {
             }
             LeaderRequest::Commit(command) => wire::encode(&self.carry_out(by, command).await?),
             LeaderRequest::Fates(mut groups, since) => {
-                let ledger = self.ledger.borrow();
+                let (is_sure, ledger) = (self.check_sure().is_ok(), self.ledger.borrow());
                 groups.extend(ledger.buried_since(since));
-                wire::encode(&(ledger.fates(&groups), ledger.stamp))
+                let mut fates = ledger.fates(&groups);
+                if !is_sure {
+                    super::witnesses::spare_the_unknown(&ledger, &mut fates);
+                }
+                wire::encode(&(fates, ledger.stamp))
             }
             LeaderRequest::MayTrim(groups, roster_stamp) => {
                 wire::encode(&self.ledger.borrow().may_trim(&groups, roster_stamp))
@@ -275,9 +309,17 @@ impl Controller {
                 let all = hashes.into_iter().map(|hash| ledger.reservation(&user, hash));
                 wire::encode(&all.collect::<Option<Vec<_>>>())
             }
-            LeaderRequest::Revoked(user) => wire::encode(&self.revoked_until(&user)),
+            LeaderRequest::HasHad(address) => {
+                wire::encode(&self.ledger.borrow().has_returned(&address))
+            }
+            LeaderRequest::Revoked => wire::encode(&self.revoked()),
+            LeaderRequest::Removed(since) => {
+                let ledger = self.ledger.borrow();
+                wire::encode(&(ledger.removed_since(since), ledger.stamp))
+            }
             LeaderRequest::As(..) => return Err(Error::rejected("a request has one bearer")),
-            LeaderRequest::Prospect(user, spec) => {
+            LeaderRequest::Prospect(user, mut spec) => {
+                self.search_for(&user, &mut spec).await?;
                 let id = self.ledger.borrow().id_for(&user, &spec);
                 match self.with_job(id, |_, _| ()).await {
                     Ok(()) | Err(Error::Lost(_)) => {
@@ -323,11 +365,7 @@ impl Controller {
             LeaderRequest::Jobs { user } => {
                 _ = self.all_transcribed().await;
                 let ledger = self.ledger.borrow();
-                let sees = |owners| ledger.may_see(&user, owners);
-                let saved = ledger.saved.iter().filter(|(_, r)| sees(&r.owners) || sees(&r.former));
-                let mut saved: Vec<_> = saved.map(|(id, r)| (r.result.group.lease, id)).collect();
-                saved.sort();
-                let mut jobs = saved.split_off(saved.len().saturating_sub(SAVED_LISTED));
+                let mut jobs = ledger.last_saved(&user, SAVED_LISTED);
                 jobs.extend(ledger.jobs.iter().map(|(id, job)| (job.submitted, id)));
                 let is_gone = |id| !ledger.jobs.contains_key(id) && !ledger.saved.contains_key(id);
                 let left = ledger.results.left.iter().filter(|(id, _)| is_gone(*id));
@@ -407,9 +445,9 @@ impl Controller {
         turn.await.map_err(|_| Error::busy())
     }
 
-    /// The number up to which the user's tokens are void, by this controller's ledger.
-    pub fn revoked_until(&self, user: &str) -> Option<u64> {
-        self.ledger.borrow().notices.revoked.get(user).copied()
+    /// By this controller's ledger.
+    pub fn revoked(&self) -> Revoked {
+        self.ledger.borrow().notices.revoked.clone()
     }
 
     /// Tells whether this controller leads, as soon as it does.
@@ -426,12 +464,18 @@ impl Controller {
                 self.ledger.borrow().suit_to_checkpoints(user, spec);
                 *owned = self.search_for_owned(user, spec).await;
             }
-            Command::Restore { job, searched, .. } => {
+            Command::Restore { job, searched, .. } | Command::Discard { job, searched, .. } => {
                 *searched = self.search_to_restore(*job).await?.1
             }
             // First, so that it is never called saved without its note.
             &mut Command::Report(job, _, Report::Saved { result, .. }) => {
                 self.note_zones(&[(job, result)]).await
+            }
+            Command::Mend(job) if self.search_to_restore(*job).await?.0.is_none() => {
+                return Ok(Applied::Done);
+            }
+            Command::Change(_, Change::Reinstate { job }, _) => {
+                self.with_job(*job, |_, _| ()).await?
             }
             Command::Reserve(user, _) => {
                 let stranded = {
@@ -455,26 +499,44 @@ impl Controller {
                     command = Command::Report(job, epoch, Report::Failed(lost));
                 }
             }
-            Command::Change(_, Change::Remove { job, .. }, _)
-                if self.with_job(*job, |_, lacking| lacking.is_some()).await? =>
-            {
-                // It may be a repeat, of a removal that not all have heard of.
-                return self.tell_all().await.map(|()| Applied::Done);
+            &mut Command::Change(ref user, Change::Remove { job, saved_by }, request) => {
+                if let Some(page) = self.with_job(job, |_, lacking| lacking).await? {
+                    command =
+                        Command::Disclaim { user: user.clone(), job, saved_by, request, page };
+                }
             }
             _ => {}
         }
-        let is_decision = matches!(command, Command::Change(..) | Command::Cancel(..));
-        let is_restore = matches!(command, Command::Restore { .. } | Command::RestoreRights(_));
+        // A drain must work with too few nodes up, since it is the way out of that. A `Revoke` is a
+        // node's own entry in the list, and a calibration's next iterate makes up for a lost one.
+        let is_light = matches!(
+            command,
+            Command::Change(
+                _,
+                Change::Drain { .. }
+                    | Change::Revoke { .. }
+                    | Change::Reach { .. }
+                    | Change::Conclude { .. },
+                _
+            )
+        );
+        let (is_decision, is_restore) = (command.is_decision(), command.is_restore());
         let is_withdrawal = command.is_withdrawal();
         let applied = self.commit_for(by, command).await?;
         if let Applied::Submitted(job) = applied {
             self.attend(job);
             self.all_transcribed().await?;
+            // Full disks keep nobody from a result that is saved.
+            if self.ledger.borrow().jobs.contains_key(&job) {
+                self.on_two_disks().await?;
+            }
         } else if is_restore {
             self.all_transcribed().await?;
-        } else if is_decision {
-            // These must work with too few nodes up to hold the copies.
+            self.on_two_disks().await?;
+        } else if is_light {
             _ = self.all_transcribed().await;
+        } else if is_decision {
+            self.on_two_disks().await?;
         }
         if is_withdrawal {
             self.tell_all().await?;
@@ -494,6 +556,7 @@ impl Controller {
     async fn beat(&self, beat: Beat) -> Result<View> {
         let boot = beat.member.boot;
         self.note_strays(&beat.member.address, &beat.transcripts);
+        self.hear_witness(&beat);
         let had = self.grant_lease(&beat.member.address, beat.bulletin);
         if self.soft_state.lock().unwrap().hear(&beat) {
             self.news.notify_one();
@@ -528,6 +591,7 @@ impl Controller {
         let bulletin = self.bulletin();
         let learners = learners(self.raft()?);
         let (committed, voters) = standing(self.raft()?);
+        let is_sure = self.is_sure_for(&beat, voters.contains_key(&beat.member.id));
         let ledger = self.ledger.borrow();
         let soft_state = self.soft_state.lock().unwrap();
         let is_drained = |seat: &Seat| ledger.notices.drained.contains_key(&seat.address);
@@ -550,6 +614,7 @@ impl Controller {
             self.node.has_shared_disk() && me.is_some_and(|me| soft_state.is_leaving(me.boot));
         Ok(View {
             is_ending,
+            is_sure,
             stamp: ledger.stamp,
             committed,
             voters,
@@ -576,7 +641,7 @@ impl Controller {
     fn result(&self, ledger: &Ledger, user: &str, job: JobId) -> Result<Option<Blob>> {
         let has_left = ledger.results.left.get(&job).is_some_and(|it| it.former.contains_key(user));
         if !ledger.jobs.contains_key(&job) && !ledger.saved.contains_key(&job) && !has_left {
-            return Ok(None);
+            return ledger.withheld_from(user, job).map_or(Ok(None), |_| Err(Error::withheld(job)));
         }
         let status = self.status(ledger, user, job)?;
         match status.stage {

@@ -124,8 +124,10 @@ impl Controller {
         if !self.ledger.borrow().names_anothers(user, spec) {
             return None;
         }
-        // The first run's may have been filed. If its page cannot be read, the other's will do.
-        _ = self.with_job(spec.identity().into(), |_, _| ()).await;
+        // It may have been filed. If its page cannot be read, the other's will do.
+        for name in [spec.identity(), spec.identity_with_settings()] {
+            _ = self.with_job(name.into(), |_, _| ()).await;
+        }
         let (id, result) = self.ledger.borrow().owned_result(user, spec)?;
         self.look_for(id, result).await.is_none().then_some(id)
     }

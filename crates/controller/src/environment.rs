@@ -56,6 +56,8 @@ pub trait Environment: Send + Sync {
     fn store(&self) -> store::Store;
     /// Every node with a disk that this one has ever been told of since it started.
     fn everyone(&self) -> Vec<String>;
+    /// Those of them that it has found to be of another life.
+    fn outsiders(&self) -> Vec<String>;
     /// It is lost only if every node has been asked.
     async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes>;
     /// Which of these no node that is up has whole, and the stamp of the roster that was asked.

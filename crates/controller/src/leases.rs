@@ -105,13 +105,12 @@ impl Controller {
 
     /// Returns once every node that has a lease has been given a view as of now.
     pub(super) async fn tell_all(&self) -> Result<()> {
-        if self.node.has_shared_disk() {
-            return Ok(());
-        }
         self.bulletins.send_modify(|number| *number += 1);
         let number = *self.bulletins.borrow();
-        let members =
+        let mut members =
             Vec::from_iter(self.ledger.borrow().members.values().map(|m| m.address.clone()));
+        // The nodes of a shared folder start afresh with its controller.
+        members.retain(|_| !self.node.has_shared_disk());
         let all_have_it = |leases: &Leases| {
             !members.iter().chain(leases.holders.keys()).any(|node| leases.may_lack(node, number))
         };
@@ -120,7 +119,7 @@ impl Controller {
             timeout(ELECTION_PATIENCE * self.slack_of_leases(), leases.wait_for(all_have_it)).await;
         told.map(drop)
             .map_err(|_| Error::unavailable("some nodes have yet to hear of the change"))?;
-        // One that saw the controllers end may find their ports closed still, by a firewall's doing.
+        // One that has been salvaged goes on serving without a lease.
         let lacks_it = |node: &&String| {
             self.leases.borrow().holders.get(*node).is_none_or(|&(_, had)| had < number)
         };

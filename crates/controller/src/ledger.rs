@@ -20,16 +20,19 @@ mod life;
 mod members;
 mod merger;
 mod recount;
+mod removals;
 mod results;
+mod retention;
+mod rights;
 mod searches;
 mod tokens;
 mod uploads;
 
 pub use accounts::Notices;
 pub use admission::{Predecessor, Prospect};
-pub use backup::{Catalogue, Rights};
+pub use backup::Catalogue;
 pub use claim::{Claim, Owners};
-pub use command::{Applied, Command, Report};
+pub use command::{Applied, Command, Edition, Report};
 pub use epochs::{Epoch, Seat};
 pub use fates::{DURABLE_COPIES, RESULT_SERIAL};
 pub use history::{Era, Moment};
@@ -39,10 +42,11 @@ pub use members::Member;
 pub use merger::{Merged, Merger, Shelved};
 pub use recount::Recount;
 pub use results::{Filing, Page, Receipt};
+pub use rights::Rights;
 pub use uploads::Reservation;
 
 use ebbtide_protocol::timeouts::{PREDECESSORS_KEPT, STOPPED_JOBS_KEPT, UPLOADS_KEPT};
-use ebbtide_protocol::{Allowance, JobId, Result};
+use ebbtide_protocol::{Allowance, Change, JobId, Result};
 use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -92,6 +96,9 @@ pub struct Ledger {
     leaps: leaps::Leaps,
     #[serde(default)]
     gaps: BTreeSet<leaps::Gap>,
+    /// That of the command which is being applied.
+    #[serde(skip)]
+    pub(crate) edition: Edition,
 }
 
 impl Ledger {
@@ -99,7 +106,10 @@ impl Ledger {
         self.stamp = proposed.max(self.stamp + 1);
         let (now, may_end_a_search) = (self.stamp, command.may_end_a_search());
         match command {
-            Command::Join(member) => self.join(member),
+            Command::Join(member) => {
+                self.note_return_of(&member.address);
+                self.join(member)
+            }
             Command::CarryDrain(address) => {
                 self.notices.drained.entry(address).or_insert(now);
                 self.members_stamp = now;
@@ -143,7 +153,16 @@ impl Ledger {
             Command::Mark => {}
             Command::BeginLife(life) => self.begin_life(life),
             Command::TakeIn(merged) => self.take_in(*merged)?,
-            Command::RestoreRights(rights) => self.restore_rights(rights),
+            Command::RestoreRights(rights) => self.restore_undated_rights(rights),
+            Command::MergeRights(rights, issuers) => self.restore_rights(rights, &issuers),
+            Command::Disclaim { user, job, saved_by, request, page } => {
+                let what = (&user, Change::Remove { job, saved_by });
+                self.once(what, request, |ledger| ledger.remove(&user, job, saved_by, Some(page)))?
+            }
+            Command::Mend(job) => self.mend(job),
+            Command::Restored(listing, omitted) => self.note_restored(listing, omitted),
+            Command::Bury(job, lease) => self.bury_unlisted(job, lease),
+            Command::Discard { job, lease, searched } => self.discard(job, lease, searched)?,
             Command::Await(job, result) => self.await_result(job, result),
             Command::Restore { job, receipt, searched, request } => {
                 self.once(job, Some(request), |ledger| ledger.restore(job, *receipt, searched))?
@@ -177,5 +196,6 @@ impl Ledger {
         let abandoned = awaited.extract_if(.., |_, it| !within(it.group.lease, STOPPED_JOBS_KEPT));
         Vec::from_iter(abandoned).into_iter().for_each(|(_, it)| self.bury(it.group.lease));
         self.forget_absent_members();
+        self.expire_removals(leaps.before(self.stamp, STOPPED_JOBS_KEPT));
     }
 }

@@ -36,6 +36,7 @@ mod transcript;
 mod transcription;
 mod turnstile;
 mod voters;
+mod witnesses;
 
 pub use answers::{
     Allocation, Beat, EpochStatus, Former, LeaderRequest, Role, Scratch, StoreStatus, View,
@@ -54,10 +55,10 @@ pub use turnstile::{Turns, Turnstile};
 
 use crate::metrics::METRICS;
 use bytes::Bytes;
-use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, QUORUM_PATIENCE, REJOIN_GRACE, ROUND_INTERVAL, SURVEY_INTERVAL,
 };
+use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{Error, Result};
 use ledger::{Applied, Command, Ledger, Life, NodeId, Stamp};
 use openraft::BasicNode;
@@ -100,6 +101,7 @@ pub struct Controller {
     soft_state: Mutex<SoftState>,
     transcription: watch::Sender<transcription::Transcription>,
     rosters: Mutex<roster::Rosters>,
+    witnesses: Mutex<witnesses::Witnesses>,
     leases: watch::Sender<leases::Leases>,
     /// How many it has issued.
     bulletins: watch::Sender<u64>,
@@ -138,6 +140,7 @@ impl Controller {
             soft_state: Mutex::default(),
             transcription: watch::Sender::default(),
             rosters: Mutex::default(),
+            witnesses: Mutex::default(),
             leases: watch::Sender::default(),
             bulletins: watch::Sender::default(),
             last_led: Mutex::default(),
@@ -289,6 +292,7 @@ impl Controller {
                 self.voters == 1,
             ));
             self.leases.send_replace(leases::Leases::default());
+            *self.witnesses.lock().unwrap() = Default::default();
         }
         drop(soft_state);
         self.note_lead(asked);
@@ -316,7 +320,8 @@ impl Controller {
         let news = telemetry::is_news(&command, &self.ledger.borrow()).then(|| command.clone());
         let era = Some(self.transcription.borrow().era).filter(|&era| era > 0);
         let era = Some(era.ok_or_else(Error::no_leader)?);
-        let written = with_quorum(self.raft()?.client_write(Proposal { stamp, command, by, era }));
+        let proposal = Proposal { stamp, command, by, era, edition: Some(Default::default()) };
+        let written = with_quorum(self.raft()?.client_write(proposal));
         let applied = written.await?.data?;
         news.inspect(|command| telemetry::note(command, &applied, &self.ledger.borrow()));
         Ok(applied)

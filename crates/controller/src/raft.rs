@@ -1,14 +1,14 @@
 //! What openraft needs: the ledger as its state machine, and our nodes as its network.
 
-use super::ledger::{Applied, Command, Era, Ledger, NodeId, Stamp};
+use super::ledger::{Applied, Command, Edition, Era, Ledger, NodeId, Stamp};
 use super::log::{Log, Whole};
 use super::parting::parted;
 use super::{Environment, Request};
 use bytes::Bytes;
-use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::{
     ELECTION_MAX, ELECTION_MIN, RAFT_HEARTBEAT, RAFT_REPLY_PATIENCE, SNAPSHOT_PATIENCE,
 };
+use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{Error, Result, stored, wire};
 use futures::{Stream, TryStreamExt};
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
@@ -53,16 +53,21 @@ pub struct Proposal {
     pub by: Option<Bearer>,
     /// The first two releases had none.
     pub era: Option<Era>,
+    /// The first is not named.
+    pub edition: Option<Edition>,
 }
 
 impl Proposal {
     /// As the log's entry of this index.
     pub fn apply(self, index: u64, ledger: &mut Ledger) -> Result<Applied> {
-        let Self { stamp, command, by, era } = self;
-        ledger.in_era((era, index), command, |ledger, command| match by {
+        let Self { stamp, command, by, era, edition } = self;
+        ledger.edition = edition.unwrap_or(Edition::First);
+        let applied = ledger.in_era((era, index), command, |ledger, command| match by {
             Some(bearer) => ledger.apply_for(&bearer, stamp, command),
             None => ledger.apply(stamp, command),
-        })
+        });
+        ledger.edition = Edition::default();
+        applied
     }
 }
 

@@ -107,6 +107,12 @@ impl RollCall {
         self.controllers.iter().chain(named).cloned().collect()
     }
 
+    /// Those that answered, and all that they name.
+    pub fn all_members(&self) -> BTreeSet<String> {
+        let named = self.heard.values().flat_map(|status| &status.record.members);
+        self.heard.keys().chain(named).cloned().collect()
+    }
+
     pub fn members_heard(&self) -> Vec<String> {
         self.heard.keys().cloned().collect()
     }

@@ -8,7 +8,8 @@ use ebbtide_runtime::Progress;
 
 impl Controller {
     pub(super) fn status(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Status> {
-        if let Some(left) = ledger.results.left.get(&id)
+        let is_back = ledger.saved.contains_key(&id) || ledger.jobs.contains_key(&id);
+        if let Some(left) = ledger.results.left.get(&id).filter(|_| user != ADMIN || !is_back)
             && let Some(claim) = left.former.get(user)
         {
             return Ok(of_ended_claim(ledger, user, id, &left.former, claim, left.ranks));
@@ -28,6 +29,7 @@ impl Controller {
             (_, Some(job)) if ledger.may_see(user, &job.owners) => {
                 Ok(self.of_unsaved(ledger, user, id, job))
             }
+            _ if ledger.withheld_from(user, id).is_some() => Err(Error::withheld(id)),
             _ => Err(Error::no_job(id)),
         }
     }

@@ -5,6 +5,7 @@ mod fairness;
 mod forecasts;
 mod lab;
 mod mergers;
+mod restores;
 mod results;
 
 use super::ledger::*;

@@ -5,8 +5,8 @@
 
 use super::ledger::{Ledger, Moment, Origin, Page};
 use super::raft::Proposal;
-use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::SEARCH_PATIENCE;
+use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{Error, JobId, Result, stored};
 use ebbtide_store::{Blob, Group, Logs, Store, blocking};
 use futures::future::join;
@@ -87,6 +87,20 @@ impl OfflineLedger {
 
     pub fn has_removed(&self, job: JobId, result: Blob) -> bool {
         self.0.has_removed(job, result)
+    }
+
+    /// All its results, but for those whose pages cannot be read.
+    pub async fn results(&self, store: &Store) -> Vec<(JobId, Blob)> {
+        let ledger = &self.0;
+        let mut all = Vec::from_iter(ledger.saved.iter().map(|(&job, it)| (job, it.result)));
+        for &page in ledger.results.pages.values() {
+            let page =
+                store.get(page).await.ok().and_then(|it| stored::decode::<Page, _>(&it).ok());
+            let filed =
+                page.into_iter().flatten().filter(|&(job, _)| ledger.page_for(job).is_some());
+            all.extend(filed.map(|(job, receipt)| (job, receipt.result)));
+        }
+        all
     }
 
     /// The job's result, if the user may have it.

@@ -10,7 +10,7 @@ use ebbtide_protocol::timeouts::{
     SEARCH_PATIENCE, SURVEY_INTERVAL, SURVEY_PATIENCE,
 };
 use ebbtide_protocol::{Error, JobId, Result, stored};
-use ebbtide_store::{Copies, Fate, Group, Logs, blocking};
+use ebbtide_store::{Blob, Copies, Fate, Group, Logs, blocking};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub struct Transcription {
     failure: Option<Error>,
     /// The nodes that have told of transcripts which the ledger does not know, and those.
     strays: BTreeSet<(String, Group, Stamp)>,
+    /// How many there were when all had last been taken in, or found useless.
+    tried: usize,
     /// The terms of entries that nodes have heard to be committed, and that the log lacks.
     forgotten: BTreeSet<u64>,
 }
@@ -129,6 +131,27 @@ impl Controller {
         self.transcribed(noted.stamp).await
     }
 
+    /// Fails unless all that has been noted is on two disks, if the cluster has two.
+    pub(super) async fn on_two_disks(&self) -> Result<()> {
+        let (noted, has_others) = {
+            let ledger = self.ledger.borrow();
+            let mut others = ledger.members.values().filter(|it| it.id != self.log.id());
+            (ledger.history.noted.0, others.any(|member| !ledger.is_drained(member)))
+        };
+        _ = self.transcribed(noted.stamp).await;
+        let is_lone = self.raft()?.voter_ids().count() == 1 && !self.node.has_shared_disk();
+        let alone = "the change has been made, but would not outlive the controller's disk";
+        match &*self.transcription.borrow() {
+            state if state.written >= noted.stamp || !is_lone || !has_others => Ok(()),
+            Transcription { failure: Some(Error::Full(why)), .. } => {
+                Err(Error::Full(format!("{alone}: {why}")))
+            }
+            _ => {
+                Err(Error::deferred(format_args!("{alone}, since no other node has taken it yet")))
+            }
+        }
+    }
+
     /// The same, of the job's result if it has one.
     pub(super) async fn result_transcribed(&self, job: JobId) -> Result<()> {
         let saved = self.ledger.borrow().saved.get(&job).map(|receipt| receipt.ended);
@@ -150,6 +173,13 @@ impl Controller {
                 });
             }
         }
+    }
+
+    /// The nodes whose transcripts are yet to be taken in.
+    pub(super) fn holders_of_news(&self) -> Vec<String> {
+        let state = self.transcription.borrow();
+        let strays = state.strays.iter().filter(|_| state.strays.len() > state.tried);
+        strays.map(|(node, ..)| node.clone()).collect()
     }
 
     /// What is to become of a node's transcripts, each of which comes with its last stamp. One goes
@@ -267,7 +297,7 @@ impl Controller {
     }
 
     async fn search_the_store(&self, raft: &Raft) -> Logs {
-        let logs = self.find_logs(|| self.node.everyone(), SURVEY_PATIENCE).await;
+        let logs = self.find_logs(|| Vec::from_iter(self.everyone()), SURVEY_PATIENCE).await;
         // What fails now is tried again when a node tells of it.
         _ = self.take_in_all(raft, &logs).await;
         logs
@@ -288,9 +318,9 @@ impl Controller {
     }
 
     async fn take_in_strays(&self, raft: &Raft) -> Infallible {
-        let (mut state, mut tried, mut sought) = (self.transcription.subscribe(), 0, 0);
+        let (mut state, mut sought) = (self.transcription.subscribe(), 0);
         loop {
-            _ = state.wait_for(|s| s.strays.len() > tried || s.forgotten.len() > sought).await;
+            _ = state.wait_for(|s| s.strays.len() > s.tried || s.forgotten.len() > sought).await;
             let forgotten = self.transcription.borrow().forgotten.len();
             if std::mem::replace(&mut sought, forgotten) < forgotten {
                 self.search_the_store(raft).await;
@@ -308,7 +338,7 @@ impl Controller {
                     state.forgotten.len() > sought || state.strays.len() > strays.len();
             });
             match strays.iter().all(is_known) || (logs.is_complete() && taken.is_ok()) {
-                true => tried = strays.len(),
+                true => self.transcription.send_modify(|state| state.tried = strays.len()),
                 false => _ = timeout(SEARCH_INTERVAL, state.wait_for(|s| s.is_closed)).await,
             }
         }
@@ -349,6 +379,16 @@ impl Controller {
             let other_page =
                 if other == own { own_page.clone() } else { self.read_shelved(other).await? };
             blocking(|| merger.merge_page(number, [own_page, other_page]));
+        }
+        // Our page may be long deleted, so none of these is waited for.
+        let read = async |page: Option<Blob>| {
+            let bytes = self.node.store().get(page?).await.ok()?;
+            blocking(|| stored::decode::<Page, _>(&bytes).ok())
+        };
+        for (number, [before, after]) in merger.own_pages() {
+            let page = read(before).await;
+            let next = if after == before { page.clone() } else { read(after).await };
+            blocking(|| merger.withhold(number, [page, next]));
         }
         self.commit(Command::TakeIn(merger.finish().into())).await?;
         tracing::warn!(event = "ledger_recovered", results = self.ledger.borrow().results.count);

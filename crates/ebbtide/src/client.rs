@@ -154,7 +154,21 @@ impl Client {
 
     /// Gives up a saved result, which is deleted once it has no owner.
     pub fn remove(&self, job: JobId) -> Result<()> {
-        let status = self.0.status(job)?;
+        use ebbtide_protocol::Error;
+        let status = match self.0.status(job) {
+            Ok(status) => status,
+            Err(error) if error.is_transient() => return Err(error.into()),
+            // A result with no status may be withheld, or be one that the operator finds by its label.
+            Err(error) => {
+                return match self.0.copies(job) {
+                    Err(other) if other.is_transient() => Err(other.into()),
+                    Err(same) if same == error && error != Error::withheld(job) => {
+                        Err(error.into())
+                    }
+                    _ => self.change(&crate::Change::Remove { job, saved_by: None }),
+                };
+            }
+        };
         if status.stage != ebbtide_protocol::Stage::Saved && !status.is_lost() {
             return Err(crate::Error::Input(format!("job {job} has no result to remove")));
         }

@@ -11,7 +11,8 @@ use ebbtide_node::Node;
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::sealed::verified;
 use ebbtide_protocol::{Error, JobId, Part, Result, Upload, limits, stored};
-use ebbtide_store::{Blob, blocking};
+use ebbtide_store::{Blob, Hash, blocking};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub fn routes() -> Router<Arc<Node>> {
@@ -23,6 +24,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route(Part::ROUTE, get(read).put(write))
         .route(&format!("{}/held", Part::ROUTE), get(is_held))
         .route("/v1/backup/receipts", post(receipts))
+        .route("/v1/backup/restored/{hash}", post(restored))
         .route_layer(DefaultBodyLimit::max(limits::BLOB_BYTES as usize))
         .route_layer(middleware::from_fn(admit))
 }
@@ -74,4 +76,12 @@ async fn receipts(
     body: Bytes,
 ) -> Result<Json<()>> {
     node.restore_receipts(stored::unseal(&body).map_err(Error::rejected)?, request).await.map(Json)
+}
+
+async fn restored(
+    node: Served,
+    Path(listing): Path<Hash>,
+    Parsed(omitted): Parsed<BTreeSet<JobId>>,
+) -> Result<Json<()>> {
+    node.note_restored(listing, omitted).await.map(Json)
 }

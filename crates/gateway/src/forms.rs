@@ -1,10 +1,10 @@
 //! Jobs that come as a form: two files, and the options of `ebbtide submit`.
 
 use super::transfers::{Transfers, receive};
-use super::{By, Converter, Served};
+use super::{By, Converter, Numbered, Served};
 use axum::body::{Body, HttpBody};
 use axum::extract::multipart::{Field, MultipartError};
-use axum::extract::{FromRequest, Multipart, Request};
+use axum::extract::{FromRequest, Multipart, Query, Request};
 use axum::{Extension, Json};
 use ebbtide_node::{Node, Unnamed};
 use ebbtide_protocol::timeouts::REFUSED_FORM_READ;
@@ -36,6 +36,7 @@ pub async fn submit(
     Extension(user): By,
     Extension(converter): Extension<Arc<Converter>>,
     Extension(transfers): Extension<Arc<Transfers>>,
+    Query(Numbered { request: number }): Query<Numbered>,
     request: Request,
 ) -> Result<Json<Status>> {
     let length = request.body().size_hint().lower();
@@ -68,7 +69,7 @@ pub async fn submit(
         .await;
     }
     let (files, options) = read?;
-    match take(&node, &user.0, &converter, files, options).await {
+    match take(&node, &user.0, &converter, files, options, number).await {
         // An upload's holders have died since. The form has all that it takes to try again.
         Err(Error::Lost(why)) => Err(Error::Unavailable(why)),
         answer => answer.map(Json),
@@ -81,8 +82,10 @@ async fn take(
     converter: &Converter,
     files: [Unnamed; 2],
     options: Vec<OsString>,
+    number: u64,
 ) -> Result<Status> {
-    let (spec, mut conversion) = converter.job(user, &files, options).await?;
+    let (mut spec, mut conversion) = converter.job(user, &files, options).await?;
+    (spec.request, spec.fresh) = (Some(number), spec.fresh.and(Some(number)));
     let uploads = BTreeMap::from_iter(spec.uploads().map(|upload| (upload.hash, upload)));
     let missing = match node.reserve(user, uploads.values().copied().collect()).await {
         // A result that the user has already needs no room.

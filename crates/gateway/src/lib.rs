@@ -23,7 +23,8 @@ use converter::Converter;
 use ebbtide_controller::Turnstile;
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::{Credentials, check_grantee};
-use ebbtide_protocol::http::HEADERS;
+use ebbtide_protocol::http::{FOLDER_HEADER, HEADERS};
+use ebbtide_protocol::local::Mark;
 use ebbtide_protocol::{Change, Error, JobId, Result, Spec, Status, Upload, limits};
 use futures::TryStreamExt;
 use serde::Deserialize;
@@ -46,6 +47,13 @@ struct Wait {
 struct Following {
     #[serde(default)]
     follow: bool,
+}
+
+#[derive(Deserialize)]
+struct Survivors {
+    /// Addresses with commas between them.
+    #[serde(default)]
+    nodes: String,
 }
 
 /// Tells the copies of one request from a new one.
@@ -82,7 +90,8 @@ pub fn routes(node: Arc<Node>, credentials: Credentials, scratch: PathBuf) -> Ro
         .merge(page::routes())
         .merge(monitoring::routes())
         .layer(Extension(Arc::new(Converter::default())))
-        .layer(Extension(Arc::new(Transfers::new(scratch))))
+        .layer(Extension(Arc::new(Transfers::new(scratch.clone()))))
+        .layer(middleware::from_fn_with_state(Arc::new(scratch), check_folder))
         .layer(middleware::from_fn_with_state((keys, node.clone(), Arc::default()), admit))
         .layer(middleware::map_response(finish))
         .layer(middleware::from_fn(monitoring::observe))
@@ -94,14 +103,14 @@ async fn admit(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let Some((bearer, issuer)) = keys.admit(token(request.headers())) else {
+    let Some(bearer) = keys.admit(token(request.headers())) else {
         let error = Error::Rejected("the token is missing, or not of this cluster".into());
         return (StatusCode::UNAUTHORIZED, error).into_response();
     };
     turnstile.pass(&bearer.user).await;
     let user = User(bearer.account().into());
     request.extensions_mut().insert(user.clone());
-    let issuer = bearer.granted.map(|_| issuer);
+    let issuer = bearer.granted.map(|_| bearer.grant.ledger);
     let served = async {
         if let Some(issuer) = issuer {
             node.check_issuer(issuer).await?;
@@ -113,6 +122,18 @@ async fn admit(
     let is_void = response.extensions().get::<Error>().is_some_and(|e| refusals.contains(e));
     let status = if is_void { StatusCode::UNAUTHORIZED } else { response.status() };
     (status, Extension(user), response).into_response()
+}
+
+/// Refuses a client that has taken this node's address from a copy of its folder.
+async fn check_folder(
+    State(scratch): State<Arc<PathBuf>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    if let Some(mark) = request.headers().get(FOLDER_HEADER) {
+        ebbtide_store::blocking(|| Mark::check(&scratch, mark.to_str().unwrap_or_default()))?;
+    }
+    Ok(next.run(request).await)
 }
 
 fn token(headers: &HeaderMap) -> &str {
@@ -224,12 +245,15 @@ async fn grant(
     Path(user): Path<String>,
 ) -> Result<Json<String>> {
     check_grantee(&user)?;
-    let (number, issuer) = node.grant(&by.0, &user).await?;
-    keys.token(&user, number, issuer).map(Json)
+    keys.token(&node.grant(&by.0, &user).await?).map(Json)
 }
 
-async fn salvage(node: Served, Extension(user): By) -> Result<Json<Vec<String>>> {
-    node.salvage(&user.0).await.map(Json)
+async fn salvage(
+    node: Served,
+    Extension(user): By,
+    Query(Survivors { nodes }): Query<Survivors>,
+) -> Result<Json<Vec<String>>> {
+    node.salvage(&user.0, nodes.split_terminator(',').map(String::from).collect()).await.map(Json)
 }
 
 async fn machines(node: Served) -> Result<Json<Vec<ebbtide_protocol::Machine>>> {

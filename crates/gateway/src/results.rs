@@ -51,7 +51,7 @@ async fn stored(
     Path(job): Path<JobId>,
     Query(Part { part }): Query<Part>,
 ) -> Result<Response> {
-    let blob = node.result_blob(&user.0, job).await?;
+    let (permit, blob) = (node.permit(job), node.result_blob(&user.0, job).await?);
     let bytes = |all: u64| {
         part.map_or(all, |n| {
             all.saturating_sub(n.saturating_mul(RESULT_PART_BYTES)).min(RESULT_PART_BYTES)
@@ -73,7 +73,7 @@ async fn stored(
         [(CHECKSUM_HEADER, blob.hash.to_string()), (LENGTH_HEADER, blob.len.to_string())];
     let kind = [(CONTENT_TYPE, "application/octet-stream")];
     let doubt = (!node.is_answered()).then_some([(LEADERLESS_HEADER, "true")]);
-    Ok((checksum, doubt, kind, [(CONTENT_LENGTH, bytes(blob.len))], turn.send(chunks))
+    Ok((checksum, doubt, kind, [(CONTENT_LENGTH, bytes(blob.len))], turn.send(chunks, permit))
         .into_response())
 }
 
@@ -85,13 +85,13 @@ async fn archive(
     Path(job): Path<JobId>,
 ) -> Result<Response> {
     // A job that has no result waits for no turn.
-    let blob = node.result_blob(&user.0, job).await?;
+    let (permit, blob) = (node.permit(job), node.result_blob(&user.0, job).await?);
     let (file, turn) = transfers.file(&user.0, blob.len).await?;
     converter.npz(&user.0, async { Ok(node.result(&user.0, job).await?.1) }, &file).await?;
     let length = file.0.metadata().at("a result's file")?.len();
     let bytes = ReaderStream::with_capacity(tokio::fs::File::from(file.0), 1 << 20);
     let kind = [(CONTENT_TYPE, "application/zip")];
-    let body = turn.send(bytes.map(|read| read.at("a result's file")));
+    let body = turn.send(bytes.map(|read| read.at("a result's file")), permit);
     Ok((kind, [(CONTENT_LENGTH, length)], body).into_response())
 }
 
@@ -102,8 +102,8 @@ async fn maps(
     Query(Choice { name, layer }): Query<Choice>,
 ) -> Result<Response> {
     let _turn = DRAWING.acquire().await;
-    let (_, bytes) = node.result(&user.0, job).await?;
-    blocking(|| {
+    let (mut permit, (_, bytes)) = (node.permit(job), node.result(&user.0, job).await?);
+    let maps = blocking(|| {
         let gradients = stored::decode::<Saved, _>(&bytes)?.outcome.gradients;
         if let Some(name) = name.as_deref().filter(|name| !gradients.contains_key(*name)) {
             return Err(Error::Rejected(format!("job {job} has no gradient for `{name}`")));
@@ -114,5 +114,6 @@ async fn maps(
         let maps = maps.collect::<Result<Vec<_>>>()?;
         let others = Vec::from_iter(chosen.map(|(name, _)| name));
         Ok(Json(json!({ "maps": maps, "others": others })).into_response())
-    })
+    });
+    permit.check().await.and(maps)
 }

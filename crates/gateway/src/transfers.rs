@@ -6,7 +6,7 @@
 use axum::body::Body;
 use bytes::Bytes;
 use ebbtide_controller::Turns;
-use ebbtide_node::Unnamed;
+use ebbtide_node::{Permit, Unnamed};
 use ebbtide_protocol::timeouts::TRANSFER_PATIENCE;
 use ebbtide_protocol::{At, Error, Result};
 use ebbtide_store::RESERVE_BYTES;
@@ -80,16 +80,24 @@ impl Transfers {
 }
 
 impl Turn {
-    /// An answer that keeps the turn until its last piece. The pieces are copies, so that those in a
-    /// connection's buffer hold on to nothing larger.
-    pub fn send(self, chunks: impl Stream<Item = Result<Bytes>> + Send + 'static) -> Body {
+    /// An answer that keeps the turn until its last piece, and breaks off if the permit ends. The
+    /// pieces are copies, so that those in a connection's buffer hold on to nothing larger.
+    pub fn send(
+        self,
+        chunks: impl Stream<Item = Result<Bytes>> + Send + 'static,
+        permit: Permit,
+    ) -> Body {
         let split = |chunk: Bytes| {
             stream::iter((0..chunk.len()).step_by(PIECE_BYTES)).map(move |start| {
                 let end = chunk.len().min(start + PIECE_BYTES);
                 Ok::<_, Error>(Bytes::copy_from_slice(&chunk[start..end]))
             })
         };
-        Body::from_stream(chunks.map_ok(split).try_flatten().inspect(move |_| _ = &self.permits))
+        let pieces = chunks.map_ok(split).try_flatten().inspect(move |_| _ = &self.permits).boxed();
+        Body::from_stream(stream::try_unfold((pieces, permit), async |(mut rest, mut permit)| {
+            let Some(piece) = rest.try_next().await? else { return Ok(None) };
+            permit.check().await.map(|()| Some((piece, (rest, permit))))
+        }))
     }
 }
 

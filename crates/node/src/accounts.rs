@@ -4,9 +4,9 @@ use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Applied, Command};
 use ebbtide_controller::{Controller, LeaderRequest};
-use ebbtide_protocol::credentials::{ADMIN, Bearer, Issuer};
+use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::tokens::{Bearer, Grant, Issuer, Revoked};
 use ebbtide_protocol::{Change, Error, Result, Users, wire};
-use std::num::NonZeroU64;
 
 tokio::task_local!(static BEARER: Bearer);
 
@@ -34,37 +34,56 @@ impl Node {
 
     /// For the operator: the number up to which a user's tokens are void.
     pub async fn revoked_until(&self, asker: &str, user: &str) -> Result<u64> {
+        Ok(self.revocations_for(asker).await?.of(user).into_values().max().unwrap_or(0))
+    }
+
+    async fn revocations_for(&self, asker: &str) -> Result<Revoked> {
         if asker != ADMIN {
             return Err(Error::rejected("only the operator may ask that"));
         }
-        Ok(self.revocation(user).await?.unwrap_or(0))
+        self.all_revocations().await
     }
 
-    async fn revocation(&self, name: &str) -> Result<Option<u64>> {
-        let told: Option<u64> = self.ask_leader(LeaderRequest::Revoked(name.into())).await?;
-        Ok(told.max(self.revocations.until(name)))
+    async fn all_revocations(&self) -> Result<Revoked> {
+        let mut all: Revoked = self.ask_leader(LeaderRequest::Revoked).await?;
+        all.add(&self.revocations.all());
+        Ok(all)
     }
 
-    /// For the operator: the number and the issuer of a user's next token.
-    pub async fn grant(&self, asker: &str, user: &str) -> Result<(NonZeroU64, Issuer)> {
-        let number = NonZeroU64::MIN.checked_add(self.revoked_until(asker, user).await?);
-        let number =
-            number.ok_or_else(|| Error::Rejected(format!("{user} has been revoked for good")))?;
-        let issuer = Issuer(self.ledger().ok_or_else(Error::no_leader)?);
-        if self.revocation(&issuer.entry()).await?.is_none() {
+    /// Of the tokens that are granted now: the ledger, and its present life.
+    pub(super) async fn issuers(&self) -> Result<[Issuer; 2]> {
+        self.ready().await?;
+        let ledger = self.ledger().ok_or_else(Error::no_leader)?;
+        Ok([Issuer(ledger), Issuer(ledger ^ self.life().number())])
+    }
+
+    /// For the operator: what a user's next token is to say.
+    pub async fn grant(&self, asker: &str, user: &str) -> Result<Bearer> {
+        let (known, issuers) = (self.revocations_for(asker).await?, self.issuers().await?);
+        for issuer in issuers.into_iter().filter(|&issuer| !known.covers(issuer)) {
             self.log_revocation(issuer.entry(), 0).await?;
         }
-        Ok((number, issuer))
+        // Read again, since a restore spares only the issuers that have been logged.
+        let ([ledger, life], seen) = (issuers, self.all_revocations().await?.of(user));
+        let number = seen.values().max().map_or(Some(1), |last| last.checked_add(1));
+        let number =
+            number.ok_or_else(|| Error::Rejected(format!("{user} has been revoked for good")))?;
+        let grant = Grant { ledger, life: Some(life), seen };
+        Ok(Bearer { grant, ..Bearer::new(user, Some(number)) })
+    }
+
+    /// Whether it holds of the leader's list as last heard, or of this node's own.
+    fn any_list(&self, holds: impl Fn(&Revoked) -> bool) -> bool {
+        let is_told = holds(&self.known.borrow().roster.notices.revoked);
+        is_told || self.revocations.with(holds)
     }
 
     /// Refuses a user's token unless this cluster has the revocations of the ledger that granted it.
     pub async fn check_issuer(&self, issuer: Issuer) -> Result<()> {
-        let entry = issuer.entry();
-        let is_told = self.known.borrow().roster.notices.revoked.contains_key(&entry);
-        if is_told || self.revocations.until(&entry).is_some() {
-            return Ok(());
-        }
-        self.revocation(&entry).await?.map(drop).ok_or_else(Error::unknown_issuer)
+        self.check_former_members(issuer)?;
+        let is_covered = self.any_list(|list| list.covers(issuer))
+            || self.all_revocations().await?.covers(issuer);
+        is_covered.then_some(()).ok_or_else(Error::unknown_issuer)
     }
 
     pub async fn users(&self, user: &str) -> Result<Users> {
@@ -73,13 +92,14 @@ impl Node {
 
     pub async fn change(&self, user: &str, change: Change, request: Option<u64>) -> Result<()> {
         change.check()?;
-        self.ask_leader::<Applied>(LeaderRequest::Commit(Command::Change(
-            user.into(),
-            change,
-            request,
-        )))
-        .await
-        .map(drop)
+        if let (ADMIN, &Change::Remove { job, saved_by: None }) = (user, &change) {
+            self.remove_unlisted(job).await?;
+        }
+        self.commit(Command::Change(user.into(), change, request)).await
+    }
+
+    pub(super) async fn commit(&self, command: Command) -> Result<()> {
+        self.ask_leader::<Applied>(LeaderRequest::Commit(command)).await.map(drop)
     }
 
     /// The leader tells every node of a revocation at once.
@@ -88,10 +108,9 @@ impl Node {
             return Ok(false);
         }
         if !self.is_salvaged() {
-            self.ready().await?;
+            self.ready().await.map_err(super::service::with_advice)?;
         }
-        let told = self.known.borrow().roster.notices.revoked.get(&bearer.user).copied();
-        Ok(bearer.check(told.max(self.revocations.until(&bearer.user))).is_err())
+        Ok(self.any_list(|list| list.check(bearer).is_err()))
     }
 
     /// The node's own copy of the revocations may know more than a new ledger. It also has each
@@ -103,32 +122,27 @@ impl Node {
     ) -> Result<Bytes> {
         let mut inner = &ask;
         if let LeaderRequest::As(bearer, ask) = &ask {
-            bearer.check(self.revocations.until(&bearer.user))?;
+            self.revocations.with(|own| own.check(bearer))?;
+            bearer.granted.map_or(Ok(()), |_| self.check_former_members(bearer.grant.ledger))?;
             inner = ask;
         }
-        let revoked = match inner {
-            LeaderRequest::Commit(Command::Change(
-                _,
-                Change::Revoke { user, .. } | Change::Void { user },
-                _,
-            )) => Some(user.clone()),
-            _ => None,
-        };
-        let own = match inner {
-            LeaderRequest::Revoked(name) => {
-                self.revocations.until(name).map(|it| (name.clone(), it))
-            }
-            _ => None,
-        };
+        let is_revocation = matches!(
+            inner,
+            LeaderRequest::Commit(
+                Command::Change(_, Change::Revoke { .. } | Change::Void { .. }, _)
+                    | Command::MergeRights(..)
+            )
+        );
+        let asks_for_the_list = matches!(inner, LeaderRequest::Revoked);
         let answer = controller.answer(ask).await?;
-        if let Some((name, until)) = own {
-            return Ok(wire::encode(&controller.revoked_until(&name).max(Some(until))));
+        if asks_for_the_list {
+            let mut all = controller.revoked();
+            all.add(&self.revocations.all());
+            return Ok(wire::encode(&all));
         }
-        if let Some(user) = revoked
-            && let Some(until) = controller.revoked_until(&user)
-        {
+        if is_revocation {
             // Other controllers have it in their logs, and the file is tried again later.
-            let kept = self.keep_revoked([(user, until)].into());
+            let kept = self.keep_revoked(controller.revoked());
             kept.or_else(|error| if self.voters > 1 { Ok(()) } else { Err(error) })?;
         }
         Ok(answer)

@@ -4,10 +4,11 @@
 use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::LeaderRequest;
-use ebbtide_controller::ledger::{Applied, Command, Ledger, Page, RESULT_SERIAL, Rights};
+use ebbtide_controller::ledger::{Command, Ledger, Page, RESULT_SERIAL, Rights};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{Error, JobId, Part, Result, Upload};
-use ebbtide_store::{Blob, CHUNK_BYTES, Group};
+use ebbtide_store::{Blob, CHUNK_BYTES, Group, Hash};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 fn blob_of(Part { lease, hash, len, .. }: Part) -> Blob {
@@ -19,10 +20,7 @@ impl Node {
     pub async fn whole_ledger(&self) -> Result<Ledger> {
         let mut ledger: Ledger = self.ask_leader(LeaderRequest::Ledger).await?;
         // A ledger that has just been lost may have yet to get these back.
-        for (user, until) in self.revocations.all() {
-            let known = ledger.notices.revoked.entry(user).or_default();
-            *known = until.max(*known);
-        }
+        ledger.notices.revoked.add(&self.revocations.all());
         Ok(ledger)
     }
 
@@ -51,8 +49,11 @@ impl Node {
     }
 
     pub async fn restore_rights(&self, rights: Rights) -> Result<()> {
-        let command = Command::RestoreRights(rights);
-        self.ask_leader::<Applied>(LeaderRequest::Commit(command)).await.map(drop)
+        self.commit(Command::MergeRights(rights, self.issuers().await?.into())).await
+    }
+
+    pub async fn note_restored(&self, listing: Hash, omitted: BTreeSet<JobId>) -> Result<()> {
+        self.commit(Command::Restored(listing, omitted)).await
     }
 
     pub async fn place_result(&self, job: JobId, result: Upload) -> Result<Blob> {
@@ -72,6 +73,8 @@ impl Node {
         if bytes.len() as u64 != end - start {
             return Err(wrong_length());
         }
+        // First, since a restore that is interrupted after the write would find nothing to mend.
+        self.commit(Command::Mend(part.job)).await?;
         let start = start as usize;
         let read = |at: Range<usize>| Ok(bytes.slice(at.start - start..at.end - start));
         self.store.put_chunks(blob_of(part), part.chunks(), read, self.result_copies()).await
@@ -94,7 +97,7 @@ impl Node {
             self.store.label(result, job.label(), copies).await?;
             let command =
                 Command::Restore { job, receipt: receipt.into(), searched: None, request };
-            self.ask_leader::<Applied>(LeaderRequest::Commit(command)).await?;
+            self.commit(command).await?;
         }
         Ok(())
     }

@@ -36,8 +36,8 @@ pub enum Request {
     Revoked,
     /// Gives what the node has lately had to do with a leader.
     Contact,
-    /// The operator has said that most controllers are lost.
-    Salvage,
+    /// The operator has said that most controllers are lost. These nodes are left.
+    Salvage(BTreeSet<String>),
     /// A leader is about to take something away, and has had no heartbeat from the node.
     Led,
     /// Gives the ledger as a controller's own log has it.
@@ -46,6 +46,8 @@ pub enum Request {
     Whereabouts,
     /// Gives whether the ledger of the node's life has gone on from that one.
     DescendsFrom(Origin),
+    /// Gives whether a node has joined at this address since the node's life began by a return.
+    HasHad(String),
     /// Gives whether a controller leads, as soon as it does, or after this long.
     UntilLeading(Duration),
     Fitness(Vec<String>),
@@ -242,6 +244,11 @@ impl Environment for Calls {
 
     fn everyone(&self) -> Vec<String> {
         self.node.upgrade().map_or_else(Vec::new, |node| node.everyone())
+    }
+
+    fn outsiders(&self) -> Vec<String> {
+        let node = self.node.upgrade();
+        node.into_iter().flat_map(|node| node.identity.outsiders.lock().unwrap().clone()).collect()
     }
 
     async fn read_kept(&self, blob: Blob, what: &str) -> Result<Bytes> {

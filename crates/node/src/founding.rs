@@ -4,7 +4,6 @@
 //! Two things tell it: the greetings of that cluster's nodes, and the [`BootstrapRecord`] that it left
 //! outside its folder.
 
-use super::revocations::Revoked;
 use super::{Node, Request};
 use ebbtide_controller::ledger::NodeId;
 use ebbtide_controller::{ClusterRecord, Controller, Log, RollCall};
@@ -12,6 +11,7 @@ use ebbtide_protocol::Error;
 use ebbtide_protocol::timeouts::{
     FOUNDING_GRACE, GREETING_INTERVAL, GREETING_SILENCE, SURVEY_INTERVAL, SURVEY_PATIENCE,
 };
+use ebbtide_protocol::tokens::Revoked;
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -158,7 +158,7 @@ impl Node {
             if let Some(voters) = voters
                 && is_in_time
                 && self.acquainted_record() == record
-                && (self.voters > 1 || self.gather_revocations(survey.members_heard()).await)
+                && (self.voters > 1 || self.gather_revocations(&survey).await)
             {
                 break voters;
             }
@@ -176,11 +176,23 @@ impl Node {
         bound.map(|()| voters).map_err(|error| self.failure.send_replace(Some(error))).ok()
     }
 
-    /// Tells whether this node now has all the revocations that those have.
-    async fn gather_revocations(&self, nodes: Vec<String>) -> bool {
+    /// Tells whether this node now has the revocations of all that have answered, and a note of each
+    /// former member that has not.
+    async fn gather_revocations(&self, survey: &RollCall) -> bool {
+        let (heard, mut former) = (survey.members_heard(), survey.all_members());
+        former.extend(self.everyone());
         let asks =
-            nodes.iter().map(|node| self.calls.call(node, Request::Revoked, SURVEY_PATIENCE));
-        let lists = join_all(Vec::from_iter(asks)).await;
-        lists.into_iter().all(|list| list.and_then(|list| self.keep_revoked(list)).is_ok())
+            former.iter().map(|node| self.calls.call(node, Request::Revoked, SURVEY_PATIENCE));
+        let (lists, mut all) = (join_all(Vec::from_iter(asks)).await, Revoked::default());
+        for (node, list) in former.iter().zip(lists) {
+            match list {
+                Ok(list) => all.add(&list),
+                Err(_) if heard.contains(node) => return false,
+                // Its disk is the one that is lost.
+                Err(_) if survey.all_controllers().contains(node) => {}
+                Err(_) => all.await_member(self.host.random(), node),
+            }
+        }
+        self.keep_revoked(all).is_ok()
     }
 }

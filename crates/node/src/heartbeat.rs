@@ -5,7 +5,7 @@ use super::last_resort::ReadLease;
 use super::worker_group::WorkerGroup;
 use ebbtide_controller::{Beat, Former, LeaderRequest, Role, StoreStatus, View};
 use ebbtide_protocol::backoff::Backoff;
-use ebbtide_protocol::timeouts::{IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD};
+use ebbtide_protocol::timeouts::{IDLE_HOLD, LEADER_PATIENCE, LEADING_HOLD, RESULT_AWAITED};
 use ebbtide_protocol::{Error, Result};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,9 +17,13 @@ const MOST_WATCHED: usize = 50;
 impl Node {
     pub(super) async fn beat(self: Arc<Self>) {
         let (mut pause, mut leaving) = (Backoff::default(), self.leaving.subscribe());
-        let born = Instant::now();
+        let (born, mut joined) = (Instant::now(), None::<Instant>);
         loop {
             let leader = self.leader().await;
+            // A folder that had joined a return's life, and not noted it, would pass for a later return.
+            if joined.is_none() && self.life().is_return() {
+                self.write_allegiance();
+            }
             let (hold, slack) = (IDLE_HOLD * self.slack(), self.slack_at_age(born.elapsed()));
             let beat = {
                 let known = self.known.borrow();
@@ -41,6 +45,8 @@ impl Node {
                         false => Former::default(),
                     },
                     leaving: *self.leaving.borrow(),
+                    is_sure: known.view.is_sure
+                        || joined.is_some_and(|at| at.elapsed() > RESULT_AWAITED),
                     roster_stamp: known.roster.stamp,
                     bulletin: known.view.bulletin,
                     transcripts: self.transcripts.lock().unwrap().clone(),
@@ -73,6 +79,7 @@ impl Node {
                 Ok(view) => {
                     self.obey(view, asked);
                     self.note_leavers();
+                    joined.get_or_insert(asked);
                     pause = Backoff::default();
                 }
                 Err(_) => self.back_off(&mut pause).await,

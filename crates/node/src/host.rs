@@ -21,9 +21,6 @@ use tokio::sync::mpsc;
 pub trait Host: Send + Sync {
     /// Has the node at `address` [`serve`](crate::Node::serve) a request, perhaps more than once.
     async fn call(&self, address: &str, lane: Lane, request: Bytes) -> io::Result<Bytes>;
-    /// Opens a new connection to that node, and returns once it is closed in good order. The end of
-    /// a process does that, and a firewall does not. Any other end is an error.
-    async fn until_hung_up(&self, address: &str) -> io::Result<()>;
     /// Where Raft's tasks run, so that no request to the node can make a vote wait.
     fn raft_runtime(&self) -> Handle {
         Handle::current()

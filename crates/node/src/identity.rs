@@ -45,6 +45,8 @@ pub struct Identity {
     pub wanted: Option<Life>,
     /// Those that have been complained of.
     pub other_lives: Mutex<BTreeSet<Life>>,
+    /// The addresses at which they were met.
+    pub outsiders: Mutex<BTreeSet<String>>,
     /// Whether a release that named no lives had the folder last.
     pub is_released: bool,
     allegiance: Mutex<Allegiance>,
@@ -125,6 +127,7 @@ impl Identity {
             life: watch::Sender::new(life),
             wanted,
             other_lives: Mutex::default(),
+            outsiders: Mutex::default(),
             is_released: allegiance.ledger.is_some() && kept.is_none(),
             allegiance: allegiance.into(),
             written: written.into(),

@@ -1,13 +1,14 @@
 //! Serving results while the cluster has no leader.
 //!
 //! To a node, controllers that are switched off look like controllers that it cannot reach, which may
-//! have removed a result or revoked a token since. So it answers a user from the ledger's transcript
-//! only while it has a lease, of which the leader takes account, or on the operator's word.
+//! have removed a result or revoked a token since. So does a closed port, which a firewall can
+//! feign. So it answers from the ledger's transcript only on the operator's word, or while most
+//! controllers say themselves that they have no leader. For a user it then needs a lease too.
 
 use super::accounts::bearer;
 use super::{Node, Request};
+use ebbtide_controller::OfflineLedger;
 use ebbtide_controller::ledger::{Ledger, Moment};
-use ebbtide_controller::{Environment, OfflineLedger, Probe};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, IDLE_HOLD, LEASE, LEASE_RENEWAL, PING_INTERVAL, PROBE_PATIENCE,
@@ -22,14 +23,14 @@ use std::sync::Arc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// It begins afresh with every view.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct ReadLease {
     /// When the heartbeat was sent that the view answers.
     asked: Option<Instant>,
     /// When the controllers were last found unable to have a leader, with the lease unbroken.
     renewed: Option<Instant>,
-    /// Whether the operator has said that they are lost.
-    is_salvaged: bool,
+    /// The nodes that were left when the operator said that the controllers are lost.
+    pub survivors: BTreeSet<String>,
 }
 
 impl ReadLease {
@@ -42,20 +43,12 @@ impl ReadLease {
     }
 }
 
-/// How a controller stands.
-#[derive(PartialEq)]
-enum Found {
-    Led,
-    Idle,
-    Closed,
-    Silent,
-}
-
 /// What a node has lately had to do with a leader.
 #[derive(Serialize, Deserialize)]
 pub struct Contact {
     /// Whether its log, if it has one, can have been no part of a majority.
     is_idle: bool,
+    is_controller: bool,
     /// Whether a leader answers its heartbeats.
     pub is_answered: bool,
     pub leader: Option<String>,
@@ -69,24 +62,20 @@ impl Node {
     }
 
     async fn renew_lease(&self) {
-        let (began, slack, lease) = (Instant::now(), self.slack(), self.known.borrow().lease);
+        let (began, slack, lease) =
+            (Instant::now(), self.slack(), self.known.borrow().lease.clone());
         if self.is_answered() || !lease.is_valid(slack) {
             return;
         }
         let controllers = self.possible_voters();
-        let found = join_all(Vec::from_iter(controllers.iter().map(|at| self.look_at(at)))).await;
-        let may_vote = |(at, found): &(&String, &Found)| match found {
-            Found::Idle => false,
-            // A firewall can make a port look closed too, and one end vouches for no other.
-            Found::Closed => self.ends.seen(at) <= lease.asked,
-            Found::Led | Found::Silent => true,
-        };
-        let fewest = self.known.borrow().view.group.fewest;
-        let is_leaderless = 2 * controllers.iter().zip(&found).filter(may_vote).count() <= fewest;
+        let are_idle =
+            join_all(Vec::from_iter(controllers.iter().map(|at| self.is_idle(at)))).await;
+        let may_vote = are_idle.iter().filter(|&&is_idle| is_idle != Some(true));
+        let is_leaderless = 2 * may_vote.count() <= self.known.borrow().view.group.fewest;
         self.known.send_if_modified(|known| {
             if is_leaderless && known.lease.asked == lease.asked && lease.is_valid(slack) {
                 known.lease.renewed = Some(began);
-            } else if found.contains(&Found::Led) {
+            } else if are_idle.contains(&Some(false)) {
                 // They may have come back too soon for their leader to have seen a break.
                 known.lease.renewed = None;
             }
@@ -109,19 +98,10 @@ impl Node {
         self.known.send_modify(|known| known.lease = ReadLease::default());
     }
 
-    async fn look_at(&self, controller: &str) -> Found {
-        let patience = PROBE_PATIENCE * self.slack();
-        let probe = self.calls.probe(controller, ebbtide_controller::Request::RaftStatus, patience);
-        let answers = join(probe, self.calls.call(controller, Request::Contact, patience)).await;
-        if answers.1.is_ok() {
-            self.ends.forget(controller);
-        }
-        match answers {
-            (_, Ok(Contact { is_idle: true, .. })) => Found::Idle,
-            (_, Ok(_)) => Found::Led,
-            (Probe::Refused, _) => Found::Closed,
-            _ => Found::Silent,
-        }
+    /// Gives `None` if the controller does not answer.
+    async fn is_idle(&self, controller: &str) -> Option<bool> {
+        let contact = self.calls.call(controller, Request::Contact, PROBE_PATIENCE * self.slack());
+        contact.await.ok().map(|contact: Contact| contact.is_idle)
     }
 
     /// Whether a leader answers its heartbeats.
@@ -132,7 +112,13 @@ impl Node {
 
     pub(super) fn contact(&self) -> Contact {
         let is_idle = self.controller.as_ref().is_none_or(|it| it.is_idle(self.slack()));
-        Contact { is_idle, is_answered: self.is_answered(), leader: self.leader.borrow().clone() }
+        let is_controller = self.known.borrow().record.controllers.contains(&self.me.address);
+        Contact {
+            is_idle,
+            is_controller,
+            is_answered: self.is_answered(),
+            leader: self.leader.borrow().clone(),
+        }
     }
 
     /// Of those nodes that answer.
@@ -148,36 +134,45 @@ impl Node {
     }
 
     /// The operator says that most controllers are lost. Every node that can be reached then serves
-    /// results until it has a leader or starts again. Gives those nodes.
-    pub async fn salvage(&self, asker: &str) -> Result<Vec<String>> {
+    /// results until it has a leader or starts again. Gives those nodes. With no leader to tell them
+    /// of new addresses, they find one another by the `named` ones.
+    ///
+    /// If a new ledger only waits for former members, that wait ends, and no node is given.
+    pub async fn salvage(&self, asker: &str, named: Vec<String>) -> Result<Vec<String>> {
         if asker != ADMIN {
             return Err(Error::rejected("only the operator may do that"));
         }
         // The loss may have come just now, and a leader answers the heartbeats that it was holding.
         sleep(2 * (IDLE_HOLD + PING_INTERVAL) * self.slack()).await;
-        let contacts = self.contacts(self.everyone()).await;
+        if self.is_answered() && self.give_up_on_former_members().await? {
+            return Ok(Vec::new());
+        }
+        let contacts = self.contacts(self.everyone().into_iter().chain(named)).await;
         if let Some((node, _)) = contacts.iter().find(|(_, contact)| contact.is_answered) {
             let why = format!("the controllers are not lost: node {node} has a leader");
             return Err(Error::Rejected(why));
         }
         let orders = contacts.keys().map(async |node| {
-            let told = self.calls.call(node, Request::Salvage, SEARCH_PATIENCE).await;
+            let told = self
+                .calls
+                .call(node, Request::Salvage(contacts.keys().cloned().collect()), SEARCH_PATIENCE)
+                .await;
             told.ok().map(|()| node.clone())
         });
         Ok(join_all(Vec::from_iter(orders)).await.into_iter().flatten().collect())
     }
 
-    pub(super) fn begin_salvage(&self) {
+    pub(super) fn begin_salvage(&self, survivors: BTreeSet<String>) {
         tracing::warn!(event = "salvaging");
-        self.known.send_modify(|known| known.lease.is_salvaged = true);
+        self.known.send_modify(|known| known.lease.survivors = survivors);
     }
 
     pub(super) fn is_salvaged(&self) -> bool {
-        self.known.borrow().lease.is_salvaged
+        !self.known.borrow().lease.survivors.is_empty()
     }
 
     /// Whether it has a lease that it has just had to renew.
-    fn has_seen_the_end(&self) -> bool {
+    fn has_renewed_lease(&self) -> bool {
         let renewed = self.known.borrow().lease.renewed;
         renewed.is_some_and(|then| then.elapsed() < 2 * PING_INTERVAL * self.slack())
     }
@@ -196,25 +191,31 @@ impl Node {
     /// node waits for the leader for longer than a client waits for the node.
     pub(super) async fn last_resort(&self, user: &str, job: JobId) -> Option<Blob> {
         let deadline = Instant::now() + ELECTION_PATIENCE;
-        let may_stand_in = || self.is_salvaged() || self.has_seen_the_end();
+        let may_stand_in = || self.is_salvaged() || self.has_renewed_lease();
         while !may_stand_in() && Instant::now() < deadline {
             sleep_until(deadline.min(Instant::now() + TICK)).await;
         }
-        let is_leased = self.has_seen_the_end();
+        let is_leased = self.has_renewed_lease();
         if user != ADMIN && !is_leased && !self.is_salvaged() {
             return None;
         }
         let withdrawn = self.known.borrow().view.withdrawn;
-        let ledger = loop {
+        let (ledger, contacts) = loop {
             // This node may have been paused, or be cut off from the leader alone.
             let ledger = OfflineLedger::find(&self.store, self.everyone(), self.logged(withdrawn));
             let (ledger, contacts) = join(ledger, self.contacts(self.everyone())).await;
             match contacts.values().any(|contact| contact.is_answered) {
-                false => break ledger,
+                false => break (ledger, contacts),
                 true if Instant::now() < deadline => sleep(PING_INTERVAL).await,
                 true => return None,
             }
         };
+        let controllers = self.known.borrow().record.controllers.clone();
+        let answers = |at: &&String| contacts.get(*at).is_some_and(|it| it.is_controller);
+        let do_most_answer = 2 * controllers.iter().filter(answers).count() > controllers.len();
+        if !do_most_answer && !is_leased && !self.is_salvaged() {
+            return None;
+        }
         let mut found = None;
         if let Some(ledger) = &ledger {
             bearer().iter().try_for_each(|bearer| ledger.check_token(bearer)).ok()?;

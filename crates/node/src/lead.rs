@@ -152,7 +152,7 @@ impl Lead {
                 .check_shaping(&ready.compiled.shaped_by)
                 .map_err(EpochError::Fatal)?;
             self.check_room(ready.compiled.result_bytes).await?;
-            self.charge_for(ready.compiled.result_bytes).await;
+            self.charge_for(ready.compiled.most_result_bytes).await;
             futures::join!(self.start(&ready, resume), self.give_back_memory(&ready.planned)).0?;
             let mut seat_statuses = self.seat_statuses.subscribe();
             tokio::select! {

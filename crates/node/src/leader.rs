@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Whether it may have come from a node that no longer leads. One that is busy is left to the client.
 fn casts_doubt(error: &Error) -> bool {
-    error.is_transient() && *error != Error::busy()
+    error.is_transient() && *error != Error::busy() && !error.is_deferred()
 }
 
 impl Node {
@@ -28,10 +28,14 @@ impl Node {
     pub(super) async fn ask_leader<T: DeserializeOwned>(&self, ask: LeaderRequest) -> Result<T> {
         let (ask, patience) = (super::accounts::signed(ask), ELECTION_PATIENCE * self.slack());
         let persist = async {
-            let mut pause = Backoff::default();
+            let (mut pause, began) = (Backoff::default(), Instant::now());
             loop {
                 match self.try_leader(&self.leader().await, ask.clone(), patience).await {
                     Err(error) if casts_doubt(&error) => self.back_off(&mut pause).await,
+                    // Nodes that start together are heard within moments.
+                    Err(error) if error.is_deferred() && began.elapsed() < SURVEY_PATIENCE => {
+                        self.back_off(&mut pause).await
+                    }
                     answer => return answer,
                 }
             }

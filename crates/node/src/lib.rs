@@ -13,7 +13,6 @@ mod calls;
 mod checkpoints;
 mod compiled;
 mod compilers;
-mod ends;
 mod epoch_error;
 mod farewells;
 mod founding;
@@ -29,6 +28,7 @@ mod leaving;
 mod life;
 mod moving;
 mod neighbours;
+mod permits;
 mod readings;
 mod revocations;
 mod rivals;
@@ -37,6 +37,7 @@ mod searches;
 mod service;
 mod spool;
 mod tree;
+mod unlisted;
 mod upkeep;
 mod upload_parts;
 mod upload_proofs;
@@ -48,6 +49,7 @@ pub use calls::Request;
 pub use founding::BootstrapRecord;
 pub use host::{Host, Lane, ScratchFile, Setup, Unnamed, WorkerLink};
 pub use life::Declared;
+pub use permits::Permit;
 pub use tree::FAN_OUT;
 pub use uploads::check_room;
 
@@ -55,7 +57,9 @@ use bytes::Bytes;
 use calls::Calls;
 use ebbtide_controller::ledger::{DURABLE_COPIES, Life, Member, Stamp};
 use ebbtide_controller::metrics::METRICS;
-use ebbtide_controller::{ClusterRecord, Controller, Log, RaftStatus, Roster, StoreStatus, View};
+use ebbtide_controller::{
+    ClusterRecord, Controller, LeaderRequest, Log, RaftStatus, Roster, StoreStatus, View,
+};
 use ebbtide_protocol::timeouts::{DISK_HUNG, REACH_PATIENCE, RECORD_INTERVAL};
 use ebbtide_protocol::{At, Error, Result, scaling, stored, wire};
 use ebbtide_store::{Copies, Disk, Group, Shelf, Store};
@@ -69,7 +73,7 @@ const RECORD_FILE: &str = "memento";
 
 ebbtide_protocol::stored_roots! {
     "manifest": checkpoints::Manifest,
-    "list of revoked users": revocations::Revoked,
+    "list of revoked users": ebbtide_protocol::tokens::Revoked,
     "allegiance": identity::Allegiance,
     "keepsake": BootstrapRecord,
 }
@@ -108,7 +112,6 @@ pub struct Node {
     proofs: upload_proofs::Proofs,
     caches: caches::Caches,
     revocations: revocations::Revocations,
-    ends: ends::Ends,
     farewells: farewells::Farewells,
 }
 
@@ -216,7 +219,6 @@ impl Node {
                 proofs: Default::default(),
                 caches: Default::default(),
                 revocations,
-                ends: Default::default(),
                 farewells: Default::default(),
                 host,
                 founders,
@@ -255,9 +257,9 @@ impl Node {
         if !self.shared_disk {
             chores.spawn(self.clone().remember());
             chores.spawn(self.clone().keep_lease());
-            chores.spawn(self.clone().watch_for_ends());
             chores.spawn(self.clone().look_for_rivals());
             chores.spawn(self.clone().greet_founders());
+            chores.spawn(self.clone().bury_what_was_given_up());
         }
         if self.keeps_disk() {
             chores.spawn(self.clone().keep_shelf());
@@ -316,7 +318,7 @@ impl Node {
             }
             Request::Revoked => Ok(wire::encode(&self.revocations.all())),
             Request::Contact => Ok(wire::encode(&self.contact())),
-            Request::Salvage => Ok(wire::encode(&self.begin_salvage())),
+            Request::Salvage(survivors) => Ok(wire::encode(&self.begin_salvage(survivors))),
             Request::Led => Ok(wire::encode(&self.end_lease())),
             Request::Logged => {
                 let log = &controller()?.log;
@@ -324,6 +326,9 @@ impl Node {
             }
             Request::Whereabouts => Ok(wire::encode(&self.whereabouts())),
             Request::DescendsFrom(origin) => Ok(wire::encode(&self.descends_from(&origin).await)),
+            Request::HasHad(address) => {
+                Ok(wire::encode(&self.ask_leader::<bool>(LeaderRequest::HasHad(address)).await?))
+            }
             Request::Ping | Request::Watch => Ok(wire::encode(&())),
             Request::CallBack(address) => {
                 self.calls.send_within(&address, Request::Ping, REACH_PATIENCE).await
@@ -370,6 +375,7 @@ impl Node {
             Some(_) => known.roster.members.iter().map(standing).collect(),
             None => known.record.members.iter().map(|address| (address.clone(), true)).collect(),
         };
+        nodes.extend(known.lease.survivors.iter().map(|address| (address.clone(), true)));
         nodes.insert(self.me.address.clone(), true);
         nodes
     }

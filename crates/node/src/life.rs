@@ -17,6 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use tokio::time::{Instant, sleep};
 
+/// Begins the name of the folder with what a node has set aside of a life.
+pub(super) const GIVEN_UP: &str = "given-up.";
+
 /// What the operator has said of a folder.
 #[derive(Clone, Copy, Debug)]
 pub enum Declared {
@@ -68,10 +71,14 @@ impl Node {
         !self.life().is_pending() && self.identity.wanted.is_none()
     }
 
-    /// Gives the error, and logs it once. Lives that are about to be one are no news.
+    /// Gives the error, and logs it once. Lives that are about to be one are no news, and one that
+    /// is pending has no id yet that the operator could name.
     pub(super) fn refuse_life(&self, address: &str, theirs: Life) -> Error {
         let own = self.life();
-        if !own.precedes(theirs) && !theirs.precedes(own) && self.identity.wanted.is_none() {
+        if !own.is_pending() && !theirs.precedes(own) {
+            self.identity.outsiders.lock().unwrap().insert(address.into());
+        }
+        if !own.precedes(theirs) && !theirs.is_pending() && self.identity.wanted.is_none() {
             self.tell_of_life(address, theirs);
         }
         Error::Unavailable(format!("node {address} is of another life of the cluster"))
@@ -91,7 +98,7 @@ impl Node {
     /// Returns only if the node must give up its log.
     pub(super) async fn settle_life(&self) -> Move {
         let (mut life, wanted) = (self.identity.life.subscribe(), self.identity.wanted);
-        let start = Instant::now();
+        let (start, mut has_told) = (Instant::now(), false);
         loop {
             _ = life.wait_for(|life| life.is_pending() || wanted.is_some()).await;
             let (own, others) = (self.life(), self.acquaintances_now().await);
@@ -100,8 +107,31 @@ impl Node {
                 None => own.precedes(it.life) && it.ledger == self.ledger(),
             };
             let log = self.controller.as_ref().map(|it| &it.log).filter(|log| log.last().is_some());
-            for (address, it) in others.iter().filter(|(_, it)| is_sought(it)) {
+            // Only a lone controller makes a ledger from the store. Others would be left with no log.
+            let can_lead = |it: &Whereabouts| self.voters == 1 || it.log.is_some() || it.has_leader;
+            let is_viable =
+                wanted.is_none() || others.values().any(|it| is_sought(it) && can_lead(it));
+            if let Some(wanted) = wanted.filter(|_| !is_viable && start.elapsed() > REJOIN_GRACE)
+                && !std::mem::replace(&mut has_told, true)
+            {
+                let reason = "no controller of that life answers, so this folder is left as it is: \
+                              start one, or keep the life that has the controllers";
+                tracing::error!(event = "awaiting_a_life", life = %wanted, reason);
+            }
+            for (address, it) in others.iter().filter(|(_, it)| is_sought(it) && is_viable) {
                 let Some(ledger) = it.ledger else { continue };
+                if wanted.is_none() && own.is_return() && it.has_leader {
+                    // A life that this machine has been in already is that of an earlier return.
+                    let ask = Request::HasHad(self.me.address.clone());
+                    match self.calls.call_any(address, ask, SEARCH_INTERVAL).await {
+                        Ok(false) => {}
+                        Ok(true) => {
+                            self.tell_of_life(address, it.life);
+                            break;
+                        }
+                        Err(_) => continue,
+                    }
+                }
                 // Without a leader, that node may be left from an earlier return to the same backup.
                 // A log that has not begun the life may be of a copy, which Raft cannot tell.
                 let is_logged = |log: &Log| log.replay().is_ok_and(|l| l.life() == Some(it.life));
@@ -109,6 +139,9 @@ impl Node {
                     self.set_life(it.life);
                     break;
                 } else if wanted.is_some() || it.has_leader {
+                    if wanted.is_some() {
+                        self.label_own_results().await;
+                    }
                     return Move::Life(it.life, ledger);
                 } else if start.elapsed() > ELECTION_PATIENCE {
                     self.tell_of_life(address, it.life);
@@ -147,7 +180,7 @@ impl Node {
     /// The one life that has gone on from this ledger, which is then merely an old disk's. A return
     /// has been declared not to be that.
     async fn find_sequel(&self, own: Life, origin: Origin) -> Result<Option<Life>> {
-        if own == own.next(true) {
+        if own.is_return() {
             return Ok(None);
         }
         let start = Instant::now();
@@ -179,13 +212,17 @@ impl Node {
     /// Leaves the folder as the oldest possible disk of that life. It keeps its id, so that it can
     /// help to make a majority there. The node must then start again.
     pub(super) fn join_life(&self, life: Life, ledger: LedgerId) -> Result<()> {
-        let aside = format!("given-up.{}", self.life());
+        let aside = format!("{GIVEN_UP}{}", self.life());
         if let Some(log) = self.any_log().filter(|log| log.last().is_some()) {
             let copy = || self.disk.write(&format!("{aside}/raft.redb"), &[&self.host.read_log()?]);
             blocking(copy).at(&aside)?;
             log.renew(self.me.id, &self.me.address).at("the controller's log")?;
         }
         if self.identity.wanted.is_some() {
+            // So that the folder is there even if the node has neither a log nor a transcript.
+            let record = stored::seal(&self.known.borrow().record);
+            blocking(|| self.disk.write(&format!("{aside}/{RECORD_FILE}"), &[&record]))
+                .at(&aside)?;
             blocking(|| self.move_transcripts(&aside)).at(&aside)?;
             self.inherit(|_| None)?;
         }

@@ -29,7 +29,7 @@ pub struct Whereabouts {
     pub ledger: Option<LedgerId>,
     pub life: Life,
     /// Its log's id and last entry, unless that is empty.
-    log: Option<(NodeId, LogId)>,
+    pub log: Option<(NodeId, LogId)>,
     /// As that log has them: two groups during a change.
     voters: Vec<Places>,
     is_displaced: bool,

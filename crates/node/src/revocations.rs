@@ -1,23 +1,22 @@
 //! Every node's own copy of the revocations. A token proves itself, so if the ledger alone knew of
 //! them, a lone controller that lost its log would let revoked users in again.
+//!
+//! Any one member may be the only one to know of a revocation. So a ledger that replaces a lost one
+//! honours no earlier token until each has given its copy, or the operator has given up on it.
 
 use super::Node;
-use ebbtide_controller::LeaderRequest;
-use ebbtide_controller::ledger::{Applied, Command};
+use ebbtide_controller::ledger::Command;
 use ebbtide_persist::Verdict;
-use ebbtide_protocol::credentials::{ADMIN, Issuer};
+use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::REVOCATION_RETRY;
+use ebbtide_protocol::tokens::{HEARD, Issuer, Revoked};
 use ebbtide_protocol::{At, Change, Error, Result, stored};
 use ebbtide_store::{Disk, blocking};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use tokio::time::sleep;
 
 const FILE: &str = "revocations";
-
-/// Up to which number each user's tokens are void, and an [entry](Issuer::entry) for each ledger
-/// whose revocations these include.
-pub type Revoked = BTreeMap<String, u64>;
 
 /// It only ever grows.
 pub struct Revocations {
@@ -45,11 +44,12 @@ impl Revocations {
     /// A release's folder has what was known against the tokens that name no ledger.
     pub fn cover_releases(&self, disk: Option<&dyn Disk>) {
         // If this disk has no room, the ledger gets the entry from memory.
-        _ = self.add([(Issuer::RELEASES.entry(), 0)].into(), disk);
+        self.known.lock().unwrap().raise(Issuer::RELEASES.entry(), 0);
+        _ = self.add(Revoked::default(), disk);
     }
 
-    pub fn until(&self, user: &str) -> Option<u64> {
-        self.known.lock().unwrap().get(user).copied()
+    pub fn with<T>(&self, read: impl FnOnce(&Revoked) -> T) -> T {
+        read(&self.known.lock().unwrap())
     }
 
     pub fn all(&self) -> Revoked {
@@ -58,10 +58,7 @@ impl Revocations {
 
     /// Returns once the disk, if one is given, has these too.
     pub fn add(&self, news: Revoked, disk: Option<&dyn Disk>) -> Result<()> {
-        for (user, until) in news {
-            let mut known = self.known.lock().unwrap();
-            known.entry(user).and_modify(|old| *old = until.max(*old)).or_insert(until);
-        }
+        self.known.lock().unwrap().add(&news);
         let Some(disk) = disk else { return Ok(()) };
         blocking(|| {
             let mut written = self.written.lock().unwrap();
@@ -85,9 +82,10 @@ impl Node {
     pub(super) async fn keep_revocations(self: Arc<Self>) {
         let in_ledger = || self.known.borrow().roster.notices.revoked.clone();
         let lacking = || {
-            let (ledger, mut known) = (in_ledger(), self.revocations.known.lock().unwrap().clone());
-            known.retain(|user, until| ledger.get(user) < Some(until));
-            known
+            let own = [Some(&self.me.address), self.identity.former.address.as_ref()];
+            let awaited = self.awaited().into_iter().filter(|(_, at)| own.contains(&Some(at)));
+            let news = self.revocations.all().beyond(&in_ledger()).into_iter();
+            Vec::from_iter(news.chain(awaited.map(|(name, _)| (name, HEARD))))
         };
         let (mut news, mut stamp) = (self.known.subscribe(), None);
         loop {
@@ -105,8 +103,35 @@ impl Node {
         }
     }
 
+    /// The entries and addresses of the former members that have yet to give their copies.
+    fn awaited(&self) -> Vec<(String, String)> {
+        let told = &self.known.borrow().roster.notices;
+        let mut awaited = self.revocations.with(|own| own.awaited(&told.revoked));
+        awaited.retain(|(_, address)| !told.drained.contains_key(address));
+        awaited
+    }
+
+    pub(super) fn check_former_members(&self, issuer: Issuer) -> Result<()> {
+        let silent = BTreeSet::from_iter(self.awaited().into_iter().map(|(_, address)| address));
+        if silent.is_empty() || self.ledger() == Some(issuer.0) || self.is_salvaged() {
+            return Ok(());
+        }
+        let since = "its controller lost the ledger, so this token may have been revoked. The \
+                     operator can start or drain those machines, or run `ebbtide salvage`";
+        Err(Error::unheard(&silent, since))
+    }
+
+    /// On the operator's word. Tells whether there were any.
+    pub(super) async fn give_up_on_former_members(&self) -> Result<bool> {
+        let awaited = self.awaited();
+        for (name, _) in &awaited {
+            self.log_revocation(name.clone(), HEARD).await?;
+        }
+        Ok(!awaited.is_empty())
+    }
+
     pub(super) async fn log_revocation(&self, user: String, until: u64) -> Result<()> {
         let command = Command::Change(ADMIN.into(), Change::Revoke { user, until }, None);
-        self.ask_leader::<Applied>(LeaderRequest::Commit(command)).await.map(drop)
+        self.commit(command).await
     }
 }

@@ -36,7 +36,7 @@ impl Default for Screening {
 
 impl Node {
     /// Refuses a job that the whole cluster would. In any doubt the job passes, and its lead decides.
-    /// Gives the least size of its result, or 0 if that is left to the lead too.
+    /// Gives the greatest size of its result, or 0 if that is left to the lead too.
     pub(super) async fn screen(
         &self,
         user: &str,
@@ -80,7 +80,7 @@ impl Node {
             }
             let entries = Entries { node: self, spec, program, is_careful: false };
             let (job, keeping) = entries.compiled().await?;
-            result_bytes = job.result_bytes;
+            result_bytes = job.most_result_bytes;
             // The leader's figures are some seconds old.
             let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
             options.free_disk_bytes.get_or_insert(roomiest.saturating_mul(seats.len() as u64));

@@ -3,8 +3,8 @@
 use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::LeaderRequest;
-use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::STATUS_HOLD;
+use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{JobId, Result, Spec, Stage, Status, Upload};
 use ebbtide_worker::Ran;
 use std::time::Duration;
@@ -19,7 +19,7 @@ impl Node {
         new: &[(Upload, Bytes)],
     ) -> Result<Ran> {
         // Like any job, it goes on when the token that brought it is revoked.
-        let bearer = Bearer { user: user.into(), granted: None };
+        let bearer = Bearer::new(user, None);
         let mut status = self.serve_as(bearer, self.submit_for_search(user, spec, new)).await??;
         let began = self.status(user, calibration, Duration::ZERO).await?.times.submitted;
         while !status.stage.is_final() {

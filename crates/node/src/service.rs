@@ -44,6 +44,7 @@ impl Node {
     /// It `is_followed` if the client will wait for it.
     pub async fn submit(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
         spec.check()?;
+        spec.options.check()?;
         let abandon = Command::Abandon(user.into(), spec.uploads().collect());
         let answer = self.offer(user, spec, is_followed).await;
         if let Err(Error::Refused(_) | Error::Job(_)) = answer {
@@ -224,9 +225,19 @@ impl Node {
         };
         match answer {
             Ok(Some(blob)) => self.ready().await.map(|()| blob),
-            Ok(None) if user == ADMIN => self.labelled(job).await?.ok_or(Error::no_job(job)),
+            Ok(None)
+                if user == ADMIN
+                    && let Some(blob) = self.labelled(job).await? =>
+            {
+                Ok(blob)
+            }
             Err(lost @ Error::Lost(_)) if user == ADMIN => self.labelled(job).await?.ok_or(lost),
-            Ok(None) => Err(Error::no_job(job)),
+            // Only a status says for certain that there is no such job.
+            Ok(None) => {
+                self.status(user, job, Duration::ZERO).await?;
+                Err(Error::deferred(format_args!("job {job} has only just become known")))
+            }
+            Err(error) if error.is_deferred() => Err(error),
             Err(error) if error.is_transient() && !last_resort.is_terminated() => {
                 last_resort.await.ok_or_else(|| with_advice(error))
             }
@@ -248,7 +259,7 @@ impl Node {
 }
 
 /// For a result that no node has been able to vouch for.
-fn with_advice(error: Error) -> Error {
+pub(super) fn with_advice(error: Error) -> Error {
     let advice = "if most controllers are lost, the operator can run `ebbtide salvage`";
     match error == Error::no_leader() {
         true => Error::Unavailable(format!("{error}; {advice}")),

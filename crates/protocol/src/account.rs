@@ -110,6 +110,10 @@ pub enum Change {
         iterates: Vec<crate::Iterate>,
         fresh: bool,
     },
+    /// Lists again a result that is withheld, since only another life of the cluster has removed it.
+    Reinstate {
+        job: JobId,
+    },
 }
 
 impl Change {
@@ -158,7 +162,8 @@ impl Change {
                 limits::check("bytes in a series' name", series.len() as u64, limits::NAME_BYTES)?;
                 limits::check("iterates", iterates.len() as u64, limits::ITERATES)
             }
-            Self::Remove { .. } | Self::RemoveOlder { user: None, .. } => Ok(()),
+            Self::Remove { .. } | Self::Reinstate { .. } => Ok(()),
+            Self::RemoveOlder { user: None, .. } => Ok(()),
         }
     }
 }

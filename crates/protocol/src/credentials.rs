@@ -3,6 +3,7 @@
 //! All the nodes of a cluster share one self-signed certificate, and each end of a link between
 //! them shows it. A user's file holds the certificate without its key, and a token.
 
+use crate::tokens::Bearer;
 use crate::{At, Error, Result};
 use ebbtide_persist::{damaged, unknown};
 use rustls::crypto::CryptoProvider;
@@ -11,7 +12,6 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
-use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,8 +19,6 @@ use std::sync::Arc;
 pub const ADMIN: &str = "admin";
 /// The user of a file that an earlier release granted under the operator's name.
 pub const NAMESAKE: &str = "user:admin";
-/// Above every date. `revoke` raises a user's tokens past it, so that no clock decides which are void.
-pub const PAST_ALL_DATES: u64 = 1 << 62;
 /// What the file is called inside a cluster's folder.
 pub const FILE_NAME: &str = "cluster.json";
 /// Tells a node's connection from a user's, on the same port.
@@ -42,48 +40,6 @@ pub struct Credentials {
     pub token: String,
     /// Only nodes and the administrator have it.
     key: Option<String>,
-}
-
-/// The id of the ledger that granted a token. Another honours it only with that one's revocations.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Issuer(pub u64);
-
-impl Issuer {
-    /// That of the tokens which name none.
-    pub const RELEASES: Self = Self(0);
-
-    /// A list of revocations that includes this issuer's has an entry of this name, which goes
-    /// wherever they go. It is no user's name, and sorts after all of those.
-    pub fn entry(self) -> String {
-        format!("~{:016x}", self.0)
-    }
-}
-
-/// Who has shown a token.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Bearer {
-    /// The name in the token, which its revocation has too.
-    pub user: String,
-    /// The token's number. A revocation voids all up to some number. An earlier release's may be a
-    /// date, in microseconds since 1970. The nodes' own token has none, and cannot be revoked.
-    pub granted: Option<u64>,
-}
-
-impl Bearer {
-    /// Under which name the ledger knows the bearer. Only the nodes' own token is the operator's.
-    pub fn account(&self) -> &str {
-        if self.user == ADMIN && self.granted.is_some() { NAMESAKE } else { &self.user }
-    }
-
-    /// Refuses a token that is void, if its user's are so `until` that number.
-    pub fn check(&self, until: Option<u64>) -> Result<()> {
-        // After a return to a backup, a release may have revoked by its date a token that is past all dates.
-        let is_void = self.granted.zip(until).is_some_and(|(granted, until)| match until {
-            ..PAST_ALL_DATES => granted % PAST_ALL_DATES <= until,
-            _ => granted <= until,
-        });
-        if is_void { Err(Error::revoked()) } else { Ok(()) }
-    }
 }
 
 /// Writes the file that every node of a new cluster is started with.
@@ -175,18 +131,12 @@ impl Credentials {
         self.write(file)
     }
 
-    /// Whose token this is, and who granted it, if it is of this cluster.
-    pub fn admit(&self, token: &str) -> Option<(Bearer, Issuer)> {
+    /// Whose token this is, if it is of this cluster.
+    pub fn admit(&self, token: &str) -> Option<Bearer> {
         let (claim, signature) = token.rsplit_once(':')?;
-        let (user, rest) = claim.split_once(':')?;
-        let (granted, issuer) = match rest.split_once(':') {
-            Some((granted, issuer)) => (granted, Issuer(u64::from_str_radix(issuer, 16).ok()?)),
-            None => (rest, Issuer::RELEASES),
-        };
-        let granted = Some(granted.parse().ok()?).filter(|&granted| granted > 0 || user != ADMIN);
         // BLAKE3's hashes compare in constant time.
         let is_ours = blake3::Hash::from_hex(signature).ok()? == self.signature(claim).ok()?;
-        is_ours.then(|| (Bearer { user: user.into(), granted }, issuer))
+        is_ours.then(|| Bearer::of_claim(claim))?
     }
 
     /// The same for all nodes' files of one cluster, whatever addresses they name.
@@ -195,9 +145,8 @@ impl Credentials {
         Ok(ebbtide_store::Hash::of(signature.as_bytes()))
     }
 
-    /// `number` must be above the user's revocation.
-    pub fn token(&self, user: &str, number: NonZeroU64, issuer: Issuer) -> Result<String> {
-        self.signed(format!("{user}:{number}:{:016x}", issuer.0))
+    pub fn token(&self, bearer: &Bearer) -> Result<String> {
+        self.signed(bearer.claim())
     }
 
     pub fn user_tls(&self) -> Result<Arc<ClientConfig>> {
@@ -280,11 +229,4 @@ fn provider() -> Arc<CryptoProvider> {
 
 fn unusable(why: impl std::fmt::Display) -> Error {
     Error::Rejected(format!("the cluster's certificate or key is unusable: {why}"))
-}
-
-#[test]
-fn a_releases_revocation_voids_the_tokens_from_before_its_date() {
-    let bearer = Bearer { user: "eve".into(), granted: Some(PAST_ALL_DATES + 1000) };
-    let untils = [999, 1001, PAST_ALL_DATES + 999, PAST_ALL_DATES + 1001];
-    assert_eq!(untils.map(|until| bearer.check(Some(until)).is_ok()), [true, false, true, false]);
 }

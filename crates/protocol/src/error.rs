@@ -4,6 +4,7 @@ use crate::limits;
 use ebbtide_persist::{Verdict, is_full};
 use ebbtide_runtime::ModelFailure;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io;
 
@@ -29,6 +30,9 @@ pub enum Error {
     Full(String),
 }
 
+/// Begins the words of [`Error::deferred`].
+const DEFERRED: &str = "try again: ";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Error {
@@ -53,8 +57,32 @@ impl Error {
         Self::unavailable("the controllers have more requests than they can answer")
     }
 
+    /// A leader's own word that it cannot answer yet, which casts no doubt on its lead.
+    pub fn deferred(reason: impl Display) -> Self {
+        Self::Unavailable(format!("{DEFERRED}{reason}"))
+    }
+
+    pub fn is_deferred(&self) -> bool {
+        matches!(self, Self::Unavailable(words) if words.starts_with(DEFERRED))
+    }
+
+    /// The same, while it waits for machines that may know better.
+    pub fn unheard(machines: &BTreeSet<String>, since: &str) -> Self {
+        let mut names = Vec::from_iter(machines.iter().map(String::as_str)).join(", ");
+        abridge(&mut names, limits::MESSAGE_BYTES / 8);
+        Self::deferred(format_args!("the cluster has not heard from {names} since {since}"))
+    }
+
     pub fn no_job(job: crate::JobId) -> Self {
         Self::Rejected(format!("there is no job {job} of yours on this cluster"))
+    }
+
+    pub fn withheld(job: crate::JobId) -> Self {
+        Self::Rejected(format!(
+            "{}: it was removed in a life of the cluster that an older disk did not know. Its files \
+             are kept until `ebbtide remove` is repeated, and `ebbtide remove --undo` brings it back",
+            Self::no_job(job)
+        ))
     }
 
     pub fn revoked() -> Self {

@@ -19,6 +19,8 @@ pub const RESULT_PART_BYTES: u64 = 32 << 20;
 
 /// Comes with a result from a node that has no leader, and so may have missed its removal.
 pub const LEADERLESS_HEADER: &str = "ebbtide-leaderless";
+/// Of a request: the [`Mark`](crate::local::Mark) that the node must find in its folder.
+pub const FOLDER_HEADER: &str = "ebbtide-folder";
 
 /// On every answer. The page may load nothing from elsewhere, turn no text into markup, and pass
 /// its link to no one.

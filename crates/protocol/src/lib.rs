@@ -21,6 +21,7 @@ mod slabs;
 pub mod stored;
 pub mod timeouts;
 pub mod tls;
+pub mod tokens;
 pub mod wire;
 
 pub use account::{Access, Allowance, Change, EVERYONE, Terms, Usage, Users};

@@ -128,6 +128,11 @@ impl Blob {
         ChunkId::label(self.group, name)
     }
 
+    /// The bytes of a label that names it.
+    pub(crate) fn as_label(self) -> Bytes {
+        postcard::to_stdvec(&self).expect("a blob's name can be encoded").into()
+    }
+
     pub fn chunk(self, index: u64) -> ChunkId {
         ChunkId { group: self.group, name: self.hash, index, home: self.home }
     }

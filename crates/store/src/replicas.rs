@@ -300,8 +300,7 @@ impl Store {
 
     /// Makes a blob findable by a name alone, for as long as its group is kept.
     pub async fn label(&self, blob: Blob, name: Hash, copies: Copies) -> Result<()> {
-        let payload = postcard::to_stdvec(&blob).expect("a blob's name can be encoded");
-        self.put_chunk(blob.label(name), payload.into(), None, copies).await
+        self.put_chunk(blob.label(name), blob.as_label(), None, copies).await
     }
 
     /// Looks for a label of this group on its usual holders, and only briefly. It suits a blob that

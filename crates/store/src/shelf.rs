@@ -194,6 +194,13 @@ impl Shelf {
         Ok(chunks)
     }
 
+    /// Keeps a label here, wherever its usual holders are.
+    pub fn label(&self, blob: crate::Blob, name: Hash) -> Result<()> {
+        let (id, payload) = (blob.label(name), blob.as_label());
+        let hash = Hash::of(&payload);
+        self.put(id, &id.seal(payload, hash))
+    }
+
     /// Whether it would refuse even the smallest chunk.
     pub fn is_full(&self) -> bool {
         self.with_disk(|disk| disk.free_bytes()).is_ok_and(|free| free < RESERVE_BYTES)
@@ -251,7 +258,9 @@ impl Shelf {
 
     pub(crate) fn put(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
         self.with_disk(|disk| {
-            if disk.free_bytes()? < RESERVE_BYTES + sealed.payload.len() as u64 {
+            // The ledger's transcript may dip into the reserve, since a removal needs it.
+            let reserve = if id.group.is_log() { RESERVE_BYTES / 2 } else { RESERVE_BYTES };
+            if disk.free_bytes()? < reserve + sealed.payload.len() as u64 {
                 return Err(ErrorKind::StorageFull.into());
             }
             self.tally.written_bytes.fetch_add(sealed.payload.len() as u64, Relaxed);

@@ -33,6 +33,7 @@ pub fn compile(compilation: Compilation) -> Result<Compiled> {
         notes: program.notes.clone(),
         shaped_by: program.shaped_by.clone(),
         result_bytes: job.summary.result.least_bytes,
+        most_result_bytes: job.summary.result.bound_bytes(),
     };
     // The process is about to be killed, and freeing half a million values takes time.
     std::mem::forget((program, job));

@@ -142,6 +142,8 @@ pub struct Compiled {
     pub shaped_by: BTreeMap<Arc<str>, [u8; 32]>,
     /// The least that its result takes.
     pub result_bytes: u64,
+    /// With the rows that data may ask for. A quota counts this.
+    pub most_result_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use crate::chance;
 use crate::disk::{Contents, Disk};
 use crate::users::{Excuses, User};
 use crate::world::{World, now, tell};
+use ebbtide_node::Node;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub struct Storm {
     victim: Option<usize>,
     /// Whether a log may go back in the midst of other faults, and so be forgotten for a while.
     pub is_reckless: bool,
+    /// Whether another machine is then off for minutes.
+    pub has_late_witnesses: bool,
     backups: Vec<Contents>,
     /// Each with the time at which it ends.
     active: Vec<(Fault, Duration)>,
@@ -110,6 +113,8 @@ pub fn simulate() {
             user.machines.retain(|&other| other != machine);
         }
         storm.complete("P3: results outlive any two machines", async move {
+            // It is refused if the controllers that are left have a leader.
+            _ = user.ask(async |node: Arc<Node>| node.salvage("admin", Vec::new()).await).await;
             for (job, checksum) in promises {
                 user.result("admin", job, &checksum).await;
             }
@@ -129,7 +134,18 @@ impl Storm {
             excuses: excuses.clone(),
         };
         let (backups, active) = Default::default();
-        (Self { world, excuses, victim, is_reckless: false, backups, active }, user)
+        (
+            Self {
+                world,
+                excuses,
+                victim,
+                is_reckless: false,
+                has_late_witnesses: false,
+                backups,
+                active,
+            },
+            user,
+        )
     }
 
     pub fn rage(&mut self, end: Duration, at_once: usize) {
@@ -235,6 +251,12 @@ impl Storm {
                 (0..self.world.machines.len()).for_each(|machine| self.world.cut_power(machine));
             }
             _ => self.world.cut_power(victim),
+        }
+        if self.has_late_witnesses {
+            let count = self.world.machines.len();
+            let witness = (victim + 1 + chance::below(count - 1)) % count;
+            self.world.cut_power(witness);
+            self.active.push((Fault::Crash(witness), now() + chance::millis(60_000..160_000)));
         }
         tell(format_args!("machine {victim} suffers {loss:?}"));
         let mut state = disk.state();

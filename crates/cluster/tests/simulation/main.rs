@@ -39,6 +39,7 @@ const SEED: &str = "EBBTIDE_SEED";
 const SCENE: &str = "EBBTIDE_SCENE";
 const STORM: &str = "storm";
 const RECKLESS: &str = "reckless";
+const LATE: &str = "late storm";
 const TENANTS: &str = "tenants";
 /// From this seed on, jobs have so little memory that they keep payloads or snapshots on disk.
 const CRAMPED: u64 = 1_000_000;
@@ -84,7 +85,7 @@ fn one_seed() {
             .chain([operators::SCATTERED])
             .chain(outliving::SCENES)
             .chain(outliving::UNDECIDABLE)
-            .chain([(RECKLESS, reckless::simulate as fn())])
+            .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
             .chain(safety::SCENES)
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
@@ -102,6 +103,11 @@ fn one_seed() {
 #[test]
 fn the_promises_hold() {
     assert_all_pass(STORM, seeds("0..200"));
+}
+
+#[test]
+fn the_promises_hold_though_witnesses_are_minutes_late() {
+    assert_all_pass(LATE, seeds("0..20"));
 }
 
 #[test]
@@ -159,18 +165,6 @@ fn users_keep_what_they_had_when_the_ledger_is_lost() {
 #[test]
 fn no_loss_lasts_when_a_controllers_disk_goes_in_a_storm() {
     assert_all_pass(RECKLESS, seeds("0..60"));
-}
-
-#[test]
-#[should_panic = "a removed result is served"]
-fn a_removal_holds_for_the_operator_on_a_node_that_is_cut_off() {
-    assert_all_pass("operator apart", 0..1);
-}
-
-#[test]
-#[should_panic = "a removed result is served"]
-fn a_removal_holds_after_a_restart_behind_a_firewall() {
-    assert_all_pass("walled restart", 0..1);
 }
 
 #[test]
@@ -262,7 +256,6 @@ fn assert_all_pass(scene: &str, seeds: Range<u64>) {
 }
 
 #[test]
-#[should_panic = "a survivor's answer"]
 fn survivors_at_new_addresses_find_one_anothers_chunks() {
     assert_all_pass(operators::SCATTERED.0, 0..2);
 }

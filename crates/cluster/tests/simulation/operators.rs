@@ -9,7 +9,7 @@ use crate::storage::until;
 use crate::users::{Plan, STEPS, User, work};
 use crate::world::{address, machine_at, now};
 use ebbtide_node::Node;
-use ebbtide_protocol::credentials::Bearer;
+use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{Allowance, Change, Drain, JobId, Machine, Stage};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -237,7 +237,7 @@ fn a_wiped_controller_lets_no_revoked_user_in() {
     }
     lab.wipe(0);
     let user = User { machines: vec![0], ..lab.user.clone() };
-    let eve = Bearer { user: "eve".into(), granted: Some(10) };
+    let eve = Bearer::new("eve", Some(10));
     let ask = async move |node: Arc<Node>| node.has_revoked(&eve).await;
     let answer = lab.storm.world.outside.spawn(async move { user.ask(ask).await });
     lab.storm.pass(SETTLING);

@@ -2,6 +2,7 @@
 
 mod leases;
 mod parting;
+mod witnesses;
 
 use crate::chance;
 use crate::disk::Contents;
@@ -11,12 +12,12 @@ use crate::storage::until;
 use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::{address, machine_at};
 use ebbtide_node::Node;
-use ebbtide_protocol::credentials::Bearer;
+use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 34] = [
+pub const SCENES: [(&str, fn()); 40] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -51,14 +52,17 @@ pub const SCENES: [(&str, fn()); 34] = [
     ("up and known", what_a_witness_knows_is_known_once_it_is_up),
     ("orphan", the_result_of_an_epoch_that_died_goes_too),
     ("stale transcript", a_stale_transcript_goes_though_the_ledger_is_idle),
+    ("operator apart", a_removal_holds_for_the_operator_on_a_node_that_is_cut_off),
+    ("walled restart", leases::a_removal_holds_after_a_restart_behind_a_firewall),
+    ("unheard", witnesses::nothing_is_denied_or_deleted_while_a_witness_is_minutes_late),
+    ("dead witness", witnesses::a_dead_machine_is_waited_for_only_so_long),
+    ("former member", witnesses::a_new_ledger_honours_no_old_token_until_all_are_heard),
+    ("one disk", witnesses::a_change_that_one_disk_has_is_not_acknowledged),
 ];
 
 /// Each ends in a wrong answer, since a node cannot tell it from a story in which that answer is due.
-pub const UNDECIDABLE: [(&str, fn()); 3] = [
-    ("operator apart", a_removal_holds_for_the_operator_on_a_node_that_is_cut_off),
-    ("walled restart", leases::a_removal_holds_after_a_restart_behind_a_firewall),
-    ("two leaders", parting::a_former_group_of_controllers_does_not_lead_while_it_is_cut_off),
-];
+pub const UNDECIDABLE: [(&str, fn()); 1] =
+    [("two leaders", parting::a_former_group_of_controllers_does_not_lead_while_it_is_cut_off)];
 
 const SETTLING: Duration = Duration::from_secs(30);
 
@@ -165,6 +169,11 @@ fn what_was_done_before_and_after_a_loss_both_stand() {
     lab.limit("other", 9);
     lab.storm.relent();
     lab.storm.pass(SETTLING);
+    // The old disks had it, so it is only withheld until its removal is repeated.
+    lab.assert_lacks("admin", goes_first.0);
+    assert_eq!(lab.results_on_disks(), 4);
+    lab.remove(goes_first.0);
+    lab.storm.pass(SETTLING);
     for _ in 0..2 {
         [&old, &of_first, &of_second].into_iter().for_each(|kept| lab.assert_has("user", kept));
         [goes_first.0, goes_second.0].into_iter().for_each(|job| lab.assert_lacks("admin", job));
@@ -197,7 +206,14 @@ fn a_long_second_life_deletes_nothing_of_the_first() {
     (1..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
     lab.boot_with(0, backup);
     lab.user.machines = vec![0];
-    (0..80).for_each(|jobs| lab.limit("other", 1 + jobs));
+    lab.usage("other");
+    for jobs in 1..=80 {
+        let allowance = Allowance { jobs: Some(jobs), ..Allowance::default() };
+        let change = Change::Allow { user: Some("other".into()), allowance, reset: false };
+        // It is made, but no second disk has it.
+        assert!(lab.once(async |node| node.change("admin", change, None).await).is_err());
+    }
+    assert_eq!(lab.usage("other").terms.jobs, 80);
     lab.storm.relent();
     lab.storm.pass(SETTLING);
     lab.assert_has("user", &filed);
@@ -330,7 +346,7 @@ fn a_revocation_that_comes_back_spares_earlier_jobs() {
     let (user, work) = (lab.user.clone(), work(Plan::Wait, 100 * STEPS));
     let spec = work.spec.clone();
     let job = lab.storm.complete("a submission", async move { user.submit(&work).await });
-    let bearer = Bearer { user: "user".into(), granted: Some(10) };
+    let bearer = Bearer::new("user", Some(10));
     let again = move |node: Arc<Node>| {
         let (bearer, spec) = (bearer.clone(), spec.clone());
         async move { node.serve_as(bearer, node.submit("user", spec, false)).await? }
@@ -360,10 +376,12 @@ fn the_last_node_serves_owners_and_no_others() {
     if !is_seen {
         lab.storm.world.cut_power(2);
         lab.storm.pass(timeouts::RESULT_AWAITED);
-        assert!(!lab.is_served(2, "user", kept.0), "it may have missed anything");
-        assert!(lab.salvage(2, "user").is_err());
-        assert_eq!(lab.salvage(2, "admin"), Ok(vec![address(2)]));
     }
+    for user in ["user", "admin"] {
+        assert!(!lab.is_served(2, user, kept.0), "it may have missed anything");
+    }
+    assert!(lab.salvage(2, "user").is_err());
+    assert_eq!(lab.salvage(2, "admin"), Ok(vec![address(2)]));
     lab.storm.pass(Duration::from_secs(5));
     assert!(lab.is_served(2, "user", kept.0));
     for (user, job) in [("user", removed.0), ("admin", removed.0), ("eve", kept.0), ("bob", kept.0)]
@@ -433,6 +451,7 @@ fn a_survivor_serves_owners_if_one_controller_is_off_and_one_closed() {
     lab.storm.pass(chance::millis(0..1000));
     lab.storm.hold(Fault::Crash(closed));
     lab.storm.pass(SETTLING);
+    lab.salvage(left, "admin").unwrap();
     assert!(lab.is_served(left, "user", kept.0));
     assert!(!lab.is_served(left, "user", removed.0));
 }
@@ -526,6 +545,12 @@ fn a_stale_transcript_goes_though_the_ledger_is_idle() {
     [first, second].iter().for_each(|kept| lab.assert_has("user", kept));
 }
 
+/// A removal that an old disk had missed leaves the result withheld.
+pub fn assert_removed(answer: Result<()>, job: JobId) {
+    let refusals = [Error::no_job(job), Error::withheld(job)].map(Err);
+    assert!(refusals.contains(&answer), "job {job} was removed, and gives {answer:?}");
+}
+
 struct Lab {
     storm: Storm,
     user: User,
@@ -612,19 +637,19 @@ impl Lab {
 
     fn assert_lacks(&mut self, name: &'static str, job: JobId) {
         let result = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
-        assert_eq!(ask(&mut self.storm, &self.user, result), Err(Error::no_job(job)));
+        assert_removed(ask(&mut self.storm, &self.user, result), job);
     }
 
     fn salvage(&mut self, machine: usize, name: &'static str) -> Result<Vec<String>> {
         let network = self.user.network.clone();
-        let salvage = async move |node: Arc<Node>| node.salvage(name).await;
+        let salvage = async move |node: Arc<Node>| node.salvage(name, Vec::new()).await;
         let visit = async move { network.visit(None, machine, salvage).await };
         self.storm.complete("an answer", visit).unwrap()
     }
 
     /// Asks one machine once, with a token.
     fn is_served(&mut self, machine: usize, name: &'static str, job: JobId) -> bool {
-        let bearer = Bearer { user: name.into(), granted: (name != "admin").then_some(10) };
+        let bearer = Bearer::new(name, (name != "admin").then_some(10));
         let fetch =
             async move |node: Arc<Node>| node.serve_as(bearer, node.result(name, job)).await;
         let network = self.user.network.clone();

@@ -16,13 +16,28 @@ use tokio::time::sleep;
 type Promise = (JobId, Option<String>);
 
 pub fn simulate() {
+    storm(false)
+}
+
+/// Another machine is off for minutes after each loss. But the controllers have their keepsakes, and
+/// so know whom to wait for: no job may be denied meanwhile, and every removal must hold.
+pub fn with_late_witnesses() {
+    storm(true)
+}
+
+fn storm(is_strict: bool) {
     let (machines, controllers) = [(3, 1), (5, 1), (3, 3), (4, 3), (6, 5)][chance::below(5)];
     let victim = chance::below(controllers);
     tell(format_args!("{machines} machines, {controllers} controllers, victim {victim}"));
     let (mut storm, user) = Storm::new(machines, controllers, Some(victim));
     storm.is_reckless = true;
     storm.pass(Duration::from_secs(10));
-    let users = (0..3).map(|_| storm.world.outside.spawn(keep_busy(user.clone(), victim)));
+    if is_strict {
+        storm.has_late_witnesses = true;
+        (0..controllers).for_each(|machine| storm.world.leave_keepsake(machine));
+    }
+    let users =
+        (0..3).map(|_| storm.world.outside.spawn(keep_busy(user.clone(), victim, is_strict)));
     let users = Vec::from_iter(users);
     storm.rage(STORM, 1 + chance::below(3));
     let promises = storm.complete("P4: the jobs finish", futures::future::join_all(users));
@@ -35,13 +50,13 @@ pub fn simulate() {
                     assert_eq!(status.map(|status| status.stage), Ok(Stage::Saved), "job {job}");
                     user.result("user", job, &checksum).await;
                 }
-                None => assert_eq!(status.err(), Some(Error::no_job(job)), "it was removed"),
+                None => crate::outliving::assert_removed(status.map(drop), job),
             }
         }
     });
 }
 
-async fn keep_busy(user: User, victim: usize) -> Vec<Promise> {
+async fn keep_busy(user: User, victim: usize, is_strict: bool) -> Vec<Promise> {
     let mut promises = Vec::new();
     while now() < STORM {
         sleep(chance::millis(0..4000)).await;
@@ -54,13 +69,14 @@ async fn keep_busy(user: User, victim: usize) -> Vec<Promise> {
                 // Its holders may be away.
                 Ok(Stage::Failed(Error::Lost(_))) => sleep(HOLD).await,
                 Ok(stage) => assert!(!stage.is_final(), "P4: job {job} is {stage:?}"),
+                Err(denial) if is_strict => panic!("job {job} was accepted: {denial}"),
                 Err(_) => sleep(HOLD).await,
             }
         }
         tell(format_args!("job {job} is saved"));
         if !chance::one_in(3) {
             promises.push((job, work.expected.ok()));
-        } else if remove(&user, job, victim).await {
+        } else if remove(&user, job, victim).await || is_strict {
             promises.push((job, None));
         }
     }

@@ -182,6 +182,8 @@ fn a_lone_voter_is_not_taken_for_a_minority() {
     storm.hold(Fault::Cut(0, 3));
     until_stopped(&mut storm, &(1..3).collect());
     user.machines = vec![0];
+    // Or the removal would wait for a second disk.
+    (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
     operate(&mut storm, &user, Change::Remove { job, saved_by: None });
     let (network, read) =
         (user.network, async move |node: Arc<ebbtide_node::Node>| node.result("user", job).await);

@@ -6,8 +6,8 @@ use crate::faults::{Fault, RESULT_FOLDER_END, Storm};
 use crate::users::{Plan, STEPS, User, Work, work};
 use crate::world::{now, tell};
 use ebbtide_node::Node;
-use ebbtide_protocol::credentials::Bearer;
 use ebbtide_protocol::timeouts::LOG_PATIENCE;
+use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{Change, JobId, Stage, Status};
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,7 +75,7 @@ fn a_lost_log_lets_no_revoked_user_in() {
     for machine in 0..machines {
         let user = User { machines: vec![machine], ..user.clone() };
         let revoked = storm.complete("two tokens", async move {
-            let shown = |granted| Bearer { user: "eve".into(), granted: Some(granted) };
+            let shown = |granted| Bearer::new("eve", Some(granted));
             let ask =
                 |bearer| user.ask(async move |node: Arc<Node>| node.has_revoked(&bearer).await);
             (ask(shown(10)).await, ask(shown(11)).await)

@@ -86,9 +86,12 @@ impl User {
     pub async fn change(self, change: Change) {
         static NUMBER: AtomicU64 = AtomicU64::new(0);
         let (name, request) = (self.name, Some(NUMBER.fetch_add(1, Relaxed)));
-        self.ask(async move |node: Arc<Node>| node.change(name, change, request).await)
-            .await
-            .unwrap();
+        // A client repeats a request while disks are full.
+        let change = async move |node: Arc<Node>| match node.change(name, change, request).await {
+            Err(Error::Full(why)) => Err(Error::Unavailable(why)),
+            answer => answer,
+        };
+        self.ask(change).await.unwrap();
     }
 
     async fn drain_until(self, end: Duration) {

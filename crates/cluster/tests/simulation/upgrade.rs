@@ -11,7 +11,7 @@ use crate::users::{HOLD, User};
 use crate::world::{ADDRESSES, now};
 use ebbtide_node::Node;
 use ebbtide_persist::Verdict;
-use ebbtide_protocol::credentials::{Bearer, Issuer};
+use ebbtide_protocol::tokens::{Bearer, Issuer};
 use ebbtide_protocol::{JobId, Stage, stored};
 use ebbtide_store::Hash;
 use serde_json::Value;
@@ -24,7 +24,7 @@ use tempfile::TempDir;
 
 const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
 
-pub const SCENES: [(&str, fn()); 10] = [
+pub const SCENES: [(&str, fn()); 11] = [
     ("upgrade", an_upgrade_amid_faults_loses_nothing),
     ("downgrade", a_newer_releases_disk_is_left_alone),
     ("missed return", lives::a_controller_that_missed_a_return_undoes_nothing),
@@ -34,6 +34,7 @@ pub const SCENES: [(&str, fn()); 10] = [
     ("old disks", lives::disks_from_before_the_upgrade_are_mended),
     ("named for a majority", lives::one_that_missed_the_upgrade_makes_a_majority_once_it_is_told),
     ("declared return", returns::a_folder_that_was_given_up_is_refused),
+    ("second return", returns::a_second_return_does_not_join_the_first),
     ("return undone", returns::the_operator_can_keep_the_life_that_was_given_up),
 ];
 
@@ -70,7 +71,7 @@ fn an_upgrade_amid_faults_loses_nothing() {
             user.result("bob", job, &checksum).await;
         }
         for (name, is_revoked) in [("ada", false), ("eve", true), ("mallory", true)] {
-            let bearer = Bearer { user: name.into(), granted: Some(1) };
+            let bearer = Bearer::new(name, Some(1));
             let ask = async move |node: Arc<Node>| node.has_revoked(&bearer).await;
             assert_eq!(user.ask(ask).await, Ok(is_revoked), "{name}");
         }

@@ -184,15 +184,6 @@ impl Host for Surroundings {
         }
     }
 
-    async fn until_hung_up(&self, address: &str) -> io::Result<()> {
-        let (me, peer) = (self.machine, machine_at(address));
-        let is_cut = |link| self.network.shared().cuts.contains(&link);
-        let door = self.network.shared().doors[peer].clone();
-        let door = door.filter(|_| !is_cut((me, peer)) && !is_cut((peer, me)));
-        door.ok_or(ErrorKind::ConnectionRefused)?.closed().await;
-        if is_cut((peer, me)) { Err(ErrorKind::ConnectionReset.into()) } else { Ok(()) }
-    }
-
     fn fan_out(&self) -> usize {
         FAN_OUT.get()
     }

@@ -1,8 +1,10 @@
 //! What users are allowed, who may see whose jobs, and the operator's other decisions.
 
 use super::courses::Course;
-use super::{Boot, Job, Ledger, Member, Owners, Stamp};
+use super::retention::{Clearing, Reprieve};
+use super::{Boot, Edition, Job, Ledger, Member, Owners, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::tokens::Revoked;
 use ebbtide_protocol::{
     Access, Allowance, Change, EVERYONE, Error, Result, Terms, Usage, Users, limits,
 };
@@ -24,6 +26,14 @@ pub struct Account {
     pub(super) conclusions: BTreeMap<String, Conclusion>,
     #[serde(default)]
     pub(super) courses: BTreeMap<String, Course>,
+    /// What `cleared` cannot tell, since a merger has made one stamp stand for two ages.
+    #[serde(default)]
+    pub(super) clearings: Vec<Clearing>,
+    #[serde(default)]
+    pub(super) reprieves: Vec<Reprieve>,
+    /// When the operator last set the retention that it goes by.
+    #[serde(default)]
+    pub(super) retention_set: Stamp,
 }
 
 const CONCLUSIONS_KEPT: usize = 500;
@@ -40,8 +50,7 @@ pub struct Conclusion {
 pub struct Notices {
     /// Since when each address has been drained.
     pub drained: BTreeMap<String, Stamp>,
-    /// Up to which number each user's tokens are void.
-    pub revoked: BTreeMap<String, u64>,
+    pub revoked: Revoked,
     /// The nodes that are up, and have been told to stop.
     #[serde(default)]
     pub leaving: BTreeSet<Boot>,
@@ -134,7 +143,7 @@ impl Ledger {
 
     pub(super) fn change(&mut self, asker: &str, change: Change) -> Result<()> {
         let is_own = match &change {
-            Change::Share { .. } | Change::Remove { .. } => true,
+            Change::Share { .. } | Change::Remove { .. } | Change::Reinstate { .. } => true,
             Change::Conclude { .. } | Change::Reach { .. } => true,
             Change::RemoveOlder { user, .. } => user.as_ref().is_none_or(|user| user == asker),
             _ => false,
@@ -146,16 +155,21 @@ impl Ledger {
         let now = self.stamp;
         match change {
             Change::Allow { user, allowance, reset } => {
-                let old = match user {
-                    Some(user) => &mut self.account(&user).allowance,
+                let old = match &user {
+                    Some(user) => &mut self.account(user).allowance,
                     None => &mut self.allowance,
                 };
                 *old = if reset { allowance } else { allowance.or(*old) };
+                if (reset || allowance.keep_s.is_some()) && self.edition != Edition::First {
+                    self.end_reprieves(user.as_deref());
+                }
                 self.results.rules_stamp = now;
             }
             Change::List(count) => self.results.listed = Some(count),
             Change::Drain { address, undo } => {
-                let is_member = self.members.values().any(|member| member.address == address);
+                let awaited = self.notices.revoked.awaited(&Revoked::default());
+                let is_member = self.members.values().any(|member| member.address == address)
+                    || awaited.iter().any(|(_, former)| *former == address);
                 if !is_member && !self.notices.drained.contains_key(&address) {
                     let reason = format!("no machine has the address {address:?}");
                     return Err(Error::Rejected(format!(
@@ -177,17 +191,14 @@ impl Ledger {
                 guests.insert(with, access);
             }
             Change::Share { with, access: None } => _ = self.account(asker).guests.remove(&with),
-            Change::Remove { job, saved_by } => self.remove(asker, job, saved_by)?,
+            Change::Remove { job, saved_by } => self.remove(asker, job, saved_by, None)?,
+            Change::Reinstate { job } => self.reinstate(asker, job)?,
             Change::Conclude { series, refusal } => self.conclude(asker, series, refusal),
             Change::Reach { series, iterates, fresh } => {
                 iterates.into_iter().for_each(|iterate| self.reach(asker, &series, iterate, fresh))
             }
             Change::RemoveOlder { user, age_s } => {
-                let before = self.claimed_before(Duration::from_secs(age_s));
-                let cleared = &mut self.account(user.as_deref().unwrap_or(asker)).cleared;
-                *cleared = before.max(*cleared);
-                self.results.rules_stamp = now;
-                self.prune_results();
+                self.clear(user.as_deref().unwrap_or(asker), Duration::from_secs(age_s))
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Taking in jobs, or refusing them, and letting a job's owners go.
 
-use super::{Claim, Job, Ledger, Member, Owners, Receipt, Seat, Stamp, State};
+use super::{Claim, Edition, Job, Ledger, Member, Owners, Receipt, Seat, Stamp, State};
 use ebbtide_protocol::stored::name_of;
 use ebbtide_protocol::{Access, Capacity, Error, JobId, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
@@ -76,14 +76,23 @@ impl Ledger {
         let alike = |job: &Job| job.spec.options == spec.options && job.spec.layout == spec.layout;
         // A fresh job is asked for to see how its own settings fare. And one user's settings must
         // not get another's job refused, which they cannot once it is under way.
-        let suits = |job: &Job| {
+        let is_open = |job: &Job| {
             let is_free = !job.is_live() || job.claimants().all(|owner| owner == user);
-            let is_under_way = job.epoch().is_some_and(|epoch| epoch.is_planned);
-            alike(job) || (spec.fresh.is_none() && (is_free || is_under_way))
+            is_free || job.epoch().is_some_and(|epoch| epoch.is_planned)
         };
+        let suits = |job: &Job| alike(job) || (spec.fresh.is_none() && is_open(job));
         let twins = self.jobs.iter().filter(|(_, job)| job.identity == identity && suits(job));
-        let twin = twins.max_by_key(|(_, job)| (job.is_live(), job.checkpoints.len(), job.changed));
+        let is_new = self.edition != Edition::First;
+        let twin = twins.max_by_key(|(_, job)| {
+            let is_own = is_new && job.is_live() && job.claimants().any(|owner| owner == user);
+            (is_own, job.is_live(), job.checkpoints.len(), job.changed)
+        });
+        let is_anothers = |id: Hash| self.jobs.get(&id.into()).is_some_and(|job| !is_open(job));
         let own_id = || match spec.fresh {
+            // All who ask again for a lost result have one number.
+            Some(nonce) if is_new && is_anothers(name_of(&(identity, nonce))) => {
+                name_of(&(spec.identity_with_settings(), nonce)).into()
+            }
             Some(nonce) => name_of(&(identity, nonce)).into(),
             None if !self.jobs.contains_key(&identity.into()) => identity.into(),
             None => spec.identity_with_settings().into(),
@@ -171,6 +180,15 @@ impl Ledger {
             return Ok(id);
         }
         let earlier = self.jobs.get(&id);
+        // A new job may wait for machines to join, but an accepted one must not be staked on that.
+        let machines = |spec: &Spec| spec.layout.machines.unwrap_or(1).min(spec.ranks as usize);
+        let (asked, known) = (machines(&spec), self.members.len());
+        let is_accepted =
+            |job: &Job| matches!(job.state, State::Queued) && machines(&job.spec) <= known;
+        if asked > known && earlier.is_some_and(is_accepted) && self.edition != Edition::First {
+            let why = format!("{asked} machines were asked for, and the cluster has {known}");
+            return Err(Error::Refused(why));
+        }
         let planned_bytes = earlier.map_or(0, |job| job.spec.planned_bytes).max(spec.planned_bytes);
         let spec = Spec { planned_bytes, ..spec };
         if !spec.uploads().all(|upload| self.pinned(upload).is_some_and(|b| blobs.contains(&b))) {
@@ -188,7 +206,7 @@ impl Ledger {
             let of_series = predecessor.iter().filter(|_| spec.series.is_some());
             let earlier = of_series.flat_map(|predecessor| predecessor.uploads.clone()).collect();
             self.jobs.insert(id, Job::new(spec.clone(), now, predecessor));
-            self.drop_superseded(earlier);
+            self.drop_superseded(&user, earlier);
         }
         let job = self.jobs.get_mut(&id).expect("it is there by now");
         let claim = claim.after(job.owners.get(&user));

@@ -3,14 +3,12 @@
 //! Stamps and groups mean nothing to another ledger. So a backup has dates in place of stamps, and a
 //! result that comes back is given a new group. A restore takes no result away.
 
-use super::accounts::Account;
-use super::history::Subject;
-use super::{Job, Ledger, Moment, Page, RESULT_SERIAL, Receipt, Stamp};
+use super::{Job, Ledger, Moment, Page, RESULT_SERIAL, Receipt, Rights, Stamp};
 use crate::telemetry::seconds;
-use ebbtide_protocol::{Allowance, Error, JobId, Result, Upload};
+use ebbtide_protocol::{Error, JobId, Result, Upload};
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// Lists a backup.
 #[derive(Debug, Serialize, Deserialize)]
@@ -27,13 +25,12 @@ pub struct Catalogue {
     pub losses: Vec<String>,
 }
 
-/// Limits, shares and revocations.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Rights {
-    allowance: Allowance,
-    listed: Option<u64>,
-    accounts: BTreeMap<String, Account>,
-    pub revoked: BTreeMap<String, u64>,
+impl Catalogue {
+    /// Names its list of results.
+    pub fn listing(&self) -> Hash {
+        let Moment { era, stamp } = self.moment;
+        ebbtide_protocol::stored::name_of(&(era, stamp, Vec::from_iter(self.receipts.keys())))
+    }
 }
 
 impl Receipt {
@@ -55,13 +52,27 @@ impl Receipt {
 }
 
 impl Ledger {
-    pub fn rights(&self) -> Rights {
-        let mut accounts = self.accounts.clone();
-        for conclusion in accounts.values_mut().flat_map(|it| it.conclusions.values_mut()) {
-            conclusion.at = self.calendar.date(conclusion.at);
+    /// Tells of each of a backup's jobs whether this ledger has had its result. If it has, and now
+    /// lacks it, then that has been removed.
+    pub fn has_had(&self, backup: &Catalogue) -> impl Fn(JobId) -> bool + use<'_> {
+        let (knows, omitted) =
+            (self.knows(backup.moment), self.history.restored.get(&backup.listing()));
+        move |job| knows || omitted.is_some_and(|omitted| !omitted.contains(&job))
+    }
+
+    pub(super) fn note_restored(&mut self, listing: Hash, omitted: BTreeSet<JobId>) {
+        let known = self.history.restored.entry(listing);
+        known.and_modify(|known| known.retain(|job| omitted.contains(job))).or_insert(omitted);
+    }
+
+    /// The age of a result that comes back counts from then, for the owners that it has kept too.
+    pub(super) fn mend(&mut self, job: JobId) {
+        let Some(mut receipt) = self.saved.get(&job).cloned() else { return };
+        for (user, claim) in &mut receipt.owners {
+            claim.keep_s = self.reprieve_s(user, claim);
+            claim.restore(self.now());
         }
-        let revoked = self.notices.revoked.clone();
-        Rights { allowance: self.allowance, listed: self.results.listed, accounts, revoked }
+        self.saved.insert(job, Receipt { touched: self.stamp, ..receipt });
     }
 
     /// Its receipts as a backup keeps them, with those that still stand of the ones on its pages.
@@ -71,47 +82,14 @@ impl Ledger {
         all.extend(self.saved.clone());
         all.retain(|_, receipt| {
             receipt.owners.retain(|user, claim| !self.has_lapsed(user, claim));
+            for (user, claim) in &mut receipt.owners {
+                claim.keep_s = self.reprieve_s(user, claim);
+            }
             receipt.dates = Some(self.dates_of(receipt));
             receipt.restamp(|stamp| self.calendar.date(stamp));
             !receipt.owners.is_empty()
         });
         all
-    }
-
-    /// Sets the limits and shares that nobody has changed in this ledger.
-    pub(super) fn restore_rights(&mut self, rights: Rights) {
-        let is_open = |ledger: &Self, subject| ledger.moment_of(&subject).stamp == 0;
-        if is_open(self, Subject::Allowance(None)) {
-            self.allowance = rights.allowance;
-        }
-        if is_open(self, Subject::Listed) {
-            self.results.listed = rights.listed;
-        }
-        for (user, theirs) in rights.accounts {
-            if is_open(self, Subject::Allowance(Some(user.clone()))) {
-                self.account(&user).allowance = theirs.allowance;
-            }
-            let guests = self.account(&user).guests.keys().chain(theirs.guests.keys());
-            for guest in BTreeSet::from_iter(guests.cloned()) {
-                if is_open(self, Subject::Guest(user.clone(), guest.clone())) {
-                    let guests = &mut self.account(&user).guests;
-                    match theirs.guests.get(&guest) {
-                        Some(&access) => guests.insert(guest, access),
-                        None => guests.remove(&guest),
-                    };
-                }
-            }
-            for (series, mut course) in theirs.courses {
-                course.changed = course.changed.min(self.stamp);
-                self.account(&user).courses.entry(series).or_insert(course);
-            }
-            for (series, mut conclusion) in theirs.conclusions {
-                conclusion.at = self.stamp_at(conclusion.at);
-                self.account(&user).conclusions.entry(series).or_insert(conclusion);
-            }
-        }
-        rights.revoked.into_iter().for_each(|(user, until)| self.recall_revocation(user, until));
-        self.results.rules_stamp = self.stamp;
     }
 
     /// Where the bytes of a result that is on its way back are to be stored.
@@ -135,7 +113,7 @@ impl Ledger {
         mut receipt: Receipt,
         searched: Option<Blob>,
     ) -> Result<()> {
-        let (result, now) = (receipt.result, Moment { era: self.history.era, stamp: self.stamp });
+        let (result, now) = (receipt.result, self.now());
         if self.page_for(id).is_some_and(|page| searched != Some(page)) {
             return Err(Error::unavailable("the archive changed while a result was restored"));
         } else if self.awaited(id) == Some(result) {
@@ -161,7 +139,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn stamp_at(&self, date: u64) -> Stamp {
+    pub(super) fn stamp_at(&self, date: u64) -> Stamp {
         self.calendar.stamp(date).min(self.stamp)
     }
 }

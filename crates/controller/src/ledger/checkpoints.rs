@@ -37,6 +37,11 @@ fn place(checkpoint: &Checkpoint) -> u64 {
     boundary.state().unwrap_or(boundary.0)
 }
 
+/// How far a job would have got if it went on from these.
+pub fn reach(kept: &[Checkpoint]) -> Option<u64> {
+    kept.last().map(place)
+}
+
 /// Tells whether the job has gained ground.
 pub fn keep(kept: &mut Vec<Checkpoint>, new: Checkpoint) -> bool {
     if new.reached.boundary.is_repeat() {

@@ -1,6 +1,7 @@
 //! Who has asked for a job, and in which series.
 
 use super::{Era, Moment, Stamp};
+use ebbtide_protocol::tokens::Grant;
 use ebbtide_protocol::{Error, JobId, Names};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -40,10 +41,13 @@ pub struct Claim {
     pub(super) kept_from: Option<Duration>,
     /// The number of the token with which an unfinished job was submitted.
     pub(super) token: Option<u64>,
+    pub(super) grant: Option<Box<Grant>>,
     /// When it came back from a backup. Its age counts from then.
     restored: Option<Stamp>,
     /// The calibration that asked for it last, unless the user has asked for it too.
     pub(super) search: Option<JobId>,
+    /// The retention that it had before a restore brought a shorter one.
+    pub(super) keep_s: Option<u64>,
 }
 
 impl Claim {
@@ -62,8 +66,10 @@ impl Claim {
             era: Era::default(),
             kept_from: None,
             token: None,
+            grant: None,
             restored: None,
             search: None,
+            keep_s: None,
         }
     }
 
@@ -82,7 +88,7 @@ impl Claim {
 
     /// As it stands once the job is saved. Retention counts from then.
     pub(super) fn fulfilled(&self, now: Stamp) -> Self {
-        Self { asked: now, token: None, ..self.clone() }
+        Self { asked: now, token: None, grant: None, ..self.clone() }
     }
 
     /// A series that asks again for a saved job keeps it in its first place.

@@ -1,6 +1,7 @@
 //! The entries of the Raft log.
 
 use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
+use ebbtide_protocol::tokens::Issuer;
 use ebbtide_protocol::{Change, Error, Iterate, JobId, Spec, Spent, Upload, abridge, limits};
 use ebbtide_store::{Blob, Hash};
 use serde::{Deserialize, Serialize};
@@ -75,7 +76,7 @@ pub enum Command {
     CarryDrain(String),
     /// These nodes have been told to stop.
     Leave(BTreeSet<Boot>),
-    /// These three bring a backup back.
+    /// What releases logged for `MergeRights`.
     RestoreRights(super::Rights),
     /// Gives a result a group, in which its bytes may then be stored.
     Await(JobId, Upload),
@@ -86,6 +87,39 @@ pub enum Command {
         searched: Option<Blob>,
         request: u64,
     },
+    /// Takes in a backup's. Its revocations spare the tokens of these, if it does not know them.
+    MergeRights(super::Rights, Vec<Issuer>),
+    /// A restore is about to send bytes that the job's result has lost.
+    Mend(JobId),
+    /// The results of the backup with this [listing](super::Catalogue::listing) have come back, but
+    /// for these.
+    Restored(Hash, BTreeSet<JobId>),
+    /// A user's removal of a job that this page does not list.
+    Disclaim {
+        user: String,
+        job: JobId,
+        saved_by: Option<f64>,
+        request: Option<u64>,
+        page: Blob,
+    },
+    /// Deletes a group that has the label of a removed job, and that no receipt names.
+    Bury(JobId, Stamp),
+    /// The operator's removal of a job that has no receipt, and whose label is in this group.
+    Discard {
+        job: JobId,
+        lease: Stamp,
+        /// The page of the archive that lacks the job, or is lost.
+        searched: Option<Blob>,
+    },
+}
+
+/// The rules under which a command was logged, and under which it is applied for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Edition {
+    /// Those of the releases up to 0.3.0.
+    First,
+    #[default]
+    Second,
 }
 
 impl Command {
@@ -97,8 +131,21 @@ impl Command {
                 | Self::Stop(..)
                 | Self::Report(.., Report::Failed(_) | Report::Interrupted(_))
                 | Self::Change(_, Change::Revoke { .. }, _)
+                | Self::MergeRights(..)
                 | Self::Expire(_)
         )
+    }
+
+    /// Whether it is a user's or the operator's change.
+    pub(crate) fn is_decision(&self) -> bool {
+        matches!(
+            self,
+            Self::Change(..) | Self::Cancel(..) | Self::Disclaim { .. } | Self::Discard { .. }
+        )
+    }
+
+    pub(crate) fn is_restore(&self) -> bool {
+        matches!(self, Self::Restore { .. } | Self::MergeRights(..) | Self::Restored(..))
     }
 
     /// Cuts the texts that a model or a machine has worded, before they enter the log.
@@ -113,7 +160,7 @@ impl Command {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Report {
-    /// The least that its result will take. It fails if no owner's quota has room for that.
+    /// The most that its result can take. It fails if no owner's quota has room for that.
     Sized(u64),
     /// The memory that each seat needs, now that the job has been planned.
     Planned(Vec<u64>),

@@ -3,10 +3,12 @@
 //! A ledger that is lost, or goes back with an old disk, uses stamps a second time. So each leader
 //! draws an *era*, and a change is named by its era and its stamp.
 
-use super::{Applied, Command, Ledger, Life, Report, Stamp};
+use super::rights::Limit;
+use super::{Applied, Command, Edition, Ledger, Life, Report, Stamp};
 use ebbtide_protocol::{Change, JobId, Result, limits};
+use ebbtide_store::Hash;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub type Era = u64;
 /// That of all which the first two releases did.
@@ -22,7 +24,7 @@ pub struct Moment {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {
     Job(JobId),
-    /// A user's, or everyone's.
+    /// A user's, or everyone's. It stands for each limit that has no subject of its own.
     Allowance(Option<String>),
     /// Stands for each of a user's guests that has no subject of its own.
     Guests(String),
@@ -31,6 +33,7 @@ pub enum Subject {
     Listed,
     Drains,
     Page(u8),
+    Limit(Option<String>, Limit),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,9 +51,21 @@ pub struct History {
     /// The last stamp that was noted in each era.
     pub(super) eras: BTreeMap<Era, Stamp>,
     pub(super) life: Option<Life>,
+    /// The addresses that have joined that life, if a return began it.
+    #[serde(default)]
+    pub(super) returned: BTreeSet<String>,
     pub(super) subjects: BTreeMap<Subject, Moment>,
     /// The epochs of unfinished jobs. Each may have stored a result, and died before it could tell.
     pub(super) epochs: BTreeMap<JobId, Vec<Stamp>>,
+    /// When the limits and shares were decided that have come from backups.
+    #[serde(default)]
+    pub(super) origins: BTreeMap<Subject, Moment>,
+    /// The `eras` of those backups. It has only their decisions, and so does not *know* these.
+    #[serde(default)]
+    pub(super) inherited: BTreeMap<Era, Stamp>,
+    /// The listings of the backups whose results it has been given, each with those that it has not.
+    #[serde(default)]
+    pub(super) restored: BTreeMap<Hash, BTreeSet<JobId>>,
 }
 
 /// What a command means for the history, if it is accepted.
@@ -58,6 +73,7 @@ enum Bearing {
     None,
     Mark,
     Change(Option<Subject>),
+    Limits(Vec<Subject>),
     Submission,
     Begin(JobId),
     Save(JobId, Stamp),
@@ -65,7 +81,7 @@ enum Bearing {
 }
 
 impl Bearing {
-    fn of(command: &Command) -> Self {
+    fn of(command: &Command, edition: Edition) -> Self {
         match command {
             Command::Mark => Self::Mark,
             Command::Submit { .. } => Self::Submission,
@@ -75,6 +91,12 @@ impl Bearing {
             &Command::Cancel(_, job, _) => Self::Change(Some(Subject::Job(job))),
             Command::CarryDrain(_) => Self::Change(Some(Subject::Drains)),
             &Command::File { page, .. } => Self::Change(Some(Subject::Page(page))),
+            Command::Change(_, Change::Allow { user, allowance, reset }, _)
+                if edition != Edition::First =>
+            {
+                let set = Limit::ALL.into_iter().filter(|it| *reset || it.of(allowance).is_some());
+                Self::Limits(set.map(|limit| Subject::Limit(user.clone(), limit)).collect())
+            }
             Command::Change(user, change, _) => Self::Change(match change {
                 Change::Allow { user, .. } => Some(Subject::Allowance(user.clone())),
                 Change::Share { with, .. } => Some(Subject::Guest(user.clone(), with.clone())),
@@ -86,6 +108,12 @@ impl Bearing {
             | Command::Stop(..)
             | Command::Recall(..)
             | Command::RestoreRights(_)
+            | Command::MergeRights(..)
+            | Command::Mend(_)
+            | Command::Disclaim { .. }
+            | Command::Restored(..)
+            | Command::Bury(..)
+            | Command::Discard { .. }
             | Command::Restore { .. }
             | Command::TakeIn(_) => Self::Change(None),
             _ => Self::None,
@@ -97,13 +125,20 @@ impl Command {
     /// Whether it may take a result away, or somebody's access to one.
     pub(crate) fn is_withdrawal(&self) -> bool {
         let Self::Change(_, change, _) = self else {
-            return matches!(self, Self::TakeIn(_) | Self::RestoreRights(_));
+            return matches!(
+                self,
+                Self::TakeIn(_)
+                    | Self::RestoreRights(_)
+                    | Self::MergeRights(..)
+                    | Self::Disclaim { .. }
+                    | Self::Discard { .. }
+            );
         };
         match change {
             Change::Remove { .. } | Change::RemoveOlder { .. } => true,
             Change::Revoke { .. } | Change::Void { .. } => true,
             Change::Share { access, .. } => access.is_none(),
-            Change::Allow { .. } | Change::List(_) => false,
+            Change::Allow { .. } | Change::List(_) | Change::Reinstate { .. } => false,
             Change::Drain { .. } | Change::Conclude { .. } | Change::Reach { .. } => false,
         }
     }
@@ -126,6 +161,7 @@ impl Ledger {
         let released = Moment { era: RELEASED, stamp: self.end_of(RELEASED) };
         match (self.history.subjects.get(subject), subject) {
             (None, Subject::Guest(user, _)) => self.moment_of(&Subject::Guests(user.clone())),
+            (None, Subject::Limit(user, _)) => self.moment_of(&Subject::Allowance(user.clone())),
             (moment, _) => moment.copied().unwrap_or(released),
         }
     }
@@ -137,6 +173,11 @@ impl Ledger {
             Subject::Guest(host, guest) if host == user => Some(guest),
             _ => None,
         })
+    }
+
+    /// That of the command which is being applied.
+    pub(super) fn now(&self) -> Moment {
+        Moment { era: self.history.era, stamp: self.stamp }
     }
 
     pub fn last_change(&self) -> Moment {
@@ -162,7 +203,8 @@ impl Ledger {
         self.history.changed = self.last_change();
         self.history.eras.entry(RELEASED).or_insert(self.stamp);
         (self.history.era, self.history.index) = (era, index);
-        let (bearing, is_withdrawal) = (Bearing::of(&command), command.is_withdrawal());
+        let (bearing, is_withdrawal) =
+            (Bearing::of(&command, self.edition), command.is_withdrawal());
         let (shed, applied) = (self.results.shed, apply(self, command));
         let now = Moment { era, stamp: self.stamp };
         if self.results.shed != shed {
@@ -175,6 +217,10 @@ impl Ledger {
         match (bearing, &applied) {
             (Bearing::Mark, _) => self.note(now),
             (Bearing::Change(subject), _) => self.note_change(now, subject),
+            (Bearing::Limits(all), _) => {
+                self.note_change(now, None);
+                all.into_iter().for_each(|limit| self.note_change(now, Some(limit)));
+            }
             (Bearing::Submission, &Applied::Submitted(job)) => self.note_claims(now, job),
             (Bearing::Begin(job), _) => self.history.epochs.entry(job).or_default().push(now.stamp),
             (Bearing::Save(job, epoch), _) => {
@@ -194,19 +240,23 @@ impl Ledger {
         self.history.noted = (now, self.history.index);
     }
 
-    fn note_change(&mut self, now: Moment, subject: Option<Subject>) {
+    pub(super) fn note_change(&mut self, now: Moment, subject: Option<Subject>) {
         self.note(now);
         self.history.changed = now;
         // A user must not be able to make the ledger grow without end.
         if let Some(Subject::Guest(user, _)) = &subject
             && self.named_guests(user).count() as u64 >= 2 * limits::GUESTS
         {
-            let subjects = &mut self.history.subjects;
-            subjects
-                .retain(|subject, _| !matches!(subject, Subject::Guest(host, _) if host == user));
+            let History { subjects, origins, .. } = &mut self.history;
+            let is_guest = |it: &Subject| matches!(it, Subject::Guest(host, _) | Subject::Guests(host) if host == user);
+            subjects.retain(|subject, _| !is_guest(subject));
+            origins.retain(|subject, _| !is_guest(subject));
             subjects.insert(Subject::Guests(user.clone()), now);
         }
-        self.history.subjects.extend(subject.map(|subject| (subject, now)));
+        if let Some(subject) = subject {
+            self.history.origins.remove(&subject);
+            self.history.subjects.insert(subject, now);
+        }
     }
 
     fn note_claims(&mut self, now: Moment, id: JobId) {

@@ -3,8 +3,9 @@
 //! Two ledgers that are merged go on from the later of their stamps, though no time has passed. A new
 //! ledger's stamps start at the date, so the leap can be all the time for which the cluster was stopped.
 
-use super::{Ledger, Stamp};
+use super::{Era, Ledger, Moment, Stamp};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The stamps that count towards no age: from where to where, in order and apart.
@@ -13,12 +14,14 @@ pub struct Leaps(Vec<(Stamp, Stamp)>);
 
 /// The stamps by which one of two merged ledgers was ahead. That time has passed for all that it knew,
 /// but not for the other's news.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Gap {
     /// No claim from before this was such news.
     pub first: Stamp,
     pub from: Stamp,
     pub to: Stamp,
+    /// The eras of that news, each with the stamp after which it begins. Releases did not note this.
+    pub news: Option<BTreeMap<Era, Stamp>>,
 }
 
 impl Ledger {
@@ -27,6 +30,17 @@ impl Ledger {
         let mut leaps = self.leaps.clone();
         self.gaps.iter().for_each(|gap| leaps.add(gap.from, gap.to));
         leaps
+    }
+
+    /// Whether what was made at that moment was older than `age` at a stamp.
+    pub(super) fn was_older(&self, made: Moment, at: Stamp, age: Duration) -> bool {
+        let was_news = |gap: &&Gap| match &gap.news {
+            Some(news) => news.get(&made.era).is_some_and(|&known| made.stamp > known),
+            None => made.stamp >= gap.first,
+        };
+        let mut leaps = self.leaps.clone();
+        self.gaps.iter().filter(was_news).for_each(|gap| leaps.add(gap.from, gap.to));
+        made.stamp < leaps.before(at, age)
     }
 
     /// Every claim with a stamp below this is older than `age`.

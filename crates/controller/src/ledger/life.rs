@@ -35,6 +35,14 @@ impl Life {
         Self(start | u64::from(is_return) << 32)
     }
 
+    pub fn number(self) -> u64 {
+        self.0
+    }
+
+    pub fn is_return(self) -> bool {
+        self.0 & 1 << 32 != 0
+    }
+
     pub fn is_pending(self) -> bool {
         self.0 & TAG == 0
     }
@@ -80,7 +88,18 @@ impl Ledger {
     pub(super) fn begin_life(&mut self, life: Life) {
         if !self.life().is_some_and(|begun| Life(life.0 & !TAG).precedes(begun)) {
             self.history.life = Some(life);
+            self.history.returned.clear();
         }
+    }
+
+    pub(super) fn note_return_of(&mut self, address: &str) {
+        if self.life().is_some_and(Life::is_return) {
+            self.history.returned.insert(address.into());
+        }
+    }
+
+    pub fn has_returned(&self, address: &str) -> bool {
+        self.history.returned.contains(address)
     }
 
     pub fn origin(&self) -> Origin {

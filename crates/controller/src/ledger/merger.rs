@@ -3,8 +3,10 @@
 //! One rule holds throughout. What one has and the other lacks was dropped if the other knows the
 //! moment at which it was made, and is news if not. The leader works this out, and logs the outcome.
 
-use super::history::{Moment, Subject};
+use super::checkpoints::reach;
+use super::history::{Moment, RELEASED, Subject};
 use super::leaps::Gap;
+use super::rights::{Limit, Newer, extend_lineage};
 use super::{Cause, Claim, Job, Ledger, Member, Owners, Page, Receipt, Setback, Stamp};
 use ebbtide_protocol::{Allowance, Error, JobId, Result};
 use ebbtide_store::Blob;
@@ -23,7 +25,7 @@ pub struct Merged {
 pub struct Merger<'a> {
     ours: &'a Ledger,
     theirs: &'a Ledger,
-    /// Whether theirs knows all that ours does and has run as long, so that no page need be read.
+    /// Whether theirs knows all that ours does and has run as long, so that it can be taken as it is.
     is_behind: bool,
     /// The first stamp of the ledger that is behind in stamps at which it may have news for the other.
     first_news: Stamp,
@@ -40,15 +42,6 @@ pub enum Shelved {
     Superseded,
 }
 
-#[derive(PartialEq)]
-enum Newer {
-    Ours,
-    Theirs,
-    /// Each has changed it unknown to the other.
-    Both,
-    Neither,
-}
-
 impl<'a> Merger<'a> {
     pub fn new(ours: &'a Ledger, theirs: &'a Ledger) -> Self {
         // One that has idled for longer would age all their results, so each claim must be looked at.
@@ -58,7 +51,7 @@ impl<'a> Merger<'a> {
         let mut merged = base.clone();
         merged.stamp = ours.stamp.max(theirs.stamp);
         merged.leaps.join(&other.leaps);
-        merged.gaps.extend(&other.gaps);
+        merged.gaps.extend(other.gaps.iter().cloned());
         if is_behind {
             // Ours has nothing to age.
             merged.leaps.add(theirs.stamp, merged.stamp);
@@ -69,9 +62,10 @@ impl<'a> Merger<'a> {
         for &era in ours.history.eras.keys().chain(theirs.history.eras.keys()) {
             merged.history.eras.insert(era, ours.end_of(era).max(theirs.end_of(era)));
         }
-        for (user, &until) in &other.notices.revoked {
-            let known = merged.notices.revoked.entry(user.clone()).or_default();
-            *known = until.max(*known);
+        merged.notices.revoked.add(&other.notices.revoked);
+        extend_lineage(&mut merged.history.inherited, &other.history.inherited);
+        for (&listing, omitted) in &other.history.restored {
+            merged.note_restored(listing, omitted.clone());
         }
         let (first_news, taken) = (Stamp::MAX, BTreeSet::new());
         let mut this = Self { ours, theirs, is_behind, first_news, merged, taken };
@@ -137,6 +131,8 @@ impl<'a> Merger<'a> {
                 self.merged.results.erased.insert(id, self.merged.stamp);
                 continue;
             };
+            self.merged.results.removals.recent.remove(&id);
+            self.merged.results.removals.withheld.remove(&receipt.result.group.lease);
             let is_listed = sides.iter().any(|side| side.saved.contains_key(&id));
             let is_as_filed = on_page.is_some_and(|r| {
                 (r.result, &r.owners, r.dates) == (receipt.result, &receipt.owners, receipt.dates)
@@ -144,6 +140,39 @@ impl<'a> Merger<'a> {
             match is_as_filed && !is_listed {
                 true => self.merged.count(&receipt),
                 false => self.merged.save(id, receipt),
+            }
+        }
+    }
+
+    /// Once the pages are merged: the numbers that [`withhold`](Self::withhold) must be given, with
+    /// the page that we had, and the one that we are to have.
+    pub fn own_pages(&self) -> Vec<(u8, [Option<Blob>; 2])> {
+        let listed = self.ours.saved.keys().map(|id| id.page());
+        let numbers = BTreeSet::from_iter(listed.chain(self.ours.results.pages.keys().copied()));
+        let pages = |n| [self.ours, &self.merged].map(|it| it.results.pages.get(&n).copied());
+        numbers.into_iter().map(|number| (number, pages(number))).collect()
+    }
+
+    /// Withholds those of our results that the merger takes away. A page is `None` if it is unread.
+    pub fn withhold(&mut self, number: u8, [before, after]: [Option<Page>; 2]) {
+        let Self { ours, merged, .. } = self;
+        let filed = before.iter().flatten().filter(|(id, _)| ours.page_for(**id).is_some());
+        for (&id, own) in ours.saved.iter().filter(|(id, _)| id.page() == number).chain(filed) {
+            let stands = |it: &Receipt| {
+                it.owners.iter().any(|(user, claim)| !merged.has_lapsed(user, claim))
+            };
+            let next = match (merged.page_for(id), &after) {
+                (None, _) => merged.saved.get(&id),
+                (Some(_), Some(page)) => page.get(&id),
+                (Some(_), None) => Some(own).filter(|_| !merged.has_removed(id, own.result)),
+            };
+            let (stays, is_listed) =
+                (next.is_some_and(stands), next.is_some_and(|it| it.result == own.result));
+            let mut own = own.clone();
+            own.owners.retain(|user, claim| !ours.has_lapsed(user, claim));
+            if !stays && !own.owners.is_empty() {
+                merged.withhold(id, own, ours, is_listed);
+                tracing::warn!(event = "result_withheld", job = %id);
             }
         }
     }
@@ -160,7 +189,11 @@ impl<'a> Merger<'a> {
             jobs.for_each(|job| self.note_news(&job.owners));
             let from = self.ours.stamp.min(self.theirs.stamp);
             let first = self.first_news.min(from);
-            self.merged.gaps.insert(Gap { first, from, to: self.merged.stamp });
+            let ahead = std::cmp::max_by_key(self.ours, self.theirs, |ledger| ledger.stamp);
+            let eras = self.merged.history.eras.keys().chain(&[RELEASED]);
+            let known = eras.map(|&era| (era, ahead.end_of(era)));
+            let news = Some(known.filter(|&(era, end)| end < self.merged.end_of(era)).collect());
+            self.merged.gaps.insert(Gap { first, from, to: self.merged.stamp, news });
         }
         let Self { ours, theirs, merged, taken, .. } = &mut self;
         let inputs = |are_taken: bool| {
@@ -198,21 +231,32 @@ impl<'a> Merger<'a> {
     /// The same, and gives the subject the moment that it is to have.
     fn settle(&mut self, subject: Subject) -> Newer {
         let newer = self.newer(&subject);
-        if newer == Newer::Theirs {
-            self.merged.history.subjects.insert(subject.clone(), self.theirs.moment_of(&subject));
+        let (own, other) = (&mut self.merged.history, &self.theirs.history);
+        // A limit with no subject of its own may never have been set.
+        let is_noted =
+            !matches!(subject, Subject::Limit(..)) || other.subjects.contains_key(&subject);
+        let origin = other.origins.get(&subject);
+        if matches!(newer, Newer::Theirs | Newer::Both) && is_noted && origin.is_none() {
+            own.origins.remove(&subject);
+        }
+        if newer == Newer::Theirs && is_noted {
+            own.subjects.insert(subject.clone(), self.theirs.moment_of(&subject));
+            own.origins.extend(origin.map(|&origin| (subject, origin)));
         }
         newer
     }
 
+    fn merge_limits(&mut self, user: Option<String>, theirs: Allowance) {
+        for limit in Limit::ALL {
+            let newer = self.settle(Subject::Limit(user.clone(), limit));
+            self.merged.take_limit(&user, limit, theirs, newer);
+        }
+        self.settle(Subject::Allowance(user));
+    }
+
     fn merge_rules(&mut self) {
         let (ours, theirs) = (self.ours, self.theirs);
-        match self.settle(Subject::Allowance(None)) {
-            Newer::Theirs => self.merged.allowance = theirs.allowance,
-            Newer::Both => {
-                self.merged.allowance = both(ours.allowance, theirs.allowance, Allowance::default())
-            }
-            _ => {}
-        }
+        self.merge_limits(None, theirs.allowance);
         if self.settle(Subject::Listed) == Newer::Theirs {
             self.merged.results.listed = theirs.results.listed;
         }
@@ -222,19 +266,15 @@ impl<'a> Merger<'a> {
             _ => {}
         }
         for (user, other) in &theirs.accounts {
-            let allowance = self.settle(Subject::Allowance(Some(user.clone())));
+            self.merge_limits(Some(user.clone()), other.allowance);
             self.merge_guests(user);
-            let default = self.merged.allowance;
             let account = self.merged.account(user);
-            match allowance {
-                Newer::Theirs => account.allowance = other.allowance,
-                Newer::Both => {
-                    account.allowance = both(account.allowance, other.allowance, default)
-                }
-                _ => {}
-            }
+            account.reprieves.retain(|it| !other.reprieves.contains(it));
+            account.reprieves.extend(&other.reprieves);
+            account.retention_set = account.retention_set.min(other.retention_set);
             // Each ledger's stamp means nothing for the other's news. The merger does their work.
             account.cleared = account.cleared.min(other.cleared);
+            account.clearings.retain(|it| other.clearings.contains(it));
         }
         self.merged.requests = theirs.requests.iter().chain(&ours.requests).copied().collect();
         self.merged.done = theirs.done.iter().chain(&ours.done).copied().collect();
@@ -245,17 +285,13 @@ impl<'a> Merger<'a> {
         let guests = sides.map(|side| side.accounts.get(user).map(|account| &account.guests));
         let invited = guests.into_iter().flatten().flat_map(|guests| guests.keys());
         for name in BTreeSet::from_iter(invited.chain(self.theirs.named_guests(user))) {
-            let [own, other] = guests.map(|guests| guests?.get(name).copied());
-            let access = match self.settle(Subject::Guest(user.into(), name.clone())) {
-                Newer::Theirs => other,
-                Newer::Both => own.min(other),
-                Newer::Ours | Newer::Neither => own,
-            };
-            let guests = &mut self.merged.account(user).guests;
-            match access {
-                Some(access) => guests.insert(name.clone(), access),
-                None => guests.remove(name),
-            };
+            let newer = self.settle(Subject::Guest(user.into(), name.clone()));
+            self.merged.take_share(
+                user,
+                name,
+                guests[1].and_then(|it| it.get(name).copied()),
+                newer,
+            );
         }
         self.settle(Subject::Guests(user.into()));
     }
@@ -267,15 +303,22 @@ impl<'a> Merger<'a> {
         });
         for (&id, other) in &theirs.jobs {
             let newer = self.settle(Subject::Job(id));
-            let job = match (ours.jobs.get(&id), newer) {
+            let own = ours.jobs.get(&id);
+            let is_further =
+                |job: &Job, than: &Job| reach(&job.checkpoints) > reach(&than.checkpoints);
+            let mut job = match (own, newer) {
                 (None, Newer::Theirs | Newer::Both) | (Some(_), Newer::Theirs) => other.clone(),
                 (Some(own), Newer::Neither) if own.is_live() && !other.is_live() => other.clone(),
                 (Some(own), Newer::Both) => match own.is_live() || !other.is_live() {
                     true => joined(own, other, ours),
                     false => joined(other, own, theirs),
                 },
+                (Some(own), _) if is_further(other, own) => own.clone(),
                 _ => continue,
             };
+            if let Some(further) = own.into_iter().chain([other]).find(|it| is_further(it, &job)) {
+                job.checkpoints.clone_from(&further.checkpoints);
+            }
             self.merged
                 .history
                 .subjects
@@ -294,6 +337,7 @@ impl<'a> Merger<'a> {
         (results.count, results.bytes, results.rules_stamp) = (0, 0, *stamp);
         (*saved, results.by_identity, results.erased) = Default::default();
         accounts.values_mut().for_each(|account| (account.results, account.result_bytes) = (0, 0));
+        self.merged.add_removals(self.theirs);
         self.theirs.results.buried.keys().for_each(|&lease| self.merged.bury(lease));
     }
 
@@ -304,14 +348,16 @@ impl<'a> Merger<'a> {
         words: [Option<Option<&Receipt>>; 2],
     ) -> Option<Receipt> {
         let sides = [(self.ours, words[0]), (self.theirs, words[1])];
-        let stands = |user: &String, claim: &Claim| {
+        let stands = |holder: &Ledger, receipt: &Receipt, user: &String, claim: &Claim| {
             sides.iter().all(|(ledger, word)| {
                 let held = word.map(|receipt| receipt.and_then(|r| r.owners.get(user)));
                 match held {
                     Some(Some(own)) if own.moment() == claim.moment() => {
                         !ledger.has_lapsed(user, own)
                     }
-                    _ if !ledger.knows(claim.moment()) => true,
+                    _ if !ledger.knows(claim.moment()) => {
+                        !ledger.disclaims(user, id, holder, receipt)
+                    }
                     Some(_) => false,
                     None => !ledger.has_lapsed(user, claim),
                 }
@@ -320,7 +366,8 @@ impl<'a> Merger<'a> {
         let (mut first, mut asked_for_again, mut owners) = (None, None, Owners::new());
         for (ledger, word) in sides {
             let Some(receipt) = word.flatten() else { continue };
-            for (user, claim) in receipt.owners.iter().filter(|(user, claim)| stands(user, claim)) {
+            let claims = receipt.owners.iter();
+            for (user, claim) in claims.filter(|(user, it)| stands(ledger, receipt, user, it)) {
                 // The other ledger's longer life must not age a claim that it has not known.
                 let is_shared = sides.iter().all(|(side, _)| side.knows(claim.moment()));
                 let is_dated = is_shared || ledger.results.lived == self.merged.results.lived;
@@ -346,13 +393,6 @@ impl<'a> Merger<'a> {
         }
         Some(Receipt { owners, ..receipt })
     }
-}
-
-/// Limits that each ledger has changed. Either may hold a retention that the other has lifted.
-fn both(ours: Allowance, theirs: Allowance, default: Allowance) -> Allowance {
-    let length = |keep_s: &Option<u64>| keep_s.or(default.keep_s).unwrap_or(u64::MAX);
-    let keep_s = std::cmp::max_by_key(ours.keep_s, theirs.keep_s, length);
-    Allowance { keep_s, ..ours.or(theirs) }
 }
 
 /// A job of `ledger`, with the claims of another that are news to it.
@@ -388,6 +428,7 @@ impl Ledger {
         }
         // Every node is to hear of every removal, whatever stamp it had got to.
         new.results.buried.values_mut().for_each(|(when, _)| *when = now);
+        new.results.removals.recent.values_mut().for_each(|(when, _)| *when = now);
         new.results.lived = new.results.lived.max(self.results.lived);
         (self.saved, self.results, self.accounts) = (new.saved, new.results, new.accounts);
         (self.notices, self.allowance, self.calendar) = (new.notices, new.allowance, new.calendar);
@@ -395,6 +436,8 @@ impl Ledger {
         self.gaps = new.gaps;
         let (own, other) = (&mut self.history, new.history);
         (own.eras, own.subjects, own.epochs) = (other.eras, other.subjects, other.epochs);
+        (own.origins, own.inherited, own.restored) =
+            (other.origins, other.inherited, other.restored);
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! of which a job's id picks one. A page is never changed, only replaced. A receipt is recalled to
 //! the ledger before anything is done with it, and what the ledger says overrides the page.
 
+use super::removals::Removals;
 use super::{Claim, Ledger, Owners, RESULT_SERIAL, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{BURIALS_KEPT, EXPIRY_INTERVAL};
@@ -75,6 +76,8 @@ pub struct Results {
     pub(super) shed: u64,
     #[serde(default)]
     pub left: BTreeMap<JobId, Left>,
+    #[serde(default)]
+    pub(super) removals: Removals,
 }
 
 /// Those for whom a job had ended before others saved it, and then removed it. It stays ended for them.
@@ -132,6 +135,24 @@ impl Ledger {
         receipt.dates.unwrap_or(stamps.map(|stamp| self.calendar.date(stamp)))
     }
 
+    pub(super) fn was_saved_by(&self, receipt: &Receipt, seconds: Option<f64>) -> bool {
+        // A time in seconds is rounded.
+        seconds.is_none_or(|seconds| self.dates_of(receipt)[2] as f64 <= 1e6 * seconds + 1.0)
+    }
+
+    /// The last to be saved of the listed jobs that a user sees, each with its last epoch.
+    pub fn last_saved(&self, user: &str, count: usize) -> Vec<(Stamp, &JobId)> {
+        let sees = |owners| self.may_see(user, owners);
+        let mut all =
+            Vec::from_iter(self.saved.iter().filter(|(_, r)| sees(&r.owners) || sees(&r.former)));
+        all.sort_by_key(|(_, receipt)| (receipt.ended, receipt.result.group));
+        all.iter()
+            .rev()
+            .take(count)
+            .map(|&(id, receipt)| (receipt.result.group.lease, id))
+            .collect()
+    }
+
     pub fn is_overfull(&self) -> bool {
         self.saved.len() + self.results.erased.len() > self.results.listed()
     }
@@ -154,32 +175,17 @@ impl Ledger {
         Some(Filing { page: most[0].0.page(), entries: entries.collect() })
     }
 
-    /// Whether retention, or its owner's command, takes this claim.
-    pub fn has_lapsed(&self, user: &str, claim: &Claim) -> bool {
-        let age = claim.kept_from.map(|from| self.results.lived.saturating_sub(from));
-        let keep = self.terms(user).keep_s.map(Duration::from_secs);
-        keep.zip(age).is_some_and(|(keep, age)| age >= keep)
-            || self.accounts.get(user).is_some_and(|it| claim.moment().stamp < it.cleared)
-    }
-
-    pub fn may_have_lapsed(&self) -> bool {
-        self.shortest_keep_s().is_some() || self.accounts.values().any(|a| a.cleared > 0)
-    }
-
     pub fn buried_since(&self, since: Stamp) -> impl Iterator<Item = Group> {
         let buried = self.results.buried.iter().filter(move |(_, (when, _))| *when > since);
         buried.map(|(&lease, _)| Group { lease, serial: RESULT_SERIAL })
     }
 
-    /// Whether a copy that a node still has must not be served.
-    pub fn has_removed(&self, job: JobId, result: Blob) -> bool {
-        self.results.erased.contains_key(&job)
-            || self.results.buried.contains_key(&result.group.lease)
-    }
-
-    /// Has the nodes delete what this epoch saved.
+    /// Has the nodes delete what this epoch saved, unless that is withheld.
     pub(super) fn bury(&mut self, epoch: Stamp) {
-        self.results.buried.insert(epoch, (self.stamp, self.results.lived));
+        match self.results.removals.withheld.get_mut(&epoch) {
+            Some(withheld) => withheld.is_listed = false,
+            None => _ = self.results.buried.insert(epoch, (self.stamp, self.results.lived)),
+        }
     }
 
     pub(super) fn count(&mut self, receipt: &Receipt) {
@@ -193,6 +199,7 @@ impl Ledger {
     pub(super) fn save(&mut self, id: JobId, receipt: Receipt) {
         self.count(&receipt);
         self.results.erased.remove(&id);
+        self.results.removals.recent.remove(&id);
         self.results.by_identity.insert(receipt.identity, id);
         self.saved.insert(id, receipt);
     }
@@ -207,12 +214,14 @@ impl Ledger {
         Some(receipt)
     }
 
-    pub(super) fn claim_result(&mut self, id: JobId, user: String, claim: Claim) -> Result<()> {
-        let Receipt { owners, result, .. } = &self.saved[&id];
+    pub(super) fn claim_result(&mut self, id: JobId, user: String, mut claim: Claim) -> Result<()> {
+        let &Receipt { ref owners, result, .. } = &self.saved[&id];
+        claim.keep_s = owners.get(&user).and_then(|former| self.reprieve_s(&user, former));
         if !owners.contains_key(&user) {
             self.check_storage(&user, std::iter::empty(), result.len)?;
-            self.allocation(&user, *result);
+            self.allocation(&user, result);
         }
+        self.results.removals.withheld.remove(&result.group.lease);
         let receipt = self.saved.get_mut(&id).expect("it was just read");
         receipt.withdrawn.remove(&user);
         let claim = match receipt.former.remove(&user) {
@@ -226,17 +235,24 @@ impl Ledger {
 
     /// The operator removes it for all its owners. What is gone already is no error, so that a
     /// request can be repeated.
-    pub(super) fn remove(&mut self, user: &str, id: JobId, saved_by: Option<f64>) -> Result<()> {
-        if self.page_for(id).is_some() {
+    pub(super) fn remove(
+        &mut self,
+        user: &str,
+        id: JobId,
+        saved_by: Option<f64>,
+        searched: Option<Blob>,
+    ) -> Result<()> {
+        if self.page_for(id) != searched {
             return Err(Error::unavailable("the archive changed while the result was removed"));
         }
+        self.release_withheld(|_, job, owner, _| job == id && (user == ADMIN || owner == user));
         let is_meant = |receipt: &&Receipt| {
-            // A time in seconds is rounded.
-            let ended = self.dates_of(receipt)[2] as f64;
-            let is_in_time = saved_by.is_none_or(|seconds| ended <= 1e6 * seconds + 1.0);
-            is_in_time && self.may_see(user, &receipt.owners)
+            self.was_saved_by(receipt, saved_by) && self.may_see(user, &receipt.owners)
         };
-        let Some(receipt) = self.saved.get(&id).filter(is_meant) else { return Ok(()) };
+        let Some(receipt) = self.saved.get(&id).filter(is_meant) else {
+            self.disclaim(user, id, saved_by);
+            return Ok(());
+        };
         if user != ADMIN && !receipt.owners.contains_key(user) {
             return Err(Error::Rejected(format!(
                 "only its owners can remove the result of job {id}"
@@ -330,6 +346,7 @@ impl Ledger {
                 self.results.left.insert(id, Left { former, ranks, removed: self.stamp });
             }
             self.results.erased.insert(id, self.stamp);
+            self.note_removed(id);
             self.bury(result.group.lease);
         }
     }

@@ -1,13 +1,13 @@
 //! Revoking tokens, and holding users' commands to that. The order of the log decides whether a
 //! command came before a revocation, however long it was on its way.
 
-use super::{Applied, Claim, Command, Ledger, Stamp};
+use super::{Applied, Claim, Command, Edition, Ledger, Stamp};
 use ebbtide_protocol::Result;
-use ebbtide_protocol::credentials::{Bearer, PAST_ALL_DATES};
+use ebbtide_protocol::tokens::{Bearer, PAST_ALL_DATES, Revoked};
 
 impl Ledger {
     pub fn check_token(&self, bearer: &Bearer) -> Result<()> {
-        bearer.check(self.notices.revoked.get(&bearer.user).copied())
+        self.notices.revoked.check(bearer)
     }
 
     /// Applies a command that has come from outside.
@@ -24,36 +24,46 @@ impl Ledger {
         if let Applied::Submitted(id) = applied
             && let Some(claim) = self.jobs.get_mut(&id).and_then(|j| j.owners.get_mut(by.account()))
         {
-            claim.token = by.granted;
+            (claim.token, claim.grant) = (by.granted, Some(by.grant.clone().into()));
         }
         Ok(applied)
     }
 
-    /// A grant takes the number after its user's revocation, so any rise voids all grants so far.
-    /// The date keeps it rising even for a cluster that has lost its revocations, or that has been
-    /// put back from a backup, as its stamps have.
+    /// Voids all of a user's tokens, since none has seen this. The date in its number serves only to
+    /// tell which jobs came before it.
     pub(super) fn void(&mut self, user: String) {
         let least = PAST_ALL_DATES.saturating_add(self.calendar.date(self.stamp).max(self.stamp));
-        let until = self.notices.revoked.entry(user).or_default();
-        (*until, self.members_stamp) = (least.max(until.saturating_add(1)), self.stamp);
+        let last = self.notices.revoked.of(&user).into_values().max().unwrap_or(0);
+        let name = match self.edition {
+            Edition::First => user,
+            Edition::Second => Revoked::name(&user, self.history.era),
+        };
+        self.notices.revoked.raise(name, least.max(last.saturating_add(1)));
+        self.members_stamp = self.stamp;
     }
 
-    /// Takes a revocation back from a node, which a ledger before this one had made. Whatever jobs
-    /// the void tokens have brought in meanwhile are cancelled.
-    pub(super) fn recall_revocation(&mut self, user: String, until: u64) {
-        let old = self.notices.revoked.entry(user.clone()).or_default();
-        let (is_news, now) = (until > *old, self.stamp);
-        (*old, self.members_stamp) = (until.max(*old), now);
-        let account = Bearer { user, granted: Some(until) };
+    /// Takes back an entry that a ledger before this one had made. Whatever jobs the void tokens
+    /// have brought in meanwhile are cancelled.
+    pub(super) fn recall_revocation(&mut self, name: String, number: u64) {
+        let (revoked, now) = (&mut self.notices.revoked, self.stamp);
+        let is_news = number > revoked.get(&name).unwrap_or(0);
+        revoked.raise(name.clone(), number);
+        self.members_stamp = now;
+        let (user, era) = Revoked::user_and_era(&name);
         // A backup also brings back jobs from before the revocation, and those stay.
         let is_later = |claim: &Claim| {
             claim.era == self.history.era
-                || self.calendar.date(claim.asked) > until % PAST_ALL_DATES
+                || self.calendar.date(claim.asked) > number % PAST_ALL_DATES
         };
         for job in self.jobs.values_mut().filter(|job| is_news && job.is_live()) {
             job.withdraw(now, |owner, claim| {
-                let is_void = claim.token.is_some_and(|token| token <= until);
-                owner == account.account() && is_void && is_later(claim)
+                let grant = *claim.grant.clone().unwrap_or_default();
+                let by = Bearer { grant, ..Bearer::new(user, claim.token) };
+                let is_void = match self.edition {
+                    Edition::First => claim.token.is_some_and(|token| token <= number),
+                    Edition::Second => revoked.voids(&by, era, number),
+                };
+                owner == by.account() && is_void && is_later(claim)
             });
         }
     }

@@ -3,7 +3,7 @@
 //! The store has one copy for all users. But a hash is no secret, and a stated length is no fact, so
 //! a user may use an upload only after sending its bytes.
 
-use super::{Ledger, Stamp};
+use super::{Edition, Ledger, Stamp};
 use ebbtide_protocol::timeouts::UPLOADS_AWAITED;
 use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
 use ebbtide_store::{Blob, Group, Hash};
@@ -174,7 +174,8 @@ impl Ledger {
     }
 
     /// A calibration never comes back to its old parameter values, so they do not get their hour.
-    pub(super) fn drop_superseded(&mut self, mut uploads: BTreeSet<Hash>) {
+    /// Those that others have sent too stay for them.
+    pub(super) fn drop_superseded(&mut self, user: &str, mut uploads: BTreeSet<Hash>) {
         if uploads.is_empty() {
             return;
         }
@@ -183,7 +184,13 @@ impl Ledger {
         for hash in needed.chain(self.results.pages.values().map(|page| page.hash)) {
             uploads.remove(&hash);
         }
-        self.pins.retain(|hash, pin| pin.awaited > 0 || !uploads.contains(hash));
+        self.pins.retain(|hash, pin| {
+            if pin.awaited > 0 || !uploads.contains(hash) {
+                return true;
+            }
+            pin.holds.remove(user);
+            !pin.holds.is_empty() && self.edition != Edition::First
+        });
     }
 
     pub(super) fn adopt_uploads(&mut self, user: &str, spec: &Spec, whole: &[Blob]) {

@@ -71,7 +71,13 @@ pub fn log_id(term: u64, index: u64) -> LogId {
 }
 
 pub fn entry(term: u64, index: u64) -> Entry {
-    let proposal = Proposal { stamp: index, command: Command::Down(index), by: None, era: None };
+    let proposal = Proposal {
+        stamp: index,
+        command: Command::Down(index),
+        by: None,
+        era: None,
+        edition: None,
+    };
     Entry { log_id: log_id(term, index), payload: EntryPayload::Normal(proposal) }
 }
 

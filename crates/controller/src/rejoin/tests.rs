@@ -68,6 +68,10 @@ impl Environment for Others {
         unreachable!("only a leader reads the store")
     }
 
+    fn outsiders(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     fn everyone(&self) -> Vec<String> {
         record().members
     }

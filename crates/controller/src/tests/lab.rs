@@ -176,6 +176,7 @@ impl Lab {
             EpochStatus { stage: Stage::Running, progress, steps, note, spent, busiest_s };
         for member in self.ledger.up() {
             self.soft_state.hear(&Beat {
+                is_sure: true,
                 bulletin: Default::default(),
                 transcripts: Vec::new(),
                 member: member.clone(),

@@ -7,9 +7,9 @@ use ebbtide_protocol::*;
 use ebbtide_store::{Blob, Group, Hash};
 use std::time::Duration;
 
-const HOUR_S: u64 = 3600;
+pub(super) const HOUR_S: u64 = 3600;
 
-fn with_a_result() -> (Lab, JobId) {
+pub(super) fn with_a_result() -> (Lab, JobId) {
     let mut lab = Lab::new(1, 8);
     let id = lab.submit("ada", job(1, 1), 1.0);
     lab.finish(id, 10);
@@ -17,22 +17,25 @@ fn with_a_result() -> (Lab, JobId) {
 }
 
 /// As the leader of an era, so many seconds after the ledger's last command.
-fn commit(ledger: &mut Ledger, era: Era, after_s: u64, command: Command) {
+pub(super) fn commit(ledger: &mut Ledger, era: Era, after_s: u64, command: Command) {
     let (stamp, index) = (ledger.stamp + 1_000_000 * after_s, ledger.history.index + 1);
     let apply = |ledger: &mut Ledger, command| ledger.apply(stamp, command);
     ledger.in_era((Some(era), index), command, apply).unwrap();
 }
 
-fn idle_for_two_hours(ledger: &mut Ledger) {
+pub(super) fn idle_for_two_hours(ledger: &mut Ledger) {
     for _ in 0..2 * HOUR_S / EXPIRY_INTERVAL.as_secs() {
         commit(ledger, 1, EXPIRY_INTERVAL.as_secs(), Command::Expire(EXPIRY_INTERVAL));
     }
 }
 
-fn take_in(ours: &mut Ledger, theirs: &Ledger) {
+pub(super) fn take_in(ours: &mut Ledger, theirs: &Ledger) {
     let mut merger = Merger::new(ours, theirs);
     for (number, _) in merger.pages() {
         merger.merge_page(number, [Some(Page::new()), Some(Page::new())]);
+    }
+    for (number, _) in merger.own_pages() {
+        merger.withhold(number, [None, None]);
     }
     let merged = merger.finish();
     commit(ours, 1, 0, Command::TakeIn(merged.into()));
@@ -67,7 +70,7 @@ fn a_result_keeps_its_age_through_a_merger() {
 }
 
 /// Has a ledger save one more result, with all its commands in this era.
-fn save(ledger: &mut Ledger, era: Option<Era>, number: u64) -> JobId {
+pub(super) fn save(ledger: &mut Ledger, era: Option<Era>, number: u64) -> JobId {
     let mut spec = job(1, 1);
     spec.fresh = Some(number);
     let run = |ledger: &mut Ledger, command| {
@@ -127,25 +130,27 @@ fn a_merger_ages_no_result_of_the_shorter_life() {
 #[test]
 fn a_page_that_is_lost_during_a_merger_may_hold_young_results() {
     let ([mut ours, mut theirs], [shared, _]) = two_lives();
-    save(&mut theirs, Some(2), 2);
+    let young = save(&mut theirs, Some(2), 2);
+    let filed = theirs.saved.remove(&young).unwrap();
     let mut merger = Merger::new(&ours, &theirs);
     for (number, _) in merger.pages() {
-        merger.merge_page(number, [Some(Page::new()), (number > 0).then(Page::new)]);
+        merger.merge_page(number, [Some(Page::new()), (number != young.page()).then(Page::new)]);
     }
     let merged = merger.finish();
     commit(&mut ours, 1, 0, Command::TakeIn(merged.into()));
     remove_older_than_an_hour(&mut ours);
-    assert!(ours.saved.contains_key(&shared));
+    assert!(!ours.has_lapsed("ada", &filed.owners["ada"]), "it would go if its page came back");
+    assert!(!ours.saved.contains_key(&shared));
 }
 
 #[test]
-#[should_panic = "an old result is spared"]
 fn a_result_keeps_its_age_though_the_other_life_has_saved_one_before_it() {
     let ([mut ours, mut theirs], [_, later]) = two_lives();
-    save(&mut theirs, Some(2), 2);
+    let young = save(&mut theirs, Some(2), 2);
     take_in(&mut ours, &theirs);
     remove_older_than_an_hour(&mut ours);
     assert!(!ours.saved.contains_key(&later), "an old result is spared");
+    assert!(ours.saved.contains_key(&young));
 }
 
 /// As a release's leader does when it starts, and so many seconds later.
@@ -295,7 +300,7 @@ fn an_ended_share_and_retention_stay_so_through_a_second_upgrade() {
     assert_eq!(is_shared_and_deleted(ours, id), [false; 2], "the old rules are back");
 }
 
-fn await_result(ledger: &mut Ledger, job: JobId, Blob { hash, len, .. }: Blob) -> Blob {
+pub(super) fn await_result(ledger: &mut Ledger, job: JobId, Blob { hash, len, .. }: Blob) -> Blob {
     commit(ledger, 1, 1, Command::Await(job, Upload { hash, len }));
     ledger.awaited(job).unwrap()
 }
@@ -328,4 +333,94 @@ fn the_bytes_of_an_abandoned_restore_are_deleted_after_a_week() {
         new.fates(&[place.group])[0].1
     });
     assert_eq!(fates, [ebbtide_store::Fate::Open, ebbtide_store::Fate::Dead]);
+}
+
+fn change(ledger: &mut Ledger, era: Era, user: &str, change: Change) {
+    commit(ledger, era, 1, Command::Change(user.into(), change, None));
+}
+
+fn is_kept(ledger: &Ledger, result: Blob) -> bool {
+    ledger.fates(&[result.group])[0].1 != ebbtide_store::Fate::Dead
+}
+
+#[test]
+fn what_only_the_other_life_has_removed_is_withheld_until_somebody_chooses() {
+    let keep = Allowance { keep_s: Some(HOUR_S), ..Allowance::default() };
+    for (way, has_news, is_wanted) in (0..12).map(|case| (case / 4, case & 1 > 0, case & 2 > 0)) {
+        let (Lab { ledger: mut ours, .. }, job) = with_a_result();
+        commit(&mut ours, 1, 0, Command::Mark);
+        let (mut theirs, result) = (ours.clone(), ours.saved[&job].result);
+        let removals = [
+            Change::Remove { job, saved_by: None },
+            Change::RemoveOlder { user: Some("ada".into()), age_s: 0 },
+            Change::Allow { user: None, allowance: keep, reset: false },
+        ];
+        change(&mut theirs, 1, "admin", removals[way].clone());
+        idle_for_two_hours(&mut theirs);
+        assert!(!is_kept(&theirs, result));
+        if has_news {
+            save(&mut ours, Some(2), 1);
+        }
+        // The second time, the other life has gone on.
+        for _ in 0..2 {
+            take_in(&mut ours, &theirs);
+            idle_for_two_hours(&mut ours);
+            assert!(is_kept(&ours, result) && ours.has_removed(job, result));
+            assert!(ours.result_of(job).is_none() && ours.withheld_from("bob", job).is_none());
+            change(&mut theirs, 3, "admin", Change::List(100));
+        }
+        let choice = if is_wanted { Change::Reinstate { job } } else { removals[0].clone() };
+        change(&mut ours, 1, "ada", choice);
+        idle_for_two_hours(&mut ours);
+        assert_eq!([is_kept(&ours, result), ours.result_of(job).is_some()], [is_wanted; 2]);
+        assert_eq!(ours.has_removed(job, result), !is_wanted);
+    }
+}
+
+#[test]
+fn a_removal_holds_though_its_ledger_had_forgotten_the_result() {
+    for (remover, goes) in [("ada", true), ("admin", true), ("bob", false)] {
+        for is_witness_ours in [false, true] {
+            let ([mut witness, mut old], [_, job]) = two_lives();
+            change(&mut old, 2, remover, Change::Remove { job, saved_by: None });
+            let (ours, theirs) =
+                if is_witness_ours { (&mut witness, &old) } else { (&mut old, &witness) };
+            take_in(ours, theirs);
+            assert_eq!(ours.result_of(job).is_none(), goes);
+        }
+    }
+}
+
+#[test]
+fn a_removal_that_found_nothing_spares_a_result_that_is_saved_later() {
+    let ([_, mut ours], [_, job]) = two_lives();
+    change(&mut ours, 2, "admin", Change::Remove { job, saved_by: None });
+    let mut theirs = ours.clone();
+    assert_eq!(save(&mut theirs, Some(3), 1), job);
+    save(&mut ours, Some(2), 2);
+    take_in(&mut ours, &theirs);
+    assert!(ours.result_of(job).is_some_and(|result| !ours.has_removed(job, result)));
+}
+
+#[test]
+fn a_merger_keeps_the_checkpoints_that_are_further() {
+    let mut lab = Lab::new(1, 8);
+    let id = lab.submit("ada", job(1, 1), 1e6);
+    lab.pass(2);
+    let epoch = lab.ledger.jobs[&id].epoch().unwrap().id;
+    let reaching = |era, step| {
+        let (mut ledger, fixed) = (lab.ledger.clone(), Group { lease: epoch, serial: step });
+        let manifest = Blob { group: fixed, hash: Hash([0; 32]), len: 0, home: None };
+        let boundary = ebbtide_runtime::Boundary(step);
+        let reached = Reached { boundary, stage: 0, progress: Default::default() };
+        let checkpoint = Checkpoint { manifest, fixed, reached, anchors: None };
+        let report = Report::Checkpoint(checkpoint, Spent::default());
+        commit(&mut ledger, era, 1, Command::Report(id, epoch, report));
+        ledger
+    };
+    for [own, other] in [[10, 500], [500, 10]] {
+        let mut ours = reaching(1, own);
+        take_in(&mut ours, &reaching(2, other));
+        assert_eq!(ours.jobs[&id].checkpoints.last().unwrap().reached.boundary.0, 500);
+    }
 }

@@ -216,3 +216,29 @@ fn the_ledger_levels_off_at_two_thousand_gradients_a_day() {
     let (id, spec) = first.unwrap();
     assert_eq!(shelved.gradient("ada", &spec), Ok((id, None)));
 }
+
+#[test]
+fn the_job_that_was_saved_last_is_listed() {
+    let mut lab = Lab::new(1, 8);
+    let long = lab.submit("ada", job(1, 1), 100.0);
+    lab.pass(2);
+    let short = lab.submit("ada", job(1, 1), 1.0);
+    [short, long].into_iter().for_each(|job| lab.finish(job, 200));
+    assert_eq!(*lab.ledger.last_saved("ada", 1)[0].1, long);
+}
+
+#[test]
+fn a_repeat_joins_its_own_users_twin() {
+    let (mut lab, mut specs) = (Lab::new(1, 8), [("ada", job(1, 1)), ("bob", job(1, 2))]);
+    specs.iter_mut().for_each(|(_, spec)| (spec.fresh, spec.request) = (None, None));
+    let offer = |lab: &mut Lab| specs.clone().map(|(user, it)| lab.offer(user, &it, None).unwrap());
+    let ids = offer(&mut lab);
+    assert_ne!(ids[0], ids[1]);
+    for job in ids {
+        let share = Capacity { cores: 1, memory_bytes: 1, ..lab.ledger.members[&1].capacity };
+        let seats = vec![Seat { borrowed_cores: 0, boot: 1, address: "1".into(), share }];
+        lab.apply(Command::Begin { job, seats, impatient: false, is_shrunk: false }).unwrap();
+        lab.apply(Command::Report(job, lab.ledger.stamp, Report::Planned(vec![1]))).unwrap();
+    }
+    assert_eq!(offer(&mut lab), ids);
+}

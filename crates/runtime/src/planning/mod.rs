@@ -104,7 +104,7 @@ impl Default for Options {
 }
 
 impl Options {
-    fn check(&self) -> Result<(), Error> {
+    pub fn check(&self) -> Result<(), Error> {
         let given = self.max_recompute;
         if given.is_nan() || given < 0.0 {
             return Err(Error::Invalid(format!("max_recompute must be 0 or more, not {given}")));

@@ -201,6 +201,11 @@ impl ResultSize {
         if is_hopeless { self.check_memory(all_bytes) } else { Ok(()) }
     }
 
+    /// The most that can be saved, since a job whose rows pass that is stopped.
+    pub fn bound_bytes(&self) -> u64 {
+        self.most_bytes.min(self.least_bytes.saturating_add(RESULT_BYTES))
+    }
+
     /// For rows that data asked for, and so no plan could count.
     pub(crate) fn check_result(&self, bytes: u64) -> Result<(), Error> {
         let more = self.most_bytes - self.least_bytes;

@@ -195,6 +195,11 @@ pub fn survivors_at_new_addresses_serve_results() {
     let (job, checksum) = lab.save();
     lab.carry([2, 3, 4], [5, 6, 7]);
     lab.restart(&[5, 6, 7], &[0, 1, 2]);
+    let salvage = async |node: std::sync::Arc<ebbtide_node::Node>| {
+        node.salvage("admin", (5..8).map(crate::world::address).collect()).await
+    };
+    let operator = User { machines: vec![5], ..lab.user.clone() };
+    assert_eq!(crate::keeping::ask(&mut lab.storm, &operator, salvage).unwrap().len(), 3);
     for machine in 5..8 {
         let (user, checksum) =
             (User { machines: vec![machine], ..lab.user.clone() }, checksum.clone());

@@ -37,7 +37,7 @@ impl Lab {
     fn end_controllers(&mut self, onlooker: usize, job: JobId) {
         (0..onlooker).for_each(|machine| self.storm.hold(Fault::Crash(machine)));
         self.storm.pass(Duration::from_secs(10));
-        assert!(self.is_served(onlooker, "user", job), "it has seen every controller end");
+        assert!(!self.is_served(onlooker, "user", job), "a firewall closes ports too");
     }
 
     /// They start again behind a firewall that refuses the onlooker's calls.
@@ -117,8 +117,8 @@ pub fn the_controllers_that_are_left_stand_in_for_a_lost_transcript() {
     if chance::one_in(2) {
         left.iter().for_each(|&machine| lab.storm.world.cut_power(machine));
         lab.storm.pass(Duration::from_secs(5));
-        lab.salvage(left[1], "admin").unwrap();
     }
+    lab.salvage(left[1], "admin").unwrap();
     assert!(lab.is_served(left[1], "user", kept));
     assert!(!lab.is_served(left[1], "user", removed) && !lab.is_served(left[1], "bob", kept));
 }

@@ -1,6 +1,6 @@
 //! Upgrades of controllers that 282d52d has run twice from one backup. See `record_lives.py`.
 
-use super::returns::{SETTLING, declare, life_of};
+use super::returns::{SETTLING, declare, last_word, life_of};
 use super::{at_the_addresses_of, load, unpack};
 use crate::chance;
 use crate::disk::Contents;
@@ -172,8 +172,7 @@ impl Lives {
         let gone = [("ada", "removed"), ("ada", "given_up")];
         for (name, result) in gone.into_iter().chain([("bob", "returned"), ("bob", "regained")]) {
             let job = self.job(result);
-            let fetch = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
-            let answer = ask(&mut self.storm, &self.user, fetch);
+            let answer = last_word(&mut self.storm, &self.user, name, job);
             assert_eq!(answer, Err(Error::no_job(job)), "{name} asks for `{result}`");
         }
     }

@@ -59,6 +59,42 @@ pub fn the_operator_can_keep_the_life_that_was_given_up() {
     lab.save();
 }
 
+/// The answer to a fetch, once the leader has waited for any machine that is silent.
+pub fn last_word(
+    storm: &mut Storm,
+    user: &User,
+    name: &'static str,
+    job: JobId,
+) -> Result<(), Error> {
+    let fetch = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
+    let first = async move |node| match fetch(node).await {
+        Err(error) if error.is_deferred() => Ok(None),
+        answer => answer.map(Some),
+    };
+    if ask(storm, user, first)?.is_some() {
+        return Ok(());
+    }
+    storm.pass(ebbtide_protocol::timeouts::RESULT_AWAITED);
+    ask(storm, user, fetch)
+}
+
+/// The folders that are missed the second time are the controllers', and so have a leader.
+pub fn a_second_return_does_not_join_the_first() {
+    let mut lab = Lab::new();
+    for returning in [0..3, 2..3] {
+        for machine in returning.clone() {
+            declare(&mut lab.storm, machine, Declared::Restored);
+            lab.user.disks[machine].state().contents = lab.backup[machine].clone();
+        }
+        lab.storm.pass(SETTLING);
+        lab.user.machines = vec![0, 1];
+        operate(&mut lab.storm, &lab.user, Change::Remove { job: lab.shared.0, saved_by: None });
+        lab.storm.pass(SETTLING);
+        let has_joined = life_of(&mut lab.storm, 2) == life_of(&mut lab.storm, 0);
+        assert_eq!([has_joined, lab.results_on(2).is_empty()], [returning.len() == 3; 2]);
+    }
+}
+
 /// Starts the node again.
 pub fn declare(storm: &mut Storm, machine: usize, declared: Declared) {
     storm.world.cut_power(machine);
@@ -122,7 +158,6 @@ impl Lab {
             self.storm
                 .complete("a result", async move { user.result("user", job, &checksum).await });
         }
-        let fetch = async move |node: Arc<Node>| node.result("user", gone).await.map(drop);
-        assert_eq!(ask(&mut self.storm, &self.user, fetch), Err(Error::no_job(gone)));
+        assert_eq!(last_word(&mut self.storm, &self.user, "user", gone), Err(Error::no_job(gone)));
     }
 }

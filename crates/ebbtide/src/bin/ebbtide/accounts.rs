@@ -85,9 +85,12 @@ pub enum Command {
         /// All that you have not asked for while the cluster has run for this long, as in `30days`
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         older_than: Option<Duration>,
-        /// For the operator: whose to delete
-        #[arg(long, requires = "older_than")]
+        /// For the operator, with --older-than: whose to delete
+        #[arg(long, requires = "older_than", conflicts_with = "ids")]
         user: Option<String>,
+        /// Bring back results that are withheld, since only another life of the cluster removed them
+        #[arg(long, conflicts_with = "older_than")]
+        undo: bool,
         #[command(flatten)]
         asking: Asking,
     },
@@ -114,7 +117,11 @@ pub fn dispatch(command: Command) -> Result<()> {
             let cluster = asking.cluster.as_ref().ok_or_else(needed)?;
             let nodes = ebbtide_client::Client::connect(cluster)?.salvage()?;
             let done = "these serve results until they have a leader, or start again";
-            print(asking.json, format!("{done}: {}", nodes.join(", ")), json!({ "nodes": nodes }))
+            let done = match nodes.is_empty() {
+                true => "the cluster no longer waits for its former members".into(),
+                false => format!("{done}: {}", nodes.join(", ")),
+            };
+            print(asking.json, done, json!({ "nodes": nodes }))
         }
         Command::Share { user, cancel, undo, asking } => {
             let (access, may) = match (undo, cancel) {
@@ -125,7 +132,12 @@ pub fn dispatch(command: Command) -> Result<()> {
             let done = format!("{user} {may} your jobs");
             change(&Change::Share { with: user, access }, &done, &asking)
         }
-        Command::Remove { ids, older_than, user, asking } => {
+        Command::Remove { ids, undo: true, asking, .. } => {
+            let client = connect(&asking)?;
+            ids.into_iter().try_for_each(|job| client.change(&Change::Reinstate { job }))?;
+            print(asking.json, "brought back", json!({ "done": "brought back" }))
+        }
+        Command::Remove { ids, older_than, user, asking, .. } => {
             let client = connect(&asking)?;
             ids.into_iter().try_for_each(|job| client.remove(job))?;
             if let Some(age) = older_than {

@@ -39,11 +39,15 @@ pub fn dispatch(command: Command) -> Result<()> {
             (connect(&asking)?.restore(&folder, &tell)?, "restored", asking)
         }
     };
-    let Report { date, results, bytes, copied, copied_bytes, removed, faults, .. } = &report;
+    let Report { date, results, bytes, copied, copied_bytes, removed, unlisted, faults, .. } =
+        &report;
     let date = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*date));
     let mut lines = vec![format!("{done} as of {date}: {results} results, {}", Size(*bytes))];
     lines.extend((*copied > 0).then(|| format!("copied: {copied}, {}", Size(*copied_bytes))));
     lines.extend(removed.iter().map(|job| format!("removed meanwhile: job {job}")));
+    lines.extend(
+        (*unlisted > 0).then(|| format!("kept, though no catalogue lists them: {unlisted} files")),
+    );
     print(asking.json, lines.join("\n"), json!(report))?;
     faults.iter().for_each(|fault| eprintln!("{}", printable(fault)));
     if faults.is_empty() { Ok(()) } else { Err(Error::Input("the backup is not complete".into())) }

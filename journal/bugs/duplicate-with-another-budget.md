@@ -1,0 +1,18 @@
+# A duplicate with another budget was lost track of
+
+**Seen.** Its owner's repeated request joined the other user's job, and his filed result was not
+found.
+
+**Found by.** An independent test of the clients.
+
+**Cause.** A submission did not prefer its user's own twin, and the archive was searched under one
+name.
+
+**Fix.** It does, and the name with settings is searched too. The two jobs still run apart, since
+either budget may be refused and a job has one set of settings.
+
+**Test.** `test_a_result_with_its_own_budget_is_found_in_the_archive`,
+`a_repeat_joins_its_own_users_twin`. `test_two_users_with_different_budgets_share_a_queued_job` is
+expected to fail.
+
+**Cost.** One more page is read in that case.
