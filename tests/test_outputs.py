@@ -9,8 +9,9 @@ import sys
 import numpy as np
 import pytest
 import xarray as xr
-from harness import EXECUTABLE, ask, ebbtide, request
+from harness import EXECUTABLE, ask, ebbtide
 from manual import program
+from test_security import request
 
 import ebbtide as eb
 
@@ -277,7 +278,7 @@ def test_a_result_of_flipped_inputs_is_not_fetched_mirrored(folder, store):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node has no coordinates")
 def test_nor_is_it_over_http(cluster):
     h = xr.DataArray([[2.0, 2], [1, 1]], {"lat": [51.0, 50], "lon": [0.0, 1]})
-    options = {"wrt": "h", "cluster": cluster.folder, "interpret": True}
+    options = {"wrt": "h", "cluster": cluster, "interpret": True}
     job = eb.submit(lambda comm, x: eb.add_misfit(x["h"] ** 2), {"h": h}, **options)
     job.wait(progress=False)
-    assert request(cluster.folder, "GET", f"/v1/jobs/{job.id}/result.npz")[0] != 200
+    assert request(cluster, "HEAD", f"/v1/jobs/{job.id}/result.npz")[0] != 200
