@@ -42,8 +42,16 @@ LOOP = rf"the loop at \S*test_fixed_point\.py:{by_a_loop.__code__.co_firstlineno
 
 
 def test_a_loop_that_starts_at_its_answer_is_named(gradient):
-    with pytest.warns(UserWarning, match=f"{LOOP} never took a turn.*`fixed_point`"):
-        result, found = lakes(gradient, by_a_loop, 2.0)
+    with pytest.raises(eb.RunError, match=f"{LOOP} starts so near its answer.*`fixed_point`"):
+        lakes(gradient, by_a_loop, 2.0)
+
+
+def test_an_idle_loop_that_tests_no_size_only_warns(gradient):
+    def by_a_sign(comm, residual, improve, start):
+        return eb.while_loop(lambda h: comm.sum(residual(h)) > 0, improve, start, most=20)
+
+    with pytest.warns(UserWarning, match=r"point\.py:\d+ never took a turn.*`fixed_point`"):
+        result, found = lakes(gradient, by_a_sign, 2.0)
     assert found == [0, 0, -0.5]
     assert result.kinks == 60
 

@@ -182,6 +182,14 @@ def test_a_root_before_a_loop_is_a_kink_unless_the_loop_discards_it(gradient, st
     assert ("kinks" in repr(result)) == bool(kinks)
 
 
+def test_a_root_before_a_loop_hides_no_slope_in_its_square(gradient):
+    def terms(k):
+        root = np.sqrt(k)
+        return eb.time_loop(lambda h, n: h - (root * h) * root, HEAD, 3)
+
+    np.testing.assert_allclose(run(gradient, terms).gradient["k"], -3 * HEAD * (1 - K) ** 2)
+
+
 def test_mixing_with_no_shear_whose_exponent_is_an_input(gradient):
     def model(comm, inputs):
         eb.add_misfit(0.1 / (1 + 0.05 / inputs["shear"] ** 2) ** inputs["n"])

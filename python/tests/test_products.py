@@ -272,9 +272,7 @@ def test_every_solver_has_every_product(linearize, invert, ranks):
 
 def test_a_loop_that_starts_at_its_answer_is_named(linearize):
     def root(k):
-        return eb.while_loop(
-            lambda x: abs(x * x - k) > 1e-9, lambda x: (x + k / x) / 2, 2.0, most=9
-        )
+        return eb.while_loop(lambda x: x * x > k, lambda x: (x + k / x) / 2, 2.0, most=9)
 
     with pytest.warns(UserWarning, match="never took a turn"):
         assert linearize(of(root), {"x": 4.0}, wrt="x").jvp({"x": 1}).result.kinks == 1

@@ -8,6 +8,7 @@
 mod activity;
 mod emit;
 mod graph;
+mod limiters;
 mod loose;
 mod lower;
 mod prune;
@@ -19,6 +20,7 @@ pub use lower::{lag, makes_choices, renumber};
 pub use prune::{prune, prune_repeats};
 pub use reverse::Care;
 pub use reverse::idle::tests_state;
+pub use reverse::warm::{Iteration, Measures};
 
 use activity::{Activity, Channels};
 use ebbtide_ir::{ABSENT, ClassedProgram, Context, DType, Inst, Op, RankProgram, Sweeps, Type};

@@ -9,6 +9,9 @@ pub const AS_RESIDUALS: &str = ", as residuals";
 /// cotangents and this rank's share.
 pub const AS_SHARE: &str = ", as a share of an extreme";
 
+/// Follows the line of a choice between a field and itself, by the cells whose kinks the rank counts.
+pub const AS_OWN_KINKS: &str = ", in the rank's own cells";
+
 /// An adjoint field is the gradient for an input that is added to the state. That input holds -0,
 /// which changes no bit, and is never stored. No file can give an input this name.
 pub fn adjoint_input(field: &str) -> Arc<str> {
@@ -29,5 +32,20 @@ impl crate::ClassedProgram {
     /// The others, whose gradients are adjoint fields.
     pub fn adjoint_inputs(&self) -> impl Iterator<Item = &Arc<str>> {
         self.inputs.keys().filter(|name| adjoint_output(name).is_some())
+    }
+}
+
+/// What the calls of a loop that iterates to a tolerance have found of its slopes, as a set of bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Settling(pub u8);
+
+impl Settling {
+    /// That a call left them rough, and that one settled them.
+    pub const OF_ADJOINTS: [u8; 2] = [1, 2];
+    pub const OF_TANGENTS: [u8; 2] = [4, 8];
+
+    pub fn stayed_rough(self) -> bool {
+        let has_only = |[rough, sound]: [u8; 2]| self.0 & (rough | sound) == rough;
+        has_only(Self::OF_ADJOINTS) || has_only(Self::OF_TANGENTS)
     }
 }

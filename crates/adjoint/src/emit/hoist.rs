@@ -14,6 +14,8 @@ pub struct Hoisted {
 }
 
 pub fn hoist(rank: &RankProgram) -> Hoisted {
+    let rescaled = crate::limiters::rescaled(rank);
+    let rank = rescaled.as_ref().unwrap_or(rank);
     let mut emitter = Emitter::new(&rank.tables);
     emitter.open(Runs::AtMostOnce);
     emitter.inline(&rank.main, &mut Names::default(), Some(&rank.tables.types));

@@ -72,7 +72,6 @@ impl<'a> Reverser<'a> {
         let (index, state) = (body.params[0], &body.params[1..]);
         let carried = self.carried(body, &inst.args[1..], state, &inst.outs);
         let (turns, zero, one) = (self.kept.of(index), self.e.int(0), self.e.int(1));
-        self.count_idle(body, turns);
         let fixed_point = fixed_point(body).and_then(|(signal, most)| {
             Some((carried.iter().position(|item| item.param == signal)?, most))
         });
@@ -94,11 +93,13 @@ impl<'a> Reverser<'a> {
         if let Some((signal, _)) = fixed_point {
             results[0] = self.e.with_number(Binary::NotEqual, results[1 + signal], 0.0);
         }
-        let (most, body) =
-            (fixed_point.map_or(most, |(_, most)| most), self.e.close(results).into());
+        let most = fixed_point.map_or(most, |(_, most)| most);
+        let op = Op::Repeat { most, body: self.e.close(results).into() };
 
         self.e.site = inst.site;
-        let outs = self.e.push(Op::Repeat { most, body }, args, None);
+        let outs = self.e.push(op, args.clone(), None);
+        let settling = self.settling(inst, body, &carried, [&args[1..], &outs]);
+        self.count_idle(body, turns, settling);
         carried
             .iter()
             .zip(outs)

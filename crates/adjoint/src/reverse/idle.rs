@@ -5,42 +5,44 @@
 
 use super::Reverser;
 use ebbtide_ir::elementwise::Writer;
-use ebbtide_ir::{Binary, Block, Op, Value};
+use ebbtide_ir::{Binary, Block, Inst, Op, Value};
 use rustc_hash::FxHashSet;
 
 impl Reverser<'_> {
-    pub fn count_idle(&mut self, body: &Block, turns: Value) {
+    pub fn count_idle(&mut self, body: &Block, turns: Value, settling: Option<Value>) {
         if tests_state(body, |value| self.activity.value(value)) {
             let zero = self.e.int(0);
             let is_idle = self.e.binary(Binary::Equal, turns, zero);
-            self.e.push(Op::CountKinks, vec![is_idle, turns], None);
+            self.e.push(Op::CountKinks, [&[is_idle, turns], settling.as_slice()].concat(), None);
         }
     }
 }
 
 /// Whether a loop's test rests on an active part of its state, or on a message, which may hold one.
 pub fn tests_state(body: &Block, is_active: impl Fn(Value) -> bool) -> bool {
-    let mut needed = FxHashSet::from_iter([body.results[0]]);
+    let needed = needs(body, body.results[0]);
+    let is_awaited = |inst: &Inst| matches!(inst.op, Op::Wait(_)) && needed.contains(&inst.outs[0]);
+    body.insts.iter().any(is_awaited)
+        || body.params[1..].iter().any(|param| needed.contains(param) && is_active(*param))
+}
+
+/// All that a value of a loop's body rests on, in any turn, but for what `stop_gradient` hides.
+pub fn needs(body: &Block, value: Value) -> FxHashSet<Value> {
+    let mut needed = FxHashSet::from_iter([value]);
     loop {
         let count = needed.len();
-        for inst in body.insts.iter().rev() {
+        for inst in body.insts.iter().rev().filter(|inst| inst.op != Op::StopGradient) {
             if inst.outs.iter().any(|out| needed.contains(out)) {
-                if matches!(inst.op, Op::Wait(_)) && needed.contains(&inst.outs[0]) {
-                    return true;
-                }
                 needed.extend(inst.uses());
             }
         }
         for (param, &next) in body.params.iter().zip(&body.results).skip(1) {
             if needed.contains(param) {
-                if is_active(*param) {
-                    return true;
-                }
                 needed.insert(next);
             }
         }
         if needed.len() == count {
-            return false;
+            return needed;
         }
     }
 }

@@ -196,7 +196,9 @@ impl<'a> Reverser<'a> {
 
     fn used_by(&mut self, user: &Inst, value: Value, kinks: &mut Kinks<'a>, depth: usize) -> Mask {
         let Inst { op, args, outs, .. } = user;
-        let condition = (*op == Op::Select && args[1] != args[2]).then(|| args[0]);
+        let is_marked =
+            self.e.tables.sites[user.site.line as usize].contains(ebbtide_ir::AS_OWN_KINKS);
+        let condition = (*op == Op::Select && (args[1] != args[2] || is_marked)).then(|| args[0]);
         let condition = condition.and_then(|x| self.at_hand(x, kinks, STEADY_DEPTH));
         let mut beyond = |this: &mut Self| this.mask(outs[0], kinks, depth);
         let shape = self.e.shape(value);

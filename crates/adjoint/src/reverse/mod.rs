@@ -22,7 +22,9 @@ mod replay;
 mod rest;
 mod roots;
 mod rules;
+mod squares;
 mod survey;
+pub mod warm;
 
 pub use alarms::{Care, NEEDS_CARE};
 pub use limits::check_limits;
@@ -129,6 +131,8 @@ struct Reverser<'a> {
     state: &'a [Value],
     definitions: FxHashMap<Value, &'a Inst>,
     summaries: FxHashSet<Value>,
+    /// What `order_at_zero` has answered.
+    orders: FxHashMap<(Value, usize), f64>,
     /// What the reverse step calls each forward value.
     primal: Names,
     /// What it calls each value that the forward step kept.
@@ -165,6 +169,7 @@ impl<'a> Reverser<'a> {
             phase,
             state: &body.params,
             definitions,
+            orders: FxHashMap::default(),
             primal: Names::default(),
             kept: Names::default(),
             histories: Names::default(),
@@ -266,6 +271,7 @@ impl<'a> Reverser<'a> {
                     self.doubts.exponents.extend(roots::data_exponent(inst, self.e));
                     self.pass_faint(inst);
                     self.count_kinks(inst, &mut kinks);
+                    self.undo_roots(inst, &|value| local.contains(&value));
                     let steering = self.heed_infinities(inst, &mut kinks);
                     self.rule(inst, steering);
                 }
@@ -279,6 +285,7 @@ impl<'a> Reverser<'a> {
     fn active_captures<const N: usize>(&self, blocks: [&Block; N]) -> Vec<Value> {
         let mut seen = FxHashSet::default();
         let captures = blocks.into_iter().flat_map(Block::captures);
+        let captures = captures.flat_map(|x| [x].into_iter().chain(self.under_square_root(x)));
         captures.filter(|&value| self.activity.value(value) && seen.insert(value)).collect()
     }
 }

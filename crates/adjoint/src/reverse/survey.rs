@@ -89,13 +89,13 @@ impl<'a> Reverser<'a> {
         survey
     }
 
-    fn maker(&self, value: Value) -> Option<&'a Inst> {
+    pub fn maker(&self, value: Value) -> Option<&'a Inst> {
         let inst = self.definitions.get(&value).copied().or_else(|| self.steady.get(&value));
         inst.filter(|inst| is_followed(&inst.op) && self.activity.value(value))
     }
 
     /// As `k * u` has `u`.
-    fn has_factor(&self, value: Value, factor: Value) -> bool {
+    pub fn has_factor(&self, value: Value, factor: Value) -> bool {
         let is_product = |inst: &Inst| inst.op == Op::Binary(Mul) && inst.args.contains(&factor);
         value == factor || self.maker(value).is_some_and(is_product)
     }

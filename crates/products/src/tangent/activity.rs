@@ -40,7 +40,12 @@ pub struct Activity {
 }
 
 impl Activity {
-    pub fn new(ranks: &[RankProgram], along: &[Arc<str>]) -> Result<Self, Error> {
+    /// If it `follows_signs`, a sign's argument has a tangent, which says the side that it leaves 0 on.
+    pub fn new(
+        ranks: &[RankProgram],
+        along: &[Arc<str>],
+        follows_signs: bool,
+    ) -> Result<Self, Error> {
         let mut untagged = FxHashSet::default();
         for rank in ranks {
             rank.main.visit(&mut |inst| {
@@ -49,7 +54,7 @@ impl Activity {
         }
         let flow = |(rank, RankProgram { tables, main }): (usize, &RankProgram)| {
             let (rank, untagged, paths) = (rank as u32, &untagged, Paths::default());
-            let mut flow = Flow { rank, tables, along, untagged, paths };
+            let mut flow = Flow { rank, tables, along, follows_signs, untagged, paths };
             flow.block(main);
             flow.paths
         };
@@ -143,6 +148,7 @@ struct Flow<'a> {
     rank: u32,
     tables: &'a Tables,
     along: &'a [Arc<str>],
+    follows_signs: bool,
     untagged: &'a FxHashSet<Context>,
     paths: Paths,
 }
@@ -193,6 +199,7 @@ impl Flow<'_> {
                 Role::Series => self.pairs(args, outs),
             },
             Op::StopGradient => {}
+            Op::Unary(ebbtide_ir::Unary::Sign) if self.follows_signs => self.pairs(args, outs),
             Op::Unary(f) if f.definition().derivative.is_none() => {}
             Op::Binary(f) if f.definition().derivative.is_none() => {}
             // Indices and conditions are no floats, so they never vary.

@@ -14,7 +14,7 @@ impl Forward<'_> {
             Op::Const(numbers) if numbers.len() == 1 => _ = self.literals.insert(y, numbers[0]),
             Op::StopGradient => {}
             _ if self.is_active(y) && self.minds_kinks => return self.beside_kinks(inst),
-            _ if self.is_active(y) => return self.with_tangent(inst),
+            _ if self.is_active(y) => return self.beside_roots(inst),
             _ => {}
         }
         self.w.insts.push(inst.clone());
@@ -29,11 +29,15 @@ impl Forward<'_> {
         let tangent = self.rule(inst, y);
         let tangent = self.w.broadcast(tangent, &self.w.shape(y));
         self.tangents.insert(y, tangent);
+        if self.minds_kinks {
+            self.pass_leanings(inst);
+        }
     }
 
-    fn rule(&mut self, inst: &Inst, y: Value) -> Value {
+    pub fn rule(&mut self, inst: &Inst, y: Value) -> Value {
         let args = &inst.args[..];
         match inst.op {
+            Op::Unary(Unary::Sign) => self.w.float(0.0),
             Op::Unary(f) => self.unary(f, args[0], y),
             Op::Binary(Mul) if self.is_square_of_residuals(inst) => {
                 let tangent = self.tangent_or_zeros(args[0]);
@@ -73,7 +77,7 @@ impl Forward<'_> {
     }
 
     /// Gauss and Newton differentiate `r * dr` for `r` alone.
-    fn is_square_of_residuals(&self, inst: &Inst) -> bool {
+    pub fn is_square_of_residuals(&self, inst: &Inst) -> bool {
         *self.purpose == Purpose::GaussNewton
             && self.is_of_residuals(inst)
             && inst.args.iter().all(|&factor| self.is_active(factor))
@@ -121,7 +125,7 @@ impl Forward<'_> {
 
     /// Zero, or NaN where a tangent is not finite. A function that is level there, as `1 / x` is at
     /// infinity, would otherwise hide a slope that lies behind it.
-    fn alarm(&mut self, tangent: Value) -> Scaled {
+    pub fn alarm(&mut self, tangent: Value) -> Scaled {
         let held = self.w.stop_gradient(tangent);
         self.w.binary(Sub, held, held).into()
     }

@@ -7,30 +7,23 @@ use super::Forward;
 use super::activity::Activity;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary::*, Unary::*, *};
-use rustc_hash::FxHashSet;
 
-/// How far along the direction a zero's tangent looks. Rounding hides it beside any other term.
-const NUDGE: f64 = 1e-40;
+/// Through how many operations a sign is followed to the zero that it multiplies.
+const SIGN_DEPTH: usize = 12;
 
-/// Whether any rank's tangent may meet a kink. A root of a number plus a positive one has none.
+/// Whether any rank's tangent may meet a kink.
 pub fn may_occur(ranks: &[RankProgram], activity: &Activity) -> bool {
     let has_kinks = |(rank, program): (usize, &RankProgram)| {
-        let (mut guarded, mut found) = (FxHashSet::default(), false);
-        program.main.visit(&mut |Inst { op, args, outs, .. }| {
-            let is_guarded = |position: usize| guarded.contains(&args[position]);
-            match op {
-                Op::Const(x) if matches!(x[..], [x] if x > 0.0) => _ = guarded.insert(outs[0]),
-                Op::Binary(Add) if is_guarded(0) || is_guarded(1) => _ = guarded.insert(outs[0]),
-                Op::Unary(Sqrt | Cbrt) | Op::Binary(Pow) if is_guarded(0) => {}
-                Op::Unary(Abs | Sqrt | Cbrt)
-                | Op::Binary(Min | Max | Pow | Atan2)
-                | Op::Reduce { kind: Reduction::Min | Reduction::Max, .. } => {
-                    found |= activity.value(rank, outs[0]);
-                }
-                _ => {}
+        let mut kinked = super::roots::unguarded(&program.main);
+        program.main.visit(&mut |Inst { op, outs, .. }| {
+            if let Op::Unary(Abs | Sign)
+            | Op::Binary(Min | Max)
+            | Op::Reduce { kind: Reduction::Min | Reduction::Max, .. } = op
+            {
+                kinked.insert(outs[0]);
             }
         });
-        found
+        kinked.into_iter().any(|value| activity.value(rank, value))
     };
     activity.has_extremes_over_ranks || ranks.iter().enumerate().any(has_kinks)
 }
@@ -49,28 +42,50 @@ impl Forward<'_> {
             Op::Reduce { kind: kind @ (Reduction::Min | Reduction::Max), axis } => {
                 self.leaders(kind, axis, args[0], y);
             }
-            Op::Binary(Mul)
-                if args[0] == args[1]
-                    && let Some(&square) = self.squares.get(&args[0]) =>
-            {
-                let is_zero = self.w.with_number(Equal, args[0], 0.0);
-                let product = self.varying(Op::Binary(Mul), args);
-                self.restate(y, Op::Select, &[is_zero, square, product]);
+            Op::Binary(Mul) if args.iter().any(|x| self.sides.contains_key(x)) => {
+                let args = [0, 1].map(|at| self.beside_zero(args[at], args[1 - at])).into();
+                self.beside_roots(&Inst { args, ..inst.clone() });
             }
-            _ => {
-                self.with_tangent(inst);
-                self.stir(inst);
-                self.note_square(inst);
-            }
+            _ => self.beside_roots(inst),
+        }
+        self.note_side(inst);
+    }
+
+    /// Follows what a value is on the direction's side of a sign's step.
+    fn note_side(&mut self, Inst { op, args, outs, .. }: &Inst) {
+        let depth = args.iter().filter_map(|x| Some(self.sides.get(x)?.1)).max();
+        if *op == Op::Unary(Sign) {
+            let (is_zero, rate) = (self.w.with_number(Equal, args[0], 0.0), self.rate(args[0]));
+            let sign = self.w.unary(Sign, rate);
+            let side = self.varying(Op::Select, &[is_zero, sign, outs[0]]);
+            self.sides.insert(outs[0], (side, SIGN_DEPTH));
+        } else if let Some(depth @ 1..) = depth {
+            let args = Vec::from_iter(args.iter().map(|&x| self.side(x)));
+            let side = self.w.like(outs[0]);
+            self.restate(side, op.clone(), &args);
+            self.sides.insert(outs[0], (side, depth - 1));
         }
     }
 
-    fn restate(&mut self, y: Value, op: Op, args: &[Value]) {
+    fn side(&self, x: Value) -> Value {
+        self.sides.get(&x).map_or(x, |&(side, _)| side)
+    }
+
+    /// A factor takes that side where the other is zero on both, so that no value changes.
+    fn beside_zero(&mut self, factor: Value, other: Value) -> Value {
+        let Some(&(side, _)) = self.sides.get(&factor) else { return factor };
+        let [here, there] = [other, self.side(other)].map(|x| self.w.with_number(Equal, x, 0.0));
+        let (is_zero, is_finite) = (self.w.binary(And, here, there), self.w.is_finite(side));
+        let is_free = self.w.binary(And, is_zero, is_finite);
+        self.varying(Op::Select, &[is_free, side, factor])
+    }
+
+    pub fn restate(&mut self, y: Value, op: Op, args: &[Value]) {
         self.with_tangent(&Inst { op, args: args.to_vec(), outs: vec![y], site: self.w.site });
     }
 
     /// A new value, with its tangent.
-    fn varying(&mut self, op: Op, args: &[Value]) -> Value {
+    pub fn varying(&mut self, op: Op, args: &[Value]) -> Value {
         let y = self.w.apply(op.clone(), args);
         self.w.insts.pop();
         self.restate(y, op, args);
@@ -79,7 +94,7 @@ impl Forward<'_> {
 
     /// Tangents break a tie.
     fn leader(&mut self, f: Binary, [a, b]: [Value; 2], y: Value) {
-        let [da, db] = [a, b].map(|x| self.tangent(x).unwrap_or_else(|| self.w.float(0.0)));
+        let [da, db] = [a, b].map(|x| self.rate(x));
         let (is_tied, differ) = (self.w.binary(Equal, a, b), self.w.binary(NotEqual, da, db));
         self.w.push(Op::CountKinks, &[is_tied], None);
         let [low, high] = if f == Min { [da, db] } else { [db, da] };
@@ -91,7 +106,7 @@ impl Forward<'_> {
     }
 
     fn leaders(&mut self, kind: Reduction, axis: usize, x: Value, y: Value) {
-        let (tangent, w) = (self.tangent_or_zeros(x), &mut self.w);
+        let (tangent, w) = (self.rate(x), &mut self.w);
         let worst = w.float(if kind == Reduction::Min { f64::INFINITY } else { f64::NEG_INFINITY });
         let best = Op::Reduce { kind, axis };
         let extreme = w.apply(best.clone(), &[x]);
@@ -111,66 +126,5 @@ impl Forward<'_> {
         }
         let rest = self.varying(Op::Select, &[drops_out, worst, x]);
         self.restate(y, best, &[rest]);
-    }
-
-    /// A zero that moves too slowly for a tangent, as `r * r` does, gets a tiny one. That breaks later
-    /// ties. A root makes it infinite, which fails the job unless a mask or a fixed zero discards it.
-    fn stir(&mut self, Inst { op, args, outs, .. }: &Inst) {
-        let rate = |this: &mut Self, position: usize| {
-            let tangent = this.tangent_or_zeros(args[position]);
-            this.w.stop_gradient(tangent)
-        };
-        let varies = |position: usize| self.tangents.contains_key(&args[position]);
-        let (zeros, change, step) = match op {
-            Op::Binary(Mul | Scale) if varies(0) && varies(1) => {
-                let [da, db] = [0, 1].map(|position| rate(self, position));
-                (&outs[..], self.w.binary(Scale, da, db), NUDGE)
-            }
-            Op::Binary(Pow) if varies(0) => {
-                let (da, power) = (rate(self, 0), self.w.stop_gradient(args[1]));
-                (&[args[0], outs[0]][..], self.w.binary(Pow, da, power), NUDGE)
-            }
-            Op::Unary(Cos) => {
-                let da = rate(self, 0);
-                (&args[..], self.w.binary(Mul, da, da), -0.5 * NUDGE)
-            }
-            Op::Binary(Atan2) => {
-                let rates = [0, 1].map(|position| rate(self, position));
-                let [da, db] = rates.map(|x| self.w.unary(Abs, x));
-                (&args[..], self.w.binary(Add, da, db), f64::INFINITY)
-            }
-            _ => return,
-        };
-        let (tangent, w) = (self.tangents[&outs[0]], &mut self.w);
-        let change = w.with_number(Scale, change, step);
-        let change = zeros.iter().fold(change, |change, &x| {
-            let is_zero = w.with_number(Equal, x, 0.0);
-            w.only_where(is_zero, change)
-        });
-        self.tangents.insert(outs[0], w.binary(Add, tangent, change));
-    }
-
-    /// Follows a root's square, which has no kink, as the root is scaled and masked.
-    fn note_square(&mut self, Inst { op, args, outs, .. }: &Inst) {
-        let numbers = match op {
-            Op::Unary(Sqrt) => {
-                self.squares.insert(outs[0], args[0]);
-                return;
-            }
-            Op::Binary(Mul | Div) | Op::Reshape | Op::Slice(_) | Op::Window { .. } => 0,
-            Op::Select => 1,
-            _ => return,
-        };
-        if args[numbers..].iter().all(|x| self.squares.contains_key(x) || !self.is_active(*x)) {
-            let (mut args, square) = (args.clone(), self.w.like(outs[0]));
-            for x in &mut args[numbers..] {
-                *x = self.squares.get(x).copied().unwrap_or_else(|| {
-                    let x = self.w.cast(*x, DType::Float);
-                    self.w.binary(Mul, x, x)
-                });
-            }
-            self.restate(square, op.clone(), &args);
-            self.squares.insert(outs[0], square);
-        }
     }
 }

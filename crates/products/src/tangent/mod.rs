@@ -7,7 +7,10 @@ mod activity;
 mod arrays;
 mod extremes;
 mod kinks;
+mod leanings;
+mod loops;
 mod messages;
+mod roots;
 mod solvers;
 
 use crate::unfolded::{Unfolded, line};
@@ -17,7 +20,7 @@ use activity::Activity;
 use ebbtide_ir::elementwise::Writer as _;
 use ebbtide_ir::*;
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,21 +64,26 @@ pub fn tangent(
     for Reference { tolerance, .. } in job.program.reference.iter_mut() {
         tolerance.misfit = tolerance.gradient;
     }
+    let frame = if let Blocks::Whole(whole) = &program.blocks { Some(&whole.frame) } else { None };
     for ranks in job.divisions() {
-        let activity = &Activity::new(ranks, along)?;
+        let activity = &Activity::new(ranks, along, *purpose == Purpose::Hessian)?;
         let minds_kinks = *purpose == Purpose::Hessian && kinks::may_occur(ranks, activity);
         let verdicts =
             ranks.par_iter_mut().enumerate().map(|(rank, RankProgram { tables, main })| {
                 activity.widen(&mut tables.bounds);
-                let (tangents, literals, squares, solvers) = Default::default();
+                let (tangents, leanings, sides, literals, squares, solvers) = Default::default();
                 let w = Writer::new(tables);
                 *main = Forward {
                     w,
                     rank,
                     activity,
                     purpose,
+                    frame,
                     minds_kinks,
+                    roots: roots::unguarded(main),
                     tangents,
+                    leanings,
+                    sides,
                     literals,
                     squares,
                     solvers,
@@ -95,9 +103,15 @@ struct Forward<'a> {
     rank: usize,
     activity: &'a Activity,
     purpose: &'a Purpose,
+    frame: Option<&'a Frame>,
     minds_kinks: bool,
     /// Each has its value's shape. One that is absent is zero, or is of no use.
     tangents: FxHashMap<Value, Value>,
+    /// Those of all that array operations have made, if kinks are minded. `None` is zero.
+    leanings: FxHashMap<Value, Option<Value>>,
+    /// What some values are just past a sign's step, each with how much further that is followed.
+    sides: FxHashMap<Value, (Value, usize)>,
+    roots: FxHashSet<Value>,
     /// The constants that one number fills.
     literals: FxHashMap<Value, f64>,
     /// Those of roots, found without taking the root.
@@ -135,7 +149,8 @@ impl Forward<'_> {
         }
         self.nested(params, |this| {
             block.insts.iter().try_for_each(|inst| this.inst(inst))?;
-            let tangents = wanted.iter().map(|&result| this.tangent_or_zeros(result));
+            this.count_roots(block);
+            let tangents = wanted.iter().map(|&result| this.outgoing(result));
             Ok(block.results.iter().copied().chain(tangents).collect())
         })
     }
@@ -226,29 +241,6 @@ impl Forward<'_> {
             .map(|branch| self.with_tangents(branch, &[], &picked(&branch.results, &slots)));
         let op = Op::When { then: then?.into(), otherwise: otherwise?.into() };
         self.define_with_tangents(&inst.outs, &slots, op, &inst.args);
-        Ok(())
-    }
-
-    fn looped(&mut self, inst: &Inst, body: &Block) -> Result<(), Error> {
-        let lead = body.params.len() - inst.outs.len();
-        // No reverse pass will tell of a solver that began at its answer.
-        if let (Op::Repeat { .. }, Purpose::Jacobian(_)) = (&inst.op, self.purpose)
-            && ebbtide_adjoint::tests_state(body, |value| self.is_active(value))
-        {
-            let is_idle = self.w.unary(Unary::Not, inst.args[0]);
-            self.w.push(Op::CountKinks, &[is_idle, inst.args[0]], None);
-        }
-        let slots = self.active_slots(&body.params[lead..]);
-        let [firsts, state, nexts] = [&inst.args[lead..], &body.params[lead..], &body.results[1..]]
-            .map(|x| picked(x, &slots));
-        let firsts = Vec::from_iter(firsts.into_iter().map(|first| self.tangent_or_zeros(first)));
-        let body = self.with_tangents(body, &state, &nexts)?.into();
-        let op = match inst.op {
-            Op::TimeLoop { steps, stride, .. } => Op::TimeLoop { steps, stride, body },
-            Op::Repeat { most, .. } => Op::Repeat { most, body },
-            _ => unreachable!("it is a loop"),
-        };
-        self.define_with_tangents(&inst.outs, &slots, op, &[&inst.args[..], &firsts].concat());
         Ok(())
     }
 

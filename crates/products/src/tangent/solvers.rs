@@ -82,6 +82,7 @@ impl Forward<'_> {
             Role::Test | Role::Series => {
                 for (&arg, &out) in args.iter().zip(outs) {
                     self.tangents.extend(self.tangent(arg).map(|tangent| (out, tangent)));
+                    self.leanings.extend(self.leanings.get(&arg).map(|&leaning| (out, leaning)));
                 }
                 // No reverse pass will make the test.
                 if is_needed && matches!(self.purpose, Purpose::Jacobian(_)) {
@@ -115,7 +116,7 @@ impl Forward<'_> {
         let Residual { mut solver, unknown, start } =
             self.solvers.residuals.remove(&inst.args[0]).ok_or(Error::CustomRule(site.clone()))?;
         let insts = self.w.insts[start..self.w.insts.len() - 1].to_vec();
-        let right = self.tangent_or_zeros(inst.args[1]);
+        let right = self.outgoing(inst.args[1]);
         let residual = Block { params: vec![inst.args[0], unknown], insts, results: vec![right] };
 
         let steps = solver.op.blocks_mut().next().expect("it is a function");
@@ -170,7 +171,7 @@ impl Forward<'_> {
                 }
                 this.w.define(&outs, series.op.clone(), &params[1..]);
             }
-            let nexts = body.results[1 + counts..].iter().map(|&next| this.tangent_or_zeros(next));
+            let nexts = body.results[1 + counts..].iter().map(|&next| this.outgoing(next));
             Ok(body.results[..=counts].iter().copied().chain(nexts).collect())
         })?;
 

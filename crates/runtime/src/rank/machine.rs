@@ -291,7 +291,12 @@ impl Machine {
                     self.ledger.kinks +=
                         slots[args[0]].iter().filter(|&&x| x != 0.0).count() as u64;
                     if let Some(&turns) = args.get(1) {
-                        self.ledger.loops.entry(site.line).or_default().note(slots[turns][0]);
+                        let settling = args.get(2).map_or(0.0, |&found| slots[found][0]);
+                        self.ledger
+                            .loops
+                            .entry(site.line)
+                            .or_default()
+                            .note(slots[turns][0], settling);
                     }
                 }
             }

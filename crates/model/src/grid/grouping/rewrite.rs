@@ -192,7 +192,11 @@ impl Writer<'_> {
         if self.geometry(|geometry| Reach::TILE.contains(geometry.extent(value))) {
             counts &= self.owned;
         }
-        select(counts, self.field(value), 1.0)
+        let field = select(counts, self.field(value), 1.0);
+        // The halo's values are needed, but its kinks are its owners'.
+        let (corner, frame) = ([-(self.plan.halo as isize); 2], self.wide.padded_shape());
+        let own = full(&self.wide.tile_shape(), true).window(&corner, &frame);
+        trace::at_site_with(ebbtide_ir::AS_OWN_KINKS, || emit(Op::Select, &[own, field, field]))
     }
 
     fn before_exchange(&self, field: Traced) -> Traced {

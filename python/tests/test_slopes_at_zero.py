@@ -1,0 +1,174 @@
+"""Powers, roots, signs and limiters at zero have their true derivatives, or fail by their line."""
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+
+@pytest.fixture
+def linearize(cluster):
+    def run(model, x, **options):
+        defaults = {"cluster": cluster, "threads": 2, "progress": False, "interpret": True}
+        return eb.linearize(model, {"x": x}, wrt="x", **defaults | {"ranks": 1} | options)
+
+    return run
+
+
+def of(function):
+    return lambda comm, inputs: eb.add_misfit(function(inputs["x"][...]))
+
+
+def slopes(lin):
+    return lin.vjp({"misfit": 1})["x"].values
+
+
+WAYS = {
+    "a plain sum": lambda comm, x: x.sum(),
+    "an exact sum": lambda comm, x: comm.sum(x),
+    "the state": lambda comm, x: eb.time_loop(lambda x, n: x, x, 2).sum(),
+    "a branch": lambda comm, x: eb.when(x[1] >= 0, x.sum, x.min),
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("power", [16, 40])
+def test_a_high_power_of_zero_adds_no_curvature(linearize, power, way):
+    def model(comm, inputs):
+        eb.add_misfit(WAYS[way](comm, inputs["x"][...] ** power) ** (1 / power))
+
+    x, v = np.array([0, 1e-3, 0.9e-3, 0.5e-3]), np.array([1, 1, -1, 0.5])
+    size, lin = np.linalg.norm(x, power), linearize(model, x)
+    first = (x / size) ** (power - 1)
+    wanted = (power - 1) / size * ((x / size) ** (power - 2) * v - first * (first @ v))
+    for length in 1e-12, 1, 1e12:
+        np.testing.assert_allclose(lin.hvp({"x": length * v})["x"], length * wanted, 1e-9)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_zero_that_moves_slowly_is_known_for_one_further_on(linearize, way):
+    def model(last):
+        return lambda comm, given: eb.add_misfit(last(WAYS[way](comm, given["x"][...] ** 2)))
+
+    clipped = linearize(model(lambda x: 1e30 * np.maximum(1e-30 * x, 0)), np.zeros(2))
+    np.testing.assert_allclose(clipped.hvp({"x": [1, -3]})["x"], [2, -6])
+    with pytest.raises(eb.RunError, match="a root of 0"):
+        linearize(model(lambda x: np.cos(np.sqrt(x))), np.zeros(2)).hvp({"x": 1})
+
+
+LIMITED = {
+    "clipped": lambda x: np.sign(x) * np.minimum(abs(x), 1),
+    "from another value": lambda x: abs(x) * -np.sign(-2 * x),
+    "minmod": lambda x: (np.sign(x) + np.sign(2 * x)) / 2 * np.minimum(abs(x), abs(2 * x)),
+    "weighted": lambda x: np.exp(x) * np.sign(x) * abs(x) / np.exp(x),
+    "two signs": lambda x: np.sign(x) * np.sign(x) * x,
+}
+
+
+@pytest.mark.parametrize("form", LIMITED)
+def test_a_sign_takes_the_side_of_the_direction(linearize, form):
+    lin = linearize(of(lambda x: LIMITED[form](x) ** 2), np.array([0, 0, 0.5]))
+    np.testing.assert_allclose(lin.hvp({"x": [1, -1, 1]})["x"], [2, -2, 2])
+
+
+def test_a_sign_that_is_added_keeps_its_value(linearize):
+    lin = linearize(of(lambda x: (1 + x - np.sign(x)) ** 3), 0.0)
+    assert lin.hvp({"x": 1})["x"] == 6
+
+
+SQUARES = {
+    "a wave speed": lambda h: np.sqrt(9.8 * h) ** 2 / 9.8,
+    "scaled": lambda h: (np.sqrt(h) / 2) ** 2 * 4,
+    "weighted": lambda h: (1 + h) * np.sqrt(h) * np.sqrt(h) - h * h,
+    "two waves": lambda h: (np.sqrt(h) + 1) * (np.sqrt(h) - 1),
+}
+HIDDEN = {
+    "two roots": lambda h: np.sqrt(h) * np.sqrt(4 * h) / 2,
+    "a cube": lambda h: np.cbrt(h) ** 3,
+    "a fifth power": lambda h: (h**0.2) ** 5,
+    "moved": lambda h: np.sqrt(h)[::-1] * np.sqrt(h[::-1]),
+}
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("form", SQUARES)
+def test_the_square_of_a_root_has_its_slope_at_zero(linearize, form, interpret):
+    lin = linearize(of(SQUARES[form]), np.array([0.0, 4]), interpret=interpret)
+    np.testing.assert_allclose(slopes(lin), 1)
+    if form in ("a wave speed", "scaled"):
+        assert lin.jvp({"x": 1})["misfit"] == pytest.approx(2)
+    else:
+        with pytest.raises(eb.RunError, match="not finite"):
+            lin.jvp({"x": 1})
+
+
+@pytest.mark.parametrize("form", HIDDEN)
+def test_other_roots_of_zero_hide_no_slope(linearize, form):
+    lin = linearize(of(HIDDEN[form]), np.array([0.0, 4]))
+    for product in lambda: slopes(lin), lambda: lin.jvp({"x": 1}):
+        with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
+            product()
+    dry = linearize(of(lambda h: HIDDEN[form](np.maximum(h, 0))), np.array([-1.0, 4]))
+    np.testing.assert_allclose(slopes(dry), [0, 1])
+
+
+@pytest.mark.parametrize(
+    "flat",
+    [
+        lambda u: u * np.sqrt(u**2),
+        lambda h: h * np.sqrt(h),
+        lambda h: np.sqrt(h) ** 3,
+        lambda h: np.sqrt(h) ** 5,
+        lambda h: (h * np.sqrt(h)) ** 2,
+        lambda h: (h * np.sqrt(h))[::-1] ** 2,
+        lambda u: (u * np.sqrt(u + 1)).sum() ** 2,
+        lambda u: np.hypot(u, 2 * u) * np.sqrt(u * u),
+    ],
+)
+def test_a_root_that_is_outweighed_keeps_its_slope_of_zero(linearize, flat):
+    lin = linearize(of(flat), np.zeros(2))
+    assert not slopes(lin).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state hides the root")
+def test_a_root_of_zero_may_be_squared_in_a_later_step(linearize):
+    lin = linearize(of(lambda h: eb.time_loop(lambda c, n: np.sqrt(h + c), 0.0, 1) ** 2), 0.0)
+    assert slopes(lin) == 1
+
+
+LIMITERS = {
+    "van Leer": lambda r: (r + abs(r)) / (1 + abs(r)),
+    "its right half": lambda r: 2 * r / (1 + r),
+    "clipped": lambda r: 2 * np.maximum(r, 0) / (np.maximum(r, 0) + 1),
+}
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("form", LIMITERS)
+def test_a_limiter_has_its_slopes_at_a_steep_front(linearize, form, interpret):
+    ahead = np.array([0.5, 1e-79, 1e-81, 1e-160, 1e-300])
+    model = of(lambda x: LIMITERS[form](x[0] / x[1]) * x[1])
+    lin = linearize(model, np.stack([np.ones(5), ahead]), interpret=interpret)
+    wanted = 2 * np.stack([ahead**2, np.ones(5)]) / (1 + ahead) ** 2
+    np.testing.assert_allclose(slopes(lin), wanted, atol=1e-15)
+
+
+@pytest.mark.parametrize(("every", "plain_ranks"), [(1, True), (2, True), (None, False)])
+def test_each_kink_is_counted_once_in_any_product(linearize, every, plain_ranks):
+    u = np.ones((12, 12))
+    u[5, 5] = u[6, 6] = u[0, 0] = 0
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, u.shape, exchange_every=every)
+        start = grid.read(inputs["x"])
+        is_inside = grid.at(grid.exchange(1 + 0 * start), y=-1) > 0
+
+        def step(u, n):
+            padded = grid.exchange(u)
+            around = sum(grid.at(padded, x=k) + grid.at(padded, y=k) for k in (-1, 1))
+            return u * (1 - np.where(is_inside, 0.01 * np.sqrt(u**2), 0) + 0.01 * around)
+
+        eb.add_misfit(eb.time_loop(step, start, 4))
+
+    lin = linearize(model, u, ranks=4, plain_ranks=plain_ranks)
+    assert lin.vjp({"misfit": 1}).result.kinks == lin.jvp({"x": 1}).result.kinks == 8

@@ -1,0 +1,132 @@
+"""A loop that starts near its answer fails a derivative. Other loops keep theirs."""
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*never took a turn")
+ROUGH = r"test_warm_loops\.py:\d+ starts so near its answer.*`fixed_point`.*`stop_gradient`"
+
+
+@pytest.fixture
+def products(cluster):
+    """The slope of `function(comm, k)` at 0.5 in each way, and its curvature."""
+
+    def run(function, ranks=1):
+        def model(comm, inputs):
+            eb.add_misfit(function(comm, eb.Grid(comm, (1, 2)).read(inputs["k"])) / 2)
+
+        options = {"cluster": cluster, "threads": 2, "progress": False, "interpret": True}
+        lin = eb.linearize(model, {"k": np.full((1, 2), 0.5)}, wrt="k", ranks=ranks, **options)
+        return (
+            lambda: float(lin.vjp({"misfit": 1})["k"].sum()),
+            lambda: lin.jvp({"k": 1})["misfit"],
+            lambda: float(lin.hvp({"k": 1})["k"].sum()),
+        )
+
+    return run
+
+
+def relaxed(k):
+    return lambda h: h + 0.2 * (1 - k * h)
+
+
+def until(is_far):
+    return lambda comm, k, h: eb.while_loop(
+        lambda h: is_far(comm, 1 - k * h), relaxed(k), h, most=400
+    )
+
+
+def with_its_change(comm, k, h):
+    def turn(state):
+        h = relaxed(k)(state[0])
+        return h, comm.sum(abs(h - state[0]))
+
+    return eb.while_loop(lambda state: state[1] > 1e-10, turn, (h, 1.0), most=400)[0]
+
+
+def in_each_step(comm, k, h):
+    return eb.time_loop(lambda h, n: LOOPS["a norm"](comm, k, h), h, 3)
+
+
+LOOPS = {
+    "a norm": until(lambda comm, r: np.sqrt(comm.sum(r**2)) > 5e-10),
+    "the greatest": until(lambda comm, r: comm.allreduce(abs(r).max(), eb.MAX) > 5e-10),
+    "any cell": until(lambda comm, r: comm.sum(abs(r) > 5e-10) > 0),
+    "a change in the state": with_its_change,
+    "in each step": in_each_step,
+}
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("loop", LOOPS)
+def test_only_a_cold_start_has_derivatives(products, loop, ranks):
+    def level(start):
+        return products(lambda comm, k: LOOPS[loop](comm, k, start * eb.ones(k.shape)), ranks)
+
+    assert [product() for product in level(1.0)] == pytest.approx([-4, -4, 16], rel=1e-5)
+    for product in *level(2 + 1e-8), *level(2.0):
+        with pytest.raises(eb.RunError, match=ROUGH):
+            product()
+
+
+def heron(k, start):
+    return eb.while_loop(
+        lambda x: abs(x * x - k).max() > 1e-10, lambda x: (x + k / x) / 2, start, most=20
+    )
+
+
+def substeps(goes_on):
+    def decay(comm, k):
+        def turn(state):
+            u, t = state
+            dt = np.minimum(0.3 / abs(u).max(), 1 - t)
+            return u - 1e-9 * dt * k, t + dt
+
+        return eb.while_loop(lambda s: goes_on(s[1]), turn, (eb.ones(k.shape), 0.0), most=9)[0]
+
+    return decay, -1e-9
+
+
+def after_a_cold_call(comm, k):
+    return in_each_step(comm, k, in_each_step(comm, k, eb.ones(k.shape)))
+
+
+def meant(comm, k):
+    loop = until(lambda comm, r: abs(eb.stop_gradient(r)).max() > 5e-10)
+    return loop(comm, k, 4 * k)
+
+
+def damped(is_due):
+    return lambda comm, k: eb.while_loop(is_due, lambda x: x - x * x / 9, 3 * k, most=9), 3
+
+
+def below(limit):
+    return damped(lambda x: (x * x).max() > limit)[0]
+
+
+RIGHT = {
+    "one turn of Newton's": (lambda comm, k: heron(k, 0.5**0.5 + 1e-8 + 0 * k), 0.5**0.5),
+    "steps up to a time": substeps(lambda t: t < 1),
+    "steps that nearly reach one": substeps(lambda t: abs(1 - t) > 1e-12),
+    "a start that brings its slope": (after_a_cold_call, -4),
+    "nothing to adjust": damped(lambda x: (x < 0).any()),
+    "nothing to limit": damped(lambda x: abs(x).max() > 5),
+    "a limit from the inputs": (lambda comm, k: below(9 * k.max())(comm, k), 3),
+    "turns that are meant": (meant, 4),
+}
+
+
+@pytest.mark.parametrize("case", RIGHT)
+def test_other_loops_keep_their_slopes(products, case):
+    function, slope = RIGHT[case]
+    assert [product() for product in products(function)[:2]] == pytest.approx([slope] * 2, 1e-6, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one sound call excuses its line")
+def test_a_warm_call_is_not_excused_by_a_cold_one(products):
+    def levels(comm, k):
+        return sum(LOOPS["a norm"](comm, k, start + 0 * k) for start in (1, 2)) / 2
+
+    assert products(levels)[0]() == pytest.approx(-4)
