@@ -71,3 +71,4 @@ Neither victim led the controllers, which would add about 0.2. The worst of all 
 
 With the halos' checksum switched off, the lowest bit of every number in one block's kept halos was flipped. The simulation's gradient still had the expected bits, on two seeds, and the reason was not found.
 Its model may damp such errors, which would make its comparison of bits on blocks weaker than it looks.
+[It did](bugs/kept-halos-were-never-checked.md).

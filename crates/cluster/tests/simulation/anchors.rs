@@ -7,7 +7,6 @@ use crate::users::{Plan, User};
 use crate::world::{machine_at, now, tell};
 use crate::{blocks, chance};
 use ebbtide_protocol::{JobId, Stage, Status};
-use ebbtide_runtime::{Machines, prepare_on};
 use std::time::Duration;
 
 /// Steps and snapshots. A checkpoint costs about six steps here, so only the first can afford its anchors.
@@ -67,11 +66,16 @@ fn anchors_that_are_damaged_in_every_copy_cost_only_time() {
 fn a_damaged_halo_is_never_used() {
     let job = Reversal::submit(BRIEF);
     job.storm.world.network.shared().workers.are_caches_sound = true;
-    let job = job.turned();
+    let mut job = job.turned();
     let caches = job.storm.world.network.shared().workers.caches.clone();
-    // The lowest bit of every number, which no check of a model would notice.
-    caches[chance::below(caches.len())].bytes().iter_mut().step_by(8).for_each(|byte| *byte ^= 1);
+    // The highest bit of every fraction. No check of the model notices it, and no rounding erases it.
+    let cache = &caches[chance::below(caches.len())];
+    cache.bytes().iter_mut().skip(6).step_by(8).for_each(|byte| *byte ^= 8);
+    let status = until(&mut job.storm, &job.user, job.job, |status| {
+        status.recoveries > 0 || status.stage.is_final()
+    });
     assert_eq!(job.finish().0.recoveries, 1);
+    assert!(format!("{status:?}").contains("halo"), "{status:?}");
 }
 
 fn blocks_resume_with_no_old_halos_to_clear() {
@@ -136,13 +140,7 @@ impl Reversal {
         storm.pass(Duration::from_secs(10));
         let (mut work, program) = blocks::work_and_program(Plan::Wait, 6, steps);
         (work.spec.layout.machines, work.spec.layout.ranks_per_process) = (Some(3), None);
-        let options = &mut work.spec.options;
-        while let plan = prepare_on(&program, options, &Machines::alike(3, 2)).unwrap().plan
-            && plan.snapshots > snapshots
-        {
-            let less = plan.rank_bytes * (plan.snapshots - snapshots) / plan.snapshots / 20;
-            options.rank_bytes = Some(plan.rank_bytes - less.max(1));
-        }
+        blocks::cramp(&mut work, &program, snapshots);
         let (checksum, submitter) = (work.expected.clone().unwrap(), user.clone());
         let job = storm.complete("a submission", async move { submitter.submit(&work).await });
         Self { storm, user, job, checksum, steps }

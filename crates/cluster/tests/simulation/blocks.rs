@@ -1,10 +1,10 @@
 //! Other scenes again, with a grid model that runs on several blocks.
 
-use crate::users::{Plan, Work, work_of};
+use crate::users::{IS_CRAMPED, Plan, Work, work_of};
 use crate::{chance, faults, speeds};
 use ebbtide_ir::Program;
 use ebbtide_model::*;
-use ebbtide_runtime::{Goal, Options};
+use ebbtide_runtime::{Goal, Machines, Options, prepare_on};
 use std::cell::Cell;
 use std::sync::Arc;
 
@@ -28,7 +28,22 @@ fn on_blocks(scene: fn()) {
 
 /// The interpreter gives the expected bits, on the whole grid.
 pub fn work(plan: Plan, ranks: usize, steps: u64) -> Work {
-    work_and_program(plan, ranks, steps).0
+    let (mut work, program) = work_and_program(plan, ranks, steps);
+    if IS_CRAMPED.get() {
+        cramp(&mut work, &program, (steps / 2).max(20));
+    }
+    work
+}
+
+/// Leaves it room for so many snapshots. It then repeats steps, and reads the halos that it has kept.
+pub fn cramp(work: &mut Work, program: &Program, snapshots: u64) {
+    let options = &mut work.spec.options;
+    while let plan = prepare_on(program, options, &Machines::alike(3, 2)).unwrap().plan
+        && plan.snapshots > snapshots
+    {
+        let less = plan.rank_bytes * (plan.snapshots - snapshots) / plan.snapshots / 20;
+        options.rank_bytes = Some(plan.rank_bytes - less.max(1));
+    }
 }
 
 pub fn work_and_program(plan: Plan, ranks: usize, steps: u64) -> (Work, Program) {

@@ -217,6 +217,7 @@ fn ranks_follow_the_machines_speeds() {
 #[test]
 fn the_promises_hold_with_payloads_and_snapshots_on_disk() {
     assert_all_pass(STORM, CRAMPED..CRAMPED + 50);
+    assert_all_pass(blocks::SCENES[0].0, CRAMPED..CRAMPED + 20);
 }
 
 #[test]
