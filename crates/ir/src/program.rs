@@ -22,6 +22,32 @@ pub struct Site {
     pub later: u8,
     /// In sweeps, whether it came from inside a function with a custom rule.
     pub in_custom: bool,
+    /// If the compiler has laid its array out anew, an index into [`Tables::sections`].
+    #[serde(default)]
+    pub section: Option<u32>,
+}
+
+/// Where an array of the compiler's lies in one of the model's, so that a failure can name its cell.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Section {
+    pub whole: Arc<[usize]>,
+    pub corner: Vec<usize>,
+    /// The model's axis for each of its own. The others have one element.
+    pub axes: [Option<usize>; 3],
+}
+
+impl Section {
+    /// The model's index, unless an array of this shape is another one than the section.
+    pub fn locate(&self, index: &[usize], shape: &[usize]) -> Option<Vec<usize>> {
+        (*shape == self.axes.map(|axis| axis.map_or(1, |axis| self.whole[axis]))).then(|| {
+            let mut cell = self.corner.clone();
+            self.axes
+                .iter()
+                .zip(index)
+                .for_each(|(axis, &at)| axis.iter().for_each(|&x| cell[x] = at));
+            cell
+        })
+    }
 }
 
 impl Site {
@@ -59,6 +85,8 @@ pub struct Tables {
     /// its messages together, and the most that it receives. The run holds it to that.
     #[serde(default)]
     pub bounds: BTreeMap<Context, u64>,
+    #[serde(default)]
+    pub sections: Vec<Section>,
 }
 
 impl Tables {

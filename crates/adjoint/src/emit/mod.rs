@@ -67,8 +67,9 @@ pub struct Emitter {
 
 impl Emitter {
     /// It begins with none of the rank's values.
-    pub fn new(Tables { sites, bounds, .. }: &Tables) -> Self {
-        let tables = Tables { types: Vec::new(), sites: sites.clone(), bounds: bounds.clone() };
+    pub fn new(Tables { sites, bounds, sections, .. }: &Tables) -> Self {
+        let (sites, bounds, sections) = (sites.clone(), bounds.clone(), sections.clone());
+        let tables = Tables { types: Vec::new(), sites, bounds, sections };
         Self { tables, site: Site::default(), facts: Vec::new(), scopes: Vec::new() }
     }
 

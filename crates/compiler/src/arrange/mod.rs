@@ -12,7 +12,7 @@ mod places;
 use crate::axes::Alignment;
 use crate::known::Known;
 use crate::writer::Writer;
-use ebbtide_ir::{Block, Inst, Op, RankProgram, Value};
+use ebbtide_ir::{Block, Inst, Op, RankProgram, Section, Value};
 use parts::Parts;
 use places::{Layout, Places};
 use rustc_hash::FxHashMap;
@@ -20,8 +20,8 @@ use rustc_hash::FxHashMap;
 pub fn arrange(RankProgram { tables, main }: &mut RankProgram) {
     let known = Known::of(main, tables);
     if let Some(places) = Places::choose(main, tables, &known) {
-        let (w, arranged) = (Writer::new(tables), FxHashMap::default());
-        Arranger { w, known, places, arranged }.block(main, &[]);
+        let (w, (arranged, sections)) = (Writer::new(tables), Default::default());
+        Arranger { w, known, places, arranged, sections }.block(main, &[]);
     }
 }
 
@@ -31,6 +31,8 @@ struct Arranger<'a> {
     places: Places,
     /// The values that now exist only in parts. The others keep their names.
     arranged: FxHashMap<Value, Parts>,
+    /// The place of each in the tables.
+    sections: FxHashMap<Section, u32>,
 }
 
 impl Arranger<'_> {

@@ -50,6 +50,11 @@ impl Arranger<'_> {
         let own = own_layout(&ty, dims);
         let part_type = Parts::part_type(&own, &ty);
         let parts = Parts::new(&own, &ty, |position| {
+            let section = self.sections.entry(Parts::section(&own, &ty, position));
+            w.site.section = Some(*section.or_insert_with_key(|section| {
+                w.tables.sections.push(section.clone());
+                w.tables.sections.len() as u32 - 1
+            }));
             let mut at = vec![0; alignment.dims];
             dims.iter().zip(position).for_each(|(&dim, &p)| at[dim] = p);
             match along {

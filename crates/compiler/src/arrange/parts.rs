@@ -2,7 +2,7 @@
 
 use super::places::{Layout, Place, axes_in};
 use crate::writer::{Writer, whole};
-use ebbtide_ir::{Op, Span, Type, Value};
+use ebbtide_ir::{Op, Section, Span, Type, Value};
 
 #[derive(Clone)]
 pub struct Parts {
@@ -31,6 +31,11 @@ pub fn in_order<T: Copy>(layout: &Layout, items: &[T], missing: T) -> [T; 3] {
 impl Parts {
     pub fn part_type(layout: &Layout, ty: &Type) -> Type {
         Type { shape: in_order(layout, &ty.shape, 1).into(), ..*ty }
+    }
+
+    pub fn section(layout: &Layout, ty: &Type, position: &[usize]) -> Section {
+        let axes = in_order(layout, &Vec::from_iter((0..layout.len()).map(Some)), None);
+        Section { whole: ty.shape.clone(), corner: position.to_vec(), axes }
     }
 
     /// Parts with these arrays.

@@ -68,6 +68,8 @@ impl<'a> Job<'a> {
     }
 
     fn verify_together(self, some: &[(usize, &'a RankProgram)]) -> Result<(), VerifyError> {
+        let is_as_traced = some.iter().all(|(_, code)| code.tables.sections.is_empty());
+        require!(is_as_traced, Malformed, "only the compiler makes sections");
         let ranks = self.ranks;
         let allowed = (1..=MAX_RANKS).contains(&ranks);
         require!(allowed, Limit, "a job has from 1 to {MAX_RANKS} ranks, not {ranks}");

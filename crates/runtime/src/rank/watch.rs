@@ -196,8 +196,14 @@ impl Machine {
                 format!(" in cell {} of an array of shape {}", ShapeText(&index), ShapeText(shape))
             }
         };
-        let local =
-            |out, cell| in_cell(&self.tables[out].shape, unravel(cell, &self.tables[out].shape));
+        let local = |maker: &Inst, cell| {
+            let shape = &self.tables[maker.outs[0]].shape;
+            let Some(section) = maker.site.section else {
+                return Some(in_cell(shape, unravel(cell, shape)));
+            };
+            let section = self.tables.sections.get(section as usize)?;
+            Some(in_cell(&section.whole, section.locate(&unravel(cell, shape), shape)?))
+        };
         let whose = if self.moment().is_reverse() { "the derivative" } else { "the model" };
         match &inst.op {
             Op::Read { input, selection } => {
@@ -209,10 +215,10 @@ impl Machine {
                 Some((format!("the input `{input}` gave {value}{cell}"), inst.site))
             }
             Op::Fused(call) if 3 * peak_bytes(&call.body, &self.tables) > MOST_TRACE_BYTES => {
-                Some((
-                    format!("{whose} gave {value}{}, at or near this line", local(out, cell)),
-                    inst.site,
-                ))
+                let result = call.body.results[inst.outs.iter().position(|&x| x == out)?];
+                let maker = call.body.insts.iter().find(|inst| inst.outs == [result]);
+                let cell = maker.and_then(|maker| local(maker, cell)).unwrap_or_default();
+                Some((format!("{whose} gave {value}{cell}, at or near this line"), inst.site))
             }
             op => {
                 let alone = Block {
@@ -222,7 +228,8 @@ impl Machine {
                 };
                 let block = op.blocks().next().unwrap_or(&alone);
                 let birth = trace(block, args, &self.tables, |nth, cell| !old.has(nth, cell))?;
-                let (name, cell) = (birth.inst.op.name(), local(birth.inst.outs[0], birth.cell));
+                let (name, cell) =
+                    (birth.inst.op.name(), local(birth.inst, birth.cell).unwrap_or_default());
                 Some((format!("`{name}` in {whose} gave {}{cell}", birth.value), birth.inst.site))
             }
         }
