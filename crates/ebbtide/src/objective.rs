@@ -3,7 +3,7 @@
 use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Options, Outcome, Problem, Program, Result, Tensor, Watch};
 use ebbtide_client::{Given, Memo, Traffic};
-use ebbtide_ir::{Block, RankProgram};
+use ebbtide_ir::{Block, RankProgram, Reference, WholeGrid};
 use ebbtide_protocol::{Upload, stored};
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ pub struct Objective {
     pub(crate) problem: Problem,
     pub(crate) options: Options,
     pub(crate) memo: Memo,
-    /// The ranks' instructions, without their source positions.
+    /// The ranks' programs, without their source positions.
     instructions: Vec<Upload>,
     /// The program as it was given, and what stands for its comparison in the same way.
     given: Arc<Program>,
@@ -25,20 +25,20 @@ impl Objective {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
         let problem = problem.pinned()?;
-        let hash = |mut rank: RankProgram| {
-            forget_lines(&mut rank.main);
-            Upload::of(&stored::naming(&(&rank.tables.types, &rank.main)))
-        };
         let program = problem.program.as_ref();
-        let ranks = (0..program.ranks.len()).into_par_iter().map(|rank| program.rank(rank));
-        let (mut instructions, mut comparison): (Vec<_>, _) =
-            (ranks.map(hash).collect(), Vec::new());
+        let ranks = (0..program.ranks.len()).into_par_iter();
+        let mut instructions: Vec<_> = ranks.map(|rank| hash_of(program.rank(rank), &[])).collect();
         // Blocks give other bits than plain ranks do.
         if let ebbtide_ir::Blocks::Whole(whole) = &program.blocks {
-            instructions.push(hash(whole.program.clone()));
+            let WholeGrid { frame, program } = &**whole;
+            instructions
+                .extend([hash_of(program.clone(), &[]), Upload::of(&stored::naming(frame))]);
         }
+        let mut comparison = Vec::new();
         if let Some(reference) = &program.reference {
-            comparison = reference.ranks.par_iter().cloned().map(hash).collect();
+            let Reference { ranks, own_lines, excused_checks, .. } = reference;
+            comparison = ranks.par_iter().map(|rank| hash_of(rank.clone(), own_lines)).collect();
+            comparison.push(Upload::of(&stored::naming(excused_checks)));
         }
         let (given, memo) = (problem.program.clone(), Memo::default());
         for (name, input) in problem.read_inputs()? {
@@ -156,10 +156,16 @@ impl Objective {
     }
 }
 
-/// Their numbers change with a line that computes nothing, such as one that states a tolerance.
-fn forget_lines(block: &mut Block) {
-    for inst in &mut block.insts {
-        inst.site.line = 0;
-        inst.op.blocks_mut().for_each(forget_lines);
+/// Of all that a job's id covers of a rank but its source positions. Of those it keeps only which are
+/// among the `own_lines`.
+fn hash_of(mut rank: RankProgram, own_lines: &[Arc<str>]) -> Upload {
+    fn forget_lines(block: &mut Block, is_own: &[bool]) {
+        for inst in &mut block.insts {
+            inst.site.line = u32::from(is_own.get(inst.site.line as usize) == Some(&true));
+            inst.op.blocks_mut().for_each(|block| forget_lines(block, is_own));
+        }
     }
+    let is_own = Vec::from_iter(rank.tables.sites.drain(..).map(|site| own_lines.contains(&site)));
+    forget_lines(&mut rank.main, &is_own);
+    Upload::of(&stored::naming(&rank))
 }
