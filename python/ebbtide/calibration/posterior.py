@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from ebbtide.calibration.names import beside, unused
 from ebbtide.calibration.objective import Vector
 from ebbtide.errors import InputError
 from ebbtide.files import save_result
@@ -51,15 +52,17 @@ class Posterior(Summarised):
             raise InputError(f"`n` is {n!r}, but must be an integer, 1 or more")
         noises = np.random.default_rng(seed).standard_normal((n, self._best.size))
         draws = [self._objective._fields(self._best + self._native.draw(x)) for x in noises]
-        return {name: xarray.concat([x[name] for x in draws], "sample") for name in draws[0]}
+        axis = unused("sample", draws[0])
+        return {name: xarray.concat([x[name] for x in draws], axis) for name in draws[0]}
 
     def to_dataset(self) -> "xarray.Dataset":
         """The calibration's own, with the error bars as `std_NAME`, and `eigenvalues`."""
         import xarray
 
         bars = {f"std_{name}": x for name, x in self.std.items()}
-        spectrum = {"eigenvalues": xarray.DataArray(self.eigenvalues, dims="mode")}
-        return as_dataset(self._calibration._arrays() | bars | spectrum, self.provenance)
+        arrays = self._calibration._arrays()
+        spectrum = {"eigenvalues": xarray.DataArray(self.eigenvalues, dims=unused("mode", arrays))}
+        return as_dataset(beside(arrays, bars | spectrum), self.provenance)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""

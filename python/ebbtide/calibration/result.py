@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from ebbtide.calibration.controls import Controls
+from ebbtide.calibration.names import beside, unused
 from ebbtide.calibration.objective import Objective, Vector
 from ebbtide.calibration.posterior import Posterior
 from ebbtide.errors import InputError
@@ -141,8 +142,9 @@ class Calibration:
     def _arrays(self) -> "dict[str, xarray.DataArray]":
         import xarray
 
-        history = {f"history_{name}": x for name, x in self.history.items()}
-        return {"misfit": xarray.DataArray(self.misfit), **self.fields, **history}
+        table = self.history.rename(iteration=unused("iteration", self.fields))
+        history = {f"history_{name}": x for name, x in table.items()}
+        return beside(self.fields, {"misfit": xarray.DataArray(self.misfit), **history})
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes an `.npz`, NetCDF or Zarr file whole. On failure, nothing is left or lost."""
