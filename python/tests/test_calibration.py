@@ -120,7 +120,7 @@ def test_the_prior_is_no_looser_in_a_pond_or_a_channel():
     dataset = Dataset({"x": np.zeros(free.shape)})
     controls = Controls(dataset, {"x": free}, prior_sigma=1, smoothing=4, **settings)
     spread = np.linalg.norm([controls.native.values(z) for z in np.eye(free.sum())], axis=0)
-    assert 0.7 < spread.min() < spread.max() < 1.3
+    np.testing.assert_allclose(spread, 1)
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -132,7 +132,7 @@ def test_the_change_of_variables_has_the_right_gradient(seed):
     controls = Controls(
         Dataset({"x": start}),
         {"x": free},
-        bounds=(start - rng.random(shape), start + rng.random(shape)),
+        bounds=None,
         scale=rng.uniform(0.5, 2, shape),
         prior_mean=rng.normal(size=shape),
         prior_sigma=sigma,
@@ -144,12 +144,16 @@ def test_the_change_of_variables_has_the_right_gradient(seed):
         prior, gradient = controls.cost(z, np.cos(values))
         return prior + np.sin(values).sum(), gradient
 
-    z, way = rng.uniform(*controls.bounds()), rng.normal(size=free.sum())
+    z, way = rng.normal(size=(2, free.sum()))
     slope = (cost(z + 1e-7 * way)[0] - cost(z - 1e-7 * way)[0]) / 2e-7
     assert np.isclose(slope, cost(z)[1] @ way, rtol=1e-5)
-    settings = {"bounds": None, "scale": None, "prior_mean": 0, "prior_sigma": 1, "smoothing": 2}
-    level = Controls(Dataset({"x": np.ones(shape)}), {"x": free}, **settings).native
-    np.testing.assert_allclose(level.values(0 * z), 1)
+
+
+def test_smoothing_leaves_a_level_start_as_it_is_whatever_the_priors_mean(calibrate):
+    settings = {"prior_mean": 0, "prior_sigma": 1, "smoothing": 2}
+    start, later = (calibrate(bay().assign(limit=1.001), iterations=n, **settings) for n in (0, 1))
+    np.testing.assert_allclose(start.fields["x"].values[WET], 1)
+    assert later.history.misfit[0] == start.misfit and not later.stats.failed
 
 
 def test_a_step_on_which_the_model_fails_is_shortened(calibrate):

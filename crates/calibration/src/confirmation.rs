@@ -47,7 +47,7 @@ fn beside(terrain: &Terrain, end: &Point, sign: f64) -> Asking<Option<Point>> {
     for length in STEPS {
         if let Some(near) = terrain.step(end, length, &way)? {
             let [first, last] = [end, &near].map(|point| point.slope(&end.z, &near.z));
-            if (last - first).abs() < 3.0 * (near.cost() - end.cost() - first).abs() {
+            if (last - first).abs() < 3.0 * (near.height() - end.height() - first).abs() {
                 return Ok(Some(near));
             }
         }

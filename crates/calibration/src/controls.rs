@@ -1,11 +1,15 @@
 //! From the search's variables to an input's values: scaling, smoothing, bounds and the prior.
 
 use crate::Smoother;
-use crate::vector::{Vector, dot, each, most, norm, only};
+use crate::contact::Room;
+use crate::variance::{Heed, Probing};
+use crate::vector::{Vector, dot, each, most, norm, times};
 use serde::{Deserialize, Serialize};
 
-/// As a part of the scale: a value that is no further past a bound is on it, but for rounding.
+/// As a part of the scale: a value that is no further from a bound is on it, but for rounding.
 const ROUNDING: f64 = 1e-9;
+/// The same for a smoothed value, as a part of its input's greatest change.
+pub(crate) const TOUCHING: f64 = 1e-5;
 
 /// What a user says of one input. `free` and `wet` cover the whole field, in row-major order, and
 /// the vectors cover its free cells.
@@ -90,19 +94,17 @@ impl Settings {
         }
     }
 
-    fn smoother(&self) -> Result<Smoother, Invalid> {
+    fn lengths(&self) -> Result<Vector, Invalid> {
         let (given, axes) = (&self.smoothing, self.shape.len());
         if ![1, axes].contains(&given.len()) || !given.iter().all(|x| (0.0..=1e6).contains(x)) {
             return Err(Invalid::Smoothing { name: self.name.clone(), given: given.clone(), axes });
         }
-        let lengths = each(axes, |axis| given[axis % given.len()]);
-        Ok(Smoother::new(&self.shape, &self.free, &self.wet, &lengths))
+        Ok(each(axes, |axis| given[axis % given.len()]))
     }
 }
 
-/// The free cells of one input. Variables `z` stand for a raw field, `first + scale * gain * z`, on
-/// which the search's own bounds and the prior act. Within the bounds, the model sees
-/// `mean + sigma * smooth((raw - mean) / sigma)`.
+/// The free cells of one input. The model sees `mean + sigma * gain * smooth(noise)`, within the
+/// bounds, and the prior makes that noise white. For variables `z`, it is `first + z * scale / sigma`.
 ///
 /// With no prior, the start and the scale stand for its mean and its sigma.
 #[derive(Clone, Serialize, Deserialize)]
@@ -117,9 +119,12 @@ pub struct Control {
     /// Smoothing averages variables away. With this gain, those of size 1 still make a change of
     /// size `scale`, and a cell's prior still has the standard deviation `sigma`.
     pub gain: Vector,
-    /// The raw field, and what the model sees, where `z` is zero.
+    /// The noise, and the values, where `z` is zero.
     first: Vector,
     origin: Vector,
+    /// The smoothed start, if that is not the origin. Only rough and huge noise would give it exactly,
+    /// since that would have to undo every detail of the gain.
+    opening: Option<Vector>,
     /// The scale in sigmas, if that differs between cells that are smoothed together.
     in_sigmas: Option<Vector>,
 }
@@ -135,13 +140,25 @@ pub struct Departure {
 
 impl Control {
     pub fn new(settings: Settings) -> Result<Self, Invalid> {
+        Self::heeding(settings, &mut || Ok(()))
+    }
+
+    /// The same, for a caller that may not want to wait for the gain of a large smoothed field.
+    pub fn heeding<E: From<Invalid>>(settings: Settings, heed: Heed<E>) -> Result<Self, E> {
         let count = settings.start.len();
         if count == 0 {
-            return Err(Invalid::NoCells(settings.name));
+            return Err(Invalid::NoCells(settings.name).into());
         }
         let [lower, start, upper] = settings.bounded()?;
         settings.check_sizes()?;
-        let smoother = settings.smoother()?;
+        let (lengths, Settings { shape, free, wet, .. }) = (settings.lengths()?, &settings);
+        let smoother = Smoother::new(shape, free, wet, &lengths);
+        let mut gain = vec![1.0; count];
+        if !smoother.is_identity() {
+            let probing = Probing::spaced(shape, free, &lengths);
+            let variance = probing.variance(|probe, _| smoother.apply(probe), heed)?;
+            gain = each(count, |i| 1.0 / variance[i].sqrt());
+        }
         let Settings { scale, prior_mean, prior_sigma: sigma, .. } = settings;
         let mean = prior_mean.unwrap_or_else(|| start.clone());
         let scale = scale.or_else(|| sigma.clone()).unwrap_or_else(|| {
@@ -151,17 +168,25 @@ impl Control {
                 if typical > 0.0 && typical.is_finite() { typical / 10.0 } else { 1.0 }
             })
         });
-        let gain = smoother.footprint().into_iter().map(f64::sqrt).collect();
-        let (mut first, mut origin, mut in_sigmas) = (start.clone(), start.clone(), None);
+        let away = |i: usize| sigma.as_ref().map_or(0.0, |sigma| (start[i] - mean[i]) / sigma[i]);
+        let (mut first, mut origin, mut in_sigmas) = (each(count, away), start.clone(), None);
+        let mut opening = None;
         if let Some(sigma) = sigma.as_ref().filter(|_| !smoother.is_identity()) {
             let varies = |cells: &Vector| cells.iter().any(|&x| x != cells[0]);
             in_sigmas = Some(each(count, |i| scale[i] / sigma[i])).filter(varies);
-            if varies(sigma) && start != mean {
-                // A departure of many small sigmas would be smoothed into one of many large ones.
-                first = each(count, |i| mean[i].clamp(lower[i], upper[i]));
+            (first, origin) = (vec![0.0; count], mean.clone());
+            // A departure of many small sigmas would be smoothed into one of many large ones.
+            if start != mean && !varies(sigma) {
+                let wanted = smoother.apply(each(count, away));
+                let noise = each(count, |i| away(i) / gain[i]);
+                let found = smoother.apply(noise.clone());
+                let found = each(count, |i| gain[i] * found[i]);
+                // The model may fail further from the mean than its start is.
+                let part = (most(&wanted) / most(&found)).min(1.0);
+                first = times(part, &noise);
+                origin = each(count, |i| mean[i] + sigma[i] * part * found[i]);
+                opening = Some(each(count, |i| mean[i] + sigma[i] * wanted[i]));
             }
-            let departure = smoother.apply(each(count, |i| (first[i] - mean[i]) / sigma[i]));
-            origin = each(count, |i| mean[i] + sigma[i] * departure[i]);
         }
         Ok(Self {
             start,
@@ -174,35 +199,52 @@ impl Control {
             gain,
             first,
             origin,
+            opening,
             in_sigmas,
         })
     }
 
     /// What `z` adds to the values, in units of the scale, if they had no bounds.
     pub fn change(&self, z: &[f64]) -> Vector {
-        let raw = each(z.len(), |i| self.gain[i] * z[i] * self.weight(i));
-        let smooth = self.smoother.apply(raw);
-        each(z.len(), |i| smooth[i] / self.weight(i))
+        let smooth = self.smoother.apply(each(z.len(), |i| z[i] * self.weight(i)));
+        each(z.len(), |i| self.gain[i] * smooth[i] / self.weight(i))
     }
 
     /// The gradient for `z`, from one for the values, if they had no bounds.
     pub fn pull_back(&self, slopes: &[f64]) -> Vector {
-        let scaled = each(slopes.len(), |i| self.scale[i] * slopes[i] / self.weight(i));
+        self.transposed(&each(slopes.len(), |i| self.scale[i] * slopes[i]))
+    }
+
+    /// Of [`Self::change`].
+    fn transposed(&self, slopes: &[f64]) -> Vector {
+        let scaled = each(slopes.len(), |i| self.gain[i] * slopes[i] / self.weight(i));
         let smooth = self.smoother.transposed(scaled);
-        each(slopes.len(), |i| self.gain[i] * smooth[i] * self.weight(i))
+        each(slopes.len(), |i| smooth[i] * self.weight(i))
+    }
+
+    /// Whether its smoothing only slows the search for fine detail, and is no part of the cost.
+    pub(crate) fn hides_detail(&self) -> bool {
+        !self.smoother.is_identity() && self.sigma.is_none()
+    }
+
+    /// Whether it has bounds that are no bounds of single variables.
+    fn may_touch(&self) -> bool {
+        !self.smoother.is_identity() && self.lower.iter().chain(&self.upper).any(|x| x.is_finite())
     }
 
     fn departure(&self, values: &[f64]) -> Departure {
         let gap = |i: usize| (values[i] - self.lower[i]).min(self.upper[i] - values[i]);
         let count = values.len();
+        let change = each(count, |i| values[i] - self.start[i]);
+        let near = if self.smoother.is_identity() { 0.0 } else { TOUCHING * most(&change) };
         Departure {
             first: self.start[0],
-            rms: norm(&each(count, |i| values[i] - self.start[i])) / (count as f64).sqrt(),
-            on_bounds: (0..count).filter(|&i| gap(i) <= ROUNDING * self.scale[i]).count(),
+            rms: norm(&change) / (count as f64).sqrt(),
+            on_bounds: (0..count).filter(|&i| gap(i) <= near.max(ROUNDING * self.scale[i])).count(),
         }
     }
 
-    /// How far the raw field moves for each unit of `z`.
+    /// How far a value moves for each unit of all the `z` round it.
     pub fn unit(&self, cell: usize) -> f64 {
         self.scale[cell] * self.gain[cell]
     }
@@ -216,7 +258,7 @@ impl Control {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Controls {
     pub each: Vec<Control>,
-    /// The bounds of `z`.
+    /// The bounds of `z`. A smoothed input's variables have none.
     pub lower: Vector,
     pub upper: Vector,
 }
@@ -224,41 +266,38 @@ pub struct Controls {
 impl Controls {
     pub fn new(each: Vec<Control>) -> Self {
         let cells = || each.iter().flat_map(|c| (0..c.start.len()).map(move |i| (c, i)));
-        let lower = cells().map(|(c, i)| (c.lower[i] - c.first[i]) / c.unit(i)).collect();
-        let upper = cells().map(|(c, i)| (c.upper[i] - c.first[i]) / c.unit(i)).collect();
+        let bound = |c: &Control, i: usize, value: f64, none: f64| match c.smoother.is_identity() {
+            true => (value - c.origin[i]) / c.scale[i],
+            false => none,
+        };
+        let lower = cells().map(|(c, i)| bound(c, i, c.lower[i], f64::NEG_INFINITY)).collect();
+        let upper = cells().map(|(c, i)| bound(c, i, c.upper[i], f64::INFINITY)).collect();
         Self { each, lower, upper }
     }
 
-    /// What the model sees, and where that follows `z` and is not held by a bound.
-    pub fn values(&self, z: &[f64]) -> (Vector, Vec<bool>) {
-        let cells = self.split(z).flat_map(|(c, z)| {
-            c.change(z).into_iter().enumerate().map(|(i, change)| {
-                let unbounded = c.origin[i] + c.scale[i] * change;
-                let value = unbounded.clamp(c.lower[i], c.upper[i]);
-                let is_within = (unbounded - value).abs() <= ROUNDING * c.scale[i];
-                (value, is_within || c.smoother.is_identity())
-            })
-        });
-        cells.unzip()
+    /// What the model sees.
+    pub fn values(&self, z: &[f64]) -> Vector {
+        self.changed(|c| &c.origin, z)
     }
 
     /// The prior's term, and the gradient for `z` of that and the misfit together. `slopes` is the
-    /// misfit's gradient for the values, and `follows` came with those.
-    pub fn cost(&self, z: &[f64], slopes: &[f64], follows: &[bool]) -> (f64, Vector) {
-        let slopes = only(slopes, |i| follows[i]);
+    /// misfit's gradient for the values, in units of their scales.
+    pub fn cost(&self, z: &[f64], slopes: &[f64]) -> (f64, Vector) {
         let (mut prior, mut gradient) = (0.0, Vec::with_capacity(z.len()));
-        for ((c, z), (_, slopes)) in self.split(z).zip(self.split(&slopes)) {
-            let mut own = c.pull_back(slopes);
+        for ((c, z), (_, slopes)) in self.split(z).zip(self.split(slopes)) {
+            let mut own = c.transposed(slopes);
             if let Some(sigma) = &c.sigma {
-                let spread = |i: usize| sigma[i] * c.gain[i];
-                let away =
-                    each(z.len(), |i| (c.first[i] - c.mean[i] + c.unit(i) * z[i]) / spread(i));
-                prior += 0.5 * dot(&away, &away);
-                (0..z.len()).for_each(|i| own[i] += away[i] * c.unit(i) / spread(i));
+                let noise = each(z.len(), |i| c.first[i] + c.scale[i] / sigma[i] * z[i]);
+                prior += 0.5 * dot(&noise, &noise);
+                (0..z.len()).for_each(|i| own[i] += c.scale[i] / sigma[i] * noise[i]);
             }
             gradient.append(&mut own);
         }
         (prior, gradient)
+    }
+
+    pub fn times_scale(&self, vector: &[f64]) -> Vector {
+        self.map(vector, |c, i, x| c.scale[i] * x)
     }
 
     pub fn departures(&self, values: &[f64]) -> Vec<Departure> {
@@ -277,18 +316,99 @@ impl Controls {
         })
     }
 
+    fn map(&self, vector: &[f64], cell: impl Fn(&Control, usize, f64) -> f64) -> Vector {
+        self.by_input(vector, |c, own| each(own.len(), |i| cell(c, i, own[i])))
+    }
+
+    pub(crate) fn by_input(
+        &self,
+        vector: &[f64],
+        map: impl Fn(&Control, &[f64]) -> Vector,
+    ) -> Vector {
+        Vec::from_iter(self.split(vector).map(|(control, own)| map(control, own))).concat()
+    }
+
+    pub(crate) fn change(&self, z: &[f64]) -> Vector {
+        self.by_input(z, Control::change)
+    }
+
+    /// The transpose of [`Self::change`].
+    pub(crate) fn pull_back(&self, slopes: &[f64]) -> Vector {
+        self.by_input(slopes, Control::transposed)
+    }
+
+    pub(crate) fn start(&self) -> Vector {
+        self.each.iter().flat_map(|control| control.start.iter().copied()).collect()
+    }
+
+    /// Whether a search begins with values that no `z` gives.
+    pub(crate) fn has_opening(&self) -> bool {
+        self.each.iter().any(|control| control.opening.is_some())
+    }
+
+    /// Those values, changed by `z`.
+    pub(crate) fn opening(&self, z: &[f64]) -> Vector {
+        self.changed(|c| c.opening.as_ref().unwrap_or(&c.origin), z)
+    }
+
+    fn changed(&self, from: fn(&Control) -> &Vector, z: &[f64]) -> Vector {
+        self.map(&self.change(z), |c, i, change| {
+            (from(c)[i] + c.scale[i] * change).clamp(c.lower[i], c.upper[i])
+        })
+    }
+
+    pub(crate) fn may_touch(&self) -> bool {
+        self.each.iter().any(Control::may_touch)
+    }
+
+    pub(crate) fn room(&self, z: &[f64]) -> Room {
+        let change = self.change(z);
+        let side = |bounds: fn(&Control) -> &Vector, none: f64| {
+            self.map(&change, |c, i, change| match c.smoother.is_identity() {
+                true => none,
+                false => (bounds(c)[i] - c.origin[i]) / c.scale[i] - change,
+            })
+        };
+        Room { down: side(|c| &c.lower, f64::NEG_INFINITY), up: side(|c| &c.upper, f64::INFINITY) }
+    }
+
+    /// The variables of a smoothed input act together, so each gets the greatest of their sizes.
+    pub(crate) fn widest(&self, sizes: Vector) -> Vector {
+        self.by_input(&sizes, |c, own| match c.smoother.is_identity() {
+            true => own.to_vec(),
+            false => vec![most(own); own.len()],
+        })
+    }
+
+    /// The size of each value, in units of `z`.
+    pub(crate) fn magnitudes(&self, values: &[f64]) -> Vector {
+        self.widest(self.map(values, |c, i, value| value.abs() / c.unit(i)))
+    }
+
+    /// Each input's number, for each of its cells.
+    pub(crate) fn spread(&self, numbers: &[f64]) -> Vector {
+        self.each.iter().zip(numbers).flat_map(|(c, &x)| vec![x; c.start.len()]).collect()
+    }
+
     /// The greatest change that `z` makes in each input, in units of the scale.
     pub(crate) fn reaches(&self, z: &[f64]) -> Vector {
-        self.split(z).map(|(control, z)| most(&control.change(z))).collect()
+        self.greatest(&self.change(z))
+    }
+
+    /// The greatest magnitude in each input's part of a vector.
+    pub(crate) fn greatest(&self, vector: &[f64]) -> Vector {
+        self.split(vector).map(|(_, own)| most(own)).collect()
     }
 
     /// Each input's greatest value at `z`, in units of the scale. One that has come to zero is as
-    /// large as a millionth of its start.
+    /// large as a millionth of its start, or a hundredth of its sigma if a bound may hold it there.
     pub(crate) fn sizes(&self, z: &[f64]) -> Vector {
         let of_input = |(c, x): (&Control, &[f64])| {
-            most(&each(x.len(), |i| x[i].abs().max(1e-6 * c.start[i].abs()) / c.scale[i]))
+            let sigma = c.sigma.as_ref().filter(|_| c.may_touch());
+            let least = |i: usize| sigma.map_or(1e-6 * c.start[i].abs(), |sigma| 1e-2 * sigma[i]);
+            most(&each(x.len(), |i| x[i].abs().max(least(i)) / c.scale[i]))
         };
-        self.split(&self.values(z).0).map(of_input).collect()
+        self.split(&self.values(z)).map(of_input).collect()
     }
 
     /// The step that moves all the cells of each input that many times their scale.

@@ -1,8 +1,7 @@
 //! What the latest steps tell of the cost's curvature: limited-memory BFGS, in the compact form of
 //! Byrd, Nocedal and Schnabel, which can be inverted for any set of free variables.
 
-use crate::Point;
-use crate::vector::{Vector, blend, dot, each, exact_sum, is_finite, only, solve, times};
+use crate::vector::{Elimination, Vector, blend, dot, each, exact_sum, only, quick_dot, times};
 use ebbtide_ir::ExactSum;
 use serde::{Deserialize, Serialize};
 
@@ -28,13 +27,10 @@ impl Curvature {
         2 * (MOST_NUMBERS / (2 * variables.max(1))).clamp(FEWEST_STEPS, MOST_STEPS)
     }
 
-    /// A step over which the cost does not curve upwards is left out.
-    pub fn remember(&mut self, from: &Point, to: &Point) {
-        let count = from.z.len();
-        let step = each(count, |i| to.z[i] - from.z[i]);
-        let change = each(count, |i| to.gradient[i] - from.gradient[i]);
-        let product = dot(&step, &change);
-        if !(product.is_finite() && product > f64::EPSILON * dot(&from.gradient, &step).abs()) {
+    /// A step over which the slope does not grow by more than `rounding` is left out.
+    pub fn remember(&mut self, step: Vector, change: Vector, rounding: f64) {
+        let (count, product) = (step.len(), dot(&step, &change));
+        if !(product.is_finite() && product > rounding) {
             return;
         }
         if self.rows.len() == Self::most_rows(count) {
@@ -57,8 +53,8 @@ impl Curvature {
         }
     }
 
-    /// The step of the `free` variables to where the cost seems least, unless too little is known.
-    pub fn newton_step(&mut self, gradient: &[f64], free: Vec<bool>) -> Option<Vector> {
+    /// The product with the inverse Hessian of the `free` variables, unless too little is known.
+    pub fn inverse(&mut self, free: Vec<bool>) -> Option<impl Fn(&[f64]) -> Vector + '_> {
         let last = self.rows.len().checked_sub(2)?;
         self.set_free(free);
         let whole = |i: usize, j: usize| self.products[i.max(j)][i.min(j)].0;
@@ -70,17 +66,21 @@ impl Curvature {
         let root = softness.min(whole(last, last)).sqrt();
         // In these units that softness is one, whatever the cost's and the variables' own are.
         let is_step = |i: usize| i.is_multiple_of(2);
-        let unit = |i: usize| if is_step(i) { 1.0 / root } else { root };
+        let unit = move |i: usize| if is_step(i) { 1.0 / root } else { root };
         let entry = |i: usize, j: usize| {
             let (early, late) = (i.min(j), i.max(j));
             let own = if is_step(late) { whole(early, late) } else { 0.0 };
             (own - of_free(i, j)) * unit(i) * unit(j) - f64::from(i == j && !is_step(i))
         };
-        let pull = only(&times(-root, gradient), |i| self.free[i]);
-        let solution = solve(entry, &each(last + 2, |i| unit(i) * dot(&self.rows[i], &pull)), 0.0);
-        let step = blend(pull, &each(last + 2, |i| unit(i) * solution[i]), &self.rows);
-        let step = only(&times(root, &step), |i| self.free[i]);
-        (is_finite(&step) && dot(&step, gradient) < 0.0).then_some(step)
+        let elimination = Elimination::new(last + 2, entry, 0.0);
+        let Self { rows, free, .. } = &*self;
+        Some(move |gradient: &[f64]| {
+            let pull = only(&times(root, gradient), |i| free[i]);
+            let solution =
+                elimination.solve(each(last + 2, |i| unit(i) * quick_dot(&rows[i], &pull)));
+            let step = blend(pull, &each(last + 2, |i| unit(i) * solution[i]), rows);
+            only(&times(root, &step), |i| free[i])
+        })
     }
 
     fn set_free(&mut self, free: Vec<bool>) {

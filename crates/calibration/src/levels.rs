@@ -64,7 +64,7 @@ impl Level<'_> {
     fn try_all(&mut self) -> Result<(), Stop> {
         let (point, controls) = (self.point, self.probes.terrain.controls);
         let mut cells = 0..0;
-        for (control, values) in controls.split(&controls.values(&point.z).0) {
+        for (control, values) in controls.split(&controls.values(&point.z)) {
             cells = cells.end..cells.end + values.len();
             let gradient = &point.gradient[cells.clone()];
             if gradient.contains(&0.0) {

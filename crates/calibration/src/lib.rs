@@ -4,12 +4,15 @@
 //! output, and can be serialised between any two calls. [`Controls`] turn its variables into the
 //! values that the model sees.
 //!
-//! Sums over cells are exact, and nothing calls an elementary function but the square root. So the
-//! bits depend on no build, processor or thread count, nor on how a vector is cut up.
+//! Sums over cells are exact or have a fixed order, and nothing calls an elementary function but the
+//! square root. So the bits depend on no build, processor or thread count.
 
 mod confirmation;
+mod contact;
 mod controls;
 mod curvature;
+mod dense;
+mod descent;
 mod increment;
 mod levels;
 mod line;
@@ -19,7 +22,9 @@ mod probes;
 mod request;
 mod search;
 mod smoothing;
+mod survey;
 mod terrain;
+mod variance;
 pub mod vector;
 
 pub use controls::{Control, Controls, Departure, Invalid, Settings};
@@ -28,3 +33,4 @@ pub use request::Request;
 pub use search::{End, Limits, Search, Step};
 pub use smoothing::Smoother;
 pub use terrain::{Comparison, Failure, Point};
+pub use variance::Heed;

@@ -14,7 +14,7 @@ const FACTOR: f64 = 4.0;
 
 /// Gives a lower point, if it finds one. It moves no variable further than `reach`.
 pub fn search(terrain: &Terrain, start: &Point, way: &[f64], reach: f64) -> Asking<Option<Point>> {
-    let mut too_long = reach / most(way);
+    let mut too_long = (reach / most(way)).min(terrain.clearance(start, way).max(1.0));
     let (mut length, mut best) = (too_long.min(1.0), None::<Point>);
     let mut last = Vector::new();
     for _ in 0..TRIALS {
@@ -30,9 +30,9 @@ pub fn search(terrain: &Terrain, start: &Point, way: &[f64], reach: f64) -> Aski
             length /= 2.0;
         };
         last.clone_from(&z);
-        let enough = best.as_ref().map_or(start.cost() + FALL * promise, Point::cost);
+        let enough = best.as_ref().map_or(start.height() + FALL * promise, Point::height);
         match terrain.visit(z, Comparison::None)? {
-            Ok(end) if end.cost() <= enough => {
+            Ok(end) if end.height() <= enough => {
                 length *= FACTOR;
                 if end.slope(&start.z, &end.z) >= STILL_STEEP * promise || length >= too_long {
                     return Ok(Some(end));
@@ -53,7 +53,7 @@ pub fn search(terrain: &Terrain, start: &Point, way: &[f64], reach: f64) -> Aski
 /// Where the cost seems least, as a part of a step that was too long. As in Moré and Thuente's
 /// search, that is a cubic's least, or halfway from there to a parabola's if that is nearer.
 fn dip(start: &Point, end: &Point, promise: f64) -> Option<f64> {
-    let rise = (start.cost() - end.cost()) / promise;
+    let rise = (start.height() - end.height()) / promise;
     let slope = -end.slope(&start.z, &end.z) / promise;
     let bend = slope - 1.0 - 3.0 * rise;
     let root = (bend * bend + slope).max(0.0).sqrt();

@@ -3,9 +3,9 @@
 //! The values are `L x` from their mean, where the prior makes `x` white noise. The readings narrow only
 //! the few directions in which `L' G L` has large eigenvalues, and all others keep their prior.
 
-use crate::Controls;
-use crate::modes::{self, Mode};
-use crate::vector::{Vector, blend, dot, each, most, uneven};
+use crate::variance::{Heed, Probing};
+use crate::vector::{Vector, blend, dot, each};
+use crate::{Controls, dense, modes};
 use rayon::prelude::*;
 use std::sync::Arc;
 
@@ -13,12 +13,8 @@ use std::sync::Arc;
 const NEGLIGIBLE: f64 = 0.1;
 /// The rounding of a greater one would pass for what readings say, and narrow the error bars.
 const STIFFEST: f64 = 1e13;
-/// A direction is free if its curvature is this part of its variables' own.
-const FREE: f64 = 1.0 / STIFFEST;
-/// A smoothed prior's variance is exact for so many variables, and is estimated to 2% for more.
-const PROBES: usize = 4093;
-/// The probes are added up in so many parts, whatever the threads.
-const PARTS: usize = 16;
+/// No direction is called free if errors could hide this part of its variables' own curvature.
+const DOUBTFUL: f64 = 1e-2;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum NeedsAllModes {
@@ -32,6 +28,13 @@ pub enum NeedsAllModes {
          errors and the `prior_sigma`, or ask for all {0} `modes`"
     )]
     TooStiff(usize),
+    /// Even all of them do not help.
+    #[error(
+        "the errors of the model's products hide what bounds some values. Check the readings' \
+         standard errors and the `prior_sigma`, give the model's solvers a smaller `tolerance`, or \
+         leave out inputs that have no effect"
+    )]
+    TooInexact,
 }
 
 pub struct Posterior {
@@ -45,6 +48,8 @@ pub struct Posterior {
     directions: Vec<Vector>,
     /// The standard deviation along each.
     spreads: Vector,
+    /// The values that nothing bounds.
+    unbounded: Vec<usize>,
 }
 
 impl Posterior {
@@ -56,15 +61,15 @@ impl Posterior {
         mut multiply: impl FnMut(Vec<Vector>) -> Result<Vec<Vector>, E>,
     ) -> Result<Self, E> {
         let size = controls.lower.len();
-        let whitened = |xs: &[Vector]| {
+        let mut whitened = |xs: &[Vector]| {
             let products = multiply(xs.par_iter().map(|x| departure(&controls, x)).collect())?;
             Ok::<_, E>(products.par_iter().map(|slopes| pulled_back(&controls, slopes)).collect())
         };
         if modes >= size {
-            let units = each(size, |i| each(size, |j| f64::from(i == j)));
-            let rows =
-                units.chunks(modes::WIDEST).map(whitened).collect::<Result<Vec<Vec<_>>, E>>()?;
-            return Ok(Self::dense(controls, rows.concat()));
+            return Self::dense(controls.clone(), |xs| {
+                let parts = xs.chunks(modes::WIDEST).map(&mut whitened);
+                Ok(parts.collect::<Result<Vec<Vec<_>>, E>>()?.concat())
+            });
         } else if controls.each.iter().any(|control| control.sigma.is_none()) {
             return Err(NeedsAllModes::NoPrior(size).into());
         }
@@ -77,26 +82,45 @@ impl Posterior {
         let eigenvalues = each(modes.min(size), |k| found.get(k).map_or(0.0, |x| x.value.max(0.0)));
         let spreads = each(found.len(), |k| 1.0 / (1.0 + eigenvalues[k]).sqrt());
         let directions = found.into_iter().map(|mode| mode.vector).collect();
-        Ok(Self { controls, eigenvalues, first_left_out, directions, spreads })
+        Ok(Self {
+            controls,
+            eigenvalues,
+            first_left_out,
+            directions,
+            spreads,
+            unbounded: Vec::new(),
+        })
     }
 
     /// From the whole of `L' G L`.
-    fn dense(controls: Arc<Controls>, matrix: Vec<Vector>) -> Self {
-        let size = matrix.len();
+    fn dense<E: From<NeedsAllModes>>(
+        controls: Arc<Controls>,
+        mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
+    ) -> Result<Self, E> {
+        let size = controls.lower.len();
+        let matrix = multiply(&each(size, |i| each(size, |j| f64::from(i == j))))?;
         let priors = controls.each.iter().flat_map(|c| vec![c.sigma.is_some(); c.start.len()]);
         let priors = Vec::from_iter(priors);
-        let entry = |i: usize, j: usize| matrix[i][j] + f64::from(i == j && priors[i]);
-        // So that the variables' units do not decide what counts as free.
-        let units = each(size, |i| if entry(i, i) > 0.0 { 1.0 / entry(i, i).sqrt() } else { 1.0 });
-        let in_x = |Mode { value, vector }| {
-            let spread = if value > FREE { 1.0 / f64::sqrt(value) } else { f64::INFINITY };
-            (each(size, |i| units[i] * vector[i]), spread)
-        };
-        let scaled = modes::all(size, |i, j| units[i] * entry(i, j) * units[j]);
-        let (directions, spreads) = scaled.into_iter().map(in_x).unzip();
+        let all = dense::directions(&matrix, &priors, multiply)?;
+        let mut variances = [vec![0.0; size], vec![0.0; size]];
+        for direction in &all {
+            let sums = variances[usize::from(direction.is_free)].iter_mut();
+            let shape = departure(&controls, &direction.vector);
+            sums.zip(shape).for_each(|(sum, x)| *sum += (direction.spread * x).powi(2));
+        }
+        // The errors put a little of each free direction in every value, but far less than this.
+        let [bounded, free] = variances;
+        let unbounded = Vec::from_iter((0..size).filter(|&i| free[i] > bounded[i]));
+        let stands_out = (0..size).any(|i| DOUBTFUL * free[i].sqrt() > bounded[i].sqrt());
+        let is_in_doubt = |x: &dense::Direction| x.is_free && (x.doubt > DOUBTFUL || !stands_out);
+        if unbounded.iter().any(|&i| priors[i]) || all.iter().any(is_in_doubt) {
+            return Err(NeedsAllModes::TooInexact.into());
+        }
+        let kept = all.into_iter().filter(|direction| !direction.is_free);
+        let (directions, spreads) = kept.map(|x| (x.vector, x.spread)).unzip();
         let plain = modes::all(size, |i, j| matrix[i][j]);
         let eigenvalues = plain.iter().map(|mode| mode.value.max(0.0)).collect();
-        Self { controls, eigenvalues, first_left_out: 0.0, directions, spreads }
+        Ok(Self { controls, eigenvalues, first_left_out: 0.0, directions, spreads, unbounded })
     }
 
     /// If not, the error bars are wider than they need be.
@@ -106,26 +130,27 @@ impl Posterior {
 
     /// Each value's standard deviation. It is infinite if nothing bounds that value.
     pub fn std(&self) -> Vector {
+        let Ok(std) = self.std_heeding::<std::convert::Infallible>(&mut || Ok(()));
+        std
+    }
+
+    /// The same, for a caller that may not want to wait for a large smoothed field.
+    pub fn std_heeding<E>(&self, heed: Heed<E>) -> Result<Vector, E> {
         let shapes: Vec<_> =
             self.directions.par_iter().map(|x| departure(&self.controls, x)).collect();
-        let scales = Vec::from_iter(self.controls.each.iter().flat_map(|control| &control.scale));
-        let mut variance = self.variance_beside(&shapes);
-        for (shape, &spread) in shapes.iter().zip(&self.spreads) {
-            let rounding = 1e-8 * most(&each(shape.len(), |i| shape[i] / scales[i]));
-            for (i, sum) in variance.iter_mut().enumerate() {
-                if spread.is_finite() || shape[i].abs() > rounding * scales[i] {
-                    *sum += (spread * shape[i]).powi(2);
-                }
-            }
+        let mut variance = self.variance_beside(&shapes, heed)?;
+        for (shape, spread) in shapes.iter().zip(&self.spreads) {
+            variance.iter_mut().zip(shape).for_each(|(sum, x)| *sum += (spread * x).powi(2));
         }
-        variance.into_iter().map(f64::sqrt).collect()
+        self.unbounded.iter().for_each(|&i| variance[i] = f64::INFINITY);
+        Ok(variance.into_iter().map(f64::sqrt).collect())
     }
 
     /// A draw's departure from the best values, from one standard normal number for each. There is
     /// none if some value has no bound.
     pub fn draw(&self, noise: &[f64]) -> Option<Vector> {
         let Self { directions, spreads, .. } = self;
-        spreads.iter().all(|spread| spread.is_finite()).then_some(())?;
+        self.unbounded.is_empty().then_some(())?;
         let (rest, weights) = match self.is_complete() {
             true => (vec![0.0; noise.len()], each(spreads.len(), |k| spreads[k] * noise[k])),
             false => {
@@ -137,51 +162,55 @@ impl Posterior {
     }
 
     fn is_complete(&self) -> bool {
-        self.directions.len() == self.controls.lower.len()
+        self.eigenvalues.len() == self.controls.lower.len()
     }
 
-    /// The prior's variance in all other directions. That is found by itself, since an estimate of the
-    /// whole prior's, less the modes', could be negative.
-    fn variance_beside(&self, shapes: &[Vector]) -> Vector {
+    /// The prior's variance in all other directions.
+    fn variance_beside<E>(&self, shapes: &[Vector], heed: Heed<E>) -> Result<Vector, E> {
         let (size, controls) = (self.controls.lower.len(), &*self.controls);
         if self.is_complete() {
-            return vec![0.0; size];
-        } else if controls.each.iter().all(|control| control.smoother.is_identity()) {
-            let sigmas = departure(controls, &vec![1.0; size]);
-            let taken = |i: usize| shapes.iter().map(|shape| shape[i].powi(2)).sum::<f64>();
-            return each(size, |i| (sigmas[i].powi(2) - taken(i)).max(0.0));
+            return Ok(vec![0.0; size]);
         }
-        let add = |sum: Vector, more: Vector| each(size, |i| sum[i] + more[i]);
-        // Each variable is in one probe, with a random sign.
-        let squares = |probe: usize| {
-            let (cells, mut x) = ((probe..size).step_by(PROBES), vec![0.0; size]);
-            cells.clone().for_each(|i| x[i] = (uneven(i) - 0.75).signum());
+        let cells = controls.each.iter().flat_map(|control| {
+            control.sigma.iter().flatten().map(|x| (x * x, !control.smoother.is_identity()))
+        });
+        let (priors, is_smoothed): (Vector, Vec<_>) = cells.unzip();
+        let taken = |i: usize| shapes.iter().map(|shape| shape[i].powi(2)).sum::<f64>();
+        let left = each(size, |i| (priors[i] - taken(i)).max(0.0));
+        // A large field's gain is an estimate. Its error would swamp a small rest, which is
+        // therefore found by itself.
+        let is_small = |i: usize| is_smoothed[i] && left[i] < 0.8 * priors[i];
+        if !(0..size).any(is_small) {
+            return Ok(left);
+        }
+        let rest = |x: Vector, cells: &[usize]| {
             let along =
-                |k: usize| -cells.clone().map(|i| x[i] * self.directions[k][i]).sum::<f64>();
-            let rest = blend(departure(controls, &x), &each(shapes.len(), along), shapes);
-            each(size, |i| rest[i] * rest[i])
+                |k: usize| -cells.iter().map(|&i| x[i] * self.directions[k][i]).sum::<f64>();
+            blend(departure(controls, &x), &each(shapes.len(), along), shapes)
         };
-        let part = |first| (first..size.min(PROBES)).step_by(PARTS).map(squares).reduce(add);
-        let parts: Vec<_> = (0..PARTS).into_par_iter().filter_map(part).collect();
-        parts.into_iter().fold(vec![0.0; size], add)
+        let probed = Probing::scattered(size).variance(rest, heed)?;
+        let kept =
+            |i: usize| shapes.iter().zip(&self.spreads).map(move |(x, s)| (s * x[i]).powi(2));
+        let at_most = |i: usize| priors[i] - kept(i).sum::<f64>();
+        Ok(each(size, |i| if is_small(i) { probed[i].min(at_most(i)) } else { left[i] }))
     }
 }
 
-/// `L x`.
+/// `L x`. With no prior all fields are as likely, so smoothing has no part in it.
 fn departure(controls: &Controls, x: &[f64]) -> Vector {
-    let parts = controls.split(x).flat_map(|(c, x)| {
-        let sigma = c.sigma.as_ref().unwrap_or(&c.scale);
-        let change = c.change(&each(x.len(), |i| x[i] * sigma[i] / c.scale[i]));
-        each(x.len(), |i| c.scale[i] * change[i])
-    });
-    parts.collect()
+    controls.times_scale(&controls.by_input(x, |c, x| match &c.sigma {
+        Some(sigma) => c.change(&each(x.len(), |i| x[i] * sigma[i] / c.scale[i])),
+        None => x.to_vec(),
+    }))
 }
 
 /// `L' slopes`.
 fn pulled_back(controls: &Controls, slopes: &[f64]) -> Vector {
-    let parts = controls.split(slopes).flat_map(|(c, slopes)| {
-        let (sigma, of_z) = (c.sigma.as_ref().unwrap_or(&c.scale), c.pull_back(slopes));
-        each(slopes.len(), |i| of_z[i] * sigma[i] / c.scale[i])
-    });
-    parts.collect()
+    controls.by_input(slopes, |c, slopes| match &c.sigma {
+        Some(sigma) => {
+            let of_z = c.pull_back(slopes);
+            each(slopes.len(), |i| of_z[i] * sigma[i] / c.scale[i])
+        }
+        None => each(slopes.len(), |i| c.scale[i] * slopes[i]),
+    })
 }

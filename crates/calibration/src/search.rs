@@ -1,20 +1,15 @@
-//! The stages of a search: quasi-Newton steps, probes where those stall or claim to have arrived,
-//! and the comparison of the end.
+//! A search as its caller sees it: the questions that it asks, and the answers that it is told.
 
 use crate::confirmation::confirm;
 use crate::curvature::Curvature;
+use crate::descent::{Descent, Stage};
 use crate::increment::Increment;
-use crate::levels::{self, Finding};
-use crate::probes::Probes;
 use crate::terrain::{Answer, Asking, Question, Sounding, Terrain};
-use crate::vector::{Vector, each, most, normalised, times};
-use crate::{Comparison, Controls, Failure, Point, line};
+use crate::vector::{Vector, is_zero};
+use crate::{Comparison, Controls, Failure, Point};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
-
-/// Once the gradient has fallen to this part of what it was, the steps before tell nothing of it.
-const STALE: f64 = 1e-12;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Limits {
@@ -93,13 +88,15 @@ impl fmt::Display for End {
 pub struct Search {
     controls: Arc<Controls>,
     limits: Limits,
+    /// Whether it is still at a start that no variables stand for.
+    is_opening: bool,
     /// Once the start is known.
     descent: Option<Descent>,
     /// To the questions of the present stage.
     answers: Vec<Answer>,
     told: usize,
-    /// The latest question, with its values and where they follow the variables.
-    asked: Option<(Question, Vector, Vec<bool>)>,
+    /// The latest question, with its values.
+    asked: Option<(Question, Vector)>,
     is_waiting: bool,
     is_gauss_newton: bool,
     /// The step that such a search is working out.
@@ -111,6 +108,7 @@ impl Search {
         let (descent, answers, told, asked, is_waiting, is_gauss_newton, increment) =
             Default::default();
         Self {
+            is_opening: controls.has_opening(),
             controls,
             limits,
             descent,
@@ -125,7 +123,7 @@ impl Search {
 
     /// About the most that a search of so many variables holds, with its caller's copies of a point.
     pub fn bytes(variables: usize) -> usize {
-        const OTHER_VECTORS: usize = 64;
+        const OTHER_VECTORS: usize = 96;
         size_of::<f64>() * variables * (Curvature::most_rows(variables) + OTHER_VECTORS)
     }
 
@@ -145,9 +143,8 @@ impl Search {
     /// answer. It fails if the model does at the start, or if an iterate fails its comparison.
     pub fn advance(&mut self) -> Result<Step, Failure> {
         self.run().unwrap_or_else(|question| {
-            let ((values, follows), comparison) =
-                (self.controls.values(&question.z), question.comparison);
-            (self.asked, self.is_waiting) = (Some((question, values.clone(), follows)), true);
+            let (values, comparison) = (self.values(&question.z), question.comparison);
+            (self.asked, self.is_waiting) = (Some((question, values.clone())), true);
             Ok(Step::Ask { values, comparison })
         })
     }
@@ -155,15 +152,23 @@ impl Search {
     /// Answers [`Step::Ask`] with the misfit and its gradient for the values.
     pub fn tell(&mut self, answer: Result<(f64, &[f64]), Failure>) {
         let asked = self.asked.as_ref().filter(|_| self.is_waiting);
-        let (Question { z, .. }, _, follows) = asked.expect("a question is open");
-        let sounding = |found| Sounding::new(&self.controls, (z, follows), found, self.told).into();
+        let (Question { z, .. }, _) = asked.expect("a question is open");
+        let from = self.descent.as_ref().map(|descent| &descent.best);
+        let sounding = |found| Sounding::new(&self.controls, (z, from), found, self.told).into();
         self.answers.push(answer.map(sounding));
         (self.told, self.is_waiting) = (self.told + 1, false);
     }
 
     /// Answers [`Step::Multiply`]. If the model failed, the search makes do with what it has.
     pub fn tell_product(&mut self, product: Option<&[f64]>) {
-        self.increment.as_mut().expect("a product is wanted").tell(&self.controls, product);
+        let both = self.increment.as_mut().zip(self.descent.as_mut());
+        let (increment, descent) = both.expect("a product is wanted");
+        increment.tell(&self.controls, product, |step, change| {
+            // Where smoothed values meet their bounds, the step is found from what the products told.
+            if descent.best.contact.is_some() {
+                descent.remember(step, change, 0.0);
+            }
+        });
     }
 
     /// Has it end at its latest iterate, which may still have to be compared. Before the start is
@@ -179,20 +184,33 @@ impl Search {
         }
     }
 
+    fn values(&self, z: &[f64]) -> Vector {
+        if self.is_opening { self.controls.opening(z) } else { self.controls.values(z) }
+    }
+
     fn run(&mut self) -> Asking<Result<Step, Failure>> {
+        if let Some(Descent { stage: stage @ Stage::Judging { .. }, .. }) = &mut self.descent
+            && self.is_opening
+        {
+            self.is_opening = self.limits.iterations == 0;
+            *stage =
+                if self.is_opening { Stage::Ended(Ok(End::Iterations)) } else { Stage::Entering };
+        }
         loop {
             let terrain = Terrain::new(&self.controls, &self.answers);
-            if let Some(Descent { stage: stage @ Stage::Aiming, best, first, .. }) =
-                &mut self.descent
+            if let Some(descent @ Descent { stage: Stage::Aiming, .. }) = &mut self.descent
                 && self.is_gauss_newton
             {
-                let new = || Increment::new(&self.controls, best, terrain.free(best), *first);
+                let (best, units) = (&descent.best, descent.free_units(&terrain, &descent.best));
+                let new = || Increment::new(&self.controls, best, units, descent.first);
                 let increment = self.increment.get_or_insert_with(new);
                 if let Some(direction) = increment.question(&self.controls) {
                     return Ok(Ok(Step::Multiply { values: increment.values.clone(), direction }));
                 }
                 let step = self.increment.take().and_then(|increment| increment.step(best));
-                *stage = step.map_or(Stage::Aiming, Stage::Stepping);
+                let is_loose = best.contact.as_ref().is_none_or(|x| is_zero(&x.forces));
+                let step = step.filter(|step| is_loose && terrain.clearance(best, step) >= 1.0);
+                descent.stage = step.map_or(Stage::Aiming, Stage::Stepping);
             }
             let descent = match &mut self.descent {
                 Some(descent) => {
@@ -212,178 +230,18 @@ impl Search {
                 }
             };
             self.answers.clear();
-            let point = descent.best.clone();
+            let (point, stage) = (descent.best.clone(), descent.stage.clone());
             let values = || match &self.asked {
-                Some((question, values, _)) if question.z == *point.z => values.clone(),
-                _ => self.controls.values(&point.z).0,
+                Some((question, values)) if question.z == *point.z => values.clone(),
+                _ => self.values(&point.z),
             };
-            return Ok(match &descent.stage {
+            return Ok(match stage {
                 Stage::Judging { .. } => Ok(Step::Reached { values: values(), point }),
-                Stage::Ended(end) => end.clone().map(|end| Step::Ended {
-                    values: values(),
-                    point: point.clone(),
-                    end,
-                }),
+                Stage::Ended(end) => {
+                    end.map(|end| Step::Ended { values: values(), point: point.clone(), end })
+                }
                 _ => continue,
             });
         }
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-enum Stage {
-    /// Whether a new iterate is the end.
-    Judging {
-        has_stalled: bool,
-    },
-    Aiming,
-    Stepping(Vector),
-    /// The steps have stopped helping, so it tries other lengths straight downhill.
-    Stalled,
-    /// Those do not help either.
-    Stuck,
-    /// Whether a new iterate has the answer of one rank, and what comes if it has.
-    Confirming(Box<Self>),
-    Ended(Result<End, Failure>),
-}
-
-#[derive(Serialize, Deserialize)]
-struct Descent {
-    stage: Stage,
-    best: Point,
-    iterations: usize,
-    curvature: Curvature,
-    /// The steepness at the start, and where the curvature was last forgotten.
-    first: f64,
-    at_restart: f64,
-    /// The steepness at which it next asks whether it has converged.
-    enough: f64,
-    /// Why the model failed, if it has on the way to the latest iterate or since.
-    failure: Option<Failure>,
-    /// How far any variable may move in one step. A failure of the model cuts it, and it then doubles.
-    reach: f64,
-    /// How far any moved to the latest iterate.
-    last_move: f64,
-}
-
-impl Descent {
-    fn new(best: Point, limits: Limits) -> Self {
-        Self {
-            stage: Stage::Judging { has_stalled: false },
-            iterations: 0,
-            curvature: Curvature::default(),
-            first: best.steepness,
-            at_restart: best.steepness,
-            enough: limits.tolerance * best.steepness,
-            failure: None,
-            reach: f64::INFINITY,
-            last_move: 0.0,
-            best,
-        }
-    }
-
-    /// Gives the next stage. A stage changes nothing before its last visit, since it runs again
-    /// after each.
-    fn run_stage(
-        &mut self,
-        terrain: &Terrain,
-        limits: Limits,
-        answers: &[Answer],
-    ) -> Asking<Stage> {
-        let best = self.best.clone();
-        let probes = Probes::new(terrain, &best, limits.tolerance);
-        Ok(match &self.stage {
-            &Stage::Judging { has_stalled } => {
-                let onward = if has_stalled { Stage::Stalled } else { Stage::Aiming };
-                self.judge(&probes, limits)?.unwrap_or(onward)
-            }
-            Stage::Aiming => {
-                let step = self.curvature.newton_step(&best.gradient, terrain.free(&best));
-                Stage::Stepping(step.unwrap_or_else(|| {
-                    self.forget(&best);
-                    match self.iterations {
-                        0 => terrain.stride(&best),
-                        _ => times(self.last_move, &normalised(&terrain.downhill(&best))),
-                    }
-                }))
-            }
-            Stage::Stepping(way) => {
-                let found = line::search(terrain, &best, way, self.reach)?;
-                let failure = answers.iter().rev().find_map(|answer| answer.clone().err());
-                let Some(lower) = found else {
-                    self.failure = failure.or(self.failure.take());
-                    return Ok(Stage::Stalled);
-                };
-                let next = self.step_to(lower);
-                self.reach = if failure.is_some() { self.last_move } else { 2.0 * self.reach };
-                self.failure = failure;
-                next
-            }
-            Stage::Stalled => probes.step_down()?.map_or(Stage::Stuck, |lower| {
-                self.forget(&best);
-                self.step_to(lower)
-            }),
-            Stage::Stuck => match levels::explore(&probes)? {
-                Finding::Lower(lower) => self.leave_a_level(lower, limits),
-                _ if !probes.is_least()? => {
-                    Stage::Ended(Ok(self.failure.clone().map_or(End::Kink, End::FailsNearby)))
-                }
-                Finding::Untried => Stage::Ended(Ok(End::Untried)),
-                Finding::Nothing => Stage::Ended(Ok(End::CostSettled)),
-            },
-            Stage::Confirming(next) if limits.is_compared => match confirm(terrain, &best.z)? {
-                Ok(same) => {
-                    self.best = same;
-                    (**next).clone()
-                }
-                Err(difference) => Stage::Ended(Err(difference)),
-            },
-            Stage::Confirming(next) => (**next).clone(),
-            ended @ Stage::Ended(_) => ended.clone(),
-        })
-    }
-
-    /// Gives no stage if the descent is to go on.
-    fn judge(&mut self, probes: &Probes, limits: Limits) -> Asking<Option<Stage>> {
-        let (steepness, is_last) = (self.best.steepness, self.iterations == limits.iterations);
-        if !steepness.is_finite() {
-            return Ok(Some(Stage::Ended(Ok(End::TooSteep))));
-        }
-        if steepness <= self.enough {
-            // A small part of a very steep first gradient is steep too.
-            if probes.is_least()? {
-                return Ok(Some(match levels::explore(probes)? {
-                    Finding::Nothing => Stage::Ended(Ok(End::GradientFell)),
-                    Finding::Untried => Stage::Ended(Ok(End::Untried)),
-                    Finding::Lower(_) if is_last => Stage::Ended(Ok(End::Iterations)),
-                    Finding::Lower(lower) => self.leave_a_level(lower, limits),
-                }));
-            }
-            self.enough = steepness / 10.0;
-        }
-        Ok(is_last.then_some(Stage::Ended(Ok(End::Iterations))))
-    }
-
-    fn step_to(&mut self, lower: Point) -> Stage {
-        let has_stalled = !lower.is_below(&self.best) || lower.steepness < STALE * self.at_restart;
-        self.curvature.remember(&self.best, &lower);
-        self.arrive(lower, has_stalled)
-    }
-
-    /// The start may have had no gradient to measure the tolerance by.
-    fn leave_a_level(&mut self, lower: Point, limits: Limits) -> Stage {
-        self.forget(&lower);
-        self.enough = limits.tolerance * self.first.max(lower.steepness);
-        self.arrive(lower, false)
-    }
-
-    fn arrive(&mut self, at: Point, has_stalled: bool) -> Stage {
-        self.last_move = most(&each(at.z.len(), |i| at.z[i] - self.best.z[i]));
-        (self.best, self.iterations) = (at, self.iterations + 1);
-        Stage::Confirming(Stage::Judging { has_stalled }.into())
-    }
-
-    fn forget(&mut self, at: &Point) {
-        (self.curvature, self.at_restart) = (Curvature::default(), at.steepness);
     }
 }

@@ -1,6 +1,6 @@
 //! Smoothing that stops at coasts, at a cost that does not grow with its length.
 
-use crate::vector::{Vector, dot, each};
+use crate::vector::{Vector, each};
 use serde::{Deserialize, Serialize};
 
 /// Each round's part of the kernel's variance. A step along one axis leaves streaks beside an
@@ -36,22 +36,6 @@ impl Smoother {
 
     pub fn transposed(&self, values: Vector) -> Vector {
         self.steps().rfold(values, |values, (part, lines)| lines.diffuse(part, values))
-    }
-
-    /// For each cell, about how many values its mean is of. Along each axis that is half of open
-    /// water's on either side, or the water up to the coast if that is less.
-    pub fn footprint(&self) -> Vector {
-        let mut cells = vec![1.0; self.cells];
-        for lines in &self.axes {
-            let half = lines.open_footprint() / 2.0;
-            for run in lines.runs() {
-                for (place, &cell) in run.iter().enumerate() {
-                    let behind = place as f64 + 0.5;
-                    cells[cell] *= behind.min(half) + (run.len() as f64 - behind).min(half);
-                }
-            }
-        }
-        cells
     }
 
     fn steps(&self) -> impl DoubleEndedIterator<Item = (f64, &Lines)> {
@@ -117,12 +101,5 @@ impl Lines {
             run.iter().zip(&line).for_each(|(&cell, &x)| values[cell] = x);
         }
         values
-    }
-
-    fn open_footprint(&self) -> f64 {
-        let water = vec![true; 2 * self.extent + 1];
-        let open = Smoother::new(&[water.len()], &water, &water, &[self.length]);
-        let kernel = open.apply(each(water.len(), |i| f64::from(i == self.extent)));
-        1.0 / dot(&kernel, &kernel)
     }
 }

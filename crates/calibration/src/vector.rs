@@ -35,6 +35,16 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     sum(a.len(), |i| a[i] * b[i])
 }
 
+/// In a fixed order, for inner loops that need no exact sum.
+pub(crate) fn quick_dot(a: &[f64], b: &[f64]) -> f64 {
+    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<8>(), b.as_chunks::<8>());
+    let add = |sums: [f64; 8], (a, b): (&[f64; 8], &[f64; 8])| {
+        std::array::from_fn(|k| sums[k] + a[k] * b[k])
+    };
+    let sums = a.iter().zip(b).fold([0.0; 8], add);
+    sums.into_iter().chain(a_rest.iter().zip(b_rest).map(|(a, b)| a * b)).sum()
+}
+
 /// Scaled, since the squares could overflow or vanish.
 pub fn norm(vector: &[f64]) -> f64 {
     let most = most(vector).max(f64::MIN_POSITIVE);
@@ -85,35 +95,49 @@ pub(crate) fn uneven(cell: usize) -> f64 {
     f64::from_bits(0.5f64.to_bits() | bits >> 12)
 }
 
-/// By Gauss and Jordan, with full pivoting. Unknowns are zero if their pivots are no more than
-/// `negligible`, as a part of the greatest entry.
-pub(crate) fn solve(entry: impl Fn(usize, usize) -> f64, right: &[f64], negligible: f64) -> Vector {
-    let size = right.len();
-    let mut table =
-        each(size, |i| each(size + 1, |j| if j < size { entry(i, j) } else { right[i] }));
-    let least = negligible * most(&each(size, |i| most(&table[i][..size])));
-    let (mut rows, mut columns, mut pivots) = (each(size, |i| i), each(size, |j| j), Vec::new());
-    loop {
-        let (mut greatest, mut pivot) = (least, None);
-        for &row in &rows {
-            for &column in &columns {
-                if table[row][column].abs() > greatest {
-                    (greatest, pivot) = (table[row][column].abs(), Some((row, column)));
+/// A small matrix, eliminated by Gauss and Jordan with full pivoting.
+pub(crate) struct Elimination {
+    /// The row and the column of each pivot, with what that column held by then.
+    pivots: Vec<(usize, usize, Vector)>,
+}
+
+impl Elimination {
+    /// Unknowns are zero if their pivots are no more than `negligible`, as a part of the greatest entry.
+    pub fn new(size: usize, entry: impl Fn(usize, usize) -> f64, negligible: f64) -> Self {
+        let mut table = each(size, |i| each(size, |j| entry(i, j)));
+        let least = negligible * most(&each(size, |i| most(&table[i])));
+        let (mut rows, mut columns) = (each(size, |i| i), each(size, |j| j));
+        let mut pivots = Vec::new();
+        loop {
+            let (mut greatest, mut pivot) = (least, None);
+            for &row in &rows {
+                for &column in &columns {
+                    if table[row][column].abs() > greatest {
+                        (greatest, pivot) = (table[row][column].abs(), Some((row, column)));
+                    }
                 }
             }
+            let Some((row, column)) = pivot else { return Self { pivots } };
+            pivots.push((row, column, each(size, |i| table[i][column])));
+            let unit = each(size, |j| table[row][j] / table[row][column]);
+            for other in &mut table {
+                let factor = other[column];
+                other.iter_mut().zip(&unit).for_each(|(x, unit)| *x -= factor * unit);
+            }
+            table[row] = unit;
+            rows.retain(|&open| open != row);
+            columns.retain(|&open| open != column);
         }
-        let Some((row, column)) = pivot else { break };
-        let unit = each(size + 1, |j| table[row][j] / table[row][column]);
-        for other in &mut table {
-            let factor = other[column];
-            other.iter_mut().zip(&unit).for_each(|(x, unit)| *x -= factor * unit);
-        }
-        table[row] = unit;
-        rows.retain(|&open| open != row);
-        columns.retain(|&open| open != column);
-        pivots.push((row, column));
     }
-    let mut solution = vec![0.0; size];
-    pivots.into_iter().for_each(|(row, column)| solution[column] = table[row][size]);
-    solution
+
+    pub fn solve(&self, mut right: Vector) -> Vector {
+        for (row, _, factors) in &self.pivots {
+            let unit = right[*row] / factors[*row];
+            right.iter_mut().zip(factors).for_each(|(x, factor)| *x -= factor * unit);
+            right[*row] = unit;
+        }
+        let mut solution = vec![0.0; right.len()];
+        self.pivots.iter().for_each(|&(row, column, _)| solution[column] = right[row]);
+        solution
+    }
 }

@@ -36,8 +36,22 @@ pub fn settings(given: &Bound<PyDict>) -> PyResult<calibration::Settings> {
     })
 }
 
+/// A bad setting, or Ctrl-C.
+struct Raised(PyErr);
+
+impl From<calibration::Invalid> for Raised {
+    fn from(invalid: calibration::Invalid) -> Self {
+        Self(InputError::new_err(invalid.to_string()))
+    }
+}
+
 fn control(given: &Bound<PyDict>) -> PyResult<Control> {
-    Control::new(settings(given)?).map_err(|invalid| InputError::new_err(invalid.to_string()))
+    let (settings, mut heed) = (settings(given)?, || heed_signals().map_err(Raised));
+    given.py().detach(|| Control::heeding(settings, &mut heed)).map_err(|Raised(error)| error)
+}
+
+pub fn heed_signals() -> PyResult<()> {
+    Python::attach(|py| py.check_signals())
 }
 
 #[pymethods]
@@ -48,12 +62,8 @@ impl Controls {
         Ok(Self(calibration::Controls::new(each).into()))
     }
 
-    fn bounds<'py>(&self, py: Python<'py>) -> [Vector<'py>; 2] {
-        [&self.0.lower, &self.0.upper].map(|side| PyArray1::from_slice(py, side))
-    }
-
     fn values<'py>(&self, z: PyReadonlyArray1<'py, f64>) -> PyResult<Vector<'py>> {
-        Ok(PyArray1::from_vec(z.py(), self.0.values(z.as_slice()?).0))
+        Ok(PyArray1::from_vec(z.py(), self.0.values(z.as_slice()?)))
     }
 
     /// The prior's term and the cost's gradient for `z`, from the misfit's for the values.
@@ -63,7 +73,7 @@ impl Controls {
         slopes: PyReadonlyArray1<'py, f64>,
     ) -> PyResult<(f64, Vector<'py>)> {
         let z = z.as_slice()?;
-        let (prior, gradient) = self.0.cost(z, slopes.as_slice()?, &self.0.values(z).1);
+        let (prior, gradient) = self.0.cost(z, &self.0.times_scale(slopes.as_slice()?));
         Ok((prior, PyArray1::from_vec(slopes.py(), gradient)))
     }
 

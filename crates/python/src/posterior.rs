@@ -1,6 +1,6 @@
 //! The Gauss-Newton matrix of a calibration's free cells, and the posterior that follows from it.
 
-use crate::calibration::Controls;
+use crate::calibration::{Controls, heed_signals};
 use crate::errors::InputError;
 use crate::run::{Client, Watcher};
 use numpy::{PyArray1, PyReadonlyArray1};
@@ -54,8 +54,8 @@ impl Posterior {
         self.0.has_enough_modes()
     }
 
-    fn std<'py>(&self, py: Python<'py>) -> Vector<'py> {
-        PyArray1::from_vec(py, py.detach(|| self.0.std()))
+    fn std<'py>(&self, py: Python<'py>) -> PyResult<Vector<'py>> {
+        Ok(PyArray1::from_vec(py, py.detach(|| self.0.std_heeding(&mut heed_signals))?))
     }
 
     fn draw<'py>(&self, noise: PyReadonlyArray1<'py, f64>) -> PyResult<Vector<'py>> {

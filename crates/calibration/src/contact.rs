@@ -1,0 +1,112 @@
+//! The bounds of smoothed values. Each such value depends on many variables, so its bound is a linear
+//! constraint on them, which the search meets by sequential quadratic programming.
+//!
+//! A step is the least of the cost's quadratic model within the bounds. It is found through Lagrange's
+//! multipliers, which are the forces with which the values press on their bounds. However rough those
+//! are, it is a quasi-Newton step for their Lagrangian, so the line search follows that. What a value
+//! then passes its bound by is cut off before the model sees it, and the next step takes it back.
+
+use crate::Controls;
+use crate::vector::{Vector, each, is_finite, most, quick_dot};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The forces are good enough once they miss the bounds by this part of their step.
+pub const ROUGH: f64 = 1e-2;
+/// Until then they get about so many turns times cells, within these limits on the turns.
+const WORK: usize = 1 << 23;
+const FEWEST_TURNS: usize = 60;
+const MOST_TURNS: usize = 2000;
+
+/// What a point must keep for its Lagrangian, for each value in units of its scale.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Contact {
+    /// Positive on an upper bound, and negative on a lower one.
+    pub forces: Arc<Vector>,
+    /// The misfit's gradient.
+    pub slopes: Arc<Vector>,
+}
+
+/// How far each smoothed value may change either way, in units of its scale.
+pub struct Room {
+    pub down: Vector,
+    pub up: Vector,
+}
+
+impl Room {
+    /// How far a value is past its bound.
+    pub fn excess(&self, cell: usize) -> f64 {
+        self.miss(cell, 0.0, 0.0)
+    }
+
+    /// How far a change leaves a value past its bounds, or off the one that it is said to press on.
+    pub fn miss(&self, cell: usize, force: f64, change: f64) -> f64 {
+        let (down, up) = (self.down[cell], self.up[cell]);
+        match force {
+            0.0 => change - change.max(down).min(up),
+            ..0.0 => change - down,
+            _ => change - up,
+        }
+    }
+
+    /// The longest multiple of a change that takes no value more than `slack` further past a bound.
+    pub fn length(&self, change: &[f64], slack: &[f64]) -> f64 {
+        let of_cell = |i: usize| {
+            let ahead = if change[i] > 0.0 { self.up[i] } else { -self.down[i] };
+            (ahead.max(0.0) + slack[i]) / change[i].abs()
+        };
+        (0..change.len()).map(of_cell).fold(f64::INFINITY, f64::min)
+    }
+
+    /// The forces, from a guess at them. `gradient` is the Lagrangian's with that guess, and `inverse`
+    /// multiplies by the inverse Hessian.
+    ///
+    /// This is Beck and Teboulle's FISTA on the dual problem, with O'Donoghue and Candès's restarts.
+    pub fn forces(
+        &self,
+        controls: &Controls,
+        units: &[f64],
+        (guess, gradient): (&[f64], &[f64]),
+        inverse: impl Fn(&[f64]) -> Vector,
+    ) -> Vector {
+        let count = guess.len();
+        let unforced = controls.change(&inverse(gradient));
+        let mut now = (guess.to_vec(), each(count, |i| -unforced[i]));
+        let (mut before, mut run) = (now.clone(), 0.0);
+        // A force for each unit of a miss. It starts high, and is cut to what the problem bears.
+        let mut rate = most(&each(count, |i| gradient[i] * units[i]))
+            / most(&each(count, |i| unforced[i] / units[i]));
+        if !rate.is_normal() {
+            rate = 1.0;
+        }
+        for _ in 0..(WORK / count).clamp(FEWEST_TURNS, MOST_TURNS) {
+            let misses = each(count, |i| self.miss(i, now.0[i], now.1[i]));
+            let mut inputs = std::iter::zip(controls.greatest(&misses), controls.greatest(&now.1));
+            if inputs.all(|(miss, change)| miss <= ROUGH * change) {
+                break;
+            }
+            let ahead = |now: &[f64], before: &[f64]| {
+                each(count, |i| now[i] + run / (run + 3.0) * (now[i] - before[i]))
+            };
+            let (forces, change) = (ahead(&now.0, &before.0), ahead(&now.1, &before.1));
+            let next = each(count, |i| {
+                let rate = rate / units[i] / units[i];
+                rate * self.miss(i, 0.0, change[i] + forces[i] / rate)
+            });
+            let added = each(count, |i| next[i] - forces[i]);
+            let yielded = controls.change(&inverse(&controls.pull_back(&added)));
+            let assumed = each(count, |i| added[i] / rate * units[i] * units[i]);
+            let overshoot = quick_dot(&added, &yielded) / quick_dot(&added, &assumed);
+            if !is_finite(&yielded) {
+                break;
+            } else if overshoot > 1.0 {
+                rate /= 1.5 * overshoot;
+                continue;
+            }
+            let has_turned = quick_dot(&assumed, &each(count, |i| next[i] - now.0[i])) < 0.0;
+            (run, rate) = (if has_turned { 0.0 } else { run + 1.0 }, 1.05 * rate);
+            before = std::mem::replace(&mut now, (next, each(count, |i| change[i] - yielded[i])));
+        }
+        now.0
+    }
+}

@@ -1,0 +1,281 @@
+"""Seeded linear problems, whose fits and error bars are held against dense linear algebra."""
+
+import subprocess
+import sys
+from fractions import Fraction
+from functools import reduce
+
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_allclose
+from scipy.optimize import lsq_linear
+
+import ebbtide as eb
+
+pytestmark = pytest.mark.slow
+METHODS = "l-bfgs-b", "gauss-newton"
+
+
+@pytest.fixture
+def calibrate(cluster, tmp_path):
+    defaults = {"cluster": cluster, "logbook": tmp_path, "progress": False, "interpret": True}
+    defaults |= {"wrt": "x", "threads": 2}
+    return lambda model, inputs, **options: eb.calibrate(model, inputs, **defaults | options)
+
+
+def linear(comm, inputs):
+    own = slice(comm.rank, None, comm.size)
+    eb.add_residuals(inputs["matrix"][own] @ inputs["x"][...].ravel() - inputs["seen"][own])
+
+
+def soundings(comm, inputs):
+    eb.add_residuals(inputs["weight"][...] * (inputs["x"][...] - inputs["seen"][...]))
+
+
+def root_of_prior(free, length):
+    """Implicit diffusion between free neighbours, with a variance of one in each cell."""
+    cells = np.argwhere(free)
+    root = np.eye(len(cells))
+    for part in 0.5, 0.35, 0.12, 0.03:
+        for step in np.eye(free.ndim):
+            joined = (abs(cells[:, None] - cells) == step).all(-1)
+            diffusion = part * length**2 / 2 * (np.diag(joined.sum(1)) - joined)
+            root = np.linalg.solve(np.eye(len(cells)) + diffusion, root)
+    return root / np.linalg.norm(root, axis=1, keepdims=True)
+
+
+def best_within(bounds, root, matrix, seen):
+    """The values and the cost. Short smoothing leaves the root fit to be inverted."""
+    rows, right = np.r_[matrix, np.linalg.inv(root)], np.r_[seen, np.zeros(len(root))]
+    found = lsq_linear(rows, right, bounds, method="bvls", tol=1e-14, max_iter=10_000)
+    return found.x, found.cost
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_a_fit_only_scales_with_the_units_of_its_unknowns_and_misfit(calibrate, seed):
+    rng = np.random.default_rng(seed)
+    size, weight = 3 + seed % 3, 10 ** rng.uniform(-6, 6)
+    matrix, units = rng.normal(size=(12, size)), 10 ** rng.uniform(-12, 12, size)
+    seen = (matrix @ rng.normal(size=size) + 0.1 * rng.normal(size=12)) * (seed % 7 != 6)
+    lower = -0.3 if seed % 5 < 2 else -np.inf
+    wanted = lsq_linear(matrix, seen, (lower, np.inf), method="bvls", tol=1e-14).x
+    noise = rng.normal(size=size)
+    start = [0 * noise, noise, wanted + 0.05 * noise, wanted][seed % 4].clip(lower)
+    given = {"x": start * units, "matrix": weight * matrix / units, "seen": weight * seen}
+    options = {"ranks": 1 + seed % 3, "method": METHODS[seed // 8]}
+    best = calibrate(linear, given, bounds=(lower * units, None), **options)
+    assert best.converged, best.reason
+    assert_allclose(best.fields["x"] / units, wanted, atol=2e-3)
+    bars = np.diag(np.linalg.inv(matrix.T @ matrix)) ** 0.5
+    assert_allclose(best.posterior().std["x"] * weight / units, bars, rtol=1e-8)
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_a_trend_in_seconds_hides_no_other_coefficient(calibrate, method):
+    seconds = np.linspace(0, 3650 * 86400, 40)
+    matrix = np.column_stack([np.ones(40), seconds, np.sin(np.arange(40))]) / 0.01
+    truth = np.array([350, 2 / seconds[-1], 0.5])
+    given = {"x": [349, 0, 0.1], "matrix": matrix, "seen": matrix @ truth}
+    best = calibrate(linear, given, method=method)
+    assert best.converged, best.reason
+    assert_allclose(best.fields["x"], truth, rtol=1e-3)
+
+
+def test_a_stiff_cell_hides_none_of_many_others(calibrate):
+    rng, units = np.random.default_rng(0), np.r_[1e-11, np.ones(39)]
+    matrix, truth = rng.normal(size=(160, 40)), rng.normal(size=40)
+    best = calibrate(linear, {"x": np.zeros(40), "matrix": matrix / units, "seen": matrix @ truth})
+    assert best.converged, best.reason
+    assert_allclose(best.fields["x"] / units, truth, atol=2e-3)
+
+
+@pytest.mark.parametrize("size", [10, 60])
+def test_cells_that_are_hardly_felt_and_not_needed_stay_where_they_are(calibrate, size):
+    places = np.linspace(0, 1, size)
+    matrix = np.exp(-(((places - np.c_[[0.05, 0.2, 0.3]]) / 0.08) ** 2))
+    given = {"x": np.ones(size), "matrix": matrix, "seen": matrix @ (1 + 0.3 * np.sin(6 * places))}
+    best = calibrate(linear, given)
+    assert best.converged and best.misfit < 1e-8
+    assert_allclose(best.fields["x"][places > 0.6], 1, atol=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_smoothed_fit_is_the_least_within_the_bounds_of_its_values(calibrate, seed):
+    rng = np.random.default_rng(seed)
+    free, unit = rng.random((8, 9)) > 0.15, 10 ** rng.uniform(-12, 12)
+    root, gauges = root_of_prior(free, 1.5), rng.choice(np.flatnonzero(free), 8, replace=False)
+    matrix = 10 * np.eye(free.size)[gauges]
+    problem = root, matrix[:, free.ravel()], 7 * rng.normal(size=8)
+    loose = 1.05 * abs(best_within((-np.inf, np.inf), *problem)[0]).max()
+    bounds = np.array([(-loose, loose), (-0.4, 0.5), (0, np.inf), (-np.inf, 0.3)][seed % 4])
+    wanted, cost = best_within(bounds, *problem)
+    given = {"x": np.zeros(free.shape), "matrix": matrix / unit, "seen": problem[2]}
+    options = {"prior_sigma": unit, "bounds": tuple(unit * bounds), "smoothing": 1.5, "mask": free}
+    best = calibrate(linear, given, ranks=1 + seed % 2, method=METHODS[seed // 4], **options)
+    found = best.fields["x"].values[free]
+    assert best.converged, best.reason
+    assert unit * bounds[0] <= found.min() and found.max() <= unit * bounds[1]
+    assert_allclose(found / unit, wanted, atol=2e-3)
+    assert_allclose(best.cost, cost, rtol=1e-4)
+    assert ("on a bound" in repr(best)) == np.isclose(wanted, bounds[:, None], 0, 1e-12).any()
+
+    seen = problem[1] @ root
+    covariance = root @ np.linalg.inv(np.eye(len(root)) + seen.T @ seen) @ root.T
+    bars = best.posterior(modes=8).std["x"].values[free]
+    assert_allclose(bars / unit, np.diag(covariance) ** 0.5, rtol=1e-7)
+
+
+def test_without_a_prior_smoothing_changes_neither_the_least_nor_the_bars(calibrate):
+    seen = np.where(np.arange(49).reshape(7, 7) % 2, 1.01, 0.99)
+    given = {"x": np.zeros((7, 7)), "weight": 10.0, "seen": seen}
+    best = calibrate(soundings, given, smoothing=5, iterations=12)
+    assert best.converged == (best.misfit < 1e-3)
+    assert_allclose(best.posterior().std["x"], 0.1)
+
+
+def test_the_prior_is_as_stated_in_corners_and_creeks(calibrate):
+    free = np.zeros((24, 24), bool)
+    free[:12] = free[12:22, 3] = True
+    for row in range(12, 22):
+        free[row, row - 4 : row - 2] = True
+    given = {"x": np.zeros(free.shape), "weight": 1e-9, "seen": 0.0}
+    best = calibrate(soundings, given, prior_sigma=0.5, smoothing=3, mask=free, iterations=0)
+    posterior = best.posterior(modes=1)
+    assert_allclose(posterior.std["x"].values[free], 0.5)
+    assert_allclose(posterior.sample(1500, seed=0)["x"].std("sample").values[free], 0.5, rtol=0.08)
+
+
+def test_a_large_field_that_varies_in_time_has_its_error_bars(calibrate):
+    shape, lengths, gauge = (4, 66, 62), (3, 1, 1), (1, 30, 0)
+    given = {"x": np.zeros(shape), "weight": np.zeros(shape), "seen": 0.0}
+    given["weight"][gauge] = 30
+    best = calibrate(soundings, given, prior_sigma=1, smoothing=lengths, iterations=0)
+    roots = [root_of_prior(np.ones(n, bool), x) for n, x in zip(shape, lengths, strict=True)]
+    alike = reduce(np.multiply.outer, [x @ x[i] for x, i in zip(roots, gauge, strict=True)])
+    bars = best.posterior(modes=1).std["x"].values
+    assert_allclose(bars, np.sqrt(1 - alike**2 * 900 / 901), rtol=0.05)
+    assert bars.max() <= 1
+
+
+def exact_bars(matrix, has_prior):
+    """In fractions. A prior that is wider than any other number stands for none."""
+    exact, size = np.vectorize(Fraction, [object]), len(has_prior)
+    precision = exact(matrix.T) @ exact(matrix) + exact(np.diag(np.where(has_prior, 1, 1e-80)))
+    table = np.c_[precision, exact(np.eye(size))]
+    for k in range(size):
+        row = table[k] / table[k, k]
+        table -= np.outer(table[:, k], row)
+        table[k] = row
+    variances = np.diag(table[:, size:]).astype(float)
+    return np.where(variances > 1e40, np.inf, variances**0.5)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_bars_are_infinite_only_where_nothing_bounds_a_value(calibrate, seed):
+    def model(comm, inputs):
+        matrix = inputs["matrix"][...]
+        eb.add_residuals(matrix[:, :3] @ inputs["x"][...] + matrix[:, 3:] @ inputs["y"][...])
+
+    rng = np.random.default_rng(seed)
+    matrix, units = rng.normal(size=(2 + seed % 4, 6)), 2.0 ** rng.integers(-40, 40, 6)
+    matrix[1:] *= rng.random(matrix[1:].shape) < 0.4
+    matrix[0] *= 1e8
+    priors = [{}, {"x": units[:3]}, {"x": units[:3], "y": units[3:]}][seed % 3]
+    given = {"x": np.zeros(3), "y": np.zeros(3), "matrix": matrix / units}
+    bars = calibrate(model, given, wrt="x,y", prior_sigma=priors, iterations=0).posterior().std
+    wanted = exact_bars(matrix, np.arange(6) < 3 * len(priors))
+    assert_allclose(np.r_[bars["x"], bars["y"]] / units, wanted, rtol=1e-4)
+
+
+@pytest.mark.parametrize(("seed", "tolerance"), [(2, 1e-12), (1, 1e-6), (0, 1e-6)])
+def test_a_solvers_error_neither_bounds_a_value_nor_frees_one(calibrate, seed, tolerance):
+    rng = np.random.default_rng(seed)
+    outfalls, gauges = rng.normal(size=(30, 3)), rng.normal(size=(2, 30))
+
+    def spread(u):
+        return 3 * u - eb.shift(u, 1) - eb.shift(u, -1)
+
+    def model(comm, inputs):
+        level = eb.conjugate_gradient(comm, spread, outfalls @ inputs["x"][:3], tolerance=tolerance)
+        eb.add_residuals(gauges @ level + inputs["x"][3])
+        eb.add_residuals(inputs["x"][3] / 0.1)
+
+    bars = calibrate(model, {"x": np.zeros(4)}, iterations=0).posterior().std["x"]
+    assert_allclose(bars, [np.inf, np.inf, np.inf, 0.1], rtol=1e-4)
+
+
+@pytest.mark.parametrize("axis", ["sample", "mode", "iteration", "eigenvalues"])
+def test_no_axis_of_a_result_runs_into_the_users(calibrate, axis):
+    given = xr.Dataset({"x": (axis, [0.0]), "seen": 1.0, "weight": 1.0}, {axis: [7.0]})
+    posterior = calibrate(soundings, given, prior_sigma=1, iterations=0).posterior()
+    assert posterior.sample(5)["x"].shape == (5, 1)
+    saved = posterior.to_dataset()
+    assert {name for name, x in saved.items() if axis in x.dims} == {"x", "std_x"}
+    assert saved.x[axis].values.tolist() == [7]
+
+
+@pytest.mark.parametrize("name", ["std_x", "eigenvalues", "history_cost", "misfit"])
+def test_no_array_of_a_result_replaces_a_fitted_field(calibrate, tmp_path, name):
+    def model(comm, inputs):
+        eb.add_residuals(inputs["x"][...] - 1)
+        eb.add_residuals(inputs[name][...] - 7)
+
+    best = calibrate(model, {"x": 0.0, name: 0.0}, wrt=["x", name], prior_sigma=1)
+    best.posterior().save(tmp_path / "fit.npz")
+    with np.load(tmp_path / "fit.npz") as saved:
+        assert_allclose([saved[name], saved[f"std_{name}"]], [3.5, 0.5**0.5], rtol=1e-4)
+        ours = {"std_x": 0.5**0.5, "eigenvalues": 1, "misfit": best.misfit}
+        assert_allclose(saved[f"{name}_"], ours.get(name, best.history.cost))
+
+
+def test_a_logbook_does_not_answer_for_a_model_with_another_bound(calibrate):
+    def channel(bound):
+        def model(comm, inputs):
+            link, speed = comm.bounded(bound), inputs["x"][...]
+
+            def turn(state):
+                return link.sendrecv(state[0], comm.rank, comm.rank), state[1] + 1
+
+            def step(u, n):
+                return eb.while_loop(lambda state: state[1] < speed, turn, (u, 0), most=100)[0]
+
+            eb.add_residuals(eb.time_loop(step, speed * np.ones(100), 2).mean() - 7.5)
+
+        return model
+
+    assert calibrate(channel(450), {"x": 2.0}, iterations=4).stats.failed
+    best = calibrate(channel(10_000), {"x": 2.0})
+    assert not best.stats.failed
+    assert_allclose(best.fields["x"], 7.5, rtol=1e-4)
+
+
+# The timer and the clock count this process's own work, so the machine's load changes nothing.
+INTERRUPTED = """
+import signal, time
+import numpy as np, ebbtide as eb
+
+def model(comm, inputs):
+    eb.add_residuals(10 * inputs["x"][0, 0])
+
+def posterior(smoothing):
+    options = dict(wrt="x", dir="c", threads=1, interpret=True, progress=False, iterations=0)
+    given = {"x": np.zeros((300, 300))}
+    return eb.calibrate(model, given, prior_sigma=1, smoothing=smoothing, **options).posterior(1)
+
+signal.signal(signal.SIGPROF, signal.default_int_handler)
+quick = posterior(0.5)
+for work in lambda: quick.std, lambda: posterior(40):
+    began = time.process_time()
+    signal.setitimer(signal.ITIMER_PROF, 1)
+    try:
+        work()
+    except KeyboardInterrupt:
+        print(time.process_time() - began < 3)
+"""
+
+
+def test_a_signal_stops_the_probing_of_a_large_smoothed_field(tmp_path):
+    (tmp_path / "bars.py").write_text(INTERRUPTED)
+    run = subprocess.run([sys.executable, "bars.py"], cwd=tmp_path, capture_output=True, text=True)
+    assert run.stdout.split() == ["True", "True"], run.stderr
