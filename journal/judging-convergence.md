@@ -15,6 +15,6 @@ An element that has turned round six times, while the array came no closer, is t
 Land is skipped only where it is not finite. A model may read any number there, as on a staggered grid, so that must settle too.
 
 **A wrong guess.** Tails were first given five times `most`. But memory is planned for every message of every possible turn, and Newton's method around conjugate gradients then needed 108 GiB for 36 cells, with the
-inner solver's restarts doubled too. They now get half as many again and 100 more, and the restarts are as they were.
+inner solver's restarts doubled too. Half as many again was then [too few](bugs/fixed-point-fails-beside-a-pond.md). Only nested loops now have that bound, and the restarts are as they were.
 
 **Cost.** Five more arrays for each unknown, six in reverse, and a second sum in the last turns. A far tail takes up to 3.4 times the turns at the default tolerance, by calculation, and noise takes some tens more. None of that was timed.

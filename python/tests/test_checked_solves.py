@@ -329,3 +329,75 @@ def test_a_free_pattern_is_found_wherever_its_one_positive_entry_is(gradient):
         inputs = {"ends": np.eye(40)[[place, place]], "leak": 0.0}
         with pytest.raises(eb.RunError, match="found no solution"):
             gradient(traced, inputs, wrt="leak", interpret=True)
+
+
+def test_a_residual_that_cancels_between_equal_tiles_is_seen(linearize):
+    def channel(comm, p):
+        grid = eb.Grid(comm, p.shape, periodic=(False, True))
+
+        def near(x):
+            return sum(grid.at(grid.exchange(x), x=side) for side in (1, -1))
+
+        def sweeps(turns):
+            return lambda b: eb.for_loop(lambda u, _: (b + near(u)) / 2.2, 0 * b, turns)
+
+        x = eb.linear_solve(lambda x: 2.2 * x - near(x), grid.read(p), sweeps(300), sweeps(2))
+        return np.cos(np.arange(16) * np.pi / 8)[None][grid.tile] * x
+
+    with pytest.raises(eb.RunError, match="`solve_transposed` did not converge"):
+        slopes(linearize(channel, np.ones((1, 16)), ranks=4))
+
+
+def test_all_ranks_may_hold_the_unknown_of_their_own_solver(linearize):
+    def level(comm, p):
+        k = eb.Grid(comm, p.shape).read(p)
+        solvers = [lambda b: b / comm.sum(k)] * 2
+        return eb.linear_solve(lambda x: comm.sum(k * x), 1.0, *solvers)
+
+    agrees(linearize(level, np.arange(1.0, 5)[None], ranks=2), 0.1, -0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its residual is small as a whole")
+def test_a_large_cotangent_hides_no_unsolved_one(linearize):
+    def levels(comm, p):
+        unit = np.array([1, 1e9])
+        return eb.linear_solve(lambda x: x, unit * p[...], lambda b: b, lambda b: b / [1, 2]) / unit
+
+    assert slopes(linearize(levels, 1.0)) == pytest.approx(2)
+
+
+def test_walls_that_a_solver_leaves_out_spoil_no_earlier_step(linearize):
+    inside = np.arange(10) % 9 > 0
+
+    def cooling(comm, p):
+        def solve(b):
+            return eb.for_loop(lambda u, _: inside * (b + around(u)) / 3, 0 * b, 100)
+
+        def step(x, n):
+            return eb.linear_solve(lambda u: u + inside * (2 * u - around(u)), x, solve, solve)
+
+        return eb.time_loop(step, inside * p[...], 2)
+
+    agrees(linearize(cooling, 1.0), LEVEL @ LEVEL, LEVEL @ LEVEL)
+
+
+def test_a_slow_tail_and_a_pond_that_empties_need_no_larger_most(linearize):
+    def river(comm, p):
+        def update(x):
+            return 0.96 * np.stack([eb.shift(x[0], -1), x[1]]) + p[...] * source
+
+        source = np.eye(1, 4000).reshape(2, -1)
+        return eb.fixed_point(comm, update, source[::-1])
+
+    agrees(linearize(river, 1.0), 25, 25)
+
+
+def test_a_slow_mode_does_not_hide_behind_a_fast_one(linearize):
+    mix, load = np.array([[0.55, 0.449], [0.449, 0.55]]), np.array([1, -1 + 1e-6])
+
+    def boxes(comm, p):
+        options = {"tolerance": 1e-5, "most": 20_000}
+        return eb.fixed_point(comm, lambda x: mix @ x + load * p[...], np.zeros(2), **options)[0]
+
+    wanted = np.linalg.solve(np.eye(2) - mix, load)[0]
+    agrees(linearize(boxes, 1.0), wanted, wanted, 2e-5)

@@ -40,6 +40,7 @@ pub struct Judge<'a> {
     pub comm: &'a Comm,
     pub tolerance: f64,
     pub absolute: f64,
+    pub most: u64,
     /// How many turns came before this one.
     pub earlier: Traced,
 }
@@ -51,7 +52,7 @@ impl Judge<'_> {
             let allowed = self.tolerance * turn.size + (self.absolute + f64::MIN_POSITIVE);
             let [excess] = tally(self.comm, [turn.change.abs() - allowed]);
             let (has_settled, past) = self.elements(turn, allowed, excess.le(0));
-            is_finite = is_finite & excess.lt(f64::INFINITY);
+            is_finite &= excess.lt(f64::INFINITY);
             (has_neared, has_ended) = (has_neared & excess.le(0), has_ended & has_settled);
             past
         }));
@@ -68,7 +69,10 @@ impl Judge<'_> {
         let (net, bend) = ((change + last).abs(), (change - before).abs());
         let is_close = self.earlier.ge(2) & (net * (net / (allowed + nil))).le(bend);
         let is_within = step.le(allowed + nil);
-        let is_settled = step.le(ROUNDING * size + nil) | is_within & (is_close | was_close.gt(0));
+        // A slow mode may hide behind a fast one, so it allows for the slowest that `most` has room for.
+        let part = select(self.earlier.lt(self.most), (10.0 / self.most as f64).min(1.0), 1.0);
+        let is_small = step.le(part * allowed + nil);
+        let is_settled = step.le(ROUNDING * size + nil) | is_small & (is_close | was_close.gt(0));
 
         // Its sign is that of the latest move. The first is none, since it may only set a fill value.
         let way = select(self.earlier.gt(0), change.sign(), 0.0);

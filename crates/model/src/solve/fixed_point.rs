@@ -9,11 +9,12 @@ use super::convergence::{Judge, Past, Turn, Verdict};
 use super::{aside, state_tolerance};
 use crate::error::ensure;
 use crate::state::{flatten, flatten_carried, refill};
-use crate::trace::{Mark, emit_effect, keeping_site, mark};
+use crate::trace::{self, Mark, emit_effect, keeping_site, mark};
 use crate::{
     Comm, DType, Grid, State, Traced, custom_as, for_loop, insist, select, while_loop, zeros,
 };
-use ebbtide_ir::{MAX_STEPS, Op, Role};
+use ebbtide_ir::{Inst, MAX_STEPS, Op, Role};
+use std::cell::Cell;
 
 /// Repeats an update until it changes nothing. Its sums are exact, so it takes the same turns for
 /// every rank count.
@@ -24,7 +25,7 @@ pub struct FixedPoint {
     /// What is allowed beyond that, for an array whose solution may be zero.
     pub absolute: f64,
     /// The job fails, forward or in reverse, unless each array's mean change meets the tolerance in
-    /// so many turns. Small or slow elements may take half as many again, and 100 more.
+    /// so many turns. Small or slow elements may take up to four times as many, and 100 more.
     pub most: u64,
 }
 
@@ -51,8 +52,10 @@ impl FixedPoint {
         let form = refill(&guess, &start);
         let update =
             |x: &[Traced]| flatten_carried(&form, &keeping_site(|| update(refill(&form, x))));
+        let is_nested = Cell::new(trace::with(|recorder| recorder.repeating > 0));
+        let run = Run { method: self, is_nested: &is_nested };
         let found = keeping_site(|| {
-            custom_as(Role::Solver, (), |()| self.iterate(comm, &update, start), |(), _, _| ())
+            custom_as(Role::Solver, (), |()| run.iterate(comm, &update, start), |(), _, _| ())
         });
         let found = Vec::from_iter(found.into_iter().map(Traced::stop_gradient));
 
@@ -60,20 +63,29 @@ impl FixedPoint {
         let progress =
             (Vec::from_iter(found.iter().map(|&x| (x, ([x; 5], [zero; 3])))), [zero; 2], zero);
         let last = for_loop(1, (progress, found), |state, _| {
-            emit_effect(Op::FixedPoint { most: self.utmost() }, &[state.0.2]);
-            let (progress, x) = self.watch(comm, state);
+            emit_effect(Op::FixedPoint { most: run.utmost() }, &[state.0.2]);
+            let (progress, x) = run.watch(comm, state);
             (progress, update(&x))
         });
-        refill(&form, &self.watch(comm, last).1)
+        refill(&form, &run.watch(comm, last).1)
     }
+}
 
+#[derive(Clone, Copy)]
+struct Run<'a> {
+    method: FixedPoint,
+    /// Whether it lies in an inner loop, or its update has turned out to hold one.
+    is_nested: &'a Cell<bool>,
+}
+
+impl Run<'_> {
     fn iterate(
         self,
         comm: &Comm,
         update: &impl Fn(&[Traced]) -> Vec<Traced>,
         start: Vec<Traced>,
     ) -> Vec<Traced> {
-        let Self { tolerance, absolute, most } = self;
+        let FixedPoint { tolerance, absolute, most } = self.method;
         let pasts = start.iter().map(|x| ([zeros(&x.shape()); 5], [Traced::from(0.0); 3]));
         let (pasts, [no, yes]) = (Vec::from_iter(pasts), [false, true].map(Traced::from));
         let (x, _, [is_finite, _, has_ended]) = while_loop(
@@ -84,15 +96,17 @@ impl FixedPoint {
             },
             |(x, pasts, [_, had_neared, _]), earlier| {
                 let next = update(&x);
+                self.is_nested.set(self.is_nested.get() || has_traced_a_loop());
                 let turns = next.iter().zip(x).zip(pasts).map(|((&new, old), past)| {
                     let [new, old] = [new, old].map(without_gaps);
                     Turn { size: new.abs(), change: new - old, past }
                 });
                 let (Verdict { is_finite, has_neared, has_ended }, pasts) =
-                    Judge { comm, tolerance, absolute, earlier }.judge(turns);
+                    Judge { comm, tolerance, absolute, most, earlier }.judge(turns);
                 (next, pasts, [is_finite, had_neared | has_neared, has_ended])
             },
         );
+        bound_latest_loop(self.utmost());
         insist(is_finite, "the iteration for a fixed point gave a number that is not finite");
         let failure = format!(
             "the fixed point did not converge to {tolerance:e} in {most} turns. Damp the update, \
@@ -103,13 +117,15 @@ impl FixedPoint {
     }
 
     /// The tail of a plume has more digits to gain than its core, and noise takes some turns to be
-    /// known for that. But memory is planned for the messages of all these turns.
+    /// known for that. But memory is planned for the messages of all turns, and nested bounds multiply.
     fn utmost(self) -> u64 {
-        self.most.saturating_add(self.most / 2 + 100).min(MAX_STEPS).max(self.most)
+        let most = self.method.most;
+        let more = if self.is_nested.get() { most / 2 } else { most.saturating_mul(3) };
+        most.saturating_add(more).saturating_add(100).min(MAX_STEPS).max(most)
     }
 
     fn may_go_on(self, turns: Traced, has_neared: Traced) -> Traced {
-        turns.lt(self.most) | has_neared & turns.lt(self.utmost())
+        turns.lt(self.method.most) | has_neared & turns.lt(self.utmost())
     }
 
     /// Changes neither `x` nor its cotangent, which it takes for the next term of the series.
@@ -122,7 +138,8 @@ impl FixedPoint {
     }
 
     fn add(self, comm: &Comm, progress: Progress, terms: &[Traced]) -> Progress {
-        let (Self { tolerance, most, .. }, (arrays, [earlier, had_neared], _)) = (self, progress);
+        let FixedPoint { tolerance, most, .. } = self.method;
+        let (arrays, [earlier, had_neared], _) = progress;
         let mut sums = Vec::new();
         let turns = arrays.into_iter().zip(terms).map(|((sum, past), &term)| {
             let (change, ([.., peak, _], _)) = (without_gaps(term), past);
@@ -131,7 +148,7 @@ impl FixedPoint {
             Turn { size: (sum + change).abs().maximum(peak), change, past }
         });
         let (Verdict { is_finite, has_neared, has_ended }, pasts) =
-            Judge { comm, tolerance, absolute: 0.0, earlier }.judge(turns);
+            Judge { comm, tolerance, absolute: 0.0, most, earlier }.judge(turns);
         let has_neared = has_neared | had_neared.gt(0);
         let failure = format!(
             "the tangent or the adjoint of the fixed point did not converge to {tolerance:e} in {most} turns. The \
@@ -147,4 +164,25 @@ impl FixedPoint {
 /// Land may hold NaN. Any number there must settle as the water does, since the model may read it.
 fn without_gaps(x: Traced) -> Traced {
     Grid::water_in(x).map_or(x, |wet| select(wet, x, select(x.isfinite(), x, 0.0)))
+}
+
+/// In the innermost open block.
+fn has_traced_a_loop() -> bool {
+    fn has_loop(insts: &[Inst]) -> bool {
+        let is_or_has =
+            |op: &Op| matches!(op, Op::Repeat { .. }) || op.blocks().any(|x| has_loop(&x.insts));
+        insts.iter().any(|inst| is_or_has(&inst.op))
+    }
+    trace::with(|recorder| recorder.builder.open_blocks().pop().is_some_and(has_loop))
+}
+
+/// Its bound is known only once its body has been traced.
+fn bound_latest_loop(turns: u64) {
+    trace::with(|recorder| {
+        let mut insts = recorder.builder.take_back();
+        if let Some(Inst { op: Op::Repeat { most, .. }, .. }) = insts.last_mut() {
+            *most = turns;
+        }
+        insts.into_iter().for_each(|inst| recorder.builder.append(inst));
+    });
 }

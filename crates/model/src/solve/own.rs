@@ -3,8 +3,8 @@
 use super::{fraction, probe, solve_beside, tally};
 use crate::comm::teams_of;
 use crate::error::ensure;
-use crate::trace::{Claim, Subject, keeping_site};
-use crate::{Comm, DType, Grid, Traced, for_loop, insist, select, zeros};
+use crate::trace::{self, Claim, Mark, Subject, keeping_site};
+use crate::{Comm, DType, Grid, Reduction, Traced, for_loop, insist, select, zeros};
 use std::cell::OnceCell;
 
 /// What such a solver is taken to reach, if it applies the matrix of another.
@@ -74,12 +74,21 @@ impl LinearSolve<'_> {
             system.get_or_init(|| System { apply, teams, tolerance }).check(b, x, images);
             x
         };
-        let solve_transposed = |b: Traced, _| {
-            let x = fitting("transposed solver", keeping_site(|| solve_transposed(b)));
+        let solve_transposed = |given: Traced, _| {
             let system = system.get().expect("a function is traced before its rule");
-            let none = zeros(&x.shape());
-            let spoilt = super::aside(none, |none| none + system.check_transposed(b, x));
-            let spoilt = Claim::without_grid(Subject::Found, &[x], spoilt.gt(0));
+            let rows = system.rows(&given.shape(), &b.shape());
+            let found = |like: Traced, cells: &dyn Fn() -> Traced| {
+                let cells = super::aside(zeros(&like.shape()), |none| select(cells(), 1.0, none));
+                Claim::without_grid(Subject::Found, &[like], cells.gt(0))
+            };
+            // A solver could spread the NaN that a later solve has left in a wall.
+            let was_spoilt = || rows.is_lone & given.isnan();
+            let side = select(found(given, &was_spoilt), 0.0, given);
+            let x = fitting("transposed solver", keeping_site(|| solve_transposed(side)));
+            let spoilt = found(x, &|| match x.shape() == given.shape() {
+                true => system.check_transposed(&rows, side, x) | was_spoilt(),
+                false => system.check_transposed(&rows, side, x),
+            });
             // A division is what the error's message traces a NaN back to.
             select(spoilt, 0.0, x) / select(spoilt, 0.0, 1.0)
         };
@@ -91,6 +100,14 @@ struct System<'a> {
     apply: &'a dyn Fn(Traced) -> Traced,
     teams: Vec<Comm>,
     tolerance: f64,
+}
+
+/// What two products show of the matrix, and the noises that its transpose is tested with.
+struct Rows {
+    has_equation: Traced,
+    /// Whether a row reads no other unknown.
+    is_lone: Traced,
+    noises: [Traced; 2],
 }
 
 impl System<'_> {
@@ -111,22 +128,45 @@ impl System<'_> {
         insist(is_solved, &self.failure("`solve`", "the matrix"));
     }
 
+    /// For unknowns and equations of these shapes.
+    fn rows(&self, unknowns: &[usize], equations: &[usize]) -> Rows {
+        let count_calls = || {
+            trace::with(|recorder| {
+                let results = recorder.marks.values().filter(|x| matches!(x, Mark::Result { .. }));
+                [results.count(), recorder.origins.len()]
+            })
+        };
+        let ([u, v, w], [collectives, of_grids]) = (noises(unknowns), count_calls());
+        let [au, av] = images(self.apply, [u, v], equations);
+        let size = au.abs() + av.abs();
+        let is_lone = match unknowns == equations {
+            true => (au * v - av * u).abs().le(1e-13 * size),
+            false => false.into(),
+        };
+        // A residual may cancel between tiles that have the same noise. But a matrix that takes a
+        // collective, and nothing from a grid, may count on all ranks holding the same unknowns.
+        let [all_collectives, all_of_grids] = count_calls();
+        let may_be_shared = all_collectives > collectives && all_of_grids == of_grids;
+        let teams = self.teams.iter().filter(|_| !may_be_shared);
+        let noises = teams.fold([u, w], |noises, team| {
+            let place = team.scan(1.0, Reduction::Sum);
+            noises.map(|noise| 2.0 * fraction(noise * place) - 1.0)
+        });
+        Rows { has_equation: size.gt(0) & size.isfinite(), is_lone, noises }
+    }
+
     /// The transpose is known only by `x . A v = b . v`, which must hold for any noise `v`.
     ///
-    /// A solver may leave out rows that only fix a value, as at a wall. If it has, this gives 1 in
-    /// those rows, so that the job fails only if the gradient needs them.
-    fn check_transposed(&self, b: Traced, x: Traced) -> Traced {
-        let [u, v, w] = noises(&b.shape());
-        let [au, av] = images(self.apply, [u, v], &x.shape());
-        let size = au.abs() + av.abs();
-        let has_equation = size.gt(0) & size.isfinite();
+    /// A solver may leave out rows that only fix a value, as at a wall. If it has, this gives those
+    /// rows, so that the job fails only if the gradient needs them.
+    fn check_transposed(&self, rows: &Rows, b: Traced, x: Traced) -> Traced {
+        let Rows { has_equation, is_lone, noises: [u, w] } = *rows;
         // Only then is each unknown known to have a row of its own.
-        let [counts, is_lone] = match x.shape() == b.shape() {
-            true => {
-                [has_equation & !is_left_as_land(x, b), (au * v - av * u).abs().le(1e-13 * size)]
-            }
-            false => [true.into(), false.into()],
+        let counts = match x.shape() == b.shape() {
+            true => has_equation & !is_left_as_land(x, b),
+            false => true.into(),
         };
+        let walls = counts & is_lone;
         let counts = counts & (b.isfinite() | !is_lone);
         let probes = [(u, !is_lone), (w, !is_lone), (u, is_lone), (w, is_lone)];
         let probes = probes.map(|(noise, rows)| select(counts & rows, noise, 0.0));
@@ -142,7 +182,7 @@ impl System<'_> {
         let [joined] = self.sums([probes[0].abs()]);
         let is_wrong = first | second | joined.eq(0) & (third | fourth);
         insist(!is_wrong, &self.failure("`solve_transposed`", "the matrix's transpose"));
-        select(counts & is_lone & (third | fourth), 1.0, 0.0)
+        walls & (third | fourth)
     }
 
     fn failure(&self, solver: &str, matrix: &str) -> String {
@@ -186,7 +226,7 @@ fn images<const N: usize>(
     })
 }
 
-/// Between -1 and 1. They are the same on every rank, since all may hold the same unknowns.
+/// Between -1 and 1. They are the same on every rank.
 fn noises(shape: &[usize]) -> [Traced; 3] {
     let mut noise = super::noise_from(0, shape);
     [(); 3].map(|()| {
