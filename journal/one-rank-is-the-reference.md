@@ -12,6 +12,10 @@ memory or time, and where a number was small beside the misfit. Each let wrong g
 | Need a new word on every ensemble | It breaks the ensembles of the manual, which have said `own=True` already. |
 | **The model says so: by raising an error, or by own terms whose inputs fewer ranks do not all read** | An ensemble, a server or a partition file with neither now fails until it has an `assert`. |
 
+Two limits came from tests. The planted mistakes showed that a wrong index under `own=True` still passed for an ensemble, so ranks whose arrays grow as
+they become fewer are no members, unless they are in teams. And a table that names each cell's rank, where each rank reads just those cells, is no
+guess: it names ranks that fewer lack.
+
 An own term that is one value on any ranks is meant to count once for each. Its first copy is compared, and the others are not. Any other term that is
 meant to change with the rank count needs `compare=False`, and an output needs `own=True`. One that is plainly about the ranks needs no word: it has an
 axis as long as their count, or holds `comm.rank` itself, as the owners in the example of drifters do.

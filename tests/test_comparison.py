@@ -4,8 +4,8 @@ from signal import SIGKILL
 
 import numpy as np
 import pytest
-from faults import Cluster, strike
-from harness import MODELS, ebbtide, eventually, finish, parsed, workers
+from faults import Cluster, place, strike
+from harness import MODELS, ebbtide, finish, parsed, workers
 from test_security import request
 
 import ebbtide as eb
@@ -89,16 +89,11 @@ def test_a_compared_job_goes_on_with_any_budget(cluster, desk):
     for memory in "4MiB", "32MiB":
         cluster.ask("cancel", job.id)
         job = cluster.submit(inputs, MODEL, **TIGHT | {"memory": memory})
-        status = eventually(lambda job=job: running(job), "the job to go on")
-        assert status["resumed_from"]["fraction"] >= before["checkpoint"]["fraction"]
+        after = job.until(lambda status: status["stage"] in ("forward", "reverse"), "it to go on")
+        assert place(after["resumed_from"]) >= place(before["checkpoint"]) > (0, 0)
     job.checksum()
     result = cluster.ask("result", job.id, out=desk.folder / "a.npz")
     assert result["rank_check"] == "compared with a run on 1 rank"
-
-
-def running(job):
-    status = job.status()
-    return status["stage"] not in ("queued", "starting") and status
 
 
 def test_the_command_warns_of_a_comparison_that_fell_short(desk):

@@ -25,7 +25,7 @@ import ebbtide as eb
 
 def growth(comm, inputs):
     rate = inputs["rate"][comm.rank]
-    eb.add_misfit(eb.time_loop(lambda x, n: (x + x) * rate, rate, steps=3))
+    eb.add_misfit(eb.time_loop(lambda x, n: (x + x) * rate, rate, steps=3), own=True)
 
 if __name__ == "__main__":
     eb.gradient(growth, "inputs.npz", wrt="rate", ranks=2, fresh=True).save("result.npz")

@@ -21,7 +21,7 @@ def lopsided(comm, inputs):
         return x, comm.sum(x[0]) / comm.size
 
     start = inputs["x"][0] * np.linspace(0, 1, 64_000 if comm.rank == 2 else 64)
-    eb.add_misfit(eb.time_loop(step, (start, eb.asarray(0.0)), steps=60)[0], own=True)
+    eb.add_misfit(eb.time_loop(step, (start, eb.asarray(0.0)), steps=60)[0], compare=False)
 
 
 def slices(trace):

@@ -107,6 +107,8 @@ def test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides(node
 
 def test_one_worker_may_take_the_room_for_rows_that_the_others_leave(node):
     def model(comm, inputs):
+        assert comm.size == 8
+
         def step(u, n):
             is_due = (inputs["writer"] == comm.rank) & (n < 200)
             eb.when(is_due, lambda: eb.record(f"frames{comm.rank}", u))
@@ -163,7 +165,7 @@ def test_a_delay_that_an_input_decides_runs_within_its_budget(cluster):
 
 def test_a_node_has_no_heap_for_each_thread_to_grow_with_each_epoch(cluster):
     def model(comm, inputs):
-        eb.add_misfit(inputs["x"][comm.rank] ** 2)
+        eb.add_misfit(inputs["x"][comm.rank] ** 2, own=True)
 
     eb.gradient(model, {"x": np.ones(16)}, ranks=16, ranks_per_process=1, cluster=cluster, **FRUGAL)
     (node,) = nodes(cluster)

@@ -177,7 +177,7 @@ def test_a_drain_keeps_no_job_whose_rows_outgrow_every_machine(node):
             eb.when((n >= 200_000) & (x[0] > 0), lambda: eb.record("x", x))
             return x * 1.0000001
 
-        eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], steps=201_000))
+        eb.add_misfit(eb.time_loop(step, inputs["x"][comm.rank], steps=201_000), own=True)
 
     addresses, admin = [free_address() for _ in range(3)], {"cluster": "cluster.json"}
     assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0

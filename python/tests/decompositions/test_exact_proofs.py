@@ -91,3 +91,13 @@ print(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
 def test_solvers_within_solvers_are_traced_in_little_memory(tmp_path):
     (script := tmp_path / "nested.py").write_text(NESTED_SOLVERS)
     assert int(subprocess.check_output([sys.executable, script])) < 600 << 10
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the weights of one array are added up")
+def test_a_prior_counts_once_in_one_sum_with_shares_of_the_same_array(forward):
+    def model(comm, inputs):
+        cells, prior = on_grid(comm, inputs)[1].size, np.log(inputs["k"][...])
+        eb.add_misfit(cells * prior + prior)
+
+    result = forward(model, INPUTS, ranks=4, interpret=True)
+    assert result.misfit == pytest.approx(145 * np.log(INPUTS["k"]), rel=1e-14)

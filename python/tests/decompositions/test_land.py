@@ -75,3 +75,33 @@ def test_bilinear_is_told_what_to_do_with_land(forward):
         at(6.5, None)
     with pytest.raises(eb.Error, match="only land around it"):
         at(2.5, "mask")
+
+
+def by_rows(comm, grid, v):
+    rows = np.cumsum(np.stack([0 * v, v]).sum(-1), axis=0)
+    return comm.allreduce(eb.zeros((2, 12)).at[:, grid.tile[0]].set(rows)).sum()
+
+
+def at_faces(comm, grid, v):
+    return comm.sum((1.0 * grid.exchange(v)[:, :-1])[1:-1, 1:])
+
+
+def with_gauges(comm, grid, v):
+    samples = grid.gauges([8], [3]).sample(v)
+    return comm.sum(np.concatenate([v.ravel(), samples])) - comm.sum(samples)
+
+
+@pytest.mark.parametrize("wind", [0.0, 1.0])
+@pytest.mark.parametrize("ranks", [1, 4])
+@pytest.mark.parametrize("total", [by_rows, at_faces, with_gauges])
+def test_no_water_is_taken_for_land(gradient, total, ranks, wind):
+    wet = np.ones((12, 12))
+    wet[:7, :6] = 0
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (12, 12), wet=wet)
+        v = np.where(wet[grid.tile] > 0, grid.read(inputs["wind"]), 0.0)
+        eb.add_misfit(total(comm, grid, v))
+
+    result = gradient(model, {"wind": wind * wet}, wrt="wind", ranks=ranks, interpret=True)
+    np.testing.assert_array_equal(result.gradient["wind"], wet)

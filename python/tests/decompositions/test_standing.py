@@ -303,7 +303,6 @@ def test_a_server_alone_is_no_reference(forward):
 
 def test_a_partition_for_one_rank_count_has_no_reference(forward):
     def model(comm, inputs):
-        assert comm.size == 4
         mine = np.flatnonzero(np.asarray(inputs["owner"]) == comm.rank)
         eb.add_misfit(inputs["x"][mine] * comm.sum(inputs["x"][mine]))
 

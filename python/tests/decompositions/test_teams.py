@@ -243,3 +243,22 @@ def test_each_member_of_an_ensemble_may_count_its_cells(gradient, cells, layout)
         return team.sum(x * n) / CELLS[cells](team, x)
 
     assert_counts_once(gradient, term, layout, "shared")
+
+
+CHAIN = np.stack([np.arange(5), np.arange(1, 6)], 1)
+OVER_ELEMENTS = {
+    "by_an_index": lambda mesh, area, x: area[mesh.elements] * x**2,
+    "of_a_bay": lambda mesh, area, x: x[mesh.elements > 0] ** 2,
+}
+
+
+@pytest.mark.parametrize("term", OVER_ELEMENTS)
+def test_an_element_that_two_ranks_of_a_member_hold_does_not_count_twice(forward, term):
+    def model(comm, inputs):
+        assert comm.size == 6
+        mesh = eb.Mesh(comm.split(comm.rank // 3), 6, CHAIN)
+        x = sum(mesh.at_corners(mesh.exchange(mesh.read(inputs["e"], comm.rank // 3))))
+        eb.add_misfit(OVER_ELEMENTS[term](mesh, inputs["area"], x))
+
+    with pytest.raises(eb.Error, match="owns_element"):
+        forward(model, {"e": ROWS[:2, :6], "area": ROWS[2, :5]}, ranks=6, interpret=True)

@@ -270,7 +270,6 @@ def test_a_grids_exchange_leaves_a_field_its_ranks_own(forward):
 
 def test_ranks_with_no_share_add_nothing_alike(forward):
     def model(on_all, comm, inputs):
-        assert comm.size == 6
         x = inputs["x"][np.flatnonzero(np.asarray(inputs["district"]) == comm.rank)]
         bias = comm.allreduce(x.sum()) / 24
         total = comm.allreduce(eb.time_loop(lambda j, n: j + np.sum((x - bias) ** 2), 0.0, 2))

@@ -1,7 +1,7 @@
 //! Tells the trace which cells a field has, so that the misfit counts each once.
 
 use super::{Grid, Layout, Tile};
-use crate::trace::{self, Axis, Field, Label, Made, Mark, Recorder, Role};
+use crate::trace::{self, Axis, Field, Label, Made, Mark, Position, Recorder, Role};
 use crate::{Traced, constant};
 use ebbtide_ir::{DType, Op, Type};
 use std::sync::Arc;
@@ -14,7 +14,8 @@ pub(super) fn axes(tile: &Tile, shape: [usize; 2], periodic: [bool; 2], width: u
             let cell =
                 if periodic[axis] { index.rem_euclid(last + 1) } else { index.clamp(0, last) };
             let role = if own.contains(&(index as usize)) { Role::Owned } else { Role::Halo };
-            Label::new(1 - axis, index, cell as usize * [shape[1], 1][axis], role)
+            let position = Position::along(axis, cell as usize * [shape[1], 1][axis]);
+            Label { position, ..Label::new(1 - axis, index, role) }
         };
         (own.start as isize - width as isize..(own.end + width) as isize).map(label).collect()
     })

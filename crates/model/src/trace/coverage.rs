@@ -2,7 +2,7 @@
 //! own terms need, they are only the first members of an ensemble.
 
 use super::{Source, Sources, Trace, own};
-use ebbtide_ir::{Op, Pick, Span, Value};
+use ebbtide_ir::{Op, Pick, RankProgram, Span, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
@@ -12,6 +12,8 @@ pub(super) struct Coverage {
     /// The inputs that every rank reads whole. Those are no member's or component's data, and fewer
     /// ranks may do without them, as one does without an ordering of the cells.
     common: FxHashSet<Arc<str>>,
+    /// By line, the most elements that any rank makes there for those terms.
+    sizes: FxHashMap<Arc<str>, usize>,
 }
 
 impl Coverage {
@@ -47,14 +49,17 @@ impl Coverage {
     fn of(trace: &Trace, needed: &[FxHashSet<Value>]) -> Self {
         let (Trace { program, recorders, .. }, mut picks) = (trace, FxHashSet::default());
         let mut common = FxHashSet::from_iter(program.inputs.keys().cloned());
+        let mut sizes = FxHashMap::<_, usize>::default();
         for (nth, (rank, recorder)) in program.ranks.iter().zip(recorders).enumerate() {
             let mut whole = FxHashSet::default();
             let sources = std::cell::LazyCell::new(|| Sources::new(rank));
             rank.main.visit(&mut |inst| {
+                let is_needed = |out: &&Value| needed.get(nth).is_none_or(|all| all.contains(out));
+                let Some(&out) = inst.outs.first().filter(is_needed) else { return };
+                let most =
+                    sizes.entry(rank.tables.sites[inst.site.line as usize].clone()).or_default();
+                *most = rank.tables[out].elements().max(*most);
                 let Op::Read { input, selection } = &inst.op else { return };
-                if needed.get(nth).is_some_and(|needed| !needed.contains(&inst.outs[0])) {
-                    return;
-                }
                 let shape = &program.inputs[input].shape;
                 if rank.tables[inst.outs[0]].elements() == program.inputs[input].elements() {
                     whole.insert(input);
@@ -87,7 +92,12 @@ impl Coverage {
             let indices = (0..pick.count()).map(|i| pick.index(i)).filter(|&index| index < extent);
             indices.for_each(|index| flags[index] = true);
         }
-        Self { read, common }
+        Self { read, common, sizes }
+    }
+
+    /// Whether the ranks of the `other` have larger shares, as they do if they divide one domain.
+    pub fn is_outgrown_by(&self, other: &Self) -> bool {
+        self.sizes.iter().any(|(line, size)| other.sizes.get(line).is_some_and(|it| it > size))
     }
 
     /// Whether a trace reads all of this.
@@ -108,4 +118,32 @@ fn leading_to(sources: &Sources, ends: Vec<Value>) -> FxHashSet<Value> {
         source.inputs().to_vec()
     });
     found
+}
+
+/// A partition file: an input that names a rank for each cell, some beyond the first `count`, where
+/// each rank reads just the cells that have its number.
+pub(super) fn partition_beyond(job: &Trace, count: usize) -> Option<Arc<str>> {
+    let ranks = &job.program.ranks;
+    let reads = |rank: &RankProgram, cells: &[usize]| {
+        let is_those =
+            |pick: &Pick| (0..pick.count()).map(|i| pick.index(i)).eq(cells.iter().copied());
+        let mut found = cells.is_empty();
+        rank.main.visit(&mut |inst| {
+            found |= matches!(&inst.op, Op::Read { selection, .. } if selection.iter().any(is_those));
+        });
+        found
+    };
+    let is_partition = |owners: &[f64]| {
+        let mut shares = vec![Vec::new(); ranks.len()];
+        for (cell, &owner) in owners.iter().enumerate() {
+            match shares.get_mut(owner as usize).filter(|_| owner as usize as f64 == owner) {
+                Some(share) => share.push(cell),
+                None => return false,
+            }
+        }
+        shares[count..].iter().any(|share| !share.is_empty())
+            && ranks.iter().zip(&shares).all(|(rank, share)| reads(rank, share))
+    };
+    let usage = job.recorders[0].job.usage();
+    usage.shaping.iter().find(|(_, values)| is_partition(values)).map(|(name, _)| name.clone())
 }

@@ -27,7 +27,7 @@ pub(crate) use recorder::{
 };
 pub use retrace::{Moment, same_each_time, tentatively};
 pub(crate) use sources::{Source, Sources};
-pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Role, hash};
+pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Position, Role, hash};
 
 use crate::error::{Error, fail};
 use crate::input::Usage;

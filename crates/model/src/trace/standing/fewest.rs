@@ -1,11 +1,12 @@
 //! Finds the fewest ranks on which the model can be traced.
 //!
 //! Those are the reference, whatever they read or add, since a mistake may change just that. Only a
-//! model with terms of each rank's own has said that it may be an ensemble.
+//! model with terms of each rank's own has said that it may be an ensemble, and only a partition file
+//! that it is for more ranks.
 
 use super::Retrace;
 use crate::Error;
-use crate::trace::coverage::Coverage;
+use crate::trace::coverage::{Coverage, partition_beyond};
 use crate::trace::{Trace, own};
 use ebbtide_ir::Op;
 use std::cell::LazyCell;
@@ -23,17 +24,29 @@ pub(super) struct Search {
 }
 
 pub(super) fn search(job: &Trace, retrace: &mut Retrace) -> Result<Search, Error> {
-    let has_own = own::has_own_terms(job);
+    let (ranks, has_own) = (job.program.ranks.len(), own::has_own_terms(job));
     let [of_own, of_others] =
         [true, false].map(|are_own| LazyCell::new(move || Coverage::of_terms(job, are_own)));
     let of_all = LazyCell::new(|| Coverage::of_all(job));
     let mut found = Search::default();
-    for count in 1..job.program.ranks.len().min(FEW + 1) {
+    for count in 1..ranks.min(FEW + 1) {
         match retrace(count)? {
+            Ok(trace)
+                if let Some(table) = partition_beyond(job, count)
+                    && !of_all.is_outgrown_by(&Coverage::of_all(&trace))
+                    && !of_all.is_met_by(&trace) =>
+            {
+                found.obstacle.get_or_insert(format!("`{table}` deals cells out to more ranks"));
+            }
             Ok(trace) => {
+                // A member's team may shrink. Other ranks that grow are no members, but shares.
+                let are_shares = || {
+                    job.recorders.iter().flat_map(|rank| &rank.teams).all(|team| team.1 == ranks)
+                        && of_own.is_outgrown_by(&Coverage::of_terms(&trace, true))
+                };
                 found.lacks_members = match found.lacks_members {
                     true => !of_all.is_met_by(&trace),
-                    false => has_own && !of_own.is_met_by(&trace),
+                    false => has_own && !of_own.is_met_by(&trace) && !are_shares(),
                 };
                 if !found.lacks_members || has_other_terms(job) && of_others.is_met_by(&trace) {
                     found.fewest = Some(trace);

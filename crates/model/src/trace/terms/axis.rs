@@ -19,15 +19,44 @@ pub(crate) struct Label {
     pub stencil: u64,
     /// This index's share of the row-major position in the grid at which the element stands. A shift
     /// brings another cell's value there, and does not move it.
-    pub position: u32,
+    pub position: Position,
     pub role: Role,
     pub reach: Reach,
     /// Whether it was made from a cell that was written apart from the rest, as a boundary is.
     pub is_patched: bool,
 }
 
-/// Past the end of any grid, alone or added to any position.
-const NOWHERE: u32 = u32::MAX / 2;
+/// A share of a row-major position in a grid. An element stands at a known cell only if its shares
+/// come from one row and one column.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+#[repr(Rust, packed)]
+pub(crate) struct Position {
+    offset: u32,
+    rows: u8,
+    columns: u8,
+}
+
+impl Position {
+    pub const NONE: Self = Self { offset: 0, rows: 0, columns: 0 };
+    /// No cell, alone or with any other share.
+    const NOWHERE: Self = Self { rows: 2, ..Self::NONE };
+
+    pub fn along(axis: usize, offset: usize) -> Self {
+        Self { offset: offset as u32, rows: u8::from(axis == 0), columns: u8::from(axis == 1) }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            offset: self.offset.wrapping_add(other.offset),
+            rows: self.rows.saturating_add(other.rows),
+            columns: self.columns.saturating_add(other.columns),
+        }
+    }
+
+    pub fn cell(self) -> Option<usize> {
+        ((self.rows, self.columns) == (1, 1)).then_some(self.offset as usize)
+    }
+}
 
 /// The first and the last index that an element was made from, since the last exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -71,14 +100,14 @@ impl Role {
 }
 
 impl Label {
-    pub const UNIT: Self = Self::named(1, 0, Role::Unit);
+    pub const UNIT: Self = Self::named(1, Role::Unit);
     pub const UNKNOWN: Self = Self { name: 0, stencil: 0, role: Role::Unknown, ..Self::UNIT };
     /// Of a plain array, whose cells are not known but bring in no neighbours.
     pub const PLAIN: Self = Self { stencil: 1, ..Self::UNKNOWN };
-    pub const FILLED: Self = Self::named(0x5851_f42d_4c95_7f2d, 0, Role::Filled);
+    pub const FILLED: Self = Self::named(0x5851_f42d_4c95_7f2d, Role::Filled);
 
-    const fn named(name: u64, position: u32, role: Role) -> Self {
-        let name = name | 1;
+    const fn named(name: u64, role: Role) -> Self {
+        let (name, position) = (name | 1, Position::NONE);
         Self { name, stencil: name, position, role, reach: Reach::NONE, is_patched: false }
     }
 
@@ -88,9 +117,9 @@ impl Label {
     }
 
     /// `axis` counts back from the last.
-    pub fn new(axis: usize, index: isize, position: usize, role: Role) -> Self {
+    pub fn new(axis: usize, index: isize, role: Role) -> Self {
         let reach = Reach(index as i32, index as i32);
-        Self { reach, ..Self::named(hash((axis, index)), position as u32, role) }
+        Self { reach, ..Self::named(hash((axis, index)), role) }
     }
 
     /// Whether it names a cell that is the rank's to compute.
@@ -103,7 +132,7 @@ impl Label {
         Self {
             name: self.name.wrapping_mul(other.name),
             stencil: self.stencil.wrapping_mul(other.stencil),
-            position: self.position.wrapping_add(other.position),
+            position: self.position.and(other.position),
             role: [self, other]
                 .into_iter()
                 .find(|x| x.role.is_foreign())
@@ -122,7 +151,15 @@ impl Label {
     fn meeting(self, other: Self) -> Self {
         let is_on_grid = |x: Self| matches!(x.role, Role::Owned | Role::Halo);
         let is_between = is_on_grid(self) && is_on_grid(other) && self.position != other.position;
-        Self { position: if is_between { NOWHERE } else { self.position }, ..self.using(other) }
+        // An input that is read at a mesh's items has their ghosts.
+        let is_ghost =
+            (self.role, other.role) == (Role::Read, Role::Ghost) && self.name == other.name;
+        let role = if is_ghost { Role::Ghost } else { self.role };
+        Self {
+            role,
+            position: if is_between { Position::NOWHERE } else { self.position },
+            ..self.using(other)
+        }
     }
 
     /// As `using`, but for the stencil.
@@ -255,10 +292,17 @@ impl Axis {
     pub fn seat(&self, cut: Self) -> Self {
         let owned = || self.labels().filter(|label| label.role == Role::Owned).count();
         let is_tile = || self.has(Role::Halo) && cut.len() == owned();
-        if !matches!(self, Self::Listed(_)) || !(cut.len() == self.len() || is_tile()) {
+        let places = self.labels().skip(self.len().saturating_sub(cut.len()) / 2);
+        if !matches!(self, Self::Listed(_)) {
             return cut;
+        } else if cut.len() != self.len() && !is_tile() {
+            // The tile is no longer in the middle of what has lost more halo on one side.
+            let is_middle =
+                self.len() % 2 == cut.len() % 2 && cut.labels().eq(places.take(cut.len()));
+            let is_lopsided = cut.has(Role::Halo) && !is_middle;
+            let nowhere = |label| Label { position: Position::NOWHERE, ..label };
+            return if is_lopsided { cut.labels().map(nowhere).collect() } else { cut };
         }
-        let places = self.labels().skip((self.len() - cut.len()) / 2);
         cut.labels()
             .zip(places)
             .map(|(label, at)| Label { position: at.position, ..label })

@@ -1,6 +1,6 @@
 //! Which cells each of a rank's arrays has, with one rule for each operation.
 
-use super::axis::{Axis, Label, Role};
+use super::axis::{Axis, Label, Position, Role};
 use super::flow::{Facts, Rules};
 use super::labels::Labels;
 use super::{Made, Mark};
@@ -24,6 +24,10 @@ pub(super) struct Cells {
     pub has_mail: bool,
     /// Whether its elements were placed by indices that are known only as the job runs.
     pub has_slots: bool,
+    /// Whether a sum along a grid's rows or columns has gone into it, which stands at no one cell.
+    pub is_spread: bool,
+    /// Whether it is made from a subset of a mesh's items that has some of a neighbour's.
+    pub has_ghosts: bool,
     pub halo: Halo,
 }
 
@@ -40,8 +44,20 @@ pub(super) enum Halo {
 
 impl Default for Cells {
     fn default() -> Self {
-        let (axes, wet, uniform, blank, has_mail, has_slots, halo) = Default::default();
-        Self { axes, fixed: Label::UNIT, wet, uniform, blank, has_mail, has_slots, halo }
+        let (axes, wet, uniform, blank, has_mail, has_slots, is_spread, has_ghosts, halo) =
+            Default::default();
+        Self {
+            axes,
+            fixed: Label::UNIT,
+            wet,
+            uniform,
+            blank,
+            has_mail,
+            has_slots,
+            is_spread,
+            has_ghosts,
+            halo,
+        }
     }
 }
 
@@ -78,6 +94,8 @@ impl Cells {
         self.wet = self.wet.take().or_else(|| other.wet.clone());
         self.has_mail |= other.has_mail;
         self.has_slots |= other.has_slots;
+        self.is_spread |= other.is_spread;
+        self.has_ghosts |= other.has_ghosts;
         self.halo = self.halo.max(other.halo);
     }
 
@@ -293,7 +311,7 @@ impl Rules for Placing<'_> {
                         return Axis::Listed(Labels::Read { axis: back as u8, indices });
                     }
                     (0..pick.count())
-                        .map(|i| Label::new(back, pick.index(i) as isize, 0, Role::Read))
+                        .map(|i| Label::new(back, pick.index(i) as isize, Role::Read))
                         .collect()
                 };
                 return Cells {
@@ -345,9 +363,11 @@ impl Rules for Placing<'_> {
                         let label = |i| {
                             if index(i) < from.len() { from.at(index(i)) } else { Label::UNKNOWN }
                         };
+                        cells.has_ghosts |= indices.is_sorted_by(|a, b| a < b)
+                            && (0..picked[0]).any(|i| label(i).role == Role::Ghost);
                         let picked_out = |label: Label| Label {
                             role: label.role.picked(),
-                            position: 0,
+                            position: Position::NONE,
                             ..label
                         };
                         vec![(0..picked[0]).map(label).map(picked_out).collect()]
@@ -388,6 +408,8 @@ impl Rules for Placing<'_> {
                     let single = cells.axes[axis].factors().into_iter().filter(|x| x.len() == 1);
                     cells.fixed = single.fold(cells.fixed, |fixed, x| fixed.and(x.at(0)));
                 }
+                let is_grids = |x: &Axis| x.len() > 1 && (x.has(Role::Owned) || x.has(Role::Halo));
+                cells.is_spread |= cells.axes[axis].factors().into_iter().any(is_grids);
                 cells.axes[axis] = Axis::Repeated(Label::UNIT, 1);
                 cells.uniform = cells.uniform.filter(|_| is_zero(cells.uniform));
                 cells.blank = cells.blank.filter(|_| is_zero(cells.blank));
@@ -471,6 +493,7 @@ impl Rules for Placing<'_> {
             *axis = if field.made == Made::WithoutLand { new.meet(axis) } else { new.clone() };
         }
         let halo = if field.made == Made::WithoutLand { cells.halo } else { Halo::Fresh };
-        Cells { wet: field.wet.clone(), uniform: None, halo, ..cells }
+        let (is_spread, has_ghosts) = (false, false);
+        Cells { wet: field.wet.clone(), uniform: None, halo, is_spread, has_ghosts, ..cells }
     }
 }

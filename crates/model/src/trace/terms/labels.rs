@@ -38,11 +38,11 @@ impl Labels {
             Self::Stored(labels) => labels[index],
             Self::OfNumbers(numbers) => Label::of_number(numbers[index]),
             Self::Read { axis, indices } => {
-                Label::new(usize::from(*axis), indices[index] as isize, 0, Role::Read)
+                Label::new(usize::from(*axis), indices[index] as isize, Role::Read)
             }
             Self::OfMesh { items, is_owned } => {
                 let role = if is_owned[index] { Role::Owned } else { Role::Ghost };
-                Label::new(0, items[index] as isize, 0, role)
+                Label::new(0, items[index] as isize, role)
             }
         }
     }

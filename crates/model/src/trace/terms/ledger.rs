@@ -8,7 +8,7 @@ use super::parts::{Part, Term};
 use super::recipe::{Basis, Recipe, hash};
 use super::survey::{Comparison, Survey};
 use super::tally::Tally;
-use super::{Made, Mark};
+use super::{Made, Mark, Role};
 use crate::Error;
 use ebbtide_ir::{Reduction, Site, Type};
 use rayon::prelude::*;
@@ -233,8 +233,15 @@ impl<'a> Verdict<'a> {
 
     /// With no serial run, the entries only have to leave out land, halos and ghosts.
     pub fn alone(entries: Vec<Entry<'a>>) -> Self {
+        let doubt = entries.iter().find(|entry| entry.cells().has_ghosts).map(|entry| {
+            format!(
+                "{}: this term takes some of a mesh's nodes or elements that a neighbour holds too, and no run on one \
+                 rank shows how often those count. Pick only the rank's own, with `interior` or `owns_element`. {OR_OWN}",
+                entry.survey.text(entry.term.site)
+            )
+        });
         let checks = entries.into_iter().map(|x| (x, x.cells().is_padded())).collect();
-        Self { checks, ..Self::default() }.with_needed_checks()
+        Self { checks, doubt, ..Self::default() }.with_needed_checks()
     }
 
     fn with_needed_checks(mut self) -> Self {
@@ -310,7 +317,11 @@ impl<'a> Verdict<'a> {
             sums.values().all(|sum| sum.is_zero())
         };
         let found = [false, true].into_iter().find(balances);
-        self.checks.extend(found.iter().flat_map(|&halo| entries.iter().map(move |&x| (x, halo))));
+        // A shifted tile has a halo on one side, and none of its cells is one too many.
+        let is_shifted =
+            |x: &Cells| !x.is_padded() && x.axes.iter().any(|axis| axis.has(Role::Halo));
+        let checks = |halo| entries.iter().map(move |&x| (x, halo && !is_shifted(x.cells())));
+        self.checks.extend(found.into_iter().flat_map(checks));
         found.is_some()
     }
 }

@@ -31,7 +31,7 @@ mod tally;
 mod totals;
 mod turns;
 
-pub(crate) use axis::{Axis, Label, Role};
+pub(crate) use axis::{Axis, Label, Position, Role};
 pub(super) use ledger::OR_OWN;
 pub(crate) use marks::{Field, Made, Mark, Marks};
 pub(crate) use recipe::hash;
@@ -137,7 +137,7 @@ pub(super) fn examine(job: &Trace, fewest: Option<&Trace>) -> Result<Findings, E
     if has_serial {
         objections.extend(local_position(ranks, &kinds, &needed));
     } else if ranks.len() > 1 {
-        doubt = declared::count(ranks, &effects, &needed, &mut edits);
+        doubt = declared::count(ranks, &effects, &needed, &mut edits).or(doubt);
     }
     if fewest.is_some() {
         objections.extend(reach::check(ranks, fewer, &needed).err());

@@ -75,12 +75,11 @@ impl Cells {
     fn sift(&self, deciding: &[&Axis], drops_halo: bool) -> impl Iterator<Item = (Label, bool)> {
         let joined = Axis::Joined(deciding.iter().map(|&axis| axis.clone()).collect());
         let is_on_grid = !deciding.is_empty() || self.fixed.role == Role::Owned;
+        let wet = self.wet.as_ref().filter(|_| is_on_grid && !self.is_spread);
         (0..joined.len()).map(move |i| {
             let label = joined.at(i).and(self.fixed);
-            let is_dry = self
-                .wet
-                .as_ref()
-                .is_some_and(|wet| is_on_grid && wet.get(label.position as usize) == Some(&false));
+            let cell = wet.zip(label.position.cell());
+            let is_dry = cell.is_some_and(|(wet, cell)| wet.get(cell) == Some(&false));
             (label, !(is_dry || (drops_halo && label.role.is_foreign())))
         })
     }
