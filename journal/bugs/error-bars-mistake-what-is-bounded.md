@@ -17,6 +17,9 @@ held against fractions, 2,494 were right to 3%, five were refused, and one had t
 should be infinite. That one had a reading 1e9 times as exact as the others, and errors of 1e-12 in
 its products.
 
+**Left.** Of 600 problems with a reading 1e10 to 1e14 times as exact as the others, 28 were wrong and
+89 refused. `test_a_reading_counts_beside_one_that_is_1e14_times_as_exact` is expected to fail.
+
 **Cost.** One more product for each soft direction.
 
 **Found by.** An independent test of calibrations and their error bars.

@@ -188,6 +188,14 @@ def test_bars_are_infinite_only_where_nothing_bounds_a_value(calibrate, seed):
     assert_allclose(np.r_[bars["x"], bars["y"]] / units, wanted, rtol=1e-4)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the other reading is lost in rounding"
+)
+def test_a_reading_counts_beside_one_that_is_1e14_times_as_exact(calibrate):
+    given = {"x": np.zeros(2), "matrix": np.array([[1e14, 1e14], [1, -1]]), "seen": np.zeros(2)}
+    assert_allclose(calibrate(linear, given, iterations=0).posterior().std["x"], 0.5)
+
+
 @pytest.mark.parametrize(("seed", "tolerance"), [(2, 1e-12), (1, 1e-6), (0, 1e-6)])
 def test_a_solvers_error_neither_bounds_a_value_nor_frees_one(calibrate, seed, tolerance):
     rng = np.random.default_rng(seed)
