@@ -401,3 +401,18 @@ def test_a_slow_mode_does_not_hide_behind_a_fast_one(linearize):
 
     wanted = np.linalg.solve(np.eye(2) - mix, load)[0]
     agrees(linearize(boxes, 1.0), wanted, wanted, 2e-5)
+
+
+def test_a_state_may_keep_the_rounding_of_its_start_as_it_decays(linearize):
+    def energy(comm, p, mean):
+        def step(w, n):
+            eb.add_misfit(lid(comm, w))
+            return 0.6 * w + 0.2 * (np.roll(w, 1) + np.roll(w, -1))
+
+        return 0 * eb.time_loop(step, p[...] - p[...].mean() + mean, 200)
+
+    start = np.random.default_rng(0).random(8)
+    lin = linearize(lambda comm, p: energy(comm, p, 1e-17), start)
+    assert slopes(lin) @ start == pytest.approx(2 * lin.result.misfit)
+    with pytest.raises(eb.RunError, match="has no solution"):
+        _ = linearize(lambda comm, p: energy(comm, p, 1e-11), start).result

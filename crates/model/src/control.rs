@@ -72,8 +72,15 @@ pub fn time_loop_until<S: State>(
         "a time loop cannot be inside another loop or a branch; within a step, use `for_loop`"
     );
     let (initial, body) = loop_body(initial, |form, flatten_next| {
-        block(&types(&flatten(form)), |params| {
+        let starts = flatten(form);
+        block(&types(&starts), |params| {
             let n = emit(Op::Step, &[]);
+            let starts = params
+                .iter()
+                .filter_map(|param| param.value())
+                .zip(starts.into_iter().map(Some))
+                .collect();
+            trace::with(|recorder| recorder.starts = starts);
             trace::with(|recorder| recorder.step = Some((n, steps)));
             let (next, stop) = keeping_site(|| step(refill(form, params), n));
             trace::with(|recorder| recorder.step = None);

@@ -22,7 +22,8 @@ fn size(value: Value, depth: usize, known: &mut FxHashMap<Value, Traced>) -> Tra
     }
     let handle = |value| trace::with(|recorder| recorder.handle(value));
     let x = handle(value);
-    let maker = maker(value).filter(|_| depth > 0 && x.dtype() == DType::Float);
+    let start = trace::with(|recorder| recorder.starts.get(&value).copied());
+    let maker = maker(value).filter(|_| start.is_none() && depth > 0 && x.dtype() == DType::Float);
     let again = maker.and_then(|Inst { op, args, .. }| {
         let (terms, op): (&[usize], _) = match op {
             Op::Unary(Unary::Neg) | Op::StopGradient => (&[0], Op::Reshape),
@@ -47,7 +48,9 @@ fn size(value: Value, depth: usize, known: &mut FxHashMap<Value, Traced>) -> Tra
         };
         Some(emit_as(op, &Vec::from_iter(args.iter().enumerate().map(operand)), &x.ty()))
     });
-    *known.entry(value).or_insert(again.unwrap_or(x).cast(DType::Float).abs())
+    let own = again.unwrap_or(x).cast(DType::Float).abs();
+    // A state keeps the rounding of its start, however far the rest has decayed.
+    *known.entry(value).or_insert(start.flatten().map_or(own, |start| own + size_of_terms(start)))
 }
 
 fn maker(value: Value) -> Option<Inst> {

@@ -38,6 +38,8 @@ pub(crate) struct Recorder {
     pub own_outputs: rustc_hash::FxHashSet<Arc<str>>,
     /// In a time loop, the number of the step, and how many it takes.
     pub step: Option<(Traced, u64)>,
+    /// The arrays that the open bodies were given. Those of a time loop have what they began as.
+    pub starts: BTreeMap<Value, Option<Traced>>,
     /// The communicators that `split` has given this rank, each with its size.
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
     /// The values that stand for counts of ties, until the trace is finished.
@@ -78,6 +80,7 @@ impl Recorder {
             rank_tolerance: None,
             own_outputs: Default::default(),
             step: None,
+            starts: BTreeMap::new(),
             teams: Vec::new(),
             tie_counts: Default::default(),
             coasts: Vec::new(),

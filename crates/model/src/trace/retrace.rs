@@ -24,13 +24,22 @@ pub fn same_each_time<G: State, S: State>(
     again: impl FnOnce(G) -> S,
 ) -> S {
     let calls_before = with(|recorder| recorder.count_calls());
+    // What looks behind the given arrays must see no more than their stand-ins show.
+    let outer = with(|recorder| recorder.starts.clone());
+    let arrays = flatten(given);
+    let note_starts = |seen: &[Traced]| {
+        let start = |(x, given): (&Traced, &Traced)| {
+            Some((x.value()?, outer.get(&given.value()?).copied().flatten()))
+        };
+        with(|recorder| recorder.starts.extend(seen.iter().zip(&arrays).filter_map(start)));
+    };
+    note_starts(&arrays);
     let (mut state, mut has_changed) = (None, false);
     let mut first = Take::of(&[], |_| {
         let next;
         (next, has_changed) = body();
         flatten(state.insert(next))
     });
-    let arrays = flatten(given);
     first.block.params = with(|recorder| arrays.iter().map(|&x| recorder.value(x)).collect());
     let kept = (first.is_new(name) || has_changed).then(|| first.clone());
     with(|recorder| first.block.insts.into_iter().for_each(|inst| recorder.builder.append(inst)));
@@ -43,6 +52,7 @@ pub fn same_each_time<G: State, S: State>(
             let place = |n: crate::Traced| arrays.iter().position(|x| x.value() == n.value());
             let other = step.map(|(n, steps)| (place(n).map_or(n, |i| others[i]), steps));
             with(|recorder| recorder.step = other);
+            note_starts(others);
             flatten(&again(refill(given, others)))
         });
         with(|recorder| (recorder.calls, recorder.step) = (calls, step));
@@ -56,6 +66,7 @@ pub fn same_each_time<G: State, S: State>(
             );
         }
     }
+    with(|recorder| recorder.starts = outer);
     state.expect("the body was called")
 }
 
