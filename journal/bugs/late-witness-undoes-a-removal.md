@@ -11,3 +11,7 @@
 **Test.** `a_removal_holds_though_its_ledger_had_forgotten_the_result`, and the scene `unheard`.
 
 **Cost.** Up to 10,000 small entries for each user, for a week.
+
+**Wrong guesses.** The first fix disclaimed only unknown results, so a claim that the owner had
+renewed came back (the scene `forgotten claim`). It also deleted what was disclaimed, though that
+may have been saved later. Such a result is now withheld.

@@ -522,7 +522,19 @@ impl Controller {
         );
         let (is_decision, is_restore) = (command.is_decision(), command.is_restore());
         let is_withdrawal = command.is_withdrawal();
+        let removal = match &command {
+            Command::Change(user, change @ Change::Remove { job, .. }, _) => {
+                self.check_sure().is_err().then(|| (user.clone(), *job, change.clone()))
+            }
+            _ => None,
+        };
         let applied = self.commit_for(by, command).await?;
+        // A silent machine may know of a later claim. A second removal finds nothing, and disclaims that.
+        if let Some((user, job, change)) = removal
+            && self.ledger.borrow().has_none_for(&user, job)
+        {
+            self.commit(Command::Change(user, change, None)).await?;
+        }
         if let Applied::Submitted(job) = applied {
             self.attend(job);
             self.all_transcribed().await?;

@@ -17,7 +17,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 40] = [
+pub const SCENES: [(&str, fn()); 41] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -57,6 +57,7 @@ pub const SCENES: [(&str, fn()); 40] = [
     ("unheard", witnesses::nothing_is_denied_or_deleted_while_a_witness_is_minutes_late),
     ("dead witness", witnesses::a_dead_machine_is_waited_for_only_so_long),
     ("former member", witnesses::a_new_ledger_honours_no_old_token_until_all_are_heard),
+    ("forgotten claim", witnesses::a_removal_holds_against_a_claim_that_was_forgotten),
     ("one disk", witnesses::a_change_that_one_disk_has_is_not_acknowledged),
 ];
 

@@ -129,6 +129,16 @@ impl<'a> Merger<'a> {
             let on_page = kept.as_ref().and_then(|page| page.get(&id));
             let Some(receipt) = receipt else {
                 self.merged.results.erased.insert(id, self.merged.stamp);
+                // Nothing tells whether our disclaimer came before their result or after it.
+                if let Some(theirs) = words[1].flatten()
+                    && !self.ours.results.buried.contains_key(&theirs.result.group.lease)
+                    && theirs
+                        .owners
+                        .keys()
+                        .any(|it| self.ours.disclaims(it, id, self.theirs, theirs))
+                {
+                    self.merged.withhold(id, theirs.clone(), self.theirs, false);
+                }
                 continue;
             };
             self.merged.results.removals.recent.remove(&id);

@@ -57,6 +57,12 @@ impl Ledger {
         self.results.erased.contains_key(&job) || self.results.removals.recent.contains_key(&job)
     }
 
+    /// Whether a removal by this user would find no result, now or in a moment.
+    pub fn has_none_for(&self, user: &str, job: JobId) -> bool {
+        let is_seen = self.saved.get(&job).is_some_and(|it| self.may_see(user, &it.owners));
+        !is_seen && !self.jobs.contains_key(&job) && self.page_for(job).is_none()
+    }
+
     pub fn removed_since(&self, since: Stamp) -> Vec<JobId> {
         let all = self.results.removals.recent.iter();
         all.filter(|(_, (when, _))| *when > since).map(|(&job, _)| job).collect()

@@ -385,7 +385,9 @@ fn a_removal_holds_though_its_ledger_had_forgotten_the_result() {
             change(&mut old, 2, remover, Change::Remove { job, saved_by: None });
             let (ours, theirs) =
                 if is_witness_ours { (&mut witness, &old) } else { (&mut old, &witness) };
+            let result = ours.result_of(job).or(theirs.result_of(job)).unwrap();
             take_in(ours, theirs);
+            assert!(is_kept(ours, result), "it may have been saved after that removal");
             assert_eq!(ours.result_of(job).is_none(), goes);
         }
     }

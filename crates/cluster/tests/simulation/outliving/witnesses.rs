@@ -4,6 +4,8 @@ use super::{Lab, SETTLING};
 use crate::chance;
 use crate::disk::Contents;
 use crate::faults::Fault;
+use crate::keeping::save;
+use crate::users::{Plan, STEPS, work};
 use crate::world::address;
 use ebbtide_node::Node;
 use ebbtide_protocol::timeouts::RESULT_AWAITED;
@@ -113,5 +115,13 @@ pub fn a_change_that_one_disk_has_is_not_acknowledged() {
     lab.storm.pass(SETTLING);
     lab.remove(job);
     lab.boot_with(0, Contents::default());
+    lab.assert_lacks("user", job);
+}
+
+pub fn a_removal_holds_against_a_claim_that_was_forgotten() {
+    let mut lab = Lab::new(3, 1);
+    let work = Arc::new(work(Plan::Wait, STEPS).reusable());
+    let job = save(&mut lab.storm, &lab.user, &work).job;
+    lab.live_twice(|lab| _ = save(&mut lab.storm, &lab.user, &work), |lab| lab.remove(job));
     lab.assert_lacks("user", job);
 }
