@@ -328,6 +328,7 @@ def test_a_result_outlives_two_of_three_machines(start_cluster, desk):
     eventually(lambda: cluster.ask("verify", run.report["job"])["copies"] == 3, "three copies")
     for node in list(cluster.nodes.values())[:2]:
         node.destroy()
+    cluster.ask("salvage")
     assert cluster.ask("result", run.report["job"], out=desk.out)["checksum"] == run.checksum
 
 

@@ -86,10 +86,8 @@ impl User {
     pub async fn change(self, change: Change) {
         static NUMBER: AtomicU64 = AtomicU64::new(0);
         let (name, request) = (self.name, Some(NUMBER.fetch_add(1, Relaxed)));
-        // A client repeats a request while disks are full.
-        let change = async move |node: Arc<Node>| match node.change(name, change, request).await {
-            Err(Error::Full(why)) => Err(Error::Unavailable(why)),
-            answer => answer,
+        let change = async move |node: Arc<Node>| {
+            node.change(name, change, request).await.map_err(crate::users::wait_for_room)
         };
         self.ask(change).await.unwrap();
     }

@@ -6,7 +6,7 @@ use crate::faults::Fault;
 use crate::keeping::ask;
 use crate::world::machine_at;
 use ebbtide_node::Node;
-use ebbtide_protocol::JobId;
+use ebbtide_protocol::{Change, JobId};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,7 +95,15 @@ pub fn a_salvaged_node_that_wakes_asks_before_it_serves() {
         lab.user.disks[machine].state().has_reserve = true;
         lab.storm.hold(Fault::FullDisk(machine));
     }
-    lab.remove(job);
+    match onlooker {
+        // A lone controller makes the change, but cannot acknowledge it.
+        1 => {
+            let removal = Change::Remove { job, saved_by: None };
+            lab.once(async |node| node.change("user", removal, None).await).unwrap_err();
+            lab.assert_lacks("user", job);
+        }
+        _ => lab.remove(job),
+    }
     lab.storm.relent();
     assert!(!lab.is_served(onlooker, "user", job), "a removed result is served");
 }
