@@ -98,10 +98,11 @@ def over_a_slope(comm, inputs, wet=lambda field: field):
     grid = eb.Grid(comm, SHAPE)
     salt, water = grid.read(inputs["salt"]), wet(grid.read(inputs["wet"]))
     observations = eb.Observations(grid, inputs, "casts", dt=DT, steps=STEPS)
+    depths = grid.read(inputs["z"]) if "z" in inputs else DEPTHS
 
     def step(salt, n):
         def compare(points):
-            modelled = points.interpolate(salt, salt, depths=DEPTHS, wet=water)
+            modelled = points.interpolate(salt, salt, depths=depths, wet=water)
             eb.add_residuals(points.residuals("salt", modelled, sigma=1))
 
         observations.when_due(n, compare)
@@ -138,6 +139,28 @@ def test_a_cast_is_not_mixed_with_the_rock_below_the_floor(gradient, way, rock):
     result = gradient(over_a_slope, inputs, wrt="salt", **WAYS[way])
     assert result.misfit == pytest.approx(0.5 * off @ off, rel=1e-11)
     np.testing.assert_allclose(np.ravel(result.gradient["salt"]), off @ matrix, atol=1e-11)
+
+
+@pytest.mark.parametrize(
+    ("rock", "way", "order"),
+    [(np.nan, "a block", 1), (0.0, "one rank", -1), (1e20, "plain ranks", 1)],
+)
+def test_the_depths_of_dry_cells_do_not_matter(gradient, rock, way, order):
+    inputs, points = sloping_sea(np.nan), casts()
+    inputs["z"] = 0 * inputs.wet + DEPTHS[:, None, None]
+    floor = 3 + 15 * (points["lat"] - 50) + 7.5 * (points["lon"] + 1)
+    floor = np.select([floor > 33, floor > 13], [40, 20], 4)  # That of the last wet layer
+    whole = eb.with_observations(
+        inputs, "casts", points | {"depth": floor * (1 - points["depth"] / 80)}
+    ).isel(layer=slice(None, None, order))
+    cut = whole.assign(z=whole.z.where(whole.wet > 0, rock))
+    how = {"wrt": "salt,z", "interpret": True} | WAYS[way]
+    found, wanted = (gradient(over_a_slope, x, **how) for x in (cut, whole))
+    assert found.misfit == pytest.approx(wanted.misfit, rel=1e-11)
+    np.testing.assert_allclose(found.gradient["salt"], wanted.gradient["salt"], atol=1e-10)
+    assert np.isfinite(found.gradient["z"]).all()
+    with pytest.raises(eb.RunError, match="no `wet` cell around it"):
+        gradient(over_a_slope, eb.with_observations(cut, "casts", points), **how)
 
 
 @pytest.mark.parametrize("wet", [lambda x: None, lambda x: x[0], lambda x: x[:1]])
@@ -267,6 +290,20 @@ def test_a_curved_grid_across_the_date_line_has_its_rows_and_columns():
     with pytest.raises(eb.InputError, match="500 of the 500 points"):
         far = {"lat": -points["lat"], "lon": points["lon"] + 180}
         eb.with_observations(inputs, "swath", points | far)
+
+
+def test_points_between_two_centres_on_a_sphere_are_on_the_grid():
+    def position(row, column):
+        lat, lon = np.radians(row - 20.0), np.radians(column)
+        turned = (np.cos(lat) * np.cos(lon) + 1j * np.sin(lat)) * np.exp(0.6j)
+        angles = np.arcsin(turned.imag), np.arctan2(np.cos(lat) * np.sin(lon), turned.real)
+        return dict(zip(["lat", "lon"], np.degrees(angles), strict=True))
+
+    maps = position(*np.indices((30, 40))) | {"mask": np.ones((30, 40))}
+    at = np.indices((59, 79)).reshape(2, -1) / 2
+    inputs = eb.with_observations(maps, "swath", position(*at) | {"time": 0, "eta": at[0]})
+    found = [inputs[name].values.ravel()[: 59 * 79] for name in ("swath_row", "swath_column")]
+    np.testing.assert_allclose(found, at, atol=3e-3)
 
 
 def test_a_channel_may_bend_back_on_itself():

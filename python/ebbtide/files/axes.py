@@ -17,6 +17,7 @@ from ebbtide.files.roles import (
     NAMES,
     THINGS,
     VERTICAL,
+    axes_of_observations,
     has_dates,
     is_geographic,
     matches,
@@ -38,6 +39,7 @@ class Axes:
         self._largest_first = sorted((x.dims for x in self._named.values()), key=len, reverse=True)
         self._sizes = {dim: n for x in self._named.values() for dim, n in x.sizes.items()}
         self._flipped: dict[str, bool] = {}
+        self._of_observations = axes_of_observations(self._sizes)
         self._roles = {dim: self._role(dim) for dim in set().union(*self._largest_first)}
         self._staggered: dict[str, str | None] = {}
         self._roles |= {dim: self._lent_role(dim) for dim, x in self._roles.items() if not x}
@@ -58,6 +60,8 @@ class Axes:
 
     def _role(self, dim: str) -> str | None:
         """`time`, `y` or `x`, if the axis's coordinate or its name says so."""
+        if dim in self._of_observations:
+            return None
         coordinate = self._named.get(dim)
         return (
             (
@@ -95,7 +99,8 @@ class Axes:
 
     def _is_apart(self, dim: str) -> bool:
         """Whether it is plainly no other name for a y, an x or a time."""
-        return self._is_vertical(dim) or matches(f"{THINGS}|{EDGES}", dim)
+        is_list = dim in self._of_observations or matches(f"{THINGS}|{EDGES}", dim)
+        return is_list or self._is_vertical(dim)
 
     def _is_lone(self, dim: str) -> bool:
         """Whether it is the side of a section or a channel, or has its times by another name. No

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
-from ebbtide.files.roles import INDICES, NAMES, matches
+from ebbtide.files.roles import INDICES, NAMES, axes_of_observations, matches
 
 if TYPE_CHECKING:
     import xarray
@@ -121,6 +121,8 @@ def _examples(
 ) -> Mapping[str, Label]:
     """Those that an output with no `dims` may be like. Only a time may stand for its rows. If no
     input has its shape, a map with more axes may have its sides."""
+    apart = axes_of_observations(dim for x in labels.values() for dim in x.dims)
+    labels = {name: x for name, x in labels.items() if apart.isdisjoint(x.dims)}
     whole = {
         name: x
         for name, x in labels.items()

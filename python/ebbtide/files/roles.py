@@ -1,6 +1,7 @@
 """What a variable's name and attributes say of the direction that it measures."""
 
 import re
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -42,6 +43,12 @@ MOST_DEGREES = 720
 
 def matches(pattern: str, text: Any) -> bool:
     return re.fullmatch(pattern, str(text), re.IGNORECASE) is not None
+
+
+def axes_of_observations(dims: Iterable[str]) -> set[str]:
+    """Those in which `eb.with_observations` keeps a set. Their names say nothing."""
+    sets = [dim.removesuffix("_landmark") for dim in map(str, dims) if dim.endswith("_landmark")]
+    return {f"{name}_{axis}" for name in sets for axis in ("batch", "point", "landmark")}
 
 
 def is_geographic(role: str, name: str, variable: Any) -> bool:

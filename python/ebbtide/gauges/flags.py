@@ -25,12 +25,12 @@ def passes(
     heading: Heading, flags: "pd.Series", legend: Mapping[str, bool], good: Any
 ) -> "pd.Series":
     """Whether to keep each reading. `good` settles only the flags that the table leaves unclear."""
-    codes = flags.astype(object).mask(flags.isna(), "").map(_code)
+    codes = flags.astype(object).mask(flags.isna(), "").map(code_of)
     own = Statements(legend=dict(legend))
     own.read_legend(f"flag {heading.text}")
     # Under such a heading the good readings are ticked, so an empty cell is no tick.
     is_ticked = says("valid|good|use|usable", heading.name) and (codes != "").any()
-    chosen = None if good is None else set(map(_code, np.ravel(np.array(good, object))))
+    chosen = None if good is None else set(map(code_of, np.ravel(np.array(good, object))))
 
     def verdict(code: str) -> bool | None:
         if not code:
@@ -50,7 +50,7 @@ def passes(
     return codes.map(verdicts).astype(bool)
 
 
-def _code(flag: Any) -> str:
+def code_of(flag: Any) -> str:
     return re.sub(rf"(?i)(?<=\d)\.0$|^({EMPTY})$", "", str(flag).strip())
 
 

@@ -80,7 +80,7 @@ class Chart:
             raise InputError(f"`{self.mask}` has no wet cell with a position")
         cells, _ = _nearest(centres, known, gauges)
         sites = np.array([_site(centres, *at) for at in zip(cells, gauges, strict=True)], object)
-        self._follow_bounds(cells, sites, y, x)
+        sites[self.follow_bounds(cells, y, x)] = "inside"
         ashore = ~self.wet[tuple(cells.T)] | (sites == "hole")
         outside = sites == "outside"
         unknown = (sites == "hole") & (self.wet & ~known).any()
@@ -124,21 +124,23 @@ class Chart:
             raise InputError("\n".join(faults))
         return Placed(cells[:, 0], cells[:, 1], moved)
 
-    def _follow_bounds(self, cells: NDArray[Any], sites: NDArray[Any], *at: NDArray[Any]) -> None:
-        """Where a grid is stretched, the nearest centre may be that of the next cell."""
+    def follow_bounds(self, cells: NDArray[Any], *at: NDArray[Any]) -> NDArray[Any]:
+        """Where a grid is stretched, the nearest centre may be that of the next cell. This corrects
+        `cells`, and says which positions the bounds hold along both axes."""
         is_held = np.zeros(cells.shape, bool)
         for axis, bounds in enumerate(self._bounds):
             if bounds is None:
                 continue
-            first, last = (end - np.asarray(at[axis], float)[:, None] for end in bounds.T)
-            if self.geographic and axis:
-                first, last = (first + 180) % 360 - 180, (last + 180) % 360 - 180
-                last[abs(last - first) > 180] = np.nan  # On the far side of the Earth
-            holds = first * last <= 0
-            is_held[:, axis] = holds.any(axis=1)
-            moves = is_held[:, axis] & ~holds[np.arange(len(cells)), cells[:, axis]]
-            cells[moves, axis] = holds[moves].argmax(axis=1)
-        sites[is_held.all(axis=1)] = "inside"
+            nearest = cells[:, axis].copy()
+            for step in 1, -1, 0:
+                cell = (nearest + step) % len(bounds)
+                first, last = bounds[cell].T - np.asarray(at[axis], float)
+                if self.geographic and axis:
+                    first, last = (first + 180) % 360 - 180, (last + 180) % 360 - 180
+                    last[abs(last - first) > 180] = np.nan  # On the far side of the Earth
+                holds = first * last <= 0
+                cells[holds, axis], is_held[holds, axis] = cell[holds], True
+        return np.asarray(is_held.all(axis=1))
 
     def text(self, y: str, x: str) -> str:
         return f"lat {y}, lon {x}" if self.geographic else f"y {y}, x {x}"

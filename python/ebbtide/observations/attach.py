@@ -1,7 +1,7 @@
 """Observations as inputs of a model: placed, sorted by time, and in rows that a job streams."""
 
 import math
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,6 +26,9 @@ def with_observations(
     start: Any = None,
     mask: str = "mask",
     drop_outside: bool = False,
+    depth: str | Literal[False] | None = None,
+    good: Any = None,
+    missing: Any = None,
 ) -> Any:
     """The inputs with a set of observations in place of any of that name, for `eb.Observations`.
 
@@ -33,12 +36,16 @@ def with_observations(
     `lon` or the map's own `y` and `x`, and perhaps `depth`. Every other variable is a quantity, or
     as `NAME_sigma` its standard error. `start` is the date and time at which the run begins. A
     point on land or off the grid is refused, or left out with `drop_outside`.
+
+    The rest settle what the set leaves unclear. `depth` names the variable with the points' depths,
+    or is `False` if none has them. `good` lists the flags of the values to keep, or is a dict of
+    such lists by the flags' names. `missing` lists the numbers that stand for a gap.
     """
     import xarray
 
     if not isinstance(name, str) or not name.isidentifier():
         raise InputError("give the observations a name such as `casts`, as the second argument")
-    dataset, points = Dataset(inputs), read_points(observations, start)
+    dataset, points = Dataset(inputs), read_points(observations, start, depth, good, missing)
     chart = Chart(dataset, mask, geographic=points.is_geographic)
     for unit in () if points.is_geographic else points.units:
         chart.check_unit(unit)
@@ -47,6 +54,7 @@ def with_observations(
     y, x = (points.places[key][kept] for key in "yx")
     at = place(chart, y, x)
     cells = np.minimum(np.nan_to_num(at + 0.5).astype(int).T, np.subtract(chart.wet.shape, 1)).T
+    chart.follow_bounds(cells.T, y, x)
     is_inside = np.isfinite(at[0]) & chart.wet[*cells]
     if not (is_inside.any() if drop_outside else is_inside.all()):
         first = is_inside.argmin()
@@ -76,7 +84,10 @@ def _with_values(points: Points) -> NDArray[np.intp]:
     """The points at which anything was observed."""
     has_value = np.any([~np.isnan(z) for z in points.values.values()], axis=0)
     if not np.any(has_value):
-        raise InputError("the observations have no values, besides their times and positions")
+        raise InputError(
+            "the observations have no values, besides their times and positions, "
+            "or none that is flagged as good"
+        )
     for key, z in points.places.items():
         if lacking := np.count_nonzero(has_value & ~np.isfinite(z)):
             what = "position" if key in "yx" else key

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.errors import InputError
-from ebbtide.gauges.places import Chart
+from ebbtide.files.roles import MOST_DEGREES
+from ebbtide.gauges.places import EARTH_RADIUS, Chart
 
 # So many points keep their work in the cache.
 AT_ONCE = 1 << 16
@@ -18,6 +19,10 @@ def place(chart: Chart, y: NDArray[Any], x: NDArray[Any]) -> NDArray[Any]:
     """Rows and columns, with the first cell's centre at 0. They are NaN off the grid."""
     if min(chart.wet.shape) < 2:
         raise InputError(f"`{chart.mask}` needs two rows and two columns to interpolate between")
+    if chart.geographic:  # A mark such as -999 must not come round the globe.
+        is_mark = (abs(y) > 90) | (abs(x) > MOST_DEGREES)
+        if is_mark.any():
+            return np.where(is_mark, np.nan, place(chart, y * ~is_mark, x * ~is_mark))
     if (chart.y == chart.y[:, :1]).all() and (chart.x == chart.x[:1]).all():
         found = np.array([_along(chart.y[:, 0], y), _along(chart.x[0], x, wraps=chart.geographic)])
         return np.where(np.isnan(found).any(axis=0), np.nan, found)
@@ -43,6 +48,17 @@ def _along(centres: NDArray[Any], at: NDArray[Any], *, wraps: bool = False) -> N
     return np.interp(at, marks[way], numbers[way], np.nan, np.nan)
 
 
+def _sunk(points: NDArray[Any], centres: NDArray[Any], nearest: NDArray[Any]) -> NDArray[Any]:
+    """On a sphere the flat patches between centres meet in ridges. A point above a ridge is over
+    neither patch, but just below it, it is under both."""
+    steps = np.array([[[1, 0]], [[-1, 0]], [[0, 1]], [[0, -1]]])
+    beside = (nearest + steps).clip(0, np.subtract(centres.shape[:2], 1))
+    sides = centres[beside[..., 0], beside[..., 1]] - centres[*nearest.T]
+    angles = np.fmax.reduce(np.linalg.norm(sides, axis=-1), initial=0) / EARTH_RADIUS
+    # Twice the height of an arc over its chord
+    return np.ascontiguousarray(points * (1 - angles[:, None] ** 2 / 4))
+
+
 def _on_curves(chart: Chart, y: NDArray[Any], x: NDArray[Any]) -> NDArray[Any]:
     from scipy.spatial import KDTree
 
@@ -65,8 +81,12 @@ def _on_curves(chart: Chart, y: NDArray[Any], x: NDArray[Any]) -> NDArray[Any]:
         points = in_space(y[first : first + AT_ONCE], x[first : first + AT_ONCE])
         # Most grids bend so little that any start serves, and the tree is slower than the search.
         found = search(points, shape / 2, 0)
-        is_lost = np.isnan(found[:, 0])
-        found[is_lost] = search(points[is_lost], cells[tree.query(points[is_lost])[1]], 0.5)
+        lost = np.flatnonzero(np.isnan(found[:, 0]))
+        nearest = cells[tree.query(points[lost])[1]]
+        found[lost] = search(points[lost], nearest, 0.5)
+        if chart.geographic:
+            lost, nearest = (z[np.isnan(found[lost, 0])] for z in (lost, nearest))
+            found[lost] = search(_sunk(points[lost], centres, nearest), nearest, 0.5)
         return found
 
     with ThreadPoolExecutor() as pool:

@@ -1,6 +1,6 @@
 """A dataset of observations, as lists with one entry for each point."""
 
-from collections.abc import Mapping
+import re
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -8,19 +8,11 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
-from ebbtide.files.clocks import dated
-from ebbtide.files.units import METRES, seconds_in, split_origin
-from ebbtide.gauges.table import SIGMA
-
-#: The names, and the standard names, of the variables that say when and where.
-ROLES = {
-    "time": ("time",),
-    "lat": ("lat", "latitude"),
-    "lon": ("lon", "longitude"),
-    "y": ("y", "northing", "projection_y_coordinate"),
-    "x": ("x", "easting", "projection_x_coordinate"),
-    "depth": ("depth",),
-}
+from ebbtide.files.roles import matches
+from ebbtide.files.units import METRES, same_units
+from ebbtide.observations import depths, flags, times
+from ebbtide.observations.marks import without_marks, without_stated
+from ebbtide.observations.variables import Variable, errors_of, with_role
 
 Lists = dict[str, NDArray[np.float64]]
 
@@ -36,38 +28,147 @@ class Points(NamedTuple):
     sigmas: Lists
 
 
-def read_points(source: Any, start: Any) -> Points:
-    import xarray
-
+def read_points(source: Any, start: Any, depth: depths.Choice, good: Any, missing: Any) -> Points:
     if hasattr(source, "columns"):
         table = source.reset_index(drop=not any(source.index.names))
         source = {str(name): _plain(column) for name, column in table.items()}
     dataset = Dataset(source)
-    found = {role: _variable(dataset, role) for role in ROLES}
-    is_geographic = bool(found["lat"] and found["lon"])
-    roles = {"time": "time"} | ({"y": "lat", "x": "lon"} if is_geographic else {"y": "y", "x": "x"})
-    if not all(found[role] for role in roles.values()):
-        raise InputError(
-            "observations need `time`, and either `lat` and `lon` or `y` and `x`. These have "
-            + ", ".join(f"`{name}`" for name in dataset.names)
-        )
-    places = {key: _array(dataset, found[role]) for key, role in roles.items()}
-    units = {str(places[key].attrs.get("units", "")).lower() for key in "yx"} - {""}
-    places["time"] = _seconds(places["time"], dataset.variables[found["time"]], start)
-    if found["depth"]:
-        places["depth"] = _metres_down(
-            _array(dataset, found["depth"]), dataset.variables[found["depth"]]
-        )
-    others = {*found.values(), *getattr(dataset.source, "coords", ())}
-    quantities = {
-        name: _array(dataset, name)
-        for name in dataset.names
-        if name not in others and _holds_numbers(dataset.variables[name])
+    variables = [Variable(dataset, name) for name in dataset.names]
+    flagging = [x for x in variables if flags.is_flag(x, variables)]
+    variables = [x for x in variables if x not in flagging]
+    places = _Places(variables, start, depth, missing)
+
+    others = [x for x in variables if x not in places.variables]
+    values, errors = _quantities(others, places, {x.says("bounds") for x in variables})
+    values = {x: without_marks(z, missing) for x, z in values.items()}
+    sigmas = {x: without_marks(z.numbers(), missing) for x, z in errors.items()}
+    arrays = [*places.arrays.values(), *values.values(), *sigmas.values()]
+    axes = set().union(*map(_axes, arrays))
+
+    about = {
+        flag: [x for x in named if x in values]
+        if (named := flags.subjects(flag, variables)) and not {*named} & {*places.variables}
+        else [*values]
+        for flag in flagging
+        if not flag.is_labelled or _axes(flag.stored) <= axes
+        # Argo's grade of a profile only sums up the flags of its levels.
+        if flag.word not in {f"profile_{x.word}" for x in flagging}
     }
-    # These count even as coordinates, and must not be passed over as text.
-    errors = [name + SIGMA for name in quantities if name + SIGMA in dataset.names]
-    quantities |= {name: _array(dataset, name) for name in errors if name not in quantities}
-    arrays = [*places.values(), *quantities.values()]
+    chosen = flags.chosen([flag for flag in about if about[flag]], good)
+    for name in chosen.keys() - {flag.name for flag in flagging}:
+        raise InputError(f"`good` is given for `{name}`, which is no flag of the observations")
+    passing = {x: flags.passes(x, chosen.get(x.name)) for x in about if about[x]}
+
+    lists = _as_lists([*arrays, *passing.values()], dataset)
+    for flag in passing:
+        for x in about[flag]:
+            lists[x.name] = np.where(lists[flag.name], lists[x.name], np.nan)
+    return Points(
+        places.is_geographic,
+        places.units,
+        {key: lists[z.name] for key, z in places.arrays.items()},
+        {x.name: lists[x.name] for x in values},
+        {x.name: lists[z.name] for x, z in sigmas.items()},
+    )
+
+
+class _Places:
+    """When and where the points are, and the variables that say so."""
+
+    def __init__(
+        self, variables: list[Variable], start: Any, depth: depths.Choice, missing: Any
+    ) -> None:
+        time, y, x = (with_role(variables, role) for role in ("time", "lat", "lon"))
+        self.is_geographic = bool(y and x)
+        if not self.is_geographic:
+            y, x = (with_role(variables, role) for role in "yx")
+        if not (time and y and x):
+            raise InputError(
+                "observations need `time`, and either `lat` and `lon` or `y` and `x`. These have "
+                + ", ".join(f"`{each.name}`" for each in variables)
+            )
+        others = [each for each in variables if each not in (time, y, x)]
+        times.check_stands_alone(time, others)
+        offsets, vertical = times.offsets_among(others), depths.vertical(others, depth)
+        self.variables = [time, y, x, *offsets, *filter(None, [vertical])]
+        self.units = {y.units.lower(), x.units.lower()} - {""}
+        self.may_lack_depths = not vertical and depth is None
+
+        when = times.seconds(time, start, missing)
+        for offset in offsets:
+            when = when + times.seconds(offset, None, missing)
+        self.arrays = {"time": when.rename(time.name)}
+        for key, each in ("y", y), ("x", x):
+            numbers = without_stated(each.numbers(), missing)
+            self.arrays[key] = _degrees(each, numbers) if self.is_geographic else numbers
+        if vertical:
+            latitudes = self.arrays["y"] if self.is_geographic else None
+            self.arrays["depth"] = depths.metres_down(vertical, latitudes, missing)
+
+
+def _degrees(variable: Variable, angles: Any) -> Any:
+    """North or east."""
+    name, units = variable.name, variable.units
+    if units.lower() in METRES or variable.says("standard_name").startswith("grid_"):
+        raise InputError(f"`{name}` says that it is no true latitude or longitude: convert it")
+    if matches(r"rad(ians?)?", units):
+        return np.degrees(angles)
+    if not re.search(r"(?i)(^|[\W_]|deg|degrees|degree(?!s$))(w|west|s|south)$", units):
+        return angles
+    if (angles < 0).any():
+        raise InputError(
+            f"`{name}` is in `{units}` and has negative values, which may lie on either side: "
+            "give it in `degrees_east` or `degrees_north`"
+        )
+    return -angles
+
+
+def _quantities(
+    variables: list[Variable], places: _Places, bounds: set[str]
+) -> tuple[dict[Variable, Any], dict[Variable, Variable]]:
+    """Their values, and the variables with their standard errors. A quantity has a value of its own
+    for each point. Other numbers, such as those of casts, would count several times."""
+    numeric = [x for x in variables if x.kind in "fiu" and not x.is_coordinate]
+    errors = {x: found for x in numeric if (found := errors_of(x, variables))}
+    numbers = {
+        x: flags.without_own_flags(x)
+        for x in numeric
+        if x not in errors.values() and x.name not in bounds
+    }
+    placed = set().union(*map(_axes, places.arrays.values()))
+    widest = max(
+        (_axes(z) for z in numbers.values() if _axes(z) >= placed), key=len, default=placed
+    )
+    values = {x: z for x, z in numbers.items() if _axes(z) == widest}
+    for x, z in () if values else numbers.items():
+        raise InputError(
+            f"`{x.name}` has shape {z.shape}, and lacks an axis of the points, so its values would "
+            "count several times: select the variables that belong together"
+        )
+    for x in values:
+        if x.is_labelled and places.may_lack_depths and widest - placed:
+            raise InputError(
+                f"nothing says where the values of `{x.name}` lie along `{min(widest - placed)}`: "
+                + depths.ADVICE
+            )
+        if sigma := errors.get(x):
+            is_stated = sigma.units and (x.units or matches("%|percent", sigma.units))
+            if is_stated and not same_units(x.units, sigma.units):
+                raise InputError(
+                    f"`{x.name}` and `{sigma.name}` state different units: convert one"
+                )
+            if not _axes(sigma.numbers()) <= widest:
+                raise InputError(f"`{sigma.name}` has an axis that `{x.name}` lacks")
+    return values, {x: errors[x] for x in values if x in errors}
+
+
+def _axes(array: Any) -> set[str]:
+    return {dim for dim, size in array.sizes.items() if size != 1}
+
+
+def _as_lists(arrays: list[Any], dataset: Dataset) -> Lists:
+    import xarray
+
     is_labelled = all(not x.ndim or hasattr(dataset.variables[x.name], "dims") for x in arrays)
     if not is_labelled and len({x.dims for x in arrays if x.ndim}) > 1:
         raise InputError("the observations have different axes, so all need names: use xarray")
@@ -76,87 +177,9 @@ def read_points(source: Any, start: Any) -> Points:
     except ValueError as error:
         shapes = ", ".join(f"`{x.name}` {x.shape}" for x in arrays)
         raise InputError(f"the observations' shapes do not fit together: {shapes}") from error
-    lists = [np.asarray(x, float).ravel() for x in alike]
-    values = dict(zip(quantities, lists[len(places) :], strict=True))
-    sigmas = {name: values.pop(name + SIGMA) for name in quantities if name + SIGMA in values}
-    for name in sigmas:
-        if len({quantities[x].attrs.get("units") for x in (name, name + SIGMA)} - {None}) > 1:
-            raise InputError(f"`{name}` and `{name}{SIGMA}` state different units: convert one")
-    for name in (name for name in values if quantities[name].size < alike[0].size):
-        raise InputError(
-            f"`{name}` has shape {quantities[name].shape}, but the points have {alike[0].shape}, "
-            "so its values would count several times: select the variables that belong together"
-        )
-    return Points(is_geographic, units, dict(zip(places, lists, strict=False)), values, sigmas)
+    return {x.name: np.asarray(z).ravel() for x, z in zip(arrays, alike, strict=True)}
 
 
 def _plain(column: Any) -> Any:
-    """Dates with a zone come in UTC."""
-    return (column.dt.tz_convert(None) if hasattr(column.dtype, "tz") else column).to_numpy()
-
-
-def _variable(dataset: Dataset, role: str) -> str:
-    def fits(name: str) -> bool:
-        attrs: Mapping[str, Any] = getattr(dataset.variables[name], "attrs", {})
-        return name.lower() in ROLES[role] or attrs.get("standard_name") in ROLES[role]
-
-    first, *others = [*filter(fits, dataset.names)] or [""]
-    if others:
-        raise InputError(f"both `{first}` and `{others[0]}` could be the `{role}`: drop one")
-    return first
-
-
-def _holds_numbers(variable: Any) -> bool:
-    return (variable if hasattr(variable, "dtype") else np.asarray(variable)).dtype.kind in "fiu"
-
-
-def _array(dataset: Dataset, name: str) -> Any:
-    import xarray
-
-    array = dataset.as_stored(name)
-    if not _holds_numbers(array):
-        raise InputError(f"`{name}` must hold numbers, or times as `datetime64`")
-    dims, attrs = getattr(array, "dims", None), getattr(array, "attrs", {})
-    return xarray.DataArray(np.asarray(array, float), dims=dims, name=name, attrs=attrs)
-
-
-def _seconds(times: Any, stored: Any, start: Any) -> Any:
-
-    from ebbtide.gauges.times import moment
-
-    is_zoned = hasattr(getattr(stored, "dtype", None), "tz")
-    exact = (
-        np.asarray(getattr(stored, "data", stored), "M8[ns]") if is_zoned else np.asarray(stored)
-    )
-    if exact.dtype.kind not in "mM":
-        unit, origin = split_origin(str(times.attrs.get("units", "s")))
-        if origin is None and exact.dtype.kind in "fiu" and (length := seconds_in(unit)):
-            return times * length
-        if origin and exact.dtype.kind in "fiu":
-            try:
-                exact = dated(times.variable).values
-            except ValueError as error:
-                raise InputError(f"`{times.name}` cannot be read: {error}") from error
-    if exact.dtype.kind == "M":
-        if start is None:
-            raise InputError(
-                "the observations have dates: give `start`, the date and time at which the run "
-                "begins"
-            )
-        exact = exact - moment(start, "UTC").to_datetime64()
-    if exact.dtype.kind != "m":
-        raise InputError(
-            f"`{times.name}` must hold dates of the usual calendar as `datetime64`, or the time "
-            "from the start in a unit such as `s`"
-        )
-    return times.copy(data=exact / np.timedelta64(1, "s"))
-
-
-def _metres_down(depths: Any, stored: Any) -> Any:
-    unit = str(depths.attrs.get("units", "m")).lower()
-    if unit not in METRES:
-        raise InputError(f"`{depths.name}` is in `{unit}`: convert it to metres")
-    is_up = str(getattr(stored, "attrs", {}).get("positive")).lower() == "up"
-    if is_up or (depths < 0).sum() > (depths > 0).sum():
-        raise InputError(f"`{depths.name}` counts upward, but depths must count downward")
-    return depths * METRES[unit]
+    """Dates keep their zone, which NumPy's cannot."""
+    return column.array if hasattr(column.dtype, "tz") else column.to_numpy()

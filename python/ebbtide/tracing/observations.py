@@ -21,6 +21,8 @@ from ebbtide.tracing.looks import TRACING
 
 # A step's points are padded by less than this factor, to one of a few sizes that are each traced.
 PADDING = 4
+#: In metres. From here on, the depth of a dry cell may be a fill value.
+DEEPEST = 9999
 
 
 class Schedule(NamedTuple):
@@ -132,37 +134,55 @@ class Points:
         if columns.ndim != 3 or depths.ndim not in (1, 3) or len(depths) != len(columns):
             refuse(f"`depths` has shape {depths.shape}, but the layers have {columns.shape[:-2]}")
         if wet is True:
-            across = self._weights
+            is_wet, across = None, self._weights
         elif np.ndim(wet) == 3 and len(wet) == len(columns):
-            across = _in_water(self._weights, self._at_corners(np.where(wet > 0, 1.0, 0.0)) > 0)
+            is_wet = self._at_corners(np.where(wet > 0, 1.0, 0.0)) > 0
+            across = _in_water(self._weights, is_wet)
         else:
             refuse(
                 "some layers may lie below the sea floor: give `wet`, a field with the same layers "
                 "that is positive in water. Or say `wet=True` if all are, as sigma layers are"
             )
-        weights = across * self._shares_of_layers(depths)
+        weights = across * self._shares_of_layers(depths, is_wet, across)
         total = weights.sum(0).sum(0)
         check(total > 0, f"a point of `{self._of._name}` has no `wet` cell around it: leave it out")
         return (weights * np.where(across > 0, columns, 0.0)).sum(0).sum(0) / total
 
-    def _shares_of_layers(self, depths: Any) -> Any:
-        """The weights of linear interpolation in each column."""
+    def _shares_of_layers(self, depths: Any, is_wet: Any, across: Any) -> Any:
+        """The weights of linear interpolation in each column, among the layers that count."""
         is_field = depths.size > len(depths)
         depths = self._at_corners(depths) if is_field else depths.reshape(-1, 1, 1)
+        counts: Any = zeros(depths.shape) == 0
+        if is_field and is_wet is not None:
+            depths, counts = _through_the_rock(depths, is_wet, across)
         gaps = np.diff(depths, axis=0)
-        in_order = (gaps > 0).all(0) | (gaps < 0).all(0) | (self._weights == 0)
-        check(in_order, "the `depths` of the layers must all rise, or all fall")
+        skipped, above = ~(counts[1:] & counts[:-1]), np.cumsum(np.where(counts, 1.0, 0.0), axis=0)
+        is_unbroken = np.where(skipped, 0.0, 1.0).sum(0) >= above[-1] - 1
+        in_order = (skipped | (gaps > 0)).all(0) | (skipped | (gaps < 0)).all(0)
+        check(
+            (in_order & is_unbroken) | (self._weights == 0),
+            "the `depths` of the layers must all rise, or all fall",
+        )
         depth = self._read("depth")
         # Heights would give every point the top layer's value. A flooded bank has a few of them.
         are_heights = (depths.sum(0) < 0) & (depths < depth).all(0) & (depth > 0)
+        is_used = (self._weights > 0) & counts.any(0)
         check(
-            (~are_heights & (self._weights > 0)).any(0),
+            (~are_heights & is_used).any(0) | ~is_used.any(0),
             "the layers' `depths` are negative, but must count downward from the surface",
         )
         passed = (depth - depths[:-1]) / np.where(abs(gaps) > 0, gaps, 1.0)
         passed = np.where(passed >= 0, np.where(passed < 1, passed, 1.0), 0.0)
+        passed = np.where(skipped, np.where(above[:-1] > 0, 0.0, 1.0), passed)
         none = zeros((1, *passed.shape[1:]))
-        return np.concatenate([none + 1, passed]) - np.concatenate([passed, none])
+        shares = np.concatenate([none + 1, passed]) - np.concatenate([passed, none])
+        if not is_field or is_wet is None:
+            return shares
+        # Where the rock has no depths, it is taken to begin within two layers of the last water.
+        lowest = depths.max(0)
+        thickest = np.concatenate([none, np.where(skipped, 0.0, abs(gaps))]).max(0)
+        is_near = depth <= lowest + 2 * np.where(thickest > 0, thickest, lowest)
+        return np.where((is_used & (is_near | counts.all(0))).any(0), shares, 0.0)
 
     def observed(self, name: str) -> Any:
         """A quantity's values, with NaN where a point has none."""
@@ -183,6 +203,17 @@ class Points:
         sigmas = np.where(is_absent, 1.0, np.where(np.isnan(sigmas), default, sigmas))
         check((sigmas > 0) & np.isfinite(sigmas), f"a value of `{name}` has no positive `sigma`")
         return np.where(is_absent, 0.0, modelled - observed) / sigmas
+
+
+def _through_the_rock(depths: Any, is_wet: Any, across: Any) -> tuple[Any, Any]:
+    """The corners' depths, and which of them count. A model may leave any number in its dry cells.
+    Unless those go on in order, they take the depth of the water beside them, so that a shallow
+    column has no share in a point far below its floor."""
+    gaps = np.diff(depths, axis=0)
+    goes_on = ((gaps > 0).all(0) | (gaps < 0).all(0)) & (is_wet | (depths > 0)).all(0)
+    is_kept = is_wet | (goes_on & (depths < DEEPEST).all(0))
+    beside = (across * np.where(across > 0, depths, 0.0)).sum(1, keepdims=True)
+    return np.where(is_kept, depths, beside), is_kept | (across.sum(1, keepdims=True) > 0)
 
 
 def _in_water(weights: Any, is_wet: Any) -> Any:

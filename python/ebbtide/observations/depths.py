@@ -1,0 +1,107 @@
+"""The vertical coordinate of a set of observations, as metres below the surface."""
+
+import re
+from typing import Any, Literal
+
+import numpy as np
+
+from ebbtide.errors import InputError
+from ebbtide.files.roles import VERTICAL, matches
+from ebbtide.files.units import METRES
+from ebbtide.observations.marks import without_marks
+from ebbtide.observations.variables import DECIBARS, Variable
+
+#: The name of the variable with the points' depths, `False` if none has them, or `None` to find it.
+Choice = str | Literal[False] | None
+ADVICE = "give `depth`, the name of the variable with the points' depths, or `depth=False`"
+FLOOR = r"(?i)(sea.?(floor|bed)|bottom).depth|depth (of|to) (the )?(sea.?(floor|bed)|bottom)|bathym"
+DEPTHS = r"z|dep|depth\w?|dep[sf]m|(ctd|obs\w*|sampl\w+|sensor|instrument|bottle|nominal)_?depth"
+PRESSURES = r"(ctd_?|sea_?|(sea_)?water_)?(prs|press?|pressure)(_adjusted)?|prd?m"
+
+
+def vertical(variables: list[Variable], choice: Choice) -> Variable | None:
+    if choice is not None:
+        named = [x for x in variables if x.name == choice]
+        if choice is not False and not named:
+            raise InputError(f"`depth` is {choice!r}, but the observations have no such variable")
+        return named[0] if named else None
+    possible = [x for x in variables if _may_be_vertical(x)]
+    stated = [*filter(_is_stated, possible)]
+    found = [*filter(_is_depth, possible)] or stated
+    if found[1:]:
+        raise InputError(
+            f"both `{found[0].name}` and `{found[1].name}` could be the `depth`: {ADVICE}"
+        )
+    for other in (x for x in possible if x not in found):
+        if not found:
+            raise InputError(f"`{other.name}` may say how deep the points are: {ADVICE}")
+        # Cruises' tables have the sea floor's `DEPTH` beside each bottle's pressure.
+        if found[0] not in stated and not _agree(found[0], other):
+            raise InputError(f"`{found[0].name}` and `{other.name}` give other depths: {ADVICE}")
+    # Maps of the surface often have one level, at 0.
+    is_surface = found and not _is_depth(found[0]) and (found[0].numbers() == 0).all()
+    return found[0] if found and not is_surface else None
+
+
+def _is_depth(x: Variable) -> bool:
+    return "depth" in (x.word, x.says("standard_name"))
+
+
+def _is_stated(x: Variable) -> bool:
+    """A flux or a sea level may say which way is `positive` too."""
+    is_placing = x.is_coordinate or matches(DEPTHS, x.word)
+    return (
+        x.says("axis").upper() == "Z"
+        or x.says("standard_name") == "depth"
+        or (is_placing and (bool(x.says("positive")) or matches(DECIBARS, x.units)))
+    )
+
+
+def _may_be_vertical(x: Variable) -> bool:
+    if re.search(FLOOR, x.says("standard_name") or f"{x.word} {x.says('long_name')}"):
+        return False
+    is_length = x.units.lower() in METRES
+    return (
+        _is_stated(x)
+        or matches(DEPTHS, x.word)
+        or matches("sea_water_pressure(_due_to_sea_water)?", x.says("standard_name"))
+        or (matches(PRESSURES, x.word) and matches(f"{DECIBARS}|", x.units))
+        or (x.word == "p" and matches(DECIBARS, x.units))
+        or (is_length and x.says("positive").lower() == "down")
+        or (is_length and x.is_coordinate and matches(f"{VERTICAL}|alt(itude)?|elevation", x.word))
+    )
+
+
+def _agree(one: Variable, other: Variable) -> bool:
+    """At most points. A decibar is about a metre."""
+    a, b = (abs(x.numbers()) * METRES.get(x.units.lower(), 1) for x in (one, other))
+    if any(b.sizes.get(dim, size) != size for dim, size in a.sizes.items()):
+        return False
+    excess = abs(a - b) - (1 + 0.05 * a)
+    return bool(4 * (excess > 0).sum() <= (excess <= 0).sum())
+
+
+def metres_down(variable: Variable, latitudes: Any, missing: Any) -> Any:
+    unit = variable.units.lower() or "m"
+    depths = without_marks(variable.numbers(), missing, least=999)
+    if matches(DECIBARS, unit) and latitudes is not None:
+        depths = _under_pressure(depths, latitudes)
+    elif unit in METRES:
+        depths = depths * METRES[unit] * (-1 if variable.says("positive").lower() == "up" else 1)
+    else:
+        raise InputError(f"`{variable.name}` is in `{unit}`: convert it to metres")
+    if not variable.units and not matches(DEPTHS, variable.word) and not _is_depth(variable):
+        raise InputError(f"`{variable.name}` states no unit: give it `units`, such as m or dbar")
+    if (depths < 0).sum() > (depths > 0).sum():
+        raise InputError(
+            f"`{variable.name}` counts upward, but depths must count downward. If the points are "
+            "not under water, give `depth=False`"
+        )
+    return depths.rename(variable.name)
+
+
+def _under_pressure(decibars: Any, latitudes: Any) -> Any:
+    """Saunders and Fofonoff's depth in a standard ocean: UNESCO technical paper 44, of 1983."""
+    p, x = decibars, np.sin(np.radians(latitudes)) ** 2
+    gravity = 9.780318 * (1 + (5.2788e-3 + 2.36e-5 * x) * x) + 1.092e-6 * p
+    return (((-1.82e-15 * p + 2.279e-10) * p - 2.2512e-5) * p + 9.72659) * p / gravity

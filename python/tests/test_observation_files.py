@@ -1,0 +1,181 @@
+"""Observations are read as their files and tables state."""
+
+import numpy as np
+import pandas
+import pytest
+import xarray
+
+import ebbtide as eb
+
+SEA = {"mask": np.ones((19, 36)), "lat": np.arange(-90.0, 91, 10), "lon": np.arange(0.0, 360, 10)}
+DOWN, SALT = np.array([5.0, 15, 25]), [30.0, 33, 36]
+
+
+def cast(**changes):
+    variables = {"time": [5400] * 3, "lat": [30.0] * 3, "lon": [-70.0] * 3, "salt": SALT} | changes
+    return xarray.Dataset(
+        {
+            name: ("n", *x) if isinstance(x, tuple) else ("n", x)
+            for name, x in variables.items()
+            if x is not None
+        }
+    )
+
+
+def table(**changes):
+    return cast(**changes).to_dataframe().reset_index(drop=True)
+
+
+def read(points, part, sea=SEA, **options):
+    inputs = eb.with_observations(sea, "set", points, start="2024-03-01", **options)
+    found = np.ravel(inputs.get(f"set_{part}", []))
+    return found[np.isfinite(found)].tolist()
+
+
+@pytest.mark.parametrize(
+    "points",
+    [
+        cast(z=(DOWN, {"positive": "down"})),
+        cast(altitude=(-DOWN, {"axis": "Z", "positive": "up", "units": "m"})),
+        cast(z=(DOWN, {"axis": "Z"}), depth=([40] * 3, {"standard_name": "sea_floor_depth"})),
+        table(**{"Depth (cm)": 100 * DOWN, "Pressure [dbar]": 1.01 * DOWN}),
+        table(DEPTH_M=DOWN, bottom_depth=[40] * 3),
+    ],
+)
+def test_depths_are_found_under_any_name(points):
+    assert read(points, "depth") == pytest.approx(DOWN)
+
+
+def test_a_surface_has_no_depth():
+    points = cast(ssh=([0.1] * 3, {"units": "m", "positive": "up"})).expand_dims(zlev=[0.0])
+    points["zlev"].attrs = {"axis": "Z", "units": "m"}
+    assert (read(points, "depth"), read(points, "observed_ssh")) == ([], [0.1] * 3)
+
+
+@pytest.mark.parametrize(
+    ("points", "option", "part", "wanted"),
+    [
+        (table(z=DOWN), {"depth": "z"}, "depth", DOWN),
+        (table(pressure=DOWN), {"depth": False}, "observed_pressure", DOWN),
+        (table(DEPTH=[40] * 3, CTDPRS=DOWN), {"depth": "DEPTH"}, "depth", [40] * 3),
+        (cast().assign(time=1, lat=1, lon=1), {"depth": False}, "observed_salt", SALT),
+        (table(SALT_FLAG_W=[2, 4, 2]), {"good": 2}, "observed_salt", [30, 36]),
+        (table(flag=["", "X", ""]), {"good": {"flag": []}}, "observed_salt", [30, 36]),
+        (cast(bits=([0, 2, 0], {"flag_masks": [1, 2]})), {"good": 0}, "observed_salt", [30, 36]),
+        (table(salt=np.float32([30, 99.99, 36])), {"missing": 99.99}, "observed_salt", [30, 36]),
+        (table(salt=[30, -9, 36]), {"missing": []}, "observed_salt", [30, -9, 36]),
+    ],
+)
+def test_what_is_unclear_needs_its_option(points, option, part, wanted):
+    with pytest.raises(eb.InputError, match=f"give `{min(option)}`"):
+        read(points, part)
+    assert read(points, part, **option) == pytest.approx(wanted)
+
+
+def test_flags_leave_out_what_they_are_about():
+    flags = [1, 4, 1], {"flag_values": [1, 4], "flag_meanings": "good_data bad_data"}
+    points = cast(salt=(SALT, {"ancillary_variables": "tested"}), tested=flags, heat=DOWN)
+    assert (read(points, "observed_salt"), read(points, "observed_heat")) == ([30, 36], [*DOWN])
+    assert read(cast(lat_qc=flags), "observed_salt") == [30, 36]
+    assert read(table(Quality=["good", "bad", "OK"]), "observed_salt") == [30, 36]
+    ice = [0.5, 251, 1], {"flag_values": [251], "standard_name": "sea_ice_area_fraction"}
+    assert read(cast(ice=ice), "observed_ice") == [0.5, 1]
+
+
+def test_a_float_is_read_as_its_archive_stores_it(tmp_path):
+    each, dims = "N_PROF", ("N_PROF", "N_LEVELS")
+    days, pressure = {"units": "days since 2024-03-01 00:00:00 UTC"}, {"units": "decibar"}
+    pressure["standard_name"] = "sea_water_pressure"
+    variables = {
+        "JULD": (each, [0.25, 0.5], days | {"standard_name": "time"}),
+        "JULD_LOCATION": (each, [0.3, 0.6], days),
+        "LATITUDE": (each, [30.0, np.nan]),
+        "LONGITUDE": (each, [-70.0, np.nan]),
+        "POSITION_QC": (each, np.array([b"1", b"9"])),
+        "CYCLE_NUMBER": (each, [1, 99]),
+        "PRES": (dims, [[10000.0, 9000]] * 2, pressure | {"axis": "Z"}),
+        "PRES_ADJUSTED": (dims, [[10001.0, 9001]] * 2, pressure),
+        "PSAL": (dims, [[35.0, 3], [34, 34]]),
+        "PSAL_QC": (dims, np.array([[b"1", b"4"], [b"1", b" "]])),
+        "PROFILE_PSAL_QC": (each, np.array([b"C", b"A"])),
+        "HISTORY_START_PRES": (("N_HISTORY", each), np.ones((3, 2)), {"units": "decibar"}),
+        "crs": 0,
+    }
+    xarray.Dataset(variables).to_netcdf(path := tmp_path / "float.nc")
+    time, depth, salt = (read(path, x, good=[1, 2]) for x in ("time", "depth", "observed_PSAL"))
+    assert (time, salt) == ([21600, 21600], [35])
+    # The depth is the check value that UNESCO gives with its formula.
+    assert depth[0] == pytest.approx(9712.653, abs=1e-3)
+
+
+@pytest.mark.parametrize("mark", [-999, -9999.9, 1e35])
+def test_a_mark_is_no_value(mark):
+    assert read(table(salt=[30, mark, 36]), "observed_salt") == [30, 36]
+    assert read(table(salt=[90, mark, 99]), "observed_salt") == [90, 99]
+    with pytest.raises(eb.InputError, match="no depth"):
+        read(table(depth=[5, mark, 25]), "depth")
+    assert read(table(lon=[5, mark, 25]), "observed_salt", drop_outside=True) == [30, 36]
+
+
+LOCAL = pandas.DatetimeIndex(["2024-03-01 02:30"] * 3).tz_localize("Europe/Oslo")
+PLAIN = {"lat": 30.0, "lon": -70.0, "salt": SALT}
+
+
+@pytest.mark.parametrize(
+    "points",
+    [
+        cast(time=[0, 60, 120], sst_dtime=([90, 89, 88], {"units": "minutes"})),
+        cast(lat=(np.radians([30] * 3), {"units": "radians"})),
+        cast(lon=([70] * 3, {"units": "degrees_west"}), lat=([30] * 3, {"units": "degrees"})),
+        table(lon=None, **{"Lon (\N{DEGREE SIGN}W)": [70] * 3}),
+        table(time=None, **{"Time (h)": [1.5] * 3}),
+        table(time=None, **{"Time (UTC+1)": ["2024-03-01 02:30"] * 3}),
+        table(time=None, **{"Time (UTC+1)": LOCAL.tz_localize(None)}),
+        table(time=["2024-03-01T01:30:00Z"] * 3),
+        PLAIN | {"time": LOCAL},
+        PLAIN | {"time": [*LOCAL.to_pydatetime()]},
+    ],
+)
+def test_times_and_angles_are_those_stated(points):
+    found = [read(points, part) for part in ("time", "row", "column")]
+    np.testing.assert_allclose(np.transpose(found), [[5400, 12, 29]] * 3)
+
+
+@pytest.mark.parametrize("other", [{"date": 20240301}, {"time_offset": 60}, {"zone": "CET"}])
+def test_a_part_of_the_time_is_not_passed_over(other):
+    with pytest.raises(eb.InputError, match=f"`{min(other)}` may"):
+        read(table().assign(**other), "time")
+
+
+@pytest.mark.parametrize("name", ["SALT_SIGMA", "Salt Sigma", "salt_standard_error", "spread"])
+def test_standard_errors_are_found_under_any_spelling(name):
+    errors = DOWN, {"standard_name": "sea_water_salinity standard_error"}
+    points = cast(salt=(SALT, {"ancillary_variables": "spread"}), **{name: errors})
+    assert read(points, "sigma_salt") == [*DOWN]
+
+
+def test_a_point_is_in_the_cell_whose_bounds_hold_it():
+    ends = [[49.5, 50.5], [50.5, 51.5], [51.5, 56.5]]
+    maps = {"mask": (("lat", "lon"), [[1, 1], [0, 0], [1, 1]]), "ends": (("lat", "nv"), ends)}
+    sea = xarray.Dataset(
+        maps, {"lat": ("lat", [50, 51, 54], {"bounds": "ends"}), "lon": [-70, -69]}
+    )
+    assert read(cast(lat=[50, 51.4, 52]), "observed_salt", sea, drop_outside=True) == [30, 36]
+
+
+@pytest.mark.parametrize(("name", "way"), [("image", 1), ("image", -1), ("eta", -1)])
+def test_points_are_no_map(forward, name, way):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (8, 8))
+        level = grid.read(inputs["mask"])
+        image = eb.Observations(grid, inputs, name, dt=60, steps=1)
+        image.when_due(
+            0, lambda at: eb.add_misfit(at.residuals("h", at.interpolate(level), sigma=1))
+        )
+        grid.record("last", level)
+
+    coords = {"lat": np.arange(8.0)[::way], "lon": np.arange(8.0)}
+    sea = xarray.Dataset({"mask": (("lat", "lon"), np.ones((8, 8)))}, coords)
+    points = dict.fromkeys(["time", "lat", "lon", "h"], np.linspace(0, 7, 60))
+    result = forward(model, eb.with_observations(sea, name, points), interpret=True)
+    assert result.outputs["last"].dims == ("lat", "lon")
