@@ -84,11 +84,13 @@ def test_a_comparison_in_pooled_budgets_outlives_a_node_in_each_sweep(cluster, d
 
 
 def test_a_compared_job_goes_on_with_any_budget(cluster, desk):
-    job = cluster.submit(inputs := long_rod(desk), MODEL, **TIGHT | {"memory": "32MiB"})
+    job = cluster.submit(
+        inputs := long_rod(desk), MODEL, fresh=False, **TIGHT | {"memory": "32MiB"}
+    )
     before = job.checkpointed("forward")
     for memory in "4MiB", "32MiB":
         cluster.ask("cancel", job.id)
-        job = cluster.submit(inputs, MODEL, **TIGHT | {"memory": memory})
+        job = cluster.submit(inputs, MODEL, fresh=False, **TIGHT | {"memory": memory})
         after = job.until(lambda status: status["stage"] in ("forward", "reverse"), "it to go on")
         assert place(after["resumed_from"]) >= place(before["checkpoint"]) > (0, 0)
     job.checksum()

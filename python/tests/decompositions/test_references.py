@@ -204,3 +204,32 @@ def test_a_huge_divisor_on_one_rank_alone_fails_no_job_and_changes_no_bit(gradie
     programs = (eb.trace(model, inputs, ranks=2, compare=compare) for compare in (True, False))
     compared, alone = (gradient(it, inputs, wrt="x", interpret=True) for it in programs)
     assert (compared.checksum, compared.stats.recoveries) == (alone.checksum, 0)
+
+
+@pytest.mark.parametrize("is_by_gauge", [False, True])
+def test_the_marks_of_gaps_under_a_mask_excuse_nothing(forward, is_by_gauge):
+    def model(comm, inputs):
+        t, gap = heated(comm, inputs, swaps_ends=True), inputs["gap"][share(comm)]
+        errors = (1 - gap) * (t - 1e20 * gap) ** 2
+        for term in errors if is_by_gauge else [errors + 0.01 * t]:
+            eb.add_misfit(term)
+
+    assert_refused(forward, model, inputs=INPUTS | {"gap": 1.0 * (np.arange(24) % 10 == 0)})
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its terms are not followed")
+def test_the_square_of_a_drift_that_is_only_rounding_passes(forward):
+    def model(comm, inputs):
+        x = inputs["x"][share(comm)]
+        eb.record("drift", (comm.allreduce(x.sum()) - 1) ** 2)
+
+    forward(model, {"x": np.array([1.0] + 23 * [2.0**-53])}, ranks=4, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its terms cancel within each rank")
+def test_the_gradient_for_a_field_that_has_no_effect_passes(gradient):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["k"][share(comm, 240)] * anomaly(comm, inputs["x"][share(comm, 240)]))
+        eb.add_misfit(1.0)
+
+    gradient(model, {"x": np.full(240, 35.1), "k": np.ones(240)}, wrt="k", ranks=4, interpret=True)

@@ -6,7 +6,7 @@
 //! model that makes rounding grow gains no allowance by it.
 
 use crate::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// How many sums and products are followed.
 const DEPTH: u32 = 12;
@@ -16,8 +16,8 @@ const DEPTH: u32 = 12;
 pub(super) fn add_to(RankProgram { tables, main }: &mut RankProgram) {
     let mut wanted = FxHashMap::default();
     find_wanted(main, tables, &mut wanted);
-    let (known, insts, site) = Default::default();
-    Writer { tables, wanted, known, insts, site }.block(main);
+    let (known, exact, insts, site) = Default::default();
+    Writer { tables, wanted, known, exact, insts, site }.block(main);
 }
 
 /// The arguments from whose magnitudes that of the result comes, and what that adds to the depth.
@@ -75,6 +75,8 @@ struct Writer<'a> {
     wanted: FxHashMap<Value, u32>,
     /// For each value in which terms may have cancelled, its magnitude, and how deep that goes.
     known: FxHashMap<Value, (Value, u32)>,
+    /// The values that no division rounds otherwise, since no sum, message or state goes into them.
+    exact: FxHashSet<Value>,
     insts: Vec<Inst>,
     site: Site,
 }
@@ -86,10 +88,21 @@ impl Writer<'_> {
             inst.op.blocks_mut().for_each(|nested| self.block(nested));
             let place = self.insts.len();
             self.site = inst.site;
+            self.note_exact(&inst);
             self.follow(&inst);
             self.insts.insert(place, inst);
         }
         block.insts = std::mem::replace(&mut self.insts, outer);
+    }
+
+    fn note_exact(&mut self, Inst { op, args, outs, .. }: &Inst) {
+        let is_exact = match op {
+            Op::Read { .. } | Op::Const(_) => true,
+            Op::Reduce { .. } | Op::Cumsum { .. } => false,
+            op => op.is_pure() && args.iter().all(|arg| self.exact.contains(arg)),
+        };
+        let exact = outs.iter().filter(|&&out| is_exact || self.tables[out].dtype != DType::Float);
+        self.exact.extend(exact);
     }
 
     fn follow(&mut self, inst: &Inst) {
@@ -149,13 +162,13 @@ impl Writer<'_> {
             }
             Op::Binary(times @ (Mul | Scale)) => {
                 let [a, b] = [[x, args[1]], [args[1], x]].map(|[x, factor]| {
-                    let (x, factor) = (self.of(x), self.abs(factor));
+                    let (x, factor) = (self.as_factor(x), self.abs(factor));
                     self.binary(times, x, factor)
                 });
                 self.binary(Max, a, b)
             }
             Op::Binary(Div) | Op::Unary(Unary::Sqrt) => {
-                let (x, divisor) = (self.of(x), self.abs(*args.get(1).unwrap_or(&out)));
+                let (x, divisor) = (self.as_factor(x), self.abs(*args.get(1).unwrap_or(&out)));
                 self.binary(Div, x, divisor)
             }
             Op::Binary(Min | Max) => {
@@ -192,10 +205,16 @@ impl Writer<'_> {
 
     /// Cells that are exactly zero add nothing, though they are the difference of two fill values.
     fn as_summands(&mut self, x: Value) -> Value {
-        let all = self.of(x);
-        if self.tables[x].elements() == 1 {
-            return all;
-        }
+        if self.tables[x].elements() == 1 { self.as_factor(x) } else { self.without_zeros(x) }
+    }
+
+    /// The zeros of a mask such as `1 - gap` have no rounding, whatever they multiply.
+    fn as_factor(&mut self, x: Value) -> Value {
+        if self.exact.contains(&x) { self.without_zeros(x) } else { self.of(x) }
+    }
+
+    fn without_zeros(&mut self, x: Value) -> Value {
+        let Some(&(all, _)) = self.known.get(&x) else { return self.abs(x) };
         let zero = self.number(0.0);
         let is_zero = self.binary(Binary::Equal, x, zero);
         self.select(is_zero, zero, all)
