@@ -410,3 +410,24 @@ def test_a_controller_with_no_record_of_its_members_asks_them_before_it_answers(
             return {ada.ask("GET", "/v1/jobs")[0]} - {503}
 
     assert eventually(answer, "an answer") == {401}
+
+
+def test_voters_that_go_back_wait_for_the_member_that_knows_of_a_revocation(node):
+    machines = Machines(node, 5, controllers=5)
+    leaving = [machines.running.pop(number) for number in range(4)]
+    for each in leaving:
+        each.terminate()
+    for each in leaving:
+        each.wait()
+    machines.start(3)
+    await_up("cluster.json", 2)
+    ask("revoke", "ada", cluster="cluster.json")
+    machines.stop(3, 4)
+    machines.wipe(4)
+    machines.start(4, 0, 1, 2)
+    await_up("cluster.json", 4)
+    assert any("has lost its log" in Path(f"node{n}.log").read_text() for n in range(3))
+    ada = Caller(Path("ada.json"))
+    assert ada.ask("GET", "/v1/jobs")[0] == 503
+    machines.start(3)
+    eventually(lambda: ada.ask("GET", "/v1/jobs")[0] == 401, "the revocation")

@@ -190,7 +190,7 @@ impl Node {
                 Err(_) if heard.contains(node) => return false,
                 // Its disk is the one that is lost.
                 Err(_) if survey.all_controllers().contains(node) => {}
-                Err(_) => all.await_member(self.host.random(), node),
+                Err(_) => all.await_member(self.host.random(), node, false),
             }
         }
         self.keep_revoked(all).is_ok()

@@ -287,7 +287,10 @@ impl Node {
         let done = match found {
             Move::Along(ledger, places) => log().fork(ledger, &places[&log().id()], &places),
             Move::LeftBehind => log().renew(self.host.random(), &self.me.address),
-            Move::Back(entry) => log().rewind(entry),
+            Move::Back(entry) => {
+                self.await_all_members()?;
+                log().rewind(entry)
+            }
             Move::Life(life, ledger) => return self.join_life(life, ledger),
         };
         done.map_err(Error::unavailable)

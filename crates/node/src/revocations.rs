@@ -103,6 +103,15 @@ impl Node {
         }
     }
 
+    /// For a controller that is about to go on without the end of its log.
+    pub(super) fn await_all_members(&self) -> Result<()> {
+        let mut awaited = Revoked::default();
+        self.everyone()
+            .iter()
+            .for_each(|node| awaited.await_member(self.host.random(), node, true));
+        self.keep_revoked(awaited)
+    }
+
     /// The entries and addresses of the former members that have yet to give their copies.
     fn awaited(&self) -> Vec<(String, String)> {
         let told = &self.known.borrow().roster.notices;
@@ -112,8 +121,10 @@ impl Node {
     }
 
     pub(super) fn check_former_members(&self, issuer: Issuer) -> Result<()> {
-        let silent = BTreeSet::from_iter(self.awaited().into_iter().map(|(_, address)| address));
-        if silent.is_empty() || self.ledger() == Some(issuer.0) || self.is_salvaged() {
+        let (mut awaited, is_own) = (self.awaited(), self.ledger() == Some(issuer.0));
+        awaited.retain(|(name, _)| !is_own || Revoked::is_of_same_ledger(name));
+        let silent = BTreeSet::from_iter(awaited.into_iter().map(|(_, address)| address));
+        if silent.is_empty() || self.is_salvaged() {
             return Ok(());
         }
         let since = "its controller lost the ledger, so this token may have been revoked. The \

@@ -175,8 +175,14 @@ impl Revoked {
     }
 
     /// Notes that the node at this address may know of more revocations. `round` is drawn.
-    pub fn await_member(&mut self, round: u64, address: &str) {
-        self.raise(format!("{{{round:016x}}}{address}"), AWAITED);
+    pub fn await_member(&mut self, round: u64, address: &str, is_same_ledger: bool) {
+        let mark = if is_same_ledger { "=" } else { "" };
+        self.raise(format!("{{{mark}{round:016x}}}{address}"), AWAITED);
+    }
+
+    /// Whether such an entry is of a ledger that kept its id, and so concerns its own tokens too.
+    pub fn is_of_same_ledger(name: &str) -> bool {
+        name.starts_with("{=")
     }
 
     /// The name and the address of each entry that neither list has as heard.
