@@ -173,3 +173,11 @@ def test_adding_readings_leaves_large_forcing_in_its_file(tmp_path, monkeypatch,
     for inputs in *added, out:
         for name in "rain", "mask":
             assert_array_equal(Dataset(inputs)[name], Dataset(WHOLE)[name], strict=True)
+
+
+@pytest.mark.parametrize("spellings", [("psu", "PSU"), ("1e-3", "0.001"), ("Pa", "N/m^2")])
+def test_files_that_spell_one_unit_in_two_ways_are_joined(tmp_path, spellings):
+    paths = [tmp_path / f"{day}.nc" for day in (0, 1)]
+    for day, units in enumerate(spellings):
+        xr.Dataset({"h": ("time", [day], {"units": units})}, {"time": [day]}).to_netcdf(paths[day])
+    assert eb.open(paths).h.values.tolist() == [0, 1]

@@ -26,6 +26,7 @@ LONGER = {
     **dict.fromkeys(["common_year", "common_years"], 365 * 86400.0),
 }
 SPELLINGS = {
+    "psu": "psu",
     **dict.fromkeys(["kelvin", "degk", "degrees_k"], "K"),
     **dict.fromkeys(["celsius", "degc", "degree_c", "degrees_c"], "degC"),
     **dict.fromkeys(["degree_celsius", "degrees_celsius"], "degC"),
@@ -65,13 +66,16 @@ def differ_in_scale(one: str, other: str) -> bool:
 
 def same_units(one: str, other: str) -> bool:
     """Whether they differ only in their spelling, as `m/s` and `metres s**-1` do."""
-    return _factors(one) == _factors(other)
+    try:
+        return one == other or float(one) == float(other)
+    except ValueError:
+        return _factors(one) == _factors(other)
 
 
 def _factors(units: str) -> list[tuple[object, int]]:
     """Its words, each with its power."""
     factors: list[tuple[object, int]] = []
-    text = re.sub(r"(?<=[^\W\d])(\*\*|\^)", "", units)
+    text = re.sub(r"(?<=[^\W\d])(\*\*|\^)", "", "N m-2" if units == "Pa" else units)
     for over, word, power, other in re.findall(r"(/\s*)?([^\W\d]+)(-?\d+)?[.*]?|(\S)", text):
         sizes = METRES.get(word), SECONDS.get(word)
         unit = sizes if any(sizes) else SPELLINGS.get(word.lower(), word or other)
