@@ -146,7 +146,8 @@ def test_a_full_log_gives_way_to_a_new_one(tmp_path):
         (folder / f"node.log.{older}").write_text(older)
     Cluster(tmp_path, 1).down()
     logs = [log.read_text() for log in sorted(folder.glob("node.log*"))]
-    assert json.loads(logs[0].splitlines()[-1])["event"] == "node_stopping"
+    events = [json.loads(line)["event"] for line in logs[0].splitlines()]
+    assert events[-1] == "handover_cut_short" and "node_stopping" in events
     assert (len(logs[1]), logs[2:]) == (16 * 2**20 + 1, ["1", "2"])
 
 

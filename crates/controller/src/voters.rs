@@ -74,11 +74,9 @@ impl SoftState {
             && !self.followers.is_behind(&member.id, self.detector.now)
     }
 
-    /// The nodes that a majority can rest on. Drained ones count only for want of others.
+    /// The nodes that a majority can rest on. A drained one may be switched off at any time.
     fn heirs(&self, ledger: &Ledger) -> BTreeSet<NodeId> {
-        let staying = ledger.up().filter(|member| self.stays(member));
-        let (drained, others): (Vec<_>, Vec<_>) = staying.partition(|it| ledger.is_drained(it));
-        if others.is_empty() { drained } else { others }.iter().map(|it| it.id).collect()
+        ledger.up().filter(|it| self.stays(it) && !ledger.is_drained(it)).map(|it| it.id).collect()
     }
 
     /// The voters that there should be, spread over the zones. One that is drained stays only for

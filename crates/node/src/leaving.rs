@@ -58,8 +58,7 @@ impl Node {
             if parting.backlog().is_none() && !is_voting {
                 break;
             }
-            let may_pass_vote = is_voting && !canvass.staying.is_empty();
-            if !has_heir && !may_pass_vote && !self.awaits_anyone() {
+            if !has_heir && !self.awaits_anyone() {
                 if self.size() > CALLED_AT_ONCE {
                     // Those that it has not called may have yet to hear that all are stopping.
                     sleep(LEAVING_LINGER).await;

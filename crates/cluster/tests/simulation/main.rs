@@ -87,6 +87,7 @@ fn one_seed() {
             .chain(outliving::UNDECIDABLE)
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
             .chain(safety::SCENES)
+            .chain([safety::LONE_INPUT])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
             .chain(stopping::SCENES)
@@ -259,6 +260,12 @@ fn assert_all_pass(scene: &str, seeds: Range<u64>) {
 #[test]
 fn survivors_at_new_addresses_find_one_anothers_chunks() {
     assert_all_pass(operators::SCATTERED.0, 0..2);
+}
+
+#[test]
+#[should_panic = "an input has one copy"]
+fn inputs_have_two_copies_beside_drained_nodes() {
+    assert_all_pass(safety::LONE_INPUT.0, 0..1);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 14] = [
+pub const SCENES: [(&str, fn()); 16] = [
     ("lost while saving", a_result_whose_first_copies_are_lost_is_written_again),
     ("rotten heir", a_machine_does_not_go_while_its_copy_is_the_only_sound_one),
     ("drained but up", a_result_waits_for_a_second_copy_until_the_cluster_has_shrunk),
@@ -23,6 +23,8 @@ pub const SCENES: [(&str, fn()); 14] = [
     ("heirs stay away", a_node_that_leaves_an_only_copy_or_a_needed_vote_says_so),
     ("few voters", the_controllers_shrink_to_those_that_stay_and_grow_back),
     ("node by node", a_cluster_that_is_stopped_node_by_node_comes_back_whole),
+    ("drained stays", a_drained_node_is_not_left_with_the_votes),
+    ("drained while saving", a_drain_does_not_wait_for_a_job_that_waits_for_it),
     ("shrunk and cut", a_lone_voter_is_not_taken_for_a_minority),
     ("crowd leaves", the_few_that_stay_are_found),
     ("crowd stops", a_large_cluster_that_stops_as_a_whole_is_quick),
@@ -31,6 +33,18 @@ pub const SCENES: [(&str, fn()); 14] = [
     ("sick leader", a_leader_whose_disk_hangs_lets_another_lead),
 ];
 
+/// A known issue.
+pub const LONE_INPUT: (&str, fn()) = ("lone input", an_input_has_two_copies_beside_drained_nodes);
+
+fn an_input_has_two_copies_beside_drained_nodes() {
+    let (mut storm, user) = started(3, 3);
+    (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
+    storm.pass(seconds(5));
+    let name = submit(&mut storm, &user, Plan::Wait).1.spec.inputs["x"].upload.hash.to_string();
+    let files = user.disks.iter().flat_map(|disk| disk.state().contents.files.clone().into_keys());
+    assert!(files.filter(|path| path.contains(&name)).count() >= 2, "an input has one copy");
+}
+
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
@@ -38,7 +52,7 @@ fn seconds(count: u64) -> Duration {
 fn a_result_whose_first_copies_are_lost_is_written_again() {
     let (mut storm, user) = started(3, 3);
     storm.world.network.shared().latency = Some(Duration::from_millis(100));
-    let (job, work) = submit(&mut storm, &user);
+    let (job, work) = submit(&mut storm, &user, Plan::Wait);
     let has_it =
         |disk: &crate::disk::Disk| disk.state().contents.files.keys().any(|it| is_result(it));
     while !user.disks.iter().all(has_it) {
@@ -73,7 +87,7 @@ fn a_result_waits_for_a_second_copy_until_the_cluster_has_shrunk() {
     let (mut storm, mut user) = started(3, [1, 3][chance::below(2)]);
     user.machines.truncate(1);
     (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
-    let (job, work) = submit(&mut storm, &user);
+    let (job, work) = submit(&mut storm, &user, Plan::Wait);
     storm.pass(seconds(60));
     let waiting = status(&mut storm, &user, job).unwrap();
     assert_eq!(waiting.stage, Stage::Saving);
@@ -168,6 +182,28 @@ fn a_cluster_that_is_stopped_node_by_node_comes_back_whole() {
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
 
+fn a_drained_node_is_not_left_with_the_votes() {
+    let (mut storm, mut user) = started(4, 3);
+    user.machines.truncate(3);
+    drain(&mut storm, &user, 3, false);
+    storm.pass(seconds(10));
+    assert_eq!(stop(&mut storm, 0..3), [0, 1, 2]);
+    storm.relent();
+    storm.hold(Fault::Crash(3));
+    storm.pass(seconds(20));
+    assert_eq!(controllers_up(&mut storm, &user), 3);
+}
+
+fn a_drain_does_not_wait_for_a_job_that_waits_for_it() {
+    let (mut storm, user) = started(3, 1);
+    let (job, _) = submit(&mut storm, &user, Plan::Wait);
+    user.disks[1..].iter().for_each(|disk| disk.state().is_brimming = true);
+    assert_eq!(until(&mut storm, &user, job, |status| status.stage == Stage::Saving).machines, 3);
+    (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
+    storm.pass(seconds(30));
+    assert_eq!(drain_of(&mut storm, &user, 1), Some(Drain::Drained));
+}
+
 /// A drained node sees two of three controllers end, and must not conclude that nobody leads.
 fn a_lone_voter_is_not_taken_for_a_minority() {
     let (mut storm, mut user) = started(4, 3);
@@ -193,9 +229,13 @@ fn a_lone_voter_is_not_taken_for_a_minority() {
 
 fn the_few_that_stay_are_found() {
     let (mut storm, mut user) = started(100, 3);
-    user.machines.drain(..98);
+    user.machines.drain(..99);
     let saved = save_some(&mut storm, &user);
-    assert_eq!(stop(&mut storm, 0..98), [0; 0]);
+    let mut seen = BTreeSet::new();
+    for disk in &user.disks {
+        disk.state().contents.files.retain(|path, _| !is_result(path) || seen.insert(path.clone()));
+    }
+    assert_eq!(stop(&mut storm, 0..99), [0; 0]);
     assert!(controllers_up(&mut storm, &user) > 0);
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
@@ -276,8 +316,8 @@ fn controllers_up(storm: &mut Storm, user: &User) -> usize {
     machines(storm, user).iter().filter(|machine| machine.up && machine.controller).count()
 }
 
-fn submit(storm: &mut Storm, user: &User) -> (JobId, Arc<Work>) {
-    let work = Arc::new(work(Plan::Wait, STEPS));
+pub fn submit(storm: &mut Storm, user: &User, plan: Plan) -> (JobId, Arc<Work>) {
+    let work = Arc::new(work(plan, STEPS));
     let (user, asked) = (user.clone(), work.clone());
     (storm.complete("a submission", async move { user.submit(&asked).await }), work)
 }

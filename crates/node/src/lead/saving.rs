@@ -12,6 +12,12 @@ use std::sync::OnceLock;
 use tokio::time::{Instant, sleep};
 
 impl Lead {
+    fn has_a_drained_seat(&self) -> bool {
+        let mut seats = self.allocation.seats.iter();
+        self.node
+            .with_roster(|roster| seats.any(|it| roster.notices.drained.contains_key(&it.address)))
+    }
+
     /// Waits for as long as it takes for enough nodes to be up, and for a while for room on their disks.
     pub async fn save(&self, result: Spool) -> Result<Blob, EpochError> {
         let (group, hash) = (self.group(RESULT_SERIAL), result.hash().await?);
@@ -36,6 +42,12 @@ impl Lead {
                 Err(_) if let Some(error) = unread.get() => return Err(error.clone().into()),
                 // Its node needs the time that is left for handing over what has been saved.
                 Err(Error::Unavailable(why) | Error::Full(why)) if self.node.is_leaving() => {
+                    return Err(EpochError::setback(Cause::Departure, why));
+                }
+                // The drain would wait for the job, and the job for the drained machine to go.
+                Err(Error::Unavailable(why))
+                    if takers < copies.required && self.has_a_drained_seat() =>
+                {
                     return Err(EpochError::setback(Cause::Departure, why));
                 }
                 Err(Error::Unavailable(why)) => {
