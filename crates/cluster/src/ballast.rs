@@ -128,6 +128,7 @@ impl Disk for Ballasted<FileDisk> {
             fn read(&self, path: &str) -> io::Result<Option<Bytes>>;
             fn list(&self, folder: &str) -> io::Result<Vec<String>>;
             fn remove(&self, path: &str) -> io::Result<()>;
+            fn used_bytes(&self) -> io::Result<u64>;
             fn free_bytes(&self) -> io::Result<u64>;
         }
     }

@@ -10,6 +10,7 @@ use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
+use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{HINT_KEPT, ROSTER_CALM, TURN_PATIENCE};
 use ebbtide_protocol::tokens::{Bearer, Revoked};
 use ebbtide_protocol::{
@@ -121,14 +122,21 @@ pub struct Former {
     pub address: Option<String>,
     /// A release has noted only this.
     pub id: Option<NodeId>,
+    pub boot: Option<Boot>,
+    /// As far as it had heard.
+    pub was_drained: bool,
 }
 
 impl Former {
-    /// Whether it was drained at another address than this.
-    fn was_drained(&self, ledger: &Ledger, now_at: &String) -> bool {
+    /// Whether it is drained, if it comes from another address. Addresses may be dealt out afresh,
+    /// so what the ledger says of that one holds only until another machine has it.
+    fn brings_drain(&self, ledger: &Ledger, now: &Member) -> Option<bool> {
         let listed = self.id.and_then(|id| ledger.members.get(&id)).map(|member| &member.address);
-        let at = listed.or(self.address.as_ref());
-        at.is_some_and(|at| at != now_at && ledger.notices.drained.contains_key(at))
+        let at = listed.or(self.address.as_ref()).filter(|&at| *at != now.address)?;
+        let is_another =
+            |it: &Member| it.address == *at && self.boot.is_some_and(|own| own != it.boot);
+        let is_taken = listed.is_none() && ledger.members.values().any(is_another);
+        Some(if is_taken { self.was_drained } else { ledger.notices.drained.contains_key(at) })
     }
 }
 
@@ -575,8 +583,16 @@ impl Controller {
         }
         if self.ledger.borrow().members.get(&beat.member.id) != Some(&beat.member) {
             // First, so that there is no moment at which it could be given a job or a result.
-            if beat.former.was_drained(&self.ledger.borrow(), &beat.member.address) {
-                self.commit(Command::CarryDrain(beat.member.address.clone())).await?;
+            let (address, is_drained) =
+                (beat.member.address.clone(), self.ledger.borrow().is_drained(&beat.member));
+            let brings_drain = beat.former.brings_drain(&self.ledger.borrow(), &beat.member);
+            match brings_drain {
+                Some(true) => _ = self.commit(Command::CarryDrain(address)).await?,
+                Some(false) if is_drained => {
+                    let undo = Change::Drain { address, undo: true };
+                    self.commit(Command::Change(ADMIN.into(), undo, None)).await?;
+                }
+                _ => {}
             }
             self.commit(Command::Join(beat.member.clone())).await?;
         }

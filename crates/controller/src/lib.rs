@@ -14,6 +14,7 @@ mod failure_detector;
 mod handover;
 mod leases;
 pub mod ledger;
+mod leftovers;
 mod log;
 mod losses;
 pub mod metrics;
@@ -178,6 +179,7 @@ impl Controller {
                 self.step_aside_for_the_absent(raft),
                 self.fall_silent_if_stalled(raft),
                 self.replace_voters(raft),
+                self.discard_leftovers(raft),
                 self.keep_archive(raft),
                 self.keep_transcripts(raft),
                 self.audit(raft)

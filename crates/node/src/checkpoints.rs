@@ -45,6 +45,11 @@ impl Manifest {
         if is_careful { Self::CAREFUL } else { 0 }
     }
 
+    /// Of one copy of its pieces.
+    pub fn bytes(&self) -> u64 {
+        self.fixed.values().chain(self.moving.values()).flatten().map(|piece| piece.len).sum()
+    }
+
     pub fn is_careful(&self) -> bool {
         self.variant & Self::CAREFUL != 0
     }

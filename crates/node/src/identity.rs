@@ -9,18 +9,20 @@ use super::life::Declared;
 use super::moving::are_kin;
 use super::{Node, Request};
 use bytes::Bytes;
-use ebbtide_controller::ledger::{Life, NodeId, RESULT_SERIAL};
+use ebbtide_controller::ledger::{Boot, Life, NodeId, RESULT_SERIAL};
 use ebbtide_controller::{
     ClusterRecord, Controller, Former, LedgerId, Log, LogId, RELEASED_LEDGER,
 };
 use ebbtide_persist::Verdict;
+use ebbtide_protocol::timeouts::UPKEEP_INTERVAL;
 use ebbtide_protocol::{At, Error, Result, stored};
 use ebbtide_store::{Disk, Fate, Group, blocking};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 const FILE: &str = "allegiance";
 
@@ -32,6 +34,10 @@ pub struct Allegiance {
     inherited: BTreeMap<Group, Option<LedgerId>>,
     /// Where the node has last joined, so that a drain goes with its folder.
     address: Option<String>,
+    /// With which it joined there, and whether it last heard that it is drained.
+    boot: Option<Boot>,
+    #[serde(default)]
+    is_drained: bool,
     /// Until that is known: the id that its log had when this version found it. A move renews that.
     former_id: Option<NodeId>,
     /// With the format of the version that it was lived under.
@@ -109,7 +115,8 @@ impl Identity {
         let (ledger, id) = (ledger.or(logged), written.former_id.or(log.map(Log::id)));
         let former_id = id.filter(|_| ledger.is_some() && written.address.is_none());
         let allegiance = Allegiance { ledger, former_id, ..written.clone() };
-        let former = Former { address: written.address.clone(), id };
+        let (boot, was_drained) = (written.boot, written.is_drained);
+        let former = Former { address: written.address.clone(), id, boot, was_drained };
         let kept = written.life.or(log.and_then(Log::life));
         let found = match kept {
             Some((format, life)) if format == stored::SCHEMA.version() => life,
@@ -338,8 +345,15 @@ impl Node {
                 _ => _ = inherited.remove(group),
             }
         }
-        drop(allegiance);
-        self.write_allegiance();
+    }
+
+    /// In a task of its own, so that a write which hangs holds up no drain.
+    pub(super) async fn keep_allegiance(self: Arc<Self>) {
+        self.joined().await;
+        loop {
+            self.write_allegiance();
+            sleep(UPKEEP_INTERVAL * self.slack()).await;
+        }
     }
 
     /// The log's head is a second copy.
@@ -371,7 +385,10 @@ impl Node {
             let mut written = self.identity.written.lock().unwrap();
             let has_joined = self.known.borrow().heard.is_some();
             if has_joined && !self.shared_disk {
+                let is_drained =
+                    self.known.borrow().roster.notices.drained.contains_key(&self.me.address);
                 let mut allegiance = self.identity.allegiance.lock().unwrap();
+                (allegiance.boot, allegiance.is_drained) = (Some(self.me.boot), is_drained);
                 (allegiance.address, allegiance.former_id) = (Some(self.me.address.clone()), None);
             }
             let mut now = self.identity.allegiance.lock().unwrap().clone();

@@ -6,7 +6,7 @@ use super::caches::Ending;
 use crate::ScratchFile;
 use bytes::Bytes;
 use ebbtide_protocol::parts::PART_BYTES;
-use ebbtide_protocol::timeouts::{INPUTS_KEPT, STREAMS_KEPT};
+use ebbtide_protocol::timeouts::{COPIES_DROPPED, INPUTS_KEPT, STREAMS_KEPT};
 use ebbtide_protocol::{At, Error, Result};
 use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, CHUNK_BYTES, Hash, RESERVE_BYTES, Sections, blocking};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 /// Of one input.
@@ -112,8 +112,10 @@ impl Node {
             chunks.iter().map(|&(index, some)| some.bytes(blob.chunk_len(index)) as u64).sum()
         };
         if bytes(&lacking) > PART_BYTES {
-            let free = self.host.probe_scratch().await.map_err(FetchError::Scratch)?;
-            if free < RESERVE_BYTES + place_of(bytes(&lacking) as usize) {
+            let needed = place_of(bytes(&lacking) as usize);
+            if self.make_room_for(needed).await.map_err(FetchError::Scratch)?
+                < RESERVE_BYTES + needed
+            {
                 let why =
                     format!("the {place} has no room for {} of an input", Size(bytes(&lacking)));
                 return Err(FetchError::Scratch(ebbtide_store::Error::Full(why).into()));
@@ -129,6 +131,17 @@ impl Node {
             }
         }
         Ok(bytes(later))
+    }
+
+    /// Drops the copies that are only kept for later jobs, if the disk lacks that room. Gives what is free.
+    pub(super) async fn make_room_for(&self, bytes: u64) -> Result<u64> {
+        let free = self.host.probe_scratch().await?;
+        if free >= RESERVE_BYTES + bytes {
+            return Ok(free);
+        }
+        self.shelf.lacks_room.notify_waiters();
+        sleep(COPIES_DROPPED).await;
+        self.host.probe_scratch().await
     }
 
     /// The copy that an earlier epoch or job has left, or an empty one.
@@ -150,20 +163,20 @@ impl Node {
         let (mut files, held) = (self.inputs.lock().unwrap(), copy.clone());
         files.retain(|_, file| file.strong_count() > 0);
         files.insert(slot, Arc::downgrade(&copy));
-        let (files, host) = (self.inputs.clone(), self.host.clone());
+        let (files, host, shelf) = (self.inputs.clone(), self.host.clone(), self.shelf.clone());
         tokio::spawn(async move {
             match ending.await {
                 Ending::Done if reuse == Reuse::Job => {}
                 // It may be what was damaged, so the next epoch fetches it anew.
                 Ending::Faulty => drop(files.lock().unwrap().remove(&slot)),
                 _ if reuse == Reuse::AnyJob => {
-                    // It only saves time, so it goes as soon as the disk has less free than twice its size.
+                    // It only saves time, so it goes once anything lacks room, or the disk has less
+                    // free than twice its size.
                     let until = Instant::now() + STREAMS_KEPT;
-                    while Instant::now() < until {
-                        sleep(INPUTS_KEPT).await;
-                        if !host.probe_scratch().await.is_ok_and(|free| free > 2 * len) {
-                            break;
-                        }
+                    while Instant::now() < until
+                        && timeout(INPUTS_KEPT, shelf.lacks_room.notified()).await.is_err()
+                        && host.probe_scratch().await.is_ok_and(|free| free > 2 * len)
+                    {
                     }
                 }
                 _ => _ = held.outdated.run_until_cancelled(sleep(INPUTS_KEPT)).await,

@@ -8,6 +8,7 @@ mod inputs;
 mod merging;
 mod pacing;
 mod preparation;
+mod room;
 mod saving;
 mod search;
 mod speeds;
@@ -59,6 +60,8 @@ struct Lead {
     manifests: OnceCell<Manifests>,
     /// Whether the job has a checkpoint to go on from.
     has_checkpoint: AtomicBool,
+    /// Those of the last that this epoch has committed.
+    stored_bytes: AtomicU64,
     /// That of the compiled job, once it is ready.
     is_careful: AtomicBool,
     /// By seat.
@@ -91,6 +94,7 @@ impl Node {
             worker_group: worker_group.clone(),
             seat_statuses: watch::Sender::new(vec![SeatStatus::default(); allocation.seats.len()]),
             turns: AtomicU64::new(0),
+            stored_bytes: AtomicU64::new(0),
             began: self.host.wall_clock(),
             born: Instant::now(),
             manifests: OnceCell::new(),
@@ -132,10 +136,11 @@ impl Lead {
             _ => None,
         };
         tracing::info!(event = "epoch_ended", %job, epoch, reason);
-        if matches!(report, Report::Interrupted(Setback { cause: Cause::Full(_), .. }))
+        if let Report::Interrupted(setback @ Setback { cause: Cause::Full(_), .. }) = &report
             && !self.has_other_disks()
         {
             self.report(Report::Shed).await;
+            report = self.unless_too_large(setback.clone()).await;
         }
         self.report(report).await;
     }

@@ -262,6 +262,7 @@ impl Node {
             chores.spawn(self.clone().bury_what_was_given_up());
         }
         if self.keeps_disk() {
+            chores.spawn(self.clone().keep_allegiance());
             chores.spawn(self.clone().keep_shelf());
         }
         let mut failure = self.failure.subscribe();

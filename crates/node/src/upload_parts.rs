@@ -12,14 +12,6 @@ use ebbtide_protocol::{Result, Upload};
 use ebbtide_store::{Blob, CHUNK_BYTES, Hash, blocking};
 use std::collections::BTreeSet;
 
-/// What is still needed of an upload.
-#[derive(Default)]
-pub(super) struct Lack {
-    pub parts: BTreeSet<u64>,
-    /// The least that the store must find room for, with all its copies.
-    pub bytes: u64,
-}
-
 fn receipt(user: &str, blob: Blob, part: u64) -> Hash {
     Hash::of(format!("part {part} of {} bytes of {} from {user}", blob.len, blob.hash).as_bytes())
 }
@@ -28,7 +20,7 @@ impl Node {
     /// Gives the parts that the user has yet to send. Once there are none, the upload counts as sent.
     pub async fn missing_parts(&self, user: &str, hash: Hash) -> Result<BTreeSet<u64>> {
         let held = self.reservation(user, hash).await?;
-        let Lack { parts, .. } = self.lack_of_parts(user, held).await;
+        let parts = self.lack_of_parts(user, held).await;
         if parts.is_empty() && !held.is_sent {
             let sent = Command::Sent(user.into(), held.blob);
             self.ask_leader::<Applied>(LeaderRequest::Commit(sent)).await?;
@@ -55,7 +47,7 @@ impl Node {
     }
 
     /// It reads no chunk, and so misses damage that no shelf has found yet.
-    pub(super) async fn lack_of_parts(&self, user: &str, held: Reservation) -> Lack {
+    pub(super) async fn lack_of_parts(&self, user: &str, held: Reservation) -> BTreeSet<u64> {
         let Reservation { blob: blob @ Blob { hash, len, .. }, is_sent } = held;
         let unproved = 0..if is_sent { 0 } else { Upload { hash, len }.parts() };
         let receipts = Vec::from_iter(unproved.map(|part| blob.label(receipt(user, blob, part))));
@@ -63,12 +55,8 @@ impl Node {
         let enough = self.copies(DURABLE_COPIES).required;
         let mut lacking = self.store.lacking(blob.group, wanted.into_iter(), enough).await;
         let unsent = (0..).zip(&receipts).filter(|(_, id)| lacking.remove(id).is_some());
-        let mut lack = Lack { parts: unsent.map(|(part, _)| part).collect(), bytes: 0 };
-        for (id, copies) in lacking {
-            let start = id.index * CHUNK_BYTES as u64;
-            lack.parts.insert(start / PART_BYTES);
-            lack.bytes += copies as u64 * (len - start).min(CHUNK_BYTES as u64);
-        }
-        lack
+        let mut parts = BTreeSet::from_iter(unsent.map(|(part, _)| part));
+        parts.extend(lacking.keys().map(|id| id.index * CHUNK_BYTES as u64 / PART_BYTES));
+        parts
     }
 }

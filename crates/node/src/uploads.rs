@@ -4,6 +4,7 @@ use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES, Reservation};
+use ebbtide_protocol::parts::PART_BYTES;
 use ebbtide_protocol::timeouts::UPLOADS_AWAITED;
 use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
@@ -19,20 +20,36 @@ impl Node {
         uploads.iter().copied().try_for_each(Upload::check)?;
         let reserve = Command::Reserve(user.into(), uploads.clone());
         self.ask_leader::<Applied>(LeaderRequest::Commit(reserve)).await?;
-        let (missing, bytes) =
-            self.missing(user, &uploads, &self.reservations(user, &uploads).await?).await?;
-        // Or it would fill the disks that others' checkpoints and results need, and fail all the same.
-        if bytes > 0
-            && let Some(room) = self.store.room().await.filter(|&room| room < bytes)
-        {
-            let why = format!(
-                "the inputs need {} more in the store, which has room for {}",
-                Size(bytes),
-                Size(room)
-            );
-            return Err(ebbtide_store::Error::Full(why).into());
-        }
+        let held = self.reservations(user, &uploads).await?;
+        let missing = self.missing(user, &uploads, &held).await?;
+        let is_missing = |blob: &Blob| missing.iter().any(|upload| upload.hash == blob.hash);
+        self.check_room_for(held.iter().map(|it| it.blob).filter(is_missing).collect()).await?;
         Ok(missing)
+    }
+
+    /// Or they would fill the disks that others' checkpoints and results need, and fail all the same.
+    async fn check_room_for(&self, blobs: Vec<Blob>) -> Result<()> {
+        let (copies, len) =
+            (self.copies(DURABLE_COPIES).required, blobs.iter().map(|it| it.len).sum::<u64>());
+        // So little is refused as soon by its own write, with no call to every node.
+        if len <= PART_BYTES {
+            return Ok(());
+        }
+        let room = self.store.room().await.filter(|room| room.free < len * copies as u64);
+        let (Some(room), mut needed) = (room, 0) else { return Ok(()) };
+        for blob in blobs {
+            let lacking = self.store.lacking(blob.group, blob.chunks(), copies).await;
+            needed +=
+                lacking.iter().map(|(id, n)| (n * blob.chunk_len(id.index)) as u64).sum::<u64>();
+        }
+        if needed <= room.free {
+            return Ok(());
+        }
+        // The client tries again for a while.
+        self.shelf.lacks_room.notify_waiters();
+        let (needed, free) = (Size(needed), Size(room.free));
+        let why = format!("the inputs need {needed} more in the store, which has room for {free}");
+        Err(ebbtide_store::Error::Full(why).into())
     }
 
     /// The most bytes that the user may send under this name.
@@ -113,7 +130,7 @@ impl Node {
                 self.proofs.read(&self.store, held.blob, self.copies(DURABLE_COPIES)).await;
             }
         }
-        match self.missing(user, &uploads, &reservations).await?.0.first() {
+        match self.missing(user, &uploads, &reservations).await?.first() {
             Some(Upload { hash, .. }) => {
                 Err(Error::Lost(format!("upload {hash} is not in the store")))
             }
@@ -136,28 +153,24 @@ impl Node {
         all.ok_or_else(|| Error::Lost("an upload was not reserved, or has expired".into()))
     }
 
-    /// Those that the user has not sent, or that have too few whole copies, and the room that the
-    /// large ones need.
+    /// Those that the user has not sent, or that have too few whole copies.
     async fn missing(
         &self,
         user: &str,
         uploads: &[Upload],
         held: &[Reservation],
-    ) -> Result<(Vec<Upload>, u64)> {
+    ) -> Result<Vec<Upload>> {
         let checks = uploads.iter().zip(held).map(|(&upload, &held)| async move {
             held.check(upload)?;
-            if upload.is_large() {
-                let lack = self.lack_of_parts(user, held).await;
-                return Ok((
-                    (!held.is_sent || !lack.parts.is_empty()).then_some(upload),
-                    lack.bytes,
-                ));
-            }
-            Ok(((!held.is_sent || !self.is_whole(held.blob).await).then_some(upload), 0))
+            let is_there = held.is_sent
+                && match upload.is_large() {
+                    true => self.lack_of_parts(user, held).await.is_empty(),
+                    false => self.is_whole(held.blob).await,
+                };
+            Ok((!is_there).then_some(upload))
         });
         let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(8).collect::<Vec<_>>().await;
-        let (missing, bytes): (Vec<_>, Vec<u64>) = checks.into_iter().collect::<Result<_>>()?;
-        Ok((missing.into_iter().flatten().collect(), bytes.iter().sum()))
+        checks.into_iter().filter_map(Result::transpose).collect()
     }
 
     async fn is_whole(&self, blob: Blob) -> bool {

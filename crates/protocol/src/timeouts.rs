@@ -225,6 +225,8 @@ pub const PAYLOADS_KEPT: Duration = secs(30);
 pub const INPUTS_KEPT: Duration = secs(10);
 /// The same for a streamed input, which takes long to fetch, while the disk has room to spare.
 pub const STREAMS_KEPT: Duration = mins(10);
+/// Time for a disk to free such copies.
+pub const COPIES_DROPPED: Duration = secs(1);
 
 // Workers.
 

@@ -1,7 +1,7 @@
 //! What the shelves hold and have room for, without reading any chunk.
 
 use crate::ranking::USUAL_HOLDERS;
-use crate::{Blob, ChunkId, Group, Reply, Request, Shortfall, Store, blocking};
+use crate::{Blob, ChunkId, Group, RESERVE_BYTES, Reply, Request, Shortfall, Store, blocking};
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -12,6 +12,19 @@ use tokio::time::timeout;
 const PATIENCE: Duration = Duration::from_secs(4);
 /// For a look that a user waits for.
 const GLANCE: Duration = Duration::from_secs(1);
+
+/// Of the disks of the nodes that are up and not drained.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// What the store could still take.
+    pub free: u64,
+    /// What others have taken of the reserves, which must be free again first.
+    pub overdrawn: u64,
+    /// By the store or by anything else.
+    pub used: u64,
+    /// Whether no other node could come back with more.
+    pub is_of_all: bool,
+}
 
 impl Store {
     /// What a [shortfall](Self::shortfall) would at least come to, since a node does not list a
@@ -36,17 +49,25 @@ impl Store {
         lacking
     }
 
-    /// The bytes that all the shelves could still take, if every node says.
-    pub async fn room(&self) -> Option<u64> {
-        let (mut all, mut unheard) = (0u64, self.peers.nodes().len());
+    /// Gives `None` if a node that is thought to be up does not say.
+    pub async fn room(&self) -> Option<Room> {
+        let (mut nodes, draining) = (self.peers.nodes(), self.peers.draining());
+        nodes.retain(|node, _| !draining.contains(node));
+        let mut unheard = nodes.values().filter(|&&is_up| is_up).count();
+        let mut room = Room { free: 0, overdrawn: 0, used: 0, is_of_all: unheard == nodes.len() };
         let add = |reply| {
-            if let Reply::Room(bytes) = reply {
-                (all, unheard) = (all.saturating_add(bytes), unheard.saturating_sub(1));
+            if let Reply::Room { free, used } = reply {
+                (room.free, room.used) = (
+                    room.free.saturating_add(free.saturating_sub(RESERVE_BYTES)),
+                    room.used.saturating_add(used),
+                );
+                room.overdrawn += RESERVE_BYTES.saturating_sub(free);
+                unheard = unheard.saturating_sub(1);
             }
             ControlFlow::Continue(())
         };
-        self.ask_all_but(BTreeSet::new(), Request::Room, add).await;
-        (unheard == 0).then_some(all)
+        self.ask_all_but(draining, Request::Room, add).await;
+        (unheard == 0).then_some(room)
     }
 
     /// The groups of those blobs that have a chunk which can be found in only one zone, each with that

@@ -18,6 +18,8 @@ pub trait Disk: Send + Sync {
     /// Removes a file or a folder, if it is there. A folder goes with its last file.
     fn remove(&self, path: &str) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+    /// Those that anyone has taken of the whole disk.
+    fn used_bytes(&self) -> io::Result<u64>;
 }
 
 /// Runs slow work without holding up other tasks. A simulation has one thread, and runs it in line.
@@ -95,6 +97,11 @@ impl Disk for FileDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::statvfs(&self.root)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn used_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::statvfs(&self.root)?;
+        Ok(space.f_blocks.saturating_sub(space.f_bfree).saturating_mul(space.f_frsize))
     }
 }
 

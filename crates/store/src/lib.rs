@@ -21,6 +21,7 @@ mod upkeep;
 mod zones;
 
 pub use blob::{Blob, CHUNK_BYTES, ChunkId, Group, Hash, Home, Sealed};
+pub use census::Room;
 pub use disk::{Disk, FileDisk, blocking};
 pub use logs::Logs;
 pub use parting::Parting;

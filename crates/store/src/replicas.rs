@@ -316,6 +316,14 @@ impl Store {
         id.verify(&sealed).and_then(|_| postcard::from_bytes(&sealed.payload).ok())
     }
 
+    /// Gives `false` only if all of these nodes have said that they lack it.
+    pub async fn is_labelled(&self, nodes: Vec<String>, group: Group, name: Hash) -> Result<bool> {
+        match self.gather(nodes, Request::Check(ChunkId::label(group, name)), ONE).await {
+            (found, Some(failure)) if found.is_empty() => Err(failure),
+            (found, _) => Ok(!found.is_empty()),
+        }
+    }
+
     /// Searches every shelf for a label, which is slow.
     pub async fn find(&self, name: Hash) -> Result<Blob> {
         let (payload, _) = self

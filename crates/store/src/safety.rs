@@ -58,8 +58,8 @@ impl Store {
         }
     }
 
-    /// As [`Self::put_from`] and [`Self::label`], but all of it is safe at the moment when this
-    /// returns, however long it has taken and whichever machines have gone meanwhile.
+    /// As [`Self::put_from`], but however long that takes and whichever machines go meanwhile, all
+    /// of it is safe at the end. Only then does it get its label.
     pub async fn save<E: From<Error>>(
         &self,
         blob: Blob,
@@ -67,20 +67,17 @@ impl Store {
         read: impl Fn(Range<usize>) -> Result<Bytes, E>,
         copies: Copies,
     ) -> Result<(), E> {
-        let all = || blob.chunks().chain([blob.label(name)]);
-        let mut unsafe_chunks = Vec::from_iter(all());
+        let mut due = BTreeSet::from_iter(blob.chunks().map(|id| id.index));
         for is_mending in [false, true] {
-            let parts = unsafe_chunks.iter().filter(|&&id| id != blob.label(name));
-            self.put_chunks(blob, Vec::from_iter(parts.map(|id| id.index)), &read, copies).await?;
-            self.label(blob, name, copies).await?;
-            let mut shortfall = self.shortfall(all(), copies).await;
+            self.put_chunks(blob, due.clone(), &read, copies).await?;
+            let mut shortfall = self.shortfall(blob.chunks(), copies).await;
             // A write that has just settled for one zone has found that no other can take a copy.
-            let rewritten = BTreeSet::from_iter(unsafe_chunks.drain(..).filter(|_| is_mending));
-            shortfall.retain(|id, lacking| *lacking > 0 || !rewritten.contains(id));
+            shortfall
+                .retain(|id, lacking| *lacking > 0 || !(is_mending && due.contains(&id.index)));
             if shortfall.is_empty() {
-                return Ok(());
+                return Ok(self.label(blob, name, copies).await?);
             }
-            unsafe_chunks.extend(shortfall.into_keys());
+            due = shortfall.into_keys().map(|id| id.index).collect();
         }
         Err(Error::Unavailable("copies were lost while others were being made".into()).into())
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
 /// Left free, so that a full store does not stop the node's other, small writes.
@@ -41,7 +41,7 @@ pub enum Request {
     Find(Hash),
     /// Lists the pieces of all its logs.
     Logs,
-    /// Gives the bytes that it could still take.
+    /// Gives the bytes that its disk has free, and in use.
     Room,
 }
 
@@ -51,7 +51,7 @@ pub enum Reply {
     Chunk(ChunkId, Sealed),
     Listing(Vec<ChunkId>),
     Missing,
-    Room(u64),
+    Room { free: u64, used: u64 },
 }
 
 pub struct Shelf {
@@ -72,6 +72,8 @@ pub struct Shelf {
     /// They take their turns apart, since a disk that takes no writes may still be read.
     writers: Arc<Semaphore>,
     readers: Arc<Semaphore>,
+    /// Tells whatever else could spare some of the disk that it is needed.
+    pub lacks_room: Notify,
     pub tally: Tally,
 }
 
@@ -104,6 +106,7 @@ impl Shelf {
             is_shut,
             writers,
             readers,
+            lacks_room: Notify::new(),
             tally,
         }
     }
@@ -172,11 +175,7 @@ impl Shelf {
             }
             Request::Room => {
                 let free = self.with_disk(|disk| disk.free_bytes())?;
-                Some(Reply::Room(if self.is_closed() {
-                    0
-                } else {
-                    free.saturating_sub(RESERVE_BYTES)
-                }))
+                Some(Reply::Room { free, used: self.with_disk(|disk| disk.used_bytes())? })
             }
             Request::Find(name) => {
                 let ids = self.groups()?.into_iter().map(|group| ChunkId::label(group, name));
@@ -251,7 +250,12 @@ impl Shelf {
     fn take(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
         let check = || self.check_keeps(id);
         check()?;
-        self.put(id, sealed)?;
+        match self.put(id, sealed) {
+            // A write that is tried again must not need room for what it has stored already.
+            Err(Error::Full(_)) if self.get(id)?.is_some_and(|it| it.payload == sealed.payload) => {
+            }
+            written => written?,
+        }
         // A drain waits for no write, since one may hang. So a write that it has overtaken does not count.
         check()
     }
@@ -261,6 +265,7 @@ impl Shelf {
             // The ledger's transcript may dip into the reserve, since a removal needs it.
             let reserve = if id.group.is_log() { RESERVE_BYTES / 2 } else { RESERVE_BYTES };
             if disk.free_bytes()? < reserve + sealed.payload.len() as u64 {
+                self.lacks_room.notify_waiters();
                 return Err(ErrorKind::StorageFull.into());
             }
             self.tally.written_bytes.fetch_add(sealed.payload.len() as u64, Relaxed);

@@ -401,6 +401,10 @@ impl Disk for Hanging {
         self.0.remove(path)
     }
 
+    fn used_bytes(&self) -> std::io::Result<u64> {
+        self.0.used_bytes()
+    }
+
     fn free_bytes(&self) -> std::io::Result<u64> {
         self.0.free_bytes()
     }

@@ -28,6 +28,8 @@ pub struct State {
     pub has_reserve: bool,
     /// Whether the store has filled it, and so has left just its reserve.
     pub is_brimming: bool,
+    /// How many bytes of chunks it has room for, if that is bounded.
+    pub store_bytes: Option<u64>,
     /// Nothing that a process does while it is being torn down reaches the disk.
     pub off: bool,
     /// Every file that was ever written here.
@@ -76,6 +78,13 @@ impl Contents {
         self.unsynced.retain(|_| chance::one_in(2));
         self.sync();
         self.log = self.synced_log.clone();
+    }
+
+    /// Transcripts are left out, so that they can always be written.
+    pub fn chunk_bytes(&self) -> u64 {
+        let chunks =
+            self.files.iter().filter(|(path, _)| path.contains('/') && !path.starts_with("log."));
+        chunks.map(|(_, file)| file.len() as u64).sum()
     }
 
     pub fn set_log(&mut self, log: Vec<u8>) {
@@ -148,10 +157,18 @@ impl ebbtide_store::Disk for Disk {
         Ok(())
     }
 
+    /// It is another program that fills it.
+    fn used_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(match &*self.state() {
             State { full: true, .. } => 0,
             State { is_brimming: true, .. } => ebbtide_store::RESERVE_BYTES,
+            State { store_bytes: Some(most), contents, .. } => {
+                ebbtide_store::RESERVE_BYTES + most.saturating_sub(contents.chunk_bytes())
+            }
             _ => u64::MAX,
         })
     }

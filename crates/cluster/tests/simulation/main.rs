@@ -18,6 +18,7 @@ mod keeping;
 mod operators;
 mod outliving;
 mod reckless;
+mod room;
 mod safety;
 mod scenes;
 mod setbacks;
@@ -86,6 +87,7 @@ fn one_seed() {
             .chain(outliving::SCENES)
             .chain(outliving::UNDECIDABLE)
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
+            .chain(room::SCENES)
             .chain(safety::SCENES)
             .chain([safety::LONE_INPUT])
             .chain(speeds::SCENES)
@@ -121,7 +123,7 @@ fn the_promises_hold_on_blocks() {
 #[test]
 #[should_panic = "right: [0, 1]"]
 fn a_lasting_straggler_costs_blocks_one_move() {
-    assert_all_pass(blocks::FLAPPING.0, seeds("0..4"));
+    assert_all_pass(blocks::FLAPPING.0, seeds("0..24"));
 }
 
 #[test]
@@ -260,6 +262,13 @@ fn assert_all_pass(scene: &str, seeds: Range<u64>) {
 #[test]
 fn survivors_at_new_addresses_find_one_anothers_chunks() {
     assert_all_pass(operators::SCATTERED.0, 0..2);
+}
+
+#[test]
+fn a_job_leaves_nothing_in_its_own_way() {
+    for (scene, _) in room::SCENES {
+        assert_all_pass(scene, seeds("0..6"));
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 27] = [
+pub const SCENES: [(&str, fn()); 28] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("reinstalled at once", founders_that_come_back_empty_at_once_found_nothing),
@@ -29,6 +29,7 @@ pub const SCENES: [(&str, fn()); 27] = [
     ("moves missed", moves::a_node_may_miss_a_move_and_the_move_back),
     ("one more move", moves::a_node_may_miss_a_move_of_most_and_then_of_one),
     ("moved drained", a_drain_goes_with_a_folder_to_a_new_address),
+    ("swapped drain", a_drain_stays_with_its_machine_when_two_swap_addresses),
     ("unnoted", a_drain_outlasts_two_starts_with_no_allegiance),
     ("moved unsworn", moves::folders_with_no_allegiance_move_too),
     ("cold copies", moves::copies_that_start_while_the_originals_are_off_stay_apart),
@@ -140,8 +141,25 @@ fn a_drain_goes_with_a_folder_to_a_new_address() {
     lab.storm.world.cut_power(5);
     lab.storm.pass(SETTLING);
     assert_eq!(drain_at(&mut lab, 5), None);
-    shift(&mut lab, 5, 6);
-    assert_eq!(drain_at(&mut lab, 6), None);
+    // It does not find its old drain at an address that it has had.
+    for (from, to) in [(5, 6), (6, 3), (3, 5)] {
+        shift(&mut lab, from, to);
+        assert_eq!(drain_at(&mut lab, to), None);
+    }
+}
+
+fn a_drain_stays_with_its_machine_when_two_swap_addresses() {
+    let mut lab = Lab::without_the_last(1, 6, 3);
+    lab.change(Change::Drain { address: address(3), undo: false });
+    lab.storm.pass(SETTLING);
+    (3..5).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    [(3, 5), (4, 3), (5, 4)].into_iter().for_each(|(from, to)| lab.copy(from, to));
+    for machine in if chance::one_in(2) { [3, 4] } else { [4, 3] } {
+        lab.storm.world.start(machine);
+        lab.storm.pass(SETTLING);
+    }
+    let drained = lab.machines().into_iter().filter(|machine| machine.drain.is_some());
+    assert_eq!(Vec::from_iter(drained.map(|machine| machine.address)), [address(4)]);
 }
 
 /// As is a release's folder.

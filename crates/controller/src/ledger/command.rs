@@ -74,6 +74,8 @@ pub enum Command {
     Renew(String, Hash),
     /// Drains the address at which the folder of a drained machine is about to join.
     CarryDrain(String),
+    /// This epoch of the job is over, and has never reported a result. What it had stored of one may go.
+    Scrap(JobId, Stamp),
     /// These nodes have been told to stop.
     Leave(BTreeSet<Boot>),
     /// What releases logged for `MergeRights`.
@@ -168,6 +170,12 @@ pub enum Report {
     Checkpoint(Checkpoint, Spent),
     /// The disks are full: all checkpoints but the newest may go.
     Shed,
+    /// The epoch will commit no checkpoint whose groups are up to this serial.
+    Spoilt(u64),
+    /// Its result has no room. The ranks have ended, so they will read and write no checkpoint.
+    Computed {
+        checkpoints_kept: usize,
+    },
     Saved {
         result: Blob,
         steps: u64,

@@ -9,6 +9,9 @@ use ebbtide_runtime::Progress;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// The last serial of an epoch that has nothing left to store but its result.
+const COMPUTED: u64 = super::RESULT_SERIAL - 1;
+
 /// One attempt at a job, on fixed machines.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Epoch {
@@ -61,6 +64,11 @@ impl Epoch {
     /// Whether it is a calibration's, which has no ranks.
     pub fn is_search(&self) -> bool {
         self.seats.iter().all(|seat| seat.share.cores + seat.borrowed_cores == 0)
+    }
+
+    /// The checkpoints that its ranks may still read.
+    pub(super) fn needs(&self) -> &[Checkpoint] {
+        if self.last_serial == COMPUTED { &[] } else { &self.resume }
     }
 
     pub fn resumed_from(&self) -> Option<Progress> {
@@ -145,6 +153,11 @@ impl Ledger {
             Report::Sized(bytes) => self.foresee(id, bytes),
             Report::Reached(iterate) => self.advance(id, iterate),
             Report::Shed => keep_last(&mut job.checkpoints, 1),
+            Report::Spoilt(serial) => current.last_serial = current.last_serial.max(serial),
+            Report::Computed { checkpoints_kept } => {
+                current.last_serial = COMPUTED;
+                keep_last(&mut job.checkpoints, checkpoints_kept);
+            }
             Report::Saved { result, steps, misfit, spent } => {
                 let mut attempts = std::mem::take(&mut job.attempts);
                 if let Some(last) = attempts.last_mut() {

@@ -1,6 +1,7 @@
 //! Which groups of blobs the store must keep, and which it may delete.
 
-use super::{Ledger, Stamp};
+use super::{Epoch, Ledger, Stamp};
+use ebbtide_protocol::JobId;
 use ebbtide_store::{Fate, Group, extra_copies};
 use std::collections::BTreeMap;
 
@@ -13,7 +14,7 @@ impl Ledger {
     pub fn fates(&self, groups: &[Group]) -> Vec<(Group, Fate)> {
         let running: BTreeMap<_, _> = self.epochs().map(|e| (e.id, e.last_serial)).collect();
         let checkpoints = self.jobs.values().flat_map(|job| &job.checkpoints);
-        let checkpoints = checkpoints.chain(self.epochs().flat_map(|epoch| &epoch.resume));
+        let checkpoints = checkpoints.chain(self.epochs().flat_map(Epoch::needs));
         let checkpoints = checkpoints.flat_map(|c| [c.manifest.group, c.fixed]);
         let extra = extra_copies(self.members.len());
         let copies = ebbtide_protocol::scaling::checkpoint_copies(self.members.len()) + extra;
@@ -40,6 +41,22 @@ impl Ledger {
             None => Fate::Dead,
         };
         groups.iter().map(|&group| (group, fate(group))).collect()
+    }
+
+    /// The epochs of unfinished jobs that are over, and may have left some of a result.
+    pub fn abandoned_epochs(&self) -> impl Iterator<Item = (JobId, Stamp)> {
+        let all =
+            self.history.epochs.iter().flat_map(|(&job, all)| all.iter().map(move |&it| (job, it)));
+        all.filter(|(job, epoch)| {
+            self.jobs.get(job).is_some_and(|job| job.epoch().is_none_or(|now| now.id != *epoch))
+        })
+    }
+
+    pub(super) fn bury_abandoned(&mut self, job: JobId, epoch: Stamp) {
+        if self.abandoned_epochs().any(|abandoned| abandoned == (job, epoch)) {
+            self.history.epochs.entry(job).or_default().retain(|&other| other != epoch);
+            self.bury(epoch);
+        }
     }
 
     /// Those of the groups that need no copies but on their usual holders. A node whose roster is

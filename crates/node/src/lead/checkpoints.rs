@@ -9,7 +9,7 @@ use crate::epoch_error::EpochError;
 use crate::worker_group::{SeatStatus, Task, slowest};
 use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
-use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART};
+use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART, SHEDDING};
 use ebbtide_protocol::{Error, Result, Spent, stored};
 use ebbtide_runtime::{Anchors, BUILD, Boundary};
 use ebbtide_store::Group;
@@ -25,6 +25,8 @@ const MOST_ANCHORS: u64 = 256;
 const MOST_PIECES: u64 = 1 << 16;
 /// Anchors take at most one in so many of the bytes that are free on any of the job's disks.
 const DISK_SHARE: u64 = 4;
+
+const LONGEST_REST_WHEN_FULL: Duration = Duration::from_secs(30);
 
 /// One in so many of a job's steps. The checkpoints that the first pass leaves are about that close.
 const NEAR: u64 = 16;
@@ -63,12 +65,13 @@ impl Lead {
     pub async fn keep_checkpoints(&self, ready: &PreparedJob) -> EpochError {
         let (mut seat_statuses, mut last_call) =
             (self.seat_statuses.subscribe(), pin!(self.find_move(ready)));
-        let least =
+        let asked =
             Duration::from_secs(self.allocation.spec.layout.checkpoint_interval_s.unwrap_or(0));
         let is_fault = |cause: &Cause| !matches!(cause, Cause::Moved | Cause::Redealt);
         let fault = self.allocation.causes.iter().any(is_fault).then_some(self.born);
         let (mut fixed, mut pacing) = (None, Pacing::new(ready.planned.anchors, fault));
         let mut stored_at: Option<Instant> = None;
+        let mut least = asked;
         for number in 1.. {
             let rest = match self.spans_machines() {
                 true => pacing.rest(self.node.slack()),
@@ -105,8 +108,15 @@ impl Lead {
                 Err(failure) => return failure,
             };
             stored_at = spoilt.is_none().then(Instant::now);
+            if spoilt.is_some() {
+                self.report(Report::Spoilt(2 * number)).await;
+            }
             if let Some(Error::Full(_)) = spoilt {
                 self.report(Report::Shed).await;
+                // Each try fills the disks for a while, for other jobs too.
+                least = (2 * least).clamp(SHEDDING, LONGEST_REST_WHEN_FULL).max(asked);
+            } else {
+                least = asked;
             }
             let note = spoilt.as_ref().map(|why| format!("no checkpoint: {why}"));
             self.tell(|status| status.note = note);
@@ -224,6 +234,7 @@ impl Lead {
         let checkpoint = Checkpoint { manifest: blob, fixed, reached, anchors };
         self.report(Report::Checkpoint(checkpoint, spent)).await;
         self.has_checkpoint.store(true, Relaxed);
+        self.stored_bytes.store(manifest.bytes(), Relaxed);
         // The ledger may drop any other at once, and its groups are then dead for good.
         if !reached.boundary.is_repeat() {
             *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });

@@ -3,7 +3,7 @@
 use super::Lead;
 use crate::epoch_error::EpochError;
 use crate::spool::Spool;
-use ebbtide_controller::ledger::{Cause, RESULT_SERIAL, Report};
+use ebbtide_controller::ledger::{Cause, RESULT_SERIAL};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::backoff::Backoff;
 use ebbtide_protocol::timeouts::{SAVING_PATIENCE, SHEDDING};
@@ -66,10 +66,8 @@ impl Lead {
                     if full_since.is_none_or(|at: Instant| at.elapsed() < SAVING_PATIENCE) =>
                 {
                     self.tell(|status| status.note = Some(format!("waiting for room: {full}")));
-                    if full_since.is_none() {
-                        full_since = Some(Instant::now());
-                        self.report(Report::Shed).await;
-                    }
+                    self.give_way_to(blob, full_since.is_none()).await;
+                    full_since.get_or_insert_with(Instant::now);
                     sleep(SHEDDING).await;
                 }
                 Err(error) => return Err(error.into()),
