@@ -9,7 +9,7 @@ PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 DEVELOP := PIP_QUIET=1 VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --release
 export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
-.PHONY: install demo test test-rust test-python test-oldest test-large quick lint lint-rust lint-python bench dist clean
+.PHONY: install demo test test-rust test-python test-oldest test-large test-known quick lint lint-rust lint-python bench dist clean
 
 # Two installations into one environment must not run at once.
 install: $(BIN)/maturin | $(if $(filter-out install demo,$(MAKECMDGOALS)),.venv/tools)
@@ -44,6 +44,10 @@ test-large: .venv/tools install
 	EBBTIDE_ALL_ARE_LARGE=1 $(BIN)/pytest --numprocesses 6 --dist worksteal -m "not slow" \
 		-k "not (many_readings or same_least or cut_anywhere or command_takes)" \
 		$(SIZE_TESTS:%=python/tests/test_%.py)
+
+# Every script that shows a known issue, the slow ones too. Some mount small disks with `unshare`.
+test-known: .venv/tools install
+	EBBTIDE_ALL_KNOWN=1 $(BIN)/pytest --numprocesses 4 --dist worksteal tests/test_known_issues.py
 
 # The modelling interface and each crate's own tests, without whole clusters or random programs.
 quick: .venv/tools install
