@@ -39,7 +39,7 @@ def case(script):
 
 @pytest.mark.parametrize("script", [case(script) for script in sorted(FOLDER.glob("*.py"))])
 def test_a_known_issue(script, tmp_path):
-    settings = os.environ | {"PYTHONPATH": str(FOLDER / "lib")}
+    settings = os.environ | {"PYTHONPATH": f"{FOLDER / 'lib'}:{FOLDER.parent}"}
     with open(tmp_path / "log", "w") as log:
         child = subprocess.Popen(
             [sys.executable, script],

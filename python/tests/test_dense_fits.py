@@ -287,3 +287,28 @@ def test_a_signal_stops_the_probing_of_a_large_smoothed_field(tmp_path):
     (tmp_path / "bars.py").write_text(INTERRUPTED)
     run = subprocess.run([sys.executable, "bars.py"], cwd=tmp_path, capture_output=True, text=True)
     assert run.stdout.split() == ["True", "True"], run.stderr
+
+
+def few_soundings(start, spread):
+    rng, weight = np.random.default_rng(1), np.zeros((14, 14))
+    weight.flat[rng.choice(weight.size, 12, replace=False)] = 10
+    x = np.full(weight.shape, start)
+    return {"x": x, "weight": weight, "seen": x + spread * rng.normal(size=x.shape)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one cell drags all its neighbours")
+def test_a_smoothed_priors_mean_may_lie_outside_the_bounds(calibrate):
+    inputs = few_soundings(6.0, 0.2)
+    mean = inputs["x"].copy()
+    mean[7, 7] = 1
+    options = {"prior_mean": mean, "prior_sigma": 0.5, "bounds": (5, 7), "smoothing": 3}
+    best = calibrate(soundings, inputs, iterations=10, **options)
+    assert best.cost <= best.history.cost[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its steps pass the bounds too far")
+def test_gauss_newton_fits_a_smoothed_field_with_bounds_and_no_prior(calibrate):
+    inputs = few_soundings(1.0, 1.0)
+    least = np.sum((inputs["weight"] * (inputs["seen"].clip(0.5, 1.5) - inputs["seen"])) ** 2) / 2
+    options = {"bounds": (0.5, 1.5), "smoothing": 3, "method": "gauss-newton", "iterations": 100}
+    assert calibrate(soundings, inputs, **options).cost == pytest.approx(least, rel=0.01)
