@@ -217,7 +217,7 @@ def test_a_posted_job_fails_if_a_shaping_input_has_changed(ada):
 
 
 @pytest.mark.parametrize("path", ["jobs", "jobs?follow=true"])
-def test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent(ada, path):
+def test_a_job_that_pools_its_budgets_is_one_job_however_it_is_sent(ada, path):
     def model(comm, inputs):
         x = inputs["x"][(comm.rank << 19) // comm.size : (comm.rank + 1 << 19) // comm.size]
         eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x[::-1], 4))
@@ -239,8 +239,8 @@ def test_a_job_with_no_room_to_compare_is_one_job_however_it_is_sent(ada, path):
     fields = {"program": "@wide.program", "inputs": "@wide.npz", "wrt": "k", "memory": "16MiB"}
     assert ada.get("/v1/submit", *form(**fields))["job"] == job
     assert ask("submit", *files, wrt="k", memory="16MiB", cluster=ada.file)["job"] == job
-    fetched = ebbtide("result", job, out=ada.folder / "wide-result.npz", cluster=ada.file)
-    assert "warning: this result is not compared with one rank" in fetched.stderr
+    fetched = ask("result", job, out=ada.folder / "wide-result.npz", cluster=ada.file)
+    assert fetched["rank_check"] == "compared with a run on 1 rank"
 
 
 def refused_by_the_scheduler(ada):
