@@ -248,6 +248,14 @@ def test_unread_inputs_may_be_saved_over_their_own_file(pier, tmp_path, monkeypa
 
 
 @pytest.mark.xfail(strict=True, raises=eb.InputError, reason="xarray empties the file first")
+def test_so_may_a_new_dataset_of_them_in_chunks(tmp_path):
+    sea().to_netcdf(path := tmp_path / "sea.nc")
+    os.utime(path, (0, 0))
+    pytest.importorskip("dask")
+    xr.Dataset({"h": eb.open(path).depth}).chunk().to_netcdf(path)
+    assert_array_equal(xr.load_dataset(path).h, MAP[1])
+
+
 def test_so_may_a_new_dataset_of_them(tmp_path):
     sea().to_netcdf(path := tmp_path / "sea.nc")
     os.utime(path, (0, 0))

@@ -1,6 +1,7 @@
 """Arrays of which xarray reads only the part that is used. Importing this imports xarray."""
 
 import copy
+import functools
 import os
 import uuid
 from collections.abc import Callable
@@ -72,6 +73,34 @@ def lazily(
     return _Local(unread) if is_local else layers.MemoryCachedArray(layers.CopyOnWriteArray(unread))
 
 
+def _is_in_use(target: Any) -> bool:
+    is_path = isinstance(target, str | os.PathLike)
+    return is_path and any(overlap(x, os.path.expanduser(target)) for x in {*IN_USE.values()})
+
+
+def _read_before(holder: type, method: str, keyword: str) -> None:
+    """xarray builds plain datasets from our arrays too, and has no hook before it empties a file.
+    So its own method is wrapped. It does more only for a file that we have yet to read, and leaves
+    dask's arrays alone, which may be a template larger than memory."""
+    write = getattr(holder, method)
+
+    @functools.wraps(write)
+    def wrapped(self: Any, *more: Any, **options: Any) -> Any:
+        if _is_in_use(more[0] if more else options.get(keyword)):
+            own = self.variables.values() if isinstance(self, xarray.Dataset) else [self.variable]
+            for variable in *own, *self.coords.variables.values():
+                if variable.chunks is None:
+                    variable.load()
+        return write(self, *more, **options)
+
+    setattr(holder, method, wrapped)
+
+
+for _holder in xarray.Dataset, xarray.DataArray:
+    _read_before(_holder, "to_netcdf", "path")
+    _read_before(_holder, "to_zarr", "store")
+
+
 class _Guard:
     """xarray empties a file before it reads the arrays that it is to write there."""
 
@@ -85,8 +114,7 @@ class _Guard:
 
     def _apart_from(self, target: Any) -> Any:
         plain: Any = super()
-        is_path = isinstance(target, str | os.PathLike)
-        if is_path and any(overlap(x, os.path.expanduser(target)) for x in {*IN_USE.values()}):
+        if _is_in_use(target):
             plain.load()
         return plain
 
