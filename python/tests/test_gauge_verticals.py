@@ -36,6 +36,17 @@ def test_a_heading_or_a_column_may_count_downwards(table, headings, more):
     assert eb.read_gauges(path, positive="down")["eta"].tolist() == [-1.2, -1.5]
 
 
+@pytest.mark.parametrize(
+    "note",
+    ["Level under surface", "Flurabstand", "Niveau sous le sol", "Stand onder maaiveld"],
+)
+def test_a_note_may_count_downwards_in_other_words(tmp_path, note):
+    (path := tmp_path / "well.csv").write_text(f"# {note}\ntime (s),level\n1,2\n2,3\n")
+    with pytest.raises(eb.InputError, match="give `positive`"):
+        eb.read_gauges(path)
+    assert eb.read_gauges(path, positive="down")["eta"].tolist() == [-2, -3]
+
+
 def test_the_title_of_a_frame_may_count_downwards():
     frame = pd.DataFrame({"time (s)": [1, 2], "level": 1.0}).rename_axis(columns="m bgl")
     with pytest.raises(eb.InputError, match="give `positive`"):
