@@ -8,7 +8,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.labels import label_of_output
 from ebbtide.tracing.looks import LAYERS_LAST, has_looked_at_axes
-from ebbtide.tracing.positions import AXES_RISE
+from ebbtide.tracing.positions import AXES_RISE, check_traced_positions
 
 #: The note that lists the inputs which the model sees flipped or transposed.
 REARRANGED = "rearranged"
@@ -40,10 +40,11 @@ def check_sections(program: Any, dataset: Dataset, trace: Callable[[Dataset], An
     )
 
 
-def check_traced_sections(program: Any, dataset: Dataset) -> None:
-    """Its shape does not show that a square section is not stored as it was for the trace."""
-    for name in _read_by(program, dataset):
-        label = dataset.label(name)
+def check_traced_layout(program: Any, dataset: Dataset) -> None:
+    """No shape shows that a map, or a square section, is not stored as it was for the trace."""
+    labels = {name: dataset.label(name) for name in _read_by(program, dataset)}
+    check_traced_positions(program.notes, labels)
+    for name, label in labels.items():
         if not label or len({*label.shape}) == len(label.shape):
             continue
         is_now, was = dataset.has_layers_last(name), LAYERS_LAST + name in program.notes

@@ -16,7 +16,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.files.sparing import guarding
 from ebbtide.forks import claim_threads
-from ebbtide.layouts import check_outputs, check_sections, check_traced_sections, with_layout_noted
+from ebbtide.layouts import check_outputs, check_sections, check_traced_layout, with_layout_noted
 from ebbtide.model_files import TURN, afresh, refuse_stale_bytecode, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
@@ -151,7 +151,7 @@ def _traced(
         if plain_ranks and found._program.is_on_blocks:
             raise InputError("the model was traced for blocks: trace it again for plain ranks")
         check_looks(found._program.notes, dataset)
-        check_traced_sections(found._program, dataset)
+        check_traced_layout(found._program, dataset)
         check_outputs(found._program, dataset)
         return TracedModel(with_layout_noted(found._program, dataset, was_given=True))
     count = 1 if ranks is None else ranks

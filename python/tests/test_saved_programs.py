@@ -3,11 +3,13 @@
 import subprocess
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
 import ebbtide as eb
 from ebbtide.installation import find_command
+from ebbtide.models.coastal_inputs import Case, make_inputs
 
 
 def depth(dims=("a", "b"), **attrs):
@@ -90,3 +92,76 @@ def test_gauges_by_index_are_refused_on_a_flipped_map(forward):
     rising = xr.Dataset(depth(("y", "x")), {"y": [0, 1], "x": [0, 1]})
     with pytest.raises(eb.InputError, match="direction of the maps' axes"):
         forward(eb.trace(model, rising), rising.isel(y=[1, 0]))
+
+
+@pytest.mark.parametrize(
+    ("term", "is_refused"),
+    [("h * np.array([[1], [2]])", True), ("h[0]", True), ("h[:1, :]", True), ("2 * h", False)],
+)
+def test_a_flipped_map_is_refused_where_the_model_is(forward, term, is_refused):
+    def model(comm, inputs):
+        eb.add_misfit(eval(term, {"np": np, "h": inputs["h"]}))
+
+    falling = xr.Dataset(depth(("y", "x")), {"y": [1, 0], "x": [0, 1]})
+    for each in model, eb.trace(model, PLAIN):
+        if is_refused:
+            with pytest.raises(eb.InputError, match="the order in which `h` is stored"):
+                forward(each, falling, interpret=True)
+        else:
+            assert forward(each, falling, interpret=True).misfit == 8
+
+
+def quarters(comm, inputs):
+    eb.add_misfit(inputs["g"] * (inputs["h"] + np.full_like(inputs["h"][...], 0.25)))
+
+
+WHOLE = MORE | {"h": np.ones((2, 2), int)}
+
+
+def test_a_program_for_integers_takes_no_floats(forward):
+    with pytest.raises(eb.InputError, match="the type of `h`"):
+        forward(eb.trace(quarters, WHOLE), MORE, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the integers as floats")
+def test_a_program_for_floats_cuts_integers_as_its_model_does(forward):
+    assert forward(eb.trace(quarters, MORE), WHOLE, interpret=True).misfit == 4
+
+
+def test_a_mesh_keeps_its_numbering(forward):
+    def model(comm, inputs):
+        mesh = eb.Mesh(comm, 5, inputs["faces"])
+        eb.add_misfit(sum(mesh.at_corners(mesh.exchange(mesh.read(inputs["k"])))))
+
+    def mesh(start):
+        faces = ("face", "corner"), [[1, 2, 3], [2, 3, 4]], {"start_index": start}
+        return xr.Dataset({"k": ("node", np.arange(5.0)), "faces": faces})
+
+    with pytest.raises(eb.InputError, match="the numbering of `faces`"):
+        forward(eb.trace(model, mesh(0)), mesh(1), interpret=True)
+
+
+CASE = Case(nx=16, ny=12, nz=2, steps=50, gauges=2)
+PLACES = {"lat": 50 + 0.01 * np.arange(12), "lon": 0.015 * np.arange(16)}
+FALLING = PLACES | {"lat": PLACES["lat"][::-1]}
+
+
+def test_the_coastal_program_makes_its_models_checks(forward):
+    case = make_inputs(CASE)
+    with pytest.raises(eb.InputError, match="`lat` does not rise"):
+        forward(eb.trace("coastal", case), case | FALLING, interpret=True)
+    row, column = np.argwhere(case["mask"] > 0)[40]
+    table = pd.DataFrame({"time (s)": [300, 600], "level (m)": [0.1, 0.2]})
+    position = PLACES["lat"][row], PLACES["lon"][column]
+    gauged = eb.with_gauges(case | PLACES, table, position=position)
+    marked = gauged | {"observed_eta": gauged["observed_eta"].copy(data=[0.1, -999])}
+    with pytest.raises(eb.InputError, match="no sea reaches"):
+        forward(eb.trace("coastal", gauged), marked, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python finds coordinates")
+def test_the_command_finds_a_falling_latitude_with_no_python(tmp_path):
+    eb.trace("coastal", case := make_inputs(CASE)).save(tmp_path / "a.program")
+    np.savez(tmp_path / "a.npz", **case | FALLING)
+    command = [find_command(), "plan", tmp_path / "a.program", tmp_path / "a.npz"]
+    assert "`lat`" in subprocess.run(command, capture_output=True, text=True, check=False).stderr

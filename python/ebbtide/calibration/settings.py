@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+from ebbtide.files.arrays import as_variable
 from ebbtide.files.units import differ_in_scale, same_units, split_origin
 from ebbtide.program import TracedModel
-from ebbtide.tracing.looks import has_looked_at_units
+from ebbtide.tracing.looks import has_looked_at_units, type_looked_at
 
 #: One value for all the inputs of `wrt`, or a dict by name. A value is a number, an array, or the
 #: name of an input that holds one.
@@ -45,6 +46,12 @@ def spread(keyword: str, value: Any, name: str, dataset: Dataset) -> NDArray[np.
 
 def check_stand_in(value: Any, name: str, dataset: Dataset, program: TracedModel) -> None:
     """For other values of an input, which run with no new trace."""
+    traced = type_looked_at(program._program.notes, name)
+    if traced in ("int64", "bool") and as_variable(value).dtype.kind == "f":
+        raise InputError(
+            f"the type of `{name}` shaped this program as {traced}, and what is given for it holds "
+            "floats: give both in one type"
+        )
     ours, theirs = _units(dataset, name), _stated(value)
     are_dates = all(split_origin(units)[1] for units in (ours, theirs))
     is_other = theirs and not are_dates and not same_units(ours, theirs)

@@ -7,14 +7,12 @@ from typing import Any
 import numpy as np
 
 import ebbtide as eb
-from ebbtide.files.roles import may_be_degrees
 from ebbtide.files.units import METRES, SECONDS
 from ebbtide.files.values import as_date
-from ebbtide.gauges.coordinates import latitudes_and_longitudes, own_coordinates
 from ebbtide.tracing.looks import TRACING
+from ebbtide.tracing.requirements import HIGHEST_LEVEL, unsorted_coordinates
 
 MOST_LAYERS = 1000
-HIGHEST_LEVEL = 30.0  # metres, which is more than any tide or surge
 UNSTATED = "", "1", "-", "none", "unknown"
 UNITS = {
     **dict.fromkeys(["depth", "dx", "tide", "observed_eta"], (METRES, "metres")),
@@ -67,38 +65,13 @@ def check_positive(given: eb.Input) -> None:
 
 
 def check_orientation(inputs: eb.Inputs, maps: list[str]) -> None:
-    """The wind and the Earth's rotation take x to run east and y north. Named axes with their own
-    coordinates arrive that way. Any other layout is refused, if the inputs show it."""
+    """The wind and the Earth's rotation take x to run east and y north."""
     dataset = TRACING.get()
+    dataset.look("north_up", *maps)
     for name in maps:
-        dims = inputs[name].dims or ()
-        # These are what results call the axes of a plain array.
-        is_plain = all(dim.endswith(f"dim_{i}") for i, dim in enumerate(dims))
-        require(
-            is_plain or dataset.axes.of_map(dims),
-            f"`{name}` has the axes {dims}, and nothing says which runs north: name them y and x",
-        )
-    names = [found[0] for found in latitudes_and_longitudes(dataset, "mask") if found]
-    if not (are_degrees := len(names) == 2):
-        names = own_coordinates(dataset, "mask")
-    shape = inputs["mask"].shape
-    for axis, (name, way) in enumerate(zip(names, ["north", "east"], strict=True)):
-        if name not in dataset.names or (inputs[name].ndim < 2 and inputs[name].dims):
-            continue
-        if inputs[name].shape != (shape[axis],) and inputs[name].shape[-2:] != shape:
-            continue
-        places = np.asarray(inputs[name], float)
-        change = np.diff(places, axis=max(axis - 2, -places.ndim))
-        # Coordinates that are filled in over land do not change there.
-        is_known = np.abs(change) > 0
-        change = change[is_known] if is_known.any() else change
-        if are_degrees and may_be_degrees(places):
-            change = (change + 180) % 360 - 180
-        require(
-            not change.size or np.nanmedian(change) > 0,
-            f"`{name}` does not rise along the {'yx'[axis]} axis of `mask`, but the model takes "
-            f"that axis to run {way}: flip or transpose the maps and their coordinates",
-        )
+        dataset.look("axes", name)
+    for _, name, _ in unsorted_coordinates(dataset, "mask"):
+        np.asarray(inputs[name])  # It shapes the program, for jobs that have no Python to ask.
 
 
 def check_series(inputs: eb.Inputs, dt: float) -> None:
@@ -168,12 +141,10 @@ def check_readings(inputs: eb.Inputs) -> None:
     for name in observed:
         require_shape(inputs[name], inputs["reading_time"].shape, "a value for each reading")
     if "observed_eta" in observed:
-        highest = np.fmax.reduce(np.abs(TRACING.get()["observed_eta"]), initial=0)
-        require(
-            highest <= HIGHEST_LEVEL,
-            f"a gauge's level is {highest:g} m from zero, which no sea reaches: give the table's "
-            "`units`, its `datum`, or the `missing` value that marks its gaps",
-        )
+        TRACING.get().look("sea_levels", "observed_eta")
+        # For an objective's `data`, and for jobs that have no Python to ask
+        is_mark = abs(inputs["observed_eta"][...]) > HIGHEST_LEVEL
+        eb.check(~is_mark, "a gauge's level is further from zero than any sea reaches")
 
 
 def check_records(inputs: eb.Inputs) -> None:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from ebbtide import _native
 from ebbtide.tracing.array import Array, Operand, refuse
 from ebbtide.tracing.looks import TRACING, WatchedDataset
-from ebbtide.tracing.positions import note_index, note_position
+from ebbtide.tracing.positions import ANY_AXIS, FIRST_AXIS, STEP, is_partial, note_input
 
 
 class Input(Operand):
@@ -51,16 +51,16 @@ class Input(Operand):
         return self._dataset.look("units", self.name)
 
     def __getitem__(self, index: Any) -> Array:
-        if label := self._dataset.reordered(self.name):
-            is_step = label.is_timed and isinstance(index, Operand)
-            if isinstance(index, tuple) or (label.order[0] in label.reordered and not is_step):
-                note_index(index)
+        self._dataset.note_type(self.name)
+        if is_partial(index):
+            first = STEP if isinstance(index, Operand) else FIRST_AXIS
+            note_input(self.name, ANY_AXIS if isinstance(index, tuple) else first, "an index")
         return self._input.read(index)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         self._input.shape_program()
-        if self._dataset.reordered(self.name):
-            note_position(f"`{self.name}` as a plain array")
+        if self.size > 1:
+            note_input(self.name, ANY_AXIS, f"`{self.name}` as a plain array")
         return np.array(self._dataset[self.name], dtype, copy=copy)
 
     def __float__(self) -> float:
@@ -126,4 +126,5 @@ def native_input(input: Any) -> Any:
             'only a whole input can be read by tile, as in `read(inputs["depth"])`. Compute with '
             'it afterwards, and give a record as a second argument: `read(inputs["wind"], n)`'
         )
+    input._dataset.note_type(input.name)
     return input._input

@@ -16,6 +16,7 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.labels import Label
+from ebbtide.tracing.requirements import require_north_up, require_sea_levels
 
 PREFIX = "looked at "
 # By a short name, each question's wording, and how to answer it.
@@ -31,6 +32,10 @@ QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "times": ("the times of", lambda dataset, name: dataset.other_times(name)),
     "meaning": ("the long name of", lambda dataset, name: _long_name(dataset.variables[name])),
     "one_grid": ("the places of", lambda dataset, *names: _require_one_grid(dataset, names)),
+    "north_up": ("the orientation of", require_north_up),
+    "sea_levels": ("the levels of", require_sea_levels),
+    "first_date": ("the first date of", lambda dataset, name: _first_date(dataset, name)),
+    "numbering": ("the numbering of", lambda dataset, name: _numbering(dataset, name)),
 }
 AND = "` and `"
 #: Before the name of a section, in a program that was traced with its side before its layers.
@@ -48,6 +53,8 @@ class WatchedDataset(Dataset):
         self.stray: Exception | None = None
         #: Where the model first uses something that depends on the order of an axis.
         self.first_position = ""
+        #: By input, the indices that would count as that if it were flipped or transposed.
+        self.indexed: dict[str, frozenset[str]] = {}
         self._floats: set[str] = set()
         self.read_names: set[str] = set()
         self._answers: dict[tuple[str, ...], Any] = {}
@@ -65,7 +72,8 @@ class WatchedDataset(Dataset):
         return self._dataset.kind(name)
 
     def noted(self) -> object:
-        return {**self.notes}, {*self.read_names}, {*self._floats}, self.first_position, self.stray
+        positions = self.first_position, {**self.indexed}
+        return {**self.notes}, {*self.read_names}, {*self._floats}, positions, self.stray
 
     def _note_read(self, name: str) -> None:
         if name not in self.read_names and self._dataset.has_layers_last(name):
@@ -97,6 +105,20 @@ class WatchedDataset(Dataset):
         self.look("times", name)
         return self._dataset.along(name, own=own)
 
+    def first_date(self, name: str) -> Any:
+        self.look("first_date", name)
+        return self._dataset.first_date(name)
+
+    def connectivity(self, name: str) -> tuple[int, bool]:
+        self.look("numbering", name)
+        return self._dataset.connectivity(name)
+
+    def note_type(self, name: str) -> None:
+        """A program may cut to whole numbers what it computes from integers. One that was traced
+        with floats takes any numbers as floats."""
+        if self.kind(name).dtype.kind != "f":
+            self.look("type", name)
+
     def require_one_grid(self, grid: object, name: str) -> None:
         self._dataset.require_one_grid(grid, name)
         if (first := self._maps_read.setdefault(grid, name)) != name:
@@ -116,6 +138,10 @@ TRACING: ContextVar[WatchedDataset] = ContextVar("the inputs of the model being 
 
 def has_looked_at_axes(notes: dict[str, str], name: str) -> bool:
     return f"{PREFIX}{QUESTIONS['axes'][0]} `{name}`" in notes
+
+
+def type_looked_at(notes: dict[str, str], name: str) -> Any:
+    return json.loads(notes.get(f"{PREFIX}{QUESTIONS['type'][0]} `{name}`", "null"))
 
 
 def has_looked_at_units(notes: dict[str, str], name: str) -> bool:
@@ -153,6 +179,17 @@ def _listing(dataset: Dataset) -> list[str]:
     """As `names`, but the same for a dataset and its NetCDF copy, which has its indexes last."""
     indexes = {name for name, label in dataset.labels().items() if label.dims == (name,)}
     return [*(x for x in dataset.names if x not in indexes), *sorted(indexes)]
+
+
+def _first_date(dataset: Dataset, name: str) -> str | None:
+    date = dataset.first_date(name)
+    return None if date is None else f"{date} {dataset.first_zone(name)}".strip()
+
+
+def _numbering(dataset: Dataset, name: str) -> dict[str, int] | None:
+    """A plain array's has no answer, as in an `.npz`."""
+    start, is_transposed = dataset.connectivity(name)
+    return {"start_index": start, "transposed": is_transposed} if start or is_transposed else None
 
 
 class _AnyGrid:

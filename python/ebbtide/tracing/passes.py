@@ -21,7 +21,7 @@ from ebbtide.tracing.in_place import undoing_writes
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import TRACING, WatchedDataset
 from ebbtide.tracing.open_orders import OpenOrders
-from ebbtide.tracing.positions import AXES_RISE
+from ebbtide.tracing.positions import AXES_RISE, keep_positions
 from ebbtide.tracing.reach import LARGE, LargeArrays
 from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile
 
@@ -122,6 +122,7 @@ class Passes:
                 with _at_every_instruction(look) if looks_always else nullcontext():
                     self._call(comm)
                 look()
+            keep_positions(self._watched)
             self._has_copied |= bool(copies.by_copy or copies.tables)
 
         def trace_ranks() -> Any:

@@ -4,6 +4,7 @@ One that works cell by cell cannot, so its inputs may be flipped or transposed u
 may hold an array, a row number or a spacing that was made for the file's own order.
 """
 
+import json
 import os
 import sys
 from types import FrameType
@@ -11,11 +12,17 @@ from typing import Any
 
 import numpy as np
 
+from ebbtide.errors import InputError
+from ebbtide.files.labels import Label
 from ebbtide.tracing import LIBRARY_PATHS
-from ebbtide.tracing.looks import TRACING
+from ebbtide.tracing.looks import TRACING, WatchedDataset
 
 #: In the notes of a program whose model has called `axes_rise`.
 AXES_RISE = "axes rise"
+#: In those of any other that tells the ends of an axis apart: true, or the inputs that it indexes.
+POSITIONS = "positions"
+#: How an input is indexed. A step is a traced index along the first axis.
+ANY_AXIS, FIRST_AXIS, STEP = "any", "first", "step"
 #: With the ufuncs, these give the same whichever way their arguments' axes run.
 SYMMETRIC = {
     *(np.where, np.select, np.clip, np.round, np.around, np.isclose, np.nan_to_num, np.sinc),
@@ -38,21 +45,69 @@ def axes_rise() -> None:
 def note_position(what: str) -> None:
     """Keeps the first line at which the model uses something that depends on an axis's order."""
     inputs = TRACING.get(None)
-    if inputs is None or inputs.first_position:
-        return
+    if inputs is not None and not inputs.first_position and (line := _users_line()):
+        inputs.first_position = f"{line} uses {what}"
+
+
+def _users_line() -> str:
     frame: FrameType = sys._getframe(1)
     while frame.f_back and frame.f_code.co_filename.startswith(tuple(LIBRARY_PATHS)):
         if frame.f_code.co_filename in READINGS:
-            return
+            return ""
         frame = frame.f_back
-    inputs.first_position = f"{frame.f_code.co_filename}:{frame.f_lineno} uses {what}"
+    return f"{frame.f_code.co_filename}:{frame.f_lineno}"
+
+
+def is_partial(index: Any) -> bool:
+    def is_all(item: Any) -> bool:
+        return isinstance(item, slice) and item.start is item.stop is item.step is None
+
+    items = index if isinstance(index, tuple) else [index]
+    return not all(is_all(item) or item is None or item is ... for item in items)
 
 
 def note_index(index: Any) -> None:
-    for item in index if isinstance(index, tuple) else [index]:
-        is_all = isinstance(item, slice) and item.start is item.stop is item.step is None
-        if not (is_all or item is None or item is ...):
-            return note_position("an index")
+    if is_partial(index):
+        note_position("an index")
+
+
+def note_input(name: str, how: str, what: str) -> None:
+    """An input's own index matters only if it is along an axis that is reordered."""
+    inputs = TRACING.get(None)
+    if inputs is not None and how not in inputs.indexed.get(name, ()) and _users_line():
+        inputs.indexed[name] = inputs.indexed.get(name, frozenset()) | {how}
+        if _matters(how, inputs.reordered(name)):
+            note_position(what)
+
+
+def _matters(how: str, label: Label | None) -> bool:
+    if not (label and label.reordered):
+        return False
+    is_step = how == STEP and label.is_timed
+    return how == ANY_AXIS or (label.order[0] in label.reordered and not is_step)
+
+
+def keep_positions(inputs: WatchedDataset) -> None:
+    """Puts them in the program, for the inputs of its later jobs."""
+    inputs.notes.pop(POSITIONS, None)
+    if AXES_RISE not in inputs.notes and (inputs.first_position or inputs.indexed):
+        own = {name: sorted(how) for name, how in sorted(inputs.indexed.items())}
+        inputs.notes[POSITIONS] = json.dumps(bool(inputs.first_position) or own)
+
+
+def check_traced_positions(notes: dict[str, str], labels: dict[str, Label | None]) -> None:
+    """Refuses the inputs for which the program's model would be refused."""
+    used = json.loads(notes.get(POSITIONS, "{}"))
+    for name, label in labels.items():
+        if any(
+            _matters(how, label) for how in ([ANY_AXIS] if used is True else used.get(name, []))
+        ):
+            raise InputError(
+                f"this program may be meant for the order in which `{name}` is stored. But it "
+                "would see that flipped or transposed, with y before x, and time, y and x rising. "
+                "If its model is written for that layout, `sortby` and `transpose` the dataset, or "
+                "call `eb.axes_rise()` in it and trace the model again"
+            )
 
 
 def note_plain(values: Any) -> None:
