@@ -12,3 +12,5 @@ looked right, and named a sound cell.
 **Test.** `python/tests/test_blamed_cells.py`.
 
 **Cost.** A new version of the program's format, and one more byte for each instruction before it is deflated.
+
+**Wrong guess.** That a site could double in size. Every message carries one, and a test of the memory account failed.

@@ -22,9 +22,10 @@ pub struct Site {
     pub later: u8,
     /// In sweeps, whether it came from inside a function with a custom rule.
     pub in_custom: bool,
-    /// If the compiler has laid its array out anew, an index into [`Tables::sections`].
+    /// If the compiler has laid its array out anew, its number in [`Tables::sections`], from 1. It
+    /// is short, since every message carries a site.
     #[serde(default)]
-    pub section: Option<u32>,
+    pub section: u16,
 }
 
 /// Where an array of the compiler's lies in one of the model's, so that a failure can name its cell.

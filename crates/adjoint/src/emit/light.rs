@@ -6,7 +6,7 @@
 
 use super::{Emitter, Expression};
 use ebbtide_ir::cost::SIMPLE;
-use ebbtide_ir::{DType, Frame, Op, Type, Unary, Value};
+use ebbtide_ir::{DType, Op, Type, Unary, Value};
 
 /// The most instructions that are repeated for one value.
 const MOST_COST: usize = 8;
@@ -38,7 +38,8 @@ impl Emitter {
         layered.dedup();
         let is_light = match op {
             Op::Broadcast => true,
-            Op::Window { .. } => !may_be_framed(&self.tables[args[0]], ty),
+            // No kernel can add the margin of a block's frame for nothing.
+            Op::Window { .. } => self.tables[args[0]].is_field || !ty.is_field,
             Op::Reshape => significant(&self.tables[args[0]]) == significant(ty),
             Op::Binary(_) if op.cost() > SIMPLE => false,
             Op::Binary(_) | Op::Select | Op::Unary(Unary::Neg | Unary::Abs | Unary::Not) => {
@@ -74,12 +75,6 @@ impl Emitter {
             *arg = copy;
         }
     }
-}
-
-/// Whether a window adds the margin of a block's frame. No kernel can do that for nothing.
-fn may_be_framed(from: &Type, to: &Type) -> bool {
-    let planes = from.shape.last_chunk::<2>().zip(to.shape.last_chunk::<2>());
-    planes.is_some_and(|(from, to)| (0..2).all(|i| to[i] >= from[i] + 2 * Frame::COMPUTED_HALOS))
 }
 
 fn long_axes(ty: &Type) -> usize {

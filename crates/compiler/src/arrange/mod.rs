@@ -31,8 +31,8 @@ struct Arranger<'a> {
     places: Places,
     /// The values that now exist only in parts. The others keep their names.
     arranged: FxHashMap<Value, Parts>,
-    /// The place of each in the tables.
-    sections: FxHashMap<Section, u32>,
+    /// The number of each in the tables.
+    sections: FxHashMap<Section, u16>,
 }
 
 impl Arranger<'_> {

@@ -51,10 +51,12 @@ impl Arranger<'_> {
         let part_type = Parts::part_type(&own, &ty);
         let parts = Parts::new(&own, &ty, |position| {
             let section = self.sections.entry(Parts::section(&own, &ty, position));
-            w.site.section = Some(*section.or_insert_with_key(|section| {
-                w.tables.sections.push(section.clone());
-                w.tables.sections.len() as u32 - 1
-            }));
+            w.site.section = *section.or_insert_with_key(|section| {
+                // The last number stands for all further sections, which then name no cell.
+                let number = w.tables.sections.len() as u16 + 1;
+                w.tables.sections.extend((number < u16::MAX).then(|| section.clone()));
+                number
+            });
             let mut at = vec![0; alignment.dims];
             dims.iter().zip(position).for_each(|(&dim, &p)| at[dim] = p);
             match along {

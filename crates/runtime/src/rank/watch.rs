@@ -198,7 +198,7 @@ impl Machine {
         };
         let local = |maker: &Inst, cell| {
             let shape = &self.tables[maker.outs[0]].shape;
-            let Some(section) = maker.site.section else {
+            let Some(section) = maker.site.section.checked_sub(1) else {
                 return Some(in_cell(shape, unravel(cell, shape)));
             };
             let section = self.tables.sections.get(section as usize)?;
