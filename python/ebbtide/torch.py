@@ -87,7 +87,8 @@ def _outside() -> Any:
 
     def forward(run: Callable[..., Any], *tensors: Any) -> Any:
         device = tensors[0].device if tensors else None
-        found = run(*(x.double().numpy(force=True) for x in tensors))
+        widened = (x.double() if x.is_floating_point() else x for x in tensors)
+        found = run(*(x.numpy(force=True) for x in widened))
         return tuple(torch.tensor(np.array(x, float), device=device) for x in found)
 
     def refuse(*_: Any) -> Any:

@@ -64,7 +64,12 @@ def test_a_second_derivative_is_refused(f, power):
         torch.autograd.functional.hessian(lambda p: f({"p": p})["misfit"] ** power, torch.ones(3))
 
 
-def test_a_derivative_outside_wrt_is_not_taken_for_zero(f):
+def test_a_derivative_outside_wrt_is_not_taken_for_zero(cluster):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["mask"][...] * inputs["p"][...] ** 2)
+
+    inputs = {"p": [1.0, 2.0, 3.0], "mask": [1.0, 0.0, 1.0]}
+    f = eb.torch.function(model, inputs, wrt="p", interpret=True, cluster=cluster)
     with pytest.raises(eb.InputError, match="`mask`, which is not in `wrt`"):
         slope(lambda mask: f({"mask": mask})["misfit"], torch.ones(3))
 
