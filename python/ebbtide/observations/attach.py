@@ -1,7 +1,7 @@
 """Observations as inputs of a model: placed, sorted by time, and in rows that a job streams."""
 
 import math
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +11,9 @@ from ebbtide.files import Dataset, Source
 from ebbtide.gauges.attach import merged
 from ebbtide.gauges.places import Chart
 from ebbtide.observations.placing import landmarks, place
-from ebbtide.observations.points import Points, read_points
+
+if TYPE_CHECKING:
+    from ebbtide.observations.points import Points
 
 #: After a set's name, these name its inputs.
 PARTS = "time", "row", "column", "depth", "chart"
@@ -45,6 +47,8 @@ def with_observations(
 
     if not isinstance(name, str) or not name.isidentifier():
         raise InputError("give the observations a name such as `casts`, as the second argument")
+    from ebbtide.observations.points import read_points  # pandas is slow to import
+
     dataset, points = Dataset(inputs), read_points(observations, start, depth, good, missing)
     chart = Chart(dataset, mask, geographic=points.is_geographic)
     for unit in () if points.is_geographic else points.units:
@@ -80,7 +84,7 @@ def with_observations(
     return merged(dataset, new, old)
 
 
-def _with_values(points: Points) -> NDArray[np.intp]:
+def _with_values(points: "Points") -> NDArray[np.intp]:
     """The points at which anything was observed."""
     has_value = np.any([~np.isnan(z) for z in points.values.values()], axis=0)
     if not np.any(has_value):
