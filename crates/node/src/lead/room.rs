@@ -25,8 +25,10 @@ fn is_full(cause: &Cause) -> bool {
 impl Lead {
     /// Refuses a new job whose result the store could not take. One that has run waits for room.
     pub async fn check_room(&self, result_bytes: u64) -> Result<(), EpochError> {
-        let has_run =
-            !self.allocation.resume.is_empty() || !self.allocation.causes.iter().all(is_full);
+        let is_before_steps =
+            |cause: &Cause| is_full(cause) || matches!(cause, Cause::Shortage { .. });
+        let has_run = !self.allocation.resume.is_empty()
+            || !self.allocation.causes.iter().all(is_before_steps);
         if result_bytes <= PART_BYTES || has_run {
             return Ok(());
         }
