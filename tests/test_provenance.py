@@ -67,7 +67,8 @@ def test_python_and_the_commands_save_the_same(desk, model, suffix):
         units = [saved[name].units for name in ("gradient_depth", "area", "misfit", "lat")]
         assert units == ["m2/(m)", "m2", "m2", "degrees_north"]
         listed = saved.attrs.pop("written_with", None)
-        assert suffix == "npz" or {*json.loads(listed)} == {*saved.variables, *saved.attrs}
+        notes = {f"{name}:{key}" for name, x in saved.variables.items() for key in x.attrs}
+        assert suffix == "npz" or {*json.loads(listed)} == {*saved.variables, *saved.attrs, *notes}
         assert saved.attrs == {
             "source": f"ebbtide {eb.__version__}",
             "model": "sø.py:square",

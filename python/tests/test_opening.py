@@ -151,8 +151,11 @@ def test_opened_files_are_pickled_unread_and_keep_their_version(files, rain_read
 def test_an_opened_file_may_be_computed_by_other_threads(files):
     pytest.importorskip("dask")
     script = f"""
-import ebbtide as eb, ebbtide.files
-assert eb.files.Dataset(2 * eb.open("{files(WHOLE)[0]}").chunk(time=1))["rain"].max() == 142
+import dask.array, ebbtide as eb, ebbtide.files
+path = "{files(WHOLE)[0]}"
+assert eb.files.Dataset(2 * eb.open(path).chunk(time=1))["rain"].max() == 142
+task = dask.delayed(lambda: eb.open(path).rain.values)()
+assert eb.files.Dataset(dict(x=dask.array.from_delayed(task, (6, 4, 3), float)))["x"].max() == 71
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
 
@@ -181,3 +184,23 @@ def test_files_that_spell_one_unit_in_two_ways_are_joined(tmp_path, spellings):
     for day, units in enumerate(spellings):
         xr.Dataset({"h": ("time", [day], {"units": units})}, {"time": [day]}).to_netcdf(paths[day])
     assert eb.open(paths).h.values.tolist() == [0, 1]
+
+
+def test_what_is_opened_is_of_xarrays_own_classes(files):
+    opened = eb.open(files(WHOLE))
+    xr.testing.assert_equal(opened, WHOLE)
+    xr.testing.assert_equal(opened.rain, WHOLE.rain)
+
+
+def test_threads_may_read_and_save_beside_xarrays_own_reads(files):
+    script = f"""
+import concurrent.futures, pathlib, xarray as xr, ebbtide as eb, ebbtide.files
+ours, theirs = {[*map(str, files(WHOLE, WHOLE))]}
+lazy = xr.open_dataset(theirs, cache=False)
+def work(n):
+    eb.files.save_arrays(eb.open(ours), out := pathlib.Path(f"{{ours}}{{n}}.nc"))
+    return [eb.files.Dataset(x)["rain"].max() for x in (lazy, out)] + [lazy.rain.values.max()]
+with concurrent.futures.ThreadPoolExecutor(8) as pool:
+    assert [*pool.map(work, range(48))] == [[71] * 3] * 48
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=300)

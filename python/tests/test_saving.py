@@ -185,7 +185,15 @@ def add_array(path):
     (mine.to_zarr if path.suffix == ".zarr" else mine.to_netcdf)(path, mode="a")
 
 
+def note(path, array, key="mine"):
+    if path.suffix == ".zarr":
+        return zarr.open(path / array).attrs.update({key: "checked by hand"})
+    with netCDF4.Dataset(path, "a") as file:
+        (file[array] if array else file).setncattr(key, "checked by hand")
+
+
 ADDITIONS = [
+    *((suffix, lambda path: note(path, "misfit")) for suffix in ("nc", "zarr")),
     *((suffix, add_array) for suffix in ("npz", "nc", "zarr")),
     ("nc", lambda path: sea().to_netcdf(path, mode="a", group="mine")),
     ("nc", lambda path: xr.Dataset(attrs={"mine": "a note"}).to_netcdf(path, mode="a")),
@@ -199,14 +207,32 @@ def test_what_was_added_to_a_result_is_spared(gradient, forward, tmp_path, suffi
     fewer = forward(squares, sea(), interpret=True)
     fewer.save(path)
     add(path)
-    with pytest.raises(eb.InputError, match="`mine`, which may have been added"):
+    with pytest.raises(eb.InputError, match="mine`, which may have been added"):
         fewer.save(path)
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+@pytest.mark.parametrize(("array", "key"), [("", "source"), ("gradient_depth", "long_name")])
+def test_so_is_a_note_that_was_rewritten(gradient, tmp_path, suffix, array, key):
+    coords = {"time": np.datetime64("2024-01-01", "ns"), "lead": np.timedelta64(1, "h")}
+    inputs = sea().assign_coords(coords | {"is_real": True, "bay": "Måløy", "code": np.bytes_("a")})
+    inputs.lat.attrs = {"units": "°N", "comment": "", "ends": np.float32([0.1, 2]), "by": ["us"]}
+    result = gradient(squares, inputs, wrt="depth", interpret=True)
+    for _ in range(2):
+        result.save(path := tmp_path / f"r.{suffix}")
+    note(path, array, key)
+    with pytest.raises(eb.InputError, match=f"{key}`, which may have been changed"):
+        result.save(path)
 
 
 def test_a_result_that_lists_nothing_is_held_against_the_new_one(gradient, tmp_path):
     result = gradient(squares, sea(), wrt="depth", interpret=True)
     result.to_dataset().to_netcdf(path := tmp_path / "r.nc")
     result.save(path)
+    result.to_dataset().to_netcdf(path)
+    note(path, "misfit")
+    with pytest.raises(eb.InputError, match="`misfit:mine`, which may have been added"):
+        result.save(path)
     result.to_dataset().assign(mine=42).to_netcdf(path)
     with pytest.raises(eb.InputError, match="`mine`, which may have been added"):
         result.save(path)
@@ -247,20 +273,48 @@ def test_unread_inputs_may_be_saved_over_their_own_file(pier, tmp_path, monkeypa
     assert_array_equal(xr.load_dataset(path).depth, MAP[1])
 
 
-@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="xarray empties the file first")
-def test_so_may_a_new_dataset_of_them_in_chunks(tmp_path):
-    sea().to_netcdf(path := tmp_path / "sea.nc")
+WRITERS = {
+    "new.nc": lambda x, path: x.to_netcdf(path),
+    "classic.nc": lambda x, path: x.to_netcdf(path=str(path), format="NETCDF3_CLASSIC"),
+    "several.nc": lambda x, path: xr.save_mfdataset([x], paths=[path]),
+    "tree.nc": lambda x, path: xr.DataTree(x).to_netcdf(path),
+    "path.zarr": lambda x, path: x.to_zarr(path, mode="w"),
+    "store.zarr": lambda x, path: x.to_zarr(zarr.storage.LocalStore(path), mode="w"),
+}
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("name", WRITERS)
+@pytest.mark.parametrize("in_chunks", [False, True])
+def test_so_may_a_new_dataset_of_them(tmp_path, name, in_chunks):
+    WRITERS[name](sea(), path := tmp_path / name)
     os.utime(path, (0, 0))
+    anew = xr.Dataset({"h": eb.open(path).depth})
+    if in_chunks:
+        pytest.importorskip("dask")
+        anew = anew.chunk(lat=1) ** 2
+    WRITERS[name](anew, path)
+    assert_array_equal(xr.load_dataset(path).h, MAP[1])
+
+
+def test_several_files_may_be_saved_over_each_other(tmp_path):
+    paths = [tmp_path / "a.nc", tmp_path / "b.nc"]
+    xr.save_mfdataset([sea(), 2 * sea()], paths)
+    opened = [*map(eb.open, paths)]
+    imported_first = xr.save_mfdataset.__wrapped__
+    with pytest.raises(eb.InputError, match="yet to be read"):
+        imported_first(opened, paths[::-1])
+    xr.save_mfdataset(opened, paths[::-1])
+    assert [xr.load_dataset(path).depth.max() for path in paths] == [2, 1]
+
+
+def test_chunks_from_elsewhere_are_not_loaded_to_be_saved_there(tmp_path):
     pytest.importorskip("dask")
-    xr.Dataset({"h": eb.open(path).depth}).chunk().to_netcdf(path)
-    assert_array_equal(xr.load_dataset(path).h, MAP[1])
-
-
-def test_so_may_a_new_dataset_of_them(tmp_path):
-    sea().to_netcdf(path := tmp_path / "sea.nc")
-    os.utime(path, (0, 0))
-    xr.Dataset({"h": eb.open(path).depth}).to_netcdf(path)
-    assert_array_equal(xr.load_dataset(path).h, MAP[1])
+    xr.save_mfdataset([sea(), 2 * sea()], paths := [tmp_path / "a.nc", tmp_path / "b.nc"])
+    both = xr.Dataset({path.stem: eb.open(path).depth for path in paths}).chunk()
+    both.to_netcdf(paths[0])
+    assert both.b.chunks and not both.a.chunks
+    assert xr.load_dataset(paths[0]).b.max() == 2
 
 
 @pytest.mark.parametrize("name", ["dh/dx", r"$\eta$"])

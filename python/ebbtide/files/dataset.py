@@ -3,7 +3,7 @@
 import copy
 import os
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
@@ -19,16 +19,14 @@ from ebbtide.files.axes import Axes
 from ebbtide.files.clocks import Clock, clock_of, shared_clock
 from ebbtide.files.grids import is_shifted, measure, within_a_cell
 from ebbtide.files.labels import Label
+from ebbtide.files.locking import in_library, reading
 from ebbtide.files.matching import beside_input
 from ebbtide.files.reading import (
     UNORDERED,
     File,
     Turns,
-    in_library,
     is_npz,
-    one_at_a_time,
     open_arrays,
-    reading,
     steadied,
     variables_of,
 )
@@ -82,12 +80,7 @@ class Dataset:
     """Named arrays of numbers, in the layout that a model sees. Each is loaded when first asked
     for, and only once. A job streams a large one whose values nobody has asked for."""
 
-    def __init__(self, source: Source, *, takes_turn: bool = True) -> None:
-        """A thread that reads for another call must not wait for that call's turn to end."""
-        with one_at_a_time() if takes_turn else nullcontext():
-            self._open(source)
-
-    def _open(self, source: Source) -> None:
+    def __init__(self, source: Source) -> None:
         if not isinstance(source, Mapping | str | os.PathLike):
             raise InputError(
                 f"the inputs must be a dataset, a dict or a file, not {type(source).__name__}. "
@@ -95,7 +88,7 @@ class Dataset:
             )
         #: The arrays' file. A dataset in memory names none: it may have changed since it was read.
         self.path = None if isinstance(source, Mapping) else str(Path(source).absolute())
-        with in_library():
+        with in_library:
             self._version = Version(Path(self.path)) if self.path else None
         #: The same file, if it has been saved again.
         self._anew: Dataset | None = None
@@ -173,7 +166,6 @@ class Dataset:
         array = self[name]
         return array.dtype.name, array.shape, np.asarray(array, np.float64).ravel()
 
-    @one_at_a_time()
     def label(self, name: str) -> Label | None:
         """The label of an input that has named axes. It outlives the file."""
         if name in self._labelled and name not in self._labels:
@@ -252,7 +244,7 @@ class Dataset:
 
     def _read(self, name: str, read: Callable[[Any], Any]) -> Any:
         given = None if is_npz(self.source) else self.variables.get(name)
-        with in_library() if self.path else reading(given):
+        with in_library if self.path else reading(given):
             try:
                 return read(self.variables[name])
             except Exception as error:
@@ -476,7 +468,6 @@ class Dataset:
                 )
             read[sides] = name
 
-    @one_at_a_time()
     def _compare_cells(self, name: str, other: str, differ: Callable[..., bool]) -> None:
         sides = [self.axes.of_map(self._labelled[each].dims) or () for each in (name, other)]
         for role, *pair in zip("yx", *sides, strict=False):

@@ -1,23 +1,15 @@
 """Arrays of which xarray reads only the part that is used. Importing this imports xarray."""
 
 import copy
-import functools
-import os
 import uuid
 from collections.abc import Callable
 from typing import Any
-from weakref import WeakKeyDictionary
 
 import numpy as np
-import xarray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from ebbtide.files.sources import overlap
-
 layers: Any = indexing
-#: The file of each array that may still be read.
-IN_USE: WeakKeyDictionary[object, str] = WeakKeyDictionary()
 
 
 class _Unread(BackendArray):
@@ -71,66 +63,3 @@ def lazily(
     `read` is pickled with it, unless that `is_local`."""
     unread = layers.LazilyIndexedArray(_Unread(shape, dtype, read))
     return _Local(unread) if is_local else layers.MemoryCachedArray(layers.CopyOnWriteArray(unread))
-
-
-def _is_in_use(target: Any) -> bool:
-    is_path = isinstance(target, str | os.PathLike)
-    return is_path and any(overlap(x, os.path.expanduser(target)) for x in {*IN_USE.values()})
-
-
-def _read_before(holder: type, method: str, keyword: str) -> None:
-    """xarray builds plain datasets from our arrays too, and has no hook before it empties a file.
-    So its own method is wrapped. It does more only for a file that we have yet to read, and leaves
-    dask's arrays alone, which may be a template larger than memory."""
-    write = getattr(holder, method)
-
-    @functools.wraps(write)
-    def wrapped(self: Any, *more: Any, **options: Any) -> Any:
-        if _is_in_use(more[0] if more else options.get(keyword)):
-            own = self.variables.values() if isinstance(self, xarray.Dataset) else [self.variable]
-            for variable in *own, *self.coords.variables.values():
-                if variable.chunks is None:
-                    variable.load()
-        return write(self, *more, **options)
-
-    setattr(holder, method, wrapped)
-
-
-for _holder in xarray.Dataset, xarray.DataArray:
-    _read_before(_holder, "to_netcdf", "path")
-    _read_before(_holder, "to_zarr", "store")
-
-
-class _Guard:
-    """xarray empties a file before it reads the arrays that it is to write there."""
-
-    __slots__ = ()
-
-    def to_netcdf(self, path: Any = None, *more: Any, **options: Any) -> Any:
-        return self._apart_from(path).to_netcdf(path, *more, **options)
-
-    def to_zarr(self, store: Any = None, *more: Any, **options: Any) -> Any:
-        return self._apart_from(store).to_zarr(store, *more, **options)
-
-    def _apart_from(self, target: Any) -> Any:
-        plain: Any = super()
-        if _is_in_use(target):
-            plain.load()
-        return plain
-
-
-class DataArray(_Guard, xarray.DataArray):  # type: ignore[no-untyped-call]
-    __slots__ = ()
-
-
-class Dataset(_Guard, xarray.Dataset):  # type: ignore[no-untyped-call]
-    __slots__ = ()
-
-    def _construct_dataarray(self, name: Any) -> Any:
-        return guarded(super()._construct_dataarray(name))
-
-
-def guarded(arrays: Any) -> Any:
-    """Makes them safe to save over a file that they have yet to read."""
-    arrays.__class__ = Dataset if isinstance(arrays, xarray.Dataset) else DataArray
-    return arrays

@@ -16,7 +16,8 @@ from ebbtide.files.axes import Axes
 from ebbtide.files.clocks import Clock, on_clock
 from ebbtide.files.grids import same_cells, within_a_cell
 from ebbtide.files.labels import Label, label_of_output
-from ebbtide.files.reading import gathered, is_npz, reading
+from ebbtide.files.locking import reading
+from ebbtide.files.reading import gathered, is_npz
 from ebbtide.files.roles import wraps
 from ebbtide.files.series import check_indexes
 from ebbtide.files.sources import sources_of

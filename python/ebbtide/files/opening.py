@@ -11,8 +11,9 @@ from ebbtide.files import streams
 from ebbtide.files.clocks import dated
 from ebbtide.files.dataset import Dataset
 from ebbtide.files.joining import joined
+from ebbtide.files.overwriting import keep_until_read
 from ebbtide.files.ranges import parts_of
-from ebbtide.files.reading import UNORDERED, File, ValidRange, is_npz, one_at_a_time
+from ebbtide.files.reading import UNORDERED, File, ValidRange, is_npz
 from ebbtide.files.values import FILLS, LIMITS, PACKING, UNCLEAR_FILL, UnclearFillError, decoded
 
 if TYPE_CHECKING:
@@ -22,7 +23,6 @@ Path = str | os.PathLike[str]
 APPLIED = {*PACKING, *FILLS, *LIMITS, UNCLEAR_FILL}
 
 
-@one_at_a_time()
 def open(paths: Path | list[Path], *, valid_range: ValidRange = None) -> "xarray.Dataset":
     """Opens a NetCDF or Zarr file, or joins several by their coordinates. Its arrays are unpacked,
     with NaN for all that is missing and no valid range left, so any arithmetic on them is safe.
@@ -31,13 +31,11 @@ def open(paths: Path | list[Path], *, valid_range: ValidRange = None) -> "xarray
     `valid_range` settles values outside a range that are no flags or marks: `"apply"` makes them
     NaN, and `"ignore"` keeps them. A dict says so for some arrays by name.
     """
-    from ebbtide.files.lazy import guarded
-
     listed = [paths] if isinstance(paths, str | os.PathLike) else [*paths]
     files = [_opened(File(path, valid_range)) for path in listed]
     if not files:
         raise InputError("`eb.open` was given no files")
-    return guarded(joined(files) if files[1:] else files[0])
+    return joined(files) if files[1:] else files[0]
 
 
 def _opened(file: File) -> Any:
@@ -62,13 +60,12 @@ def _opened(file: File) -> Any:
 
 def as_seen(dataset: Dataset) -> Any:
     """A file's arrays as a model sees them, with times as numbers. Only large ones stay unread."""
-    from ebbtide.files.lazy import guarded
-
     variables = {name: _as_seen(dataset, name) for name in dataset.names}
-    small = [x.load() for x in variables.values() if x.size < streams.LEAST_ELEMENTS]
+    for small in (x for x in variables.values() if x.size < streams.LEAST_ELEMENTS):
+        small.load()
     seen = _like(dataset, variables)
     seen.encoding = {key: x for key, x in seen.encoding.items() if key in ("source", UNORDERED)}
-    return seen if len(small) == len(variables) else guarded(seen)
+    return seen
 
 
 def _as_seen(dataset: Dataset, name: str) -> Any:
@@ -132,10 +129,8 @@ class _Array:
         return self._file, self._name, self._dtype
 
     def __setstate__(self, state: tuple[Any, ...]) -> None:
-        from ebbtide.files.lazy import IN_USE
-
         (self._file, self._name, self._dtype), self._dataset = state, None
-        IN_USE[self] = self._file[0]
+        keep_until_read(self, self._file[0])
 
     def __call__(self, at: tuple[Any, ...]) -> Any:
         dataset = self._dataset or _reopened(*self._file)
@@ -150,6 +145,6 @@ class _Array:
 
 @lru_cache(maxsize=16)
 def _reopened(path: str, valid_range: ValidRange, header: str) -> Dataset:
-    dataset = Dataset(File(path, valid_range), takes_turn=False)
+    dataset = Dataset(File(path, valid_range))
     dataset.require_header(header)
     return dataset

@@ -1,14 +1,15 @@
 """A valid range belongs to the numbers of a file, and xarray keeps it when they are changed."""
 
+import os
 from collections.abc import Generator, Iterator
 from contextlib import closing, nullcontext, suppress
 from typing import Any
 
 import numpy as np
 
-from ebbtide.files.reading import in_library
+from ebbtide.files.locking import in_library
 from ebbtide.files.values import AS_NUMBERS, FILLS, LIMITS, PACKING, decoded
-from ebbtide.files.versions import is_hdf5, netcdf_store
+from ebbtide.files.versions import netcdf_store
 
 CELLS_AT_ONCE = 2**22
 
@@ -25,7 +26,7 @@ def decoded_in_memory(given: Any, sources: set[str]) -> Any:
     # xarray drops the encoding in arithmetic, unless that is done in place.
     if "dtype" in given.encoding:
         values, is_raw = given.values, any(key in given.attrs for key in (*PACKING, *FILLS))
-        with in_library(), closing(_with_limits(sources, limits, is_raw)) as stored:
+        with in_library, closing(_with_limits(sources, limits, is_raw)) as stored:
             is_own = any(_holds_all(x, values) for x in stored)
         if is_own:
             return decoded(given.copy(deep=False, data=values))
@@ -46,8 +47,8 @@ def _with_limits(
     for source in sorted(sources):
         with (
             suppress(OSError, ValueError),
-            closing(netcdf_store(source)) if is_hdf5(source) else nullcontext(source) as store,
-            xarray.open_dataset(store, mask_and_scale=not is_raw, **AS_NUMBERS) as file,
+            nullcontext(source) if os.path.isdir(source) else closing(netcdf_store(source)) as at,
+            xarray.open_dataset(at, mask_and_scale=not is_raw, **AS_NUMBERS) as file,
         ):
             for x in file.variables.values():
                 if all(np.array_equal(x.attrs.get(key, ()), end) for key, end in limits.items()):

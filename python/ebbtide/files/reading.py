@@ -1,9 +1,8 @@
 """Opening users' files, and finding the arrays in them."""
 
 import os
-import threading
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext, suppress
+from collections.abc import Callable, Container, Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -12,6 +11,7 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files.clocks import clock_of, timed_as
 from ebbtide.files.grids import same_cells, within_a_cell
+from ebbtide.files.locking import in_library
 from ebbtide.files.roles import is_geographic, may_be_degrees
 from ebbtide.files.values import AS_NUMBERS, UNCLEAR_FILL, is_a_mark
 from ebbtide.files.versions import netcdf_store
@@ -26,7 +26,6 @@ ORDER = "order_of_inputs"
 Turns = dict[str, tuple[str, ...]]
 #: What to do with values outside a valid range: in all arrays, or in some by name.
 ValidRange = Literal["apply", "ignore"] | Mapping[str, str] | None
-_CALLS, _LIBRARY = threading.RLock(), threading.RLock()
 
 
 class File(os.PathLike[str]):
@@ -45,36 +44,13 @@ class File(os.PathLike[str]):
     __str__ = __fspath__
 
 
-@contextmanager
-def in_library() -> Iterator[None]:
-    """The NetCDF library crashes if two threads are in it, even with different files. Whoever holds
-    this waits for no other thread."""
-    with _LIBRARY:
-        yield
-
-
-@contextmanager
-def one_at_a_time() -> Iterator[None]:
-    """A user's lazy array may enter the library at any time, so calls that read one take turns with
-    those that open files. It may be computed by other threads, which only need `in_library`."""
-    with _CALLS:
-        yield
-
-
-@contextmanager
-def reading(given: Any) -> Iterator[None]:
-    """For the values of a user's array. Of those, only netCDF4's own take no lock themselves."""
-    with one_at_a_time(), in_library() if hasattr(given, "set_auto_mask") else nullcontext():
-        yield
-
-
 def format_of(path: Path) -> str:
     if path.suffix.lower() not in FORMATS:
         raise InputError(f"{path}: the name must end in one of {', '.join(FORMATS)}")
     return FORMATS[path.suffix.lower()]
 
 
-@in_library()
+@in_library
 def open_arrays(path: Path) -> tuple[Mapping[Any, Any], Callable[[], None]]:
     """A file's arrays, unread, and a function that lets go of it until one of them is read. A
     NetCDF file cannot be written again while it is open."""

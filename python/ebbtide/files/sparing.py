@@ -3,7 +3,8 @@ has not been added to."""
 
 import json
 import os
-from collections.abc import Collection, Iterable, Iterator
+import zlib
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -11,14 +12,20 @@ from typing import Any
 import numpy as np
 
 from ebbtide.errors import InputError
+from ebbtide.files.locking import in_library
 from ebbtide.files.openings import watching
-from ebbtide.files.reading import format_of, in_library, one_at_a_time, variables_of
+from ebbtide.files.reading import format_of, variables_of
 from ebbtide.files.sources import overlap
+from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.versions import flush_writers, open_netcdf
 from ebbtide.files.writing import save_arrays, write_whole
 
 #: The attribute that lists, as JSON, the arrays and attributes that a file was written with.
 CONTENTS = "written_with"
+#: The attributes that are added as a file is written.
+ENCODINGS = CONTENTS, "coordinates", "_FillValue", "_ARRAY_DIMENSIONS", "calendar", "dtype"
+#: Those that one result may have and the next may lack.
+DESCRIPTIONS = "provenance", "inputs", "units", "long_name"
 #: The files that the command will write, if this process is one of its tasks.
 OUTPUTS: list[str] = []
 
@@ -37,30 +44,52 @@ def _marks_of_result(path: Path) -> set[str]:
     return {"misfit", "provenance" if format_of(path) == "npz" else "program_checksum"}
 
 
-@one_at_a_time()
 def save_output(arrays: Any, path: Path, kind: str, marks: set[str]) -> None:
-    names = [*variables_of(arrays)]
-    check_place(path, kind, marks, names)
-    if format_of(path) != "npz":  # That lists its arrays with their axes.
-        arrays = arrays.assign_attrs({CONTENTS: json.dumps(sorted({*names, *arrays.attrs}))})
+    variables = variables_of(arrays)
+    if format_of(path) == "npz":  # That lists its arrays with their axes.
+        check_place(path, kind, marks, [*variables])
+    else:
+        notes = _notes({"": arrays.attrs} | {name: x.attrs for name, x in variables.items()})
+        listed = dict.fromkeys(variables, "") | notes
+        check_place(path, kind, marks, listed)
+        arrays = arrays.assign_attrs({CONTENTS: json.dumps(listed, sort_keys=True)})
     save_arrays(arrays, path)
 
 
-@one_at_a_time()
 def check_place(path: Path, kind: str, marks: set[str], new: Collection[str] | None = None) -> None:
     """`marks` are the arrays and attributes that every output of this `kind` has. An earlier one
-    that does not list its contents is held against the arrays of the `new` one."""
+    that does not list its contents is held against those of the `new` one."""
     if not path.exists() or not (any(path.iterdir()) if path.is_dir() else path.stat().st_size):
         return
-    parts, attrs, listed = _contents(path)
-    if listed is not None:
-        added = (parts | attrs) - {*listed, CONTENTS, "coordinates", "provenance"}
-    else:
-        added = set() if new is None else parts - {*new, "provenance"}
-    if not marks <= parts | attrs:
+    held, listed = _contents(path)
+    # The result of a product may have no misfit.
+    if not marks - ({"misfit"} if "product" in held else set()) <= held.keys():
         raise _refusal(path, f"a file that is not {kind}")
-    if added:
-        raise _refusal(path, f"`{min(added)}`, which may have been added to it")
+    if listed is None:
+        own = {name for name in held if name.rpartition(":")[2] in DESCRIPTIONS}
+        listed = held if new is None else {name: held[name] for name in held.keys() & {*new, *own}}
+    for name in sorted(name for name in held if name.rpartition(":")[2] not in ENCODINGS):
+        if listed.get(name) not in (held[name], ""):
+            how = "changed in" if name in listed else "added to"
+            raise _refusal(path, f"`{name}`, which may have been {how} it")
+
+
+def _notes(attributes: Mapping[str, Mapping[Any, Any]]) -> dict[str, str]:
+    """The attributes of a file, and as `array:name` those of its arrays, with a checksum of those
+    that are text. xarray chooses the units of times as it writes them."""
+    return {
+        f"{array}:{key}" if array else str(key): _checksum(x)
+        for array, attrs in attributes.items()
+        for key, x in attrs.items()
+        if not (key == "units" and seconds_in(split_origin(str(x))[0]))
+    }
+
+
+def _checksum(note: Any) -> str:
+    """Numbers may change their type as they are stored, and a list of one text becomes that."""
+    parts = note if isinstance(note, list | tuple) else np.ravel(note)
+    text = "".join(x for x in parts if isinstance(x, str))
+    return f"{zlib.crc32(text.encode(errors='replace')):08x}" if text else ""
 
 
 def save_picture(figure: Any, path: Path) -> None:
@@ -97,25 +126,31 @@ def guarding() -> Iterator[None]:
                 )
 
 
-@in_library()
-def _contents(path: Path) -> tuple[set[str], set[str], Collection[str] | None]:
-    """Its arrays with any groups and files beside them, its attributes, and its own list."""
+@in_library
+def _contents(path: Path) -> tuple[dict[str, str], dict[str, str] | None]:
+    """Its arrays and attributes, with any groups and files beside them, and its own list."""
     kind = format_of(path)
     with suppress(Exception):  # What cannot be read is no output.
         if kind == "npz":
             with np.load(path) as archive:
-                listed = None
+                held, listed = dict.fromkeys(archive, ""), None
                 with suppress(Exception):
-                    listed = [*json.loads(archive["provenance"].item())["axes"]]
-                return {*archive}, set(), listed
+                    stated = json.loads(archive["provenance"].item())
+                    own = dict.fromkeys(stated.keys() & {"product"} | {"provenance"}, "")
+                    held, listed = held | own, dict.fromkeys(stated["axes"], "") | own
+                return held, listed
+        attrs: dict[str, Any]
         if kind == "zarr":
             import zarr
 
-            attrs: Any = zarr.open_group(path, mode="r", use_consolidated=False).attrs
+            group = zarr.open_group(path, mode="r", use_consolidated=False)
             parts = {x for x in os.listdir(path) if not x.startswith(".")} - {"zarr.json"}
+            attrs = {"": group.attrs} | {name: x.attrs for name, x in group.arrays()}
         else:
             flush_writers(path)
             with open_netcdf(path) as file:
-                parts, attrs = {*file.variables, *file.groups}, file.__dict__
-        return parts, {*attrs}, json.loads(attrs.get(CONTENTS, "null"))
-    return set(), set(), None
+                parts = {*file.variables, *file.groups}
+                attrs = {name: x.__dict__ for name, x in {"": file, **file.variables}.items()}
+        listed = dict(json.loads(attrs[""][CONTENTS])) if CONTENTS in attrs[""] else None
+        return dict.fromkeys(parts, "") | _notes(attrs), listed
+    return {}, None

@@ -5,6 +5,7 @@ import os
 import weakref
 from bisect import bisect_left
 from collections.abc import Iterator
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.files.labels import Label
-from ebbtide.files.reading import in_library
+from ebbtide.files.locking import in_library
 
 #: A larger result is fetched to a temporary file.
 FETCHED_BYTES = 2**29
@@ -104,13 +105,22 @@ def save_in_parts(dataset: Any, path: Path, kind: str) -> None:
         # Version 3 warns either its writer or its readers about consolidated metadata.
         small.to_zarr(path, zarr_format=2, consolidated=not large)
     else:
-        with in_library():
-            small.to_netcdf(path)
+        _save_netcdf(small, path)
     if large:
         (_add_to_zarr if kind == "zarr" else _add_to_netcdf)(large, path)
 
 
-@in_library()
+@in_library
+def _save_netcdf(dataset: Any, path: Path) -> None:
+    """`to_netcdf` takes xarray's lock for the values, and writes the header with none."""
+    import xarray
+
+    backends: Any = xarray.backends
+    with closing(backends.NetCDF4DataStore.open(path, "w", lock=in_library)) as store:
+        dataset.dump_to_store(store)
+
+
+@in_library
 def _add_to_netcdf(arrays: dict[str, Any], path: Path) -> None:
     import netCDF4
 

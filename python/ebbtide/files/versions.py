@@ -17,6 +17,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide.errors import InputError
+from ebbtide.files.locking import in_library
 
 HDF5 = b"\x89HDF"
 ZARR_HEADERS = "zarr.json", ".zarray", ".zattrs"
@@ -135,9 +136,9 @@ def netcdf_store(path: str | Path) -> Any:
     import xarray
 
     backends: Any = xarray.backends
-    how = {"mode": "r", "lock": backends.netCDF4_.NETCDF4_PYTHON_LOCK}
+    how = {"mode": "r", "lock": in_library}
     manager = backends.CachingFileManager(open_netcdf, str(Path(path).absolute()), **how)
-    return backends.NetCDF4DataStore(manager, mode="r")
+    return backends.NetCDF4DataStore(manager, **how)
 
 
 def open_netcdf(path: str | Path, mode: Any = "r") -> Any:

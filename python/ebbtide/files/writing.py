@@ -11,11 +11,10 @@ import numpy as np
 
 from ebbtide import _native
 from ebbtide.errors import InputError
-from ebbtide.files.reading import format_of, one_at_a_time, variables_of
+from ebbtide.files.reading import format_of, variables_of
 from ebbtide.files.unloaded import save_in_parts
 
 
-@one_at_a_time()
 def save_arrays(arrays: Mapping[Any, Any], path: Path) -> None:
     """Writes an xarray dataset or a dict whole. An `.npz` gets a dataset's coordinates as arrays,
     and its attributes, units and axes as JSON in the array `provenance`."""

@@ -8,7 +8,6 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.files.opening import as_seen
-from ebbtide.files.reading import one_at_a_time
 from ebbtide.gauges.places import Chart
 from ebbtide.gauges.table import KEYS, SIGMA, Table, TableOptions, read_gauges
 
@@ -145,7 +144,6 @@ def _old_readings(dataset: Dataset, new: Any, mask: str) -> set[str]:
     return old
 
 
-@one_at_a_time()
 def merged(dataset: Dataset, new: Any, old: set[str]) -> Any:
     import xarray
 

@@ -1,0 +1,111 @@
+"""xarray empties a file before it reads the arrays that it is to write there. It has no hook for
+that, so its writers are wrapped once an array has been left unread. They do more only if their
+target is such an array's file. See journal/saving-over-unread-files.md."""
+
+import functools
+import inspect
+import os
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from typing import Any
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from ebbtide.errors import InputError
+from ebbtide.files.sources import overlap
+
+#: By each reader of an unread array, its file.
+_FILES: WeakKeyDictionary[object, str] = WeakKeyDictionary()
+_IS_GUARDED = ContextVar("whether a wrapped writer has read its arrays", default=False)
+
+
+def keep_until_read(reader: object, path: str) -> None:
+    _wrap_writers()
+    _FILES[reader] = path
+
+
+@functools.cache
+def _wrap_writers() -> None:
+    import xarray
+
+    for holder in xarray.Dataset, xarray.DataArray, xarray.DataTree:
+        for name in "to_netcdf", "to_zarr":
+            setattr(holder, name, _reading_first(getattr(holder, name)))
+    # `from xarray import save_mfdataset` may have come first, and calls this for each file.
+    inner = xarray.save_mfdataset.__globals__
+    inner["to_netcdf"] = _only_if_guarded(inner["to_netcdf"])
+    xarray.save_mfdataset = _reading_first(xarray.save_mfdataset)
+
+
+def _reading_first(write: Callable[..., Any]) -> Any:
+    held, target, *_ = inspect.signature(write).parameters
+
+    @functools.wraps(write)
+    def wrapped(*arguments: Any, **options: Any) -> Any:
+        given = dict(zip((held, target), arguments, strict=False)) | options
+        if readers := _readers_of(given.get(target)):
+            for variable in _variables(given[held]):
+                if variable.chunks is None or _may_use(variable.data, readers):
+                    variable.load()
+        before = _IS_GUARDED.set(True)
+        try:
+            return write(*arguments, **options)
+        finally:
+            _IS_GUARDED.reset(before)
+
+    return wrapped
+
+
+def _only_if_guarded(write: Callable[..., Any]) -> Any:
+    @functools.wraps(write)
+    def wrapped(*arguments: Any, **options: Any) -> Any:
+        if not _IS_GUARDED.get() and _readers_of(arguments[1:2]):
+            raise InputError(
+                f"cannot write {arguments[1]}: some arrays may have yet to be read from it. Call "
+                "`xarray.save_mfdataset` by that full name, which reads them first"
+            )
+        return write(*arguments, **options)
+
+    return wrapped
+
+
+def _readers_of(target: Any) -> set[int]:
+    """Their ids. The target is a path, a Zarr store, or several paths."""
+    targets = target if isinstance(target, list | tuple | np.ndarray) else [target]
+    paths = [x if isinstance(x, str | os.PathLike) else getattr(x, "root", None) for x in targets]
+    written = [os.path.expanduser(os.fspath(x).removeprefix("file://")) for x in paths if x]
+    readers = {id(x): _FILES[x] for held in _FILES.keyrefs() if (x := held())}
+    files = {file for file in {*readers.values()} if any(overlap(file, x) for x in written)}
+    return {reader for reader, file in readers.items() if file in files}
+
+
+def _variables(held: Any) -> Iterator[Any]:
+    import xarray
+
+    if isinstance(held, xarray.Dataset):
+        yield from held.variables.values()
+    elif isinstance(held, xarray.DataArray):
+        yield from (held.variable, *held.coords.variables.values())
+    else:
+        parts = (x.dataset for x in held.subtree) if isinstance(held, xarray.DataTree) else held
+        yield from (x for part in parts for x in _variables(part))
+
+
+def _may_use(chunked: Any, readers: set[int]) -> bool:
+    """Any other array in chunks is left so, since it may be larger than memory. Pickling a graph
+    visits all that its tasks hold."""
+    import cloudpickle
+
+    class Visitor(cloudpickle.Pickler):  # type: ignore[misc]
+        def persistent_id(self, held: Any) -> int | None:
+            if id(held) in readers:
+                raise LookupError
+            return 0 if isinstance(held, np.ndarray) else None
+
+    try:
+        with open(os.devnull, "wb") as nowhere:
+            Visitor(nowhere).dump(chunked)
+    except Exception:  # It has one of them, or something that cannot be looked into.
+        return True
+    return False
