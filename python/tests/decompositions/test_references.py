@@ -217,13 +217,43 @@ def test_the_marks_of_gaps_under_a_mask_excuse_nothing(forward, is_by_gauge):
     assert_refused(forward, model, inputs=INPUTS | {"gap": 1.0 * (np.arange(24) % 10 == 0)})
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its terms are not followed")
-def test_the_square_of_a_drift_that_is_only_rounding_passes(forward):
-    def model(comm, inputs):
-        x = inputs["x"][share(comm)]
-        eb.record("drift", (comm.allreduce(x.sum()) - 1) ** 2)
+DRIFTS = {
+    "square": lambda now, worst, total: (now - 1) ** 2,
+    "power": lambda now, worst, total: abs(now - 1) ** 1.7,
+    "norm": lambda now, worst, total: np.linalg.norm(np.stack([now - 1, 2 * (now - 1)])),
+    "logarithm": lambda now, worst, total: np.log(now),
+    "branch": lambda now, worst, total: eb.when(now > 0, lambda: now - 1, lambda: 0 * now),
+    "worst": lambda now, worst, total: worst,
+    "total": lambda now, worst, total: total,
+}
 
-    forward(model, {"x": np.array([1.0] + 23 * [2.0**-53])}, ranks=4, interpret=True)
+
+@pytest.mark.parametrize("drift", DRIFTS)
+def test_a_function_of_a_drift_that_is_only_rounding_passes_and_hides_no_leak(gradient, drift):
+    def model(comm, inputs, leak=0.0):
+        def step(state, n):
+            x, worst, total = state
+            now = comm.allreduce(x.sum()) + leak * (comm.size > 1)
+            eb.record("drift", DRIFTS[drift](now, worst, total))
+            return x, np.maximum(worst, abs(now - 1)), total + (now - 1)
+
+        eb.add_misfit(eb.time_loop(step, (inputs["x"][share(comm)], 0.0, 0.0), 3)[0] ** 2)
+
+    # One rank loses every small number, and four ranks keep most.
+    inputs = {"x": np.array([1.0] + 23 * [2.0**-53])}
+    one, four = (gradient(model, inputs, wrt="x", ranks=n, interpret=True) for n in (1, 4))
+    assert one.outputs["drift"][-1] == 0 != four.outputs["drift"][-1]
+    with pytest.raises(eb.RunError, match="`drift` changes with the rank count"):
+        gradient(lambda *given: model(*given, 1e-10), inputs, wrt="x", ranks=4, interpret=True)
+
+
+def test_a_number_in_the_state_that_makes_rounding_grow_gains_no_allowance(forward):
+    def model(comm, inputs):
+        drift = comm.allreduce(inputs["x"][share(comm)].sum()) - 1
+        eb.record("out", eb.time_loop(lambda s, n: s + 3 * s, drift, 30))
+
+    with pytest.raises(eb.RunError, match="`out` changes with the rank count"):
+        forward(model, {"x": np.array([1.0] + 23 * [2.0**-53])}, ranks=4, interpret=True)
 
 
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its terms cancel within each rank")

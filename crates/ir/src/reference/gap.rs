@@ -24,7 +24,7 @@ pub enum Agreement {
 
 impl Gap {
     /// What is left of terms that cancel, relative to those terms.
-    const ROUNDING: f64 = 1e-12;
+    pub(super) const ROUNDING: f64 = 1e-12;
 
     pub fn judge(self, tolerance: f64) -> Agreement {
         let is_within = |most: f64| most.is_finite() && self.width <= most;
