@@ -290,3 +290,24 @@ fn its_kernels_have_the_bits_of_the_interpreter() {
         assert_eq!(found.checksum(), expected.checksum(), "seed {seed}");
     }
 }
+
+/// How many times a step's work is written out, if it scans along these axes.
+fn parts(shape: &[usize], scanned: &[isize]) -> usize {
+    let arrays = Arrays::default().with("a", shape, vec![1.0; shape.iter().product()]);
+    let model = |_: &Comm| {
+        let step = |x: Traced, _| scanned.iter().fold(x.tanh(), |x, &axis| x.cumsum(axis));
+        add_own_misfit(time_loop(3, input("a").read(), step));
+    };
+    let program = trace(1, Arc::new(arrays), model).unwrap();
+    let texts = listings(&program, &["a"], Rank(0)).unwrap();
+    let (_, arranged) = texts.iter().find(|(pass, _)| *pass == Pass::Arrange).unwrap();
+    arranged.matches("tanh(").count()
+}
+
+#[test]
+fn no_array_is_split_into_so_many_parts_that_compiling_seems_to_hang() {
+    assert_eq!(parts(&[20, 10, 62, 67], &[1]), 20);
+    assert_eq!(parts(&[4, 10, 62, 67], &[0, 1]), 1);
+    assert_eq!(parts(&[8, 4, 10, 64, 67], &[0, 2]), 1);
+    assert_eq!(parts(&[12, 12, 12, 20, 20], &[2]), 1);
+}

@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 const FEW_PARTS: usize = 8;
 /// The longest fourth axis that is split. Each part lengthens the kernels.
 const MOST_PARTS: usize = 64;
+/// A program with an array of more parts than this would take minutes to compile.
+const MOST_OF_AN_ARRAY: usize = 128;
 /// The longest axis that is moved to the layers.
 const MOST_LAYERS: usize = 256;
 /// Rows that are shorter than this waste much of their vectors.
@@ -64,6 +66,9 @@ impl Places {
         aligned.retain(|(inst, _)| known.varies(inst));
 
         this.split(&aligned, &unsplittable, tables, known);
+        if aligned.iter().any(|(_, alignment)| this.parts(alignment, tables) > MOST_OF_AN_ARRAY) {
+            return None;
+        }
         this.orient(&aligned, tables);
 
         let moved = |x: &Value| {
@@ -101,6 +106,11 @@ impl Places {
         let classes_of = |x: Value| long_axes(x, tables).filter_map(|axis| self.classes.get(axis));
         let widest = alignment.arrays.iter().map(|x| x.0).max_by_key(|&x| classes_of(x).count());
         widest.into_iter().flat_map(classes_of).filter(|&class| !self.is_split(class)).collect()
+    }
+
+    fn parts(&self, alignment: &Alignment, tables: &Tables) -> usize {
+        let classes = self.classes.of_dims(alignment, tables).into_iter().flatten();
+        classes.filter(|&x| self.is_split(x)).map(|x| self.classes.extent(x)).product()
     }
 
     fn is_split(&self, class: Class) -> bool {
@@ -152,8 +162,12 @@ impl Places {
                 self.places.insert(short, Place::Split);
             }
             let spare = frame.len().saturating_sub(3);
-            frame.retain(|&x| self.classes.extent(x) <= MOST_PARTS && !barred.contains(&x));
-            frame.sort_by_key(|&class| self.classes.extent(class));
+            let extent = |class: &Class| self.classes.extent(*class);
+            frame.sort_by_key(extent);
+            // The two longest are the grid's, which never stand in for a short axis that is barred.
+            let long = frame.iter().rev().take(2).filter(|x| extent(x) > FEW_PARTS).count();
+            frame.truncate(frame.len() - long);
+            frame.retain(|x| extent(x) <= MOST_PARTS && !barred.contains(x));
             if frame.len() >= spare {
                 self.places.extend(frame[..spare].iter().map(|&class| (class, Place::Split)));
             }
