@@ -37,13 +37,16 @@ test-oldest: .venv/oldest install
 		$(FILE_TESTS:%=python/tests/test_%.py)
 
 # The tests of inputs, results, products and calibration, with every input streamed and every result
-# left on disk, however small. The few that take longest are left out.
+# left on disk, however small, and the random models with the engine's thresholds of size near zero.
+# The few that take longest are left out.
 SIZE_TESTS := awkward_arrays calibration changing_files dates events failed_outputs jax layouts \
 	objective_inputs one_version opening posterior products saving stored_values torch valid_ranges
 test-large: .venv/tools install
 	EBBTIDE_ALL_ARE_LARGE=1 $(BIN)/pytest --numprocesses 6 --dist worksteal -m "not slow" \
 		-k "not (many_readings or same_least or cut_anywhere or command_takes)" \
 		$(SIZE_TESTS:%=python/tests/test_%.py)
+	EBBTIDE_ALL_ARE_LARGE=1 $(BIN)/pytest --numprocesses 6 --dist worksteal \
+		python/tests/test_block_programs.py python/tests/decompositions/test_planted_mistakes.py
 
 # Every script that shows a known issue, the slow ones too. Some mount small disks with `unshare`.
 test-known: .venv/tools install

@@ -2,11 +2,11 @@
 //! code that uses it. Here it is a list of runs, and it is written out only once on arrival.
 
 use crate::classes::each_mut;
-use crate::{Op, Sweeps};
+use crate::{Op, Sweeps, Threshold};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-const LEAST_LEN: usize = 256;
+const LEAST_LEN: Threshold = Threshold(256);
 const LEAST_MEAN_RUN: usize = 8;
 
 /// Each has a number's bits, and how often that comes.
@@ -59,7 +59,7 @@ fn each_constant(sweeps: &mut Sweeps, mut change: impl FnMut(&mut Arc<[f64]>)) {
 
 fn runs_of(numbers: &[f64]) -> Option<Runs> {
     let runs = || numbers.chunk_by(|a, b| a.to_bits() == b.to_bits());
-    (numbers.len() >= LEAST_LEN && runs().nth(numbers.len() / LEAST_MEAN_RUN).is_none())
+    (numbers.len() >= LEAST_LEN.get() && runs().nth(numbers.len() / LEAST_MEAN_RUN).is_none())
         .then(|| runs().map(|run| (run[0].to_bits(), run.len())).collect())
 }
 

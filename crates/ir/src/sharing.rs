@@ -2,6 +2,7 @@
 //!
 //! Shares write different elements, or add exactly, so their number changes no bit.
 
+use crate::Threshold;
 use smallvec::SmallVec;
 use std::any::Any;
 use std::cell::RefCell;
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
 /// The least work for one thread, in elements that are copied. It takes about ten microseconds.
-pub const LEAST_SHARE: usize = 24 << 10;
+pub const LEAST_SHARE: Threshold = Threshold(24 << 10);
 
 /// The threads that one may call on.
 pub trait Crew {
@@ -81,7 +82,7 @@ impl Chore {
 /// Does work of this `size` in at `most` so many shares.
 #[inline]
 pub fn share_out(size: usize, most: usize, work: impl Fn(Share) + Sync) {
-    match most.min(size / LEAST_SHARE) {
+    match most.min(size / LEAST_SHARE.get()) {
         ..=1 => work(Share::WHOLE),
         most => with_crew(most, &work),
     }
@@ -120,7 +121,7 @@ pub fn share_items<T: Send>(
     start: impl Fn(usize) -> usize + Sync,
     work: impl Fn(Range<usize>, usize, &mut [f64]) -> T + Sync,
 ) -> SmallVec<[T; 1]> {
-    if size < 2 * LEAST_SHARE {
+    if size < 2 * LEAST_SHARE.get() {
         return [work(0..items, 0, out)].into();
     }
     let (len, out, results) = (out.len(), Shared(out.as_mut_ptr()), Mutex::new(Vec::new()));

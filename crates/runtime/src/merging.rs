@@ -8,13 +8,13 @@ use crate::comparison::{Comparison, Tally, norm};
 use crate::rank::{Contribution, Entry};
 use crate::shares::Cut;
 use crate::{Ask, Error, ModelFailure, Outcome, Parcel, Plan, Share, ShareIndex, Tensor};
-use ebbtide_ir::{ExactSum, Pick, Rank, add_selected, adjoint_output, write_selected};
+use ebbtide_ir::{ExactSum, Pick, Rank, Threshold, add_selected, adjoint_output, write_selected};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 /// A window has about so many numbers. One row is never cut.
-pub(crate) const WINDOW_ELEMENTS: usize = 1 << 21;
+pub(crate) const WINDOW_ELEMENTS: Threshold = Threshold(1 << 21);
 
 /// A result with only its arrays' shapes.
 pub type Outline = Outcome<Vec<usize>>;
@@ -168,8 +168,9 @@ impl Merger {
             let others = others.filter(|it| is_gradient || outline.outputs.get(it) == Some(shape));
             let (first, len) = (arrays.len(), shape.iter().product());
             // A comparison needs the norm of each whole write.
-            let is_cut = (plan.block.is_some() && plan.compared.is_none() && len > WINDOW_ELEMENTS)
-                && (is_gradient && !has_rows && !added_by_records.contains(&**name));
+            let is_cut =
+                (plan.block.is_some() && plan.compared.is_none() && len > WINDOW_ELEMENTS.get())
+                    && (is_gradient && !has_rows && !added_by_records.contains(&**name));
             let row_shape = if is_cut { &[] } else { &shape[usize::from(has_rows)..] };
             arrays.extend([name.clone()].into_iter().chain(others).map(|name| {
                 Array {
@@ -184,9 +185,11 @@ impl Merger {
                 }
             }));
             let rows = if has_rows { shape[0] } else { 1 };
-            let at_once =
-                (WINDOW_ELEMENTS / (row_shape.iter().product::<usize>() + ENTRY_ELEMENTS)).max(1);
-            let (rows, at_once) = if is_cut { (len, WINDOW_ELEMENTS) } else { (rows, at_once) };
+            let at_once = (WINDOW_ELEMENTS.get()
+                / (row_shape.iter().product::<usize>() + ENTRY_ELEMENTS))
+                .max(1);
+            let (rows, at_once) =
+                if is_cut { (len, WINDOW_ELEMENTS.get()) } else { (rows, at_once) };
             for places in (0..rows).step_by(at_once).map(|start| start..rows.min(start + at_once)) {
                 for (number, array) in arrays.iter().enumerate().skip(first) {
                     steps.push((Step::Open(number, places.clone()), 0));
@@ -365,7 +368,7 @@ fn pack<T>(
 pub fn merge(plan: &Plan, shares: Vec<Share>) -> Result<Outcome, Error> {
     let (indices, rows): (_, Vec<_>) =
         shares.into_iter().map(Share::split).collect::<Result<_, _>>()?;
-    let (mut merger, mut all) = (Merger::new(plan, indices, 8 * WINDOW_ELEMENTS)?, Vec::new());
+    let (mut merger, mut all) = (Merger::new(plan, indices, 8 * WINDOW_ELEMENTS.0)?, Vec::new());
     for asks in Vec::from_iter(merger.asks()) {
         let parcels = rows.iter().map(|rows| rows.parcels(&asks)).collect::<Result<Vec<_>, _>>()?;
         merger.add(parcels.into_iter().flatten().collect(), |some| all.extend_from_slice(some))?;

@@ -3,12 +3,12 @@
 //! Between machines, a payload's layers are each predicted from those above. So a bundle has the
 //! layers of its largest part, and each part has some columns of every layer.
 
-use ebbtide_ir::{DType, Inst, Op, Region, Site, Tables, Type, Value};
+use ebbtide_ir::{DType, Inst, Op, Region, Site, Tables, Threshold, Type, Value};
 
 /// With more, padding the small parts would waste too much.
 const MOST_LAYERS: usize = 128;
 /// Shorter parts, such as corners, gain too little from layers to pay for padding.
-const LEAST_LAYERED: usize = 128;
+const LEAST_LAYERED: Threshold = Threshold(128);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Layout {
@@ -29,7 +29,9 @@ impl Layout {
     pub fn new(parts: &[&Type]) -> Self {
         let largest = parts.iter().max_by_key(|part| part.elements()).expect("it has parts");
         let layers = match largest.shape[..] {
-            [layers, _, ..] if layers <= MOST_LAYERS && largest.elements() >= LEAST_LAYERED => {
+            [layers, _, ..]
+                if layers <= MOST_LAYERS && largest.elements() >= LEAST_LAYERED.get() =>
+            {
                 layers
             }
             _ => 1,

@@ -88,7 +88,7 @@ impl<const N: usize> Nest<N> {
     /// Works on `out`, which is the first array, in shares of its outermost axis.
     #[inline]
     pub fn in_shares(&self, out: &mut [f64], work: impl Fn(&Self, &mut [f64]) + Sync) {
-        if out.len() < 2 * LEAST_SHARE {
+        if out.len() < 2 * LEAST_SHARE.get() {
             return work(self, out);
         }
         let axes = || self.outer.iter().chain([&self.rows, &self.row]);

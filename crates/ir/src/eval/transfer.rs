@@ -1,11 +1,12 @@
 //! The inner loops of every strided copy.
 
 use super::strided::{Axis, moved};
+use crate::Threshold;
 use crate::array::prefetch;
 use crate::pool::LINE;
 
 /// Shorter arrays are likely to be in the cache.
-const LARGE_ARRAY: usize = 8192;
+const LARGE_ARRAY: Threshold = Threshold(8192);
 /// How many planes ahead a large array's rows are asked for.
 const PLANES_AHEAD: isize = 2;
 
@@ -31,7 +32,7 @@ pub fn transfer<R: Rows, F: Fn(f64, f64) -> f64>(
 ) {
     assert!(rows.fits([to.len(), from.len()]));
     let Axis { len, strides } = rows.row();
-    let is_large = to.len().max(from.len()) >= LARGE_ARRAY && strides == [1, 1];
+    let is_large = to.len().max(from.len()) >= LARGE_ARRAY.get() && strides == [1, 1];
     let planes = rows.plane_strides().filter(|_| is_large);
     // With constants for its length and strides, a halo's short row takes a few instructions.
     macro_rules! rows {

@@ -43,7 +43,7 @@ impl ExactSum {
     }
 
     pub fn add_slice(&mut self, terms: &[f64]) {
-        if terms.len() < 2 * crate::sharing::LEAST_SHARE {
+        if terms.len() < 2 * crate::sharing::LEAST_SHARE.get() {
             return self.add_alone(terms);
         }
         let total = std::sync::Mutex::new(self);

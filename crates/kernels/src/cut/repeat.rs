@@ -6,12 +6,12 @@
 use super::Cutter;
 use super::fusable::{Role, table};
 use super::network::{Network, UNLIMITED};
-use ebbtide_ir::{Op, Value};
+use ebbtide_ir::{Op, Threshold, Value};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
 
 /// Arrays with fewer elements stay in the cache, where handing them on is as cheap as arithmetic.
-const UNCACHED: usize = 16 << 10;
+const UNCACHED: Threshold = Threshold(16 << 10);
 /// A stencil's own schedule decides what to compute twice, unless it is handed this many arrays.
 const MANY_HANDED: usize = 16;
 /// The most instructions that are weighed beyond a few times a kernel's own, which keeps cutting linear.
@@ -31,7 +31,9 @@ impl Cutter<'_> {
         let cells = group.first().map_or(0, |&at| self.tables[self.insts[at].outs[0]].elements());
         // On a block, a repeated stencil would need a deeper halo.
         let takes_stencils = handed.len() >= MANY_HANDED && !self.has_fields;
-        if !takes_stencils && (cells < UNCACHED || !group.iter().all(|&at| self.is_pointwise(at))) {
+        if !takes_stencils
+            && (cells < UNCACHED.get() || !group.iter().all(|&at| self.is_pointwise(at)))
+        {
             return group.to_vec();
         }
         let can_repeat = |at| (takes_stencils || self.is_pointwise(at)) && self.can_move(at);

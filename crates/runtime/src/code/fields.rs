@@ -2,11 +2,13 @@
 
 use super::{Kind, Sizes};
 use ebbtide_blocks::Cells;
-use ebbtide_ir::{Array, Block, Fused, Inst, Op, PreparedBlock, Selection, Sweeps, Tables, Unary};
+use ebbtide_ir::{
+    Array, Block, Fused, Inst, Op, PreparedBlock, Selection, Sweeps, Tables, Threshold, Unary,
+};
 use std::sync::Arc;
 
 /// The most elements in each array of [`FieldWork::Small`], as a profile may have.
-const SMALL_LEN: usize = 128;
+const SMALL_LEN: Threshold = Threshold(128);
 
 #[derive(Debug)]
 pub enum FieldWork {
@@ -84,7 +86,7 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
             ref op => matches!(op, Op::Select | Op::Broadcast | Op::Slice(_) | Op::Window { .. }),
         };
         let is_small =
-            inst.args.iter().chain(&inst.outs).all(|&x| tables[x].elements() <= SMALL_LEN);
+            inst.args.iter().chain(&inst.outs).all(|&x| tables[x].elements() <= SMALL_LEN.get());
         let work = || FieldWork::Small(alone(inst, tables).into());
         return (is_sure && is_small).then(|| Kind::Fields(work().into()));
     }

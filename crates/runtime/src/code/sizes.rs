@@ -6,13 +6,13 @@
 
 use super::edges::Edges;
 use ebbtide_blocks::Layout;
-use ebbtide_ir::{Array, Frame, Sweeps, Tables, Type, Value};
+use ebbtide_ir::{Array, Frame, Sweeps, Tables, Threshold, Type, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Shorter arrays already share the pool's own sizes.
-const LEAST_LEN: usize = 4096;
+const LEAST_LEN: Threshold = Threshold(4096);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sizes {
@@ -33,7 +33,7 @@ impl Sizes {
             let initial = rank.phases.iter().flat_map(|phase| &phase.initial);
             initial.map(|&value| rank.tables[value].elements())
         });
-        let mut lens: Vec<usize> = states.filter(|&len| len >= LEAST_LEN).collect();
+        let mut lens: Vec<usize> = states.filter(|&len| len >= LEAST_LEN.get()).collect();
         lens.sort_unstable_by(|a, b| b.cmp(a));
         lens.dedup_by(|len, room| suits(*len, *room));
         Self { rooms: lens.into_iter().rev().collect(), ..Self::default() }

@@ -3,6 +3,7 @@
 use super::{Options, PlannedJob, Summary};
 use crate::{Error, MachineShare};
 use ebbtide_blocks::{Division, Layout};
+use ebbtide_ir::Threshold;
 use ebbtide_schedule::Refusal;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +62,7 @@ impl Divided {
 }
 
 /// Blocks may have more threads than ranks, if each has this many columns of the grid.
-const COLUMNS_A_THREAD: usize = 4096;
+const COLUMNS_A_THREAD: Threshold = Threshold(4096);
 
 impl Summary {
     /// Prefers blocks that end together, then blocks that fit the machines' memory, and then fewer,
@@ -76,7 +77,7 @@ impl Summary {
         let most = self.sizes.frame.as_ref().map_or(1, |_| ranks as usize);
         let blocks = ranks_per_block.map(|each| most.div_ceil(each));
         let cells = self.sizes.frame.as_ref().map_or(0, |frame| frame.cells());
-        let most_threads = most.max(cells / COLUMNS_A_THREAD);
+        let most_threads = most.max(cells / COLUMNS_A_THREAD.get());
         let on = |machines: &[MachineShare]| {
             let by = |rooms: &[MachineShare], weight: fn(&MachineShare) -> f64| {
                 let seats = seats(rooms, weight, blocks, most_threads);

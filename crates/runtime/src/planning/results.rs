@@ -135,7 +135,7 @@ impl ResultSize {
             parts.map(|(_, elements)| 8.0 * elements).sum::<f64>()
         };
         let streaming = STREAMING_BYTES
-            + WINDOW_COPIES * longest_row.max(8.0 * WINDOW_ELEMENTS as f64)
+            + WINDOW_COPIES * longest_row.max(8.0 * WINDOW_ELEMENTS.0 as f64)
             + (0..program.ranks.len()).map(open).sum::<f64>()
             + NUMBER_BYTES * numbered
             + INDEX_SHARE * most_parts.min(parts + least + PARTS_BYTES as f64);

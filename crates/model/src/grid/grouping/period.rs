@@ -3,6 +3,7 @@
 use super::reach::Reach;
 use super::stencil::{Arg, Kind, Loop, Node};
 use crate::{Grid, GridOptions};
+use ebbtide_ir::Threshold;
 use std::collections::BTreeMap;
 
 /// The most steps that share an exchange unasked. Each one more saves less than the last did, and
@@ -18,7 +19,7 @@ const MOST_OPERATIONS: usize = 1200;
 /// How much larger the frames may be than tiles with the halo of one step. Snapshots grow with them.
 const MOST_GROWTH: f64 = 1.65;
 /// With fewer columns than this for each rank, a wider halo would take much of a tight budget.
-const LARGE_TILE: usize = 1024;
+const LARGE_TILE: Threshold = Threshold(1024);
 /// More ranks than this are taken to span machines. The placement itself must change no bit.
 const RANKS_A_MACHINE: usize = 64;
 
@@ -206,7 +207,7 @@ fn is_work(node: &Node) -> bool {
 }
 
 fn may_group([rows, columns]: [usize; 2], ranks: usize) -> bool {
-    rows * columns >= LARGE_TILE * ranks
+    rows * columns >= LARGE_TILE.get() * ranks
 }
 
 /// The halo to cut a grid's `cells` for, before the step is known. Most steps read as far as the
