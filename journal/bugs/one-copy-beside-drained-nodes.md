@@ -11,8 +11,8 @@ lost with that disk.
 and switched off. The job waits, and its status says why.
 
 **What went wrong.** Inputs and the ledger's transcript were to get the same rule. Then no job could
-be queued while machines are drained for maintenance, so they keep the old one. An input can be sent
-again.
+be queued while machines are drained for maintenance, so they kept the old one. Inputs were
+[mended later](inputs-beside-drained-nodes.md).
 
 **Test.** The scene `drained but up`.
 

@@ -6,7 +6,7 @@
 use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::LeaderRequest;
-use ebbtide_controller::ledger::{Applied, Command, DURABLE_COPIES, Reservation};
+use ebbtide_controller::ledger::{Applied, Command, Reservation};
 use ebbtide_protocol::parts::{self, PART_BYTES};
 use ebbtide_protocol::{Result, Upload};
 use ebbtide_store::{Blob, CHUNK_BYTES, Hash, blocking};
@@ -38,10 +38,10 @@ impl Node {
     ) -> Result<()> {
         let Reservation { blob, is_sent } = self.reservation(user, hash).await?;
         blocking(|| Upload { hash, len: blob.len }.check_part(part, &bytes, proof))?;
-        let (start, copies) = (parts::range(blob.len, part).start, self.copies(DURABLE_COPIES));
-        self.store.put_some(blob, (start / CHUNK_BYTES) as u64, bytes, copies).await?;
+        let (start, (store, copies)) = (parts::range(blob.len, part).start, self.upload_store());
+        store.put_some(blob, (start / CHUNK_BYTES) as u64, bytes, copies).await?;
         if !is_sent {
-            self.store.label(blob, receipt(user, blob, part), copies).await?;
+            store.label(blob, receipt(user, blob, part), copies).await?;
         }
         Ok(())
     }
@@ -52,8 +52,8 @@ impl Node {
         let unproved = 0..if is_sent { 0 } else { Upload { hash, len }.parts() };
         let receipts = Vec::from_iter(unproved.map(|part| blob.label(receipt(user, blob, part))));
         let wanted = Vec::from_iter(blob.chunks().chain(receipts.iter().copied()));
-        let enough = self.copies(DURABLE_COPIES).required;
-        let mut lacking = self.store.lacking(blob.group, wanted.into_iter(), enough).await;
+        let (store, copies) = self.upload_store();
+        let mut lacking = store.lacking(blob.group, wanted.into_iter(), copies.required).await;
         let unsent = (0..).zip(&receipts).filter(|(_, id)| lacking.remove(id).is_some());
         let mut parts = BTreeSet::from_iter(unsent.map(|(part, _)| part));
         parts.extend(lacking.keys().map(|id| id.index * CHUNK_BYTES as u64 / PART_BYTES));

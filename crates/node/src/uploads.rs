@@ -8,12 +8,20 @@ use ebbtide_protocol::parts::PART_BYTES;
 use ebbtide_protocol::timeouts::UPLOADS_AWAITED;
 use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
-use ebbtide_store::{Blob, Hash, blocking};
+use ebbtide_store::{Blob, Copies, Hash, Store, blocking};
 use futures::stream::{self, StreamExt};
 use std::ops::Range;
 use tokio::time::sleep;
 
 impl Node {
+    /// An upload has as many copies as a result. Its job can run while the result would wait for a
+    /// drain to end, so a drained node takes the second if no other is left.
+    pub(super) fn upload_store(&self) -> (Store, Copies) {
+        let copies = self.result_copies();
+        let needs_spares = copies.required > self.copies(DURABLE_COPIES).required;
+        (if needs_spares { self.store.with_spares() } else { self.store.clone() }, copies)
+    }
+
     /// Keeps room for uploads, and gives those whose bytes are still needed.
     pub async fn reserve(&self, user: &str, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
         limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
@@ -102,8 +110,8 @@ impl Node {
         }
         let Reservation { blob, is_sent } = self.reservation(user, hash).await?;
         check_room(len, blob.len)?;
-        let (blob, copies) = (Blob { len, ..blob }, self.copies(DURABLE_COPIES));
-        match self.store.put_from(blob, read, copies).await {
+        let (blob, (store, copies)) = (Blob { len, ..blob }, self.upload_store());
+        match store.put_from(blob, read, copies).await {
             // Another user has sent the same.
             Err(Error::Full(_)) if self.is_whole(blob).await => {}
             stored => stored?,
@@ -127,7 +135,8 @@ impl Node {
         let reservations = self.reservations(user, &uploads).await?;
         for (upload, held) in uploads.iter().zip(&reservations) {
             if !is_followed && upload.is_large() && held.is_sent {
-                self.proofs.read(&self.store, held.blob, self.copies(DURABLE_COPIES)).await;
+                let (store, copies) = self.upload_store();
+                self.proofs.read(&store, held.blob, copies).await;
             }
         }
         match self.missing(user, &uploads, &reservations).await?.first() {
@@ -174,8 +183,9 @@ impl Node {
     }
 
     async fn is_whole(&self, blob: Blob) -> bool {
+        let (store, copies) = self.upload_store();
         // One that only a single zone could take is left to repair.
-        let shortfall = self.store.shortfall(blob.chunks(), self.copies(DURABLE_COPIES)).await;
+        let shortfall = store.shortfall(blob.chunks(), copies).await;
         shortfall.values().all(|&lacking| lacking == 0)
     }
 }

@@ -45,7 +45,8 @@ impl Store {
             }
             if lacking.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        self.ask_all_but(self.peers.draining(), Request::List(vec![group]), count).await;
+        let uncounted = if self.has_spares { BTreeSet::new() } else { self.peers.draining() };
+        self.ask_all_but(uncounted, Request::List(vec![group]), count).await;
         lacking
     }
 

@@ -26,7 +26,7 @@ const MOST_STAND_INS: usize = 2;
 pub trait Peers: Send + Sync {
     /// All the nodes, and whether each is thought to be up. Each has a disk of its own.
     fn nodes(&self) -> BTreeMap<String, bool>;
-    /// Those whose chunks should go to others. They are still read from, but never written to.
+    /// Those whose chunks should go to others. They are still read from, but take only spare copies.
     fn draining(&self) -> BTreeSet<String> {
         BTreeSet::new()
     }
@@ -74,18 +74,25 @@ pub struct Store {
     /// This node, which reads from its own shelf where it can.
     pub(crate) me: String,
     silence: Option<Duration>,
+    pub(crate) has_spares: bool,
     unanswered: Arc<Unanswered>,
 }
 
 impl Store {
     pub fn new(peers: Arc<dyn Peers>, me: String) -> Self {
-        Self { peers, me, silence: None, unanswered: Arc::default() }
+        Self { peers, me, silence: None, has_spares: false, unanswered: Arc::default() }
     }
 
     /// The same store for a reader that has somewhere else to go. A chunk's read fails once all the
     /// nodes that it waits for have been silent for so long.
     pub fn bearing_silence_for(&self, silence: Duration) -> Self {
         Self { silence: Some(silence), ..self.clone() }
+    }
+
+    /// The same store for a cluster that has only one node which is not drained. The second copy is
+    /// then a spare, on a node that is.
+    pub fn with_spares(&self) -> Self {
+        Self { has_spares: true, ..self.clone() }
     }
 
     /// Scatters a blob over all the nodes.
@@ -390,6 +397,26 @@ impl Store {
         request: Request,
         copies: Copies,
     ) -> Gathered {
+        if !self.has_spares {
+            return self.ask_undrained(id, request, copies).await;
+        }
+        let of_spare = match request.clone() {
+            Request::Put(id, sealed) => Request::PutSpare(id, sealed),
+            _ => Request::Check(id),
+        };
+        let mut got = self.ask_undrained(id, request, ONE).await;
+        // All the drained nodes may be switched off at once, so they never hold both copies.
+        if !got.nodes.is_empty() {
+            let (mut drained, draining) = (self.ranked(id), self.peers.draining());
+            drained.retain(|node| draining.contains(node) && !got.nodes.contains(node));
+            let spare = self.gather_across(None, drained, of_spare, ONE).await;
+            got.nodes.extend(spare.nodes);
+            got.failure = spare.failure;
+        }
+        got
+    }
+
+    async fn ask_undrained(&self, id: ChunkId, request: Request, copies: Copies) -> Gathered {
         let mut takers = self.keepers(id);
         let wanted = copies.wanted.min(takers.len()).max(copies.required);
         if !self.peers.leaving().is_empty() {

@@ -25,6 +25,8 @@ const REQUESTS_AT_THE_DISK: usize = 64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Put(ChunkId, Sealed),
+    /// The same, for a second copy that only a drained node can take.
+    PutSpare(ChunkId, Sealed),
     Get(ChunkId),
     /// Checks the whole chunk, and sends only these sections.
     Excerpt(ChunkId, Sections),
@@ -118,7 +120,8 @@ impl Shelf {
         serve: fn(&Self, Request) -> Result<Reply>,
         patience: Duration,
     ) -> Result<Reply> {
-        let turns = if let Request::Put(..) = request { &self.writers } else { &self.readers };
+        let writes = matches!(request, Request::Put(..) | Request::PutSpare(..));
+        let turns = if writes { &self.writers } else { &self.readers };
         let answer = async {
             let (shelf, turn) = (self.clone(), turns.clone().acquire_owned().await);
             let task = tokio::spawn(async move { (serve(&shelf, request), turn).0 });
@@ -130,7 +133,7 @@ impl Shelf {
 
     /// What another node sends may have been damaged on its way.
     pub fn serve_peer(&self, request: Request) -> Result<Reply> {
-        if let Request::Put(id, sealed) = &request {
+        if let Request::Put(id, sealed) | Request::PutSpare(id, sealed) = &request {
             blocking(|| id.verify(sealed)).ok_or_else(Error::arrived_damaged)?;
         }
         self.serve(request)
@@ -139,7 +142,8 @@ impl Shelf {
     pub fn serve(&self, request: Request) -> Result<Reply> {
         let found = |id, sealed: Option<Sealed>| sealed.map(|sealed| Reply::Chunk(id, sealed));
         let reply = match request {
-            Request::Put(id, sealed) => self.take(id, &sealed).map(|()| Some(Reply::Whole))?,
+            Request::Put(id, sealed) => Some(self.take(id, &sealed, || self.check_keeps(id))?),
+            Request::PutSpare(id, sealed) => Some(self.take(id, &sealed, || self.check_stays())?),
             Request::Get(id) => found(id, self.get(id)?),
             Request::Excerpt(id, sections) => self.get(id)?.map(|whole| {
                 let (id, sealed) = id.excerpt(&whole, sections);
@@ -237,9 +241,13 @@ impl Shelf {
         _ = if is_disowned { disowned.insert(id) } else { disowned.remove(&id) };
     }
 
+    fn check_stays(&self) -> Result<()> {
+        if self.is_shut() { Err(self.leaving()) } else { Ok(()) }
+    }
+
     fn check_keeps(&self, id: ChunkId) -> Result<()> {
+        self.check_stays()?;
         let why = match self.is_closed() {
-            _ if self.is_shut() => return Err(self.leaving()),
             true => "is drained",
             false if self.disowned.lock().unwrap().contains(&id) => "is giving that chunk up",
             false => return Ok(()),
@@ -247,8 +255,7 @@ impl Shelf {
         Err(Error::Unavailable(format!("{} {why}", self.place)))
     }
 
-    fn take(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {
-        let check = || self.check_keeps(id);
+    fn take(&self, id: ChunkId, sealed: &Sealed, check: impl Fn() -> Result<()>) -> Result<Reply> {
         check()?;
         match self.put(id, sealed) {
             // A write that is tried again must not need room for what it has stored already.
@@ -257,7 +264,7 @@ impl Shelf {
             written => written?,
         }
         // A drain waits for no write, since one may hang. So a write that it has overtaken does not count.
-        check()
+        check().map(|()| Reply::Whole)
     }
 
     pub(crate) fn put(&self, id: ChunkId, sealed: &Sealed) -> Result<()> {

@@ -89,7 +89,6 @@ fn one_seed() {
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
             .chain(room::SCENES)
             .chain(safety::SCENES)
-            .chain([safety::LONE_INPUT])
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
             .chain(stopping::SCENES)
@@ -269,12 +268,6 @@ fn a_job_leaves_nothing_in_its_own_way() {
     for (scene, _) in room::SCENES {
         assert_all_pass(scene, seeds("0..6"));
     }
-}
-
-#[test]
-#[should_panic = "an input has one copy"]
-fn inputs_have_two_copies_beside_drained_nodes() {
-    assert_all_pass(safety::LONE_INPUT.0, 0..1);
 }
 
 #[test]

@@ -14,7 +14,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 16] = [
+pub const SCENES: [(&str, fn()); 17] = [
+    ("lone input", an_input_has_two_copies_beside_drained_nodes),
     ("lost while saving", a_result_whose_first_copies_are_lost_is_written_again),
     ("rotten heir", a_machine_does_not_go_while_its_copy_is_the_only_sound_one),
     ("drained but up", a_result_waits_for_a_second_copy_until_the_cluster_has_shrunk),
@@ -33,16 +34,19 @@ pub const SCENES: [(&str, fn()); 16] = [
     ("sick leader", a_leader_whose_disk_hangs_lets_another_lead),
 ];
 
-/// A known issue.
-pub const LONE_INPUT: (&str, fn()) = ("lone input", an_input_has_two_copies_beside_drained_nodes);
-
 fn an_input_has_two_copies_beside_drained_nodes() {
     let (mut storm, user) = started(3, 3);
     (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
     storm.pass(seconds(5));
-    let name = submit(&mut storm, &user, Plan::Wait).1.spec.inputs["x"].upload.hash.to_string();
+    let (job, work) = submit(&mut storm, &user, Plan::Wait);
+    let name = work.spec.inputs["x"].upload.hash.to_string();
     let files = user.disks.iter().flat_map(|disk| disk.state().contents.files.clone().into_keys());
     assert!(files.filter(|path| path.contains(&name)).count() >= 2, "an input has one copy");
+    storm.world.cut_power(0);
+    user.disks[0].state().contents.files.retain(|path, _| !path.contains(&name));
+    (1..3).for_each(|machine| drain(&mut storm, &user, machine, true));
+    until(&mut storm, &user, job, |status| status.stage == Stage::Saved);
+    fetch(&mut storm, &user, job, &work);
 }
 
 fn seconds(count: u64) -> Duration {

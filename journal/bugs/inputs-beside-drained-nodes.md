@@ -1,0 +1,17 @@
+# A job was accepted with one copy of its inputs
+
+**Seen.** With two of three nodes drained but up, a job was acknowledged while only the third had its
+inputs. The loss of that disk failed the job.
+
+**Who found it.** The developer who gave [results their second copy](one-copy-beside-drained-nodes.md).
+
+**Cause.** Drained nodes take no chunks, so they were left out when the number of copies was chosen.
+
+**Fix.** An upload needs as many copies as a result. If only one node is not drained, that takes the
+first, and a drained one takes a spare. Refusing the upload would have been shorter, but then no job
+could be queued during maintenance.
+
+**Test.** The scene `lone input`, which now also loses the first copy and sees the job saved.
+
+**Cost.** A drained node can be written to. In that state the two copies are made one after the other.
+Neither was timed.
