@@ -7,6 +7,7 @@ pub use reading::Stored;
 use super::Node;
 use super::epoch_error::EpochError;
 use super::worker_group::{BLOBS_AT_ONCE, WorkerGroup};
+use ebbtide_protocol::timeouts::CAPTURE_HOLD;
 use ebbtide_protocol::{Error, Reached, Result, scaling};
 use ebbtide_runtime::{Area, Boundary, Part, Rank, writers_for};
 use ebbtide_store::{Blob, Copies, Group};
@@ -18,7 +19,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// The pieces of one part, by rank.
 pub type Pieces = BTreeMap<u32, Vec<Blob>>;
@@ -66,7 +67,10 @@ pub struct Capture {
     pub moving: Group,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// `None` while it is under way. The inner error spoils only the checkpoint.
+pub type Capturing = Result<Option<Result<Captured>>, EpochError>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Captured {
     /// For how long pieces were being stored. The wait for ranks that lag is no part of that.
     pub took: Duration,
@@ -99,11 +103,22 @@ impl WorkerGroup {
         Ok(latest(proposals.await?))
     }
 
-    pub(super) async fn capture(
-        &self,
-        node: &Node,
-        capture: Capture,
-    ) -> Result<Result<Captured>, EpochError> {
+    /// In a task of its own, since the ranks may come to no boundary for longer than any call lasts.
+    pub(super) fn begin_capture(self: &Arc<Self>, node: &Node, capture: Capture) {
+        _ = self.capturing.send_replace(Ok(None));
+        let (group, Some(node)) = (self.clone(), node.calls.node.upgrade()) else { return };
+        tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
+            _ = group.capturing.send_replace(group.capture(&node, capture).await.map(Some));
+        }));
+    }
+
+    pub(super) async fn await_capture(&self) -> Capturing {
+        let mut capturing = self.capturing.subscribe();
+        _ = timeout(CAPTURE_HOLD, capturing.wait_for(|it| !matches!(it, Ok(None)))).await;
+        self.capturing.borrow().clone()
+    }
+
+    async fn capture(&self, node: &Node, capture: Capture) -> Result<Result<Captured>, EpochError> {
         let Capture { from, stored_stage, fixed, moving } = capture;
         let mut handles = self.handles.lock().await;
         handles.iter().for_each(|handle| handle.order(Order::Capture { from, stored_stage }));

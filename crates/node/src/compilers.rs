@@ -5,13 +5,14 @@ use super::epoch_error::EpochError;
 use super::worker_process::WorkerProcess;
 use super::{Node, Request};
 use bytes::Bytes;
-use ebbtide_protocol::timeouts::{COMPILER_QUERY_PATIENCE, LINK_STALL, PREPARING_PATIENCE};
+use ebbtide_protocol::timeouts::{COMPILER_QUERY_PATIENCE, LINK_STALL};
 use ebbtide_protocol::{Error, Result, Vectors};
 use ebbtide_store::{Watched, blocking};
 use ebbtide_worker::{Compilation, Compiled, Event, Order};
 use futures::stream::{self, StreamExt};
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
+use std::time::Duration;
 
 const ASKED_AT_ONCE: usize = 32;
 
@@ -69,11 +70,12 @@ impl Node {
         others.into_keys().nth(drawn)
     }
 
+    /// It waits for as long as the other shows signs of life. The caller's own patience grows with the job.
     async fn delegate<T: DeserializeOwned>(&self, other: &str, request: Request) -> Result<T> {
         let watched = Watched::new(Arc::new(self.calls.clone()));
         tokio::select! {
             biased;
-            reply = watched.owed_by(other, self.calls.call(other, request, PREPARING_PATIENCE)) => reply,
+            reply = watched.owed_by(other, self.calls.call(other, request, Duration::MAX)) => reply,
             silence = watched.until_silent(LINK_STALL) => Err(silence.into()),
             () = self.until_down(other) => Err(Error::Unavailable(format!("node {other} is down"))),
         }

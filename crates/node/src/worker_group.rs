@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::caches::Ending;
-use super::checkpoints::{Capture, Manifests, Stored};
+use super::checkpoints::{Capture, Capturing, Manifests, Stored};
 use super::epoch_error::EpochError;
 use super::inputs::{Delivery, FetchError, InputCopy};
 use super::tree::PackedBranch;
@@ -59,8 +59,10 @@ pub enum Task {
     Propose,
     /// Gives the same, and holds no rank up.
     Locate,
-    /// Stores a checkpoint, and gives what it wrote or why it could not.
+    /// Stores a checkpoint, and gives what it wrote or why it could not, or `None` if that takes long.
     Capture(Capture),
+    /// Gives the same, of the last such task.
+    AwaitCapture,
     /// Tells the node how fast its cores have been, if it had ranks. A usual one has 1.
     Rate(Option<f64>),
     /// Gives the index of each worker's share.
@@ -118,6 +120,7 @@ pub struct WorkerGroup {
     /// Set when they do.
     stored: Arc<OnceLock<Stored>>,
     pub handles: tokio::sync::Mutex<Vec<WorkerHandle>>,
+    pub capturing: watch::Sender<Capturing>,
     state: watch::Sender<State>,
 }
 
@@ -187,6 +190,7 @@ impl WorkerGroup {
             configs: Mutex::default(),
             stored: Arc::default(),
             handles: Default::default(),
+            capturing: watch::Sender::new(Ok(None)),
             state: watch::Sender::default(),
         }
     }
@@ -195,7 +199,7 @@ impl WorkerGroup {
         self.epoch_status.lock().unwrap().clone()
     }
 
-    async fn work(&self, node: &Node, task: Task) -> Bytes {
+    async fn work(self: &Arc<Self>, node: &Node, task: Task) -> Bytes {
         match task {
             Task::Diagnose => wire::encode(&self.diagnose().await),
             Task::Relay(branch) => {
@@ -225,7 +229,11 @@ impl WorkerGroup {
             }
             Task::Propose => wire::encode(&self.locate(|| Order::Propose).await),
             Task::Locate => wire::encode(&self.locate(|| Order::Locate).await),
-            Task::Capture(capture) => wire::encode(&self.capture(node, capture).await),
+            Task::Capture(capture) => {
+                self.begin_capture(node, capture);
+                wire::encode(&self.await_capture().await)
+            }
+            Task::AwaitCapture => wire::encode(&self.await_capture().await),
             Task::Collect => wire::encode(&Ok::<_, EpochError>(&self.state.borrow().indices)),
             Task::Parcels(number, asks) => {
                 wire::encode(&Ok::<_, EpochError>(self.parcels(number, asks).await))

@@ -190,11 +190,13 @@ pub const RELAY_PATIENCE: Duration = secs(1);
 pub const BLAME_DOUBTED: Duration = secs(5);
 /// Tasks move data, and may take long. A node that is gone fails its reports much sooner.
 pub const TASK_PATIENCE: Duration = mins(15);
+/// How long a seat holds the lead's call for a checkpoint. A step may take any time, so it is asked again.
+pub const CAPTURE_HOLD: Duration = mins(1);
 /// How long after a link has failed its cause may still show itself.
 pub const LINK_CAUSE_AWAITED: Duration = ms(400);
 /// For a node to say whether it has a compiler, which it runs to find out.
 pub const COMPILER_QUERY_PATIENCE: Duration = secs(10);
-/// For another node to build a job's kernels. One that goes down ends the wait sooner.
+/// For a job to be compiled and planned, at its first try.
 pub const PREPARING_PATIENCE: Duration = mins(15);
 /// For planning a job as it is submitted. After that it is queued unplanned.
 pub const SCREENING_PATIENCE: Duration = secs(12);
@@ -388,6 +390,7 @@ ascending!(PROBE_PATIENCE.saturating_mul(3), time(UNANSWERED), time(DOWN));
 ascending!(sum(REACH_PATIENCE, OPINION_PATIENCE), time(UNANSWERED));
 // Whoever knows most about a fault speaks first, so that no sound link or machine is blamed.
 ascending!(time(DOWN), NEWS_PATIENCE, REPORT_PATIENCE, LINK_STALL, TASK_PATIENCE);
+ascending!(CAPTURE_HOLD, TASK_PATIENCE);
 ascending!(time(DOWN), BLAME_DOUBTED, ELECTION_PATIENCE);
 ascending!(PULSE_INTERVAL.saturating_mul(10), WORKER_SILENCE, LINK_STALL);
 ascending!(REPORT_INTERVAL, LINK_CAUSE_AWAITED, REPORT_PATIENCE);

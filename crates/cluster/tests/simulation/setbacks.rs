@@ -20,7 +20,7 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
-pub const SCENES: [(&str, fn()); 17] = [
+pub const SCENES: [(&str, fn()); 18] = [
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
     ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
@@ -34,6 +34,7 @@ pub const SCENES: [(&str, fn()); 17] = [
     ("late mail", late_messages_cost_no_recovery_and_outlast_faults),
     ("cramped disk", a_disk_with_no_room_for_snapshots_refuses_and_fails_nothing),
     ("long step", a_step_that_does_not_end_makes_way),
+    ("hour-long step", a_step_may_take_any_time),
     ("steady faults", a_reversal_gains_ground_though_its_older_checkpoints_are_gone),
     ("shed repeats", shedding_the_checkpoints_among_repeats_spoils_no_later_one),
     ("sick refusal", a_job_that_fits_no_machine_is_refused_while_one_is_sick),
@@ -244,6 +245,23 @@ fn a_step_that_does_not_end_makes_way() {
     until(&mut storm, &light, short, |status| status.stage == Stage::Saved);
     assert!(now() - start < Duration::from_secs(75), "it took {:?}", now() - start);
     until(&mut storm, &user, long, |status| has_gained(status, 0));
+}
+
+fn a_step_may_take_any_time() {
+    let (mut storm, user) = Storm::new(1 + chance::below(3), 1, None);
+    storm.pass(Duration::from_secs(10));
+    user.network.shared().workers.are_caches_sound = true;
+    let job = submit(&mut storm, &user, work(Plan::Wait, 4 * STEPS));
+    until(&mut storm, &user, job.0, |status| status.checkpoint.is_some());
+    user.network.shared().workers.are_within_a_step = true;
+    storm.pass(Duration::from_hours(1));
+    let before = until(&mut storm, &user, job.0, |_| true);
+    assert_eq!((&before.stage, before.recoveries), (&Stage::Running, 0));
+    user.network.shared().workers.are_within_a_step = false;
+    let kept = steps(before.checkpoint);
+    let after = until(&mut storm, &user, job.0, move |status| steps(status.checkpoint) > kept);
+    assert_eq!(after.recoveries, 0);
+    assert_is_saved(&mut storm, &user, job);
 }
 
 /// Repeating the steps from the first takes several times as long as any epoch lasts.

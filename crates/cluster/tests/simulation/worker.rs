@@ -46,6 +46,8 @@ pub struct Workers {
     pub ailments: BTreeMap<usize, Ailment>,
     /// By machine. With none, work takes no time, and ranks wait only for their turns.
     pub speeds: Vec<f64>,
+    /// Whether the ranks are busy, and come to no boundary.
+    pub are_within_a_step: bool,
     ports: u16,
     pub files: Vec<Vec<u8>>,
     pub caches: Vec<Arc<MemoryVolume>>,
@@ -373,7 +375,8 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         if let Some(running) = &ranks {
             let paid_s = threads as f64 * TURN.as_secs_f64();
             owed_s = (owed_s - paid_s).max(0.0);
-            let moves = if owed_s < paid_s { MOVES_A_RANK_A_TURN * count } else { 0 };
+            let may_move = owed_s < paid_s && !network.shared().workers.are_within_a_step;
+            let moves = if may_move { MOVES_A_RANK_A_TURN * count } else { 0 };
             (0..moves).for_each(|_| _ = running.step(chance::any()));
             receiver.nudge();
             let (before, now) = (pulse.progress, running.progress());

@@ -152,8 +152,12 @@ impl Lead {
             moving: self.group(2 * number),
         };
         let spent = self.spent();
-        let captured = self.ask_all::<Result<Captured>>(|_| Task::Capture(capture)).await?;
-        let mut captured = match captured.into_iter().collect::<Result<Vec<_>>>() {
+        let mut captured: Vec<Option<Result<Captured>>> =
+            self.ask_all(|_| Task::Capture(capture)).await?;
+        while captured.iter().any(Option::is_none) {
+            captured = self.ask_all(|_| Task::AwaitCapture).await?;
+        }
+        let mut captured = match captured.into_iter().flatten().collect::<Result<Vec<_>>>() {
             Ok(captured) => captured,
             Err(spoilt) => return Ok(Err(spoilt)),
         };
