@@ -129,10 +129,11 @@ def test_the_change_of_variables_has_the_right_gradient(seed):
     shape = tuple(rng.integers(2, 7, seed % 4))
     free = np.asarray(rng.random(shape) > (0.25 if shape else 0))
     start, sigma = rng.normal(size=shape), rng.uniform(0.5, 2, shape)
+    lower, upper = start - rng.random(shape), start + rng.random(shape)
     controls = Controls(
         Dataset({"x": start}),
         {"x": free},
-        bounds=None,
+        bounds=(lower, upper),
         scale=rng.uniform(0.5, 2, shape),
         prior_mean=rng.normal(size=shape),
         prior_sigma=sigma,
@@ -141,12 +142,17 @@ def test_the_change_of_variables_has_the_right_gradient(seed):
 
     def cost(z):
         values = controls.values(z)
-        prior, gradient = controls.cost(z, np.cos(values))
+        room = np.minimum(values - lower[free], upper[free] - values)
+        assert room.min() >= 0
+        prior, gradient = controls.cost(z, np.cos(values) * (room > 0))
         return prior + np.sin(values).sum(), gradient
 
-    z, way = rng.normal(size=(2, free.sum()))
-    slope = (cost(z + 1e-7 * way)[0] - cost(z - 1e-7 * way)[0]) / 2e-7
-    assert np.isclose(slope, cost(z)[1] @ way, rtol=1e-5)
+    held = []
+    for z, way in rng.normal(size=(20, 2, free.sum())):
+        slope = (cost(z + 1e-7 * way)[0] - cost(z - 1e-7 * way)[0]) / 2e-7
+        assert np.isclose(slope, cost(z)[1] @ way, rtol=1e-5)
+        held += [np.isin(controls.values(z), [lower, upper])]
+    assert 0 < np.mean(held) < 1
 
 
 def test_smoothing_leaves_a_level_start_as_it_is_whatever_the_priors_mean(calibrate):

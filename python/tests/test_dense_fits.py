@@ -188,12 +188,23 @@ def test_bars_are_infinite_only_where_nothing_bounds_a_value(calibrate, seed):
     assert_allclose(np.r_[bars["x"], bars["y"]] / units, wanted, rtol=1e-4)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the other reading is lost in rounding"
-)
 def test_a_reading_counts_beside_one_that_is_1e14_times_as_exact(calibrate):
-    given = {"x": np.zeros(2), "matrix": np.array([[1e14, 1e14], [1, -1]]), "seen": np.zeros(2)}
-    assert_allclose(calibrate(linear, given, iterations=0).posterior().std["x"], 0.5)
+    assert_allclose(bars_beside(calibrate, 1e14, 0.0), 0.5, rtol=1e-3)
+
+
+def bars_beside(calibrate, weight, start):
+    given = {"x": [start, -start], "matrix": [[weight, weight], [1, -1]], "seen": [0, 2 * start]}
+    return calibrate(linear, given, iterations=0).posterior().std["x"]
+
+
+def test_a_bar_that_could_be_less_than_its_value_is_not_called_infinite(calibrate):
+    with pytest.raises(eb.InputError, match="hide what bounds"):
+        bars_beside(calibrate, 1e20, 1.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no product shows the other reading")
+def test_nor_is_that_of_a_zero_beside_a_reading_that_is_1e20_times_as_exact(calibrate):
+    assert_allclose(bars_beside(calibrate, 1e20, 0.0), 0.5)
 
 
 @pytest.mark.parametrize(("seed", "tolerance"), [(2, 1e-12), (1, 1e-6), (0, 1e-6)])
@@ -289,6 +300,36 @@ def test_a_signal_stops_the_probing_of_a_large_smoothed_field(tmp_path):
     assert run.stdout.split() == ["True", "True"], run.stderr
 
 
+DENSE = """
+import signal, time
+import numpy as np, ebbtide as eb
+
+def model(comm, inputs):
+    eb.add_residuals(np.cumsum(inputs["x"][...]))
+
+def rearm(*_):
+    global began
+    began = time.process_time()
+    signal.setitimer(signal.ITIMER_PROF, 1)
+
+options = dict(wrt="x", dir="c", threads=1, interpret=True, progress=rearm, iterations=0)
+signal.signal(signal.SIGPROF, signal.SIG_IGN)
+best = eb.calibrate(model, {"x": np.zeros(600)}, **options)
+signal.signal(signal.SIGPROF, signal.default_int_handler)
+rearm()
+try:
+    best.posterior(600)
+except KeyboardInterrupt:
+    print(time.process_time() - began < 2)
+"""
+
+
+def test_a_signal_stops_the_eigenvalues_of_a_dense_posterior(tmp_path):
+    (tmp_path / "bars.py").write_text(DENSE)
+    run = subprocess.run([sys.executable, "bars.py"], cwd=tmp_path, capture_output=True, text=True)
+    assert run.stdout.split() == ["True"], run.stderr
+
+
 def few_soundings(start, spread):
     rng, weight = np.random.default_rng(1), np.zeros((14, 14))
     weight.flat[rng.choice(weight.size, 12, replace=False)] = 10
@@ -296,17 +337,53 @@ def few_soundings(start, spread):
     return {"x": x, "weight": weight, "seen": x + spread * rng.normal(size=x.shape)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one cell drags all its neighbours")
-def test_a_smoothed_priors_mean_may_lie_outside_the_bounds(calibrate):
+@pytest.mark.parametrize("is_level", [False, True])
+def test_a_smoothed_priors_mean_may_lie_outside_the_bounds(calibrate, is_level):
     inputs = few_soundings(6.0, 0.2)
     mean = inputs["x"].copy()
-    mean[7, 7] = 1
-    options = {"prior_mean": mean, "prior_sigma": 0.5, "bounds": (5, 7), "smoothing": 3}
-    best = calibrate(soundings, inputs, iterations=10, **options)
-    assert best.cost <= best.history.cost[0]
+    (inputs["x"] if is_level else mean)[7, 7] = 1
+    bounds = inputs["x"] - 1, inputs["x"] + 1
+    options = {"prior_mean": mean, "prior_sigma": 0.5, "bounds": bounds, "smoothing": 3}
+    best = calibrate(soundings, inputs, **options)
+    assert best.converged and best.cost <= best.history.cost[0]
+    assert_allclose(best.fields["x"], mean.clip(*bounds), atol=0.8)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its steps pass the bounds too far")
+def test_with_no_readings_a_smoothed_fit_is_the_nearest_field_to_its_mean(calibrate):
+    rng = np.random.default_rng(0)
+    mean, sigma = rng.normal(size=(6, 7)), rng.uniform(0.3, 1, (6, 7))
+    given = {"x": 0 * mean, "weight": 0.0, "seen": 0.0}
+    options = {"prior_mean": mean, "prior_sigma": sigma, "bounds": (-1.5, 1), "smoothing": 1.5}
+    assert_allclose(calibrate(soundings, given, **options).fields["x"], mean.clip(-1.5, 1), 0, 1e-3)
+
+
+def test_a_level_mean_outside_level_bounds_is_the_priors_as_it_stands(calibrate):
+    root, matrix = root_of_prior(np.ones(12, bool), 1.5), 5 * np.eye(12)[[2, 3]]
+    wanted, cost = best_within((1, np.inf), root, matrix, [10, 15])
+    given = {"x": np.full(12, 2.0), "matrix": matrix, "seen": [10.0, 15]}
+    best = calibrate(linear, given, prior_mean=0, prior_sigma=1, bounds=(1, None), smoothing=1.5)
+    assert_allclose([best.cost, *best.fields["x"].values], [cost, *wanted], rtol=1e-3)
+
+
+def test_a_fit_of_noise_by_absurd_values_is_not_called_converged(calibrate):
+    rng, places = np.random.default_rng(8), np.linspace(0, 1, 6)
+    matrix = np.exp(-(((places - rng.uniform(0, 0.4, (30, 1))) / 0.08) ** 2))
+    seen = matrix @ (1 + 0.3 * np.sin(6 * places)) + 0.02 * rng.normal(size=30)
+    given = {"x": np.ones(6), "matrix": matrix, "seen": seen}
+    best = calibrate(linear, given)
+    assert not best.converged and "`prior_sigma` or `bounds`" in best.reason
+    assert calibrate(linear, given, bounds=(0, 3)).converged
+
+
+def test_a_value_that_the_readings_need_may_outgrow_its_start(calibrate):
+    rng, units = np.random.default_rng(0), np.array([1e-3, 1, 1e6])
+    matrix = rng.normal(size=(12, 3))
+    seen = matrix.sum(1) + 0.01 * rng.normal(size=12)
+    best = calibrate(linear, {"x": np.ones(3), "matrix": matrix / units, "seen": seen})
+    assert best.converged, best.reason
+    assert_allclose(best.fields["x"], units, rtol=0.02)
+
+
 def test_gauss_newton_fits_a_smoothed_field_with_bounds_and_no_prior(calibrate):
     inputs = few_soundings(1.0, 1.0)
     least = np.sum((inputs["weight"] * (inputs["seen"].clip(0.5, 1.5) - inputs["seen"])) ** 2) / 2

@@ -2,8 +2,9 @@
 
 use crate::Smoother;
 use crate::contact::Room;
+use crate::survey::ABSURD;
 use crate::variance::{Heed, Probing};
-use crate::vector::{Vector, dot, each, most, norm, times};
+use crate::vector::{Vector, blend, dot, each, most, norm};
 use serde::{Deserialize, Serialize};
 
 /// As a part of the scale: a value that is no further from a bound is on it, but for rounding.
@@ -160,7 +161,7 @@ impl Control {
             gain = each(count, |i| 1.0 / variance[i].sqrt());
         }
         let Settings { scale, prior_mean, prior_sigma: sigma, .. } = settings;
-        let mean = prior_mean.unwrap_or_else(|| start.clone());
+        let mut mean = prior_mean.unwrap_or_else(|| start.clone());
         let scale = scale.or_else(|| sigma.clone()).unwrap_or_else(|| {
             let rms = norm(&start) / (count as f64).sqrt();
             each(count, |i| {
@@ -174,7 +175,18 @@ impl Control {
         if let Some(sigma) = sigma.as_ref().filter(|_| !smoother.is_identity()) {
             let varies = |cells: &Vector| cells.iter().any(|&x| x != cells[0]);
             in_sigmas = Some(each(count, |i| scale[i] / sigma[i])).filter(varies);
-            (first, origin) = (vec![0.0; count], mean.clone());
+            // No smooth change takes one cell far to its bound and spares its neighbours. So the mean
+            // is cut there, and the rest presses on the bound, as it does with no smoothing.
+            let cut = each(count, |i| mean[i].clamp(lower[i], upper[i]));
+            let mut rest = each(count, |i| (cut[i] - mean[i]) / sigma[i]);
+            if varies(&rest) {
+                mean = cut
+            } else {
+                rest.fill(0.0)
+            }
+            let away = |i: usize| (start[i] - mean[i]) / sigma[i];
+            (first, origin) =
+                (smoother.transposed(each(count, |i| rest[i] / gain[i])), mean.clone());
             // A departure of many small sigmas would be smoothed into one of many large ones.
             if start != mean && !varies(sigma) {
                 let wanted = smoother.apply(each(count, away));
@@ -183,7 +195,7 @@ impl Control {
                 let found = each(count, |i| gain[i] * found[i]);
                 // The model may fail further from the mean than its start is.
                 let part = (most(&wanted) / most(&found)).min(1.0);
-                first = times(part, &noise);
+                first = blend(first, &[part], &[noise]);
                 origin = each(count, |i| mean[i] + sigma[i] * part * found[i]);
                 opening = Some(each(count, |i| mean[i] + sigma[i] * wanted[i]));
             }
@@ -409,6 +421,19 @@ impl Controls {
             most(&each(x.len(), |i| x[i].abs().max(least(i)) / c.scale[i]))
         };
         self.split(&self.values(z)).map(of_input).collect()
+    }
+
+    /// Whether a value that no prior or bound holds has outgrown its whole input's start and scale. A
+    /// start of zero tells nothing of a value's size.
+    pub(crate) fn is_absurd(&self, z: &[f64]) -> bool {
+        self.split(z).filter(|(c, _)| c.sigma.is_none()).any(|(c, z)| {
+            let (change, size) = (c.change(z), most(&c.start));
+            (0..z.len()).any(|i| {
+                let bound = if change[i] > 0.0 { c.upper[i] } else { c.lower[i] };
+                let is_far = change[i].abs() > ABSURD * (size / c.scale[i]).max(1.0);
+                is_far && bound.is_infinite() && c.start[i] != 0.0
+            })
+        })
     }
 
     /// The step that moves all the cells of each input that many times their scale.

@@ -4,17 +4,20 @@
 //! direction may be the error of the stiff ones. Products along the soft directions themselves have
 //! only the square of that error, and their disagreement with the others measures it.
 
-use crate::modes;
 use crate::vector::{Vector, blend, dot, each, norm};
+use crate::{Heed, modes};
 use rayon::prelude::*;
 
 /// A direction gets a product of its own if its curvature is below this part of its variables', or
 /// within `MARGIN` times the matrix's asymmetry.
 const SOFT: f64 = 1e-8;
 const MARGIN: f64 = 1e4;
-/// A curvature counts if it is this many times what errors could have made, and above `FLAT`.
+/// A curvature counts if it is this many times what errors could have made. Those are at least the
+/// square of rounding, so it must also be above `FLAT` for each variable.
 const CLEAR: f64 = 1e3;
-const FLAT: f64 = 1e-25;
+const FLAT: f64 = 4e-30;
+/// Above this part of what counts, it is hardly an error either.
+const FAINT: f64 = 0.05;
 
 pub struct Direction {
     pub vector: Vector,
@@ -23,6 +26,8 @@ pub struct Direction {
     pub is_free: bool,
     /// The curvature that errors could hide, as a part of its variables' own.
     pub doubt: f64,
+    /// Whether its curvature is too much for errors, though too little to count.
+    pub is_faint: bool,
 }
 
 /// Directions that vary independently. The precision is `matrix`, which `multiply` multiplies by, and
@@ -30,6 +35,7 @@ pub struct Direction {
 pub fn directions<E>(
     matrix: &[Vector],
     has_prior: &[bool],
+    heed: Heed<E>,
     multiply: impl FnOnce(&[Vector]) -> Result<Vec<Vector>, E>,
 ) -> Result<Vec<Direction>, E> {
     let size = matrix.len();
@@ -38,7 +44,7 @@ pub fn directions<E>(
     let units = each(size, |i| if entry(i, i) > 0.0 { 1.0 / entry(i, i).sqrt() } else { 0.0 });
     let scaled = |i: usize, j: usize| units[i] * entry(i, j) * units[j];
     let asymmetry = norm(&each(size, |i| norm(&each(size, |j| scaled(i, j) - scaled(j, i)))));
-    let modes = modes::all(size, scaled);
+    let modes = modes::all(size, scaled, heed)?;
     let stiff = modes.partition_point(|mode| mode.value > SOFT.max(MARGIN * asymmetry));
     let unit = |i: usize| if units[i] > 0.0 { units[i] } else { 1.0 };
     let basis = each(size, |k| each(size, |i| unit(i) * modes[k].vector[i]));
@@ -47,32 +53,41 @@ pub fn directions<E>(
         let image = each(size, |i| image[i] + if has_prior[i] { way[i] } else { 0.0 });
         each(size, |k| dot(&basis[k], &image))
     };
-    let images = basis.par_iter().map(|way| (way, blend(vec![0.0; size], way, matrix)));
-    let first: Vec<_> = images.map(in_basis).collect();
+    let mut first = Vec::new();
+    for ways in basis.chunks(modes::WIDEST) {
+        heed()?;
+        let images = ways.par_iter().map(|way| (way, blend(vec![0.0; size], way, matrix)));
+        first.par_extend(images.map(in_basis));
+    }
     let mut second = first[..stiff].to_vec();
-    second.extend(basis[stiff..].iter().zip(multiply(&basis[stiff..])?).map(in_basis));
+    for product in basis[stiff..].iter().zip(multiply(&basis[stiff..])?) {
+        heed()?;
+        second.push(in_basis(product));
+    }
     let error = |i: usize, j: usize| {
         let (early, late) = (i.min(j), i.max(j));
         let unlike = if early < stiff { second[late][early] - first[late][early] } else { 0.0 };
         (second[i][j] - second[j][i]).abs().max(unlike.abs())
     };
     let precision = each(size, |i| each(size, |j| second[i.max(j)][i.min(j)]));
-    Ok(conjugated(basis, precision, error))
+    conjugated(basis, precision, error, heed)
 }
 
 /// By Cholesky's elimination, from the stiffest direction down to those that are lost in the errors.
-fn conjugated(
+fn conjugated<E>(
     mut basis: Vec<Vector>,
     mut precision: Vec<Vector>,
     error: impl Fn(usize, usize) -> f64,
-) -> Vec<Direction> {
+    heed: Heed<E>,
+) -> Result<Vec<Direction>, E> {
     let size = basis.len();
-    let (mut is_free, mut doubts) = (vec![true; size], vec![FLAT; size]);
+    let (mut is_free, mut doubts) = (vec![true; size], vec![FLAT * size as f64; size]);
     loop {
         let clear = (0..size).filter(|&k| is_free[k] && precision[k][k] > doubts[k]);
         let Some(k) = clear.max_by(|&a, &b| precision[a][a].total_cmp(&precision[b][b])) else {
             break;
         };
+        heed()?;
         is_free[k] = false;
         let (row, way) = (precision[k].clone(), basis[k].clone());
         for other in (0..size).filter(|&other| is_free[other]) {
@@ -87,6 +102,7 @@ fn conjugated(
         spread: 1.0 / precision[k][k].max(doubts[k]).sqrt(),
         is_free: is_free[k],
         doubt: doubts[k],
+        is_faint: is_free[k] && precision[k][k] > FAINT * doubts[k],
     };
-    basis.into_iter().enumerate().map(direction).collect()
+    Ok(basis.into_iter().enumerate().map(direction).collect())
 }

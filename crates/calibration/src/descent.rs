@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// Once the gradient has fallen to this part of what it was, the steps before tell nothing of it.
 const STALE: f64 = 1e-12;
+/// Absurd values must earn more than this part of the cost's whole fall, or nine tenths of its rest.
+const SLIGHT: f64 = 1e-2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Stage {
@@ -66,6 +68,9 @@ pub struct Descent {
     reach: f64,
     /// How far any moved to the latest iterate.
     last_move: f64,
+    first_cost: f64,
+    /// While some values are absurd, the cost at the last iterate at which none was.
+    sane_cost: Option<f64>,
 }
 
 impl Descent {
@@ -82,6 +87,8 @@ impl Descent {
             failure: None,
             reach: f64::INFINITY,
             last_move: 0.0,
+            first_cost: best.cost(),
+            sane_cost: None,
             best,
         }
     }
@@ -133,7 +140,11 @@ impl Descent {
                 Finding::Lower(lower) => self.leave_a_level(terrain, lower, limits),
                 finding => {
                     let is_tried = matches!(finding, Finding::Nothing);
-                    let least = if is_tried { End::CostSettled } else { End::Untried };
+                    let least = if is_tried {
+                        self.unless_run_away(End::CostSettled)
+                    } else {
+                        End::Untried
+                    };
                     let stuck = self.failure.clone().map_or(End::Kink, End::FailsNearby);
                     Stage::surveying(
                         Stage::Ended(Ok(least)),
@@ -179,7 +190,8 @@ impl Descent {
         // A small part of a very steep first gradient is steep too.
         let next = match probes.is_least()?.then(|| levels::explore(probes)).transpose()? {
             Some(Finding::Nothing) => {
-                Stage::surveying(Stage::Ended(Ok(End::GradientFell)), onward, true)
+                let end = self.unless_run_away(End::GradientFell);
+                Stage::surveying(Stage::Ended(Ok(end)), onward, true)
             }
             Some(Finding::Untried) => Stage::Ended(Ok(End::Untried)),
             _ if is_last => onward,
@@ -192,6 +204,13 @@ impl Descent {
         };
         (self.enough, self.was_misled) = (steepness / 10.0, true);
         Ok(next)
+    }
+
+    /// A least that needs absurd values to fit the last of the readings' noise is no calibration.
+    fn unless_run_away(&self, end: End) -> End {
+        let cost = self.best.cost();
+        let worth = (9.0 * cost.abs()).min(SLIGHT * (self.first_cost - cost));
+        if self.sane_cost.is_some_and(|sane| sane - cost < worth) { End::RanAway } else { end }
     }
 
     /// The step to where the cost seems least. It also finds the forces for that step.
@@ -264,6 +283,8 @@ impl Descent {
 
     fn arrive(&mut self, terrain: &Terrain, at: Point, has_stalled: bool) -> Stage {
         self.last_move = most(&each(at.z.len(), |i| at.z[i] - self.best.z[i]));
+        let sane_cost = self.sane_cost.unwrap_or(self.best.cost());
+        self.sane_cost = terrain.controls.is_absurd(&at.z).then_some(sane_cost);
         (self.best, self.iterations) = (at.as_iterate(terrain.controls, None), self.iterations + 1);
         Stage::Confirming(Stage::Judging { has_stalled }.into())
     }

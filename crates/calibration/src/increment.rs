@@ -1,5 +1,6 @@
 //! The inner loop of incremental 4D-Var: conjugate gradients on the cost's Gauss-Newton model.
 
+use crate::terrain::Terrain;
 use crate::vector::{Vector, blend, dot, each, is_finite, norm, times};
 use crate::{Controls, Point};
 use serde::{Deserialize, Serialize};
@@ -39,23 +40,28 @@ impl Increment {
         (!self.has_ended).then(|| controls.times_scale(&controls.change(&self.direction)))
     }
 
-    /// `learn` gets each step, and the gradient's change over it.
+    /// Gives what that adds to the step from the point, and the gradient's change over it.
     pub fn tell(
         &mut self,
-        controls: &Controls,
+        terrain: &Terrain,
+        point: &Point,
         product: Option<&[f64]>,
-        learn: impl FnOnce(&[f64], &[f64]),
-    ) {
+    ) -> Option<[Vector; 2]> {
         self.has_ended = true;
-        let Some(image) = product.map(|product| self.image(controls, product)) else { return };
+        let image = self.image(terrain.controls, product?);
         let last = self.residuals.last().expect("it starts with one");
         let length = dot(last, last) / dot(&self.direction, &image);
         if !(length > 0.0 && length.is_finite()) {
-            return;
+            return None;
         }
         let size = last.len();
-        self.step = each(size, |i| self.step[i] + length * self.direction[i]);
-        learn(&times(length, &self.direction), &times(length, &image));
+        let added = times(length, &self.direction);
+        let step = each(size, |i| self.step[i] + added[i]);
+        // The model knows no bounds, so their forces drive it ever further where no reading resists.
+        if terrain.leeway(point, &step) < 1.0 {
+            return None;
+        }
+        self.step = step;
         let next = each(size, |i| last[i] - length * image[i] * self.units[i]);
         let parts = self.residuals.iter().map(|old| -dot(old, &next) / dot(old, old));
         let next = blend(next.clone(), &Vec::from_iter(parts), &self.residuals);
@@ -63,6 +69,7 @@ impl Increment {
         self.direction = each(size, |i| self.units[i] * next[i] + turn * self.direction[i]);
         self.has_ended = norm(&next) <= self.enough || self.residuals.len() == MOST_PRODUCTS;
         self.residuals.push(next);
+        Some([added, times(length, &image)])
     }
 
     /// The step, if it leads downhill.

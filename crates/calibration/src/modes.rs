@@ -1,5 +1,6 @@
 //! The eigenvalues and eigenvectors of symmetric matrices, from the greatest down.
 
+use crate::Heed;
 use crate::vector::{Vector, blend, dot, each, norm, times, uneven};
 use rayon::prelude::*;
 
@@ -11,6 +12,8 @@ pub const WIDEST: usize = 32;
 const ALIKE: f64 = 1.25;
 /// Jacobi's method takes about ten.
 const SWEEPS: usize = 60;
+/// So many entries are turned in some tens of milliseconds.
+const UNHEEDING: usize = 1 << 22;
 
 pub struct Mode {
     pub value: f64,
@@ -25,12 +28,13 @@ pub fn leading<E>(
     size: usize,
     count: usize,
     negligible: f64,
+    heed: Heed<E>,
     mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
 ) -> Result<Vec<Mode>, E> {
     let mut width = (count / 4).clamp(4, WIDEST);
     let mut products = 2 * count + width;
     loop {
-        let modes = lanczos(size, count, [width, products.min(size)], &mut multiply)?;
+        let modes = lanczos(size, count, [width, products.min(size)], heed, &mut multiply)?;
         let is_full =
             |run: &[Mode]| run[0].value > negligible && run[0].value < ALIKE * run[width - 1].value;
         if products >= size || !modes.windows(width).any(is_full) {
@@ -45,6 +49,7 @@ fn lanczos<E>(
     size: usize,
     count: usize,
     [width, products]: [usize; 2],
+    heed: Heed<E>,
     mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
 ) -> Result<Vec<Mode>, E> {
     let (mut basis, mut triangle, mut images) = (Vec::new(), Vec::<Vector>::new(), Vec::new());
@@ -67,7 +72,7 @@ fn lanczos<E>(
             break;
         }
     }
-    let mut modes = all(basis.len(), |i, j| triangle[i.max(j)][i.min(j)]);
+    let mut modes = all(basis.len(), |i, j| triangle[i.max(j)][i.min(j)], heed)?;
     modes.truncate(count);
     modes
         .par_iter_mut()
@@ -87,14 +92,24 @@ fn rest_of(mut vector: Vector, basis: &[Vector], least: f64) -> Option<Vector> {
 }
 
 /// By Jacobi's rotations.
-pub fn all(size: usize, entry: impl Fn(usize, usize) -> f64) -> Vec<Mode> {
+pub fn all<E>(
+    size: usize,
+    entry: impl Fn(usize, usize) -> f64,
+    heed: Heed<E>,
+) -> Result<Vec<Mode>, E> {
     let mut matrix = each(size, |i| each(size, |j| entry(i, j).midpoint(entry(j, i))));
     let mut vectors = each(size, |i| each(size, |j| f64::from(i == j)));
+    let mut work = 0;
     for _ in 0..SWEEPS {
         for (p, q) in (0..size).flat_map(|q| (0..q).map(move |p| (p, q))) {
             let [first, second, off] = [matrix[p][p], matrix[q][q], matrix[p][q]];
             if off.abs() <= f64::EPSILON * first.abs().sqrt() * second.abs().sqrt() {
                 continue;
+            }
+            work += size;
+            if work > UNHEEDING {
+                work = 0;
+                heed()?;
             }
             let ratio = (second - first) / (2.0 * off);
             let tangent = ratio.signum() / (ratio.abs() + (1.0 + ratio * ratio).sqrt());
@@ -112,5 +127,5 @@ pub fn all(size: usize, entry: impl Fn(usize, usize) -> f64) -> Vec<Mode> {
         vectors.into_iter().enumerate().map(|(i, vector)| Mode { value: matrix[i][i], vector });
     let mut modes = Vec::from_iter(modes);
     modes.sort_by(|a, b| b.value.total_cmp(&a.value));
-    modes
+    Ok(modes)
 }

@@ -53,11 +53,13 @@ pub struct Posterior {
 }
 
 impl Posterior {
-    /// `multiply` gives the product of `G` with each of several changes of the values. It is asked for
+    /// `multiply` gives the product of `G` with each of several changes of the `best` values. It is asked for
     /// a little over twice as many as there are `modes`.
     pub fn new<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
+        best: &[f64],
         modes: usize,
+        heed: Heed<E>,
         mut multiply: impl FnMut(Vec<Vector>) -> Result<Vec<Vector>, E>,
     ) -> Result<Self, E> {
         let size = controls.lower.len();
@@ -66,14 +68,14 @@ impl Posterior {
             Ok::<_, E>(products.par_iter().map(|slopes| pulled_back(&controls, slopes)).collect())
         };
         if modes >= size {
-            return Self::dense(controls.clone(), |xs| {
+            return Self::dense(controls.clone(), best, heed, |xs| {
                 let parts = xs.chunks(modes::WIDEST).map(&mut whitened);
                 Ok(parts.collect::<Result<Vec<Vec<_>>, E>>()?.concat())
             });
         } else if controls.each.iter().any(|control| control.sigma.is_none()) {
             return Err(NeedsAllModes::NoPrior(size).into());
         }
-        let mut found = modes::leading(size, modes + 1, NEGLIGIBLE, whitened)?;
+        let mut found = modes::leading(size, modes + 1, NEGLIGIBLE, heed, whitened)?;
         if found[0].value > STIFFEST {
             return Err(NeedsAllModes::TooStiff(size).into());
         }
@@ -95,13 +97,15 @@ impl Posterior {
     /// From the whole of `L' G L`.
     fn dense<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
+        best: &[f64],
+        heed: Heed<E>,
         mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
     ) -> Result<Self, E> {
         let size = controls.lower.len();
         let matrix = multiply(&each(size, |i| each(size, |j| f64::from(i == j))))?;
         let priors = controls.each.iter().flat_map(|c| vec![c.sigma.is_some(); c.start.len()]);
         let priors = Vec::from_iter(priors);
-        let all = dense::directions(&matrix, &priors, multiply)?;
+        let all = dense::directions(&matrix, &priors, heed, multiply)?;
         let mut variances = [vec![0.0; size], vec![0.0; size]];
         for direction in &all {
             let sums = variances[usize::from(direction.is_free)].iter_mut();
@@ -112,13 +116,16 @@ impl Posterior {
         let [bounded, free] = variances;
         let unbounded = Vec::from_iter((0..size).filter(|&i| free[i] > bounded[i]));
         let stands_out = (0..size).any(|i| DOUBTFUL * free[i].sqrt() > bounded[i].sqrt());
-        let is_in_doubt = |x: &dense::Direction| x.is_free && (x.doubt > DOUBTFUL || !stands_out);
-        if unbounded.iter().any(|&i| priors[i]) || all.iter().any(is_in_doubt) {
+        let is_in_doubt =
+            |x: &dense::Direction| x.is_free && (x.is_faint || x.doubt > DOUBTFUL || !stands_out);
+        // A bar that could be less than its value is far from infinite.
+        let may_be_bounded = |&i: &usize| priors[i] || free[i].sqrt() < best[i].abs();
+        if unbounded.iter().any(may_be_bounded) || all.iter().any(is_in_doubt) {
             return Err(NeedsAllModes::TooInexact.into());
         }
         let kept = all.into_iter().filter(|direction| !direction.is_free);
         let (directions, spreads) = kept.map(|x| (x.vector, x.spread)).unzip();
-        let plain = modes::all(size, |i, j| matrix[i][j]);
+        let plain = modes::all(size, |i, j| matrix[i][j], heed)?;
         let eigenvalues = plain.iter().map(|mode| mode.value.max(0.0)).collect();
         Ok(Self { controls, eigenvalues, first_left_out: 0.0, directions, spreads, unbounded })
     }

@@ -54,6 +54,7 @@ pub enum End {
     Untried,
     FailsNearby(Failure),
     Kink,
+    RanAway,
 }
 
 impl End {
@@ -80,6 +81,11 @@ impl fmt::Display for End {
             Self::Kink => {
                 write!(f, "{STUCK}: there may be a kink here, or the `scale` may be far out")
             }
+            Self::RanAway => write!(
+                f,
+                "values that the misfit hardly feels have grown over a thousandfold for a slight \
+                 gain: give them a `prior_sigma` or `bounds`, or a `scale` if they are that large"
+            ),
         }
     }
 }
@@ -163,12 +169,11 @@ impl Search {
     pub fn tell_product(&mut self, product: Option<&[f64]>) {
         let both = self.increment.as_mut().zip(self.descent.as_mut());
         let (increment, descent) = both.expect("a product is wanted");
-        increment.tell(&self.controls, product, |step, change| {
-            // Where smoothed values meet their bounds, the step is found from what the products told.
-            if descent.best.contact.is_some() {
-                descent.remember(step, change, 0.0);
-            }
-        });
+        let learnt = increment.tell(&Terrain::new(&self.controls, &[]), &descent.best, product);
+        // Where smoothed values meet their bounds, the step is found from what the products told.
+        if let Some([step, change]) = learnt.filter(|_| descent.best.contact.is_some()) {
+            descent.remember(&step, &change, 0.0);
+        }
     }
 
     /// Has it end at its latest iterate, which may still have to be compared. Before the start is

@@ -19,7 +19,7 @@ pub const FEW: usize = 32;
 /// A variable adds nothing to others if they leave it less than this part of its curvature.
 const REDUNDANT: f64 = 1e-8;
 /// A value that did not start at zero grows by this factor only if the cost feels that well.
-const ABSURD: f64 = 1e3;
+pub const ABSURD: f64 = 1e3;
 /// Among many, no unit is more than this many times the least that has a strong pull.
 const WIDEST: f64 = 1e4;
 

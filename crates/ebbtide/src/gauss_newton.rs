@@ -2,7 +2,7 @@
 
 use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Linearization, Product, Result, Tensor, Tensors, Watch};
-use ebbtide_calibration::{Controls, NeedsAllModes, Posterior};
+use ebbtide_calibration::{Controls, Heed, NeedsAllModes, Posterior};
 use std::sync::Arc;
 
 /// For each input in turn, which of its cells are free. A *vector* holds those cells, end to end.
@@ -13,6 +13,7 @@ pub struct GaussNewton {
     compared: Vec<Linearization>,
     uncompared: Vec<Linearization>,
     free: Free,
+    values: Vec<f64>,
 }
 
 impl GaussNewton {
@@ -26,7 +27,7 @@ impl GaussNewton {
         let moved = models.iter().map(|model| model.at(unpack(model, &free, values, |kept| kept)?));
         let compared: Vec<_> = moved.collect::<Result<_>>()?;
         let uncompared = compared.iter().map(Linearization::uncompared).collect::<Result<_>>()?;
-        Ok(Self { compared, uncompared, free })
+        Ok(Self { compared, uncompared, free, values: values.to_vec() })
     }
 
     /// It is not compared with other ranks, since it only steers a search.
@@ -42,8 +43,20 @@ impl GaussNewton {
         modes: usize,
         watch: Watch,
     ) -> Result<Posterior> {
+        self.posterior_heeding(client, controls, modes, watch, &mut || Ok(()))
+    }
+
+    /// The same, for a caller that may not want to wait for the eigenvalues of many cells.
+    pub fn posterior_heeding(
+        &self,
+        client: &Client,
+        controls: Arc<Controls>,
+        modes: usize,
+        watch: Watch,
+        heed: Heed<Error>,
+    ) -> Result<Posterior> {
         let mut compared = 1;
-        Posterior::new(controls, modes, |directions| {
+        Posterior::new(controls, &self.values, modes, heed, |directions| {
             // Going first, it also compiles the kernels for all.
             let (first, rest) = directions.split_at(std::mem::take(&mut compared));
             let mut products = self.products(&self.compared, client, first, watch)?;

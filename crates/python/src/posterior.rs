@@ -32,8 +32,17 @@ impl GaussNewton {
         modes: usize,
         watcher: Watcher,
     ) -> PyResult<Posterior> {
-        let controls = controls.0.clone();
-        watcher.wait(py, |watch| self.0.posterior(&client.0, controls, modes, watch)).map(Posterior)
+        let (controls, mut interruption) = (controls.0.clone(), None);
+        let mut heed = || {
+            heed_signals().map_err(|raised| {
+                interruption = Some(raised);
+                ebbtide::Error::Cancelled
+            })
+        };
+        let posterior = watcher.wait(py, |watch| {
+            self.0.posterior_heeding(&client.0, controls, modes, watch, &mut heed)
+        });
+        interruption.map_or(posterior.map(Posterior), Err)
     }
 }
 
