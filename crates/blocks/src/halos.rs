@@ -4,7 +4,7 @@
 //! on it have ended, and only the tasks beside it wait for it, so the others' work hides its crossing.
 
 use crate::area::{groups, lanes, meet};
-use crate::kept::Kept;
+use crate::kept::{Kept, Way};
 use crate::margin::Margin;
 use crate::post::{Header, Label};
 use crate::strips::{Histories, Route};
@@ -81,12 +81,6 @@ pub struct Need {
     /// Whether it comes as many steps after the route's last strip as that did after its own.
     pub follows: bool,
     pub way: Way,
-}
-
-pub enum Way {
-    /// From the owners, and perhaps kept.
-    Fetched(Option<Arc<Kept>>),
-    Read(Arc<Kept>),
 }
 
 impl Need {

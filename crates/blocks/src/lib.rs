@@ -48,7 +48,7 @@ pub use tiling::Tuning;
 
 use board::Followers;
 use cutter::Cutter;
-use ebbtide_ir::{Array, Frame, Fused};
+use ebbtide_ir::{Array, Frame, Fused, Meter};
 use ebbtide_kernels::Library;
 use margin::Margin;
 use memory::Pool;
@@ -107,6 +107,9 @@ pub struct Block {
     layout: Arc<Layout>,
     library: Arc<Library>,
     pool: Arc<Pool>,
+    /// What the pool may hold while any of that is spare, and what it does hold.
+    room_bytes: usize,
+    pool_bytes: usize,
     tuning: Tuning,
     queue: Queue,
     /// Whether its steps are.
@@ -166,6 +169,8 @@ impl Block {
             layout: layout.into(),
             library,
             pool,
+            room_bytes: usize::MAX,
+            pool_bytes: 0,
             tuning,
             queue,
             is_reverse,
@@ -341,9 +346,29 @@ impl Block {
         self.threads.busy()
     }
 
-    /// The memory of all its fields.
-    pub fn peak_bytes(&self) -> usize {
-        self.pool.bytes()
+    /// From now on it keeps freed fields for reuse only while all its fields take no more than this.
+    pub fn set_room(&mut self, bytes: usize) {
+        self.room_bytes = bytes;
+    }
+
+    /// Comes before the caller takes memory that fields may have had.
+    #[inline]
+    pub fn make_room(&mut self) {
+        if self.pool_bytes > self.room_bytes {
+            self.fit_pool();
+        }
+    }
+
+    /// It also charges the pool to this thread's meter.
+    fn fit_pool(&mut self) {
+        let is_over = self.pool.bytes() > self.room_bytes && self.pool.has_spare();
+        // A fault lasts, so the next wait gives it.
+        if is_over && self.advance(self.submitted, 0).is_ok() {
+            // SAFETY: every sweep has ended.
+            unsafe { self.pool.trim(self.room_bytes) };
+        }
+        let before = std::mem::replace(&mut self.pool_bytes, self.pool.bytes());
+        Meter::default().install().plus(self.pool_bytes as isize - before as isize).install();
     }
 
     pub fn ring_bytes(&self) -> usize {
@@ -408,6 +433,8 @@ impl Block {
         if batch.works.is_empty() {
             return;
         }
+        // New buffers take no memory until the sweep runs, and the batch still holds those that it reads.
+        self.fit_pool();
         let plan = self.plan(&batch.pattern);
         let prepare =
             |team: &mut Team| team.prepare((&batch, &plan), self.submitted, self.is_reverse);

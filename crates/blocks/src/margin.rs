@@ -1,9 +1,10 @@
 //! How far work reaches beyond the cells that it is for.
 
 use ebbtide_kernels::rows::GROUP;
+use serde::{Deserialize, Serialize};
 
 /// Cells before and after, along y and then x.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Margin(pub [[i32; 2]; 2]);
 
 impl Margin {

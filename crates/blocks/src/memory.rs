@@ -43,15 +43,16 @@ impl Lines {
     }
 }
 
-/// Keeps all that it has lent, so that a sweep may go on using a buffer that has been given back.
-/// The order of tasks makes the next writer of each cell wait for its last reader.
+/// Keeps what it has lent until it is trimmed, so that a sweep may go on using a buffer that has been
+/// given back. The order of tasks makes the next writer of each cell wait for its last reader.
 #[derive(Default)]
 pub struct Pool(Mutex<Stock>);
 
 #[derive(Default)]
 struct Stock {
-    /// By length.
-    spare: FxHashMap<usize, Vec<Lines>>,
+    /// By length, when one was last taken, and those that are spare.
+    spare: FxHashMap<usize, (u64, Vec<Lines>)>,
+    takings: u64,
     count: usize,
     bytes: usize,
 }
@@ -65,7 +66,10 @@ pub struct Buffer {
 impl Pool {
     pub fn take(self: &Arc<Self>, length: usize) -> Buffer {
         let stock = &mut *self.0.lock();
-        let lines = stock.spare.entry(length).or_default().pop().or_else(|| {
+        stock.takings += 1;
+        let (taken, spare) = stock.spare.entry(length).or_default();
+        *taken = stock.takings;
+        let lines = spare.pop().or_else(|| {
             stock.count += 1;
             stock.bytes += footprint(length);
             Some(Lines::new(length, stock.count * 397))
@@ -75,6 +79,26 @@ impl Pool {
 
     pub fn bytes(&self) -> usize {
         self.0.lock().bytes
+    }
+
+    pub fn has_spare(&self) -> bool {
+        self.0.lock().spare.values().any(|(_, spare)| !spare.is_empty())
+    }
+
+    /// Frees spare buffers until it holds no more than this, beginning with the lengths that have not
+    /// been wanted for longest.
+    ///
+    /// # Safety
+    /// No sweep may still use a buffer that has been given back.
+    pub unsafe fn trim(&self, most_bytes: usize) {
+        let Stock { spare, bytes, .. } = &mut *self.0.lock();
+        let mut lengths = Vec::from_iter(spare);
+        lengths.sort_by_key(|(_, (taken, _))| *taken);
+        for (&length, (_, spare)) in lengths {
+            while *bytes > most_bytes && spare.pop().is_some() {
+                *bytes -= footprint(length);
+            }
+        }
     }
 }
 
@@ -86,6 +110,6 @@ impl Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        self.pool.0.lock().spare.entry(self.length).or_default().extend(self.lines.take());
+        self.pool.0.lock().spare.entry(self.length).or_default().1.extend(self.lines.take());
     }
 }

@@ -27,6 +27,7 @@ impl Block {
         self.drain()?;
         let lines = self.layout.size * layers;
         let buffer = self.pool.take(lines);
+        self.fit_pool();
         // SAFETY: the buffer has so many lines, and no sweep is running that could still use it.
         fill(unsafe {
             slice::from_raw_parts_mut(buffer.first().cast(), lines * size_of::<Line>())

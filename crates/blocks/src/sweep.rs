@@ -110,7 +110,7 @@ pub struct Sweep {
     pub exchange: Option<Exchange>,
 }
 
-// SAFETY: the block keeps the memory of `homes` until its threads have ended. A task writes only its
+// SAFETY: the block keeps the memory of `homes` until the sweep has ended. A task writes only its
 // own tile there, and starts only after those that it follows.
 unsafe impl Send for Sweep {}
 // SAFETY: as for `Send`.

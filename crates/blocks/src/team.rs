@@ -1,18 +1,17 @@
 //! Decides, for one of several blocks, how far beyond its own cells each sweep computes, and which
 //! halos it must fetch for that. All blocks decide alike, so none has to ask.
 
-use crate::halos::{Borders, Exchange, Need, Way};
-use crate::kept::{Kept, Name};
+use crate::halos::{Borders, Exchange, Need};
+use crate::kept::{Catalogue, Name, Way};
 use crate::margin::Margin;
 use crate::queue::{Batch, Kind, Work};
 use crate::reach::Reach;
 use crate::rounds::Rounds;
 use crate::strips::Route;
 use crate::sweep::Plan;
-use crate::{Field, Layout, Peers, SWEEPS_AHEAD, Tuning};
+use crate::{Field, Layout, Peers, Tuning};
 use ebbtide_kernels::Library;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -28,11 +27,7 @@ pub struct Team {
     span: Margin,
     /// By a field's place in the state, the deepest halo that a sweep has wanted of it.
     deepest: FxHashMap<usize, Margin>,
-    /// By the field's name, and its halo before and after.
-    kept: FxHashMap<(Name, [Margin; 2]), Arc<Kept>>,
-    /// Those of which not all blocks may know yet whether they are whole. `None` once one was not.
-    doubtful: Option<VecDeque<Arc<Kept>>>,
-    has_kept: bool,
+    kept: Option<Catalogue>,
     /// Those of the round that is open.
     pub steps: usize,
     pub offline_steps: u64,
@@ -55,17 +50,16 @@ pub struct Extent {
 
 impl Team {
     pub fn new(peers: &Peers, layout: &Layout, tuning: &Tuning) -> Self {
+        let borders = Borders::new(peers, layout, tuning.patch_groups);
         Self {
             peers: peers.clone(),
-            borders: Borders::new(peers, layout, tuning.patch_groups).into(),
             rounds: Rounds::new(peers),
             depth: peers.division.depth,
             digest: FxBuildHasher.hash_one((&peers.division, tuning.patch_groups)),
             span: Margin::default(),
             deepest: FxHashMap::default(),
-            kept: FxHashMap::default(),
-            doubtful: peers.keep.as_ref().map(|_| VecDeque::new()),
-            has_kept: false,
+            kept: peers.keep.clone().map(|keep| Catalogue::new(keep, borders.patches.len())),
+            borders: borders.into(),
             steps: 0,
             offline_steps: 0,
             latest_step: 0,
@@ -79,26 +73,17 @@ impl Team {
         self.steps = 0;
     }
 
-    /// It looks only at the rounds that have surely come back to every block.
     fn way(&mut self, key: (Name, [Margin; 2]), sweep: u64) -> Way {
-        let is_known = |kept: &Kept| kept.sweep + SWEEPS_AHEAD < sweep;
-        while let Some(kept) =
-            self.doubtful.as_mut().and_then(|all| all.pop_front_if(|x| is_known(x)))
-        {
-            self.has_kept |= kept.is_whole();
-            self.doubtful.take_if(|_| !kept.is_whole());
+        let Some(kept) = &mut self.kept else { return Way::Fetched(None) };
+        let way = kept.way(key, sweep).unwrap_or_else(|fault| {
+            // No task runs after a fault, so the other blocks never learn of this choice.
+            self.peers.inbox.0.fail(fault);
+            Way::Fetched(None)
+        });
+        if let Way::Fetched(Some(kept)) = &way {
+            self.rounds.open.push(kept.failures.clone());
         }
-        match (self.kept.get(&key), &mut self.doubtful) {
-            (Some(kept), _) if is_known(kept) && kept.is_whole() => Way::Read(kept.clone()),
-            (None, Some(doubtful)) => {
-                let kept = Arc::new(Kept::new(self.borders.patches.len(), sweep));
-                self.rounds.open.push(kept.failures.clone());
-                doubtful.push_back(kept.clone());
-                self.kept.insert(key, kept.clone());
-                Way::Fetched(Some(kept))
-            }
-            _ => Way::Fetched(None),
-        }
+        way
     }
 
     /// How far each of a kernel's outputs would reach, if it were queued now.
@@ -179,7 +164,8 @@ impl Team {
         let start = plan.inputs.iter().filter_map(|&(value, _)| step(value)).max();
         let is_repeat = start.is_some_and(|start| start < self.latest_step);
         self.latest_step = self.latest_step.max(start.unwrap_or(0));
-        if is_repeat && self.has_kept && exchange.as_ref().is_none_or(Exchange::is_offline) {
+        let has_kept = self.kept.as_ref().is_some_and(|kept| kept.has_kept);
+        if is_repeat && has_kept && exchange.as_ref().is_none_or(Exchange::is_offline) {
             self.offline_steps += batch.steps as u64;
         }
         Extent { surplus, further, exchange }

@@ -6,6 +6,7 @@ use ebbtide_blocks::{
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Source, fuse};
 use fastrand::Rng;
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, mpsc};
 
 const STEPS: usize = 24;
@@ -252,7 +253,7 @@ fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
 }
 
 #[derive(Default)]
-struct Disk(Mutex<Vec<u8>>);
+struct Disk(Mutex<Vec<u8>>, Mutex<HashMap<u64, Vec<u8>>>);
 
 impl Keep for Disk {
     fn write(&self, bytes: &[u8]) -> Option<u64> {
@@ -264,6 +265,15 @@ impl Keep for Disk {
     fn read(&self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
         bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
         Ok(())
+    }
+
+    fn set_note(&self, step: u64, note: Vec<u8>) -> std::io::Result<()> {
+        self.1.lock().unwrap().insert(step, note);
+        Ok(())
+    }
+
+    fn note(&self, step: u64) -> std::io::Result<Option<Vec<u8>>> {
+        Ok(self.1.lock().unwrap().get(&step).cloned())
     }
 }
 

@@ -12,6 +12,7 @@ mod endpoint;
 mod error;
 mod exchange;
 mod frame;
+mod index;
 pub mod items;
 mod kept;
 mod message;
@@ -30,6 +31,7 @@ pub use endpoint::{
 };
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Receiver, Transport, Worker};
+pub use index::{Extent, Index};
 pub use kept::{Keeper, Keeping, Repeats};
 pub use message::{MOST_ELEMENTS, MOST_STEPS, Pass, Ticket};
 pub use record::{Disk, EVENT_BYTES, FileDisk, RecordLimits, SavedRecord};

@@ -5,7 +5,7 @@
 //! 2. The rest go, in batches, to a depot that all threads share, still sorted by exact size.
 //! 3. A request that the depot cannot meet takes the best fit among the free ranges, into which a
 //!    full depot is merged first. Only then are fresh pages touched, so the resident size follows
-//!    what arrays hold, even when blocks cross threads or sizes change. No page is handed back.
+//!    what arrays hold, even when blocks cross threads or sizes change. Pages go back only on request.
 //!
 //! Fresh pages for large blocks come from a mapping that belongs to the thread. Threads that met in
 //! one huge page would each clear a page for it, and all but one would be thrown away.
@@ -99,10 +99,18 @@ fn with_cache<T>(bytes: usize, act: impl FnOnce(&mut Cache) -> T) -> Option<T> {
     CACHES.try_with(|caches| act(&mut caches.borrow_mut()[usize::from(bytes > SMALL_BYTES)])).ok()
 }
 
-/// For the start of a job. The blocks that the last one left are in no order, and reusing a few
-/// from all over the heap would leave no room between them for larger ones.
+/// For the start of a job, or of work that has other memory to fill. It hands the pages of free blocks
+/// back. Those blocks are in no order, and reusing a few from all over the heap would leave no room
+/// between them for larger ones.
 pub fn tidy_pool() {
-    heap().merge_depot();
+    let mut heap = heap();
+    heap.merge_depot();
+    for &(length, start) in heap.by_length.range((SMALL_BYTES, 0)..) {
+        let (start, end) = (start.next_multiple_of(PAGE), (start + length) / PAGE * PAGE);
+        let pages = std::ptr::with_exposed_provenance_mut(start);
+        // SAFETY: they lie in a free range, and come back as zeros.
+        unsafe { libc::madvise(pages, end - start, libc::MADV_DONTNEED) };
+    }
 }
 
 /// Touches fresh pages ahead of need, until the pool has `bytes` in all or they are not wanted.

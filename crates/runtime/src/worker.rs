@@ -336,7 +336,7 @@ impl Worker {
             }
             share.statistics.offline_steps = counters.offline_steps.load(Relaxed);
             let bytes = (meter.peak as usize + ending.message_bytes).max(ending.first_pass_bytes);
-            let bytes = ((bytes + ending.block_bytes) as f64 / ranks).round();
+            let bytes = (bytes as f64 / ranks).round();
             let peak = &mut share.statistics.peak_rank_bytes;
             *peak = (bytes as u64 + (keeping_share * keeping_bytes as f64) as u64).max(*peak);
             share.contributions.extend(ending.contribution);

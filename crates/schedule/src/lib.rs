@@ -15,5 +15,5 @@ mod stops;
 pub use binomial::{MOST_STEPS, Schedule};
 pub use cursor::{Action, Cursor};
 pub use disk::{DiskLevel, DiskLimits, Holding};
-pub use planner::{Limits, Need, Phase, Pool, Refusal, peak_bytes, plan};
+pub use planner::{Limits, Need, Phase, Pool, Refusal, peak_bytes, peaks, plan};
 pub use size::Size;

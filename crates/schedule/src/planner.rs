@@ -248,13 +248,16 @@ fn recompute(phases: &[Phase], plan: &[Schedule]) -> f64 {
 
 /// The most that a rank with these needs holds under these schedules.
 pub fn peak_bytes(needs: &[Need], schedules: &[Schedule]) -> u64 {
-    let (mut earlier, mut peak) = (0, 0);
-    for (need, schedule) in needs.iter().zip(schedules) {
-        peak = peak.max(earlier + need.reverse + (schedule.snapshots - 1) * need.snapshot);
-        earlier += schedule.stored * need.snapshot;
-        peak = peak.max(earlier + need.first);
-    }
-    peak
+    peaks(needs, schedules).flatten().max().unwrap_or(0)
+}
+
+/// The same for each phase, in the first pass and in reverse.
+pub fn peaks(needs: &[Need], schedules: &[Schedule]) -> impl Iterator<Item = [u64; 2]> {
+    needs.iter().zip(schedules).scan(0, |earlier, (need, schedule)| {
+        let reverse = *earlier + need.reverse + (schedule.snapshots - 1) * need.snapshot;
+        *earlier += schedule.stored * need.snapshot;
+        Some([*earlier + need.first, reverse])
+    })
 }
 
 pub(crate) fn cost(phases: &[Phase], plan: &[Schedule]) -> f64 {

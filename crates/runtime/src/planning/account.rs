@@ -36,6 +36,8 @@ pub struct Account {
     constant: f64,
     /// What a block takes besides, if it queues its work.
     queue: f64,
+    /// Of those two, the dense arrays on their way to or from fields.
+    handed: [f64; 2],
     /// The durable checkpoint's part of that constant.
     checkpoint: f64,
     /// The most that comes in during one step of a loop, and during all the other phases together.
@@ -72,14 +74,15 @@ impl Account {
         let size = |values: &[Value]| {
             values.iter().map(|&value| sizes.bytes(tables, value) as f64).sum::<f64>()
         };
-        let [passing, queue] =
-            sizes.frame.as_ref().map_or([0.0; 2], |_| super::block::queue_bytes(sweeps, sizes));
+        let [passing, queued, inputs_queued] =
+            sizes.frame.as_ref().map_or([0.0; 3], |_| super::block::queue_bytes(sweeps, sizes));
         let mut account = Self {
             constant: lasting(sweeps, &code, sizes)
                 + link_copies(sweeps, sizes)
                 + table_indices(sweeps, inputs)
                 + passing,
-            queue,
+            queue: queued + inputs_queued,
+            handed: [passing, queued],
             checkpoint: 0.0,
             incoming: [0.0; 2],
             whole_step: 0.0,
@@ -154,6 +157,11 @@ impl Account {
 
     pub fn with_queue(&self, period: usize) -> Self {
         Self { constant: self.constant + period as f64 * self.queue, ..self.clone() }
+    }
+
+    /// The dense arrays on their way to or from fields, with a queue of this period.
+    pub fn handed_bytes(&self, period: usize) -> f64 {
+        self.handed[0] + period as f64 * self.handed[1]
     }
 
     /// For a rank that waits while its checkpoint is written, and so holds nothing more for it.

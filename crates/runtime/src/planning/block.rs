@@ -7,7 +7,7 @@ use crate::Error;
 use crate::code::{FieldWork, Kind, Sizes, lower_on_fields};
 use ebbtide_blocks::{Area, STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS};
 use ebbtide_ir::{Array, Block, Inst, Phase, Rank, Sweeps, Value};
-use ebbtide_schedule::peak_bytes;
+use ebbtide_schedule::{Need, Schedule, peak_bytes, peaks};
 use serde::{Deserialize, Serialize};
 
 /// What leaves the fields is wanted only once its sweep has ended, so that no thread waits for it.
@@ -101,7 +101,13 @@ impl Summary {
             let work = whole.load.work * seat.weight / weight;
             let load = Load { work, bytes: peak_bytes(&needs, &schedules), edges: Vec::new() };
             let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();
-            job.pieces.push(Piece { rank: Rank(block), load, snapshot_bytes, ..whole.clone() });
+            let dense = queuing(self.account_of(block == 0, 0, 0.0, thrift), thrift);
+            let queues = if thrift == Thrift::None { period } else { 0 };
+            let parts = (share * self.accounts[0].handed_bytes(queues)) as u64;
+            let field_rooms =
+                rooms(load.bytes.saturating_sub(parts), &dense.needs(windows, false), &schedules);
+            let rank = Rank(block);
+            job.pieces.push(Piece { rank, load, snapshot_bytes, field_rooms, ..whole.clone() });
         }
         job.graph.ranks = job.pieces.iter().map(|piece| piece.load.clone()).collect();
         let (plan, threads) =
@@ -131,6 +137,11 @@ impl Summary {
     }
 }
 
+/// By phase, what these needs leave of so many bytes, in the first pass and in reverse.
+fn rooms(bytes: u64, needs: &[Need], schedules: &[Schedule]) -> Vec<[u64; 2]> {
+    peaks(needs, schedules).map(|peaks| peaks.map(|peak| bytes.saturating_sub(peak))).collect()
+}
+
 impl PlannedJob {
     /// A block's own cells of the frame, unless the job is interpreted.
     pub fn area(&self, block: usize) -> Option<Area> {
@@ -139,11 +150,12 @@ impl PlannedJob {
     }
 }
 
-/// What a block holds besides the values of its timeline: always, and if it queues its work.
+/// What a block holds besides the values of its timeline: dense arrays always, and if it queues its
+/// work, more of those and fields.
 ///
 /// A sweep lets go of its inputs only once its results have their memory. And the dense arrays that
 /// it reads are held until it has ended, in memory that fields never use.
-pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> [f64; 2] {
+pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> [f64; 3] {
     let is_field = |value: &&Value| sizes.layers(tables, **value).is_some();
     let dense = |value: &Value| Array::footprint(tables[*value].elements()) as f64;
     let part = |value: &Value| sizes.part_bytes(tables[*value].elements()) as f64;
@@ -180,5 +192,5 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
         // A checkpoint is written and read a field at a time.
         passing = saved.iter().filter(is_field).map(part).fold(passing, f64::max);
     }
-    [passing, inputs + queued]
+    [passing, queued, inputs]
 }

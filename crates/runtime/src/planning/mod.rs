@@ -146,6 +146,8 @@ pub struct Piece {
     pub(crate) keeping_bytes: usize,
     /// By phase, the most that one of its snapshots takes.
     pub(crate) snapshot_bytes: Vec<u64>,
+    /// By phase, what a block's other arrays leave for its fields, in the first pass and in reverse.
+    pub(crate) field_rooms: Vec<[u64; 2]>,
     /// Tells whether a checkpoint was written by this very program.
     pub(crate) fingerprint: [u8; 32],
 }
@@ -310,6 +312,7 @@ impl Summary {
             gathers: self.gathers[rank].clone(),
             keeping_bytes: accounts[class(rank)].keeping_bytes(windows) as usize,
             snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
+            field_rooms: Vec::new(),
             fingerprint: compiled::hash(&(rank, self.hashes[class(rank)], &members[rank])),
         };
         let pieces = graph.ranks.iter().enumerate().map(piece).collect();

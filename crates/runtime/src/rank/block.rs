@@ -16,6 +16,7 @@ pub use shards::{read_shards, write_shard};
 pub use stored::{read, write};
 
 use super::{Counters, Stop, Surroundings};
+use crate::Piece;
 use crate::code::{FieldWork, part_in};
 use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, Tuning};
 use ebbtide_comm::Pass;
@@ -39,12 +40,15 @@ pub struct OnBlock {
     /// As in [`BlockPlan`](crate::BlockPlan).
     is_eager: bool,
     is_first: bool,
+    /// As in [`Piece`].
+    field_rooms: Vec<[u64; 2]>,
     witnesses: Witnesses,
     backlog: later::Backlog,
 }
 
 impl OnBlock {
-    pub fn new(frame: &Frame, Rank(block): Rank, around: &Surroundings) -> Self {
+    pub fn new(frame: &Frame, piece: &Piece, around: &Surroundings) -> Self {
+        let Rank(block) = piece.rank;
         let Surroundings { plan, library, scheduler, .. } = around;
         let (engine, own) = match plan.division.clone().zip(around.links.clone()) {
             Some((division, post)) => {
@@ -62,6 +66,7 @@ impl OnBlock {
             engine,
             own,
             is_first: block == 0,
+            field_rooms: piece.field_rooms.clone(),
             is_eager: plan.block.is_some_and(|block| block.is_eager()),
             witnesses: Witnesses::default(),
             backlog: Default::default(),
@@ -93,8 +98,11 @@ impl OnBlock {
         counters.helped_ns.store(self.engine.busy().as_nanos() as u64, Relaxed);
     }
 
-    pub fn peak_bytes(&self) -> usize {
-        self.engine.peak_bytes()
+    /// Fields and other arrays have memory of their own, and the plan lets each pass over a phase
+    /// have what the last one freed of either.
+    pub fn begin_pass(&mut self, phase: usize, is_reverse: bool) {
+        self.engine.set_room(self.field_rooms[phase][usize::from(is_reverse)] as usize);
+        ebbtide_ir::tidy_pool();
     }
 
     /// Copies only this block's part of a constant.

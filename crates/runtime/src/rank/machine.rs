@@ -155,10 +155,11 @@ impl Machine {
             let (args, outs, site) = (&code[*args], &code[*outs], *site);
             code.look_ahead(*next);
             let slots = &mut self.slots;
-            if let Some(block) = &mut self.block
-                && kind.waits()
-            {
-                args.iter().try_for_each(|arg| block.settle(&mut slots.0[arg.slot()]))?;
+            if let Some(block) = &mut self.block {
+                block.engine.make_room();
+                if kind.waits() {
+                    args.iter().try_for_each(|arg| block.settle(&mut slots.0[arg.slot()]))?;
+                }
             }
             match kind {
                 Kind::Pure { prepared, watched } => {

@@ -108,8 +108,6 @@ pub struct Ending {
     pub first_pass_bytes: usize,
     /// The most that its messages and their record took after that pass.
     pub message_bytes: usize,
-    /// The most that its block's engine held.
-    pub block_bytes: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -171,7 +169,7 @@ pub async fn run(
     let RankCode { phases, mut slots, field_slots, targets, watched, fixed } =
         RankCode::new(&sweeps, &piece.sizes);
     let block = piece.sizes.frame.as_ref().map(|frame| {
-        let mut block = OnBlock::new(frame, piece.rank, &around);
+        let mut block = OnBlock::new(frame, &piece, &around);
         field_slots.into_iter().for_each(|(slot, x)| slots[slot] = block.constant(frame, &x));
         Box::new(block)
     });
@@ -218,7 +216,7 @@ pub async fn run(
     if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {
         _ = reply.send(machine.link.with(|endpoint| endpoint.describe_record()));
     }
-    let block_bytes = machine.block.take().map_or(0, |block| block.peak_bytes());
+    machine.block = None;
     let (mut contribution, mut symptom) = (None, None);
     if !machine.keeps_results() {
         machine.ledger = Ledger::default();
@@ -245,13 +243,5 @@ pub async fn run(
         }
     }
     let (origins, message_bytes) = (machine.watch.origins, machine.link.0.peak_bytes());
-    Ending {
-        contribution,
-        symptom,
-        origins,
-        times: machine.times,
-        first_pass_bytes,
-        message_bytes,
-        block_bytes,
-    }
+    Ending { contribution, symptom, origins, times: machine.times, first_pass_bytes, message_bytes }
 }

@@ -76,6 +76,7 @@ impl Timeline {
         let mut resumed = from.map(|from| self.resume(from, plans)).transpose()?;
         if !from.is_some_and(Boundary::is_reverse) {
             for p in self.trails.len().saturating_sub(1)..phases.len() {
+                self.machine.block.iter_mut().for_each(|block| block.begin_pass(p, false));
                 self.flood(&phases[p], &plans[p], resumed.take()).await?;
             }
             self.machine.until(Endpoint::finish_pass).await?;
@@ -87,6 +88,7 @@ impl Timeline {
         self.fit_snapshots_to_disks(plans).await?;
         for p in (0..self.trails.len()).rev() {
             if let Some(reverse) = &phases[p].reverse {
+                self.machine.block.iter_mut().for_each(|block| block.begin_pass(p, true));
                 self.ebb(&phases[p], reverse, &plans[p], resumed.take()).await?;
             }
             self.trails.pop();

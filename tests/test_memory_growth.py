@@ -1,0 +1,143 @@
+"""Resident memory, measured from outside, does not grow with the steps, the outputs or the jobs."""
+
+import re
+import threading
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pytest
+from by_hand import await_up, free_address
+from harness import ebbtide, eventually, runs_ranks, workers
+
+import ebbtide as eb
+
+MIB = 2**20
+
+
+def allowed(threads=1):
+    """What docs/memory.md leaves outside the budget of any worker."""
+    return (24 + 6 * threads) * MIB
+
+
+def resident(process):
+    """Without its code and the files that it reads."""
+    with suppress(OSError, TypeError):
+        status = Path(f"/proc/{process.pid}/status").read_text()
+        return int(re.search(r"RssAnon:\s*(\d+)", status)[1]) << 10
+    return 0
+
+
+@pytest.fixture
+def machines(node, tmp_path):
+    """Starts nodes with an address each, and gives their processes."""
+
+    def start(count, **options):
+        addresses = [free_address().replace(".1:", f".{2 + n}:") for n in range(count)]
+        assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
+        options = {"cluster": "cluster.json", "memory": "2GiB"} | options
+        started = [
+            node(f"node{n}", address, dir=tmp_path / f"node{n}", **options)
+            for n, address in enumerate(addresses)
+        ]
+        await_up("cluster.json", count)
+        return started
+
+    return start
+
+
+@contextmanager
+def watching():
+    """Gives a list that fills with the resident sizes of the workers that run ranks."""
+    sizes, is_over, folder = [], threading.Event(), Path.cwd()
+
+    def watch():
+        while not is_over.is_set():
+            found = list(filter(runs_ranks, workers(folder)))
+            for _ in range(50 if found else 1):
+                sizes.extend(map(resident, found))
+                is_over.wait(0.01)
+
+    thread = threading.Thread(target=watch)
+    thread.start()
+    try:
+        yield sizes
+    finally:
+        is_over.set()
+        thread.join()
+    assert max(sizes)
+
+
+def least_budget(model, inputs, **options):
+    with pytest.raises(eb.Refused) as refusal:
+        eb.plan(model, inputs, memory=1000, **options)
+    return int(MIB * float(re.search(r"needs ([\d.]+)MiB", str(refusal.value))[1])) + 1
+
+
+def laplacian(grid, padded):
+    at = partial(grid.at, padded)
+    return at(x=1) + at(x=-1) + at(y=1) + at(y=-1) - 4 * at()
+
+
+@pytest.mark.parametrize("plain_ranks", [False, True])
+def test_ten_times_the_steps_take_no_more_memory(machines, plain_ranks):
+    def peak(steps):
+        def model(comm, inputs):
+            grid = eb.Grid(comm, (32, 32))
+            k = grid.read(inputs["k"])
+
+            def step(fields, n):
+                pairs = zip(fields, grid.exchange(*fields), strict=True)
+                return [
+                    c + k * laplacian(grid, padded) + 0.01 * (1 - c * fields[i - 1])
+                    for i, (c, padded) in enumerate(pairs)
+                ]
+
+            eb.add_misfit(sum(eb.time_loop(step, [k * (i + 1) for i in range(8)], steps)) ** 2)
+
+        inputs = {"k": np.full((32, 32), 0.1)}
+        traced = eb.trace(model, inputs, ranks=2, plain_ranks=plain_ranks)
+        assert plain_ranks or traced.blocks == "yes"
+        options = {"wrt": "k", "memory": 4 * MIB, "machines": 2, "max_recompute": 4}
+        with watching() as sizes:
+            job = eb.submit(traced, inputs, cluster="cluster.json", **options)
+            eventually(lambda: job.status().reversed_steps > 200, "the reverse pass")
+        job.cancel()
+        return max(sizes)
+
+    machines(2)
+    short, long = peak(3000), peak(30_000)
+    assert long <= 2 * 4 * MIB + allowed()
+    assert long <= short + 6 * MIB
+
+
+def test_a_block_lets_go_of_the_fields_of_an_earlier_loop(machines):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (200, 200))
+        k = mean = grid.read(inputs["k"])
+
+        def step(c, n):
+            for _ in range(3):
+                c = c + k * np.tanh(laplacian(grid, grid.exchange(c)))
+            return c
+
+        for layers in (20, 21, 22):
+            start = mean * np.linspace(1, 0.5, layers)[:, None, None]
+            mean = eb.time_loop(step, start, 20).sum(axis=0) / layers
+        eb.add_misfit(mean**2)
+
+    machines(1)
+    inputs = {"k": 0.05 * np.random.default_rng(0).random((200, 200))}
+    traced, options = eb.trace(model, inputs, ranks=1), {"wrt": "k", "disk": 0}
+    assert traced.blocks == "yes"
+    budget = least_budget(traced, inputs, **options)
+    run = partial(eb.gradient, traced, inputs, cluster="cluster.json", fresh=True, **options)
+    with watching() as sizes:
+        tight = run(memory=budget)
+    assert tight.stats.peak_rank_bytes <= budget
+    assert max(sizes) <= budget + allowed()
+    # With this much it queues its sweeps, which go on using fields that have been freed.
+    queuing = run(memory=2 * budget)
+    assert queuing.stats.peak_rank_bytes <= 2 * budget
+    assert queuing.checksum == tight.checksum
