@@ -19,10 +19,8 @@ FOLDER = ROOT / "tests/known"
 #: The others are slow, mount disks or depend on the load, so only `make test-known` runs them.
 QUICK = {
     "cancelling_a_duplicate_hits_its_other_owner",
-    "download_of_a_calibration_has_other_keys",
     "old_gradients_outlive_their_calibration",
     "tracers_are_read_whole_by_every_block",
-    "upload_of_one_part_is_refused",
 }
 RUNS_ALL = "EBBTIDE_ALL_KNOWN" in os.environ
 

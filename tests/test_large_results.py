@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from blake3 import blake3
+from callers import Caller
 from faults import Cluster
 from harness import (
     EXECUTABLE,
@@ -193,3 +194,26 @@ def test_a_blocks_gradient_is_merged_in_windows_that_end_inside_its_rows(tmp_pat
     assert eb.trace(model, inputs, ranks=2).blocks == "yes"
     gradient = eb.gradient(model, inputs, **options).gradient
     assert (gradient["x"] == slope).all() and (gradient["y"] == 3 * x[1]).all()
+
+
+def test_a_node_draws_it_without_holding_it(job, tmp_path):
+    def still(comm, inputs):
+        level = inputs["x"][0]
+        eb.time_loop(lambda u, n: (eb.record("level", level), u)[1], 0.0, 40)
+        eb.add_misfit(inputs["x"] ** 2)
+
+    def kibibytes(field):
+        return int((node / "status").read_text().split(f"{field}:")[1].split()[0])
+
+    # The fourth layer lies across two parts of the result.
+    x, lab = np.arange(5.0 * 2**20).reshape(5, 1024, 1024), Cluster(tmp_path / "lab", 1)
+    try:
+        (submitted := eb.submit(still, {"x": x}, wrt="x", cluster=lab.folder)).wait(progress=False)
+        node = Path(f"/proc/{lab.leader().process.pid}")
+        (node / "clear_refs").write_text("5")  # This sets its peak back.
+        before, user = kibibytes("VmRSS"), Caller(lab.folder / "cluster.json")
+        (drawn,) = user.ask("GET", f"/v1/jobs/{submitted.id}/maps?layer=3")[1]["maps"]
+        assert kibibytes("VmHWM") - before < 300 << 10
+        assert drawn["cells"] == [*2 * x[3].reshape(256, 4, 256, 4).mean((1, 3)).ravel()]
+    finally:
+        lab.down()

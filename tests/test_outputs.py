@@ -2,6 +2,7 @@
 replaces, and `down` ends only its own machine's nodes. A new cluster's folder is synced."""
 
 import fcntl
+import io
 import re
 import subprocess
 import sys
@@ -9,9 +10,9 @@ import sys
 import numpy as np
 import pytest
 import xarray as xr
+from callers import Caller
 from harness import EXECUTABLE, ask, ebbtide
 from manual import program
-from test_security import request
 
 import ebbtide as eb
 
@@ -275,10 +276,13 @@ def test_a_result_of_flipped_inputs_is_not_fetched_mirrored(folder, store):
         assert np.load("r.npz")["gradient_h"][:, 0].tolist() == column
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node has no coordinates")
 def test_nor_is_it_over_http(cluster):
     h = xr.DataArray([[2.0, 2], [1, 1]], {"lat": [51.0, 50], "lon": [0.0, 1]})
     options = {"wrt": "h", "cluster": cluster, "interpret": True}
     job = eb.submit(lambda comm, x: eb.add_misfit(x["h"] ** 2), {"h": h}, **options)
     job.wait(progress=False)
-    assert request(cluster, "HEAD", f"/v1/jobs/{job.id}/result.npz")[0] != 200
+    user, path = Caller(cluster / "cluster.json"), f"/v1/jobs/{job.id}/result.npz"
+    code, refusal = user.ask("GET", path)
+    assert code == 400 and "model_layout=true" in refusal["message"]
+    file = io.BytesIO(user.ask("GET", f"{path}?model_layout=true")[1])
+    assert np.load(file)["gradient_h"][:, 0].tolist() == [2, 4]

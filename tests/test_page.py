@@ -241,7 +241,7 @@ def test_the_operator_sees_who_holds_the_cluster_and_users_their_own(browser, de
             browser.sees("coastal on <b>bay2.npzqueuedPlace 2", "tbody tr:last-child")
             browser.sees("1 of 1, and 1 drained", "dd")
             browser.click("Users")
-            browser.sees("ada100%112", "tbody tr:first-child")
+            browser.sees("ada50%112", "tbody tr:first-child")
             assert browser.fits_a_phone()
             browser.click("Machines")
             browser.sees(f"{jobs[0]} ada, bob, 1 core", "tbody tr:last-child")

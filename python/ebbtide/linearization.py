@@ -74,7 +74,8 @@ class Linearization(Summarised):
         as the inputs of `wrt` change in this direction."""
         names = [outputs] if isinstance(outputs, str) else None if outputs is None else [*outputs]
         result = self._multiply("jvp", self._direction(direction), names)
-        misfit = {"misfit": result.misfit} if names is None or "misfit" in names else {}
+        tangent = result._outcome.misfit_tangent
+        misfit = {} if tangent is None else {"misfit": tangent}
         return Product(misfit | result.outputs, result)
 
     def vjp(self, weights: Mapping[str, Any]) -> Product:
@@ -157,9 +158,6 @@ def _require_mapping(vector: Any) -> None:
 
 
 def _gradient(result: Result) -> Product:
-    """The misfit's own gradient has other units."""
-    for array in result.gradient.values():
-        array.attrs.clear()
     return Product(result.gradient, result)
 
 

@@ -42,7 +42,8 @@ class Result(Summarised):
             for places in json.loads(unloaded or outcome.unloaded())
         )
         self._inputs = inputs.outline() if isinstance(inputs, Dataset) else inputs
-        self.misfit: float = outcome.misfit
+        #: NaN for a product, whose job does not compute it.
+        self.misfit: float = np.nan if outcome.models_misfit is None else outcome.models_misfit
         #: BLAKE3 of the misfit and the gradients.
         self.checksum: str = outcome.checksum
         #: The number of points at which a derivative was a convention.
@@ -64,7 +65,10 @@ class Result(Summarised):
         """The misfit's derivative for each input of `wrt`, with that input's axes."""
         labels, notes = self._labels(), self._outcome.notes
         arrays = dict(self._outcome.gradient()) | self._gradient_on_disk
-        return {k: as_gradient(k, arrays[k], labels.get(k), notes) for k in sorted(arrays)}
+        found = {k: as_gradient(k, arrays[k], labels.get(k), notes) for k in sorted(arrays)}
+        for product in found.values() if self._outcome.models_misfit is None else ():
+            product.attrs.clear()  # It has neither the gradient's meaning nor its units.
+        return found
 
     @cached_property
     def outputs(self) -> "dict[str, xarray.DataArray]":
@@ -75,7 +79,10 @@ class Result(Summarised):
     def to_dataset(self) -> "xarray.Dataset":
         """`misfit`, each output under its name, and each gradient as `gradient_NAME`, with the
         provenance as attributes."""
-        arrays = {"misfit": self._as_output("misfit", np.array(self.misfit)), **self.outputs}
+        outcome, arrays = self._outcome, {}
+        if outcome.models_misfit is not None or outcome.misfit_tangent is not None:
+            arrays["misfit"] = self._as_output("misfit", np.array(outcome.misfit))
+        arrays |= self.outputs
         arrays |= {f"gradient_{name}": x for name, x in self.gradient.items()}
         return as_dataset(arrays, self.provenance)
 

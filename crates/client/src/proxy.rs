@@ -57,6 +57,8 @@ async fn pass_on(State(proxy): State<Arc<Proxy>>, request: Request) -> Response 
     let asked = request.uri().path_and_query().map_or("", |path| path.as_str());
     let asked = asked.trim_start_matches('/');
     let (secret, path) = asked.split_at(asked.find('/').unwrap_or(asked.len()));
+    let accepted = request.headers().get(header::ACCEPT);
+    let is_for_reading = accepted.is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
     let response = if Hash::of(secret.as_bytes()) != proxy.secret {
         (StatusCode::FORBIDDEN, "Open the link that `ebbtide web` printed last.").into_response()
     } else if request.method() != Method::GET {
@@ -70,6 +72,11 @@ async fn pass_on(State(proxy): State<Arc<Proxy>>, request: Request) -> Response 
                 let kind = answer.headers().get(header::CONTENT_TYPE).cloned();
                 (kind.map(|kind| [(header::CONTENT_TYPE, kind)]), answer.into_body())
                     .into_response()
+            }
+            // The page words a refusal itself, but a browser would show this one as it comes.
+            Err(error) if is_for_reading => {
+                let words = error.to_string();
+                (error.into_response().status(), words).into_response()
             }
             Err(error) => error.into_response(),
         }

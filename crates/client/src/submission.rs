@@ -4,9 +4,9 @@ use crate::memo::Hashed;
 use crate::{Memo, Stream};
 use ebbtide_ir::ClassedProgram;
 use ebbtide_protocol::{
-    Case, Error, InputSpec, Layout, Names, Result, Search, Spec, Streamed, random,
+    Case, Error, InputSpec, Kind, Layout, Names, Result, Search, Spec, Streamed, random,
 };
-use ebbtide_runtime::{Options, Tensor};
+use ebbtide_runtime::{Goal, Options, Tensor};
 use ebbtide_store::Hash;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -130,6 +130,7 @@ impl<'a> Submission<'a> {
             planned_bytes: 0,
             search: None,
             asked_by: None,
+            kind: Some(Kind::of_program(&program.notes, options.goal != Goal::Forward)),
         };
         spec.check()?;
         let contents = contents.into_iter().chain([Content {

@@ -674,7 +674,7 @@ impl Controller {
         let status = self.status(ledger, user, job)?;
         match status.stage {
             // A result that was lost may have come back, which reading it will show.
-            Stage::Saved | Stage::Failed(Error::Lost(_)) if status.misfit.is_some() => {
+            Stage::Saved | Stage::Failed(Error::Lost(_)) if status.was_saved => {
                 Ok(ledger.result_of(job))
             }
             Stage::Failed(error) if !error.is_transient() => Err(error),

@@ -3,10 +3,10 @@
 
 use super::Controller;
 use super::clock::Time;
-use super::ledger::{Claim, Job, Ledger, Owners, Stamp, State};
+use super::ledger::{Claim, Course, Job, Ledger, Owners, Stamp, State};
 use super::status::{former_claim, known, left_to_others};
 use super::telemetry::{longest_wait_s, queued, seconds};
-use ebbtide_protocol::{Access, Error, Iterate, JobId, Result, Status};
+use ebbtide_protocol::{Access, Error, Iterate, JobId, Kind, Result, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -33,6 +33,9 @@ pub struct Filter {
     /// The start of an id, or part of the name of a user, a series, a model or inputs.
     find: String,
     skip: usize,
+    /// The whole names of a series and of its user.
+    name: Option<String>,
+    owner: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,8 +50,8 @@ enum Category {
     Running,
     Queued,
     Saved,
-    /// Or cancelled.
     Failed,
+    Cancelled,
 }
 
 /// What a list needs to know of a job, whether or not it is saved.
@@ -63,8 +66,7 @@ struct Entry<'a> {
     ended: Option<Stamp>,
     misfit: Option<f64>,
     failure: Option<&'a Error>,
-    /// Whether it is a calibration in the cluster, and not one of its gradients.
-    is_search: bool,
+    kind: Option<Kind>,
 }
 
 /// The ledger, as one user may see it.
@@ -97,7 +99,7 @@ impl Controller {
     fn history(&self, ledger: &Ledger, user: &str, id: JobId) -> Result<Value> {
         let status = self.status(ledger, user, id)?;
         let (mut attempts, reverses) = match (ledger.saved.get(&id), ledger.jobs.get(&id)) {
-            (Some(receipt), _) if status.misfit.is_some() => {
+            (Some(receipt), _) if status.was_saved => {
                 let attempts = receipt.attempts.clone();
                 let spent = attempts.last().and_then(|last| last.spent);
                 (attempts, spent.is_some_and(|spent| spent.reverse_s > 0.0))
@@ -110,7 +112,7 @@ impl Controller {
                 if let Some(last) = attempts.last_mut() {
                     last.spent = epoch_status.map(|epoch_status| epoch_status.spent).or(last.spent);
                 }
-                (attempts, job.spec.options.goal != ebbtide_runtime::Goal::Forward)
+                (attempts, job.spec.reverses())
             }
             _ => (Vec::new(), false),
         };
@@ -119,8 +121,7 @@ impl Controller {
         for attempt in &mut attempts {
             (attempt.began, attempt.ended) = (date(attempt.began), attempt.ended.map(date));
         }
-        let searches =
-            status.search.is_some() || ledger.saved.get(&id).is_some_and(|it| it.is_of_search());
+        let searches = status.kind == Some(Kind::Calibration);
         Ok(
             json!({ "status": status, "reverses": reverses, "searches": searches, "attempts": attempts }),
         )
@@ -131,19 +132,19 @@ impl<'a> Entry<'a> {
     /// As it stands in a series, which may have asked for it long after it was saved.
     /// A calibration itself stands there only until it is saved, and stands last if it has stopped.
     fn within(self, series: &str, claim: &'a Claim) -> Option<Self> {
-        let entry = self.under(Some(claim));
+        let (entry, is_search) = (self.under(Some(claim)), self.kind == Some(Kind::Calibration));
         let submitted = claim.entry_into(series).unwrap_or(entry.submitted);
-        let submitted = entry.ended.filter(|_| self.is_search).unwrap_or(submitted);
+        let submitted = entry.ended.filter(|_| is_search).unwrap_or(submitted);
         let entry =
             Self { submitted, ended: entry.ended.map(|ended| ended.max(submitted)), ..entry };
-        (!self.is_search || self.category != Category::Saved).then_some(entry)
+        (!is_search || self.category != Category::Saved).then_some(entry)
     }
 
     /// As it stands for the owner of this claim.
     fn under(self, claim: Option<&'a Claim>) -> Self {
         let Some(claim) = claim.filter(|claim| claim.is_withdrawn) else { return self };
         Self {
-            category: Category::Failed,
+            category: if claim.failure.is_some() { Category::Failed } else { Category::Cancelled },
             submitted: claim.asked(),
             ended: claim.withdrawal(),
             misfit: None,
@@ -153,7 +154,7 @@ impl<'a> Entry<'a> {
     }
 
     fn is_cancelled(&self) -> bool {
-        self.category == Category::Failed && self.failure.is_none()
+        self.category == Category::Cancelled
     }
 }
 
@@ -217,10 +218,16 @@ impl<'a> Viewer<'a> {
                     mentions(owner, claim.all_series().chain(names), &find)
                 })
         };
-        let lots = [Category::Running, Category::Queued, Category::Saved, Category::Failed];
+        let lots = [
+            Category::Running,
+            Category::Queued,
+            Category::Saved,
+            Category::Failed,
+            Category::Cancelled,
+        ];
         let mut counts = BTreeMap::from(lots.map(|category| (category, 0)));
         let mut found = Vec::new();
-        for entry in self.entries().filter(is_found) {
+        for entry in self.own_entries().filter(is_found) {
             *counts.entry(entry.category).or_default() += 1;
             if filter.state.is_none_or(|category| category == entry.category) {
                 let order = entry.ended.map_or(entry.submitted, |ended| Stamp::MAX - ended);
@@ -247,11 +254,22 @@ impl<'a> Viewer<'a> {
             }
         }
         all.retain(|(owner, name), jobs| !jobs.is_empty() && mentions(owner, [*name], &find));
+        let is_meant = |given: &Option<String>, own| given.as_ref().is_none_or(|it| it == own);
+        all.retain(|&(owner, name), _| {
+            is_meant(&filter.owner, owner) && is_meant(&filter.name, name)
+        });
         let latest = |jobs: &[Entry]| jobs.iter().map(|job| job.submitted).max().unwrap_or(0);
         let mut all = Vec::from_iter(all);
         all.sort_by_cached_key(|(_, jobs)| Stamp::MAX - latest(jobs));
         let page = all.iter().skip(filter.skip).take(PAGE).map(|((owner, name), jobs)| {
-            let saved = || jobs.iter().filter(|job| job.misfit.is_some());
+            let mut saved = Vec::from_iter(jobs.iter().filter(|job| job.category == Category::Saved));
+            saved.sort_by_key(|job| job.submitted);
+            // A search's jobs may be trials, or each one of several events, or another search's.
+            let misfits = match self.iterates(owner, name) {
+                [] => Vec::from_iter(saved.iter().filter_map(|job| job.misfit)),
+                iterates => Vec::from_iter(iterates.iter().map(|it| it.misfit)),
+            };
+            let gradients = saved.iter().filter(|job| job.kind == Some(Kind::Gradient)).count() as u64;
             let last = jobs.iter().max_by_key(|job| job.submitted);
             let conclusion = self.ledger.conclusion(owner, name, latest(jobs));
             json!({
@@ -259,24 +277,30 @@ impl<'a> Viewer<'a> {
                 "name": name,
                 "start": self.iterates(owner, name).first(),
                 "reached": self.iterates(owner, name).last(),
-                "saved": saved().count(),
+                "saved": saved.len(),
+                "gradients": self.course(owner, name).and_then(Course::gradients).unwrap_or(gradients),
+                "jobs_s": time_in(&saved),
                 "unfinished": jobs.iter().filter(|job| job.ended.is_none()).count(),
                 "failure": last.and_then(|job| job.failure).map(Error::to_string),
                 "cancelled": last.is_some_and(Entry::is_cancelled),
                 "finished": conclusion.is_some_and(|end| end.refusal.is_none()),
                 "refusal": conclusion.and_then(|end| end.refusal.as_ref()),
-                "first_misfit": saved().min_by_key(|job| job.submitted).and_then(|job| job.misfit),
-                "least_misfit": saved().filter_map(|job| job.misfit).reduce(f64::min),
+                "first_misfit": misfits.first(),
+                "least_misfit": misfits.iter().copied().reduce(f64::min),
                 "latest": self.ledger.calendar.seconds(latest(jobs)),
             })
         });
         json!({ "matching": all.len(), "series": Vec::from_iter(page) })
     }
 
+    fn course(&self, owner: &str, name: &str) -> Option<&'a Course> {
+        self.ledger
+            .course(owner, name)
+            .filter(|_| self.ledger.allows(owner, self.user, Access::Read))
+    }
+
     fn iterates(&self, owner: &str, name: &str) -> &'a [Iterate] {
-        let course = self.ledger.course(owner, name);
-        let course = course.filter(|_| self.ledger.allows(owner, self.user, Access::Read));
-        course.map_or(&[], |course| &course.iterates)
+        self.course(owner, name).map_or(&[], |course| &course.iterates)
     }
 
     fn curve(&self, Series { owner, name }: &Series) -> Value {
@@ -296,6 +320,7 @@ impl<'a> Viewer<'a> {
                 "job": job.id,
                 "submitted": submitted,
                 "ended": ended,
+                "kind": job.kind,
                 "misfit": job.misfit,
                 "failure": job.failure.map(Error::to_string),
                 "cancelled": job.is_cancelled(),
@@ -305,17 +330,35 @@ impl<'a> Viewer<'a> {
         }))
     }
 
-    fn entries(&self) -> impl Iterator<Item = Entry<'a>> {
+    /// As they stand for the viewer, for whom a job may have ended while it went on for others.
+    fn own_entries(&self) -> impl Iterator<Item = Entry<'a>> {
         let Self { ledger, user } = *self;
+        let has_left =
+            move |id| ledger.results.left.get(&id).is_some_and(|it| it.former.contains_key(user));
+        let own = self.present().filter(move |entry| !has_left(entry.id)).map(move |entry| {
+            entry.under(match entry.category {
+                Category::Saved => former_claim(ledger, user, &ledger.saved[&entry.id]),
+                _ => left_to_others(ledger, user, &ledger.jobs[&entry.id]),
+            })
+        });
+        own.chain(self.removed())
+    }
+
+    /// For series, each of which stands as it does for its owner.
+    fn entries(&self) -> impl Iterator<Item = Entry<'a>> {
+        self.present().chain(self.removed())
+    }
+
+    fn present(&self) -> impl Iterator<Item = Entry<'a>> {
+        let ledger = self.ledger;
         let unsaved = ledger.jobs.iter().map(move |(&id, job @ Job { owners, .. })| {
             let (category, failure) = match &job.state {
                 State::Running(_) => (Category::Running, None),
                 State::Queued => (Category::Queued, None),
-                State::Failed(error) => {
-                    (Category::Failed, Some(error).filter(|&e| *e != Error::CANCELLED))
-                }
+                State::Failed(error) if *error == Error::CANCELLED => (Category::Cancelled, None),
+                State::Failed(error) => (Category::Failed, Some(error)),
             };
-            let ended = (category == Category::Failed).then_some(job.changed);
+            let ended = (!job.is_live()).then_some(job.changed);
             let (submitted, former, misfit) = (job.submitted, None, None);
             Entry {
                 id,
@@ -326,50 +369,47 @@ impl<'a> Viewer<'a> {
                 ended,
                 misfit,
                 failure,
-                is_search: job.is_search(),
+                kind: Some(job.spec.kind()),
             }
-            .under(left_to_others(ledger, user, job))
         });
-        let saved = ledger.saved.iter().map(move |(&id, receipt)| {
-            Entry {
-                id,
-                category: Category::Saved,
-                owners: &receipt.owners,
-                former: Some(&receipt.former),
-                submitted: receipt.submitted,
-                ended: Some(receipt.ended),
-                misfit: Some(receipt.misfit),
-                failure: None,
-                is_search: receipt.is_of_search(),
-            }
-            .under(former_claim(ledger, user, receipt))
+        let saved = ledger.saved.iter().map(move |(&id, receipt)| Entry {
+            id,
+            category: Category::Saved,
+            owners: &receipt.owners,
+            former: Some(&receipt.former),
+            submitted: receipt.submitted,
+            ended: Some(receipt.ended),
+            misfit: receipt.kind().misfit(receipt.misfit),
+            failure: None,
+            kind: Some(receipt.kind()),
         });
-        let own_end = move |id: &JobId| ledger.results.left.get(id)?.former.get(user);
-        let left = ledger.results.left.iter().filter_map(move |(&id, left)| {
-            let (category, owners, submitted, is_search) =
-                (Category::Failed, &left.former, 0, false);
+        unsaved.chain(saved).filter(|entry| self.claims(entry).next().is_some())
+    }
+
+    /// Those that had ended for the viewer, and whose results the others have removed since.
+    fn removed(&self) -> impl Iterator<Item = Entry<'a>> {
+        self.ledger.results.left.iter().filter_map(move |(&id, left)| {
+            let (category, owners, submitted, kind) = (Category::Failed, &left.former, 0, None);
             let (former, ended, misfit, failure) = (None, None, None, None);
-            let entry = Entry {
-                id,
-                category,
-                owners,
-                former,
-                submitted,
-                ended,
-                misfit,
-                failure,
-                is_search,
-            };
-            Some(entry.under(Some(own_end(&id)?)))
-        });
-        let others = unsaved.chain(saved).filter(move |entry| own_end(&entry.id).is_none());
-        others.chain(left).filter(|entry| self.claims(entry).next().is_some())
+            let entry =
+                Entry { id, category, owners, former, submitted, ended, misfit, failure, kind };
+            Some(entry.under(Some(left.former.get(self.user)?)))
+        })
     }
 
     fn claims(&self, entry: &Entry<'a>) -> impl Iterator<Item = (&'a String, &'a Claim)> {
         let all = [entry.owners].into_iter().chain(entry.former);
         all.flat_map(|owners| known(self.ledger, self.user, owners))
     }
+}
+
+/// The seconds for which any of these jobs was unfinished. They are in the order of their submission.
+fn time_in(jobs: &[&Entry]) -> f64 {
+    let add = |(total, reached): (Stamp, Stamp), job: &&Entry| {
+        let ended = job.ended.unwrap_or(job.submitted).max(reached);
+        (total + ended - job.submitted.max(reached), ended)
+    };
+    seconds(0, jobs.iter().fold((0, 0), add).0)
 }
 
 fn mentions<'a>(

@@ -33,6 +33,7 @@ pub use admission::{Predecessor, Prospect};
 pub use backup::Catalogue;
 pub use claim::{Claim, Owners};
 pub use command::{Applied, Command, Edition, Report};
+pub use courses::Course;
 pub use epochs::{Epoch, Seat};
 pub use fates::{DURABLE_COPIES, RESULT_SERIAL};
 pub use history::{Era, Moment};

@@ -37,7 +37,7 @@ impl Controller {
     fn of_saved(&self, ledger: &Ledger, user: &str, id: JobId, receipt: &Receipt) -> Status {
         let soft_state = self.soft_state.lock().unwrap();
         let loss = soft_state.losses.of(id, receipt.result);
-        let times = times_of(ledger, receipt);
+        let (times, last) = (times_of(ledger, receipt), receipt.attempts.last());
         Status {
             note: loss.as_ref().map(Error::to_string).or_else(|| soft_state.losses.lone_zone(id)),
             stage: loss.filter(|e| !e.is_transient()).map_or(Stage::Saved, Stage::Failed),
@@ -47,11 +47,13 @@ impl Controller {
                 ..Progress::default()
             },
             steps: receipt.steps,
-            machines: receipt.machines,
+            machines: last.map_or(0, |it| it.machines),
             recoveries: receipt.recoveries,
-            resumed_from: receipt.resumed_from,
+            resumed_from: last.and_then(|it| it.resumed_from),
             cores: receipt.cores,
-            misfit: Some(receipt.misfit),
+            kind: Some(receipt.kind()),
+            was_saved: true,
+            misfit: receipt.kind().misfit(receipt.misfit),
             reused: receipt.is_reused_by(user),
             ..bare(ledger, user, id, &receipt.owners, receipt.ranks, times)
         }
@@ -98,6 +100,7 @@ impl Controller {
             search: job
                 .is_search()
                 .then(|| Searching { job: ledger.awaited_by(job).map(|it| it.0), ..job.search }),
+            kind: Some(job.spec.kind()),
             express: job.epoch().is_some_and(Epoch::is_express),
             ..bare(ledger, user, id, &owners, job.spec.ranks, times)
         }
@@ -190,6 +193,8 @@ fn bare(
         times,
         ranks,
         cores: 0,
+        kind: None,
+        was_saved: false,
         misfit: None,
         reused: false,
         search: None,

@@ -37,6 +37,7 @@ fn spec(ranks: u32) -> Spec {
         planned_bytes: 0,
         search: None,
         asked_by: None,
+        kind: Some(ebbtide_protocol::Kind::Forward),
     }
 }
 

@@ -126,15 +126,12 @@ impl Client {
         Ok(self.0.change(change)?)
     }
 
-    /// Tells the cluster, for its page, of the points that a calibration has come to.
+    /// Tells the cluster, for its page, of the points that a calibration has come to. If they are
+    /// `fresh`, they take the place of what the series has, from the first of them on.
     pub fn note_iterates(&self, series: &str, all: &[crate::Iterate], fresh: bool) -> Result<()> {
-        all.chunks(ebbtide_protocol::limits::ITERATES as usize).try_for_each(|some| {
-            self.change(&crate::Change::Reach {
-                series: series.into(),
-                iterates: some.into(),
-                fresh,
-            })
-        })
+        let mut iterates = all.to_vec();
+        crate::Iterate::thin(&mut iterates);
+        self.change(&crate::Change::Reach { series: series.into(), iterates, fresh })
     }
 
     /// Voids all the files that the user has been granted so far.

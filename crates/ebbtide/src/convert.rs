@@ -22,7 +22,11 @@ pub enum Conversion {
         options: Box<Options>,
     },
     /// Writes the stored result on standard input as an `.npz`.
-    Result { into: PathBuf },
+    Result {
+        into: PathBuf,
+        #[arg(long)]
+        model_layout: bool,
+    },
 }
 
 impl Conversion {
@@ -30,7 +34,7 @@ impl Conversion {
         use ebbtide_protocol::Error::{Refused, Rejected, Unavailable};
         let done = match self {
             Self::Job { program, inputs, options } => job(program, inputs, options),
-            Self::Result { into } => result(into),
+            Self::Result { into, model_layout } => result(into, *model_layout),
         };
         let Err(error) = done else { return Ok(()) };
         let error = match error {
@@ -65,10 +69,18 @@ fn is_the_disks(error: &io::Error) -> bool {
     error.raw_os_error().is_some() && error.kind() != io::ErrorKind::InvalidInput
 }
 
-fn result(into: &Path) -> Result<()> {
+fn result(into: &Path, model_layout: bool) -> Result<()> {
     let mut bytes = Vec::new();
     io::stdin().read_to_end(&mut bytes).map_err(Error::io("read", "the result".as_ref()))?;
     let outcome = Outcome::new(stored::decode(&bytes)?, Instant::now());
+    if outcome.origin.is_rearranged() && !model_layout {
+        return Err(Error::Input(
+            "the model saw this job's inputs flipped or transposed, and only they can turn its \
+             result back: use `ebbtide result --inputs`, or add `?model_layout=true` to take it as \
+             it is"
+                .into(),
+        ));
+    }
     let written = File::create(into).and_then(|file| outcome.write_npz(file, None));
     written.map_err(Error::io("write", "the .npz".as_ref()))?;
     answer(Ok(()), [])

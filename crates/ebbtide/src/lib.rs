@@ -36,6 +36,7 @@ mod printable;
 mod problem;
 pub mod profile;
 mod progress;
+mod saved_calibration;
 mod side_by_side;
 
 pub use client::{Client, Watch, plan};
@@ -45,8 +46,8 @@ pub use ebbtide_ir as ir;
 pub use ebbtide_ir::ClassedProgram as Program;
 pub use ebbtide_model::{Error as TraceError, *};
 pub use ebbtide_protocol::{
-    Access, Allowance, Backlog, Capacity, Change, Drain, Iterate, JobId, Machine, OnDisk, Origin,
-    Precision, Terms, Times, Unloaded, Usage, Users, Vectors,
+    Access, Allowance, Backlog, Capacity, Change, Drain, Iterate, JobId, Kind, Machine, OnDisk,
+    Origin, Precision, Terms, Times, Unloaded, Usage, Users, Vectors,
 };
 pub use ebbtide_runtime::{Plan, Source, Tensor};
 pub use error::{Error, Result};

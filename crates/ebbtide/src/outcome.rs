@@ -1,7 +1,7 @@
 //! What a job gives back.
 
 use crate::files::{Output, Values, Variable, name_axes, npz, write_whole};
-use crate::{Error, JobId, OnDisk, Result, Tensor, Tensors};
+use crate::{Error, JobId, Kind, OnDisk, Result, Tensor, Tensors, saved_calibration};
 use ebbtide_ir::{RankCheck, Standing};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::Format;
@@ -23,6 +23,7 @@ static RESULT: Format =
 pub struct Outcome {
     pub job: JobId,
     pub origin: Origin,
+    /// What the job's program added up. For a product, that is not [`Self::models_misfit`].
     pub misfit: f64,
     /// Empty after a plain forward run.
     pub gradient: Tensors,
@@ -95,6 +96,25 @@ impl Outcome {
         }
     }
 
+    pub fn kind(&self) -> Kind {
+        self.origin.kind(self.has_gradient())
+    }
+
+    fn has_gradient(&self) -> bool {
+        !self.gradient.is_empty() || !self.unloaded.gradient.is_empty()
+    }
+
+    /// A product has none.
+    pub fn models_misfit(&self) -> Option<f64> {
+        self.kind().misfit(self.misfit)
+    }
+
+    /// Of a `jvp` that was asked for it.
+    pub fn misfit_tangent(&self) -> Option<f64> {
+        let is_left_out = self.origin.notes.contains_key(ebbtide_products::WITHOUT_MISFIT);
+        (self.kind() == Kind::Jvp && !is_left_out).then_some(self.misfit)
+    }
+
     /// With all its arrays in memory.
     pub fn loaded(mut self) -> Result<Self> {
         load(std::mem::take(&mut self.unloaded.outputs), &mut self.outputs)?;
@@ -137,7 +157,7 @@ impl Outcome {
     pub fn to_json(&self) -> serde_json::Value {
         let stats = &self.stats;
         serde_json::json!({
-            "misfit": self.misfit,
+            "misfit": self.models_misfit(),
             "checksum": self.checksum,
             "forward_s": stats.forward_s,
             "reverse_s": stats.reverse_s,
@@ -147,6 +167,7 @@ impl Outcome {
             "machines": stats.machines,
             "recoveries": stats.recoveries,
             "job": self.job,
+            "kind": self.kind(),
             "steps": stats.steps,
             "offline_steps": stats.offline_steps,
             "waiting": stats.waiting,
@@ -171,6 +192,9 @@ impl Outcome {
             "job": self.job,
             "checksum": self.checksum,
         });
+        if self.models_misfit().is_none() {
+            provenance["product"] = self.kind().to_string().into();
+        }
         if let Some(path) = inputs {
             let whole = std::path::absolute(path).unwrap_or_else(|_| path.into());
             provenance["inputs"] = whole.to_string_lossy().into();
@@ -189,7 +213,7 @@ impl Outcome {
         RESULT.read(from)
     }
 
-    /// Saves `misfit`, each output under its name, and each gradient as `gradient_NAME`. `provenance`
+    /// Saves any `misfit`, each output under its name, and each gradient as `gradient_NAME`. `provenance`
     /// holds [`Self::provenance`] as JSON, with the arrays' `units` and `axes`. It replaces only
     /// an empty file or an earlier result.
     pub fn save_npz(&self, path: &Path, inputs: Option<&Path>) -> Result<()> {
@@ -207,10 +231,15 @@ impl Outcome {
         let gradient = values(&self.gradient, &self.unloaded.gradient)
             .into_iter()
             .map(|(name, array)| (format!("gradient_{name}"), array));
-        [("misfit".to_owned(), misfit)].into_iter().chain(outputs).chain(gradient)
+        let is_wanted = self.models_misfit().or(self.misfit_tangent()).is_some();
+        is_wanted.then(|| ("misfit".to_owned(), misfit)).into_iter().chain(outputs).chain(gradient)
     }
 
     pub fn write_npz(&self, file: impl Write + Seek, inputs: Option<&Path>) -> io::Result<()> {
+        if self.kind() == Kind::Calibration {
+            let whole = self.clone().loaded().map_err(io::Error::other)?;
+            return saved_calibration::write_npz(&whole, file, inputs);
+        }
         let (names, arrays): (Vec<String>, Vec<_>) = self.arrays().unzip();
         let variables = names.iter().zip(arrays).map(|(name, (shape, values))| {
             let note = |what| self.origin.notes.get(&*format!("{what} of {name}"));
@@ -258,16 +287,24 @@ impl fmt::Display for Outcome {
                 writeln!(f, "unproved at {}", crate::printable_line(line))?;
             }
         }
-        writeln!(f, "misfit      {:?}", self.misfit)?;
+        self.models_misfit().iter().try_for_each(|it| writeln!(f, "misfit      {it:?}"))?;
+        self.misfit_tangent()
+            .iter()
+            .try_for_each(|it| writeln!(f, "tangent     of the misfit {it:?}"))?;
+        let [of_gradient, of_output] = match self.kind() {
+            Kind::Jvp => ["product", "tangent"],
+            Kind::Vjp | Kind::GaussNewton | Kind::Hvp => ["product", "output"],
+            _ => ["gradient", "output"],
+        };
         for (name, gradient) in &self.gradient {
             let norm = crate::check::norm(gradient.elements.iter().copied());
-            writeln!(f, "gradient    {name} {:?}, norm {norm:.6e}", gradient.shape)?;
+            writeln!(f, "{of_gradient:12}{name} {:?}, norm {norm:.6e}", gradient.shape)?;
         }
         for (name, output) in &self.outputs {
-            writeln!(f, "output      {name} {:?}", output.shape)?;
+            writeln!(f, "{of_output:12}{name} {:?}", output.shape)?;
         }
         for (kind, left) in
-            [("gradient", &self.unloaded.gradient), ("output", &self.unloaded.outputs)]
+            [(of_gradient, &self.unloaded.gradient), (of_output, &self.unloaded.outputs)]
         {
             left.iter().try_for_each(|(name, it)| writeln!(f, "{kind:12}{name} {:?}", it.shape))?;
         }
@@ -280,7 +317,7 @@ impl fmt::Display for Outcome {
         }
         writeln!(f, "checksum    {}", self.checksum)?;
         writeln!(f, "forward     {:.3} s, {} steps", stats.forward_s, stats.steps)?;
-        if !self.gradient.is_empty() || !self.unloaded.gradient.is_empty() {
+        if self.has_gradient() {
             let repeated = stats.recomputed_steps;
             writeln!(f, "reverse     {:.3} s, {repeated} steps repeated", stats.reverse_s)?;
         }

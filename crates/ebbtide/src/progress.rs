@@ -1,7 +1,7 @@
 //! How far a job has come, and how long the rest will take.
 
 use crate::JobId;
-use ebbtide_protocol::{Names, Searching, Stage, Status, Times};
+use ebbtide_protocol::{Kind, Names, Searching, Stage, Status, Times};
 use serde::Serialize;
 use std::fmt;
 use std::time::Instant;
@@ -41,7 +41,9 @@ pub struct Progress {
     pub ranks: u32,
     /// Those that it holds, or held when it was saved.
     pub cores: usize,
-    /// Known once it is saved.
+    /// Unknown for a job that has ended for this user, and gone on for others.
+    pub kind: Option<Kind>,
+    /// Known once it is saved. A product has none.
     pub misfit: Option<f64>,
     /// Of a calibration, until it is saved.
     pub search: Option<Searching>,
@@ -89,6 +91,7 @@ impl From<&Status> for Progress {
             times: status.times,
             ranks: status.ranks,
             cores: status.cores,
+            kind: status.kind,
             misfit: status.misfit,
             search: status.search,
         }

@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { chart } from "./chart.js";
 import { h, show } from "./dom.js";
-import { count, duration, moment, real } from "./format.js";
+import { count, counted, duration, moment, real } from "./format.js";
 import { Maps } from "./maps.js";
 import { Listing, card, figures, jobLink, seriesLink, table, tag } from "./parts.js";
 
@@ -30,9 +30,9 @@ export function calibrations(refresh) {
         ["Name", ".prose", ({ owner, name }) => seriesLink(owner, name)],
         ["User", ".text", ({ owner }) => owner],
         ["State", "", (series) => h("span", { title: series.refusal ?? series.failure }, state(series.unfinished > 0, series))],
-        ["Gradients", ".number", ({ reached, saved }) => count(reached?.gradients ?? saved)],
-        ["First misfit", ".number.wide", ({ start, first_misfit }) => misfit(start?.misfit ?? first_misfit)],
-        ["Least misfit", ".number", ({ reached, least_misfit }) => misfit(reached?.misfit ?? least_misfit)],
+        ["Gradients", ".number", ({ gradients }) => count(gradients)],
+        ["First misfit", ".number.wide", ({ first_misfit }) => misfit(first_misfit)],
+        ["Least misfit", ".number", ({ least_misfit }) => misfit(least_misfit)],
         ["Last submitted", ".number.wide", ({ latest }) => moment(latest)],
       );
       list.show(matching, rows, "There are no calibrations yet. `ebbtide calibrate` starts one.");
@@ -44,17 +44,19 @@ export function calibration({ owner, name }) {
   const [body, maps] = [h("div.stack"), new Maps()];
   return {
     nodes: [body, maps.node],
-    load: () => Promise.all(["jobs", "iterates"].map((what) => get(`series/${what}`, { owner, name }))),
-    draw([jobs, iterates]) {
+    load: () => Promise.all(["series/jobs", "series/iterates", "series"].map((path) => get(path, { owner, name }))),
+    draw([jobs, iterates, { series: [whole] }]) {
       if (!jobs.length && !iterates.length) {
         maps.of(null);
         return show(body, h("p.card", `There is no calibration "${name}" of ${owner}'s here.`));
       }
       const reached = iterates.at(-1);
       const saved = jobs.filter((job) => job.misfit != null);
-      const least = saved.reduce((a, b) => (b.misfit < a.misfit ? b : a), saved[0]);
-      const best = reached ? saved.findLast((job) => job.misfit === reached.misfit) : least;
-      const [first, end] = [iterates[0] ?? saved[0], reached ?? least];
+      const points = reached ? iterates : saved;
+      const [first, least] = [points[0], points.reduce((a, b) => (b.misfit < a.misfit ? b : a), points[0])];
+      const there = saved.filter((job) => job.misfit === least.misfit);
+      const gradient = there.findLast((job) => job.kind === "gradient");
+      const best = gradient ?? there.at(-1);
       const current = jobs.findLast((job) => job.ended == null);
       const [last, failed] = [jobs.at(-1), jobs.filter((job) => job.failure)];
       const refusal = !current && last?.refusal && h("p.failure", "Its next job was refused: ", last.refusal);
@@ -62,11 +64,11 @@ export function calibration({ owner, name }) {
       const facts = figures(
         ["User", owner],
         reached && ["Iterations", count(reached.iteration)],
-        ["Gradients", count(reached?.gradients ?? saved.length)],
+        ["Gradients", count((whole ?? reached)?.gradients ?? 0)],
         failed.length > 0 && ["Failed jobs", count(failed.length), jobLink(failed.at(-1).job)],
         first && ["First misfit", misfit(first.misfit)],
-        end && ["Least misfit", misfit(end.misfit), best && jobLink(best.job)],
-        least && ["Took", duration(Math.max(...saved.map((job) => job.ended)) - saved[0].submitted)],
+        least && ["Least misfit", misfit(least.misfit), best && jobLink(best.job)],
+        whole?.saved > 0 && ["Took", duration(whole.jobs_s), `in ${counted(whole.saved, "saved job")}`],
         current && ["Under way", jobLink(current.job)],
       );
       // A card's padding and borders take the rest.
@@ -74,7 +76,7 @@ export function calibration({ owner, name }) {
       const title = h("div.row.title", h("h1", name), state(current, last));
       const fall = reached ? card("Misfit", descent(iterates, width)) : least && card("Misfit", curve(saved, width), h("p.faint", REMARK));
       show(body, title, h("section.card", facts, refusal || failure), fall);
-      maps.of(best?.job, "The gradient at the least misfit");
+      maps.of(gradient?.job, "The gradient at the least misfit");
     },
   };
 }
@@ -89,8 +91,8 @@ function curve(saved, width) {
   let least = Infinity;
   const points = saved.map(({ job, misfit }, i) => {
     least = Math.min(least, misfit);
-    return { x: i + 1, y: misfit, worse: misfit > least, href: `#/jobs/${job}`, title: `Gradient ${i + 1}: ${real(misfit, 7)}` };
+    return { x: i + 1, y: misfit, worse: misfit > least, href: `#/jobs/${job}`, title: `Run ${i + 1}: ${real(misfit, 7)}` };
   });
   const line = points.filter((point) => !point.worse);
-  return chart({ width, height: 280, line, points, across: "gradient", mayBeLogarithmic: true });
+  return chart({ width, height: 280, line, points, across: "run", mayBeLogarithmic: true });
 }

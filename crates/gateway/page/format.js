@@ -20,7 +20,7 @@ export function duration(seconds) {
 
 export function size(bytes) {
   const power = Math.min(5, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
-  return `${real(bytes / 1024 ** power, 4).replace(/(\.\d)\d+/, "$1")} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+  return `${Number((bytes / 1024 ** power).toFixed(1))} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
 }
 
 export function moment(seconds) {

@@ -1,4 +1,4 @@
-// One job: its sweeps, its recoveries, where its time goes, and its gradient.
+// One job: its sweeps, its recoveries, where its time goes, and its result.
 
 import { get } from "./api.js";
 import { h, show } from "./dom.js";
@@ -19,37 +19,51 @@ const MEANINGS = {
   other: "Attempts that are no longer listed",
 };
 
-export function job(id) {
-  const [body, maps] = [h("div.stack"), new Maps()];
+/** For each kind of job, what its maps show, and why there may be none. */
+const RESULTS = {
+  gradient: ["Gradient"],
+  forward: ["Gradient", "A forward run has none."],
+  calibration: ["Calibrated inputs", "They are in the download."],
+  jvp: ["Tangents", "They are in the download."],
+  vjp: ["Vector-Jacobian product"],
+  "gauss-newton": ["Gauss-Newton product"],
+  hvp: ["Hessian product"],
+  auxiliary: ["Result of a changed model", "It served a product, or the report of a failure."],
+};
+
+export function job(id, refresh) {
+  const [body, maps] = [h("div.stack"), new Maps(refresh)];
   return {
     nodes: [body, maps.node],
     load: () => get(`jobs/${encodeURIComponent(id)}/history`),
     draw(history, { now }) {
       const { status } = history;
       const saved = status.stage === "Saved";
-      show(body, title(status), facts(history, now), sweeps(history), time(history, now), attempts(history, now));
-      maps.of(saved && !history.searches ? status.job : null);
+      show(body, title(status, maps), facts(history, now), sweeps(history), time(history, now), attempts(history, now));
+      maps.of(saved ? status.job : null, ...(RESULTS[status.kind] ?? []));
     },
   };
 }
 
-function title(status) {
+function title(status, { rearranged }) {
   const { job, series, series_owner, stage } = status;
+  const [query, layout] = rearranged ? ["?model_layout=true", " in the model's layout"] : ["", ""];
   return h(
     "div.row.title",
     h("h1", "Job ", job),
     tag(stageOf(status)),
     series && h("p", "in ", seriesLink(series_owner, series)),
-    stage === "Saved" && h("a.last", { href: `v1/jobs/${job}/result.npz`, download: `${job}.npz` }, "Download .npz"),
+    stage === "Saved" && h("a.last", { href: `v1/jobs/${job}/result.npz${query}`, download: `${job}.npz` }, `Download .npz${layout}`),
   );
 }
 
 function facts({ status }, now) {
-  const { owners, names, place, express, ranks, cores, machines, times, misfit, recoveries, note } = status;
+  const { owners, names, place, express, ranks, cores, machines, times, misfit, search, recoveries, note } = status;
   return h(
     "section.card",
     figures(
       misfit != null && ["Misfit", real(misfit, 7)],
+      search?.reached && ["Iteration", count(search.reached.iteration), `with a misfit of ${real(search.reached.misfit, 7)}`],
       [owners.length > 1 ? "Users" : "User", owners.join(", ")],
       names.model && ["Model", names.model],
       names.inputs && ["Inputs", names.inputs],

@@ -5,7 +5,7 @@ import { h, show } from "./dom.js";
 import { count, duration, moment, percent, real } from "./format.js";
 import { Listing, bar, jobLink, nameOf, seriesLink, stageOf, summary, table, tag } from "./parts.js";
 
-const STATES = ["all", "running", "queued", "saved", "failed"];
+const STATES = ["all", "running", "queued", "saved", "failed", "cancelled"];
 
 export function jobs(refresh) {
   let state = "all";
@@ -57,6 +57,8 @@ function subject(job) {
 function headway(job) {
   const [stage, { fraction }] = [stageOf(job), job.progress];
   if (job.misfit != null) return real(job.misfit, 6);
+  const reached = job.search?.reached;
+  if (job.search && job.nodes.length) return reached ? `Iteration ${count(reached.iteration)}: ${real(reached.misfit, 6)}` : "At its start";
   if (job.nodes.length) return [bar([[stage, fraction]]), h("span.faint.wide", percent(fraction))];
   return [job.place && `Place ${count(job.place)} `, h("span.faint", { title: job.note }, job.note)];
 }

@@ -21,7 +21,7 @@ export function machines(refresh) {
       all.sort((a, b) => byAddress(a.address, b.address));
       show(top, totals(all), h("div.fleet", all.map(square)), legend());
       const { find, skip } = list.query;
-      const found = all.filter((m) => `${m.address} ${m.zone ?? ""} ${state(m)} ${role(m)} ${m.seats.map((seat) => [seat.job, seat.owners])}`.includes(find));
+      const found = all.filter((m) => `${m.address} ${m.zone ?? ""} ${state(m)} ${role(m)} ${m.seats.map((seat) => [seat.job, seat.owners])}`.toLowerCase().includes(find.toLowerCase()));
       // Those that an operator has come to look for are on the first page.
       const urgency = (m) => 4 * (state(m) !== "up") + 2 * m.leader + m.controller;
       found.sort((a, b) => urgency(b) - urgency(a));

@@ -17,6 +17,8 @@ const LATE_MS = 3000;
 
 const main = document.querySelector("main");
 const trouble = document.querySelector("#trouble");
+/** They are made once, so that each keeps its filter and its place while another view is open. */
+const lists = { jobs: jobs(refresh), calibrations: calibrations(refresh), machines: machines(refresh), users: users(refresh) };
 let view, timer, heard;
 let turn = 0;
 
@@ -24,10 +26,10 @@ function open() {
   const [path, query] = location.hash.split("?");
   const [, section = "jobs", id] = path.split("/");
   const series = Object.fromEntries(new URLSearchParams(query));
-  if (section === "machines") view = machines(refresh);
-  else if (section === "users") view = users(refresh);
-  else if (section === "calibrations") view = query ? calibration(series) : calibrations(refresh);
-  else view = id ? job(id) : jobs(refresh);
+  if (section === "machines") view = lists.machines;
+  else if (section === "users") view = lists.users;
+  else if (section === "calibrations") view = query ? calibration(series) : lists.calibrations;
+  else view = id ? job(id, refresh) : lists.jobs;
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.hash === `#/${section}` ? "page" : null;
   }

@@ -1,4 +1,4 @@
-// A saved job's gradients: a map, a line or a number for each, by its shape.
+// A saved job's gradients or products: a map, a line or a number for each, by its shape.
 
 import { Refusal, get } from "./api.js";
 import { chart } from "./chart.js";
@@ -13,25 +13,34 @@ const WITHIN_SCALE = 0.98;
 
 export class Maps {
   node = h("section.card");
+  /** Whether the model saw the job's inputs flipped or transposed. */
+  rearranged = false;
   #job = null;
 
+  constructor(onRearranged) {
+    this.onRearranged = onRearranged;
+  }
+
   /** Reading a large result is slow, so it is asked for once, and beside the view's refreshes. */
-  async of(job, heading = "Gradient") {
+  async of(job, heading, none) {
     if (job == this.#job) return;
     this.#job = job;
     if (!job) return this.node.replaceChildren();
     const fill = (...nodes) => job === this.#job && this.node.replaceChildren(h("h2", heading), ...nodes);
     if (!this.node.firstChild) fill(h("p.faint", "Reading the result…"));
     try {
-      const { maps, others } = await get(`jobs/${job}/maps`);
-      if (!maps.length) return fill(h("p.faint", "A forward run has none."));
+      const { maps, others, rearranged } = await get(`jobs/${job}/maps`);
+      this.rearranged = rearranged;
+      if (rearranged) this.onRearranged?.();
+      if (!maps.length) return fill(h("p.faint", none));
       const grid = h("div.maps", maps.map((map) => figure(job, map)));
       const offers = others.map((name) => {
         const button = h("button", name);
         button.onclick = () => fetchInto(grid.appendChild(h("figure")), job, name, 0).then(() => button.remove());
         return button;
       });
-      fill(grid, ...(maps.some(isField) ? [h("p.faint", tag("land", ""), "Exactly zero, as on land. Row 0 is at the bottom.")] : []), h("div.row", offers));
+      const layout = rearranged ? [h("p.faint", "These are in the model's layout, which flips or transposes that of the inputs.")] : [];
+      fill(grid, ...layout, ...(maps.some(isField) ? [h("p.faint", tag("land", ""), "Exactly zero, as on land. Row 0 is at the bottom.")] : []), h("div.row", offers));
     } catch (error) {
       fill(h("p", error.message));
       if (!(error instanceof Refusal) && job === this.#job) this.#job = null;
@@ -81,7 +90,7 @@ function field(map) {
   const picture = paint(rows, columns, (row, column) => (cell(row, column) == null ? null : cell(row, column) / (limit || 1)));
   picture.style.aspectRatio = Math.min(8, Math.max(0.6, (columns * block[1]) / (rows * block[0])));
   picture.role = "img";
-  picture.ariaLabel = `The gradient for ${map.name}`;
+  picture.ariaLabel = `The map for ${map.name}`;
   picture.onpointermove = ({ offsetX, offsetY }) => {
     const within = (part, length) => Math.max(0, Math.min(length - 1, Math.floor(part * length)));
     const [row, column] = [within(offsetY / picture.clientHeight, rows), within(offsetX / picture.clientWidth, columns)];

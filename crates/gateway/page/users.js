@@ -10,10 +10,11 @@ export function users(refresh) {
   const list = new Listing("Find a user", refresh, h("h2", "Users"));
   return {
     nodes: [top, list.node],
-    load: () => get("users"),
-    draw({ users }, cluster) {
+    load: () => Promise.all([get("users"), get("seats")]),
+    draw([{ users }, seats], cluster) {
       show(top, summary(cluster));
-      const all = Object.entries(users).map(([name, usage]) => ({ name, ...usage }));
+      const shares = divide(seats);
+      const all = Object.entries(users).map(([name, usage]) => ({ name, ...usage, share: shares.get(name) ?? 0 }));
       all.sort((a, b) => b.cores - a.cores || b.queued - a.queued || b.running - a.running);
       const { find, skip } = list.query;
       const found = [...all, ...others(all, cluster)].filter(({ name }) => name.toLowerCase().includes(find.toLowerCase()));
@@ -22,15 +23,24 @@ export function users(refresh) {
   };
 }
 
+/** The cores that count for each user. The owners of one run have equal parts of it. */
+function divide(seats) {
+  const shares = new Map();
+  for (const { owners, cores } of seats.filter((seat) => !seat.express)) {
+    for (const owner of owners) shares.set(owner, (shares.get(owner) ?? 0) + cores / owners.length);
+  }
+  return shares;
+}
+
 /** Only the operator is told of each user. */
 function others([own], { user, cores_used, running, queued }) {
   if (user === "admin") return [];
   const rest = (all, key) => Math.max(0, all - own[key]);
-  return [{ name: "all the others", cores: rest(cores_used, "cores"), running: rest(running, "running"), queued: rest(queued, "queued") }];
+  return [{ name: "all the others", cores: rest(cores_used, "cores"), share: rest(cores_used, "share"), running: rest(running, "running"), queued: rest(queued, "queued") }];
 }
 
 function rows(users, { cores }) {
-  const part = (user) => Math.min(1, user.cores / (cores || 1));
+  const part = (user) => Math.min(1, user.share / (cores || 1));
   return table(
     users,
     ["User", ".prose", ({ name, terms }) => (terms ? name : h("i", name))],

@@ -58,8 +58,11 @@ impl Converter {
         user: &str,
         stored: impl Future<Output = Result<Bytes>>,
         into: &Unnamed,
+        model_layout: bool,
     ) -> Result<()> {
-        let mut conversion = self.start(user, vec!["result".into(), into.path().into()]).await?;
+        let mut words = vec!["result".into(), into.path().into()];
+        words.extend(model_layout.then(|| "--model-layout".into()));
+        let mut conversion = self.start(user, words).await?;
         let stored = stored.await?;
         in_time(async {
             // If it stops reading, it has failed, and its answer says why.

@@ -6,6 +6,7 @@ mod forms;
 mod map;
 mod monitoring;
 mod page;
+mod reader;
 mod results;
 mod transfers;
 mod uploads;

@@ -1,7 +1,6 @@
 //! An array, made small enough to draw.
 
 use ebbtide_protocol::{Error, Result};
-use ebbtide_runtime::Tensor;
 use serde::Serialize;
 
 /// The most cells along an axis.
@@ -26,18 +25,27 @@ pub struct Map<'a> {
 }
 
 impl<'a> Map<'a> {
-    pub fn new(name: &'a str, array: &'a Tensor, layer: usize) -> Result<Self> {
-        let mut axes = array.shape.iter().rev().copied();
+    /// `read` gives one row at a time, from the number of its first element.
+    pub fn new(
+        name: &'a str,
+        shape: &'a [usize],
+        layer: usize,
+        mut read: impl FnMut(usize, &mut [f64]) -> Result<()>,
+    ) -> Result<Self> {
+        let mut axes = shape.iter().rev().copied();
         let (width, height) = (axes.next().unwrap_or(1), axes.next().unwrap_or(1));
         let layers: usize = axes.product();
         if layer >= layers.max(1) {
             return Err(Error::Rejected(format!("`{name}` has {layers} layers, counted from 0")));
         }
-        let plane = array.elements.chunks((height * width).max(1)).nth(layer).unwrap_or_default();
         let block = [height, width].map(|extent| extent.div_ceil(SIDE).max(1));
         let (rows, columns) = (height.div_ceil(block[0]), width.div_ceil(block[1]));
         let mut sums = vec![(0.0, 0_u32); rows * columns];
-        for (row, line) in plane.chunks(width.max(1)).enumerate() {
+        let (mut line, mut least, mut greatest) = (vec![0.0; width], None, None);
+        for row in 0..if shape.contains(&0) { 0 } else { height } {
+            read((layer * height + row) * width, &mut line)?;
+            least = line.iter().copied().chain(least).reduce(f64::min);
+            greatest = line.iter().copied().chain(greatest).reduce(f64::max);
             let sums = &mut sums[row / block[0] * columns..];
             for ((sum, count), run) in sums.iter_mut().zip(line.chunks(block[1])) {
                 *sum += run.iter().sum::<f64>();
@@ -47,11 +55,11 @@ impl<'a> Map<'a> {
         let mean = |(sum, count): (f64, u32)| (count > 0).then(|| sum / f64::from(count));
         Ok(Self {
             name,
-            shape: &array.shape,
+            shape,
             layer,
             layers,
-            least: plane.iter().copied().reduce(f64::min).unwrap_or(0.0),
-            greatest: plane.iter().copied().reduce(f64::max).unwrap_or(0.0),
+            least: least.unwrap_or(0.0),
+            greatest: greatest.unwrap_or(0.0),
             rows,
             columns,
             block,
@@ -64,28 +72,32 @@ impl<'a> Map<'a> {
 mod tests {
     use super::*;
 
-    fn array(shape: &[usize], element: impl Fn(usize) -> f64) -> Tensor {
-        Tensor { shape: shape.into(), elements: (0..shape.iter().product()).map(element).collect() }
+    fn draw(shape: &[usize], layer: usize, element: impl Fn(usize) -> f64) -> Result<Map<'_>> {
+        let all = Vec::from_iter((0..shape.iter().product()).map(element));
+        Map::new("x", shape, layer, |start, row| {
+            row.copy_from_slice(&all[start..][..row.len()]);
+            Ok(())
+        })
     }
 
     #[test]
     fn a_block_is_the_mean_of_what_is_not_land() {
         // The first three columns are land, and the last blocks of both axes are short.
         let (height, width) = (601, 301);
-        let array = array(&[2, height, width], |i| match i % width {
+        let (shape, element) = ([2, height, width], |i: usize| match i % width {
             ..3 => 0.0,
             _ => (i / width) as f64,
         });
-        let map = Map::new("depth", &array, 1).unwrap();
+        let map = draw(&shape, 1, element).unwrap();
         assert_eq!((map.rows, map.columns, map.block, map.layers), (201, 151, [3, 2], 2));
         assert_eq!(map.cells[..3], [None, Some(602.0), Some(602.0)]);
         assert_eq!((map.cells.last(), map.least, map.greatest), (Some(&Some(1201.0)), 0.0, 1201.0));
-        assert!(Map::new("depth", &array, 2).is_err());
+        assert!(draw(&shape, 2, element).is_err());
     }
 
     #[test]
     fn any_shape_has_a_map() {
-        let cells = |shape: &[usize]| Map::new("x", &array(shape, |_| 2.0), 0).unwrap().cells;
+        let cells = |shape: &[usize]| draw(shape, 0, |_| 2.0).unwrap().cells;
         assert_eq!(cells(&[]), [Some(2.0)]);
         assert_eq!(cells(&[1000]), [Some(2.0); 250]);
         assert_eq!([cells(&[0]), cells(&[0, 3]), cells(&[0, 1, 1])], [vec![], vec![], vec![None]]);

@@ -2,6 +2,7 @@
 
 use super::{By, Converter, Served, Transfers};
 use crate::map::Map;
+use crate::reader::Reader;
 use axum::extract::{Path, Query};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
@@ -11,7 +12,7 @@ use ebbtide_node::Node;
 use ebbtide_protocol::http::{
     CHECKSUM_HEADER, LEADERLESS_HEADER, LENGTH_HEADER, RESULT_PART_BYTES,
 };
-use ebbtide_protocol::{At, Error, JobId, Result, Saved, stored};
+use ebbtide_protocol::{At, Error, JobId, Result};
 use ebbtide_store::blocking;
 use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 
-/// Drawing takes twice a result's size, out of the memory that the node has not given to jobs.
+/// Drawing takes twice a result's part, out of the memory that the node has not given to jobs.
 static DRAWING: Semaphore = Semaphore::const_new(2);
 /// The rest are only named.
 const MAPS_AT_ONCE: usize = 6;
@@ -35,6 +36,12 @@ struct Choice {
 #[derive(Deserialize)]
 struct Part {
     part: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Layout {
+    #[serde(default)]
+    model_layout: bool,
 }
 
 pub fn routes() -> Router<Arc<Node>> {
@@ -83,11 +90,14 @@ async fn archive(
     Extension(converter): Extension<Arc<Converter>>,
     Extension(transfers): Extension<Arc<Transfers>>,
     Path(job): Path<JobId>,
+    Query(Layout { model_layout }): Query<Layout>,
 ) -> Result<Response> {
     // A job that has no result waits for no turn.
     let (permit, blob) = (node.permit(job), node.result_blob(&user.0, job).await?);
     let (file, turn) = transfers.file(&user.0, blob.len).await?;
-    converter.npz(&user.0, async { Ok(node.result(&user.0, job).await?.1) }, &file).await?;
+    converter
+        .npz(&user.0, async { Ok(node.result(&user.0, job).await?.1) }, &file, model_layout)
+        .await?;
     let length = file.0.metadata().at("a result's file")?.len();
     let bytes = ReaderStream::with_capacity(tokio::fs::File::from(file.0), 1 << 20);
     let kind = [(CONTENT_TYPE, "application/zip")];
@@ -102,18 +112,22 @@ async fn maps(
     Query(Choice { name, layer }): Query<Choice>,
 ) -> Result<Response> {
     let _turn = DRAWING.acquire().await;
-    let (mut permit, (_, bytes)) = (node.permit(job), node.result(&user.0, job).await?);
+    let (mut permit, mut reader) = (node.permit(job), Reader::open(&node, &user.0, job).await?);
     let maps = blocking(|| {
-        let gradients = stored::decode::<Saved, _>(&bytes)?.outcome.gradients;
+        let saved = reader.skim()?;
+        let (gradients, rearranged) = (saved.outcome.gradients, saved.origin.is_rearranged());
         if let Some(name) = name.as_deref().filter(|name| !gradients.contains_key(*name)) {
             return Err(Error::Rejected(format!("job {job} has no gradient for `{name}`")));
         }
         let mut chosen =
             gradients.iter().filter(|(key, _)| name.as_deref().is_none_or(|name| name == &***key));
-        let maps = chosen.by_ref().take(MAPS_AT_ONCE).map(|(name, x)| Map::new(name, x, layer));
+        let maps = chosen.by_ref().take(MAPS_AT_ONCE).map(|(name, x)| {
+            Map::new(name, &x.shape, layer, |start, row| reader.elements(x, start, row))
+        });
         let maps = maps.collect::<Result<Vec<_>>>()?;
         let others = Vec::from_iter(chosen.map(|(name, _)| name));
-        Ok(Json(json!({ "maps": maps, "others": others })).into_response())
+        Ok(Json(json!({ "maps": maps, "others": others, "rearranged": rearranged }))
+            .into_response())
     });
     permit.check().await.and(maps)
 }

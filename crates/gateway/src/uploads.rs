@@ -54,6 +54,7 @@ pub async fn missing_parts(
 #[derive(Deserialize)]
 pub struct Proved {
     /// Hashes with commas between them.
+    #[serde(default)]
     proof: String,
     /// No part takes long, so it is the client that knows when its reservations are getting old.
     #[serde(default)]
@@ -75,7 +76,7 @@ pub async fn put_part(
             limits::check("bytes in a part", (bytes.len() + piece.len()) as u64, PART_BYTES)?;
             bytes.extend_from_slice(&piece);
         }
-        let proof: Result<Vec<Hash>, _> = proof.split(',').map(str::parse).collect();
+        let proof: Result<Vec<Hash>, _> = proof.split_terminator(',').map(str::parse).collect();
         let proof =
             proof.map_err(|why| Error::Rejected(format!("cannot read the proof: {why}")))?;
         node.upload_part(&user.0, hash, part, &proof, bytes.into()).await

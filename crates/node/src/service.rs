@@ -7,7 +7,7 @@ use ebbtide_controller::{DashboardQuery, LeaderRequest};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::http::RESULT_PART_BYTES;
 use ebbtide_protocol::timeouts::{JOIN_PATIENCE, STATUS_HOLD};
-use ebbtide_protocol::{Error, JobId, Machine, Result, Spec, Stage, Status, limits};
+use ebbtide_protocol::{Error, JobId, Kind, Machine, Result, Spec, Stage, Status, limits};
 use ebbtide_store::{Blob, Hash};
 use futures::future::{FusedFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -55,7 +55,11 @@ impl Node {
 
     async fn offer(&self, user: &str, spec: Spec, is_followed: bool) -> Result<Status> {
         let numerics = ebbtide_runtime::NUMERICS_VERSION;
-        let mut spec = Spec { numerics, planned_bytes: 0, asked_by: None, ..spec };
+        let kind = spec
+            .kind
+            .filter(|&kind| kind != Kind::Calibration)
+            .or(Some(Kind::plain(spec.reverses())));
+        let mut spec = Spec { numerics, planned_bytes: 0, asked_by: None, kind, ..spec };
         if let Some(search) = &mut spec.search {
             (search.owner, spec.detached) = (user.into(), true);
         }
@@ -70,7 +74,7 @@ impl Node {
         }
         let status = self.enter(user, spec, blobs).await?;
         // Only reading shows damage. The next try finds the result, or has it computed again.
-        if status.misfit.is_some() {
+        if status.was_saved {
             let (job, blob) = (status.job, self.result_blob(user, status.job).await?);
             if status.is_lost() || !self.is_readable(blob).await {
                 let why = format!("no sound copy of the result of job {job} can be reached");

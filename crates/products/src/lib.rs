@@ -23,6 +23,10 @@ use std::sync::Arc;
 
 /// The name of the misfit among the outputs.
 pub const MISFIT: &str = "misfit";
+/// The note that says why a program is not its model's own.
+pub const REWRITTEN_FOR: &str = "rewritten for";
+/// The note of a program from which the misfit's terms have been taken out.
+pub const WITHOUT_MISFIT: &str = "without misfit";
 
 /// Why a program has no such product.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

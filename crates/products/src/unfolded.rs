@@ -1,6 +1,6 @@
 //! A program with every rank written out, in each of the divisions that a job may run.
 
-use crate::{Error, MISFIT};
+use crate::{Error, MISFIT, REWRITTEN_FOR, WITHOUT_MISFIT};
 use ebbtide_ir::*;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -29,6 +29,7 @@ impl Unfolded {
         };
         let mut notes = given.notes.clone();
         notes.entry("model".into()).and_modify(|name| *name = format!("{name} ({product})").into());
+        notes.insert(REWRITTEN_FOR.into(), product.into());
         let program = Program {
             notes,
             inputs: given.inputs.clone(),
@@ -93,6 +94,7 @@ impl Unfolded {
         }
         outputs.retain(|name, _| names.contains(name));
         let has_misfit = names.iter().any(|name| &**name == MISFIT);
+        self.program.notes.extend((!has_misfit).then(|| (WITHOUT_MISFIT.into(), "".into())));
         for rank in self.divisions().flatten() {
             retain(&mut rank.main, &|inst| match &inst.op {
                 Op::AddMisfit => has_misfit,

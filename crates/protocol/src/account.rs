@@ -103,6 +103,8 @@ pub enum Change {
     Conclude {
         series: String,
         refusal: Option<String>,
+        /// All that it has asked for, with the probes after its last iterate.
+        gradients: Option<u64>,
     },
     /// The asker's calibration has come to these points. A `fresh` one starts its curve anew.
     Reach {
@@ -117,9 +119,9 @@ pub enum Change {
 }
 
 impl Change {
-    pub fn conclude(series: String, mut refusal: Option<String>) -> Self {
+    pub fn conclude(series: String, mut refusal: Option<String>, gradients: Option<u64>) -> Self {
         refusal.iter_mut().for_each(|words| crate::error::abridge(words, limits::REFUSAL_BYTES));
-        Self::Conclude { series, refusal }
+        Self::Conclude { series, refusal, gradients }
     }
 
     /// As it is meant when it comes from outside.
@@ -153,7 +155,7 @@ impl Change {
             Self::Drain { address, .. } => {
                 limits::check("bytes in an address", address.len() as u64, limits::ADDRESS_BYTES)
             }
-            Self::Conclude { series, refusal } => {
+            Self::Conclude { series, refusal, .. } => {
                 limits::check("bytes in a series' name", series.len() as u64, limits::NAME_BYTES)?;
                 let bytes = refusal.as_ref().map_or(0, |words| words.len() as u64);
                 limits::check("bytes in a refusal", bytes, limits::REFUSAL_BYTES as u64)

@@ -1,7 +1,7 @@
 //! A job as its user sees it: what is asked for, and how it stands.
 
 use crate::stored::name_of;
-use crate::{Asker, Error, Precision, Result, Search, Searching, Slabs, limits};
+use crate::{Asker, Error, Kind, Precision, Result, Search, Searching, Slabs, limits};
 use ebbtide_ir::{ABSENT, Reshaped, check_unchanged, shaping_hash};
 use ebbtide_kernels::Isa;
 use ebbtide_runtime::{Forecast, Goal, Options, Progress};
@@ -238,6 +238,8 @@ pub struct Spec {
     pub search: Option<Search>,
     /// Only the cluster sets it.
     pub asked_by: Option<Asker>,
+    /// A node fills it in if the client has not, so only a job from an earlier release has none.
+    pub kind: Option<Kind>,
 }
 
 /// Those of the first release, whose specifications did not say.
@@ -246,6 +248,18 @@ fn first_numerics() -> u32 {
 }
 
 impl Spec {
+    pub fn reverses(&self) -> bool {
+        self.options.goal != Goal::Forward
+    }
+
+    pub fn kind(&self) -> Kind {
+        let model = self.names.model.as_deref().unwrap_or_default();
+        match self.search {
+            Some(_) => Kind::Calibration,
+            None => self.kind.unwrap_or_else(|| Kind::of_released(model, self.reverses())),
+        }
+    }
+
     /// Our own clients have checked this already, but any client may post a specification.
     pub fn check_shaping(&self, shaped_by: &BTreeMap<Arc<str>, [u8; 32]>) -> Result<()> {
         let hash = |input: &InputSpec| shaping_hash(&input.shape, input.checksum().0);
@@ -422,7 +436,12 @@ pub struct Status {
     pub ranks: u32,
     /// Those that it holds, or held when it was saved.
     pub cores: usize,
-    /// Known once it is saved.
+    /// Unknown for a job that has ended for the asker, and gone on for others.
+    pub kind: Option<Kind>,
+    /// It stays so if the result is lost.
+    #[serde(default)]
+    pub was_saved: bool,
+    /// Known once it is saved, if its kind has one.
     pub misfit: Option<f64>,
     /// Whether the asker has submitted it since it was saved, so that nothing ran.
     pub reused: bool,
@@ -453,6 +472,8 @@ impl Status {
             times: Times { submitted: ebbtide_runtime::wall_clock(), started: None, ended: None },
             ranks: spec.ranks,
             cores: 0,
+            kind: Some(spec.kind()),
+            was_saved: false,
             misfit: None,
             reused: false,
             search: None,
@@ -461,7 +482,7 @@ impl Status {
 
     /// Whether it was saved, and has no copy left.
     pub fn is_lost(&self) -> bool {
-        matches!(self.stage, Stage::Failed(Error::Lost(_))) && self.misfit.is_some()
+        matches!(self.stage, Stage::Failed(Error::Lost(_))) && self.was_saved
     }
 }
 

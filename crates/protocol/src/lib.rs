@@ -8,6 +8,7 @@ mod error;
 mod history;
 pub mod http;
 mod job;
+mod kind;
 pub mod limits;
 pub mod local;
 mod machine;
@@ -31,9 +32,10 @@ pub use history::{Attempt, Reached, Spent};
 pub use job::{
     InputSpec, JobId, Layout, Names, Spec, Stage, Status, Streamed, Times, Upload, Vectors,
 };
+pub use kind::Kind;
 pub use machine::{Capacity, Drain, Machine};
 pub use part::{PART_BYTES, Part};
-pub use result::{Frame, Laps, OnDisk, Origin, Profile, Saved, Unloaded, Verified};
+pub use result::{Frame, Laps, OnDisk, Origin, Placed, Profile, Saved, Unloaded, Verified};
 pub use search::{Asker, CALIBRATION, Case, Iterate, Search, Searching};
 pub use slabs::{Precision, Slabs};
 

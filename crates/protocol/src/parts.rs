@@ -38,8 +38,9 @@ impl Upload {
                 (index, count) = (index / 2, count.div_ceil(2));
             }
         };
-        let exists = self.is_large() && part < self.parts();
-        if exists && range(self.len, part).len() == bytes.len() && climb() == Some(self.hash) {
+        let whole = || if self.is_large() { climb() } else { Some(Hash::of(bytes)) };
+        let fits = part < self.parts() && range(self.len, part).len() == bytes.len();
+        if fits && whole() == Some(self.hash) {
             return Ok(());
         }
         Err(Error::Rejected(format!("{NOT_THE_PART} {part} of upload {}", self.hash)))

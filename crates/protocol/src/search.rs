@@ -51,6 +51,20 @@ pub struct Iterate {
     pub gradients: u64,
 }
 
+impl Iterate {
+    /// Keeps the latest and the one with the least misfit, and of a long course only every second
+    /// or fourth of the others, and so on.
+    pub fn thin(course: &mut Vec<Self>) {
+        const KEPT: u64 = 128;
+        let least = course.iter().min_by(|a, b| a.misfit.total_cmp(&b.misfit));
+        let [latest, least] = [course.last(), least].map(|it| it.map_or(0, |it| it.iteration));
+        let stride = latest.div_ceil(KEPT).next_power_of_two();
+        course.retain(|it| {
+            it.iteration.is_multiple_of(stride) || [latest, least].contains(&it.iteration)
+        });
+    }
+}
+
 /// How far a calibration in the cluster has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Searching {

@@ -17,6 +17,8 @@ pub static SCHEMA: Schema = schema!(
     "History.fork",
     "History.descent",
     "Job.outgrown",
+    "Receipt.machines",
+    "Receipt.resumed_from",
     "Outgrowth.is_reverse",
     "Outgrowth.bytes",
     "Outgrowth.failure"

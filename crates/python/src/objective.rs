@@ -46,8 +46,15 @@ impl Objective {
     }
 
     /// Tells the cluster how the series has ended. Only its page shows that, so a failure is no error.
-    fn conclude(&self, py: Python, client: &Client, series: String, refusal: Option<String>) {
-        _ = py.detach(|| client.0.change(&ebbtide::Change::conclude(series, refusal)));
+    fn conclude(
+        &self,
+        py: Python,
+        client: &Client,
+        series: String,
+        refusal: Option<String>,
+        gradients: Option<u64>,
+    ) {
+        _ = py.detach(|| client.0.change(&ebbtide::Change::conclude(series, refusal, gradients)));
     }
 
     /// The same for the points that it has come to.

@@ -327,6 +327,21 @@ impl Outcome {
     }
 
     #[getter]
+    fn kind(&self) -> String {
+        self.0.kind().to_string()
+    }
+
+    #[getter]
+    fn models_misfit(&self) -> Option<f64> {
+        self.0.models_misfit()
+    }
+
+    #[getter]
+    fn misfit_tangent(&self) -> Option<f64> {
+        self.0.misfit_tangent()
+    }
+
+    #[getter]
     fn checksum(&self) -> &str {
         &self.0.checksum
     }

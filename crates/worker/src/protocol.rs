@@ -283,8 +283,8 @@ pub enum Errand {
     /// Sees a job to its end, given those of its uploads that are not the calibration's own.
     Run(Box<Spec>, Vec<(Upload, Bytes)>),
     Note(Iterate),
-    /// With the misfit.
-    Save(f64),
+    /// With the misfit, and the number of gradients that were asked for.
+    Save(f64, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

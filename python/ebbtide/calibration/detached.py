@@ -5,9 +5,8 @@ from typing import Unpack
 from ebbtide import _native
 from ebbtide.calibration.controls import Controls
 from ebbtide.calibration.events import Sources
-from ebbtide.calibration.logbook import PREFIX
 from ebbtide.calibration.objective import Objective
-from ebbtide.calibration.search import course, identify
+from ebbtide.calibration.search import course, default_series, identify
 from ebbtide.calibration.settings import Setting
 from ebbtide.errors import InputError
 from ebbtide.jobs import Job
@@ -58,7 +57,8 @@ def submit_calibration(
             smoothing=smoothing,
         )
         native, client = objective._native, objective._cluster._client
-        native.set_series(options.get("series") or PREFIX + identify(objective, controls))
+        default = default_series(identify(objective, controls), is_gauss_newton=limits[-1])
+        native.set_series(options.get("series") or default)
         native.set_compared(True)
         id = _native.submit_calibration(
             client, native.each, controls.each(), controls.settings, limits

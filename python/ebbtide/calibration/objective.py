@@ -1,7 +1,7 @@
 """A model as a function of some of its inputs, which any optimiser can call."""
 
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import cached_property, reduce
 from typing import TYPE_CHECKING, Any, Literal, Unpack
@@ -132,15 +132,15 @@ class Objective(Summarised):
         )
 
     @contextmanager
-    def _series(self, name: str) -> Iterator[None]:
+    def _series(self, name: str, gradients: Callable[[], int]) -> Iterator[None]:
         """Groups the gradients under a name, and tells the cluster how they end."""
         self._native.set_series(name)
         try:
             yield
         except Refused as refusal:
-            self._native.conclude(self._cluster._client, name, str(refusal))
+            self._native.conclude(self._cluster._client, name, str(refusal), None)
             raise
-        self._native.conclude(self._cluster._client, name, None)
+        self._native.conclude(self._cluster._client, name, None, gradients())
 
     def _as_stored(self, name: str, field: NDArray[Any]) -> NDArray[Any]:
         label = self._dataset.label(name)

@@ -13,7 +13,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.calibration.answers import Answers
 from ebbtide.calibration.controls import Controls
-from ebbtide.calibration.logbook import Logbook, default_shelf
+from ebbtide.calibration.logbook import PREFIX, Logbook, default_shelf
 from ebbtide.calibration.objective import Objective
 from ebbtide.calibration.result import Calibration, Iteration, Stats
 from ebbtide.calibration.settings import Setting
@@ -84,17 +84,17 @@ def calibrate(
             controls.native, iterations, tolerance, is_compared, is_gauss_newton
         )
         shelf = default_shelf(dir) if logbook is None else Path(logbook)
-        book = Logbook(shelf, identify(objective, controls), options.get("fresh", False))
-        series = options.get("series") or book.folder.name
-        stack.enter_context(objective._series(series))
+        identity = identify(objective, controls)
+        book = Logbook(shelf, identity, options.get("fresh", False))
+        series = options.get("series") or default_series(identity, is_gauss_newton)
+        stack.enter_context(objective._series(series, lambda: stats.gradients))
         answers = Answers(objective, book, stats, options)
         history: list[Iteration] = []
-        untold: list[tuple[int, float, float, int]] = []
 
         def tell_cluster() -> None:
-            client, is_fresh = objective._cluster._client, bool(options.get("fresh"))
-            objective._native.reach(client, series, untold, is_fresh)
-            untold.clear()
+            """Of the whole course, since another search may have had the series meanwhile."""
+            points = [(n, x.misfit, x.prior, x.gradients) for n, x in enumerate(history)]
+            objective._native.reach(objective._cluster._client, series, points, stats.computed > 0)
 
         def report(point: Any) -> Calibration:
             made_by = json.loads(answers.provenances[point.answer]) | {"series": series}
@@ -104,7 +104,6 @@ def calibrate(
 
         while not (point := answers.next_iterate(search)).end:
             history.append(Iteration(point.misfit, point.prior, point.steepness, stats.gradients))
-            untold.append((len(history) - 1, point.misfit, point.prior, stats.gradients))
             if objective._outcome is not None:  # Until then the logbook answers, in no time.
                 tell_cluster()
             best = report(point)
@@ -128,6 +127,11 @@ def course(method: str, iterations: int, tolerance: float) -> tuple[int, float, 
     if str(method).lower() not in ("l-bfgs-b", "gauss-newton"):
         raise InputError(f"`method` is {method!r}, but must be 'l-bfgs-b' or 'gauss-newton'")
     return min(iterations, sys.maxsize), tolerance, method.lower() == "gauss-newton"
+
+
+def default_series(identity: str, is_gauss_newton: bool) -> str:
+    """The methods share a logbook, but take different courses."""
+    return PREFIX + identity + "-gauss-newton" * is_gauss_newton
 
 
 def identify(objective: Objective, controls: Controls) -> str:

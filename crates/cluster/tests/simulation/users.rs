@@ -154,6 +154,7 @@ pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
         planned_bytes: 0,
         search: None,
         asked_by: None,
+        kind: None,
     };
     Work { spec, uploads, expected }
 }

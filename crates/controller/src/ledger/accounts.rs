@@ -79,9 +79,17 @@ impl Ledger {
     }
 
     /// A look at how far a calibration has come does not finish it.
-    pub(super) fn conclude(&mut self, user: &str, series: String, refusal: Option<String>) {
-        if refusal.is_none() && self.course(user, &series).is_some_and(|course| course.is_behind) {
-            return;
+    pub(super) fn conclude(
+        &mut self,
+        user: &str,
+        series: String,
+        refusal: Option<String>,
+        gradients: Option<u64>,
+    ) {
+        match self.account(user).courses.get_mut(&series).filter(|_| refusal.is_none()) {
+            Some(course) if course.is_behind => return,
+            Some(course) => course.end(gradients),
+            None => {}
         }
         let (at, all) = (self.stamp, &mut self.account(user).conclusions);
         all.insert(series, Conclusion { at, refusal });
@@ -193,9 +201,11 @@ impl Ledger {
             Change::Share { with, access: None } => _ = self.account(asker).guests.remove(&with),
             Change::Remove { job, saved_by } => self.remove(asker, job, saved_by, None)?,
             Change::Reinstate { job } => self.reinstate(asker, job)?,
-            Change::Conclude { series, refusal } => self.conclude(asker, series, refusal),
+            Change::Conclude { series, refusal, gradients } => {
+                self.conclude(asker, series, refusal, gradients)
+            }
             Change::Reach { series, iterates, fresh } => {
-                iterates.into_iter().for_each(|iterate| self.reach(asker, &series, iterate, fresh))
+                self.reach(asker, &series, &iterates, fresh)
             }
             Change::RemoveOlder { user, age_s } => {
                 self.clear(user.as_deref().unwrap_or(asker), Duration::from_secs(age_s))

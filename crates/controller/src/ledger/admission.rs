@@ -2,7 +2,7 @@
 
 use super::{Claim, Edition, Job, Ledger, Member, Owners, Receipt, Seat, Stamp, State};
 use ebbtide_protocol::stored::name_of;
-use ebbtide_protocol::{Access, Capacity, Error, JobId, Result, Spec, Upload, limits};
+use ebbtide_protocol::{Access, Capacity, Error, JobId, Kind, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, Hash};
 use serde::{Deserialize, Serialize};
@@ -394,6 +394,15 @@ impl Receipt {
         self.cores == 0
     }
 
+    pub fn kind(&self) -> Kind {
+        let released = || {
+            let model = self.owners.values().find_map(|claim| claim.names.model.as_deref());
+            let spent = self.attempts.last().and_then(|last| last.spent);
+            Kind::of_released(model.unwrap_or_default(), spent.is_some_and(|it| it.reverse_s > 0.0))
+        };
+        if self.is_of_search() { Kind::Calibration } else { self.kind.unwrap_or_else(released) }
+    }
+
     /// A repeated copy of the submission that started the job leaves the claim as it was.
     pub fn is_reused_by(&self, user: &str) -> bool {
         self.owners.get(user).is_some_and(|claim| claim.asked > self.ended)
@@ -429,6 +438,7 @@ impl Job {
             blames: Vec::new(),
             pardons: 0,
             search: Default::default(),
+            course: Default::default(),
             seated: predecessor
                 .iter()
                 .flat_map(|predecessor| &predecessor.seats)

@@ -188,6 +188,10 @@ pub enum Report {
     Unattended,
     /// A calibration has come this far.
     Reached(Iterate),
+    /// Its search has ended. Those are all, with the probes after its last iterate.
+    Searched {
+        gradients: u64,
+    },
     /// Only in older logs, from when late messages needed another plan.
     Outgrown(Outgrowth),
 }

@@ -6,28 +6,37 @@ use ebbtide_protocol::Iterate;
 use serde::{Deserialize, Serialize};
 
 const COURSES_KEPT: usize = 100;
-const ITERATES_KEPT: u64 = 128;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Course {
-    /// The latest, and of a long course every second or fourth before it, and so on.
+    /// They are [thinned](Iterate::thin).
     pub iterates: Vec<Iterate>,
     /// Whether the latest run has yet to come as far as an earlier one did.
     pub(super) is_behind: bool,
     pub(super) changed: Stamp,
+    /// All that its search asked for, once that has ended.
+    gradients: Option<u64>,
 }
 
 impl Course {
+    pub fn gradients(&self) -> Option<u64> {
+        self.gradients.or(self.iterates.last().map(|last| last.gradients))
+    }
+
+    pub(super) fn end(&mut self, gradients: Option<u64>) {
+        (self.gradients, self.is_behind) = (gradients.or(self.gradients), false);
+    }
+
     /// Tells whether the iterate is news.
-    fn reach(&mut self, new: Iterate, is_fresh: bool) -> bool {
+    pub(super) fn reach(&mut self, new: Iterate, is_fresh: bool) -> bool {
         let at = self.iterates.partition_point(|old| old.iteration < new.iteration);
         let is_known = |old: &Iterate| old.iteration > new.iteration || *old == new;
         let is_news = is_fresh || !self.iterates.get(at).is_some_and(is_known);
         if is_news {
-            let stride = new.iteration.div_ceil(ITERATES_KEPT).next_power_of_two();
             self.iterates.truncate(at);
-            self.iterates.retain(|old| old.iteration.is_multiple_of(stride));
             self.iterates.push(new);
+            Iterate::thin(&mut self.iterates);
+            self.gradients = None;
         }
         self.is_behind = self.iterates.last() != Some(&new);
         is_news
@@ -40,11 +49,18 @@ impl Ledger {
     }
 
     /// A run that is not fresh passes an earlier one's points, and leaves its later ones standing.
-    pub(super) fn reach(&mut self, user: &str, series: &str, iterate: Iterate, is_fresh: bool) {
-        let (now, account) = (self.stamp, self.account(user));
-        let course = account.courses.entry(series.into()).or_default();
-        course.changed = now;
-        if course.reach(iterate, is_fresh) {
+    pub(super) fn reach(&mut self, user: &str, series: &str, iterates: &[Iterate], is_fresh: bool) {
+        if !iterates.is_empty() {
+            let mut course = self.course(user, series).cloned().unwrap_or_default();
+            let news = iterates.iter().filter(|&&it| course.reach(it, is_fresh)).count();
+            self.show_course(user, series, course, news > 0);
+        }
+    }
+
+    pub(super) fn show_course(&mut self, user: &str, series: &str, course: Course, is_news: bool) {
+        let (changed, account) = (self.stamp, self.account(user));
+        account.courses.insert(series.into(), Course { changed, ..course });
+        if is_news {
             account.conclusions.remove(series);
         }
         if account.courses.len() > COURSES_KEPT {
@@ -56,11 +72,17 @@ impl Ledger {
 }
 
 #[test]
-fn a_long_course_keeps_its_ends_and_stays_small() {
+fn a_long_course_keeps_its_ends_and_its_least_misfit_and_stays_small() {
     let mut course = Course::default();
-    let at = |iteration| Iterate { iteration, misfit: 1.0, prior: 0.0, gradients: iteration + 1 };
+    let at = |iteration| Iterate {
+        iteration,
+        misfit: f64::from(iteration != 77),
+        prior: 0.0,
+        gradients: iteration + 1,
+    };
     assert!((0..=5001).all(|n| course.reach(at(n), false)));
     assert!((0..5001).all(|n| !course.reach(at(n), false) && course.is_behind));
     assert_eq!([course.iterates.first(), course.iterates.last()], [Some(&at(0)), Some(&at(5001))]);
+    assert!(course.iterates.contains(&at(77)));
     assert!((64..=129).contains(&course.iterates.len()));
 }

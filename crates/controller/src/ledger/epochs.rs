@@ -152,6 +152,7 @@ impl Ledger {
             }
             Report::Sized(bytes) => self.foresee(id, bytes),
             Report::Reached(iterate) => self.advance(id, iterate),
+            Report::Searched { gradients } => job.course.end(Some(gradients)),
             Report::Shed => keep_last(&mut job.checkpoints, 1),
             Report::Spoilt(serial) => current.last_serial = current.last_serial.max(serial),
             Report::Computed { checkpoints_kept } => {
@@ -176,14 +177,13 @@ impl Ledger {
                     result,
                     steps,
                     misfit,
+                    kind: job.spec.kind.map(|_| job.spec.kind()),
                     submitted: job.submitted,
                     started: job.started.unwrap_or(epoch),
                     ended: now,
                     dates: None,
                     ranks: job.spec.ranks,
                     cores: current.cores_used(),
-                    machines: current.seats.len(),
-                    resumed_from: current.resumed_from(),
                     recoveries: job.epochs - 1,
                     owners: owners.collect(),
                 };
@@ -192,7 +192,7 @@ impl Ledger {
                 }
                 let job = self.jobs.remove(&id).ok_or_else(ended)?;
                 match job.is_search() {
-                    true => self.finish_search(&job.spec),
+                    true => self.finish_search(&job),
                     false => self.record_predecessor(&job),
                 }
                 self.save(id, receipt);

@@ -41,6 +41,8 @@ pub struct Job {
     /// Empty unless it is a calibration.
     #[serde(default)]
     pub search: Searching,
+    #[serde(default)]
+    pub(super) course: super::courses::Course,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,6 @@ use super::{Claim, Ledger, Owners, RESULT_SERIAL, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{BURIALS_KEPT, EXPIRY_INTERVAL};
 use ebbtide_protocol::{Attempt, Error, JobId, Result, Upload};
-use ebbtide_runtime::Progress;
 use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +30,9 @@ pub struct Receipt {
     /// The same from a release, which noted only their names.
     pub withdrawn: BTreeSet<String>,
     pub result: Blob,
+    /// What its program added up, which is the model's misfit only if its kind says so.
     pub misfit: f64,
+    pub(super) kind: Option<ebbtide_protocol::Kind>,
     pub submitted: Stamp,
     pub started: Stamp,
     pub ended: Stamp,
@@ -40,9 +41,7 @@ pub struct Receipt {
     pub ranks: u32,
     pub cores: usize,
     pub steps: u64,
-    pub machines: usize,
     pub recoveries: u32,
-    pub resumed_from: Option<Progress>,
     pub attempts: Vec<Attempt>,
 }
 

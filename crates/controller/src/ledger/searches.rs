@@ -1,7 +1,7 @@
 //! The jobs that calibrations submit. Such a job is its user's like any other, but for as long as
 //! only calibrations have asked for it, it ends with them, and its result gives way to a quota.
 
-use super::{Claim, Job, Ledger, State};
+use super::{Claim, Edition, Job, Ledger, State};
 use ebbtide_protocol::{Asker, Error, Iterate, JobId, Result, Spec};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -13,22 +13,33 @@ impl Job {
 }
 
 impl Ledger {
-    /// A calibration that begins again passes the same points.
+    /// A calibration that begins again passes the same points. Others may have its series' name, so
+    /// it keeps a course of its own, and shows that whole.
     pub(super) fn advance(&mut self, id: JobId, iterate: Iterate) {
         let job = self.jobs.get_mut(&id).expect("its epoch has reported");
-        if job.search.reached.is_none_or(|old| old.iteration < iterate.iteration) {
+        let is_further = job.search.reached.is_none_or(|old| old.iteration < iterate.iteration);
+        if is_further {
             job.search.reached = Some(iterate);
             job.setbacks.clear();
-            let is_fresh = job.spec.fresh.is_some();
-            if let Some((owner, series)) = owner_and_series(&job.spec) {
-                self.reach(&owner, &series, iterate, is_fresh);
-            }
+        }
+        if job.course.reach(iterate, false) && self.edition != Edition::First {
+            job.search.reached = Some(iterate);
+        }
+        let (course, is_fresh) = (job.course.clone(), job.spec.fresh.is_some());
+        let Some((owner, series)) = owner_and_series(&job.spec) else { return };
+        if self.edition != Edition::First {
+            self.show_course(&owner, &series, course, true);
+        } else if is_further {
+            self.reach(&owner, &series, &[iterate], is_fresh);
         }
     }
 
-    pub(super) fn finish_search(&mut self, search: &Spec) {
-        if let Some((owner, series)) = owner_and_series(search) {
-            self.conclude(&owner, series, None);
+    pub(super) fn finish_search(&mut self, search: &Job) {
+        if let Some((owner, series)) = owner_and_series(&search.spec) {
+            if self.edition != Edition::First {
+                self.show_course(&owner, &series, search.course.clone(), true);
+            }
+            self.conclude(&owner, series, None, None);
         }
     }
 

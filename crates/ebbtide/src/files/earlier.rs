@@ -46,10 +46,11 @@ pub fn is_vacant(path: &Path) -> bool {
 fn is_result(path: &Path, arrays: Option<&[String]>) -> Result<bool> {
     let Ok(archive) = npz::Archive::open(path) else { return Ok(false) };
     let held = archive.names().unwrap_or_default();
-    if !["misfit", "provenance"].iter().all(|mark| held.iter().any(|name| name == mark)) {
+    let provenance = archive.provenance().unwrap_or_default();
+    let has = |mark: &str| held.iter().any(|name| name == mark);
+    if !(has("provenance") && (has("misfit") || provenance["product"].is_string())) {
         return Ok(false);
     }
-    let provenance = archive.provenance().unwrap_or_default();
     let is_own = |name: &String| match provenance["axes"].as_object() {
         Some(listed) => listed.contains_key(name),
         None => arrays.is_none_or(|arrays| arrays.contains(name)),

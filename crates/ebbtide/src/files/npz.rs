@@ -247,6 +247,16 @@ fn write_doubles(
     entry.flush()
 }
 
+/// The bytes of an `.npy` file with this list.
+pub fn integers(list: &[i64]) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let options = npyz::WriteOptions::<i64>::new().default_dtype().shape(&[list.len() as u64]);
+    let mut writer = options.writer(&mut bytes).begin_nd()?;
+    writer.extend(list.iter().copied())?;
+    writer.finish()?;
+    Ok(bytes)
+}
+
 fn write_text(entry: impl Write, text: &str) -> io::Result<()> {
     let unicode = format!("<U{}", text.chars().count()).parse().map_err(io::Error::other)?;
     let options = npyz::WriteOptions::<str>::new().dtype(DType::Plain(unicode)).shape(&[]);

@@ -61,7 +61,10 @@ impl Lead {
                     result.add(self.node.host(), bytes)?;
                     continue;
                 }
-                Event::Errand(Errand::Save(misfit)) => break misfit,
+                Event::Errand(Errand::Save(misfit, gradients)) => {
+                    self.report(Report::Searched { gradients }).await;
+                    break misfit;
+                }
                 _ => return Err(EpochError::out_of_turn()),
             };
             _ = worker.0.orders.send(answer);

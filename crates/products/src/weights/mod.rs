@@ -7,7 +7,7 @@ mod writes;
 
 use crate::unfolded::{Outputs, Unfolded, retain};
 use crate::writer::Writer;
-use crate::{Error, coverage};
+use crate::{Error, REWRITTEN_FOR, coverage};
 use ebbtide_ir::elementwise::Writer as _;
 use ebbtide_ir::*;
 use std::collections::BTreeMap;
@@ -44,6 +44,10 @@ pub fn weighted<E: From<Error>>(
 ) -> Result<Weighted, E> {
     coverage::require_checked(program, results)?;
     let mut job = Unfolded::new(program, "vjp");
+    // Weights for recorded residuals complete a Gauss-Newton product.
+    job.program
+        .notes
+        .extend(program.notes.get(REWRITTEN_FOR).map(|it| (REWRITTEN_FOR.into(), it.clone())));
     let outputs = job.keep_only(results)?;
 
     let mut tables = Arrays::new();
@@ -70,6 +74,7 @@ pub fn weighted<E: From<Error>>(
 
 /// Records when each output is written, and by which write. All else is dead, but for messages.
 fn survey(mut job: Unfolded, division: usize, contested: &[Arc<str>]) -> ClassedProgram {
+    job.program.notes.insert(REWRITTEN_FOR.into(), "survey".into());
     job.drop_adjoint_fields();
     for rank in &mut job.program.ranks {
         retain(&mut rank.main, &|inst| !matches!(inst.op, Op::Check { .. }));

@@ -8,6 +8,7 @@ mod skimming;
 pub use arrays::{Frame, OnDisk, Unloaded};
 pub use origin::Origin;
 pub use profile::{Laps, Profile};
+pub use skimming::Placed;
 
 use crate::JobId;
 use ebbtide_runtime::{Outcome, Tensor};

@@ -1,6 +1,6 @@
 //! What made a result.
 
-use crate::{Spec, Upload};
+use crate::{Kind, Spec, Upload};
 use ebbtide_ir::Notes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -27,6 +27,21 @@ impl Origin {
     pub const REARRANGED: &str = "rearranged";
     /// The note with the checksum of a program's file, if that list was changed for this job.
     pub const TRACED_AS: &str = "traced as";
+
+    /// Whether the result's arrays may lie otherwise than its user's inputs do.
+    pub fn is_rearranged(&self) -> bool {
+        self.notes.get(Self::REARRANGED).is_some_and(|names| &**names != "[]")
+    }
+
+    pub fn kind(&self, has_gradients: bool) -> Kind {
+        if self.notes.contains_key(Self::CALIBRATION) {
+            Kind::Calibration
+        } else if self.notes.contains_key(ebbtide_products::REWRITTEN_FOR) {
+            Kind::of_program(&self.notes, has_gradients)
+        } else {
+            Kind::of_released(self.model(), has_gradients)
+        }
+    }
 
     /// BLAKE3 of the program's file, as its user has it.
     pub fn program_file(&self) -> &str {

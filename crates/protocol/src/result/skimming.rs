@@ -20,10 +20,10 @@ thread_local! {
 /// A `Tensor`, with the offset of its elements in their place.
 #[derive(Deserialize)]
 #[serde(rename = "Tensor")]
-struct Found {
-    shape: Vec<usize>,
-    #[serde(deserialize_with = "offset")]
-    elements: u64,
+pub struct Placed {
+    pub shape: Vec<usize>,
+    #[serde(rename = "elements", deserialize_with = "offset")]
+    pub offset: u64,
 }
 
 fn offset<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
@@ -40,8 +40,8 @@ struct Page {
     next: Option<Box<Page>>,
 }
 
-struct Skimmer<'de> {
-    file: BufReader<&'de File>,
+struct Skimmer<'de, R> {
+    file: R,
     at: u64,
     len: u64,
     free: &'de mut [u8],
@@ -49,7 +49,7 @@ struct Skimmer<'de> {
     unused: Option<&'de mut Page>,
 }
 
-impl<'de> Skimmer<'de> {
+impl<'de, R> Skimmer<'de, R> {
     fn lend(&mut self, len: usize) -> &'de mut [u8] {
         self.lent += len;
         if self.free.len() < len {
@@ -61,7 +61,7 @@ impl<'de> Skimmer<'de> {
     }
 }
 
-impl<'de> Flavor<'de> for Skimmer<'de> {
+impl<'de, R: Read + Seek + 'de> Flavor<'de> for Skimmer<'de, R> {
     type Remainder = Self;
     type Source = ();
 
@@ -90,19 +90,24 @@ impl<'de> Flavor<'de> for Skimmer<'de> {
     }
 }
 
-impl Saved<OnDisk> {
-    /// Opens a stored result of any release, whose checksum was right.
-    pub fn open(mut file: File) -> Result<Self> {
-        let len = file.rewind().and_then(|()| file.metadata()).at("a result's file")?.len();
-        let (file, mut page) = (Arc::new(file), Page::default());
-        let (reader, unused) = (BufReader::new(&*file), Some(&mut page));
-        let input = Skimmer { file: reader, at: 0, len, free: &mut [], lent: 0, unused };
+impl Saved<Placed> {
+    /// Of a stored result of any release, which has `len` bytes from here on.
+    pub fn skim(file: impl Read + Seek, len: u64) -> Result<Self> {
+        let mut page = Page::default();
+        let input = Skimmer { file, at: 0, len, free: &mut [], lent: 0, unused: Some(&mut page) };
         let mut input = postcard::Deserializer::from_flavor(input);
         let version = u32::deserialize(&mut input).map_err(Error::rejected)?;
         let (root, rest) =
             (<Saved as Stored<Roots>>::NAME, input.finalize().map_err(Error::rejected)?);
-        let saved: Saved<Found> =
-            SCHEMA.decode_from(version, root, rest).map_err(Error::rejected)?;
-        Ok(saved.map(|it| OnDisk { offset: it.elements, shape: it.shape, file: file.clone() }))
+        SCHEMA.decode_from(version, root, rest).map_err(Error::rejected)
+    }
+}
+
+impl Saved<OnDisk> {
+    /// Opens a stored result of any release, whose checksum was right.
+    pub fn open(mut file: File) -> Result<Self> {
+        let len = file.rewind().and_then(|()| file.metadata()).at("a result's file")?.len();
+        let (saved, file) = (Saved::skim(BufReader::new(&file), len)?, Arc::new(file));
+        Ok(saved.map(|Placed { shape, offset }| OnDisk { offset, shape, file: file.clone() }))
     }
 }

@@ -88,7 +88,7 @@ pub(super) fn run(
     let saved = Saved { job, origin, outcome, machines, recoveries, profile, reused, unloaded };
     let bytes = stored::encode(&saved);
     bytes.chunks(CHUNK_BYTES).for_each(|piece| link.send(&Event::Elements(bytes.slice_ref(piece))));
-    link.send(&Event::Errand(Errand::Save(best.misfit)));
+    link.send(&Event::Errand(Errand::Save(best.misfit, log.origins.len() as u64)));
     Ok(())
 }
 

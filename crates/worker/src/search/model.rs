@@ -6,7 +6,7 @@ use ebbtide_calibration::{Comparison, Settings};
 use ebbtide_ir::{ClassedProgram, DType, Type};
 use ebbtide_products::{Purpose, Weighted, direction_of, tangent, weighted, weights_of};
 use ebbtide_protocol::sealed::PROGRAM;
-use ebbtide_protocol::{Error, InputSpec, Result, Spec, Upload};
+use ebbtide_protocol::{Error, InputSpec, Kind, Result, Spec, Upload};
 use ebbtide_runtime::{Forecast, Goal, NUMERICS_VERSION, Options, Tensor};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -151,6 +151,7 @@ impl<'a> Model<'a> {
             ranks: program.ranks.len() as u32,
             forecast: Forecast::new(program, &options),
             options,
+            kind: Some(Kind::of_program(&program.notes, reverses)),
             ..self.spec.clone()
         };
         let reads = program.given_inputs().map(|(name, _)| name.clone()).collect();

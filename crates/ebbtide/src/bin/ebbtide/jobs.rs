@@ -5,7 +5,7 @@ use crate::clusters::{connect, repair, zones};
 use crate::output::{Destination, has_suffix, print, print_outcome};
 use crate::{calibrate, run};
 use ebbtide::files::npz;
-use ebbtide::{Client, JobId, Origin, Progress, Result, printable_line};
+use ebbtide::{Client, JobId, Kind, Progress, Result, printable_line};
 use serde_json::json;
 use std::array;
 use std::iter::once;
@@ -50,7 +50,7 @@ pub fn result(
 ) -> Result<()> {
     let destination = Destination::new(out, inputs)?;
     let outcome = connect(asking)?.result(id)?;
-    if inputs.is_none() && !model_layout && outcome.origin.notes.contains_key(Origin::REARRANGED) {
+    if inputs.is_none() && !model_layout && outcome.origin.is_rearranged() {
         return Err(ebbtide::Error::Input(
             "the model saw this job's inputs flipped or transposed, and only they can turn its \
              result back: give the job's own --inputs, or --model-layout to take it as it is"
@@ -60,7 +60,7 @@ pub fn result(
     if let Some(inputs) = inputs.filter(|inputs| has_suffix(inputs, "npz")) {
         check_inputs(inputs, &outcome)?;
     }
-    if outcome.origin.notes.contains_key(Origin::CALIBRATION) {
+    if outcome.kind() == Kind::Calibration {
         return calibrate::print_answer(asking.json, &destination.save_by_python(&outcome)?);
     }
     destination.save(&outcome)?;
