@@ -9,14 +9,16 @@ import os
 import struct
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Collection
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import MAGIC_NUMBER, cache_from_source
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import CodeType, ModuleType, TracebackType
 from typing import Any, Self, TypeVar
 
 from ebbtide.errors import InputError
+from ebbtide.model_handles import close_files, handles_now
 from ebbtide.user_modules import is_the_users, loaded, top
 
 NAME = "__model__"
@@ -129,11 +131,10 @@ class _Imports:
         return bool(is_hidden) or is_the_users(name, file, self._path)
 
     def __enter__(self) -> Self:
-        # Modules are cycles, and the files that they opened live on with them. HDF5 would answer
-        # for such a file from its cache, though another has been copied over it.
+        # Files that `close_files` did not know or reach may wait in cycles.
         if _Imports.has_left_modules:
             gc.collect()
-        _Imports.has_left_modules = True
+        _Imports.has_left_modules, self._handles = True, handles_now()
         for name in {*self._aside, NAME}.difference(self._kept):
             sys.modules.pop(name, None)
         sys.path[:0] = [str(self._folder)] if self._folder else []
@@ -150,18 +151,21 @@ class _Imports:
         importlib.invalidate_caches()
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _kind: object, _error: object, trail: TracebackType | None) -> None:
         sys.meta_path.remove(self)
         _load_code_by(self._own_loading)
         sys.path, self._list[:] = self._list, self._path
         new = {name for name, file in loaded().items() if self._yields(name, file)}
+        dropped: list[Any] = [frame.f_locals for frame, _ in traceback.walk_tb(trail)]
         for name in {*new, *self._found, NAME}:
             module, (parent, _dot, child) = sys.modules.pop(name, None), name.rpartition(".")
+            dropped.append(module)
             if name in self._before:
                 sys.modules[name] = self._before[name]
             elif parent in self._kept and vars(self._before[parent]).get(child, self) is module:
                 delattr(self._before[parent], child)
         sys.modules.update({name: self._before[name] for name in self._aside})
+        close_files(dropped, self._handles)
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         finders = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))

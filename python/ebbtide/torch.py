@@ -8,6 +8,8 @@ import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files import Source
+from ebbtide.files.arrays import as_numbers
+from ebbtide.files.values import UNIX_TIME
 from ebbtide.program import Model
 from ebbtide.wrapping import Wrapped
 
@@ -18,12 +20,23 @@ class Function(Wrapped):
     def __call__(self, values: Mapping[str, Any]) -> dict[str, Any]:
         import torch
 
-        f, tensors = self._split(values, torch.is_tensor)
+        f, tensors = self._split({k: _stacked(x) for k, x in values.items()}, torch.is_tensor)
         results = _model().apply(f, [*tensors], *tensors.values())
         return dict(zip(self._shapes, results, strict=True))
 
     def _in_order(self, results: Mapping[str, Any]) -> list[Any]:
         return [results[name] for name in self._shapes]
+
+
+def _stacked(given: Any) -> Any:
+    """A list that has tensors becomes one, or it would lose their derivatives."""
+    import torch
+
+    parts = [*map(_stacked, given)] if isinstance(given, list | tuple) else []
+    if not (tensors := [*filter(torch.is_tensor, parts)]):
+        return given
+    plain = (x if torch.is_tensor(x) else as_numbers(x, UNIX_TIME, set()) for x in parts)
+    return torch.stack([torch.as_tensor(x, device=tensors[0].device) for x in plain])
 
 
 @cache

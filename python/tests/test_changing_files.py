@@ -191,3 +191,27 @@ def test_a_named_model_reads_its_own_files_afresh(forward, tmp_path, monkeypatch
         os.utime("settings.py", (1000, 1000))
         result = forward("rough.py:model", {"one": 1.0}, interpret=True)
         assert_array_equal(result.outputs["seen"], [drag, drag])
+
+
+KEPT_ALIVE = """
+import typing, netCDF4, xarray, ebbtide as eb
+class Tables:
+    bed = {0}("table.nc")
+def model(comm, inputs, tables: typing.Optional[Tables] = None):
+    again = {0}("table.nc")
+    eb.add_misfit(float(again["drag"][0]) * inputs["one"])
+"""
+
+
+@pytest.mark.parametrize("opener", ["xarray.open_dataset", "netCDF4.Dataset"])
+def test_so_it_does_though_a_cache_or_an_error_keeps_it(forward, tmp_path, monkeypatch, opener):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "rough.py").write_text(KEPT_ALIVE.format(opener))
+    errors = []
+    for drag in 1.0, 2.0:
+        xr.Dataset({"drag": ("bed", [drag])}).to_netcdf("made.nc")
+        shutil.copyfile("made.nc", "table.nc")
+        assert forward("rough.py:model", {"one": 1.0}, interpret=True).misfit == drag
+        with pytest.raises(eb.InputError, match="no input named") as caught:
+            eb.trace("rough.py:model", {})
+        errors.append(caught)

@@ -1,4 +1,4 @@
-"""A model inside a function of PyTorch's, which is too large to be among the tests' needs."""
+"""A model inside a function of PyTorch's."""
 
 import numpy as np
 import pytest
@@ -16,7 +16,8 @@ def model(comm, inputs):
 
 
 def plain(values):
-    p, k = values["p"].expand(3), values.get("k", 0.5)
+    p, k = values["p"], values.get("k", 0.5)
+    p = torch.stack([x + 0 * p[0] for x in p]) if isinstance(p, list) else p.expand(3)
     return {"misfit": (p**2).sum(), "u": torch.stack([p, u := (k * p).sin(), (k * u).sin()])}
 
 
@@ -41,6 +42,9 @@ USES = {
     "backward": lambda f, x: slope(lambda x: loss(f, x), x),
     "grad": lambda f, x: torch.func.grad(lambda x: loss(f, x))(x),
     "jvp": lambda f, x: torch.func.jvp(lambda x: loss(f, x), (x,), (x**2,))[1],
+    "a list": lambda f, x: torch.func.jvp(
+        lambda x: f({"p": [x[0], 2 * x[1], 0.1]})["u"], (x,), (x**2,)
+    )[1],
     "one number": lambda f, x: slope(lambda x: f({"p": x[1], "k": 0.1})["u"][2, 0], x),
     "twice": lambda f, x: slope(lambda x: f({"p": f({"p": x})["u"][2]})["misfit"], x),
 }

@@ -172,7 +172,7 @@ def _descriptors(path: str | Path) -> list[bool]:
 
 def flush_writers(path: Path) -> None:
     """A handle that writes has the newest contents in its cache."""
-    handles = [(number, name) for number, name in _handles() if _may_name(name, path)]
+    handles = [(number, name) for number, name in open_handles() if _may_name(name, path)]
     writers = [(number, name) for number, name in handles if _writes(number)]
     for number, name in writers:
         _library().nc_inq_format_extended(number, None, ctypes.byref(mode := ctypes.c_int()))
@@ -183,7 +183,7 @@ def flush_writers(path: Path) -> None:
         raise InputError(f"{path} is open for writing, and may not be up to date: close it first")
 
 
-def _handles() -> Iterator[tuple[int, Path]]:
+def open_handles() -> Iterator[tuple[int, Path]]:
     """The numbers and paths of NetCDF's open files, whichever Python objects stand for them."""
     if "netCDF4._netCDF4" not in sys.modules:
         return
