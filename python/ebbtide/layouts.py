@@ -7,6 +7,7 @@ from typing import Any
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.labels import label_of_output
+from ebbtide.files.spacings import check_inputs_turn
 from ebbtide.tracing.looks import LAYERS_LAST, has_looked_at_axes
 from ebbtide.tracing.positions import AXES_RISE, check_traced_positions
 
@@ -53,6 +54,13 @@ def check_traced_layout(program: Any, dataset: Dataset) -> None:
                 f"the section `{name}` is stored as {label.order}, and this program was not traced "
                 "with that order; trace the model again"
             )
+
+
+def check_spacings(program: Any, dataset: Dataset) -> None:
+    """`eb.axes_rise()` speaks for a model's own numbers, and not for those among its inputs. The
+    built-in model takes only a positive spacing, and refuses row numbers itself."""
+    if AXES_RISE in program.notes and program.notes.get("model") != "coastal":
+        check_inputs_turn(dataset, _read_by(program, dataset))
 
 
 def check_outputs(program: Any, dataset: Dataset) -> None:

@@ -16,7 +16,13 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.files.sparing import guarding
 from ebbtide.forks import claim_threads
-from ebbtide.layouts import check_outputs, check_sections, check_traced_layout, with_layout_noted
+from ebbtide.layouts import (
+    check_outputs,
+    check_sections,
+    check_spacings,
+    check_traced_layout,
+    with_layout_noted,
+)
 from ebbtide.model_files import TURN, afresh, refuse_stale_bytecode, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
@@ -152,6 +158,7 @@ def _traced(
             raise InputError("the model was traced for blocks: trace it again for plain ranks")
         check_looks(found._program.notes, dataset)
         check_traced_layout(found._program, dataset)
+        check_spacings(found._program, dataset)
         check_outputs(found._program, dataset)
         return TracedModel(with_layout_noted(found._program, dataset, was_given=True))
     count = 1 if ranks is None else ranks
@@ -166,6 +173,7 @@ def _traced(
     program = TracedModel((first := passes(dataset)).program())
     first.check_positions()
     check_sections(program._program, dataset, lambda other: passes(other).program())
+    check_spacings(program._program, dataset)
     check_outputs(program._program, dataset)
     if program._program.falls_short:
         warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)

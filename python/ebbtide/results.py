@@ -15,6 +15,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Outline, save_result
 from ebbtide.files.labels import Label, label_of_output
 from ebbtide.files.streams import Stream
+from ebbtide.files.units import quotient
 from ebbtide.files.unloaded import OnDisk, labelled
 from ebbtide.files.writing import without_encoding
 from ebbtide.layouts import REARRANGED
@@ -146,7 +147,7 @@ def as_gradient(
         )
     if label.units:
         above = notes.get("units of misfit", "1")
-        attrs["units"] = above if str(label.units) == "1" else f"{above}/({label.units})"
+        attrs["units"] = quotient(above, str(label.units))
     return labelled(values, label).rename(name).assign_attrs(attrs)
 
 

@@ -121,21 +121,71 @@ def test_nor_a_number_that_may_be_from_a_dataset_at_hand(forward, tmp_path, make
     assert found == [15 * np.sum(make(SEA))] * 2
 
 
+STEPS = [
+    lambda ds: np.diff(ds.lat)[0],
+    lambda ds: np.diff(ds.lat),
+    lambda ds: 6371e3 * np.radians(np.gradient(ds.lat)),
+    lambda ds: 1 / np.diff(ds.lat)[0],
+    lambda ds: [float(np.diff(ds.lat)[0]), 1.0],
+    lambda ds: pd.Series(np.diff(ds.lat)),
+]
+
+
+@pytest.mark.parametrize("make", STEPS)
+def test_nor_the_steps_of_a_falling_axis_even_beside_a_path(tmp_path, make):
+    def model_of(dy):
+        return rising(lambda _, inputs: eb.add_misfit(inputs["h"][0] / np.ravel(dy)[0]))
+
+    SOUTHWARDS.to_netcdf(path := tmp_path / "sea.nc")
+    for inputs in SOUTHWARDS, path:
+        with pytest.raises(eb.InputError, match=r"`dy.*`sortby`"):
+            eb.trace(model_of(make(SOUTHWARDS)), inputs)
+    eb.trace(model_of(make(SEA)), path)
+
+
+def slope(comm, inputs):
+    eb.axes_rise()
+    eb.add_misfit(np.diff(inputs["h"][...], axis=0).mean() / inputs["dy"][...].mean())
+
+
+@pytest.mark.parametrize("like", [1, xr.ones_like(SEA.lat), xr.ones_like(SEA.h)])
+def test_nor_a_spacing_among_the_inputs(forward, tmp_path, like):
+    falling = SOUTHWARDS.assign(dy=-10.0 * like)
+    falling.to_netcdf(path := tmp_path / "sea.nc")
+    for model in slope, eb.trace(slope, SEA.assign(dy=10.0 * like)):
+        for inputs in falling, path:
+            with pytest.raises(eb.InputError, match="`dy` may hold a spacing"):
+                eb.trace(model, inputs)
+    assert forward(slope, SOUTHWARDS.assign(dy=3.0 * like), interpret=True).misfit == 2
+
+
+@pytest.mark.parametrize("number", [-3.0, row(SOUTHWARDS), ("station", [1, 2])])
+def test_other_inputs_are_doubted_only_in_a_dataset_at_hand(tmp_path, number):
+    (inputs := SOUTHWARDS.assign(dy=number)).to_netcdf(path := tmp_path / "sea.nc")
+    with pytest.raises(eb.InputError, match="`dy` may hold a spacing or a row number"):
+        eb.trace(slope, inputs)
+    eb.trace(slope, path)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is only a number")
-def test_a_spacing_among_the_inputs_turns_with_its_axis(forward):
-    model = rising(lambda _, x: eb.add_misfit((np.diff(x["h"][...], axis=0) / x["dy"]).mean()))
-    inputs = SOUTHWARDS.assign(dy=np.diff(SOUTHWARDS.lat)[0])
-    assert forward(model, inputs, interpret=True).misfit > 0
+def test_a_row_number_beside_a_path_turns_with_its_axis(forward, tmp_path):
+    SOUTHWARDS.to_netcdf(path := tmp_path / "sea.nc")
+    at = row(SOUTHWARDS)
+    model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][at, 0]))
+    assert forward(model, path, interpret=True).misfit == SOUTHWARDS.h[at, 0]
 
 
-def test_arrays_from_the_inputs_and_those_of_other_lengths_pass(forward):
+def test_arrays_from_the_inputs_and_those_of_other_lengths_pass(forward, tmp_path):
     layers, even = np.array([1.0, 2, 3]), np.ones((6, 6))
 
     def model(comm, inputs):
         weight = np.cos(np.asarray(inputs["lat"]))[:, None] * even
         eb.add_misfit(inputs["h"] * weight * layers[:, None, None])
 
-    found = forward(rising(model), SOUTHWARDS, interpret=True).misfit
+    with pytest.raises(eb.InputError, match="uses the number `layers`"):
+        eb.trace(rising(model), SOUTHWARDS)
+    SOUTHWARDS.to_netcdf(path := tmp_path / "sea.nc")
+    found = forward(rising(model), path, interpret=True).misfit
     assert found == pytest.approx(6 * float((SEA.h * np.cos(SEA.lat)).sum()))
 
 

@@ -218,7 +218,9 @@ def test_the_coastal_model_heeds_coordinates_of_any_name(coords, cause):
 
 def test_a_coastal_program_is_shaped_by_times_of_any_name():
     program = eb.trace("coastal", coast(**seconds(20, "2024-01-01 01:00 +01:00")))
-    assert "looked at the times of `tide`" in program._program.notes
+    for other in seconds(60, "2024-01-01 01:00 +01:00"), seconds(20, "2024-01-02 01:00 +01:00"):
+        with pytest.raises(eb.InputError, match="of `tide` shaped this program"):
+            eb.trace(program, coast(**other))
     hourly = pd.Series(np.zeros(4), pd.date_range(START, periods=4, freq="h", tz="UTC"))
     with pytest.raises(eb.InputError, match="not 20 s apart"):
         eb.trace("coastal", {**coast().data_vars, "tide": hourly})
@@ -490,7 +492,6 @@ def test_a_program_with_gauges_takes_its_inputs_from_a_netcdf_copy(forward, tmp_
         eb.trace(program, inputs.assign(observed_salt=inputs.observed_eta))
 
 
-@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="a file counts its dates otherwise")
 def test_a_program_takes_its_dates_from_a_netcdf_copy(tmp_path):
     inputs = coast(time=("obs", pd.date_range(START, periods=4, freq="20s")))
     inputs.to_netcdf(tmp_path / "copy.nc")

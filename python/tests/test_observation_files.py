@@ -179,3 +179,79 @@ def test_points_are_no_map(forward, name, way):
     points = dict.fromkeys(["time", "lat", "lon", "h"], np.linspace(0, 7, 60))
     result = forward(model, eb.with_observations(sea, name, points), interpret=True)
     assert result.outputs["last"].dims == ("lat", "lon")
+
+
+WORDS, LEGEND = ["good", "bad", "good"], {"flag_values": [1, 9], "flag_meanings": "good bad"}
+GRADES = [1, 9, 1], LEGEND
+PACKED = {"units": "psu", "scale_factor": 0.5, "flag_meanings": "land"}
+
+
+@pytest.mark.parametrize(
+    "points",
+    [
+        cast(cast=[1, 2, 3], cast_qc=GRADES),
+        cast(station=[*"abc"], station_flag=WORDS),
+        cast(n_qc=GRADES).assign_coords(n=[1, 2, 3]),
+        cast(PSAL=SALT, PSAL_QC=([1] * 3, LEGEND), PSAL_ADJUSTED_QC=GRADES),
+        cast(salt_qc=GRADES, density=(SALT, {"ancillary_variables": "salt_qc"})),
+        cast(salt_qc=([1, 9, 1], LEGEND | {"valid_range": [1, 4]})),
+        cast().assign(salt_qc=(("n", "test"), [[1, 1], [1, 9], [1, 1]], LEGEND)),
+        cast(salt=(np.uint8([60, 254, 72]), PACKED | {"flag_values": np.uint8(254)})),
+        cast(salt=(np.int8([60, -2, 72]), PACKED | {"flag_values": -2, "_Unsigned": "true"})),
+        cast(salt=[30, -1e10, 36]),
+    ],
+)
+def test_a_bad_value_is_left_out_by_every_route(tmp_path, points):
+    points.to_netcdf(path := tmp_path / "casts.nc")
+    for source in path, eb.open(path), xarray.load_dataset(path):
+        assert read(source, "observed_salt") == [30, 36]
+
+
+@pytest.mark.parametrize("name", ["Salt (psu)_qc", "Salt (psu) flag", "Salt (QC)", "Salt, quality"])
+def test_a_flag_may_follow_a_unit(name):
+    points = table(salt=None, heat=DOWN, **{"Salt (psu)": SALT, name: WORDS})
+    assert read(points, "observed_Salt (psu)") == [30, 36]
+    assert read(points, "observed_heat") == [*DOWN]
+
+
+@pytest.mark.parametrize(
+    ("name", "errors"), [("ssh_cm", "ssh_sigma_cm"), ("Heat (K)", "Heat (K)_uncertainty")]
+)
+def test_so_may_a_standard_error(name, errors):
+    assert read(table(**{name: SALT, errors: DOWN}), f"sigma_{name}") == [*DOWN]
+
+
+@pytest.mark.parametrize("own", [WORDS, ([0, 1, 0], LEGEND | {"flag_values": [0, 1]})])
+def test_good_for_one_flag_overrules_no_other(own):
+    points = cast(salt_qc=own, position_qc=[1, 1, 1])
+    with pytest.raises(eb.InputError, match="as a dict"):
+        read(points, "observed_salt", good=[1])
+    assert read(points, "observed_salt", good={"position_qc": [1]}) == [30, 36]
+
+
+@pytest.mark.parametrize("offset", ["", " -05:00", " UTC-5"])
+def test_counted_times_have_their_zone_once(tmp_path, offset):
+    stated = {"units": f"hours since 2024-03-01 00:00{offset}", "time_zone": "UTC-5"}
+    cast(time=([1.0] * 3, stated)).to_netcdf(path := tmp_path / "casts.nc")
+    assert read(path, "time") == read(eb.open(path), "time") == [6 * 3600] * 3
+
+
+def test_hours_beside_dates_are_not_passed_over():
+    with pytest.raises(eb.InputError, match="`hour` may hold a part"):
+        read(table(time=["2024-03-01"] * 3, hour=[1, 2, 3]), "time")
+    whole = table(time=["2024-03-01 01:30"] * 3, hour=[1] * 3, minute=[30] * 3)
+    assert read(whole, "time") == [5400] * 3
+
+
+def test_a_mark_may_be_for_one_variable():
+    points = table(salt=[30, 33, 999], depth=[998, 999, 1000])
+    with pytest.raises(eb.InputError, match="as a dict"):
+        read(points, "depth", missing=999)
+    assert read(points, "depth", missing={"salt": 999}) == [998, 999]
+
+
+def test_points_below_the_floor_can_be_left_out():
+    sea, points = SEA | {"bed": 20 * SEA["mask"]}, table(depth=DOWN)
+    with pytest.raises(eb.InputError, match=r"1 of the 3 .* below its floor"):
+        read(points, "depth", sea, floor="bed")
+    assert read(points, "depth", sea, floor="bed", drop_outside=True) == [5, 15]

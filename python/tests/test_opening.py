@@ -178,7 +178,10 @@ def test_adding_readings_leaves_large_forcing_in_its_file(tmp_path, monkeypatch,
             assert_array_equal(Dataset(inputs)[name], Dataset(WHOLE)[name], strict=True)
 
 
-@pytest.mark.parametrize("spellings", [("psu", "PSU"), ("1e-3", "0.001"), ("Pa", "N/m^2")])
+@pytest.mark.parametrize(
+    "spellings",
+    [("psu", "PSU"), ("1e-3", "0.001"), ("Pa", "N/m^2"), ("Pa", "pascal"), ("degC", "deg_C")],
+)
 def test_files_that_spell_one_unit_in_two_ways_are_joined(tmp_path, spellings):
     paths = [tmp_path / f"{day}.nc" for day in (0, 1)]
     for day, units in enumerate(spellings):

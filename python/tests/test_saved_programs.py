@@ -10,6 +10,7 @@ import xarray as xr
 import ebbtide as eb
 from ebbtide.installation import find_command
 from ebbtide.models.coastal_inputs import Case, make_inputs
+from ebbtide.tracing.looks import TRACING
 
 
 def depth(dims=("a", "b"), **attrs):
@@ -165,3 +166,42 @@ def test_the_command_finds_a_falling_latitude_with_no_python(tmp_path):
     np.savez(tmp_path / "a.npz", **case | FALLING)
     command = [find_command(), "plan", tmp_path / "a.program", tmp_path / "a.npz"]
     assert "`lat`" in subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+
+def gauged(comm, inputs):
+    grid = eb.Grid(comm, (3, 2))
+    readings = eb.Readings(grid, inputs, dt=60, steps=1)
+    eb.add_misfit(readings.gauges.sample(grid.read(inputs["mask"])))
+
+
+def test_what_places_the_gauges_is_asked_again(forward):
+    ends = ("lat", "nv"), [[49.5, 50.5], [50.5, 51.5], [51.5, 56.5]]
+    maps = {"mask": (("lat", "lon"), [[1.0, 1], [2, 2], [3, 3]]), "ends": ends}
+    sea = xr.Dataset(maps | {"wind": ("time", [1.0])}, {"lat": [50, 51, 54], "lon": [0, 1]})
+    table = pd.DataFrame({"lat": [52], "lon": 0, "time (s)": 60, "eta": 0.1})
+    first = eb.with_gauges(sea.assign_coords(time=[0.0]), table)
+    bounded = first.assign_coords(lat=first.lat.assign_attrs(bounds="ends"))
+    assert [forward(gauged, x, interpret=True).misfit for x in (first, bounded)] == [2, 3]
+    with pytest.raises(eb.InputError, match="trace the model again"):
+        eb.trace(program := eb.trace(gauged, first), bounded)
+    eb.trace(program, first.assign_coords(time=[60.0]))
+
+
+def test_a_trace_can_ask_nothing_that_is_not_noted():
+    def model(comm, inputs):
+        for name in "variables", "names", "labels", "axes", "source", "part", "as_given":
+            assert not hasattr(TRACING.get(), name)
+
+    eb.trace(model, PLAIN)
+
+
+@pytest.mark.parametrize("units", ["m", "1"])
+def test_a_step_of_descent_is_in_its_inputs_units(cluster, units):
+    def model(comm, inputs):
+        eb.label_output("misfit", units="m2")
+        eb.add_misfit(inputs["h"] * {units: 1}[inputs["h"].units])
+
+    options = {"wrt": "h", "interpret": True, "cluster": cluster, "progress": False}
+    slope = eb.gradient(model, depth(units=units), **options).gradient["h"]
+    with eb.linearize(model, depth(units=units), **options) as here:
+        assert here.at({"h": PLAIN["h"] - 0.5 * slope}).result.misfit == 2

@@ -240,11 +240,42 @@ def test_open_makes_flags_gaps_before_any_change(tmp_path, product, change, flag
     assert_allclose(seen(change(opened.v)), right, rtol=1e-6, atol=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Zarr's attributes have no types")
 def test_a_scaled_flag_in_a_store_becomes_no_value(tmp_path):
     scaled = xr.load_dataset(two_files(tmp_path, "ice", [0])[0]) / 4
-    scaled.to_zarr(tmp_path / "scaled.zarr", consolidated=False)
-    assert np.nanmax(Dataset(tmp_path / "scaled.zarr")["v"]) <= 0.25
+    scaled.to_zarr(path := tmp_path / "scaled.zarr", consolidated=False)
+    for source in path, eb.open(path), xr.load_dataset(path, consolidated=False):
+        with pytest.raises(eb.InputError, match="that of packed integers"):
+            Dataset(source)["v"]
+
+
+@pytest.mark.parametrize("limits", [{"valid_min": 0}, LIMITS])
+def test_other_ranges_in_a_store_need_no_word(tmp_path, limits):
+    xr.Dataset({"v": ("n", [1.5], limits)}).to_zarr(tmp_path / "a.zarr", consolidated=False)
+    assert Dataset(tmp_path / "a.zarr")["v"] == 1.5
+
+
+def test_floats_with_a_short_range_are_the_same_file_as_unpacked_flags(tmp_path):
+    short = {"valid_range": np.int16([0, 100])}
+    flags = saved(tmp_path / "flags.nc", np.int16([150, 200]), short | {"scale_factor": 0.01})
+    (1 * xr.load_dataset(flags)).to_netcdf(computed := tmp_path / "computed.nc")
+    assert saved(tmp_path / "plain.nc", [1.5, 2.0], short).read_bytes() == computed.read_bytes()
+    with pytest.raises(eb.InputError, match=ASKS_FOR_THE_WORD):
+        Dataset(computed)["v"]
+
+
+def test_a_coordinate_may_bear_a_short_range(tmp_path):
+    lat = "lat", [50.5, 51.5], {"valid_range": np.int16([-90, 90])}
+    xr.Dataset(coords={"lat": lat}).to_netcdf(path := tmp_path / "a.nc")
+    assert_array_equal([Dataset(path)["lat"], eb.open(path).lat], [lat[1]] * 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordinary data has the same bytes")
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_a_flag_that_has_left_no_sign_becomes_no_value(tmp_path, is_bare):
+    attrs = {"scale_factor": 0.01, "valid_range": [0.0, 1.0]}
+    scaled = xr.load_dataset(saved(tmp_path / "ice.nc", np.uint8([80, 254]), attrs)) / 4
+    scaled.to_netcdf(path := tmp_path / "scaled.nc")
+    assert np.nanmax(Dataset({"v": scaled.v.values} if is_bare else path)["v"]) <= 0.25
 
 
 def test_a_part_of_an_array_with_flags_is_still_its_files_own(tmp_path):

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.arrays import as_variable
-from ebbtide.files.units import differ_in_scale, same_units, split_origin
+from ebbtide.files.units import differ_in_scale, quotient, same_units, split_origin
 from ebbtide.program import TracedModel
 from ebbtide.tracing.looks import has_looked_at_units, type_looked_at
 
@@ -54,7 +54,9 @@ def check_stand_in(value: Any, name: str, dataset: Dataset, program: TracedModel
         )
     ours, theirs = _units(dataset, name), _stated(value)
     are_dates = all(split_origin(units)[1] for units in (ours, theirs))
-    is_other = theirs and not are_dates and not same_units(ours, theirs)
+    # xarray gives `x - step * gradient` the gradient's units, if `x` states none.
+    is_a_step = theirs == quotient(program._program.notes.get("units of misfit", "1"), ours)
+    is_other = theirs and not (are_dates or is_a_step or same_units(ours, theirs))
     if is_other and has_looked_at_units(program._program.notes, name):
         raise InputError(
             f"the units of `{name}` shaped this program as `{ours or None}`, and what is given for "

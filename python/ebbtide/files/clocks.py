@@ -11,6 +11,8 @@ from ebbtide.files.values import ORIGIN, UNIX_TIME, counted, date_after, holds_t
 
 #: Units, and a calendar.
 Clock = tuple[str, str]
+#: The attributes that may give the zone of times whose units state none.
+ZONES = "time_zone", "timezone"
 #: The origins that xarray and cftime both read rightly.
 PLAIN = r"\d+-\d\d?-\d\d?(?:[T ]\d\d?:\d\d?(?::[\d.]+)?(?: ?(?:Z|UTC|[-+]\d\d:\d\d))?)?"
 
@@ -26,6 +28,11 @@ def clock_of(variable: Any) -> Clock:
         with suppress(ValueError):  # Its calendar has no such date.
             units = f"{unit} since {date_after(str(origin), 0, calendar).isoformat(' ')}"
     return units, calendar
+
+
+def states_a_zone(units: str) -> bool:
+    found = re.match(ORIGIN, split_origin(units)[1] or "", re.IGNORECASE)
+    return bool(found and found[0][max(found.end("day"), found.end("clock")) :].strip())
 
 
 def shared_clock(variables: Iterable[Any]) -> Clock:
@@ -49,7 +56,8 @@ def dated(variable: Any) -> Any:
         )
     units = {"units": clock_of(variable)[0]}
     coded = variable.to_base_variable()
-    coded.attrs = variable.attrs | units
+    spent = ZONES if states_a_zone(str(variable.attrs["units"])) else ()
+    coded.attrs = {key: x for key, x in variable.attrs.items() if key not in spent} | units
     with (
         suppress(ValueError, OverflowError),
         warnings.catch_warnings(action="ignore", category=xarray.SerializationWarning),

@@ -265,12 +265,16 @@ class Dataset:
 
     def _numbers(self, name: str, given: Any) -> Any:
         if self.path and name in self._labelled and not holds_times(given):
-            return decoded(given, self.valid_range(name))
+            return self.decoded(name, given)
         array = as_variable(given)
         numbers = as_numbers(array, self.clock_of_dates, sources_of(given) or self._sources)
         if array.dtype.kind in "mMO" and numbers.dtype.kind != "O":
             self._clocks[name] = numbers.attrs["units"], self.clock_of_dates[1]
         return numbers
+
+    def decoded(self, name: str, part: Any) -> Any:
+        """A part of one of its file's variables."""
+        return decoded(part, self.valid_range(name), is_coordinate=name in self._coords)
 
     def valid_range(self, name: str) -> str | None:
         return self._valid_range.get(name, self._valid_range.get(""))

@@ -14,7 +14,7 @@ from ebbtide.files.joining import joined
 from ebbtide.files.overwriting import keep_until_read
 from ebbtide.files.ranges import parts_of
 from ebbtide.files.reading import UNORDERED, File, ValidRange, is_npz
-from ebbtide.files.values import FILLS, LIMITS, PACKING, UNCLEAR_FILL, UnclearFillError, decoded
+from ebbtide.files.values import FILLS, LIMITS, PACKING, UNCLEAR_FILL, UnclearFillError, flags_of
 
 if TYPE_CHECKING:
     import xarray
@@ -70,13 +70,15 @@ def as_seen(dataset: Dataset) -> Any:
 
 def _as_seen(dataset: Dataset, name: str) -> Any:
     """One that cannot be decoded stays as it is stored, and matters only if a model reads it."""
-    stored, word = _unread(dataset, name, None), dataset.valid_range(name)
+    stored = _unread(dataset, name, None)
     stated = stored.attrs.keys() | stored.encoding.keys()
     try:
-        dtype = decoded(stored[(slice(1),) * stored.ndim], word).dtype
+        dtype = dataset.decoded(name, stored[(slice(1),) * stored.ndim]).dtype
         # Otherwise no value can be in doubt, or change the type.
         if dtype.kind in "iu" or stated & {*LIMITS, UNCLEAR_FILL, "_Unsigned"}:
-            dtype = np.result_type(*{decoded(part, word).dtype for part in parts_of(stored)})
+            dtype = np.result_type(
+                *{dataset.decoded(name, part).dtype for part in parts_of(stored)}
+            )
         return _unread(dataset, name, dtype)
     except UnclearFillError as error:
         stored.attrs[UNCLEAR_FILL] = error.fill  # The doubt must go with it into another file.
@@ -113,6 +115,8 @@ def _unread(dataset: Dataset, name: str, dtype: np.dtype[Any] | None) -> Any:
         return xarray.Variable(stored.dims, data, stored.attrs, stored.encoding | source)
     data = lazily(stored.shape, dtype.newbyteorder("="), _Array(dataset, name, dtype))
     attrs = {key: x for key, x in stored.attrs.items() if key not in APPLIED}
+    if stored.attrs.keys() & PACKING and (flags := flags_of(stored)):
+        attrs["flag_values"] = np.array(flags, dtype)
     encoding = {key: x for key, x in stored.encoding.items() if key == "coordinates"}
     return xarray.Variable(stored.dims, data, attrs, encoding | source)
 

@@ -22,7 +22,7 @@ def decoded_in_memory(given: Any, sources: set[str]) -> Any:
     if not limits or given.dtype.kind not in "fiu":
         return decoded(given)
     if hasattr(given, "level_names"):
-        return decoded(given, is_as_stored=False)
+        return decoded(given, is_coordinate=True)
     # xarray drops the encoding in arithmetic, unless that is done in place.
     if "dtype" in given.encoding:
         values, is_raw = given.values, any(key in given.attrs for key in (*PACKING, *FILLS))

@@ -27,11 +27,12 @@ LONGER = {
 }
 SPELLINGS = {
     "psu": "psu",
-    **dict.fromkeys(["kelvin", "degk", "degrees_k"], "K"),
-    **dict.fromkeys(["celsius", "degc", "degree_c", "degrees_c"], "degC"),
+    **dict.fromkeys(["kelvin", "degk", "deg_k", "degree_k", "degrees_k"], "K"),
+    **dict.fromkeys(["celsius", "degc", "deg_c", "degree_c", "degrees_c"], "degC"),
     **dict.fromkeys(["degree_celsius", "degrees_celsius"], "degC"),
     **{f"degree_{way}": f"degrees_{way}" for way in ("north", "east")},
 }
+PASCALS = "pa", "pascal", "pascals"
 PREFIXES = {
     **{"m": 1e-3, "milli": 1e-3, "n": 1e-9, "nano": 1e-9, "k": 1e3, "kilo": 1e3},
     **dict.fromkeys(["u", "\N{MICRO SIGN}", "\N{GREEK SMALL LETTER MU}", "micro"], 1e-6),
@@ -58,6 +59,10 @@ def seconds_in(unit: str) -> float | None:
     return count * known[name] if name in known else None
 
 
+def quotient(above: str, below: str) -> str:
+    return above if below == "1" else f"{above}/({below})"
+
+
 def differ_in_scale(one: str, other: str) -> bool:
     """Whether they are two lengths, or two spans of time, of different sizes."""
     pairs = [METRES.get(x.strip().lower()) for x in (one, other)], [*map(seconds_in, (one, other))]
@@ -75,7 +80,7 @@ def same_units(one: str, other: str) -> bool:
 def _factors(units: str) -> list[tuple[object, int]]:
     """Its words, each with its power."""
     factors: list[tuple[object, int]] = []
-    text = re.sub(r"(?<=[^\W\d])(\*\*|\^)", "", "N m-2" if units == "Pa" else units)
+    text = re.sub(r"(?<=[^\W\d])(\*\*|\^)", "", "N m-2" if units.lower() in PASCALS else units)
     for over, word, power, other in re.findall(r"(/\s*)?([^\W\d]+)(-?\d+)?[.*]?|(\S)", text):
         sizes = METRES.get(word), SECONDS.get(word)
         unit = sizes if any(sizes) else SPELLINGS.get(word.lower(), word or other)

@@ -31,6 +31,8 @@ ORIGIN = (
     r"(?:(?P<sign>[-+]|(?<=\s)(?=\d\d?:|0+\b))(?P<hours>\d\d??)(?::?(?P<minutes>\d\d))?(?!\d))?"
     r"(?:\s*(?:UTC|GMT))?"
 )
+#: In `flag_meanings`, these show an array of grades, whose flags are its values.
+GRADES = r"(?i)\b(good|pass(ed)?|best)(\b|_)"
 MIXED = (
     "it may have been computed from a file whose flags became values. Compute it again from "
     "`eb.open` of that file. If it was not, give `eb.open` the option "
@@ -48,11 +50,11 @@ class UnclearFillError(ValueError):
         )
 
 
-def decoded(variable: Any, valid_range: str | None = None, *, is_as_stored: bool = True) -> Any:
+def decoded(variable: Any, valid_range: str | None = None, *, is_coordinate: bool = False) -> Any:
     """An xarray variable, unpacked, and with NaN for all that the CF conventions call missing.
 
     `valid_range` is the user's word on values outside its range. With none, they must be flags or
-    marks. Any byte is a flag, if the variable lists none and is known to be as its file has it."""
+    marks. Any byte is a flag, if the variable lists none. A coordinate has no flags."""
     import xarray
 
     if variable.dtype.kind not in "fiu":
@@ -75,11 +77,13 @@ def decoded(variable: Any, valid_range: str | None = None, *, is_as_stored: bool
             missing |= values == unpacked
     if limits and valid_range != "ignore":
         low, high = _valid_ends(limits, stored, coding)
-        outside = (values < low) | (values > high)
+        outside, flags = (values < low) | (values > high), flags_of(variable)
+        if re.search(GRADES, str(attrs.get("flag_meanings"))):
+            outside &= ~np.isin(values, flags)
         if valid_range is None:
-            check_not_computed(variable)
-            if stored.itemsize > 1 or not is_as_stored or "flag_values" in attrs:
-                flags = attrs.get("flag_values", [])
+            if not is_coordinate:
+                _check_not_computed(variable)
+            if stored.itemsize > 1 or is_coordinate or "flag_values" in attrs:
                 _require_flags(values[outside & ~missing], flags, stored, coding)
         missing |= outside
     fill = attrs.pop(UNCLEAR_FILL, None)
@@ -272,14 +276,20 @@ def _valid_ends(attrs: Any, stored: np.dtype[Any], coding: Any) -> tuple[Any, An
     return edges[-1], edges[1]
 
 
-def check_not_computed(variable: Any) -> None:
+def _check_not_computed(variable: Any) -> None:
     """Flags have the type of the stored numbers. xarray saves a mean of packed ones as floats, with
     the range and the flags of the integers, which then find nothing."""
     flags = np.ravel(variable.attrs.get("flag_values", []))
     stored = np.dtype(variable.encoding.get("dtype", int))
-    limits = [np.asarray(variable.attrs[key]).dtype for key in LIMITS if key in variable.attrs]
-    # Wider integers are what a writer gets who leaves out the decimal point.
-    if stored.kind == "f" and any(x.kind in "iu" and x.itemsize <= 2 for x in limits):
+    limits = [np.asarray(variable.attrs[key]) for key in LIMITS if key in variable.attrs]
+
+    def is_short(x: NDArray[Any]) -> bool:
+        """Wider integers are what a writer gets who leaves out the decimal point. Zarr keeps no
+        widths, and there a bound of 0 is as usual on floats as on packed numbers."""
+        is_zarr = "chunks" in variable.encoding
+        return bool(0 < abs(x).max(initial=0) < 2**16) if is_zarr else x.itemsize <= 2
+
+    if stored.kind == "f" and any(x.dtype.kind in "iu" and is_short(x) for x in limits):
         raise ValueError(
             f"it is stored as floats, and its valid range is that of packed integers, so {MIXED}"
         )
@@ -291,10 +301,18 @@ def check_not_computed(variable: Any) -> None:
             )
 
 
-def _require_flags(outside: Any, stated: Any, stored: np.dtype[Any], coding: Any) -> None:
+def flags_of(variable: Any) -> list[Any]:
+    """Its `flag_values`, unpacked as its values are."""
+    coding = variable.encoding | _coding(variable)
+    stored = np.dtype(coding.get("dtype", variable.dtype)).newbyteorder("=")
+    packing = {key: coding[key] for key in PACKING if key in coding}
+    stated = np.ravel(variable.attrs.get("flag_values", []))
+    numbers = [x for x in stated if isinstance(x, np.number) and np.isfinite(x)]
+    return [_unpacked(_as_stored(x, stored, coding), packing)[()] for x in numbers]
+
+
+def _require_flags(outside: Any, flags: list[Any], stored: np.dtype[Any], coding: Any) -> None:
     """A spike has the same bytes as a value that arithmetic has taken past a stale range."""
-    numbers = [x for x in np.ravel(stated) if isinstance(x, np.number)]
-    flags = [_unpacked(_as_stored(x, stored, coding), coding) for x in numbers]
     step = np.asarray(coding.get("scale_factor", 1)).item()
     offset = np.asarray(coding.get("add_offset", 0)).item()
     is_unsigned = coding.get("_Unsigned") == "true" and stored.kind == "i"

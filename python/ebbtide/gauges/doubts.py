@@ -66,16 +66,19 @@ EXTREME = r"max|min|maxim(um|a)|minim(um|a)|highest|lowest|peaks?"
 PERIOD = r"hourly|daily|weekly|monthly|annual|yearly|minutes?|mins?|hours?|h|days?|months?"
 ELSEWHEN = r"end|ends|ending|preceding|previous|centred|centered|centre|center|middle|midpoint"
 #: Whatever else a text says, with one of these its levels may fall as the water rises.
+#: These follow `under` where it is about a licence or an address.
+NO_PLACE = r"(?! (\w+ ){0,2}(www|https?|\w*li[cz]en[cstz]\w*))"
 FALLING = (
     r"below|beneath|under ?ground|m?b(gl|gs|ls|mp|sl|toc)|depths?|dtw|(draw)?down|downwards?"
     r"|dist|distances?|air ?gaps?|ullage|freeboard|inverted|reversed"
     r"|underneath|under (\w+ ){0,2}(surface|ground|terrain|top|datum|reference|casing|rim|msl)"
     # German, Dutch, the Nordic languages, French, Spanish, Portuguese, Italian and Polish
-    r"|unter|unterhalb|u (gok|mp|pok|rok)|\w*(tiefen?|abstand)|abstich"
-    r"|onder|beneden|\w*(diepte|afstand)|c?m mv"
+    rf"|(unter|onder|sous|bajo|sotto){NO_PLACE}"
+    r"|unterhalb|u (gok|mp|pok|rok)|\w*(tiefen?|abstand)|abstich"
+    r"|beneden|\w*(diepte|afstand)|c?m mv"
     r"|under (terr|mark|bakke|ror|overfla)\w*|\w*(dybde|djup|avstand|syvyys)|nedstik|alapuolella"
-    r"|sous|dessous|profondeurs?|(de)?bajo|abaixo|profundidade?s?|distancia"
-    r"|sotto|profondita|soggiacenza|distanza|ponizej|g.ebokosc"
+    r"|dessous|profondeurs?|debajo|abaixo|profundidade?s?|distancia"
+    r"|profondita|soggiacenza|distanza|ponizej|g.ebokosc"
 )
 #: With one of these, readings other than levels may be from under the surface.
 DEEP = r"depths?|deep|bottom|below|beneath|layers?"

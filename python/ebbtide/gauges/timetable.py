@@ -6,10 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
-from ebbtide.files import Dataset
 from ebbtide.files.units import SECONDS
 from ebbtide.gauges.attach import POSITIONS
-from ebbtide.gauges.places import Chart
+from ebbtide.tracing.looks import WatchedDataset
 
 # A mean may reach so far into the next one, since loggers stamp a little early or late.
 SLACK = 0.05
@@ -30,24 +29,24 @@ class Timetable(NamedTuple):
     turn: NDArray[Any]
 
 
-def timetable(dataset: Dataset, mask: str, dt: float, steps: int) -> Timetable:
-    if "reading_time" not in dataset.names:
+def timetable(dataset: WatchedDataset, mask: str, dt: float, steps: int) -> Timetable:
+    if "reading_time" not in dataset:
         raise InputError(
             "the model compares with gauges, but the inputs have no readings: add a table of them "
             "with `eb.with_gauges` or `ebbtide gauges`"
         )
-    geographic = "gauge_lat" in dataset.names
+    geographic = "gauge_lat" in dataset
     of_gauges = [*POSITIONS[geographic].values(), "gauge_number"]
-    of_gauges += ["gauge_mean_over"] if "gauge_mean_over" in dataset.names else []
+    of_gauges += ["gauge_mean_over"] if "gauge_mean_over" in dataset else []
     y, x, numbers, *spans = _lists(dataset, *of_gauges)
     of_readings = ["reading_time", "reading_gauge"]
-    of_readings += ["reading_mean_over"] if spans and "reading_mean_over" in dataset.names else []
+    of_readings += ["reading_mean_over"] if spans and "reading_mean_over" in dataset else []
     times, whose, *own_spans = _lists(dataset, *of_readings)
-    label = dataset.label("reading_time")
-    if label and label.units and SECONDS.get(label.units) != 1:
-        raise InputError(f"`reading_time` must be in seconds from the start, not in {label.units}")
-    chart = Chart(dataset, mask, geographic=geographic)
-    names = dataset.texts("gauge") if "gauge" in dataset.names else numbers.tolist()
+    units = dataset.look("units", "reading_time")
+    if units and SECONDS.get(units) != 1:
+        raise InputError(f"`reading_time` must be in seconds from the start, not in {units}")
+    chart = dataset.chart(mask, geographic=geographic)
+    names = dataset.for_messages("gauge") if "gauge" in dataset else numbers.tolist()
     placed = chart.place(names, y, x)
 
     # Gauges are found by their numbers, so that some of them can be selected.
@@ -94,7 +93,7 @@ def _means(name: str, begins: NDArray[Any], lengths: NDArray[Any], steps: int) -
     return np.ceil(begins - 0.5), np.ceil(np.minimum(ends, following) - 0.5) - 1
 
 
-def _lists(dataset: Dataset, *names: str) -> list[NDArray[Any]]:
+def _lists(dataset: WatchedDataset, *names: str) -> list[NDArray[Any]]:
     lists = [dataset[name] for name in names]
     for name, values in zip(names, lists, strict=True):
         if values.shape != (lists[0].size,) or not values.size or not np.isfinite(values).all():

@@ -10,7 +10,7 @@ import ebbtide as eb
 from ebbtide.files.units import METRES, SECONDS
 from ebbtide.files.values import as_date
 from ebbtide.tracing.looks import TRACING
-from ebbtide.tracing.requirements import HIGHEST_LEVEL, unsorted_coordinates
+from ebbtide.tracing.requirements import HIGHEST_LEVEL
 
 MOST_LAYERS = 1000
 UNSTATED = "", "1", "-", "none", "unknown"
@@ -67,10 +67,9 @@ def check_positive(given: eb.Input) -> None:
 def check_orientation(inputs: eb.Inputs, maps: list[str]) -> None:
     """The wind and the Earth's rotation take x to run east and y north."""
     dataset = TRACING.get()
-    dataset.look("north_up", *maps)
     for name in maps:
         dataset.look("axes", name)
-    for _, name, _ in unsorted_coordinates(dataset, "mask"):
+    for name in dataset.require_north_up(*maps):
         np.asarray(inputs[name])  # It shapes the program, for jobs that have no Python to ask.
 
 
@@ -86,13 +85,13 @@ def check_clocks(inputs: eb.Inputs, dt: float) -> None:
     """The tide and the gauges must begin together, where both have dates. A value may bear the date
     at which its step or its record begins, or that at which it ends."""
     dataset = TRACING.get()
-    tide = dataset.along("tide") and dataset.first_date("tide")
-    if tide is None:
+    if not (begins := dataset.first_date("tide")):
         return
+    tide, own = begins
 
     def require_lead(date: Any, zone: str, most: float, what: str, remedy: str) -> None:
         require(
-            (own := dataset.first_zone("tide")) == zone,
+            own == zone,
             f"some times count from a date in `{own or zone}`, and others do not: write that zone "
             "in their `units` as an offset, as in `hours since 2024-01-01 00:00 +01:00`",
         )
@@ -110,20 +109,14 @@ def check_clocks(inputs: eb.Inputs, dt: float) -> None:
             require_lead(start[1], "", 0, "the gauges' `start` is", remedy)
         return
     for name in ("observed_eta", "observed_salt"):
-        if (first := dataset.along(name) and dataset.first_date(name)) is not None:
+        if first := dataset.first_date(name):
             record = dt * int(inputs["observe_every"])
-            require_lead(
-                first,
-                dataset.first_zone(name),
-                record,
-                f"`{name}` at",
-                "select the same period of both",
-            )
+            require_lead(*first, record, f"`{name}` at", "select the same period of both")
 
 
 def check_times(inputs: eb.Inputs, name: str, interval: float) -> None:
     """A series is taken in its order, at even intervals. Its coordinate must not say otherwise."""
-    if found := TRACING.get().along(name):
+    if found := TRACING.get().look("intervals", name):
         times, are_seconds = found
         require((np.diff(times) > 0).all(), f"the times of `{name}` do not rise: sort them")
         drift = np.abs(times - times[:1] - interval * np.arange(len(times))).max(initial=0)
@@ -136,7 +129,9 @@ def check_times(inputs: eb.Inputs, name: str, interval: float) -> None:
 
 def check_readings(inputs: eb.Inputs) -> None:
     observed = [name for name in ("observed_eta", "observed_salt") if name in inputs]
-    others = ", ".join(f"`{name}`" for name in TRACING.get().names if name.startswith("observed_"))
+    others = ", ".join(
+        f"`{name}`" for name in TRACING.get().look("listing") if name.startswith("observed_")
+    )
     require(observed, f"the gauges have {others}, but no `eta` or `salt`: name one with `columns`")
     for name in observed:
         require_shape(inputs[name], inputs["reading_time"].shape, "a value for each reading")

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
+from ebbtide.files.units import METRES
 from ebbtide.gauges.attach import merged
 from ebbtide.gauges.places import Chart
 from ebbtide.observations.placing import landmarks, place
@@ -27,6 +28,7 @@ def with_observations(
     *,
     start: Any = None,
     mask: str = "mask",
+    floor: str | None = None,
     drop_outside: bool = False,
     depth: str | Literal[False] | None = None,
     good: Any = None,
@@ -37,11 +39,13 @@ def with_observations(
     `observations` is a dataset, its file, a dict or a DataFrame. It has `time`, either `lat` and
     `lon` or the map's own `y` and `x`, and perhaps `depth`. Every other variable is a quantity, or
     as `NAME_sigma` its standard error. `start` is the date and time at which the run begins. A
-    point on land or off the grid is refused, or left out with `drop_outside`.
+    point on land or off the grid is refused, or left out with `drop_outside`. So is one below
+    `floor`, which names an input with the depth of each cell in metres.
 
     The rest settle what the set leaves unclear. `depth` names the variable with the points' depths,
     or is `False` if none has them. `good` lists the flags of the values to keep, or is a dict of
-    such lists by the flags' names. `missing` lists the numbers that stand for a gap.
+    such lists by the flags' names. `missing` lists the numbers that stand for a gap, or is such a
+    dict too.
     """
     import xarray
 
@@ -60,11 +64,14 @@ def with_observations(
     cells = np.minimum(np.nan_to_num(at + 0.5).astype(int).T, np.subtract(chart.wet.shape, 1)).T
     chart.follow_bounds(cells.T, y, x)
     is_inside = np.isfinite(at[0]) & chart.wet[*cells]
+    if floor is not None and "depth" in points.places:
+        is_inside &= points.places["depth"][kept] <= _floor(dataset, floor, mask)[*cells]
     if not (is_inside.any() if drop_outside else is_inside.all()):
         first = is_inside.argmin()
         raise InputError(
             f"{np.count_nonzero(~is_inside)} of the {len(kept)} points of `{name}` are on land or "
-            f"off the grid, such as that at {chart.text(f'{y[first]:g}', f'{x[first]:g}')}"
+            f"off the grid{' or below its floor' * bool(floor)}, such as that at "
+            f"{chart.text(f'{y[first]:g}', f'{x[first]:g}')}"
             + ": `drop_outside=True` leaves them out"
             * bool(is_inside.any())
         )
@@ -84,6 +91,15 @@ def with_observations(
     return merged(dataset, new, old)
 
 
+def _floor(dataset: Dataset, name: str, mask: str) -> NDArray[Any]:
+    depths, unit = dataset[name], str(getattr(dataset.label(name), "units", None) or "m").lower()
+    if depths.shape != dataset[mask].shape or unit not in METRES:
+        raise InputError(f"`{name}` must hold a length for each cell of `{mask}`")
+    if np.median(np.nan_to_num(depths[dataset[mask] > 0])) <= 0:
+        raise InputError(f"`{name}` must count downward from the surface")
+    return depths * METRES[unit]
+
+
 def _with_values(points: "Points") -> NDArray[np.intp]:
     """The points at which anything was observed."""
     has_value = np.any([~np.isnan(z) for z in points.values.values()], axis=0)
@@ -95,7 +111,10 @@ def _with_values(points: "Points") -> NDArray[np.intp]:
     for key, z in points.places.items():
         if lacking := np.count_nonzero(has_value & ~np.isfinite(z)):
             what = "position" if key in "yx" else key
-            raise InputError(f"{lacking} of the observations have a value, but no {what}")
+            raise InputError(
+                f"{lacking} of the observations have a value, but no {what}. If `missing` has "
+                "taken a true one for a gap, give that as a dict by the variables' names"
+            )
     return np.flatnonzero(has_value)
 
 

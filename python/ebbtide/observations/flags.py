@@ -8,7 +8,8 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.files.roles import matches
+from ebbtide.files.roles import THINGS, matches
+from ebbtide.files.values import flags_of
 from ebbtide.gauges.flags import code_of
 from ebbtide.gauges.headings import listed, slug
 from ebbtide.gauges.words import BAD, GOOD
@@ -16,6 +17,13 @@ from ebbtide.observations.variables import Variable
 
 NAMED = (
     r"(^|_)(q[acf]|qartod|quality|status)(\d|_|$)|flag(s|ged)?(\d|_|$)|(qc|(^|_)(valid|good|bad))$"
+)
+#: What follows a variable's whole name in that of its flag.
+NEXT = r"_?(q[acf]|qartod|quality|status|flag|valid|good|bad)|$"
+#: The names of variables that number the points, or groups of them.
+GROUPS = (
+    rf"({THINGS}|cast|profile|bottle|niskin|sample|cruise|dive|haul|tow|event|cycle|deployment"
+    r"|platform|float|sensor|pass|track|orbit|scan|line)(_?(id|no|nbr|num|number|name))?"
 )
 
 
@@ -30,42 +38,67 @@ def is_flag(x: Variable, variables: list[Variable]) -> bool:
 
 
 def without_own_flags(x: Variable) -> Any:
-    numbers, flags = x.numbers(), np.ravel(x.attrs.get("flag_values", []))
-    if not flags.size or flags.dtype.kind not in "fiu":
-        return numbers
-    for flag in flags * float(x.attrs.get("scale_factor", 1)) + x.attrs.get("add_offset", 0):
-        numbers = numbers.where(abs(numbers - flag) > 2e-7 * abs(flag))
+    numbers = x.numbers()
+    for flag in flags_of(x.stored) if x.is_labelled else ():
+        numbers = numbers.where(abs(numbers - float(flag)) > 2e-7 * abs(float(flag)))
     return numbers
 
 
-def subjects(flag: Variable, variables: list[Variable]) -> list[Variable]:
-    """The variables that it is about. With none, it is about whole points."""
-    if stated := [x for x in variables if flag.is_ancillary_to(x)]:
-        return stated
+def subjects(
+    flags: list[Variable], variables: list[Variable], values: list[Variable], places: list[Variable]
+) -> dict[Variable, list[Variable]]:
+    """The `values` that each is about. One that is about no variable, or about a place or a cast,
+    is about whole points."""
+    own = {
+        flag: [x for x in variables if flag.is_ancillary_to(x)] + _named_in(flag, variables, NEXT)
+        for flag in flags
+    }
+    unflagged = [x for x in values if not any(x in each for each in own.values())]
+    found = {}
+    for flag, named in own.items():
+        # `PSAL_ADJUSTED_QC` may be a test of `PSAL`, or be about a variable that was renamed.
+        if not named and (named := _named_in(flag, variables, "_")):
+            named += [x for x in unflagged if not _identifies(x)]
+        is_whole = not named or any(x in places or _identifies(x) for x in named)
+        found[flag] = [x for x in values if is_whole or x in named]
+    return found
+
+
+def _named_in(flag: Variable, variables: list[Variable], before: str) -> list[Variable]:
     lengths = {
         x: len(word)
         for x in variables
         for word in (x.word, slug(x.name))
-        if x is not flag and re.search(rf"(^|_){re.escape(word)}(_|qc$|flag$|$)", flag.word)
+        if re.search(rf"(^|_){word}({before})", flag.word)
     }
     return [x for x, length in lengths.items() if length == max(lengths.values())]
+
+
+def _identifies(x: Variable) -> bool:
+    return x.is_coordinate or x.kind in "SUT" or matches(GROUPS, x.word)
 
 
 def chosen(flags: list[Variable], good: Any) -> dict[str, set[str]]:
     """By a flag's name, the values that the user calls good."""
     if good is None:
         return {}
-    if not isinstance(good, Mapping):
-        legends = [(code, word) for x in flags for code, word in _legend(x).items()]
-        verdicts = {(code, _verdict(word)) for code, word in legends if _verdict(word) is not None}
-        has_bits = len({"flag_masks" in x.attrs for x in flags}) > 1
-        if has_bits or len(verdicts) > len(dict(verdicts)):
-            raise InputError(
-                f"the flags {listed(x.name for x in flags)} have different meanings: give `good` "
-                "as a dict by their names"
-            )
-        good = {x.name: good for x in flags}
-    return {name: {*map(_code, x if _is_several(x) else [x])} for name, x in good.items()}
+    if isinstance(good, Mapping):
+        return {name: _codes(x) for name, x in good.items()}
+    codes, stated = _codes(good), [*map(_plain_verdicts, flags)]
+    # The list may overrule only what all of them say, or it could be meant for just the others.
+    overruled = {(k, is_good) for x in stated for k, is_good in x if is_good != (k in codes)}
+    if len({"flag_masks" in x.attrs for x in flags}) > 1 or any(overruled - x for x in stated):
+        raise InputError(
+            f"the flags {listed(x.name for x in flags)} have different meanings: give `good` "
+            "as a dict by their names"
+        )
+    return {x.name: codes for x in flags}
+
+
+def _plain_verdicts(flag: Variable) -> set[tuple[str, bool]]:
+    words = [] if flag.kind in "fiu" else map(_code, pd.unique(flag.as_given().ravel()))
+    meanings = {word: word for word in words} | _legend(flag)
+    return {(code, x) for code, word in meanings.items() if (x := _verdict(word)) is not None}
 
 
 def passes(flag: Variable, good: set[str] | None) -> Any:
@@ -85,8 +118,9 @@ def passes(flag: Variable, good: set[str] | None) -> Any:
     return flag.holding(np.array(verdicts, bool)[at].reshape(given.shape))
 
 
-def _is_several(given: Any) -> bool:
-    return np.iterable(given) and not isinstance(given, str | bytes)
+def _codes(given: Any) -> set[str]:
+    is_several = np.iterable(given) and not isinstance(given, str | bytes)
+    return {*map(_code, given if is_several else [given])}
 
 
 def _code(flag: Any) -> str:
@@ -96,6 +130,8 @@ def _code(flag: Any) -> str:
 def _legend(flag: Variable) -> dict[str, str]:
     values, meanings = flag.attrs.get("flag_values", []), flag.says("flag_meanings").split()
     values = re.findall(r"[^\s,]+", values) if isinstance(values, str) else np.ravel(values)
+    if flag.is_labelled and flag.kind in "fiu":
+        values = flags_of(flag.stored) or values
     if "flag_masks" in flag.attrs or len(values) != len(meanings):
         return {}
     return dict(zip(map(_code, values), meanings, strict=True))

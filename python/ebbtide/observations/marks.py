@@ -1,6 +1,7 @@
 """Numbers such as -999, which tables write where nothing was observed."""
 
 import re
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -11,6 +12,7 @@ from ebbtide.gauges.gaps import HUGE, SENTINELS
 
 def without_stated(array: Any, missing: Any) -> Any:
     """A mark may once have been stored in single precision."""
+    missing = _stated_for(array, missing)
     try:
         marks = np.array([] if missing is None else missing, float).ravel()
     except (TypeError, ValueError) as error:
@@ -19,11 +21,15 @@ def without_stated(array: Any, missing: Any) -> Any:
     return array.copy(data=np.where(is_gap, np.nan, array)) if is_gap.any() else array
 
 
+def _stated_for(array: Any, missing: Any) -> Any:
+    return missing.get(array.name) if isinstance(missing, Mapping) else missing
+
+
 def without_marks(array: Any, missing: Any, *, least: float = 99) -> Any:
     """A usual mark is a value if others come near it, or if it is positive and below `least`. It is
     a gap if it is huge, or far below them all. Between the two only `missing` can tell. Points are
     in no order, so unlike a gauge's record they show no leap."""
-    if missing is not None:
+    if _stated_for(array, missing) is not None:
         return without_stated(array, missing)
     others = array.values[np.isfinite(array.values)]
     marks: list[float] = []
@@ -47,4 +53,4 @@ def _is_usual(number: float, least: float) -> bool:
     if abs(number) >= HUGE or number == -9:
         return True
     spelt = np.format_float_positional(np.float32(abs(number)), trim="-")
-    return not 0 < number < least and bool(re.fullmatch(SENTINELS, spelt))
+    return not 0 < number < least and bool(re.fullmatch(rf"{SENTINELS}|10{{9,}}", spelt))

@@ -1,6 +1,7 @@
 """A dataset of observations, as lists with one entry for each point."""
 
 import re
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -34,6 +35,8 @@ def read_points(source: Any, start: Any, depth: depths.Choice, good: Any, missin
         source = {str(name): _plain(column) for name, column in table.items()}
     dataset = Dataset(source)
     variables = [Variable(dataset, name) for name in dataset.names]
+    for name in missing.keys() - {*dataset.names} if isinstance(missing, Mapping) else ():
+        raise InputError(f"`missing` is given for `{name}`, which the observations lack")
     flagging = [x for x in variables if flags.is_flag(x, variables)]
     variables = [x for x in variables if x not in flagging]
     places = _Places(variables, start, depth, missing)
@@ -45,19 +48,21 @@ def read_points(source: Any, start: Any, depth: depths.Choice, good: Any, missin
     arrays = [*places.arrays.values(), *values.values(), *sigmas.values()]
     axes = set().union(*map(_axes, arrays))
 
-    about = {
-        flag: [x for x in named if x in values]
-        if (named := flags.subjects(flag, variables)) and not {*named} & {*places.variables}
-        else [*values]
-        for flag in flagging
-        if not flag.is_labelled or _axes(flag.stored) <= axes
+    def bears_on_points(flag: Variable) -> bool:
+        """It may have an axis of its own, with an entry for each test."""
+        own = _axes(flag.stored) if flag.is_labelled else axes
         # Argo's grade of a profile only sums up the flags of its levels.
-        if flag.word not in {f"profile_{x.word}" for x in flagging}
-    }
+        is_summary = flag.word in {f"profile_{x.word}" for x in flagging}
+        fits = own <= axes or own >= axes > set() or any(map(flag.is_ancillary_to, values))
+        return fits and not is_summary
+
+    bearing = [*filter(bears_on_points, flagging)]
+    about = flags.subjects(bearing, variables, [*values], places.variables)
     chosen = flags.chosen([flag for flag in about if about[flag]], good)
     for name in chosen.keys() - {flag.name for flag in flagging}:
         raise InputError(f"`good` is given for `{name}`, which is no flag of the observations")
     passing = {x: flags.passes(x, chosen.get(x.name)) for x in about if about[x]}
+    passing = {x: z.all(_axes(z) - axes) if x.is_labelled else z for x, z in passing.items()}
 
     lists = _as_lists([*arrays, *passing.values()], dataset)
     for flag in passing:
@@ -97,6 +102,7 @@ class _Places:
         when = times.seconds(time, start, missing)
         for offset in offsets:
             when = when + times.seconds(offset, None, missing)
+        times.check_is_whole(time, when, start, others)
         self.arrays = {"time": when.rename(time.name)}
         for key, each in ("y", y), ("x", x):
             numbers = without_stated(each.numbers(), missing)

@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.files.clocks import dated
+from ebbtide.files.clocks import ZONES, dated, states_a_zone
 from ebbtide.files.roles import matches
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.gauges.times import moment, parse_times
@@ -15,6 +15,13 @@ from ebbtide.gauges.words import zones_in
 from ebbtide.gauges.zones import is_utc
 from ebbtide.observations.marks import without_stated
 from ebbtide.observations.variables import Variable
+
+#: The names of a part of a time, with the seconds in its unit and in the next larger one.
+PARTS = [
+    (r"hours?|hh|hr|time_of_day|hh_?mm(_?ss)?|(utc|gmt|local|clock)_time", 3600, 86400),
+    (r"minutes?|mins?", 60, 3600),
+    (r"seconds?|secs?", 1, 60),
+]
 
 
 def offsets_among(variables: list[Variable]) -> list[Variable]:
@@ -46,10 +53,27 @@ def check_stands_alone(time: Variable, variables: list[Variable]) -> None:
             for zone in np.unique(x.as_given().astype(str))
         )
         if is_zone or (is_day and not split_origin(time.units)[1]):
-            raise InputError(
-                f"`{x.name}` may hold a part of the points' times: put all of it in `{time.name}`, "
-                f"and drop `{x.name}`"
-            )
+            raise _not_whole(time, x)
+
+
+def check_is_whole(time: Variable, elapsed: Any, start: Any, variables: list[Variable]) -> None:
+    """Whole days beside a column of hours lack those hours, unless they show the same."""
+    clock = elapsed.values[np.isfinite(elapsed.values)]
+    for x in variables:
+        for names, unit, whole in PARTS:
+            if not matches(names, x.word) or np.unique(clock % whole).size != 1:
+                continue
+            since_1970 = clock[0] + (0 if start is None else moment(start, "UTC").timestamp())
+            given = pd.Series(x.as_given().ravel()).dropna()
+            if (pd.to_numeric(given, errors="coerce") != since_1970 % whole // unit).any():
+                raise _not_whole(time, x)
+
+
+def _not_whole(time: Variable, other: Variable) -> InputError:
+    return InputError(
+        f"`{other.name}` may hold a part of the points' times: put all of it in `{time.name}`, "
+        f"and drop `{other.name}`"
+    )
 
 
 def seconds(variable: Variable, start: Any, missing: Any) -> Any:
@@ -60,9 +84,9 @@ def seconds(variable: Variable, start: Any, missing: Any) -> Any:
             if origin is None and (length := seconds_in(unit)):
                 return counts * length
             clock = {"units": variable.units, "calendar": variable.says("calendar") or "standard"}
-            exact = dated(counts.assign_attrs(clock).variable).values
+            exact = _in_utc(variable, dated(counts.assign_attrs(clock).variable).values)
         else:
-            exact = _in_utc(variable)
+            exact = _in_utc(variable, variable.as_given())
     except (ValueError, InputError) as error:
         raise InputError(f"`{variable.name}` cannot be read: {error}") from error
     if exact.dtype.kind == "M":
@@ -80,15 +104,15 @@ def seconds(variable: Variable, start: Any, missing: Any) -> Any:
     return variable.holding(exact / np.timedelta64(1, "s"))
 
 
-def _in_utc(variable: Variable) -> Any:
+def _in_utc(variable: Variable, given: Any) -> Any:
     """Dates and durations in any form, as NumPy's. Text is read as that of a gauge table is."""
     if hasattr(getattr(variable.stored, "dtype", None), "tz"):
         return np.asarray(getattr(variable.stored, "data", variable.stored), "M8[ns]")
-    given = variable.as_given()
     column = pd.Series(given.ravel().astype(str) if given.dtype.kind == "S" else given.ravel())
     kind, known = pd.api.types.infer_dtype(column), column.dropna().rename(variable.name)
-    zones = *zones_in(variable.name), variable.says("time_zone"), variable.says("timezone")
+    zones = *zones_in(variable.name), *map(variable.says, ZONES)
     zone = next((zone for zone in zones if zone and not is_utc(zone)), "")
+    zone = "" if states_a_zone(variable.units) else zone
     if kind.startswith("timedelta"):
         return pd.to_timedelta(column).to_numpy().reshape(given.shape)
     if kind == "string" or (zone and kind.startswith("date")):

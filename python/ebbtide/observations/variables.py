@@ -9,7 +9,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.roles import has_dates, is_geographic, matches, stated_role
 from ebbtide.files.units import METRES
-from ebbtide.gauges.headings import Heading
+from ebbtide.gauges.headings import COMPANIONS, Heading, slug
 
 #: The names, and the standard names, of the variables that say when and where.
 ROLES = {
@@ -20,6 +20,11 @@ ROLES = {
     "x": "x|easting|projection_x_coordinate",
 }
 DECIBARS = r"db|dbars?|decibars?"
+#: What follows the first bracket in `Salt (psu)_qc` or `Salt (QC)`.
+AFTER_A_UNIT = (
+    r"(?i)(.*?)[][()\s,_]*(?<![a-z])"
+    rf"((?:{COMPANIONS['sigma']}|q[acf]|qartod|quality|status|flags?)(?![a-z]).*)"
+)
 
 
 class Variable:
@@ -31,8 +36,10 @@ class Variable:
         self.heading = Heading.of(name)
         #: `Depth (m)` and `DEPTH_M` have the word `depth`.
         self.word, unit = self.heading.name, self.heading.unit
+        if after := re.fullmatch(AFTER_A_UNIT, unit):
+            self.word, unit = f"{self.word}_{slug(after[2])}", after[1]
         stem, _, suffix = self.word.rpartition("_")
-        if stem and not unit and (suffix in METRES or matches(DECIBARS, suffix)):
+        if stem and unit in ("", suffix) and (suffix in METRES or matches(DECIBARS, suffix)):
             self.word, unit = stem, suffix
         self.units = self.says("units") or unit
 
@@ -90,7 +97,7 @@ def with_role(variables: list[Variable], role: str) -> Variable | None:
 
 def errors_of(quantity: Variable, variables: list[Variable]) -> Variable | None:
     """The variable with a quantity's standard errors."""
-    named = rf"{re.escape(quantity.word)}_?(sigma|(standard|std)_?err(or)?|uncertainty)"
+    named = rf"({quantity.word}|{slug(quantity.name)})_?({COMPANIONS['sigma']})"
     exact = [x for x in variables if x.name.lower() == f"{quantity.name}_sigma".lower()]
     found = [x for x in exact if x.name.startswith(quantity.name)] or [
         x

@@ -1,6 +1,6 @@
 """What can be checked of `eb.axes_rise()`: that the model brings no array which may be in a
 file's own order. A row number or a spacing shows nothing, so any number counts as one if the
-caller, who made it, has the dataset at hand."""
+caller, who made it, has the dataset at hand. Otherwise only an axis's own falling steps do."""
 
 import types
 from typing import Any
@@ -8,27 +8,30 @@ from typing import Any
 import numpy as np
 
 from ebbtide.errors import InputError
+from ebbtide.files import Dataset
+from ebbtide.files.spacings import flipped_sides, is_falling_step
 from ebbtide.files.strays import stray_axis
 from ebbtide.tracing.contents import package_of
-from ebbtide.tracing.looks import WatchedDataset
 from ebbtide.tracing.reach import Reach
 from ebbtide.user_modules import is_library
 
 
-def check_held_arrays(name: str, model: Any, inputs: WatchedDataset, *, is_named: bool) -> None:
+def check_held_arrays(
+    name: str, model: Any, inputs: Dataset, read: set[str], *, is_named: bool
+) -> None:
     """A model that `is_named` is imported afresh, and so has nothing from its caller."""
     has_dataset = not inputs.path and not is_named and package_of(model) != "ebbtide"
-    labels = filter(None, map(inputs.reordered, sorted(inputs.read_names)))
+    labels = filter(None, map(inputs.label, sorted(read)))
     sizes = {dim: x.shape[x.dims.index(dim)] for x in labels for dim in sorted(x.reordered)}
 
     def is_whole(held: Any) -> bool:
         """A library is trusted wherever it lies, and a built-in model uses nothing else."""
         if not isinstance(held, types.FunctionType | types.ModuleType | type):
-            return _is_array(held)
+            return _is_array(held) and not isinstance(held, list)
         own, package = package_of(model), package_of(held)
         return package != own and (own == "ebbtide" or is_library(package))
 
-    reached = [*Reach({name: model}).named(is_whole, with_atoms=has_dataset)] if sizes else []
+    reached = [*Reach({name: model}).named(is_whole, with_atoms=True)] if sizes else []
     for called, held in reached:
         if _is_array(held) and (dim := _doubtful_axis(held, sizes, inputs)):
             raise InputError(
@@ -37,23 +40,32 @@ def check_held_arrays(name: str, model: Any, inputs: WatchedDataset, *, is_named
                 "transposed. Make it an input with named axes, or compute it in the model from "
                 "`inputs`, or `sortby` and `transpose` the dataset first"
             )
-    for called, held in reached if has_dataset else ():
-        if _is_number(held):
+    flipped = flipped_sides(inputs, read) if package_of(model) != "ebbtide" else {}
+    for called, held in reached:
+        if (numbers := _plain_numbers(held)) is None:
+            continue
+        # A whole number is more likely an axis or an index.
+        steps = [dim for dim in flipped if is_falling_step(numbers, inputs, dim)]
+        if has_dataset or (steps and numbers.dtype.kind == "f"):
             raise InputError(
                 f"`{name}` calls `eb.axes_rise()`, but uses the number `{called}`, which was made "
-                f"outside it and may be a row number or a spacing of `{min(sizes)}` as that is "
-                "stored. A model sees its inputs flipped or transposed. `sortby` and `transpose` "
-                "the dataset first, and make such numbers from the sorted one"
+                f"outside it and may be a row number or a spacing of `{min(steps or sizes)}` as "
+                "that is stored. A model sees its inputs flipped or transposed. `sortby` and "
+                "`transpose` the dataset first, and make such numbers from the sorted one"
             )
 
 
-def _is_number(held: Any) -> bool:
-    """Or a few of them, such as the rows of some gauges."""
-    if isinstance(held, np.ndarray | list) and _is_array(held):
-        array = np.asarray(held, object if isinstance(held, list) else None)
-        return array.dtype.kind in "iu" or (array.size == 1 and array.dtype.kind != "b")
-    is_lone = _is_array(held) and getattr(held, "ndim", None) == 0
-    return is_lone or (isinstance(held, int | float | np.number | range) and type(held) is not bool)
+def _plain_numbers(held: Any) -> Any:
+    """Those of a number or an array, unless it has coordinates, or is all zeros or all ones. A
+    list's are reached one by one."""
+    if isinstance(held, int | float | np.number | range) and type(held) is not bool:
+        return np.asarray(held.start if isinstance(held, range) else held)
+    if not _is_array(held) or not hasattr(held, "dtype") or len(getattr(held, "indexes", ())):
+        return None
+    array = np.asarray(held)
+    if array.dtype.kind == "f" and array.size > 1 and any((array == x).all() for x in (0, 1)):
+        return None
+    return array if array.dtype.kind in "fiu" else None
 
 
 def _is_array(held: Any) -> bool:
@@ -66,7 +78,7 @@ def _is_row(item: Any) -> bool:
     return isinstance(item, list) and bool(item) and isinstance(item[0], float | bool)
 
 
-def _doubtful_axis(held: Any, sizes: dict[str, int], inputs: WatchedDataset) -> str | None:
+def _doubtful_axis(held: Any, sizes: dict[str, int], inputs: Dataset) -> str | None:
     """Named axes show their order. A plain one may be any whose length is within one of its own."""
     if not isinstance(held, np.ndarray | list):
         arrays = [held[key] for key in held.variables] if hasattr(held, "data_vars") else [held]

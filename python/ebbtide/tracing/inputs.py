@@ -94,13 +94,13 @@ class Inputs(Mapping[str, Input]):
         self._dataset = dataset
 
     def __getitem__(self, name: str) -> Input:
-        if isinstance(name, str) and name not in self._dataset.names:
+        if isinstance(name, str) and name not in self._dataset:
             _native.has_input(name)  # The model may catch the error, and go on without it.
         self._dataset.kind(name)  # An array that is missing, or cannot be loaded, says so here.
         return Input(name, self._dataset)
 
     def __contains__(self, name: object) -> bool:
-        if isinstance(name, str) and name in self._dataset.names:
+        if isinstance(name, str) and name in self._dataset:
             self._dataset.kind(name)  # One that cannot be loaded must not pass for absent.
         return _native.has_input(name)
 

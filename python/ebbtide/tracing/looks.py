@@ -16,7 +16,8 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.labels import Label
-from ebbtide.tracing.requirements import require_north_up, require_sea_levels
+from ebbtide.gauges.places import Chart
+from ebbtide.tracing.requirements import require_north_up, require_sea_levels, unsorted_coordinates
 
 PREFIX = "looked at "
 # By a short name, each question's wording, and how to answer it.
@@ -27,15 +28,19 @@ QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
     "type": ("the type of", lambda dataset, name: dataset.kind(name).dtype.name),
     "units": ("the units of", lambda dataset, name: getattr(dataset.label(name), "units", None)),
     "axes": ("the axes of", lambda dataset, name: getattr(dataset.label(name), "order", None)),
-    "label": ("the coordinates of", lambda dataset, name: dataset.label(name)),
-    "along": ("the first coordinate of", lambda dataset, name: dataset.along(name, own=True)),
-    "times": ("the times of", lambda dataset, name: dataset.other_times(name)),
     "meaning": ("the long name of", lambda dataset, name: _long_name(dataset.variables[name])),
     "one_grid": ("the places of", lambda dataset, *names: _require_one_grid(dataset, names)),
     "north_up": ("the orientation of", require_north_up),
     "sea_levels": ("the levels of", require_sea_levels),
     "first_date": ("the first date of", lambda dataset, name: _first_date(dataset, name)),
+    "intervals": ("the intervals of", lambda dataset, name: _intervals(dataset, name)),
+    "on_earth": ("what places on Earth", lambda dataset, name: _placing(dataset, name, True)),
+    "on_map": ("what places the cells of", lambda dataset, name: _placing(dataset, name, False)),
     "numbering": ("the numbering of", lambda dataset, name: _numbering(dataset, name)),
+    # Only programs that were saved earlier have asked these.
+    "label": ("the coordinates of", lambda dataset, name: dataset.label(name)),
+    "along": ("the first coordinate of", lambda dataset, name: dataset.along(name, own=True)),
+    "times": ("the times of", lambda dataset, name: dataset.other_times(name)),
 }
 AND = "` and `"
 #: Before the name of a section, in a program that was traced with its side before its layers.
@@ -44,8 +49,9 @@ LAYERS_LAST = "layers last in "
 SEEN = Label._fields.index("flipped") + 1
 
 
-class WatchedDataset(Dataset):
-    """A job's inputs, which note what is asked of them while a model is traced."""
+class WatchedDataset:
+    """A job's inputs, which note what is asked of them while a model is traced. It is no `Dataset`,
+    so that nothing else can be asked."""
 
     def __init__(self, dataset: Dataset, notes: dict[str, str]) -> None:
         self._dataset, self.notes = dataset, notes
@@ -60,10 +66,12 @@ class WatchedDataset(Dataset):
         self._answers: dict[tuple[str, ...], Any] = {}
         self._maps_read: WeakKeyDictionary[object, str] = WeakKeyDictionary()
 
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._dataset, name)
+    def __contains__(self, name: str) -> bool:
+        """The caller has the tracer note it."""
+        return name in self._dataset.names
 
     def __getitem__(self, name: str) -> Any:
+        """The caller has these values shape the program."""
         self._note_read(name)
         return self._dataset[name]
 
@@ -97,17 +105,32 @@ class WatchedDataset(Dataset):
         for name in new:
             self._answers.pop(("type", name), None)
 
-    def label(self, name: str) -> Any:
-        return self.look("label", name)
+    def first_date(self, name: str) -> tuple[Any, str] | None:
+        """With its zone, if that is no clear offset."""
+        is_dated = self.look("first_date", name)
+        return (
+            (self._dataset.first_date(name), self._dataset.first_zone(name)) if is_dated else None
+        )
 
-    def along(self, name: str, *, own: bool = False) -> Any:
-        self.look("along", name)
-        self.look("times", name)
-        return self._dataset.along(name, own=own)
+    def chart(self, mask: str, *, geographic: bool) -> Chart:
+        """The caller has its `names` and `bounds` shape the program."""
+        self.look("on_earth" if geographic else "on_map", mask)
+        chart = Chart(self._dataset, mask, geographic=geographic)
+        for name in mask, *chart.names:
+            self._note_read(name)
+        return chart
 
-    def first_date(self, name: str) -> Any:
-        self.look("first_date", name)
-        return self._dataset.first_date(name)
+    def require_north_up(self, mask: str, *maps: str) -> list[str]:
+        """Gives the coordinates that show it, but by which the maps are not sorted."""
+        self.look("north_up", mask, *maps)
+        return [name for _, name, _ in unsorted_coordinates(self._dataset, mask)]
+
+    def require_laid_out(self, what: str, given: Any) -> None:
+        self._dataset.require_laid_out(what, given)
+
+    def for_messages(self, name: str) -> list[Any]:
+        """Texts that shape no program, such as the gauges' names."""
+        return self._dataset.texts(name)
 
     def connectivity(self, name: str) -> tuple[int, bool]:
         self.look("numbering", name)
@@ -160,6 +183,8 @@ def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
         name = name[0].split(AND) if name and name[0] not in dataset.names else name
         if wording.startswith(PREFIX + QUESTIONS["names"][0]) and _is_any_order(then, dataset):
             continue
+        if wording == PREFIX + QUESTIONS["listing"][0] and _has_same_readings(then, dataset):
+            continue
         is_there = {*name} <= {*dataset.names}
         if wording == PREFIX + QUESTIONS["label"][0] and (noted := json.loads(then)):
             then = _as_text(noted[:SEEN])
@@ -175,6 +200,13 @@ def _is_any_order(names: str, dataset: Dataset) -> bool:
     return dataset.is_unordered and sorted(json.loads(names)) == sorted(dataset.names)
 
 
+def _has_same_readings(names: str, dataset: Dataset) -> bool:
+    """Of a listing's order, only that of the observed quantities is used."""
+    both = json.loads(names), dataset.names
+    then, now = ([name for name in x if name.startswith("observed_")] + sorted(x) for x in both)
+    return then == now
+
+
 def _listing(dataset: Dataset) -> list[str]:
     """As `names`, but the same for a dataset and its NetCDF copy, which has its indexes last."""
     indexes = {name for name, label in dataset.labels().items() if label.dims == (name,)}
@@ -184,6 +216,23 @@ def _listing(dataset: Dataset) -> list[str]:
 def _first_date(dataset: Dataset, name: str) -> str | None:
     date = dataset.first_date(name)
     return None if date is None else f"{date} {dataset.first_zone(name)}".strip()
+
+
+def _intervals(dataset: Dataset, name: str) -> tuple[Any, bool] | None:
+    """As `Dataset.along`, but from the first, since each file counts from a date of its own."""
+    if not (found := dataset.along(name)):
+        return None
+    times, are_seconds = found[0] - found[0][:1], found[1]
+    # Seconds since 1970 are no finer than this.
+    return times.round(5) if dataset.first_date(name) else times, are_seconds
+
+
+def _placing(dataset: Dataset, mask: str, geographic: bool) -> list[Any] | None:
+    """Attributes choose a map's coordinates and their bounds. A plain array has none."""
+    if not (label := dataset.label(mask)):
+        return None
+    chart = Chart(dataset, mask, geographic=geographic)
+    return [label.order, chart.names, chart.bounds, chart.metres]
 
 
 def _numbering(dataset: Dataset, name: str) -> dict[str, int] | None:

@@ -9,15 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
-from ebbtide.files import Dataset
-from ebbtide.gauges.places import Chart
 from ebbtide.observations.attach import OBSERVED, SIGMA
 from ebbtide.observations.placing import landmarks
 from ebbtide.tracing.array import Array, asarray, refuse, zeros
 from ebbtide.tracing.control import check, for_loop, when
 from ebbtide.tracing.grid import Grid
 from ebbtide.tracing.inputs import Inputs, native_input
-from ebbtide.tracing.looks import TRACING
+from ebbtide.tracing.looks import TRACING, WatchedDataset
 
 # A step's points are padded by less than this factor, to one of a few sizes that are each traced.
 PADDING = 4
@@ -36,7 +34,7 @@ class Schedule(NamedTuple):
 
 
 #: All ranks of a trace share one.
-SCHEDULES: WeakKeyDictionary[Dataset, dict[Any, Schedule]] = WeakKeyDictionary()
+SCHEDULES: WeakKeyDictionary[WatchedDataset, dict[Any, Schedule]] = WeakKeyDictionary()
 
 
 class Observations:
@@ -145,7 +143,11 @@ class Points:
             )
         weights = across * self._shares_of_layers(depths, is_wet, across)
         total = weights.sum(0).sum(0)
-        check(total > 0, f"a point of `{self._of._name}` has no `wet` cell around it: leave it out")
+        check(
+            total > 0,
+            f"a point of `{self._of._name}` has no `wet` cell around it: leave it out, as "
+            "`eb.with_observations` does with `floor` and `drop_outside`",
+        )
         return (weights * np.where(across > 0, columns, 0.0)).sum(0).sum(0) / total
 
     def _shares_of_layers(self, depths: Any, is_wet: Any, across: Any) -> Any:
@@ -230,9 +232,9 @@ def _in_water(weights: Any, is_wet: Any) -> Any:
     return weights / np.where(total > 0, total, 1.0)
 
 
-def _schedule(dataset: Dataset, name: str, mask: str, dt: float, steps: int) -> Schedule:
+def _schedule(dataset: WatchedDataset, name: str, mask: str, dt: float, steps: int) -> Schedule:
     placed_on = dataset[f"{name}_chart"]
-    chart = Chart(dataset, mask, geographic=bool(placed_on[0]))
+    chart = dataset.chart(mask, geographic=bool(placed_on[0]))
     if not np.allclose(landmarks(chart), placed_on, rtol=0, atol=1e-12 * abs(placed_on).max()):
         raise InputError(
             f"the observations `{name}` were placed on another map than `{mask}`: add them again"

@@ -77,7 +77,13 @@ class Passes:
     def _check_held_arrays(self) -> None:
         LARGE.set(LargeArrays(trusts_earlier_ranks=False))
         OWN_PACKAGES.set({package_of(self._model)})
-        check_held_arrays(self._name, self._model, self._watched, is_named=self._is_named)
+        check_held_arrays(
+            self._name,
+            self._model,
+            self._dataset,
+            self._watched.read_names,
+            is_named=self._is_named,
+        )
 
     def _check_copies(self) -> None:
         """A change may be taken back before anything looks, so every copy is checked. The careful

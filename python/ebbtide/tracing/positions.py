@@ -37,8 +37,8 @@ READINGS = [os.path.join(os.path.dirname(__file__), x) for x in ("readings.py", 
 def axes_rise() -> None:
     """Declares that the model is written for y before x, with time, y and x rising, however its
     inputs are stored. So are its own arrays, row numbers and spacings, and its outputs that have
-    no `dims`. An array from outside the model that may be in a file's own order is refused, and
-    so is a number from outside it if the inputs are a dataset in memory."""
+    no `dims`. An array or a number from outside the model, or among its inputs, is refused if it
+    may be for a file's own order."""
     TRACING.get().notes[AXES_RISE] = ""
 
 

@@ -7,17 +7,16 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from ebbtide.errors import InputError
-from ebbtide.files import Dataset
 from ebbtide.gauges.attach import SIGMAS
 from ebbtide.gauges.timetable import Timetable, timetable
 from ebbtide.tracing.array import Array, asarray, zeros
 from ebbtide.tracing.control import check, for_loop, when
 from ebbtide.tracing.grid import Gauges, Grid
 from ebbtide.tracing.inputs import Inputs
-from ebbtide.tracing.looks import TRACING
+from ebbtide.tracing.looks import TRACING, WatchedDataset
 
 #: All ranks of a trace share one.
-TIMETABLES: WeakKeyDictionary[Dataset, dict[Any, Timetable]] = WeakKeyDictionary()
+TIMETABLES: WeakKeyDictionary[WatchedDataset, dict[Any, Timetable]] = WeakKeyDictionary()
 
 
 class Readings:
@@ -47,7 +46,7 @@ class Readings:
         self.names = [
             name.removeprefix("observed_")
             for name in (dataset.look("listing") if isinstance(inputs, Inputs) else inputs)
-            if name.startswith("observed_") and dataset[name].shape == dataset["reading_time"].shape
+            if name.startswith("observed_") and inputs[name].shape == inputs["reading_time"].shape
         ]
         for name in self.names:
             if (

@@ -1,0 +1,62 @@
+"""Flipping an axis leaves behind the spacings and the row numbers that were made from it."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ebbtide.errors import InputError
+from ebbtide.files.dataset import Dataset
+
+#: From a coordinate's unit to a spacing's: itself, a degree in radians, kilometres and metres, and
+#: kilometres to and from metres.
+FACTORS = 1, np.pi / 180, 111.2, 111.2e3, 1e3, 1e-3
+#: These count gauges, and not rows.
+OF_GAUGES = "gauge_number", "reading_gauge"
+
+
+def flipped_sides(dataset: Dataset, names: Iterable[str]) -> dict[str, int]:
+    """With their lengths, the axes of these inputs that a model sees from their other end."""
+    labels = filter(None, map(dataset.label, sorted(names)))
+    return {dim: x.shape[x.dims.index(dim)] for x in labels for dim in x.flipped}
+
+
+def is_falling_step(values: Any, dataset: Dataset, dim: str) -> bool:
+    """Whether they are an axis's steps as it is stored, or their inverses. In a list as short as
+    `[dy, dx]`, one of them will do."""
+    places, numbers = dataset.axes.places(dim), np.ravel(values)
+    if not places or numbers.dtype.kind not in "fi" or not (numbers < 0).any():
+        return False
+    steps, lengths = np.diff(places[1].astype(float)), -numbers[np.isfinite(numbers)]
+    ends = np.outer(FACTORS, [0.99 * steps.min(), 1.01 * steps.max()])
+    enough = np.any if numbers.size <= 3 else np.all
+    ranges = *ends, *1 / ends[:, ::-1]
+    return any(enough((low <= lengths) & (lengths <= high)) for low, high in ranges)
+
+
+def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
+    """Any of the caller's numbers may be from a dataset that they hold. In a file, only the steps
+    themselves show that."""
+    for dim, length in flipped_sides(dataset, names).items():
+        for name in sorted({*names} - {*dataset.placing, *OF_GAUGES}):
+            label, shape = dataset.label(name), dataset.kind(name).shape
+            if len(shape) > 2 or (label and label.is_timed and len(shape) > 1):
+                continue
+            # A map is read whole only if its first row could be of steps.
+            if shape[1:] and (dataset.part(name, (slice(1), slice(None))) >= 0).any():
+                continue
+            values = dataset.part(name)
+            is_loose = not dataset.path and not (label and (label.sides or label.is_timed))
+            if is_falling_step(values, dataset, dim) or (is_loose and _may_be_of(values, length)):
+                raise InputError(
+                    f"the input `{name}` may hold a spacing or a row number of `{dim}` as that is "
+                    "stored, but a model sees that axis flipped. `sortby` the dataset first, and "
+                    "make such numbers from the sorted one"
+                )
+
+
+def _may_be_of(values: NDArray[Any], length: int) -> bool:
+    if values.dtype.kind in "iu" and values.size and (values < length).all():
+        return True
+    return values.size == 1 and bool(values.item() < 0)
