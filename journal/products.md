@@ -101,6 +101,10 @@ Differences of gradients confirmed the Hessian's product in 2,347 of the other 2
 Mistakes were planted to try the check of products at kinks. With the wrong side of every tie, symmetry alone failed none of 400 programs, and one-sided differences failed five.
 Only six programs reach that check, and a tie broken by one operand's tangent alone passed both.
 
+The check has since been made stricter. A refusal now needs a custom rule in the program, or a run that meets a root, a logarithm or a divisor of zero. Differences on the direction's side must confirm every Hessian product, unless the misfit or a comparison jumps within 1e-11.
+Of 700 programs, none showed a wrong product. Four of the usual 400 are refused behind an infinity though their gradients count no kink, which is a known issue.
+A tie that is broken by one tangent alone still passed 200 programs, so `test_both_tangents_break_a_tie` tries every pair of rates.
+
 ## The posterior
 
 Lanczos's method in blocks lets a block's products run side by side. The first version used it even when every mode was asked for. Beside an eigenvalue of 1e18 it lost one of 5, so that case now scales the whole matrix,

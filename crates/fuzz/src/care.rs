@@ -12,7 +12,7 @@ pub enum Course {
     Restarted,
 }
 
-/// The seed's program, with the adjoint that a job would end with. Half of them try the plain one,
+/// The seed's program, with the adjoint that a job would end with. Two in three try the plain one,
 /// however little it saves. Unless that gives up, it must fail and count kinks as the careful one does.
 pub fn settled(seed: u64, trap: Option<Trap>) -> Checked<(Case, Course)> {
     let with = |care| {
@@ -21,7 +21,8 @@ pub fn settled(seed: u64, trap: Option<Trap>) -> Checked<(Case, Course)> {
         case
     };
     let careful = with(Care::Full);
-    if fastrand::Rng::with_seed(seed.rotate_left(32)).bool() || trap == Some(Trap::Closure) {
+    let mut rng = fastrand::Rng::with_seed(seed.rotate_left(32));
+    if rng.bool() && rng.u8(..3) > 0 || trap == Some(Trap::Closure) {
         return Ok((careful, Course::Careful));
     }
     let kinks = |case: &Case| {

@@ -2,7 +2,10 @@
 
 use crate::check::{Checked, calm, ensure, forward_options, plain_options, plan, run, same_bits};
 use crate::{Case, Tally, generate};
-use ebbtide_ir::{AsClasses, Block, ClassedProgram, DType, Inst, Op, Program, Type};
+use ebbtide_ir::{
+    AsClasses, Binary, Block, ClassedProgram, DType, Inst, Op, Program, RankProgram, Tables, Type,
+    Unary,
+};
 use ebbtide_products::{Error, MISFIT, Purpose, direction_of, tangent, weighted, weights_of};
 use ebbtide_runtime::{Local, Options, Outcome, Tensor};
 use fastrand::Rng;
@@ -17,6 +20,7 @@ const TOLERANCE: f64 = 1e-12;
 const SYMMETRY: f64 = 1e-10;
 /// Differences on one side are right only to first order.
 const ONE_SIDED: f64 = 1e-5;
+const POLE: &str = "a slope may be infinite here";
 
 pub fn check_products(seed: u64) -> Checked<Tally> {
     let (mut case, mut rng) = (generate(seed, None), Rng::with_seed(!seed));
@@ -36,28 +40,43 @@ pub fn check_products(seed: u64) -> Checked<Tally> {
         Ok(())
     };
     match checks() {
-        Err(Stop::Refused) => Ok(Tally { refused: 1, ..tally }),
-        Err(Stop::Failed(why)) => Err(why),
-        Ok(()) => Ok(tally),
+        Ok(()) => return Ok(tally),
+        Err(Stop::Failed(why)) => return Err(why),
+        Err(Stop::ForARule) => {
+            let mut has_rule = false;
+            for rank in &case.program.ranks {
+                rank.main.visit(&mut |inst| has_rule |= matches!(inst.op, Op::Custom { .. }));
+            }
+            ensure(has_rule, || "it was refused for a custom rule, and has none".into())?;
+        }
+        Err(Stop::NotFinite(why)) => {
+            for RankProgram { tables, main } in &mut case.program.ranks {
+                stop_at_poles(main, tables);
+            }
+            let stopped = outcome("poles", &case, &forward_options()).err();
+            let has_pole = stopped.is_some_and(|message| message.contains(POLE));
+            ensure(has_pole, || format!("all its slopes are finite, but {why}"))?;
+        }
     }
+    Ok(Tally { refused: 1, ..tally })
 }
 
 enum Stop {
-    /// Rightly, for a custom rule or an infinite slope.
-    Refused,
+    ForARule,
+    NotFinite(String),
     Failed(String),
 }
 
 impl From<String> for Stop {
     fn from(why: String) -> Self {
-        if why.contains("is not finite") { Self::Refused } else { Self::Failed(why) }
+        if why.contains("is not finite") { Self::NotFinite(why) } else { Self::Failed(why) }
     }
 }
 
 impl From<Error> for Stop {
     fn from(error: Error) -> Self {
         match error {
-            Error::CustomRule(_) | Error::HiddenRecord { .. } => Self::Refused,
+            Error::CustomRule(_) | Error::HiddenRecord { .. } => Self::ForARule,
             _ => Self::Failed(error.to_string()),
         }
     }
@@ -89,22 +108,24 @@ fn transposes_agree(case: &Case, v: &Vector, rng: &mut Rng) -> Result<bool, Stop
     Ok(sides[0][0] != 0.0)
 }
 
-/// It must be symmetric, unless the directions lead to different sides of a kink. Gives whether
-/// differences of gradients confirm it, which a kink may prevent.
+/// It must be symmetric, unless the directions lead to different sides of a kink. Differences of
+/// gradients must confirm it, unless the misfit or a comparison jumps that way. Gives whether central
+/// ones do, which are closer.
 fn hessian_agrees(case: &Case, [u, v]: [&Vector; 2]) -> Result<bool, Stop> {
     let times = |x: &Vector| {
         Ok::<_, Stop>(outcome("hvp", &along(case, x, Purpose::Hessian)?, &plain_options())?)
     };
     let [times_u, times_v] = [times(u)?, times(v)?];
     let sides = [dot(u, &times_v.gradients), dot(v, &times_u.gradients)];
-    let at = |step: f64| {
+    let moved = |step: f64| {
         let mut moved = variant(case, &case.program.as_classes(), []);
         for (name, direction) in v {
             let elements = moved.inputs.get_mut(name).expect("it is an input").elements.iter_mut();
             elements.zip(&direction.elements).for_each(|(x, change)| *x += step * change);
         }
-        outcome("moved", &moved, &plain_options())
+        moved
     };
+    let at = |step| outcome("moved", &moved(step), &plain_options());
     let slope = |step| Ok::<_, Stop>(dot(u, &at(step)?.gradients));
     let ([above, size], [below, _]) = (slope(1e-7)?, slope(-1e-7)?);
     let sides = sides.map(|[value, terms]| [value, terms + size]);
@@ -119,15 +140,94 @@ fn hessian_agrees(case: &Case, [u, v]: [&Vector; 2]) -> Result<bool, Stop> {
         ensure(times_v.kinks > 0 && !is_odd, || {
             format!("the Hessian is not symmetric: {sides:?}")
         })?;
-        // Differences on the product's own side must confirm it, unless the misfit jumps there.
-        let mut is_confirmed = (at(1e-11)?.misfit - at(0.0)?.misfit).abs() > 1e-7 * size;
-        for step in [1e-7, 1e-9, 1e-11] {
-            let curvature = (slope(2.0 * step)?[0] - slope(step)?[0]) / step;
-            is_confirmed |= are_close([sides[0], [curvature, 0.0]], ONE_SIDED);
-        }
-        ensure(is_confirmed, || format!("differences refute a product at a kink: {sides:?}"))?;
     }
-    Ok(are_close([sides[0], [(above - below) / 2e-7, 0.0]], 1e-7))
+    let is_smooth = are_close([sides[0], [(above - below) / 2e-7, 0.0]], 1e-7);
+    if is_smooth && times_v.kinks == 0 {
+        return Ok(true);
+    }
+    // Differences are taken on the product's own side of any kink.
+    for step in [1e-7, 1e-9, 1e-11] {
+        let curvature = (slope(2.0 * step)?[0] - slope(step)?[0]) / step;
+        if are_close([sides[0], [curvature, 0.0]], ONE_SIDED) {
+            return Ok(is_smooth);
+        }
+    }
+    let [here, beside] = [0.0, 1e-11].map(|step| {
+        let (mut case, mut rng) = (moved(step), Rng::with_seed(0));
+        for RankProgram { tables, main } in &mut case.program.ranks {
+            add_up_decisions(main, tables, &mut rng);
+        }
+        outcome("decisions", &case, &forward_options())
+    });
+    let jumps = (at(1e-11)?.misfit - at(0.0)?.misfit).abs() > 1e-7 * size;
+    ensure(jumps || here?.misfit != beside?.misfit, || {
+        format!("differences refute the product {sides:?}")
+    })?;
+    Ok(false)
+}
+
+/// Makes the misfit a checksum of the comparisons and roundings, which have no derivative.
+fn add_up_decisions(block: &mut Block, tables: &mut Tables, rng: &mut Rng) {
+    use {Binary::*, Unary::*};
+    for mut inst in std::mem::take(&mut block.insts) {
+        if !matches!(inst.op, Op::Custom { .. }) {
+            inst.op.blocks_mut().for_each(|nested| add_up_decisions(nested, tables, rng));
+        }
+        let (site, out) = (inst.site, inst.outs.first().copied());
+        let decides = match inst.op {
+            Op::AddMisfit => continue,
+            Op::Binary(f) => matches!(f, Less | LessEqual | Equal | NotEqual),
+            Op::Unary(f) => matches!(f, Sign | Floor | Ceil | Trunc | Round),
+            _ => false,
+        };
+        block.insts.push(inst);
+        let Some(out) = out.filter(|_| decides) else { continue };
+        let ty = tables[out].clone();
+        let mut emit = |op, args: &[_], dtype| {
+            let out = tables.new_value(Type::new(dtype, &ty.shape));
+            block.insts.push(Inst { op, args: args.to_vec(), outs: vec![out], site });
+            out
+        };
+        let weights = (0..ty.elements().max(1)).map(|_| rng.f64()).collect();
+        let weights = emit(Op::Const(weights), &[], DType::Float);
+        let numbers = emit(Op::Unary(Cast), &[out], DType::Float);
+        let terms = emit(Op::Binary(Mul), &[numbers, weights], DType::Float);
+        let sizes = emit(Op::Unary(Abs), &[terms], DType::Float);
+        let most = emit(Op::Const([1e9].into()), &[], DType::Float);
+        let are_small = emit(Op::Binary(Less), &[sizes, most], DType::Bool);
+        let args = vec![emit(Op::Select, &[are_small, terms, weights], DType::Float)];
+        block.insts.push(Inst { op: Op::AddMisfit, args, outs: Vec::new(), site });
+    }
+}
+
+fn stop_at_poles(block: &mut Block, tables: &mut Tables) {
+    use {Binary::*, Unary::*};
+    for mut inst in std::mem::take(&mut block.insts) {
+        if !matches!(inst.op, Op::Custom { .. }) {
+            inst.op.blocks_mut().for_each(|nested| stop_at_poles(nested, tables));
+        }
+        let x = match inst.op {
+            Op::Binary(Div | Atan2) => Some(inst.args[1]),
+            Op::Binary(Pow) | Op::Unary(Sqrt | Cbrt | Log) => Some(inst.args[0]),
+            _ => None,
+        };
+        if let Some(x) = x {
+            let zero = tables.new_value(Type::scalar(tables[x].dtype));
+            let differs = tables.new_value(Type::new(DType::Bool, &tables[x].shape));
+            let check = [
+                (Op::Const([0.0].into()), vec![], vec![zero]),
+                (Op::Binary(NotEqual), vec![x, zero], vec![differs]),
+                (Op::Check { message: POLE.into() }, vec![differs], vec![]),
+            ];
+            block.insts.extend(check.map(|(op, args, outs)| Inst {
+                op,
+                args,
+                outs,
+                site: inst.site,
+            }));
+        }
+        block.insts.push(inst);
+    }
 }
 
 fn along(case: &Case, direction: &Vector, purpose: Purpose) -> Result<Case, Stop> {

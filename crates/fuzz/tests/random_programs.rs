@@ -74,7 +74,7 @@ fn against_the_tape(seeds: Range<u64>, trap: Option<Trap>) -> Tally {
 fn gradients() {
     let tally = against_the_tape(seeds(1000..2500), None);
     assert!(tally.programs < 300 || tally.nonzero_gradients * 10 >= tally.programs * 9);
-    assert!(tally.programs < 300 || (4 * tally.plain).min(100 * tally.restarted) >= tally.programs);
+    assert!(tally.programs < 300 || (4 * tally.plain).min(40 * tally.restarted) >= tally.programs);
 }
 
 #[test]
