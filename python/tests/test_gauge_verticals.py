@@ -47,7 +47,9 @@ def test_a_note_may_count_downwards_in_other_words(tmp_path, note):
     assert eb.read_gauges(path, positive="down")["eta"].tolist() == [-2, -3]
 
 
-@pytest.mark.parametrize("note", ["Données sous licence ouverte", "Daten unter www.example.org"])
+@pytest.mark.parametrize(
+    "note", ["Données sous licence ouverte", "Daten unter www.example.org", "Stage below Lock 7"]
+)
 def test_a_licence_or_an_address_counts_no_way(tmp_path, note):
     (path := tmp_path / "pier.csv").write_text(f"# {note}\ntime (s),level\n1,2\n2,3\n")
     assert eb.read_gauges(path)["eta"].tolist() == [2, 3]

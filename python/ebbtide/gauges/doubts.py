@@ -69,7 +69,9 @@ ELSEWHEN = r"end|ends|ending|preceding|previous|centred|centered|centre|center|m
 #: These follow `under` where it is about a licence or an address.
 NO_PLACE = r"(?! (\w+ ){0,2}(www|https?|\w*li[cz]en[cstz]\w*))"
 FALLING = (
-    r"below|beneath|under ?ground|m?b(gl|gs|ls|mp|sl|toc)|depths?|dtw|(draw)?down|downwards?"
+    # A station may be named for what it is downstream of.
+    r"below(?! lock (and dam )?(no )?\d| (the )?confluence\b)"
+    r"|beneath|under ?ground|m?b(gl|gs|ls|mp|sl|toc)|depths?|dtw|(draw)?down|downwards?"
     r"|dist|distances?|air ?gaps?|ullage|freeboard|inverted|reversed"
     r"|underneath|under (\w+ ){0,2}(surface|ground|terrain|top|datum|reference|casing|rim|msl)"
     # German, Dutch, the Nordic languages, French, Spanish, Portuguese, Italian and Polish
