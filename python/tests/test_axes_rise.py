@@ -143,6 +143,14 @@ def test_nor_the_steps_of_a_falling_axis_even_beside_a_path(tmp_path, make):
     eb.trace(model_of(make(SEA)), path)
 
 
+def test_a_table_that_only_includes_the_step_is_no_spacing(tmp_path):
+    heights = [-5.0, -10.0, -20.0, -40.0]
+    SOUTHWARDS.to_netcdf(path := tmp_path / "sea.nc")
+    eb.trace(rising(lambda _, x: eb.add_misfit(x["h"][0] * sum(heights))), path)
+    model = rising(lambda _, x: eb.add_misfit(x["h"][0] * x["table"].sum()))
+    eb.trace(model, {"h": SOUTHWARDS.h, "table": [heights, heights]})
+
+
 def slope(comm, inputs):
     eb.axes_rise()
     eb.add_misfit(np.diff(inputs["h"][...], axis=0).mean() / inputs["dy"][...].mean())

@@ -25,8 +25,9 @@ def flipped_sides(dataset: Dataset, names: Iterable[str]) -> dict[str, int]:
 def is_falling_step(values: Any, dataset: Dataset, dim: str) -> bool:
     """Whether they are an axis's steps as it is stored, or their inverses. In a list as short as
     `[dy, dx]`, one of them will do."""
-    places, numbers = dataset.axes.places(dim), np.ravel(values)
-    if not places or numbers.dtype.kind not in "fi" or not (numbers < 0).any():
+    numbers = np.ravel(values)
+    falls = numbers.dtype.kind in "fi" and (numbers < 0).any()
+    if not falls or not (places := dataset.axes.places(dim)):
         return False
     steps, lengths = np.diff(places[1].astype(float)), -numbers[np.isfinite(numbers)]
     ends = np.outer(FACTORS, [0.99 * steps.min(), 1.01 * steps.max()])
@@ -44,7 +45,7 @@ def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
             if len(shape) > 2 or (label and label.is_timed and len(shape) > 1):
                 continue
             # A map is read whole only if its first row could be of steps.
-            if shape[1:] and (dataset.part(name, (slice(1), slice(None))) >= 0).any():
+            if label and shape[1:] and (dataset.part(name, (slice(1), slice(None))) >= 0).any():
                 continue
             values = dataset.part(name)
             is_loose = not dataset.path and not (label and (label.sides or label.is_timed))

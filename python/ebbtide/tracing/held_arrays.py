@@ -27,7 +27,7 @@ def check_held_arrays(
     def is_whole(held: Any) -> bool:
         """A library is trusted wherever it lies, and a built-in model uses nothing else."""
         if not isinstance(held, types.FunctionType | types.ModuleType | type):
-            return _is_array(held) and not isinstance(held, list)
+            return _is_array(held)
         own, package = package_of(model), package_of(held)
         return package != own and (own == "ebbtide" or is_library(package))
 
@@ -56,10 +56,12 @@ def check_held_arrays(
 
 
 def _plain_numbers(held: Any) -> Any:
-    """Those of a number or an array, unless it has coordinates, or is all zeros or all ones. A
-    list's are reached one by one."""
+    """Those of a number or an array, unless it has coordinates, or is all zeros or all ones."""
     if isinstance(held, int | float | np.number | range) and type(held) is not bool:
         return np.asarray(held.start if isinstance(held, range) else held)
+    if isinstance(held, list) and _is_array(held):
+        items = np.asarray(held, object).flat
+        held = np.array([x if isinstance(x, int | float) else np.nan for x in items])
     if not _is_array(held) or not hasattr(held, "dtype") or len(getattr(held, "indexes", ())):
         return None
     array = np.asarray(held)
