@@ -276,4 +276,4 @@ def test_an_upload_may_have_one_part(user, query, size):
     for part, wrong in (0, b"x" * size), (1, content):
         assert user.ask("PUT", f"{path}/{part}{query}", wrong)[0] == 400
     assert user.ask("PUT", f"{path}/0{query}", content)[0] == 200
-    assert user.ask("POST", path)[1] == user.reserve(name)[1] == []
+    assert user.reserve(name)[1] == user.ask("POST", path)[1] == []

@@ -26,6 +26,7 @@ from ebbtide.layouts import (
 from ebbtide.model_files import TURN, afresh, refuse_stale_bytecode, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
+from ebbtide.tracing.cuts import check_cuts
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import check_looks
 from ebbtide.tracing.passes import Passes
@@ -157,6 +158,7 @@ def _traced(
         if plain_ranks and found._program.is_on_blocks:
             raise InputError("the model was traced for blocks: trace it again for plain ranks")
         check_looks(found._program.notes, dataset)
+        check_cuts(found._program.notes, dataset, [*wrt, *found.default_wrt])
         check_traced_layout(found._program, dataset)
         check_spacings(found._program, dataset)
         check_outputs(found._program, dataset)

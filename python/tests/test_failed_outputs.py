@@ -123,19 +123,23 @@ def test_they_end_wherever_the_failure_is(forward, fault, plain_ranks):
         assert {name: np.size(x) for name, x in found.items()} == Counter(order[:depth])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the failing rank's names count")
-@pytest.mark.parametrize(("ranks", "again"), [(2, False), (1, True)])
-def test_they_have_what_any_rank_recorded_first(forward, ranks, again):
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("again", [False, True])
+@pytest.mark.parametrize("waits", [False, True])
+def test_they_have_what_any_rank_recorded_first(forward, ranks, again, waits):
     def model(comm, inputs):
         x = inputs["x"][2 * comm.rank // comm.size : 2 * (comm.rank + 1) // comm.size]
         x = eb.time_loop(lambda x, n: 2 * x, x, 2)
         energy = comm.sum(x**2)
         if comm.rank == 0:
             eb.record("energy", energy)
-        comm.barrier()
+        if waits:
+            comm.barrier()
         eb.check(x > 0, "it fell dry")
+        if comm.rank == 0:
+            eb.record("late", energy)
         if again:
             eb.record("energy", energy / 2)
 
     found = recorded(forward, model, {"x": [1.0, -1]}, ranks=ranks)
-    assert np.ravel(found.get("energy", [])).tolist() == [32]
+    assert found == {"energy": 32}

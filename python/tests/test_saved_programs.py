@@ -124,9 +124,54 @@ def test_a_program_for_integers_takes_no_floats(forward):
         forward(eb.trace(quarters, WHOLE), MORE, interpret=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the integers as floats")
-def test_a_program_for_floats_cuts_integers_as_its_model_does(forward):
-    assert forward(eb.trace(quarters, MORE), WHOLE, interpret=True).misfit == 4
+def plan_with_no_python(program, inputs, folder, *words):
+    """The command's complaint."""
+    program.save(folder / "a.program")
+    np.savez(folder / "a.npz", **inputs)
+    command = [find_command(), "plan", folder / "a.program", folder / "a.npz", *words]
+    return subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+
+@pytest.mark.parametrize(
+    ("term", "cuts"),
+    [
+        ("np.full_like(h, 0.25)", True),
+        ("np.pad(2 * h.T - 1, 1, constant_values=0.5)", True),
+        ("np.reciprocal(h**5 + 1)", True),
+        ("(h / 4).astype(h.dtype)", True),
+        ("np.full_like(comm.sum(h), 0.25)", True),
+        ("np.full_like(eb.when(g > 0, lambda: h, lambda: -h), 0.25)", True),
+        ("eb.time_loop(lambda u, n: u + np.full_like(u, 0.25), h, 2)", True),
+        ("np.full_like(eb.time_loop(lambda u, n: u + 1, h, 2), 0.25)", True),
+        ("np.full_like(h * g, 0.25)", False),
+        ("np.full_like(h / 2, 0.25) + np.full_like(1.0 * h, 0.5)", False),
+        ("eb.time_loop(lambda u, n: u + h * np.full_like(u, 0.25), eb.ones((2, 2)), 2)", False),
+        ("np.nan_to_num(np.pad(h @ h + np.zeros_like(h), 1)) / 4", False),
+    ],
+)
+def test_a_program_for_floats_refuses_integers_that_its_model_cuts(forward, tmp_path, term, cuts):
+    def model(comm, inputs):
+        names = {"np": np, "eb": eb, "comm": comm, "g": inputs["g"][...], "h": inputs["h"][...]}
+        eb.add_misfit(names["g"] * eval(term, names))
+
+    floats = {"g": 1.0, "h": np.ones((2, 2))}
+    program, whole = eb.trace(model, floats), floats | {"h": np.ones((2, 2), int)}
+    misfits = [forward(model, inputs, interpret=True).misfit for inputs in (floats, whole)]
+    assert (misfits[0] != misfits[1]) == cuts
+    if cuts:
+        with pytest.raises(eb.InputError, match="the type of `h`"):
+            forward(program, whole, interpret=True)
+    else:
+        assert forward(program, whole, interpret=True).misfit == misfits[1]
+    assert ("the type of `h`" in plan_with_no_python(program, whole, tmp_path, "--wrt=g")) == cuts
+    assert plan_with_no_python(program, whole, tmp_path, "--wrt=h") == ""
+    eb.plan(program, whole, wrt="h")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes them as 0 and 1")
+def test_a_program_for_floats_adds_booleans_as_its_model_does(forward):
+    program = eb.trace(lambda comm, x: eb.add_misfit(x["a"] + x["b"]), {"a": 1.0, "b": 1.0})
+    assert forward(program, {"a": True, "b": True}, interpret=True).misfit == 1
 
 
 def test_a_mesh_keeps_its_numbering(forward):
@@ -160,12 +205,44 @@ def test_the_coastal_program_makes_its_models_checks(forward):
         forward(eb.trace("coastal", gauged), marked, interpret=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python finds coordinates")
-def test_the_command_finds_a_falling_latitude_with_no_python(tmp_path):
-    eb.trace("coastal", case := make_inputs(CASE)).save(tmp_path / "a.program")
-    np.savez(tmp_path / "a.npz", **case | FALLING)
-    command = [find_command(), "plan", tmp_path / "a.program", tmp_path / "a.npz"]
-    assert "`lat`" in subprocess.run(command, capture_output=True, text=True, check=False).stderr
+def test_the_command_makes_the_same_checks_with_no_python(tmp_path):
+    case, (lat, lon) = make_inputs(CASE), PLACES.values()
+    row, column = np.argwhere(case["mask"] > 0)[40]
+    table = pd.DataFrame({"time (s)": [300, 600], "level (m)": [0.1, 0.2]})
+    gauged = eb.with_gauges(case | PLACES, table, position=(lat[row], lon[column]))
+    plain = {name: np.asarray(x) for name, x in gauged.items()}
+    assert plan_with_no_python(program := eb.trace("coastal", plain), plain, tmp_path) == ""
+    marked = plain | {"observed_eta": [0.1, -999]}
+    assert "no sea reaches" in plan_with_no_python(program, marked, tmp_path)
+
+    program, (lons, lats) = eb.trace("coastal", case), np.meshgrid(lon, lat)
+    names = "Latitude longitude,nav_lat nav_lon,lat_rho lon_rho,gphit glamt,TLAT TLONG"
+    names += ",geolat_t geolon_t,XLAT_M XLONG_M"
+    wrong = [
+        FALLING,
+        PLACES | {"lon": lon[::-1]},
+        PLACES | {"lat": 0 * lat},
+        {"y": -lat},
+        {"x": -lons},
+        {"lat": -300.0 * np.arange(12), "lon": lon},
+        *(PLACES | dict(zip(x.split(), [-lats, lons], strict=True)) for x in names.split(",")),
+    ]
+    right = [
+        PLACES,
+        {"lat": lat[::-1]},
+        {"lat": lat[:5][::-1], "lon": lon[:5]},
+        {"lat": lat, "lon": (lon + 359.9) % 360},
+        {"lat": 300.0 * np.arange(12), "lon": lon},
+        FALLING | {"nav_lat": np.where(case["mask"], lats, 1e20), "nav_lon": lons},
+    ]
+    for more in right:
+        eb.trace(program, case | more)
+        assert plan_with_no_python(program, case | more, tmp_path) == ""
+    for more in wrong:
+        with pytest.raises(eb.InputError) as refusal:
+            eb.trace(program, case | more)
+        said = plan_with_no_python(program, case | more, tmp_path)
+        assert said == f"error: {refusal.value}\n"
 
 
 def gauged(comm, inputs):

@@ -39,7 +39,9 @@ impl Conversion {
         let Err(error) = done else { return Ok(()) };
         let error = match error {
             Error::Refused(why) => Refused(why),
-            Error::Io { .. } => Unavailable(error.to_string()),
+            Error::Io { ref cause, .. } if cause.kind() != io::ErrorKind::InvalidInput => {
+                Unavailable(error.to_string())
+            }
             _ => Rejected(error.to_string()),
         };
         answer(Err::<(), _>(error), [])
@@ -57,7 +59,8 @@ fn job(program: &Path, inputs: &Path, options: &Options) -> Result<()> {
         }
     };
     let program = load_program(program).map_err(sent_as("program"))?;
-    let problem = Problem::from_npz(program, inputs).map_err(sent_as("inputs"))?;
+    let problem =
+        Problem::from_npz_for(program, inputs, &options.wrt).map_err(sent_as("inputs"))?;
     with_submission(&problem, options, options.gradient_goal(), false, |job| {
         let job = job.encode(true)?;
         Ok(answer(Ok(&job.spec), job.held()))

@@ -85,8 +85,13 @@ impl Problem {
 
     /// Takes the arrays that the program needs from an `.npz` archive.
     pub fn from_npz(program: Program, path: &Path) -> Result<Self> {
+        Self::from_npz_for(program, path, &[])
+    }
+
+    /// The same for a gradient. The inputs of `wrt` count as floats, even if they hold whole numbers.
+    pub fn from_npz_for(program: Program, path: &Path, wrt: &[String]) -> Result<Self> {
         let archive = npz::Archive::open(path)?;
-        archive.check_looks(&program.notes)?;
+        archive.check_looks(&program, wrt)?;
         let names = program.given_inputs().map(|(name, _)| name).chain(program.shaped_by.keys());
         let suits = |name: &str, shape: &[usize]| {
             program.inputs.get(name).map_or(Ok(()), |ty| check_shape(name, shape, ty))

@@ -42,6 +42,9 @@ impl Node {
         store.put_some(blob, (start / CHUNK_BYTES) as u64, bytes, copies).await?;
         if !is_sent {
             store.label(blob, receipt(user, blob, part), copies).await?;
+            if blob.len <= PART_BYTES {
+                self.missing_parts(user, hash).await?;
+            }
         }
         Ok(())
     }

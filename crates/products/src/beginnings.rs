@@ -1,17 +1,20 @@
 //! The beginnings of a program that fails, whose outputs show the way to the failure.
 
 use crate::unfolded::{Unfolded, line, retain, visit};
-use ebbtide_ir::{Binary, Block, ClassedProgram, DType, Inst, Op, RankProgram, Type, Value};
+use ebbtide_ir::{
+    Binary, Block, ClassedProgram, Context, DType, Inst, Op, RankProgram, Type, Value,
+};
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::slice::from_ref;
 use std::sync::Arc;
 
 /// A place in the main block where a failure may have been.
-#[derive(PartialEq)]
 struct Cut {
     /// How many time loops have begun by then.
     loops: usize,
-    /// The outputs that have been recorded since the last of them.
-    recorded: BTreeSet<Arc<str>>,
+    /// For each rank, how many of its instructions since the last of them came first.
+    passed: Vec<usize>,
 }
 
 /// The programs that end just before a failure of this rank at this line: in this step of a time
@@ -25,17 +28,17 @@ pub fn beginnings(
 ) -> impl Iterator<Item = ClassedProgram> {
     let unfolded = || Unfolded::new(program, "until its failure");
     let ranks = unfolded().program.ranks;
-    let failed = ranks.get(rank).unwrap_or(&ranks[0]);
-    let known = Some(cuts(failed, site, step.is_some())).filter(|cuts| !cuts.is_empty());
-    let cuts = known.unwrap_or_else(|| cuts(failed, None, step.is_some()));
+    let failed = if rank < ranks.len() { rank } else { 0 };
+    let known = Some(cuts(&ranks, failed, site, step.is_some())).filter(|cuts| !cuts.is_empty());
+    let cuts = known.unwrap_or_else(|| cuts(&ranks, failed, None, step.is_some()));
     // A sum of terms that are all finite may overflow, which has no place.
     let has_terms = site.is_some() || step.is_some();
     cuts.into_iter().rev().map(move |cut| {
         let mut job = unfolded();
         for rank in &mut job.program.ranks {
             retain(&mut rank.main, &|inst| has_terms || !matches!(inst.op, Op::AddMisfit));
-            cut.shorten(&mut rank.main);
         }
+        cut.shorten(&mut job.program.ranks);
         if let Some(step) = step {
             let turns = job.program.ranks.iter().map(|rank| turns_needed(rank, step)).max();
             job.program
@@ -69,40 +72,115 @@ fn is_no_test(inst: &Inst) -> bool {
     !matches!(inst.op, Op::AddMisfit | Op::Check { .. })
 }
 
-fn cuts(rank: &RankProgram, site: Option<&str>, in_loop: bool) -> Vec<Cut> {
-    let (mut cuts, mut loops, mut recorded) = (Vec::new(), 0, BTreeSet::new());
-    for top in &rank.main.insts {
-        if is_loop(top) {
-            (loops, recorded) = (loops + 1, BTreeSet::new());
-        }
-        let mut is_there = site.is_none();
-        visit(top, &mut |inst| is_there |= site == Some(&line(&rank.tables, inst)));
-        if is_there && is_loop(top) == in_loop {
-            cuts.push(Cut { loops, recorded: recorded.clone() });
-        }
-        recorded.extend(outputs_of(top).into_iter().filter(|_| !is_loop(top)));
+/// Where a rank's instructions lie between so many time loops and the next.
+fn stretch(main: &Block, loops: usize) -> Range<usize> {
+    let all = Vec::from_iter((0..main.insts.len()).filter(|&at| is_loop(&main.insts[at])));
+    let start = loops.checked_sub(1).map_or(0, |last| all[last] + 1);
+    start..all.get(loops).copied().unwrap_or(main.insts.len())
+}
+
+fn is_at(rank: &RankProgram, top: &Inst, site: &str) -> bool {
+    let mut is_there = false;
+    visit(top, &mut |inst| is_there |= *line(&rank.tables, inst) == *site);
+    is_there
+}
+
+fn contexts(insts: &[Inst]) -> BTreeSet<Context> {
+    let mut all = BTreeSet::new();
+    for top in insts {
+        visit(top, &mut |inst| match &inst.op {
+            Op::Send(channel) | Op::Wait(channel) => _ = all.insert(channel.context),
+            Op::StartSum { context, .. } | Op::FinishSum { context } => _ = all.insert(*context),
+            _ => {}
+        });
     }
-    cuts.extend((site.is_none() && !in_loop).then_some(Cut { loops, recorded }));
-    cuts.dedup();
+    all
+}
+
+fn cuts(ranks: &[RankProgram], failed: usize, site: Option<&str>, in_loop: bool) -> Vec<Cut> {
+    let (own, mut places, mut loops, mut passed) = (&ranks[failed], Vec::new(), 0, 0);
+    // Places with no record, message or loop between them have the same beginning.
+    let mut is_new = true;
+    for top in &own.main.insts {
+        if is_loop(top) {
+            (loops, passed, is_new) = (loops + 1, 0, true);
+        }
+        if is_new && is_loop(top) == in_loop && site.is_none_or(|site| is_at(own, top, site)) {
+            places.push((loops, passed));
+            is_new = false;
+        }
+        is_new |= records(top) || !contexts(from_ref(top)).is_empty();
+        passed += usize::from(!is_loop(top));
+    }
+    places.extend((site.is_none() && !in_loop).then_some((loops, passed)));
+    let cut = |(loops, passed)| {
+        let (before, after) = own.main.insts[stretch(&own.main, loops)].split_at(passed);
+        let of_rank = |(number, rank): (usize, &RankProgram)| match site {
+            _ if number == failed || in_loop => passed,
+            None if after.is_empty() => stretch(&rank.main, loops).len(),
+            _ => passed_by(rank, loops, [before, after], site),
+        };
+        Cut { loops, passed: ranks.iter().enumerate().map(of_rank).collect() }
+    };
+    let mut cuts = Vec::from_iter(places.into_iter().map(cut));
+    cuts.dedup_by_key(|cut| (cut.loops, cut.records(ranks)));
     cuts
 }
 
+/// How far another rank had come, by what the failing one does `before` and `after` its failure.
+/// It is past their finished collectives and their common records, and then goes on to that line.
+fn passed_by(
+    rank: &RankProgram,
+    loops: usize,
+    [before, after]: [&[Inst]; 2],
+    site: Option<&str>,
+) -> usize {
+    let insts = &rank.main.insts[stretch(&rank.main, loops)];
+    let finished = &contexts(before) - &contexts(after);
+    let [mut earlier, later] =
+        [before, after].map(|it| Vec::from_iter(it.iter().flat_map(outputs_of)));
+    let (mut passed, mut end) = (0, insts.len());
+    'rank: for (at, top) in insts.iter().enumerate() {
+        let mut is_common = !contexts(from_ref(top)).is_disjoint(&finished);
+        for output in outputs_of(top) {
+            if let Some(place) = earlier.iter().position(|name| *name == output) {
+                earlier.remove(place);
+                is_common = true;
+            } else if later.contains(&output) {
+                end = at;
+                break 'rank;
+            }
+        }
+        if is_common {
+            passed = at + 1;
+        }
+    }
+    let at_line = (passed..end).find(|&at| site.is_some_and(|site| is_at(rank, &insts[at], site)));
+    // Its tests beyond its last record may fail too, and show nothing.
+    insts[..at_line.unwrap_or(passed)].iter().rposition(records).map_or(0, |last| last + 1)
+}
+
 impl Cut {
-    /// Ranks have only their loops in common. So between those, all their messages stay.
-    fn shorten(&self, main: &mut Block) {
-        let loops = Vec::from_iter((0..main.insts.len()).filter(|&at| is_loop(&main.insts[at])));
-        main.insts.truncate(loops.get(self.loops).copied().unwrap_or(usize::MAX));
-        let start = self.loops.checked_sub(1).map_or(0, |last| loops[last] + 1);
-        let mut rest = Block { insts: main.insts.split_off(start), ..Block::default() };
-        retain(&mut rest, &|inst| match &inst.op {
-            Op::Record { output, .. } => self.recorded.contains(output),
-            _ => true,
+    fn records(&self, ranks: &[RankProgram]) -> usize {
+        let own = ranks.iter().zip(&self.passed);
+        let insts = own.flat_map(|(rank, &passed)| {
+            &rank.main.insts[stretch(&rank.main, self.loops)][..passed]
         });
-        let end = rest.insts.iter().rposition(records).map_or(0, |last| last + 1);
-        let mut beyond = Block { insts: rest.insts.split_off(end), ..Block::default() };
-        retain(&mut beyond, &is_no_test);
-        rest.insts.extend(beyond.insts);
-        main.insts.extend(rest.insts.into_iter().filter(|_| !self.recorded.is_empty()));
+        insts.filter(|top| records(top)).count()
+    }
+
+    /// Ranks have only their loops in common. So between those, all their messages stay.
+    fn shorten(&self, ranks: &mut [RankProgram]) {
+        let has_records = self.records(ranks) > 0;
+        for (RankProgram { main, .. }, passed) in ranks.iter_mut().zip(&self.passed) {
+            let Range { start, end } = stretch(main, self.loops);
+            main.insts.truncate(end);
+            let mut beyond =
+                Block { insts: main.insts.split_off(start + passed), ..Block::default() };
+            retain(&mut beyond, &|inst| is_no_test(inst) && !matches!(inst.op, Op::Record { .. }));
+            main.insts.extend(beyond.insts);
+            main.insts.truncate(if has_records { end } else { start });
+        }
     }
 }
 

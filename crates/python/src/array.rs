@@ -97,6 +97,12 @@ pub fn select(py: Python, condition: Operand, a: Operand, b: Operand) -> Answer 
 }
 
 #[pyfunction]
+pub fn floats_from(py: Python, x: &crate::operand::Handle) -> PyResult<Option<Vec<String>>> {
+    let names = crate::site::attempt(py, || x.value.floats_from())?;
+    Ok(names.map(|names| names.iter().map(|name| name.to_string()).collect()))
+}
+
+#[pyfunction]
 pub fn cast(py: Python, x: Operand, dtype: &str) -> Answer {
     let dtype = operand::dtype(dtype)?;
     traced(py, || x.get().cast(dtype))

@@ -31,9 +31,9 @@ static ALLOCATOR: ebbtide::ir::HugePages = ebbtide::ir::HugePages;
 mod _native {
     #[pymodule_export]
     use crate::array::{
-        add_at, along, bilinear, binary, broadcast_to, cast, combine_at, concatenate, extend, get,
-        interp, pad, reduce, reshape, roll, searchsorted, select, set, shift, transpose,
-        tridiagonal, unary, var,
+        add_at, along, bilinear, binary, broadcast_to, cast, combine_at, concatenate, extend,
+        floats_from, get, interp, pad, reduce, reshape, roll, searchsorted, select, set, shift,
+        transpose, tridiagonal, unary, var,
     };
     #[pymodule_export]
     use crate::calibration::{Controls, Question, Search};

@@ -13,6 +13,7 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files.values import is_masked
+from ebbtide.tracing.cuts import note_cut
 from ebbtide.tracing.looks import TRACING
 from ebbtide.tracing.positions import SYMMETRIC, note_index, note_plain, note_position
 
@@ -245,7 +246,7 @@ class Array(Operand):
         self._handle = handle
 
     def __repr__(self) -> str:
-        return f"<traced {self.dtype} {self.shape}>"
+        return f"<traced {type_of(self)} {self.shape}>"
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -253,7 +254,8 @@ class Array(Operand):
 
     @property
     def dtype(self) -> np.dtype[Any]:
-        return np.dtype(self._handle.dtype)
+        note_cut(self._handle)
+        return type_of(self)
 
     def __bool__(self) -> NoReturn:
         refuse(
@@ -332,6 +334,17 @@ class Updater:
     def max(self, value: Any) -> Array:
         """The array with this part no less than `value`."""
         return _native.combine_at(self._array, self._index, "max", value)
+
+
+def type_of(x: Any) -> np.dtype[Any]:
+    """`x.dtype`, for a use that gives the same numbers if whole floats become integers."""
+    return np.dtype((x._handle if isinstance(x, Array) else x).dtype)
+
+
+def type_for(fill: Any, x: Any) -> np.dtype[Any]:
+    """`x.dtype`, for a number that is to be stored in it."""
+    is_whole = isinstance(fill, int | float | np.number) and float(fill).is_integer()
+    return type_of(x) if is_whole else np.dtype(x.dtype)
 
 
 def element_type(dtype: Any) -> str:

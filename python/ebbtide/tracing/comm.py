@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from ebbtide import _native
-from ebbtide.tracing.array import Array, Operand, as_shape, asarray, element_type, refuse
+from ebbtide.tracing.array import Array, Operand, as_shape, asarray, element_type, refuse, type_of
 from ebbtide.tracing.request import Persistent, Request, Status, deliver
 
 
@@ -123,7 +123,7 @@ class Comm:
 
     def irecv(self, room: Any, source: Any, tag: Any = 0, *, dtype: Any = None) -> Request:
         if isinstance(room, Operand | np.ndarray):
-            room, dtype = room.shape, dtype or room.dtype
+            room, dtype = room.shape, dtype or type_of(room)
         return self._comm.irecv(element_type(dtype), as_shape(room), (_source(source), tag))
 
     def sendrecv(

@@ -8,7 +8,16 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from ebbtide import _native
-from ebbtide.tracing.array import FUNCTIONS, Array, Axes, asarray, implements, refuse, zeros
+from ebbtide.tracing.array import (
+    FUNCTIONS,
+    Array,
+    Axes,
+    asarray,
+    implements,
+    refuse,
+    type_of,
+    zeros,
+)
 from ebbtide.tracing.numpy_shapes import (
     along,
     astype,
@@ -42,7 +51,7 @@ def _real(x: Any) -> Array:
 
 def _number(x: Any) -> Array:
     x = asarray(x)
-    return astype(x, int) if x.dtype == bool else x
+    return astype(x, int) if type_of(x) == np.bool_ else x
 
 
 FUNCTIONS |= {
@@ -73,7 +82,7 @@ def where(condition: Any, *choices: Any) -> Array:
 @implements(np.select)
 def select(condlist: Any, choicelist: Any, default: Any = 0) -> Array:
     for condition, choice in reversed(list(zip(condlist, choicelist, strict=True))):
-        if asarray(condition).dtype != bool:
+        if type_of(asarray(condition)) != np.bool_:
             refuse("the conditions of `np.select` must be booleans")
         default = where(condition, choice, default)
     return default
@@ -91,7 +100,7 @@ def clip(a: Any, a_min: Any = None, a_max: Any = None, *, min: Any = None, max: 
 def round_to(a: Any, decimals: int = 0) -> Array:
     scale = 10.0 ** abs(decimals)
     rounded = np.rint(a * scale) / scale if decimals > 0 else np.rint(a / scale) * scale
-    return astype(rounded, int) if a.dtype == int else rounded
+    return astype(rounded, int) if type_of(a) == np.int64 else rounded
 
 
 @implements(np.isclose)
@@ -123,7 +132,7 @@ def sinc(x: Any) -> Array:
 @implements(np.nan_to_num)
 def nan_to_num(x: Any, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None) -> Array:
     x, greatest = asarray(x), np.finfo(float).max
-    if x.dtype != float:
+    if type_of(x) != np.float64:
         return x
     mended = where(x == np.inf, greatest if posinf is None else posinf, x)
     mended = where(x == -np.inf, -greatest if neginf is None else neginf, mended)
@@ -222,7 +231,7 @@ def nanmean(a: Any, axis: Axes = None, *, keepdims: bool = False) -> Array:
 def _skipping_nan(
     name: str, worst: float, a: Any, axis: Axes = None, *, keepdims: bool = False
 ) -> Array:
-    if a.dtype != float:
+    if type_of(a) != np.float64:
         return _reduce(name, a, axis, keepdims=keepdims)
     best = _reduce(name, where(np.isnan(a), worst, a), axis, keepdims=keepdims)
     return where(all_true(np.isnan(a), axis, keepdims=keepdims), np.nan, best)
@@ -267,7 +276,7 @@ def diff(a: Any, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = 
     parts = [asarray(part) for part in (prepend, a, append) if part is not None]
     a = concatenate([part if part.ndim else broadcast_to(part, edge) for part in parts], axis)
     for _ in range(n):
-        a = astype(_native.along("diff", a, axis), a.dtype)
+        a = astype(_native.along("diff", a, axis), type_of(a))
     return a
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
-from ebbtide.tracing.array import FUNCTIONS, Array, asarray, implements, refuse, zeros
+from ebbtide.tracing.array import FUNCTIONS, Array, asarray, implements, refuse, type_of, zeros
 from ebbtide.tracing.numpy_shapes import astype, broadcast_to, ravel, stack, transpose
 
 FUNCTIONS |= {
@@ -66,7 +66,7 @@ def einsum(subscripts: Any, *operands: Any, optimize: Any = False) -> Array:
 
 def _contract(factors: list[tuple[Array, list[Any]]], wanted: list[Any]) -> Array:
     """The product of arrays with labelled axes. A label is summed once nothing else needs it."""
-    dtype = np.result_type(*(a.dtype for a, _ in factors))
+    dtype = np.result_type(*(type_of(a) for a, _ in factors))
     factors = [_diagonals(astype(a, dtype), names) for a, names in factors]
     order = list(dict.fromkeys([*wanted, *(name for _, names in factors for name in names)]))
     product: Any = None
@@ -76,7 +76,7 @@ def _contract(factors: list[tuple[Array, list[Any]]], wanted: list[Any]) -> Arra
         product = factor if product is None else product * factor
         needed = {*wanted, *(name for _, later in factors[position + 1 :] for name in later)}
         if done := tuple(axis for axis, name in enumerate(order) if name not in needed):
-            product = astype(product.sum(done), product.dtype)
+            product = astype(product.sum(done), type_of(product))
             order = [name for name in order if name in needed]
     return product
 
@@ -112,7 +112,7 @@ def convolve(a: Any, v: Any, mode: str = "full") -> Array:
     terms = FUNCTIONS[np.pad](long, m - 1)[windows] * short[::-1]
     if mode != "valid":  # The padding must not meet a NaN.
         terms = FUNCTIONS[np.where]((windows >= m - 1) & (windows < n + m - 1), terms, False)
-    return astype(terms.sum(-1), terms.dtype)
+    return astype(terms.sum(-1), type_of(terms))
 
 
 @implements(np.correlate)

@@ -22,6 +22,8 @@ from ebbtide.tracing.array import (
     full,
     implements,
     refuse,
+    type_for,
+    type_of,
 )
 
 
@@ -88,7 +90,7 @@ def astype(a: Any, dtype: Any) -> Array:
 
 @implements(np.full_like)
 def full_like(a: Any, fill_value: Any, dtype: Any = None, *, shape: Any = None) -> Array:
-    return full(a.shape if shape is None else shape, fill_value, dtype or a.dtype)
+    return full(a.shape if shape is None else shape, fill_value, dtype or type_for(fill_value, a))
 
 
 @implements(np.zeros_like, np.empty_like)
@@ -200,7 +202,9 @@ def take(a: Any, indices: Any, axis: int | None = None, *, mode: str = "raise") 
     a, axis = along(a, axis)
     if isinstance(indices, list | tuple | np.ndarray | Operand) and 0 not in shape_of(indices):
         indices = indices if isinstance(indices, np.ndarray) else asarray(indices)
-        indices = indices.astype(int) if indices.dtype == bool else indices  # They are no mask.
+        indices = (
+            indices.astype(int) if type_of(indices) == np.bool_ else indices
+        )  # They are no mask.
     if mode == "wrap":
         indices = np.mod(indices, a.shape[axis])
     elif mode == "clip":
@@ -259,7 +263,9 @@ def _rearranging(function: Any) -> Any:
 
     def rearrange(a: Any, *args: Any, **options: Any) -> Array:
         sources = function(_numbered(a) + 1, *args, **options)
-        return _native.select(sources > 0, take(a, np.maximum(sources - 1, 0)), astype(0, a.dtype))
+        return _native.select(
+            sources > 0, take(a, np.maximum(sources - 1, 0)), astype(0, type_of(a))
+        )
 
     return rearrange
 
@@ -274,7 +280,7 @@ FUNCTIONS |= {
 def pad(array: Any, pad_width: Any, mode: Any = "constant", *, constant_values: Any = 0) -> Array:
     widths = [as_shape([*pair]) for pair in np.broadcast_to(pad_width, (array.ndim, 2))]
     if mode == "constant" and not shape_of(constant_values):
-        return _native.pad(array, widths, astype(constant_values, array.dtype))
+        return _native.pad(array, widths, astype(constant_values, type_for(constant_values, array)))
     if mode not in ("edge", "wrap", "reflect", "symmetric"):
         refuse("`np.pad` is traced with one constant, or as edge, wrap, reflect or symmetric")
     return _native.extend(array, widths, mode)

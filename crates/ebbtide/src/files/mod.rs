@@ -2,6 +2,7 @@
 
 mod earlier;
 pub mod npz;
+mod requirements;
 mod variable;
 mod whole;
 

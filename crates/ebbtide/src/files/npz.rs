@@ -1,8 +1,7 @@
 //! NumPy's `.npz` archives, so that a saved program can be run where there is no Python.
 
-use super::{Values, Variable};
-use crate::{Error, Result, Tensor, Tensors};
-use ebbtide_ir::Notes;
+use super::{Values, Variable, requirements};
+use crate::{Error, Program, Result, Tensor, Tensors};
 use ebbtide_protocol::limits;
 use npyz::{DType, NpyFile, Order, TypeChar, WriterBuilder};
 use rayon::prelude::*;
@@ -103,28 +102,71 @@ impl<'a> Archive<'a> {
         serde_json::from_str(&text.data::<String>().ok()?.next()?.ok()?).ok()
     }
 
-    /// Refuses an archive that differs in something that the model looked at, besides numbers and
-    /// shapes. The Python package notes each of its questions with the answer, as JSON.
-    pub fn check_looks(&self, notes: &Notes) -> Result<()> {
-        let names = self.names()?;
-        let answer = |question: &str| -> io::Result<Value> {
-            let mut zip = self.zip.clone();
-            Ok(match question.strip_prefix("the type of ") {
-                Some(name) => match zip.by_name(&format!("{}.npy", name.trim_matches('`'))) {
-                    Err(ZipError::FileNotFound) => Value::Null,
-                    entry => match open_array(entry?)?.dtype() {
-                        DType::Plain(ty) if ty.type_char() == TypeChar::Float => "float64".into(),
-                        DType::Plain(ty) if ty.type_char() == TypeChar::Bool => "bool".into(),
-                        _ => "int64".into(),
-                    },
-                },
-                None if question.starts_with("the inputs' names") => names.clone().into(),
-                None => Value::Null, // An archive has no units, axes or coordinates.
-            })
+    /// The type that a model would see in an array, and its shape.
+    pub(super) fn header(&self, name: &str) -> Result<Option<(&'static str, Vec<usize>)>> {
+        let mut zip = self.zip.clone();
+        let file = match zip.by_name(&format!("{name}.npy")) {
+            Err(ZipError::FileNotFound) => return Ok(None),
+            entry => entry.map_err(io::Error::from).and_then(open_array),
         };
-        for (key, then) in notes {
+        let file = file.map_err(Error::io("read", self.path))?;
+        let ty = match file.dtype() {
+            DType::Plain(ty) if ty.type_char() == TypeChar::Float => "float64",
+            DType::Plain(ty) if ty.type_char() == TypeChar::Bool => "bool",
+            _ => "int64",
+        };
+        Ok(Some((ty, file.shape().iter().map(|&extent| extent as usize).collect())))
+    }
+
+    /// Of one whose shape has been accepted.
+    pub(super) fn array(&self, name: &str) -> Result<Option<Tensor>> {
+        Ok(self.read([name], |_, _| Ok(()))?.into_values().next())
+    }
+
+    /// Refuses an archive that differs in something that the model looked at, besides numbers and
+    /// shapes. The Python package notes each of its questions with the answer, as JSON. The inputs
+    /// of `wrt` are floats whatever the archive holds.
+    pub fn check_looks(&self, program: &Program, wrt: &[String]) -> Result<()> {
+        let names = self.names()?;
+        let answer = |question: &str| -> Result<Value> {
+            let (wording, subjects) = question.split_once(" `").unwrap_or((question, "`"));
+            let subjects = subjects.strip_suffix('`').unwrap_or(subjects);
+            let first = subjects.split("` and `").next().unwrap_or_default();
+            // An input of another shape is refused later.
+            let traced = program.inputs.get(first).map(|ty| &ty.shape[..]);
+            let shape = || {
+                Result::<_>::Ok(
+                    self.header(first)?.map(|it| it.1).filter(|it| Some(&it[..]) == traced),
+                )
+            };
+            match wording {
+                "the type of" => return Ok(self.header(subjects)?.map(|(ty, _)| ty).into()),
+                _ if wording.starts_with("the inputs' names") => return Ok(names.clone().into()),
+                "the levels of" if shape()?.is_some() => requirements::sea_levels(self, first)?,
+                "the orientation of" if let Some(&[rows, columns]) = shape()?.as_deref() => {
+                    requirements::north_up(self, first, [rows, columns])?
+                }
+                _ => {} // An archive has no units, axes or coordinates.
+            }
+            Ok(Value::Null)
+        };
+        let is_cut = |name: &String| {
+            let is_widened =
+                wrt.contains(name) || program.default_wrt.iter().any(|it| **it == **name);
+            !is_widened && matches!(self.header(name), Ok(Some(("int64" | "bool", _))))
+        };
+        for (key, then) in &program.notes {
+            if let Some(list) = key.strip_prefix("needs floats in one of ")
+                && let Ok(list) = serde_json::from_str::<Vec<String>>(list)
+                && let Some(first) = list.first().filter(|_| list.iter().all(is_cut))
+            {
+                return Err(Error::Input(format!(
+                    "the type of `{first}` shaped this program, which was traced with floats: give \
+                     it floats, or trace the model again"
+                )));
+            }
             let Some(question) = key.strip_prefix("looked at ") else { continue };
-            let now = answer(question).map_err(Error::io("read", self.path))?;
+            let now = answer(question)?;
             if serde_json::from_str::<Value>(then).ok().as_ref() != Some(&now) {
                 return Err(Error::Input(format!(
                     "{question} shaped this program as {then}, and not as {now}; trace the model \
@@ -209,6 +251,10 @@ pub fn write(
     variables: &[Variable],
     attributes: Option<Value>,
 ) -> io::Result<()> {
+    if attributes.is_some() && variables.iter().any(|x| x.name == "provenance") {
+        let why = "an `.npz` keeps the name `provenance` for itself: save this as NetCDF or Zarr";
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+    }
     let mut archive = ZipWriter::new(file);
     let stored =
         SimpleFileOptions::default().compression_method(CompressionMethod::Stored).large_file(true);

@@ -3,6 +3,7 @@
 mod agreement;
 mod coverage;
 mod custom;
+mod floats;
 mod forked;
 mod gist;
 mod lift;

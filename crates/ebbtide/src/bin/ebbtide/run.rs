@@ -173,7 +173,7 @@ fn as_traced(model: &Model, wrt: &[String]) -> Result<Problem> {
             return Err(Error::Input(format!("{model} was traced without --plain-ranks")));
         }
         if has_suffix(inputs, "npz") {
-            return Problem::from_npz(program, inputs);
+            return Problem::from_npz_for(program, inputs, wrt);
         }
         traced
     } else {
