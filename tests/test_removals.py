@@ -26,6 +26,7 @@ def test_a_folder_that_a_return_has_missed_deletes_no_result(node):
     eventually(
         lambda: all(ask("verify", j, **ADMIN)["copies"] == 3 for j in (wanted, unwanted)), "copies"
     )
+    ask("backup", "nightly", **ADMIN)
     machines.copy(0, 1)
     ask("remove", wanted, unwanted, cluster="ada.json")
     eventually(lambda: not results_stored(), "their deletion")
@@ -35,11 +36,13 @@ def test_a_folder_that_a_return_has_missed_deletes_no_result(node):
     eventually(lambda: fetch(wanted, "ada.json").returncode == 0, "the result to be back")
     machines.start(2)
     await_event("node0", "ledger_recovered")
+    assert ask("backup", "nightly", **ADMIN)["results"] == 2
     assert all(
         "remove --undo" in fetch(wanted, file).stderr for file in ("ada.json", "cluster.json")
     )
     ask("remove", unwanted, cluster="ada.json")
     eventually(lambda: len(results_stored()) == 1, "one deletion")
+    assert ask("backup", "nightly", **ADMIN)["results"] == 1
     ask("remove", wanted, undo=True, cluster="ada.json")
     assert fetch(wanted, "ada.json").returncode == 0
     assert "for good" in ebbtide("remove", unwanted, undo=True, **ADMIN).stderr

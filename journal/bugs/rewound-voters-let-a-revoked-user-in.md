@@ -15,3 +15,6 @@ honoured a revoked file while the only other node that knew was off.
 
 **Wrong guess.** The successor's entries alone did nothing, since they spare a ledger's own tokens, and
 this ledger keeps its id.
+
+**Removals.** The same wait keeps users from a result whose removal the voters have lost. The scene
+`rewound removal` shows that, and passed with no change.

@@ -5,6 +5,7 @@ use crate::{AT_ONCE, Report, Transfer, Watch, aside};
 use ebbtide_client::Client;
 use ebbtide_controller::ledger::{Catalogue, Ledger, Page, Receipt};
 use ebbtide_persist::Verdict;
+use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{At, Error, JobId, Part, Result, stored};
 use ebbtide_store::{Blob, Hash};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -89,7 +90,7 @@ impl Transfer<'_> {
     }
 
     /// Pages that are replaced meanwhile are kept for an hour. The earlier backup stands in for
-    /// those that are lost, whose numbers are given too.
+    /// those that are lost, whose numbers are given too, and for results that are only withheld.
     async fn receipts(&self, ledger: &Ledger, earlier: &Page) -> Result<(Page, BTreeSet<u8>)> {
         let pages = stream::iter(&ledger.results.pages);
         let pages = pages.map(async |(&n, page)| (n, self.post("/v1/backup/page", page).await));
@@ -107,8 +108,11 @@ impl Transfer<'_> {
             }
         }
         let mut receipts = ledger.receipts(filed);
-        let unknown = earlier.iter().filter(|(job, _)| is_unknown(ledger, &lost, **job));
-        receipts.extend(unknown.map(|(&job, receipt)| (job, receipt.clone())));
+        for (&job, receipt) in earlier {
+            if is_unknown(ledger, &lost, job) || ledger.withheld_from(ADMIN, job).is_some() {
+                receipts.entry(job).or_insert_with(|| receipt.clone());
+            }
+        }
         Ok((receipts, lost))
     }
 

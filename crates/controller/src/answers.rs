@@ -6,15 +6,15 @@ use super::ledger::{
 };
 use super::raft::{LogId, until_leading};
 use super::roster::RosterDelta;
+use super::transcription::LONE_RECEIPT;
 use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
-use ebbtide_protocol::credentials::ADMIN;
-use ebbtide_protocol::timeouts::{HINT_KEPT, ROSTER_CALM, TURN_PATIENCE};
+use ebbtide_protocol::timeouts::{ARCHIVE_INTERVAL, HINT_KEPT, ROSTER_CALM, TURN_PATIENCE};
 use ebbtide_protocol::tokens::{Bearer, Revoked};
 use ebbtide_protocol::{
-    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Upload, Users, wire,
+    Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Status, Upload, Users, wire,
 };
 use ebbtide_runtime::Progress;
 use ebbtide_store::{Backlog, Blob, Group, Hash};
@@ -22,7 +22,7 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// How many of the saved jobs a listing shows.
 const SAVED_LISTED: usize = 100;
@@ -131,6 +131,9 @@ impl Former {
     /// Whether it is drained, if it comes from another address. Addresses may be dealt out afresh,
     /// so what the ledger says of that one holds only until another machine has it.
     fn brings_drain(&self, ledger: &Ledger, now: &Member) -> Option<bool> {
+        if self.boot.is_some_and(|boot| ledger.notices.drained_boots.contains(&boot)) {
+            return Some(true);
+        }
         let listed = self.id.and_then(|id| ledger.members.get(&id)).map(|member| &member.address);
         let at = listed.or(self.address.as_ref()).filter(|&at| *at != now.address)?;
         let is_another =
@@ -296,12 +299,12 @@ impl Controller {
             LeaderRequest::Commit(command) => wire::encode(&self.carry_out(by, command).await?),
             LeaderRequest::Fates(mut groups, since) => {
                 let (is_sure, ledger) = (self.check_sure().is_ok(), self.ledger.borrow());
-                groups.extend(ledger.buried_since(since));
-                let mut fates = ledger.fates(&groups);
                 if !is_sure {
-                    super::witnesses::spare_the_unknown(&ledger, &mut fates);
+                    let fates = super::witnesses::cautious_fates(&ledger, &groups);
+                    return Ok(wire::encode(&(fates, since.min(ledger.stamp))));
                 }
-                wire::encode(&(fates, ledger.stamp))
+                groups.extend(ledger.buried_since(since));
+                wire::encode(&(ledger.fates(&groups), ledger.stamp))
             }
             LeaderRequest::MayTrim(groups, roster_stamp) => {
                 wire::encode(&self.ledger.borrow().may_trim(&groups, roster_stamp))
@@ -367,8 +370,13 @@ impl Controller {
                         .await;
                 }
                 let status = status().await??;
-                self.result_transcribed(job).await?;
-                wire::encode(&status)
+                match self.result_transcribed(job).await {
+                    Err(error) if error == Error::deferred(LONE_RECEIPT) => {
+                        sleep(hold.min(ARCHIVE_INTERVAL)).await;
+                        wire::encode(&still_saving(status))
+                    }
+                    transcribed => transcribed.map(|()| wire::encode(&status))?,
+                }
             }
             LeaderRequest::Jobs { user } => {
                 _ = self.all_transcribed().await;
@@ -380,7 +388,11 @@ impl Controller {
                 jobs.extend(left.filter_map(|(id, it)| Some((it.former.get(&user)?.asked(), id))));
                 jobs.sort();
                 let jobs = jobs.iter().filter_map(|(_, id)| self.status(&ledger, &user, **id).ok());
-                wire::encode(&jobs.collect::<Vec<_>>())
+                let told = |it: Status| match self.has_lone_receipt(&ledger, it.job) {
+                    true => still_saving(it),
+                    false => it,
+                };
+                wire::encode(&Vec::from_iter(jobs.map(told)))
             }
             LeaderRequest::Machines => {
                 let group = GroupState::of(self.raft()?, self.voters, None);
@@ -529,6 +541,7 @@ impl Controller {
             )
         );
         let (is_decision, is_restore) = (command.is_decision(), command.is_restore());
+        let is_cancellation = matches!(command, Command::Cancel(..));
         let is_withdrawal = command.is_withdrawal();
         let removal = match &command {
             Command::Change(user, change @ Change::Remove { job, .. }, _) => {
@@ -548,11 +561,13 @@ impl Controller {
             self.all_transcribed().await?;
             // Full disks keep nobody from a result that is saved.
             if self.ledger.borrow().jobs.contains_key(&job) {
-                self.on_two_disks().await?;
+                self.as_safe_as_inputs().await?;
             }
         } else if is_restore {
             self.all_transcribed().await?;
-            self.on_two_disks().await?;
+            self.as_safe_as_inputs().await?;
+        } else if is_cancellation {
+            self.as_safe_as_inputs().await?;
         } else if is_light {
             _ = self.all_transcribed().await;
         } else if is_decision {
@@ -588,10 +603,7 @@ impl Controller {
             let brings_drain = beat.former.brings_drain(&self.ledger.borrow(), &beat.member);
             match brings_drain {
                 Some(true) => _ = self.commit(Command::CarryDrain(address)).await?,
-                Some(false) if is_drained => {
-                    let undo = Change::Drain { address, undo: true };
-                    self.commit(Command::Change(ADMIN.into(), undo, None)).await?;
-                }
+                Some(false) if is_drained => _ = self.commit(Command::LiftDrain(address)).await?,
                 _ => {}
             }
             self.commit(Command::Join(beat.member.clone())).await?;
@@ -647,7 +659,7 @@ impl Controller {
             committed,
             voters,
             learners,
-            group: GroupState::of(self.raft()?, self.voters, soft_state.planned_voters),
+            group: GroupState::of(self.raft()?, self.voters, soft_state.intent),
             bulletin,
             withdrawn: ledger.history.withdrawn,
             roster: self.rosters.lock().unwrap().since(beat.roster_stamp, &ledger),
@@ -682,6 +694,12 @@ impl Controller {
             _ => Err(Error::Rejected(format!("job {job} has not finished"))),
         }
     }
+}
+
+fn still_saving(mut status: Status) -> Status {
+    (status.stage, status.note) = (Stage::Saving, Some(LONE_RECEIPT.into()));
+    (status.misfit, status.times.ended) = (None, None);
+    status
 }
 
 fn standing(raft: &Raft) -> (Option<LogId>, BTreeMap<NodeId, String>) {

@@ -115,6 +115,7 @@ impl Ledger {
                 self.notices.drained.entry(address).or_insert(now);
                 self.members_stamp = now;
             }
+            Command::LiftDrain(address) => self.lift_drain(&address),
             Command::Scrap(job, epoch) => self.bury_abandoned(job, epoch),
             Command::Leave(boots) => self.note_leaving(&boots),
             Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),

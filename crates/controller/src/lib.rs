@@ -284,13 +284,14 @@ impl Controller {
         let gap = if self.slack() > 1 { ROUND_INTERVAL } else { Duration::ZERO };
         self.read_index.next_round(raft, gap).await?;
         METRICS.confirming.observe(asked.elapsed().as_secs_f64());
-        let term = self.log.vote();
+        let (term, stamp) = (self.log.vote(), self.ledger.borrow().stamp);
         let mut soft_state = self.soft_state.lock().unwrap();
         if soft_state.term != term {
             tracing::info!(event = "leading");
             *soft_state = SoftState::new(term);
             self.transcription.send_replace(transcription::Transcription::new(
                 self.node.random().max(1),
+                stamp,
                 self.voters == 1,
             ));
             self.leases.send_replace(leases::Leases::default());

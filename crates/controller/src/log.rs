@@ -9,8 +9,8 @@ use ebbtide_persist::{Verdict, unknown};
 use ebbtide_protocol::stored::{self, Stored, unseal};
 use ebbtide_protocol::timeouts::{LOG_PATIENCE, WRITES_REMEMBERED};
 use ebbtide_store::blocking;
-use openraft::EntryPayload;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use openraft::{BasicNode, EntryPayload};
 use redb::{Database, ReadableTable, StorageBackend, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -351,6 +351,19 @@ impl Log {
         };
         entries.split_off(&first);
         self.rewrite(|_| {}, entries, image)
+    }
+
+    /// Adds an entry in a new term, by which its node is the only voter.
+    pub(super) fn shrink(&self, vote: Vote, address: &str) -> io::Result<()> {
+        let (id, index) = (self.id(), self.last().map_or(0, |last| last.index + 1));
+        let group = Membership::from(BTreeMap::from([(id, BasicNode::new(address))]));
+        let (mut entries, image) = {
+            let memory = self.memory();
+            (memory.entries.clone(), memory.image.clone())
+        };
+        let log_id = LogId::new(vote.leader_id, index);
+        entries.insert(index, Entry { log_id, payload: EntryPayload::Membership(group) });
+        self.rewrite(|head| head.vote = Some(vote), entries, image)
     }
 
     /// Empties the log, for a node that is to be a new one. No controller may be running on it.

@@ -50,6 +50,11 @@ impl Controller {
         Vote::new(known.max(date) + 1 + self.node.random() % TERMS_A_SECOND, self.log.id())
     }
 
+    /// Makes its log that of a group of one. Raft must have been stopped.
+    pub fn take_all_votes(&self) -> std::io::Result<()> {
+        self.log.shrink(self.unused_term(self.log.vote()), self.node.address())
+    }
+
     /// Refuses a leader whose log differs in an entry that has been committed here.
     pub(super) fn check_leader(&self, raft: &Raft, message: &Message) -> Result<()> {
         let (vote, ids, image) = match message {

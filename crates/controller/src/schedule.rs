@@ -28,6 +28,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 pub struct SoftState {
     pub term: Option<Vote>,
     pub has_shared_disk: bool,
+    /// Whether a machine that is silent may know more than the ledger.
+    is_unsure: bool,
     pub detector: FailureDetector,
     pub clock: super::clock::Clock,
     leaving: BTreeSet<Boot>,
@@ -45,8 +47,7 @@ pub struct SoftState {
     shunning: BTreeMap<(JobId, usize), Ticks>,
     pub disks: Disks,
     pub followers: super::voters::Followers,
-    /// How many voters there are about to be.
-    pub planned_voters: Option<usize>,
+    pub intent: Option<super::voters::Intent>,
     last_expiry: Option<Ticks>,
     /// How many machines were up when a job gave up waiting for more. While that lasts, later jobs
     /// do not wait, or each gradient of a calibration would.
@@ -239,7 +240,9 @@ impl SoftState {
         let lived = self.last_expiry.map(|last| TICK * (self.detector.now - last) as u32);
         lived.is_none_or(|lived| lived >= interval).then(|| {
             self.last_expiry = Some(self.detector.now);
-            Command::Expire(lived.unwrap_or_default())
+            // The retention may have been lifted since.
+            let counts = !self.is_unsure || ledger.shortest_keep_s().is_none();
+            Command::Expire(lived.filter(|_| counts).unwrap_or_default())
         })
     }
 
@@ -417,6 +420,7 @@ impl Controller {
             if !raft.is_leader() || self.confirm_lead().await.is_err() {
                 continue;
             }
+            let is_unsure = self.check_sure().is_err();
             let commands = {
                 let ledger = ledger.borrow_and_update();
                 // How long a jump of the date has lasted is known only by looking.
@@ -426,6 +430,7 @@ impl Controller {
                 soft_state.detector.now += Ticks::from(ticked);
                 soft_state.detector.predecessor = predecessor;
                 soft_state.detector.needs_opinions = self.voters > 1;
+                soft_state.is_unsure = is_unsure;
                 soft_state.has_shared_disk = self.node.has_shared_disk();
                 METRICS.deciding.observe_closure_duration(|| soft_state.decide(&ledger))
             };

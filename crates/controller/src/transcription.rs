@@ -19,10 +19,21 @@ use tokio::time::{Instant, sleep, timeout};
 /// After so many, a new transcript is begun.
 const ENTRIES_OF_A_TRANSCRIPT: u64 = 200;
 
+const ON_ONE_DISK: &str = "the change has been made, but would not outlive the controller's disk";
+pub const LONE_RECEIPT: &str = "waiting for a second disk to take the record of the result";
+
+fn untaken() -> Error {
+    let why =
+        "since no other node has taken it yet: start the machines that are down, or drain them";
+    Error::deferred(format_args!("{ON_ONE_DISK}, {why}"))
+}
+
 /// Lasts for one term.
 #[derive(Default)]
 pub struct Transcription {
     pub era: Era,
+    /// The ledger's stamp when the term began, or it last took in another.
+    began: Stamp,
     /// Whether users must wait, because the ledger may be about to learn what it has lost.
     is_closed: bool,
     /// The transcript that has been written in this term.
@@ -43,8 +54,8 @@ pub struct Transcription {
 
 impl Transcription {
     /// No other log vouches for a lone controller's, so it first looks at what the store has.
-    pub fn new(era: Era, is_lone: bool) -> Self {
-        Self { era, is_closed: is_lone, ..Self::default() }
+    pub fn new(era: Era, began: Stamp, is_lone: bool) -> Self {
+        Self { era, began, is_closed: is_lone, ..Self::default() }
     }
 }
 
@@ -131,35 +142,66 @@ impl Controller {
         self.transcribed(noted.stamp).await
     }
 
-    /// Fails unless all that has been noted is on two disks, if the cluster has two.
-    pub(super) async fn on_two_disks(&self) -> Result<()> {
-        let (noted, has_others) = {
-            let ledger = self.ledger.borrow();
-            let mut others = ledger.members.values().filter(|it| it.id != self.log.id());
-            (ledger.history.noted.0, others.any(|member| !ledger.is_drained(member)))
-        };
+    /// Whether only this node's log has what is committed, though the cluster has other disks.
+    fn needs_a_second_disk(&self, ledger: &Ledger) -> bool {
+        let mut others = ledger.members.values().filter(|it| it.id != self.log.id());
+        self.raft().is_ok_and(|raft| raft.voter_ids().count() == 1)
+            && !self.node.has_shared_disk()
+            && others.any(|member| !ledger.is_drained(member))
+    }
+
+    /// Fails unless all that has been noted has as many copies as an input needs.
+    pub(super) async fn as_safe_as_inputs(&self) -> Result<()> {
+        let noted = self.ledger.borrow().history.noted.0;
         _ = self.transcribed(noted.stamp).await;
-        let is_lone = self.raft()?.voter_ids().count() == 1 && !self.node.has_shared_disk();
-        let alone = "the change has been made, but would not outlive the controller's disk";
+        let is_lone = self.needs_a_second_disk(&self.ledger.borrow());
         match &*self.transcription.borrow() {
-            state if state.written >= noted.stamp || !is_lone || !has_others => Ok(()),
+            state if state.written >= noted.stamp || !is_lone => Ok(()),
             Transcription { failure: Some(Error::Full(why)), .. } => {
-                Err(Error::Full(format!("{alone}: {why}")))
+                Err(Error::Full(format!("{ON_ONE_DISK}: {why}")))
             }
-            _ => {
-                Err(Error::deferred(format_args!("{alone}, since no other node has taken it yet")))
-            }
+            _ => Err(untaken()),
         }
     }
 
-    /// The same, of the job's result if it has one.
+    /// The same, but in a cluster of two as well. There jobs go on with one copy while the other node
+    /// is down, but that node's old transcript would undo a removal or a revocation.
+    pub(super) async fn on_two_disks(&self) -> Result<()> {
+        let noted = self.ledger.borrow().history.noted.0;
+        self.as_safe_as_inputs().await?;
+        let up = {
+            let ledger = self.ledger.borrow();
+            if ledger.members.len() > 2 || !self.needs_a_second_disk(&ledger) {
+                return Ok(());
+            }
+            Vec::from_iter(ledger.up().map(|member| member.address.clone()))
+        };
+        let logs = self.node.store().find_logs(up, SEARCH_PATIENCE).await;
+        let is_safe = |(group, end): (Group, Stamp)| {
+            group.lease == noted.era
+                && end >= noted.stamp
+                && logs.outlives(group, self.node.address())
+        };
+        logs.ends().any(is_safe).then_some(()).ok_or_else(untaken)
+    }
+
+    /// Whether the job has been saved in this term, and only a lone controller's disk says so.
+    pub(super) fn has_lone_receipt(&self, ledger: &Ledger, job: JobId) -> bool {
+        let Transcription { began, written, .. } = *self.transcription.borrow();
+        ledger.saved.get(&job).is_some_and(|receipt| receipt.ended > began.max(written))
+            && self.needs_a_second_disk(ledger)
+    }
+
+    /// Returns once the store has the job's receipt, if it has one.
     pub(super) async fn result_transcribed(&self, job: JobId) -> Result<()> {
         let saved = self.ledger.borrow().saved.get(&job).map(|receipt| receipt.ended);
         // Most controllers have what an earlier leader saved, and so most likely has its transcript.
         let is_earlier = self.voters > 1 && self.transcription.borrow().current.is_none();
-        self.transcribed(saved.unwrap_or(0))
-            .await
-            .or_else(|why| is_earlier.then_some(()).ok_or(why))
+        let transcribed = self.transcribed(saved.unwrap_or(0)).await;
+        if self.has_lone_receipt(&self.ledger.borrow(), job) {
+            return Err(Error::deferred(LONE_RECEIPT));
+        }
+        transcribed.or_else(|why| is_earlier.then_some(()).ok_or(why))
     }
 
     /// Users wait while the ledger takes in those of a node's transcripts that it does not know.
@@ -391,6 +433,8 @@ impl Controller {
             blocking(|| merger.withhold(number, [page, next]));
         }
         self.commit(Command::TakeIn(merger.finish().into())).await?;
+        let stamp = self.ledger.borrow().stamp;
+        self.transcription.send_modify(|state| state.began = stamp);
         tracing::warn!(event = "ledger_recovered", results = self.ledger.borrow().results.count);
         Ok(())
     }

@@ -1,5 +1,8 @@
 //! Keeping up the voters: one that is gone, or no longer writes its log, makes way for a spare. If
 //! those that are stopping would take the majority and too few nodes stay, the group shrinks for a time.
+//!
+//! Either the last node or those that stopped before it may lead without the others, but not both. So
+//! a cluster that is stopped node by node keeps its votes, and outlives the loss of any one machine.
 
 use super::ledger::{Ledger, Member, NodeId};
 use super::raft::{Raft, pause_as_leader};
@@ -23,17 +26,27 @@ pub struct GroupState {
     pub fewest: usize,
     /// Until a change is committed, it needs the voters that go too.
     pub is_changing: bool,
+    /// Whether the voters that are stopping are to keep their votes, though the majority needs them.
+    pub is_kept: bool,
+}
+
+/// What the leader means to do with the group.
+#[derive(Clone, Copy)]
+pub struct Intent {
+    voters: usize,
+    is_kept: bool,
 }
 
 impl GroupState {
-    pub(super) fn of(raft: &Raft, seats: usize, planned: Option<usize>) -> Self {
+    pub(super) fn of(raft: &Raft, seats: usize, intent: Option<Intent>) -> Self {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
         let [latest, committed] =
             [&metrics.membership_config, &metrics.committed_membership_config]
                 .map(|group| group.membership().get_joint_config());
+        let (planned, is_kept) = (intent.map(|it| it.voters), intent.is_some_and(|it| it.is_kept));
         let fewest = latest.iter().map(BTreeSet::len).chain(planned).fold(seats, usize::min);
-        Self { seats, fewest, is_changing: latest.len() > 1 || latest != committed }
+        Self { seats, fewest, is_changing: latest.len() > 1 || latest != committed, is_kept }
     }
 }
 
@@ -79,6 +92,30 @@ impl SoftState {
         ledger.up().filter(|it| self.stays(it) && !ledger.is_drained(it)).map(|it| it.id).collect()
     }
 
+    /// Whether the voters that are stopping would take the majority from those that stay.
+    fn must_relieve(&self, ledger: &Ledger, current: &BTreeSet<NodeId>) -> bool {
+        let heirs = self.heirs(ledger);
+        ledger.up().any(|m| current.contains(&m.id) && self.is_leaving(m.boot))
+            && !heirs.is_empty()
+            && 2 * heirs.intersection(current).count() <= current.len()
+    }
+
+    /// Whether one node stays, and the others have gone in turn, and could come back as a majority.
+    fn goes_node_by_node(&self, ledger: &Ledger, current: &BTreeSet<NodeId>) -> bool {
+        let heirs = self.heirs(ledger);
+        let others = current.difference(&heirs).filter_map(|id| ledger.members.get(id));
+        let others = Vec::from_iter(others.filter(|member| !ledger.is_drained(member)));
+        let has_gone = |Member { boot, down_since, .. }: &&Member| {
+            down_since.is_some()
+                || !self.detector.has_heard(*boot)
+                || self.detector.of(*boot) >= DOUBTFUL
+        };
+        self.must_relieve(ledger, current)
+            && heirs.len() == 1
+            && 2 * others.len() > current.len()
+            && others.iter().any(has_gone)
+    }
+
     /// The voters that there should be, spread over the zones. One that is drained stays only for
     /// want of another. One that is leaving keeps its vote if the majority can do without it, since
     /// most are only being restarted.
@@ -88,13 +125,11 @@ impl SoftState {
         current: &BTreeSet<NodeId>,
         seats: usize,
     ) -> BTreeSet<NodeId> {
-        let heirs = self.heirs(ledger);
-        let must_relieve = ledger.up().any(|m| current.contains(&m.id) && self.is_leaving(m.boot))
-            && !heirs.is_empty()
-            && 2 * heirs.intersection(current).count() <= current.len();
+        let (heirs, must_relieve) = (self.heirs(ledger), self.must_relieve(ledger, current));
+        let may_shrink = must_relieve && !self.goes_node_by_node(ledger, current);
         // The largest group of which the heirs are a majority.
         let borne = (2 * heirs.len()).saturating_sub(1);
-        let count = seats.min(if must_relieve { borne } else { borne.max(current.len()) });
+        let count = seats.min(if may_shrink { borne } else { borne.max(current.len()) });
         let should_go = |id: &NodeId| match must_relieve {
             true => !heirs.contains(id),
             false => ledger.members.get(id).is_some_and(|member| ledger.is_drained(member)),
@@ -112,14 +147,21 @@ impl SoftState {
         // Of two in one zone, it is not the leader that makes way.
         able.sort_by_key(|id| self.term.is_none_or(|term| term.leader_id.node_id != *id));
         let zone = |id: &NodeId| ledger.members.get(id).and_then(|member| member.zone.as_ref());
-        let mut chosen = BTreeSet::new();
+        let (up, mut chosen) = (BTreeSet::from_iter(ledger.up().map(|it| it.id)), BTreeSet::new());
         // An even number would outlast no more losses than one fewer, and be stopped by more.
         let count = count.min(able.len() + lost.len());
         for _ in 0..count - usize::from(count > current.len() && count.is_multiple_of(2)) {
             let best = able.iter().filter(|id| !chosen.contains(*id)).min_by_key(|id| {
                 let neighbours = chosen.iter().filter(|other| zone(other) == zone(id)).count();
+                let is_away = should_go(id) && !up.contains(id);
                 // Each that has failed gets its next try after all the others.
-                (should_go(id), self.followers.failed.get(id), is_full_spare(id), neighbours)
+                (
+                    should_go(id),
+                    is_away,
+                    self.followers.failed.get(id),
+                    is_full_spare(id),
+                    neighbours,
+                )
             });
             chosen.extend(best.or(lost.iter().find(|id| !chosen.contains(*id))).copied());
         }
@@ -134,8 +176,10 @@ impl Controller {
         let (ledger, soft_state) = (self.ledger.borrow(), self.soft_state.lock().unwrap());
         let mut newcomers = wanted.difference(current).filter_map(|id| ledger.members.get(id));
         let staying = ledger.up().filter(|it| wanted.contains(&it.id) && soft_state.stays(it));
+        let may_shrink =
+            2 * staying.count() > wanted.len() && !soft_state.goes_node_by_node(&ledger, current);
         !newcomers.any(|member| soft_state.is_leaving(member.boot))
-            && (wanted.len() >= current.len() || 2 * staying.count() > wanted.len())
+            && (wanted.len() >= current.len() || may_shrink)
     }
 
     pub(super) async fn replace_voters(&self, raft: &Raft) {
@@ -143,6 +187,8 @@ impl Controller {
             return;
         }
         let mut too_few_since = None;
+        let is_doubted =
+            |since: Option<Instant>| since.is_some_and(|it| it.elapsed() < SHRINKING_DOUBTED);
         loop {
             pause_as_leader(raft, 5 * TICK).await;
             let doubted_since = too_few_since.take();
@@ -161,19 +207,21 @@ impl Controller {
                 let now = soft_state.detector.now;
                 soft_state.followers.note(now, metrics.last_log_index, &stored);
                 let wanted = soft_state.voters(&ledger, &current, self.voters);
-                soft_state.planned_voters = Some(wanted.len());
+                let is_kept = wanted == current && soft_state.goes_node_by_node(&ledger, &current);
+                if is_kept || wanted.len() < current.len() {
+                    too_few_since = doubted_since.or(Some(Instant::now()));
+                }
+                let is_kept = is_kept && !is_doubted(too_few_since);
+                soft_state.intent = Some(Intent { voters: wanted.len(), is_kept });
                 let address = |id: &NodeId| (*id, BasicNode::new(&ledger.members[id].address));
                 let newcomers: Vec<_> = wanted.difference(&current).map(address).collect();
                 (wanted, newcomers)
             };
-            if wanted.len() < current.len() {
-                too_few_since = doubted_since.or(Some(Instant::now()));
-            }
             if configs.len() > 1 {
                 // An earlier leader left a change half done.
                 _ = with_quorum(raft.change_membership(current, false)).await;
             } else if wanted != current {
-                if too_few_since.is_some_and(|since| since.elapsed() < SHRINKING_DOUBTED) {
+                if is_doubted(too_few_since) {
                     continue;
                 }
                 // One at a time, since Raft refuses a change while another is under way.

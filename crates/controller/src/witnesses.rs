@@ -1,14 +1,14 @@
 //! What a leader cannot be sure of, while machines are silent.
 //!
 //! A controller that starts from an old disk cannot tell that from a power cut, after which the cluster
-//! must go on without a dead machine. So it goes on, but says of nothing that it does not exist, until
-//! every member has been heard, or has been waited for as a result's holder is.
+//! must go on without a dead machine. So it goes on, but says of nothing that it does not exist, and
+//! deletes nothing, until every member has been heard, or has been waited for as a result's holder is.
 //!
 //! Each node remembers whether it has been *sure* since it started. So an election alone casts no
 //! doubt, and ends none.
 
 use super::Controller;
-use super::ledger::{Ledger, NodeId, RESULT_SERIAL};
+use super::ledger::{Ledger, NodeId};
 use ebbtide_protocol::{Error, Result};
 use ebbtide_store::{Fate, Group};
 use std::collections::BTreeSet;
@@ -72,13 +72,15 @@ impl Controller {
     }
 }
 
-/// For a leader that is not sure. A group that it does not know may be an input, a checkpoint or a page
-/// of what it has forgotten.
-pub fn spare_the_unknown(ledger: &Ledger, fates: &mut [(Group, Fate)]) {
+/// The fates that a leader gives while it is not sure. A group that it does not know may be an input,
+/// a checkpoint or a page of what it has forgotten, and a result may have a forgotten owner.
+pub fn cautious_fates(ledger: &Ledger, groups: &[Group]) -> Vec<(Group, Fate)> {
     let running = BTreeSet::from_iter(ledger.epochs().map(|epoch| epoch.id));
-    for (group, fate) in fates {
-        if *fate == Fate::Dead && group.serial != RESULT_SERIAL && !running.contains(&group.lease) {
+    let mut fates = ledger.fates(groups);
+    for (group, fate) in &mut fates {
+        if *fate == Fate::Dead && !running.contains(&group.lease) {
             *fate = Fate::Open;
         }
     }
+    fates
 }

@@ -171,6 +171,11 @@ impl Node {
         !self.known.borrow().lease.survivors.is_empty()
     }
 
+    /// Whether the operator has said that the node at this address is off or lost.
+    pub(super) fn is_given_up(&self, address: &str) -> bool {
+        self.is_salvaged() && !self.known.borrow().lease.survivors.contains(address)
+    }
+
     /// Whether it has a lease that it has just had to renew.
     fn has_renewed_lease(&self) -> bool {
         let renewed = self.known.borrow().lease.renewed;

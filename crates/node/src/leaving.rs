@@ -3,7 +3,7 @@
 use super::Node;
 use crate::farewells::{CALLED_AT_ONCE, Canvass};
 use ebbtide_protocol::timeouts::{
-    ELECTION_PATIENCE, HANDOVER_LIMIT, IDLE_HOLD, LEADING_HOLD, LEAVING_LINGER,
+    ELECTION_PATIENCE, HANDOVER_LIMIT, IDLE_HOLD, LEADING_HOLD, LEAVING_LINGER, STOPPING_TOGETHER,
 };
 use ebbtide_store::Parting;
 use std::collections::BTreeSet;
@@ -46,6 +46,7 @@ impl Node {
     /// Ends once nothing is left, or all who could take it have said that they are stopping too.
     async fn part(&self, parting: &mut Parting, vote: &mut Vote) {
         let (mut canvass, controllers) = (Canvass::default(), self.record().controllers);
+        let start = Instant::now();
         loop {
             self.canvass(&mut canvass).await;
             let has_heir = !canvass.staying.is_subset(&self.draining());
@@ -53,12 +54,16 @@ impl Node {
             let has_worked = (has_heir || parting.is_empty()) && parting.hand_over().await;
             vote.was_voter |= self.is_voter();
             vote.is_needed = vote.was_voter && self.is_vote_needed(&canvass.staying);
+            let awaits_anyone = self.awaits_anyone(&canvass.staying);
+            let is_kept = self.known.borrow().view.group.is_kept && !awaits_anyone;
+            let may_pass = (vote.is_needed && !is_kept)
+                || (vote.was_voter && start.elapsed() < STOPPING_TOGETHER);
             // Nobody can take over from a lone controller.
-            let is_voting = self.voters > 1 && (vote.is_needed || self.may_get_a_vote());
+            let is_voting = self.voters > 1 && (may_pass || self.may_get_a_vote());
             if parting.backlog().is_none() && !is_voting {
                 break;
             }
-            if !has_heir && !self.awaits_anyone() {
+            if !has_heir && !awaits_anyone {
                 if self.size() > CALLED_AT_ONCE {
                     // Those that it has not called may have yet to hear that all are stopping.
                     sleep(LEAVING_LINGER).await;
@@ -75,13 +80,14 @@ impl Node {
         }
     }
 
-    /// The nodes of `up` have one disk between them, so none need wait for another to come back.
-    fn awaits_anyone(&self) -> bool {
+    /// Whether a node that is silent may stay. Those of `up` have one disk between them, so none need
+    /// wait for another to come back.
+    fn awaits_anyone(&self, staying: &BTreeSet<String>) -> bool {
         let (stopping, draining) = (self.stopping(), self.draining());
         let may_stay = |node: &String| {
             *node != self.me.address && !stopping.contains(node) && !draining.contains(node)
         };
-        !self.knows_all && self.shelves().keys().any(may_stay)
+        !self.knows_all && self.shelves().keys().any(|it| may_stay(it) && !staying.contains(it))
     }
 
     fn is_voter(&self) -> bool {

@@ -4,9 +4,11 @@
 //! logs, but as another ledger, whose id is made from the addresses in the nodes' file. Only a node
 //! whose own file names those comes to the same id, and follows.
 
+mod lost_voters;
+
 use super::{Node, Request};
 use ebbtide_controller::ledger::{Life, NodeId};
-use ebbtide_controller::{ClusterRecord, LedgerId, Log, LogId, RaftStatus};
+use ebbtide_controller::{ClusterRecord, LedgerId, Log, LogId};
 use ebbtide_protocol::timeouts::{ELECTION_PATIENCE, SURVEY_PATIENCE};
 use ebbtide_protocol::{Error, Result};
 use ebbtide_store::Hash;
@@ -44,6 +46,8 @@ pub enum Move {
     LeftBehind,
     /// The one voter that its group had shrunk to is lost, so it goes back to before this entry.
     Back(u64),
+    /// The voters that left it the whole log are lost, so it becomes the only one.
+    Alone,
     /// It is to be of this [life](super::life).
     Life(Life, LedgerId),
 }
@@ -161,14 +165,8 @@ impl Node {
 
     async fn look_for_a_move(&self) -> Option<Move> {
         let own = self.whereabouts();
-        if let Some(entry) = self.any_log().and_then(Log::shrunk_at)
-            && self.has_lost_its_last_voter(&own).await
-        {
-            tracing::warn!(
-                event = "ledger_went_back",
-                reason = "the last controller has lost its log"
-            );
-            return Some(Move::Back(entry));
+        if let Some(found) = self.do_without_lost_voters(&own).await {
+            return Some(found);
         }
         let (present, next) = own.ledger.map(|id| (id, moved(id, &self.founders)))?;
         let founders = self.whereabouts_of(self.founders.iter().collect()).await;
@@ -214,25 +212,6 @@ impl Node {
             }
         }
         self.broken_move(&own, &founders)
-    }
-
-    /// Only an empty node at that voter's address shows it. The former voters can then elect a
-    /// leader, and what they have missed comes back from the transcript.
-    async fn has_lost_its_last_voter(&self, own: &Whereabouts) -> bool {
-        let Some((&id, address)) = own.voters.last().and_then(Places::first_key_value) else {
-            return false;
-        };
-        let nodes = self
-            .whereabouts_of(
-                own.record.members.iter().chain(&self.founders).chain([address]).collect(),
-            )
-            .await;
-        let kin = || nodes.values().filter(|it| it.ledger == own.ledger);
-        // One that has no room to open its log refuses this.
-        let status = self.calls.call::<RaftStatus>(address, Request::RaftStatus, SURVEY_PATIENCE);
-        status.await.is_ok_and(|status| status.id != id)
-            && nodes.get(address).is_some_and(|it| it.log.is_none())
-            && !kin().any(|it| it.has_leader || it.log.is_some_and(|(other, _)| other == id))
     }
 
     /// A move that too few logs had made when the controllers were stopped. This log makes it too,
@@ -287,10 +266,8 @@ impl Node {
         let done = match found {
             Move::Along(ledger, places) => log().fork(ledger, &places[&log().id()], &places),
             Move::LeftBehind => log().renew(self.host.random(), &self.me.address),
-            Move::Back(entry) => {
-                self.await_all_members()?;
-                log().rewind(entry)
-            }
+            Move::Back(entry) => return self.go_back(log(), entry),
+            Move::Alone => return self.go_on_alone(),
             Move::Life(life, ledger) => return self.join_life(life, ledger),
         };
         done.map_err(Error::unavailable)

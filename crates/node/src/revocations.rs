@@ -78,6 +78,14 @@ impl Node {
         self.revocations.add(revoked, self.keeps_disk().then_some(&*self.disk))
     }
 
+    /// What this node knew before a ledger had granted anything voids none of that ledger's tokens.
+    fn copy_revoked(&self, mut told: Revoked) -> Result<()> {
+        if let Some(ledger) = self.ledger() {
+            self.revocations.with(|own| told.exempt(Issuer(ledger), own));
+        }
+        self.keep_revoked(told)
+    }
+
     /// Copies the ledger's revocations, and gives it back any that it has lost.
     pub(super) async fn keep_revocations(self: Arc<Self>) {
         let in_ledger = || self.known.borrow().roster.notices.revoked.clone();
@@ -91,7 +99,7 @@ impl Node {
         loop {
             let changed = news.wait_for(|k| k.heard.is_some() && Some(k.roster.stamp) != stamp);
             stamp = changed.await.ok().map(|known| known.roster.stamp);
-            while self.keep_revoked(in_ledger()).is_err() || !lacking().is_empty() {
+            while self.copy_revoked(in_ledger()).is_err() || !lacking().is_empty() {
                 sleep(REVOCATION_RETRY).await;
                 for (user, until) in lacking() {
                     // In order, so that no issuer's entry comes before its revocations.
@@ -108,6 +116,7 @@ impl Node {
         let mut awaited = Revoked::default();
         self.everyone()
             .iter()
+            .filter(|node| !self.is_given_up(node))
             .for_each(|node| awaited.await_member(self.host.random(), node, true));
         self.keep_revoked(awaited)
     }

@@ -344,6 +344,8 @@ pub const RESTART_PAUSE: Duration = secs(2);
 /// Nodes that are told to leave together need each other's disks and votes until the last
 /// checkpoint is committed. This is time for the leader to hear from them all.
 pub const LEAVING_LINGER: Duration = secs(2);
+/// Controllers whose signals come within this time count as stopping together.
+pub const STOPPING_TOGETHER: Duration = secs(1);
 /// Before the controllers become fewer, those that seem to stay may get their signal too, or be
 /// found dead.
 pub const SHRINKING_DOUBTED: Duration = secs(3);

@@ -200,8 +200,8 @@ impl Revoked {
         self
     }
 
-    /// Has the revocations that a backup is about to bring spare the tokens of an issuer, if that
-    /// has granted none until after the backup.
+    /// Has the revocations that a backup or a late node is about to bring spare the tokens of an
+    /// issuer, if that has granted none until after them.
     pub fn exempt(&mut self, issuer: Issuer, backup: &Self) {
         if issuer == Issuer::RELEASES || backup.covers(issuer) || !self.covers(issuer) {
             return;

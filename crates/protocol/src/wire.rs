@@ -8,7 +8,7 @@ use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Starts every encoded value. Raise it in a release that changes a type that is sent.
-const FORMAT: u8 = 31;
+const FORMAT: u8 = 32;
 /// Follows it, so that no job runs on a mixture of engines.
 const BUILD: [u8; 4] = (ebbtide_runtime::BUILD as u32).to_le_bytes();
 

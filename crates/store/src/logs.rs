@@ -22,6 +22,12 @@ impl Logs {
         self.is_complete
     }
 
+    /// Whether each piece of a log is also on some other node than this.
+    pub fn outlives(&self, log: Group, node: &str) -> bool {
+        let mut pieces = self.holders.iter().filter(|(id, _)| id.group == log);
+        pieces.all(|(_, holders)| holders.iter().any(|holder| holder != node))
+    }
+
     /// Each log, and the number of its last piece.
     pub fn ends(&self) -> impl Iterator<Item = (Group, u64)> {
         BTreeMap::from_iter(self.holders.keys().map(|id| (id.group, id.index))).into_iter()

@@ -28,6 +28,8 @@ pub struct State {
     pub has_reserve: bool,
     /// Whether the store has filled it, and so has left just its reserve.
     pub is_brimming: bool,
+    /// As if it filled up just before each piece of a transcript came.
+    pub is_full_for_logs: bool,
     /// How many bytes of chunks it has room for, if that is bounded.
     pub store_bytes: Option<u64>,
     /// Nothing that a process does while it is being torn down reaches the disk.
@@ -129,6 +131,9 @@ fn flip(bytes: &mut [u8]) {
 impl ebbtide_store::Disk for Disk {
     fn write(&self, path: &str, parts: &[&[u8]]) -> io::Result<()> {
         let mut state = self.writable(true)?;
+        if state.is_full_for_logs && path.starts_with("log.") {
+            return Err(ErrorKind::StorageFull.into());
+        }
         state.history.insert(path.into());
         state.unreadable.remove(path);
         state.contents.files.insert(path.into(), parts.concat().into());

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 28] = [
+pub const SCENES: [(&str, fn()); 29] = [
     ("reinstalled", reinstalled_founders_join_the_cluster),
     ("reinstalled apart", a_second_ledger_is_not_followed),
     ("reinstalled at once", founders_that_come_back_empty_at_once_found_nothing),
@@ -29,6 +29,7 @@ pub const SCENES: [(&str, fn()); 28] = [
     ("moves missed", moves::a_node_may_miss_a_move_and_the_move_back),
     ("one more move", moves::a_node_may_miss_a_move_of_most_and_then_of_one),
     ("moved drained", a_drain_goes_with_a_folder_to_a_new_address),
+    ("visited drain", a_drain_outlasts_another_machines_stay_at_its_address),
     ("swapped drain", a_drain_stays_with_its_machine_when_two_swap_addresses),
     ("unnoted", a_drain_outlasts_two_starts_with_no_allegiance),
     ("moved unsworn", moves::folders_with_no_allegiance_move_too),
@@ -160,6 +161,29 @@ fn a_drain_stays_with_its_machine_when_two_swap_addresses() {
     }
     let drained = lab.machines().into_iter().filter(|machine| machine.drain.is_some());
     assert_eq!(Vec::from_iter(drained.map(|machine| machine.address)), [address(4)]);
+}
+
+fn a_drain_outlasts_another_machines_stay_at_its_address() {
+    let mut lab = Lab::without_the_last(1, 6, 3);
+    lab.user.machines = vec![0, 1, 2];
+    let run_only = |lab: &mut Lab, machine| {
+        lab.storm.relent();
+        (3..6).filter(|&m| m != machine).for_each(|other| lab.storm.hold(Fault::Crash(other)));
+        lab.storm.pass(SETTLING);
+        let listed = lab.machines().into_iter().find(|m| m.up && m.address == address(machine));
+        lab.storm.hold(Fault::Crash(machine));
+        listed.expect("it has joined").drain.is_some()
+    };
+    run_only(&mut lab, 4);
+    lab.change(Change::Drain { address: address(3), undo: false });
+    if chance::one_in(2) {
+        assert!(run_only(&mut lab, 3));
+    }
+    [(3, 5), (4, 3)].into_iter().for_each(|(from, to)| lab.copy(from, to));
+    assert!(!run_only(&mut lab, 3));
+    let back = 3 + chance::below(2);
+    lab.copy(5, back);
+    assert!(run_only(&mut lab, back), "the drain is lost");
 }
 
 /// As is a release's folder.

@@ -17,7 +17,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 41] = [
+pub const SCENES: [(&str, fn()); 48] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -59,6 +59,13 @@ pub const SCENES: [(&str, fn()); 41] = [
     ("former member", witnesses::a_new_ledger_honours_no_old_token_until_all_are_heard),
     ("forgotten claim", witnesses::a_removal_holds_against_a_claim_that_was_forgotten),
     ("one disk", witnesses::a_change_that_one_disk_has_is_not_acknowledged),
+    ("one of two disks", witnesses::nor_is_it_in_a_cluster_of_two),
+    ("lone receipt", witnesses::a_result_that_one_disk_lists_is_not_called_saved),
+    ("late revocation", witnesses::a_revocation_that_comes_back_spares_a_new_ledgers_grant),
+    ("forgotten save", witnesses::a_result_that_was_forgotten_is_not_taken_for_half_saved),
+    ("forgotten owner", witnesses::no_result_is_deleted_while_a_witness_may_know_an_owner),
+    ("old retention", witnesses::nor_does_one_age),
+    ("rewound removal", witnesses::voters_that_go_back_undo_no_removal),
 ];
 
 /// Each ends in a wrong answer, since a node cannot tell it from a story in which that answer is due.

@@ -8,6 +8,7 @@ use crate::storage::until;
 use crate::users::{Plan, User};
 use crate::world::TICK;
 use ebbtide_node::Node;
+use ebbtide_protocol::timeouts::RESULT_AWAITED;
 use ebbtide_protocol::{JobId, Stage};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,10 +28,15 @@ fn a_result_that_was_never_finished_goes() {
         storm.pass(TICK);
     }
     (0..4).for_each(|machine| storm.world.cut_power(machine));
-    if chance::one_in(2) {
+    let is_one_silent = chance::one_in(2);
+    if is_one_silent {
         storm.hold(Fault::Crash(3));
     }
     cancel(&mut storm, &user, job);
+    if is_one_silent {
+        storm.pass(RESULT_AWAITED / 2);
+        assert!(has_results(&user), "the silent machine may know that it was saved");
+    }
     storm.pass_until("its deletion", |_| !has_results(&user));
 }
 

@@ -9,12 +9,13 @@ use crate::users::{Plan, STEPS, User, Work, work};
 use crate::worker::Ailment;
 use crate::world::{TICK, address, has_warned, machine_at, now};
 use crate::zones::zoned;
+use ebbtide_node::Node;
 use ebbtide_protocol::{Change, Drain, JobId, Stage};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 17] = [
+pub const SCENES: [(&str, fn()); 19] = [
     ("lone input", an_input_has_two_copies_beside_drained_nodes),
     ("lost while saving", a_result_whose_first_copies_are_lost_is_written_again),
     ("rotten heir", a_machine_does_not_go_while_its_copy_is_the_only_sound_one),
@@ -24,6 +25,8 @@ pub const SCENES: [(&str, fn()); 17] = [
     ("heirs stay away", a_node_that_leaves_an_only_copy_or_a_needed_vote_says_so),
     ("few voters", the_controllers_shrink_to_those_that_stay_and_grow_back),
     ("node by node", a_cluster_that_is_stopped_node_by_node_comes_back_whole),
+    ("one after another", the_last_controller_goes_on_once_those_that_left_are_lost),
+    ("last voter", former_voters_go_on_once_the_last_is_lost),
     ("drained stays", a_drained_node_is_not_left_with_the_votes),
     ("drained while saving", a_drain_does_not_wait_for_a_job_that_waits_for_it),
     ("shrunk and cut", a_lone_voter_is_not_taken_for_a_minority),
@@ -165,25 +168,96 @@ fn the_controllers_shrink_to_those_that_stay_and_grow_back() {
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
 
-fn a_cluster_that_is_stopped_node_by_node_comes_back_whole() {
-    let count = 3 + chance::below(3);
-    let (mut storm, mut user) = started(count, 3);
+/// Stops all but so many, in the order of the user's machines. The last two keep the majority.
+fn stop_node_by_node(staying: usize) -> (Storm, User, Vec<(JobId, Arc<Work>)>) {
+    let (count, controllers) = [(3, 3), (3, 3), (4, 3), (5, 3), (5, 5)][chance::below(5)];
+    let (mut storm, mut user) = started(count, controllers);
     storm.world.network.shared().only_processes_die = true;
     let saved = save_some(&mut storm, &user);
     user.machines.rotate_left(chance::below(count));
-    for (turn, &machine) in (1..).zip(&user.machines) {
+    for (turn, &machine) in (1..=count - staying).zip(&user.machines) {
         let start = now();
-        assert_eq!(stop(&mut storm, [machine]).len(), usize::from(turn == count));
+        assert_eq!(stop(&mut storm, [machine]).len(), usize::from(turn >= count - 1));
         assert!(now() - start < seconds(15), "it took {:?}", now() - start);
     }
-    // The last has the only vote, but one lost disk must not end the cluster.
-    if !chance::one_in(3) {
-        user.disks[user.machines[count - 1]].state().contents = Default::default();
+    (storm, user, saved)
+}
+
+fn a_cluster_that_is_stopped_node_by_node_comes_back_whole() {
+    let (mut storm, user, saved) = stop_node_by_node(0);
+    let (count, controllers) = (user.machines.len(), user.controllers);
+    let lost = user.machines[if chance::one_in(3) { chance::below(count) } else { count - 1 }];
+    storm.relent();
+    let is_off = chance::one_in(2);
+    if is_off {
+        storm.hold(Fault::Crash(lost));
+    } else if !chance::one_in(3) {
+        user.disks[lost].state().contents = Default::default();
+    }
+    storm.pass(seconds(60));
+    assert_eq!(controllers_up(&mut storm, &user), controllers.min(count - usize::from(is_off)));
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn the_last_controller_goes_on_once_those_that_left_are_lost() {
+    let (mut storm, mut user, mut saved) = stop_node_by_node(1);
+    let gone = Vec::from_iter(user.machines.drain(..user.disks.len() - 1));
+    let last = user.machines[0];
+    if chance::one_in(2) {
+        storm.world.cut_power(last);
+    }
+    assert_has_no_leader(&mut storm, &user, last);
+    if chance::one_in(2) {
+        salvage(&mut storm, &user, last);
+        assert_eq!(controllers_up(&mut storm, &user), 1);
+    }
+    gone.iter().for_each(|&machine| user.disks[machine].state().contents = Default::default());
+    storm.relent();
+    storm.pass(seconds(60));
+    saved.extend(save_some(&mut storm, &user));
+    assert_eq!(controllers_up(&mut storm, &user), user.controllers);
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn former_voters_go_on_once_the_last_is_lost() {
+    let (mut storm, mut user) = started(3, 3);
+    let mut saved = save_some(&mut storm, &user);
+    user.machines.rotate_left(chance::below(3));
+    let last = user.machines.pop().unwrap();
+    assert_eq!(stop(&mut storm, user.machines.clone()), [0; 0]);
+    assert_eq!(stop(&mut storm, [last]), [last]);
+    storm.relent();
+    storm.hold(Fault::Crash(last));
+    assert_has_no_leader(&mut storm, &user, user.machines[0]);
+    if chance::one_in(2) {
+        // The operator is wrong, and the machine comes back.
+        salvage(&mut storm, &user, user.machines[0]);
+        saved.extend(save_some(&mut storm, &user));
+    } else {
+        user.disks[last].state().contents = Default::default();
     }
     storm.relent();
     storm.pass(seconds(60));
+    user.machines = vec![last];
     assert_eq!(controllers_up(&mut storm, &user), 3);
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+/// Those that are silent may have one.
+fn assert_has_no_leader(storm: &mut Storm, user: &User, machine: usize) {
+    storm.pass(seconds(60));
+    let (network, ask) = (user.network.clone(), async |node: Arc<Node>| node.machines().await);
+    let answer =
+        storm.complete("an answer", async move { network.visit(None, machine, ask).await });
+    assert!(answer.unwrap().is_err(), "it has a leader");
+}
+
+fn salvage(storm: &mut Storm, user: &User, machine: usize) {
+    let network = user.network.clone();
+    let ask = async |node: Arc<Node>| node.salvage("admin", Vec::new()).await;
+    let answer =
+        storm.complete("an answer", async move { network.visit(None, machine, ask).await });
+    answer.unwrap().unwrap();
 }
 
 fn a_drained_node_is_not_left_with_the_votes() {
@@ -226,7 +300,7 @@ fn a_lone_voter_is_not_taken_for_a_minority() {
     (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
     operate(&mut storm, &user, Change::Remove { job, saved_by: None });
     let (network, read) =
-        (user.network, async move |node: Arc<ebbtide_node::Node>| node.result("user", job).await);
+        (user.network, async move |node: Arc<Node>| node.result("user", job).await);
     let answer = storm.complete("an answer", async move { network.visit(None, 3, read).await });
     assert!(answer.unwrap().is_err(), "a removed result is served");
 }

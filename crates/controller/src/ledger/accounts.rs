@@ -4,7 +4,7 @@ use super::courses::Course;
 use super::retention::{Clearing, Reprieve};
 use super::{Boot, Edition, Job, Ledger, Member, Owners, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
-use ebbtide_protocol::tokens::Revoked;
+use ebbtide_protocol::tokens::{HEARD, Revoked};
 use ebbtide_protocol::{
     Access, Allowance, Change, EVERYONE, Error, Result, Terms, Usage, Users, limits,
 };
@@ -50,6 +50,9 @@ pub struct Conclusion {
 pub struct Notices {
     /// Since when each address has been drained.
     pub drained: BTreeMap<String, Stamp>,
+    /// The last of each drained machine whose address another has taken.
+    #[serde(default)]
+    pub drained_boots: Vec<Boot>,
     pub revoked: Revoked,
     /// The nodes that are up, and have been told to stop.
     #[serde(default)]
@@ -183,6 +186,12 @@ impl Ledger {
                     return Err(Error::Rejected(format!(
                         "{reason}; `ebbtide machines` lists them"
                     )));
+                }
+                if self.notices.drained.contains_key(&address) {
+                    // Users have been let in without its word, so undoing that must not lock them out.
+                    for (name, _) in awaited.into_iter().filter(|(_, former)| *former == address) {
+                        self.notices.revoked.raise(name, HEARD);
+                    }
                 }
                 match undo {
                     true => _ = self.notices.drained.remove(&address),

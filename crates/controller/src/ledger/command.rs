@@ -74,6 +74,8 @@ pub enum Command {
     Renew(String, Hash),
     /// Drains the address at which the folder of a drained machine is about to join.
     CarryDrain(String),
+    /// Frees a drained address for another machine. The drain stays with the one that was there.
+    LiftDrain(String),
     /// This epoch of the job is over, and has never reported a result. What it had stored of one may go.
     Scrap(JobId, Stamp),
     /// These nodes have been told to stop.

@@ -89,7 +89,7 @@ impl Bearing {
             &Command::Report(job, epoch, Report::Saved { .. }) => Self::Save(job, epoch),
             Command::Expire(_) => Self::Expiry,
             &Command::Cancel(_, job, _) => Self::Change(Some(Subject::Job(job))),
-            Command::CarryDrain(_) => Self::Change(Some(Subject::Drains)),
+            Command::CarryDrain(_) | Command::LiftDrain(_) => Self::Change(Some(Subject::Drains)),
             &Command::File { page, .. } => Self::Change(Some(Subject::Page(page))),
             Command::Change(_, Change::Allow { user, allowance, reset }, _)
                 if edition != Edition::First =>

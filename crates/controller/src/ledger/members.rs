@@ -45,6 +45,16 @@ impl Ledger {
         self.members.insert(member.id, member);
     }
 
+    pub(super) fn lift_drain(&mut self, address: &str) {
+        const BOOTS_KEPT: usize = 1000;
+        if self.notices.drained.remove(address).is_some() {
+            let last = self.members.values().find(|member| member.address == address);
+            self.notices.drained_boots.extend(last.map(|member| member.boot));
+            super::job::keep_last(&mut self.notices.drained_boots, BOOTS_KEPT);
+        }
+        self.members_stamp = self.stamp;
+    }
+
     pub(super) fn note_leaving(&mut self, boots: &BTreeSet<Boot>) {
         let up = Vec::from_iter(self.up().map(|member| member.boot));
         self.notices.leaving.extend(up.into_iter().filter(|boot| boots.contains(boot)));

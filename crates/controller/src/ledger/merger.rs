@@ -275,6 +275,9 @@ impl<'a> Merger<'a> {
             Newer::Both => self.merged.notices.drained.extend(theirs.notices.drained.clone()),
             _ => {}
         }
+        let boots = &mut self.merged.notices.drained_boots;
+        boots.retain(|boot| !theirs.notices.drained_boots.contains(boot));
+        boots.extend(&theirs.notices.drained_boots);
         for (user, other) in &theirs.accounts {
             self.merge_limits(Some(user.clone()), other.allowance);
             self.merge_guests(user);
@@ -373,7 +376,7 @@ impl<'a> Merger<'a> {
                 }
             })
         };
-        let (mut first, mut asked_for_again, mut owners) = (None, None, Owners::new());
+        let (mut first, mut buried_in_error, mut owners) = (None, None, Owners::new());
         for (ledger, word) in sides {
             let Some(receipt) = word.flatten() else { continue };
             let claims = receipt.owners.iter();
@@ -381,8 +384,9 @@ impl<'a> Merger<'a> {
                 // The other ledger's longer life must not age a claim that it has not known.
                 let is_shared = sides.iter().all(|(side, _)| side.knows(claim.moment()));
                 let is_dated = is_shared || ledger.results.lived == self.merged.results.lived;
-                if claim.asked > receipt.ended {
-                    asked_for_again.get_or_insert((ledger, receipt));
+                let is_unfinished = sides.iter().any(|(side, _)| side.jobs.contains_key(&id));
+                if claim.asked > receipt.ended || (is_unfinished && !is_shared) {
+                    buried_in_error.get_or_insert((ledger, receipt));
                 }
                 let mut claim = claim.clone();
                 claim.kept_from = claim.kept_from.filter(|_| is_dated);
@@ -392,8 +396,9 @@ impl<'a> Merger<'a> {
                 }
             }
         }
-        // One ledger may have removed a result that the other has since given to somebody.
-        let (ledger, receipt) = first.or(asked_for_again)?;
+        // One ledger may have removed a result that the other has since given to somebody, or
+        // have taken it for half saved.
+        let (ledger, receipt) = first.or(buried_in_error)?;
         let dates = Some(ledger.dates_of(receipt)).filter(|&d| d != self.merged.dates_of(receipt));
         let receipt = Receipt { dates: dates.or(receipt.dates), ..receipt.clone() };
         self.merged.results.buried.remove(&receipt.result.group.lease);

@@ -68,6 +68,10 @@ pub fn a_leader_ends_the_lease_of_a_node_that_cannot_call_it() {
         lab.salvage(onlooker, "admin").unwrap();
     }
     lab.restart_behind(onlooker, Fault::OneWayCut);
+    if lab.user.controllers == 1 {
+        // Or the removal would wait for a second disk.
+        crate::safety::drain(&mut lab.storm, &lab.user, onlooker, false);
+    }
     lab.remove(job);
     assert!(!lab.is_served(onlooker, "user", job), "a removed result is served");
 }

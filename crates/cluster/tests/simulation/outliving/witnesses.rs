@@ -4,12 +4,14 @@ use super::{Lab, SETTLING};
 use crate::chance;
 use crate::disk::Contents;
 use crate::faults::Fault;
-use crate::keeping::save;
-use crate::users::{Plan, STEPS, work};
+use crate::keeping::{ask, is_result, save};
+use crate::safety::{stop, submit};
+use crate::storage::until;
+use crate::users::{Plan, STEPS, User, work};
 use crate::world::address;
 use ebbtide_node::Node;
 use ebbtide_protocol::timeouts::RESULT_AWAITED;
-use ebbtide_protocol::{Change, Error, JobId, Result};
+use ebbtide_protocol::{Allowance, Change, Error, JobId, Result, Stage};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,7 +97,9 @@ pub fn a_new_ledger_honours_no_old_token_until_all_are_heard() {
     let way = chance::below(3);
     match way {
         0 => lab.storm.relent(),
-        1 => lab.operate(Change::Drain { address: address(2), undo: false }),
+        1 => [false, true]
+            .into_iter()
+            .for_each(|undo| lab.operate(Change::Drain { address: address(2), undo })),
         _ => assert_eq!(lab.salvage(1, "admin"), Ok(Vec::new())),
     }
     lab.storm.pass(SETTLING);
@@ -104,10 +108,19 @@ pub fn a_new_ledger_honours_no_old_token_until_all_are_heard() {
 }
 
 pub fn a_change_that_one_disk_has_is_not_acknowledged() {
-    let mut lab = Lab::new(3, 1);
+    remove_with_one_disk(3, Duration::ZERO);
+}
+
+pub fn nor_is_it_in_a_cluster_of_two() {
+    remove_with_one_disk(2, SETTLING);
+}
+
+fn remove_with_one_disk(machines: usize, after: Duration) {
+    let mut lab = Lab::new(machines, 1);
     let job = lab.save().0;
     let fault = [Fault::Crash, Fault::FullDisk][chance::below(2)];
-    (1..3).for_each(|machine| lab.storm.hold(fault(machine)));
+    (1..machines).for_each(|machine| lab.storm.hold(fault(machine)));
+    lab.storm.pass(after);
     let removal = Change::Remove { job, saved_by: None };
     let refusal = lab.once(async |node| node.change("user", removal, None).await).unwrap_err();
     assert!(refusal.to_string().contains("would not outlive"), "{refusal}");
@@ -124,4 +137,139 @@ pub fn a_removal_holds_against_a_claim_that_was_forgotten() {
     let job = save(&mut lab.storm, &lab.user, &work).job;
     lab.live_twice(|lab| _ = save(&mut lab.storm, &lab.user, &work), |lab| lab.remove(job));
     lab.assert_lacks("user", job);
+}
+
+pub fn a_result_that_one_disk_lists_is_not_called_saved() {
+    let mut lab = Lab::new(3, 1);
+    let kept @ (job, _) = &submit(&mut lab.storm, &lab.user, Plan::Wait);
+    let (job, disks) = (*job, lab.user.disks.clone());
+    let fill = |is_full| disks[1..].iter().for_each(|it| it.state().is_full_for_logs = is_full);
+    fill(true);
+    lab.storm.pass(RESULT_AWAITED + 2 * SETTLING);
+    assert_eq!(lab.results_on_disks(), 1);
+    let told = lab.once(async move |node| {
+        assert_eq!(node.jobs("user").await?[0].stage, Stage::Saving);
+        assert_eq!(node.status("user", job, Duration::ZERO).await?.stage, Stage::Saving);
+        Ok(())
+    });
+    assert!(told.is_ok() && lab.refusal_of(job).is_transient());
+    fill(false);
+    lab.assert_has("user", kept);
+    lab.boot_with(0, Contents::default());
+    lab.assert_has("user", kept);
+}
+
+pub fn a_revocation_that_comes_back_spares_a_new_ledgers_grant() {
+    let mut lab = Lab::new(3, 1);
+    let grant = |lab: &mut Lab| {
+        let grant = async |node: Arc<Node>| node.grant("admin", "eve").await;
+        ask(&mut lab.storm, &lab.user, grant).unwrap()
+    };
+    let old = grant(&mut lab);
+    lab.storm.pass(Duration::from_secs(5));
+    let stale = lab.disk(1);
+    lab.operate(Change::Void { user: "eve".into() });
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.hold(Fault::Crash(2));
+    lab.boot_with(1, stale);
+    lab.boot_with(0, Contents::default());
+    lab.user.machines = vec![0, 1];
+    let new = grant(&mut lab);
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    let assert_void = |lab: &mut Lab, expected: [bool; 2]| {
+        for machine in 0..3 {
+            lab.user.machines = vec![machine];
+            let are_void = [old.clone(), new.clone()].map(|bearer| {
+                let check = move |node: Arc<Node>| async move { node.has_revoked(&bearer).await };
+                ask(&mut lab.storm, &lab.user, check).unwrap()
+            });
+            assert_eq!(are_void, expected);
+        }
+    };
+    assert_void(&mut lab, [true, false]);
+    lab.operate(Change::Void { user: "eve".into() });
+    assert_void(&mut lab, [true, true]);
+}
+
+/// The removal is on the disks of the last voter, which is lost, and of a machine that is late.
+pub fn voters_that_go_back_undo_no_removal() {
+    let mut lab = Lab::new(5, 5);
+    let (kept, removed) = (lab.save(), lab.save().0);
+    assert_eq!(stop(&mut lab.storm, 0..4), [0; 0]);
+    lab.storm.relent();
+    (0..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.user.machines = vec![4];
+    lab.remove(removed);
+    lab.storm.relent();
+    lab.storm.hold(Fault::Crash(3));
+    lab.boot_with(4, Contents::default());
+    lab.storm.pass(RESULT_AWAITED + 2 * SETTLING);
+    assert!(lab.is_served(0, "admin", kept.0));
+    assert!(!lab.is_served(0, "user", removed));
+    lab.storm.relent();
+    for _ in 0..100 {
+        assert!(!lab.is_served(chance::below(3), "user", removed));
+        lab.storm.pass(Duration::from_millis(100));
+    }
+    lab.storm.pass(SETTLING);
+    assert!(lab.is_served(0, "user", kept.0));
+    lab.assert_lacks("admin", removed);
+}
+
+/// The old disks are from while the job ran, and their ledger does not run it again.
+pub fn a_result_that_was_forgotten_is_not_taken_for_half_saved() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let kept = submit(&mut lab.storm, &lab.user, Plan::Wait);
+    let job = kept.0;
+    until(&mut lab.storm, &lab.user, job, |status| status.stage == Stage::Running);
+    let backups = [lab.disk(0), lab.disk(1)];
+    until(&mut lab.storm, &lab.user, job, |status| status.stage == Stage::Saved);
+    lab.storm.pass(Duration::from_secs(5));
+    lab.storm.hold(Fault::Crash(2));
+    backups.into_iter().enumerate().for_each(|(machine, disk)| lab.boot_with(machine, disk));
+    let is_given_up = chance::one_in(2);
+    if !is_given_up {
+        // As with a large result, the witness has its label, but not all of its chunks.
+        let (label, disks) = (job.label().to_string(), &lab.user.disks);
+        let is_chunk = |path: &String, _: &mut _| is_result(path) && !path.contains(&label);
+        let files = &mut disks[2].state().contents.files;
+        disks[1].state().contents.files.extend(files.extract_if(.., is_chunk));
+    }
+    lab.user.machines = vec![0, 1];
+    let cancel = async move |node: Arc<Node>| node.cancel("user", job, None).await;
+    assert!(matches!(ask(&mut lab.storm, &lab.user, cancel).unwrap().stage, Stage::Failed(_)));
+    lab.storm.pass(SETTLING + RESULT_AWAITED * u32::from(is_given_up));
+    lab.storm.relent();
+    lab.storm.pass(SETTLING);
+    lab.assert_has("user", &kept);
+}
+
+pub fn no_result_is_deleted_while_a_witness_may_know_an_owner() {
+    let mut lab = Lab::new(3, 1);
+    let work = Arc::new(work(Plan::Wait, STEPS).reusable());
+    let (job, unshared) = (save(&mut lab.storm, &lab.user, &work).job, lab.save().0);
+    let claim = |lab: &mut Lab| {
+        save(&mut lab.storm, &User { name: "bob", ..lab.user.clone() }, &work);
+    };
+    lab.live_twice(claim, |lab| {
+        // As in a larger cluster, the witness is none of its holders.
+        lab.user.disks[2].state().contents.files.retain(|path, _| !is_result(path));
+        [job, unshared].into_iter().for_each(|job| lab.remove(job));
+        lab.storm.pass(SETTLING);
+    });
+    lab.assert_has("bob", &(job, work));
+    assert_eq!(lab.results_on_disks(), 1);
+}
+
+pub fn nor_does_one_age() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let retain = |lab: &mut Lab, keep_s| {
+        let allowance = Allowance { keep_s, ..Allowance::default() };
+        lab.operate(Change::Allow { user: None, allowance, reset: true });
+    };
+    retain(&mut lab, Some(60));
+    let kept = lab.save();
+    lab.live_twice(|lab| retain(lab, None), |lab| lab.storm.pass(4 * SETTLING));
+    lab.assert_has("user", &kept);
 }

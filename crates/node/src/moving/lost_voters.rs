@@ -1,0 +1,105 @@
+//! Going on after voters that were stopped have been lost, with the majority that they held.
+//!
+//! A voter that is silent may be leading elsewhere. So it counts as lost only once an empty node answers
+//! at its address, or the operator has run `salvage`.
+
+use super::{Move, Whereabouts};
+use crate::{Node, RECORD_FILE, Request};
+use ebbtide_controller::{ClusterRecord, Log, LogId, RaftStatus};
+use ebbtide_protocol::timeouts::SURVEY_PATIENCE;
+use ebbtide_protocol::{At, Result, stored};
+use ebbtide_store::blocking;
+use std::collections::BTreeSet;
+
+impl Node {
+    pub(super) async fn do_without_lost_voters(&self, own: &Whereabouts) -> Option<Move> {
+        self.forget_a_lost_last_voter(&own.record).ok()?;
+        let (log, voters) = (self.any_log()?, own.voters.last()?);
+        let (answers, mut lost) =
+            (self.whereabouts_of(voters.values().collect()).await, Vec::new());
+        for (&id, address) in voters {
+            // One that has no room to open its log refuses this.
+            let status =
+                self.calls.call::<RaftStatus>(address, Request::RaftStatus, SURVEY_PATIENCE);
+            let is_lost = match answers.get(address) {
+                Some(it) => it.log.is_none() && status.await.is_ok_and(|status| status.id != id),
+                None => self.is_given_up(address),
+            };
+            lost.extend(is_lost.then_some(id));
+        }
+        if 2 * lost.len() <= voters.len() {
+            return None;
+        }
+        let everyone = own.record.members.iter().chain(&self.founders).chain(own.addresses());
+        let nodes = self.whereabouts_of(everyone.collect()).await;
+        let kin = || nodes.values().filter(|it| it.ledger == own.ledger);
+        if kin().any(|it| it.has_leader || it.log.is_some_and(|(id, _)| lost.contains(&id))) {
+            return None;
+        }
+        if let Some(entry) = log.shrunk_at() {
+            // Too few to elect a leader are of more use as they are, since a restart ends a salvage.
+            if answers.is_empty() && 2 * kin().filter(|it| it.log.is_some()).count() <= self.voters
+            {
+                return None;
+            }
+            // What the former voters have missed comes back from the transcript.
+            let reason = "the last controller has lost its log";
+            tracing::warn!(event = "ledger_went_back", reason);
+            return Some(Move::Back(entry));
+        }
+        let is_last = !own.is_displaced
+            && !kin().any(|it| it.supersedes(own))
+            && blocking(|| was_left_by_all(log));
+        is_last.then_some(Move::Alone)
+    }
+
+    /// Or the former voters would wait for the entries that this node has heard of.
+    fn forget_a_lost_last_voter(&self, record: &ClusterRecord) -> Result<()> {
+        if record.committed.is_some()
+            && matches!(&record.controllers[..], [last] if self.is_given_up(last))
+        {
+            self.inherit(|_| None)?;
+            self.known.send_modify(|known| known.record.committed = None);
+        }
+        Ok(())
+    }
+
+    pub(super) fn go_back(&self, log: &Log, entry: u64) -> Result<()> {
+        self.await_all_members()?;
+        log.rewind(entry).at("the controller's log")?;
+        match self.record().committed {
+            // An empty node answers for the last voter.
+            Some(_) => Ok(()),
+            None => self.note_voters(log, None),
+        }
+    }
+
+    pub(super) fn go_on_alone(&self) -> Result<()> {
+        tracing::warn!(event = "going_on_alone");
+        let controller = self.controller.as_ref().expect("its log is not displaced");
+        controller.take_all_votes().at("the controller's log")?;
+        self.note_voters(&controller.log, controller.log.last())
+    }
+
+    /// For the next start, which waits until most of the recorded controllers answer.
+    fn note_voters(&self, log: &Log, committed: Option<LogId>) -> Result<()> {
+        let voters = BTreeSet::from_iter(log.voters().into_iter().flat_map(|it| it.into_values()));
+        let (controllers, seats) = (Vec::from_iter(voters), self.voters);
+        let record =
+            ClusterRecord { committed, controllers, seats, ..self.known.borrow().record.clone() };
+        self.known.send_modify(|known| known.record.clone_from(&record));
+        blocking(|| self.disk.write(RECORD_FILE, &[&stored::seal(&record)])).at(RECORD_FILE)
+    }
+}
+
+/// Whether the log ends with all other nodes stopping, so that it lacks nothing that they agreed on.
+fn was_left_by_all(log: &Log) -> bool {
+    log.replay().is_ok_and(|ledger| {
+        let leaving = &ledger.notices.leaving;
+        let staying =
+            ledger.up().filter(|it| !leaving.contains(&it.boot) && !ledger.is_drained(it));
+        let voters = log.voters().pop().unwrap_or_default();
+        ledger.up().any(|it| leaving.contains(&it.boot) && voters.contains_key(&it.id))
+            && staying.map(|member| member.id).eq([log.id()])
+    })
+}

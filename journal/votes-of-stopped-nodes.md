@@ -1,0 +1,20 @@
+# Who has the votes after two of three controllers have stopped
+
+A and B have stopped, and C runs. Later A and B start, and cannot reach C. They cannot tell a C that
+is off from one that is cut off, and C cannot tell that they are back. If both sides may lead, each
+can acknowledge a removal or a revocation that the other ignores. So one side must wait.
+
+| Rule | A and B are taken away for good | All stop in turn, and C fails to start |
+|---|---|---|
+| Never shrink, as in 0.3.0 | There is no leader, for good. | A and B lead. |
+| Always shrink | C leads. | There is no leader until a node is at C's address. |
+| Shrink only if they stop together | C leads if they went together, and otherwise waits. | A and B lead. |
+
+We took the third. Machines that are reclaimed mostly go together, while a stop in turn is how an
+operator shuts a cluster down. Those odds are a judgement, and were not measured.
+
+No wait is for good. An empty node at a voter's address shows that the voter leads nowhere, and
+`salvage` is the operator's word for it. Then C makes itself the only voter, if its log ends with
+all the others leaving, or A and B cut their logs back to before the group shrank.
+
+A time limit in place of that evidence was rejected, since a cut can outlast any limit.
