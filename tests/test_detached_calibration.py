@@ -3,6 +3,8 @@
 import pickle
 import random
 import signal
+import time
+from contextlib import suppress
 from functools import partial
 
 import cases
@@ -10,6 +12,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from by_hand import await_up, free_address
+from callers import Caller, name_of
 from faults import Cluster, Job, send
 from harness import ask, ebbtide, eventually, workers
 from test_calibrate import SETTINGS
@@ -321,3 +324,64 @@ def test_a_plain_run_can_be_submitted(desk):
     assert eb.submit("coastal", inputs, ranks=2, forward=True, dir=desk.store).id == job
     result = eb.Job(job, dir=desk.store).result(progress=False)
     assert not result.gradient and result.checksum == desk.forward(inputs, ranks=2).checksum
+
+
+def test_the_least_quota_that_accepts_it_sees_it_through(cluster, grant):
+    eli = grant("eli")
+    for kilobytes in range(48, 200, 4):
+        ask("limit", "eli", storage=f"{kilobytes}kB", cluster=cluster)
+        with suppress(eb.Refused):
+            job = eb.submit_calibration(stiff, CHAIN, cluster=eli, iterations=6, **KEYWORDS)
+            break
+    assert kilobytes > 48 and job.result(progress=False).stats.gradients > 6
+    assert usage(eli)["result_bytes"] <= 1000 * kilobytes
+
+
+def test_later_uploads_neither_fail_it_nor_are_deleted_for_it(cluster, grant):
+    fay = Caller(grant("fay"))
+    ask("limit", "fay", storage="400kB", cluster=cluster)
+    inputs = CHAIN | {"limit": 98.0}
+    search = eb.submit_calibration(stiff, inputs, cluster=fay.file, **KEYWORDS, **ENDLESS)
+    goes_on(job := Job(search.id, cluster=fay.file))
+    uploads = (bytes(size) for size in range(400_000, 0, -4000))
+    largest = next(upload for upload in uploads if fay.reserve(name_of(upload))[0] == 200)
+    goes_on(job)
+    # After 30 s, an upload counts as interrupted.
+    time.sleep(31)
+    goes_on(job)
+    assert fay.ask("PUT", f"/v1/uploads/{name_of(largest)['hash']}", largest)[0] == 200
+    search.cancel()
+
+
+def test_gradients_go_with_a_cancelled_calibration_too(grant):
+    gus = grant("gus")
+    submit = partial(eb.submit_calibration, stiff, CHAIN | {"limit": 97.0}, cluster=gus, **KEYWORDS)
+    finished = submit(iterations=3)
+    finished.wait(progress=False)
+    had, cancelled = usage(gus)["results"], submit(**ENDLESS)
+    eventually(lambda: usage(gus)["results"] > had, "a further gradient")
+    with pytest.raises(eb.Error, match="no result to remove"):
+        cancelled.remove()
+    cancelled.cancel()
+    cancelled.remove()
+    assert usage(gus)["results"] == had
+    finished.remove()
+    assert usage(gus)["results"] == 0
+
+
+def test_archived_gradients_give_way_and_go_too(node):
+    address, admin = free_address(), {"cluster": "admin.json"}
+    assert ebbtide("init", "admin.json", controllers=address).returncode == 0
+    node("only", address, **admin)
+    await_up("admin.json", 1)
+    job = eb.submit_calibration(stiff, CHAIN, iterations=12, **KEYWORDS, **admin)
+    job.wait(progress=False)
+    ask("limit", listed="0", **admin)
+    await_filing = partial(eventually, lambda: not ask("status", **admin)["jobs"], "the archiving")
+    await_filing()
+    ask("limit", storage=usage("admin.json")["result_bytes"], **admin)
+    eb.submit(valley, CHAIN, wrt="x", **admin).wait(progress=False)
+    await_filing()
+    assert usage("admin.json")["results"] > 5
+    job.remove()
+    assert usage("admin.json")["results"] == 1

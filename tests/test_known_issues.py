@@ -18,8 +18,6 @@ ROOT = Path(__file__).parents[1]
 FOLDER = ROOT / "tests/known"
 #: The others are slow, mount disks or depend on the load, so only `make test-known` runs them.
 QUICK = {
-    "cancelling_a_duplicate_hits_its_other_owner",
-    "old_gradients_outlive_their_calibration",
     "tracers_are_read_whole_by_every_block",
 }
 RUNS_ALL = "EBBTIDE_ALL_KNOWN" in os.environ

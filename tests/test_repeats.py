@@ -109,3 +109,12 @@ def test_a_result_with_its_own_budget_is_found_in_the_archive(lab):
 def test_two_users_with_different_budgets_share_a_queued_job(lab):
     (hers, his), _ = with_two_budgets(lab)
     assert hers == his
+
+
+def test_the_operator_cancels_a_duplicate_for_all_only_the_second_time(lab):
+    lab.hold_jobs()
+    job = lab.ada.submit(spec_of(lab.ada))[1]["job"]
+    assert lab.operator.submit(spec_of(lab.operator))[1]["job"] == job
+    for stage in "queued", "cancelled":
+        assert ask("cancel", job, cluster="cluster.json")["stage"] == "cancelled"
+        assert ask("status", job, cluster="ada.json")["stage"] == stage

@@ -282,7 +282,7 @@ impl Controller {
             _ => return self.reply(by, ask).await,
         };
         let (sureness, reply) = (self.check_sure(), self.reply(by, ask).await);
-        if reply == Err(Error::no_job(job)) && !self.ledger.borrow().knows_as_removed(job) {
+        if reply == Err(Error::no_job(job)) && !self.has_just_removed(job) {
             sureness?;
         }
         reply
@@ -549,7 +549,9 @@ impl Controller {
             }
             _ => None,
         };
+        let recalled = self.recall_gradients(&command).await?;
         let applied = self.commit_for(by, command).await?;
+        drop(recalled);
         // A silent machine may know of a later claim. A second removal finds nothing, and disclaims that.
         if let Some((user, job, change)) = removal
             && self.ledger.borrow().has_none_for(&user, job)
@@ -698,7 +700,7 @@ impl Controller {
 
 fn still_saving(mut status: Status) -> Status {
     (status.stage, status.note) = (Stage::Saving, Some(LONE_RECEIPT.into()));
-    (status.misfit, status.times.ended) = (None, None);
+    (status.was_saved, status.misfit, status.times.ended) = (false, None, None);
     status
 }
 

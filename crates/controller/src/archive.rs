@@ -27,6 +27,7 @@ pub struct Searches {
     unread: BTreeMap<Group, Unread>,
     /// Those that were lost at the last recount, and the rules that it left.
     recounted: Option<(Vec<Group>, Stamp)>,
+    pub gradients: super::filed_gradients::Index,
 }
 
 struct Unread {
@@ -222,6 +223,7 @@ impl Controller {
         let pinned = self.ledger.borrow().pinned(upload);
         let new = pinned.ok_or_else(|| Error::unavailable("the page has expired"))?;
         self.node.keep(new, bytes).await?;
+        let _filing = self.filing.write().await;
         self.commit(Command::File { page, old, new, filed }).await.map(drop)
     }
 

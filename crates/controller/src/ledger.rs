@@ -19,6 +19,7 @@ mod leaps;
 mod life;
 mod members;
 mod merger;
+mod quotas;
 mod recount;
 mod removals;
 mod results;
@@ -120,6 +121,9 @@ impl Ledger {
             Command::Leave(boots) => self.note_leaving(&boots),
             Command::Down(boot) => self.take_down(|m| m.boot == boot, "stopped answering"),
             Command::Reserve(user, uploads) => self.reserve(&user, &uploads)?,
+            Command::ReserveForSearch(user, asker, uploads) => {
+                self.reserve_for_search(&user, asker, &uploads)?
+            }
             Command::Sent(user, blob) => self.note_sent(&user, blob)?,
             Command::Abandon(user, uploads) => self.abandon(&user, &uploads),
             Command::Renew(user, hash) => self.renew(&user, hash),

@@ -11,6 +11,7 @@ mod disks;
 mod environment;
 mod experience;
 mod failure_detector;
+mod filed_gradients;
 mod handover;
 mod leases;
 pub mod ledger;
@@ -25,6 +26,7 @@ mod raft;
 mod read_index;
 mod rejoin;
 mod restoring;
+mod rests;
 mod roster;
 mod schedule;
 mod searches;
@@ -69,7 +71,7 @@ use schedule::SoftState;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 ebbtide_protocol::stored_roots! {
@@ -116,6 +118,8 @@ pub struct Controller {
     calls: Notify,
     /// When this node has lately handed the lead to another.
     handovers: Mutex<Vec<Instant>>,
+    /// Is read by commands that need the receipts which they have recalled to stay in the ledger.
+    filing: RwLock<()>,
     /// For users' requests: before Raft confirms the lead, and before the work that follows.
     turnstiles: [Turnstile; 2],
 }
@@ -149,6 +153,7 @@ impl Controller {
             misses: Notify::new(),
             calls: Notify::new(),
             handovers: Mutex::default(),
+            filing: RwLock::default(),
             turnstiles: Default::default(),
         }
     }

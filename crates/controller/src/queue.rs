@@ -11,12 +11,13 @@ pub use express::is_small;
 
 use super::ledger::{Cause, Epoch, Job, Ledger, Predecessor, Seat, Stamp};
 use super::placement::{self, Offer, Placing, take};
+use super::rests::Rest;
 use super::shares::History;
 use ebbtide_protocol::JobId;
 use ebbtide_protocol::timeouts::{
     EXPRESS_STAY, GROWTH_INTERVAL, OVERDUE, PROMPT, SEATS_KEPT, SETTLED, TICK, Ticks, UNDISTURBED,
 };
-use round::Round;
+use round::{Ousting, Round};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,6 +41,8 @@ pub struct Queue {
     blocked: BTreeMap<JobId, Ticks>,
     /// Those of them for which others make way before they are overdue.
     urgent: BTreeSet<JobId>,
+    /// Of the jobs that have been swapped for others.
+    rests: BTreeMap<JobId, Rest>,
     /// Whether a job waits only for the memory that the express lane holds.
     is_lane_closed: bool,
     /// When each epoch was first seen, and the end of each job that a next of its line may follow.
@@ -146,7 +149,8 @@ impl Queue {
         let key = |user: &str| (round.shares[user].standing(), lines[user][0].turn());
         users.sort_by(|a, b| key(a).partial_cmp(&key(b)).expect("standings are finite"));
         let first = |user: &'a str| Some((user, lines[user].iter().find_map(Entry::job)?));
-        let firsts: Vec<_> = users.iter().copied().filter_map(first).collect();
+        let mut firsts: Vec<_> = users.iter().copied().filter_map(first).collect();
+        firsts.retain(|(_, (id, _))| self.rests.get(id).is_none_or(|rest| !rest.lasts(now)));
         let since = |id: JobId| self.blocked.get(&id).copied().unwrap_or(now);
         self.blocked = firsts.iter().map(|&(_, (id, _))| (id, since(id))).collect();
         let has_waited =
@@ -163,7 +167,9 @@ impl Queue {
             firsts.iter().find(|(user, (id, _))| has_nothing(user) && has_waited(*id, PROMPT));
         if let Some(&(user, (id, job))) = needy
             && round.place(user, job, &round.offers).is_none()
-            && victims(user, job).is_some()
+            && let Some(Ousting { is_swap, .. }) = victims(user, job)
+            // While short jobs come and go, its turn may come with no swap.
+            && (!is_swap || round.running().all(|(_, epoch)| has_run(SETTLED)(epoch)))
         {
             self.urgent.insert(id);
         }
@@ -179,8 +185,16 @@ impl Queue {
             if let Some(placing) = round.place(user, job, &round.offers) {
                 return Some((id, placing));
             }
-            let (victims, seats) = victims(user, job).unwrap_or_default();
-            self.moves.extend(victims.into_iter().map(|epoch| (epoch, MoveReason::Share)));
+            let Ousting { epochs, seats, is_swap } = victims(user, job).unwrap_or_default();
+            let is_swapped =
+                |job: &Job| is_swap && job.epoch().is_some_and(|it| epochs.contains(&it.id));
+            for (&id, _) in round.ledger.jobs.iter().filter(|(_, job)| is_swapped(job)) {
+                self.rests.entry(id).or_default().begin(now);
+            }
+            if let Some(rest) = self.rests.get_mut(&id).filter(|_| is_swap) {
+                rest.take_turn_back();
+            }
+            self.moves.extend(epochs.into_iter().map(|epoch| (epoch, MoveReason::Share)));
             match seats.is_empty() {
                 true => round.reserve(user, job),
                 false => take(&mut round.offers, &seats),
@@ -253,6 +267,7 @@ impl Queue {
     fn note_the_time(&mut self, now: Ticks, ledger: &Ledger) {
         let ends = ledger.predecessors.values().map(|predecessor| predecessor.ended);
         let stamps: BTreeSet<_> = ledger.epochs().map(|epoch| epoch.id).chain(ends).collect();
+        self.rests.retain(|id, _| ledger.jobs.get(id).is_some_and(Job::is_live));
         self.seen.retain(|stamp, _| stamps.contains(stamp));
         stamps.into_iter().for_each(|stamp| _ = self.seen.entry(stamp).or_insert(now));
     }

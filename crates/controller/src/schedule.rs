@@ -3,7 +3,9 @@
 use super::disks::{Disks, Verdict};
 use super::experience::{Conditions, Experience};
 use super::failure_detector::FailureDetector;
-use super::ledger::{Boot, Cause, Command, Job, Ledger, Member, Report, Setback, Stamp, State};
+use super::ledger::{
+    Boot, Cause, Command, Epoch, Job, Ledger, Member, Report, Setback, Stamp, State,
+};
 use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, take, total, usual_round_trip};
 use super::queue::{Queue, is_small};
@@ -12,7 +14,7 @@ use super::{Beat, Controller, EpochStatus, StoreStatus, searches};
 use crate::metrics::METRICS;
 use ebbtide_protocol::timeouts::{
     ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, INPUTS_SOUGHT,
-    LONGEST_BACKOFF, MACHINES_AWAITED, RESUMED, SETTLED, SHUNNED, TICK, Ticks, UNATTENDED,
+    LONGEST_BACKOFF, MACHINES_AWAITED, PROMPT, RESUMED, SETTLED, SHUNNED, TICK, Ticks, UNATTENDED,
 };
 use ebbtide_protocol::{Error, JobId, Stage};
 use ebbtide_store::Backlog;
@@ -54,6 +56,7 @@ pub struct SoftState {
     settled_for: Option<usize>,
     store_status: BTreeMap<Boot, StoreStatus>,
     pub queue: Queue,
+    turns: searches::Turns,
     pub losses: super::losses::Losses,
     pub searches: super::archive::Searches,
     pub epoch_status: BTreeMap<Stamp, EpochStatus>,
@@ -315,8 +318,13 @@ impl SoftState {
             ready.push((id, job));
         }
         let searches = Vec::from_iter(ready.extract_if(.., |(_, job)| job.is_search()));
+        let now = self.detector.now;
+        let has_waited = |id, job: &Job| now - self.queued[&(id, job.changed)] >= PROMPT;
+        let is_settled =
+            |epoch: &Epoch| self.running.get(&epoch.id).is_some_and(|at| now - at >= SETTLED);
         if !searches.is_empty()
-            && let starts = searches::start(ledger, searches, &mut offers)
+            && let starts =
+                self.turns.start(now, ledger, searches, &mut offers, has_waited, is_settled)
             && !starts.is_empty()
         {
             return starts;

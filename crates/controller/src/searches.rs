@@ -1,52 +1,167 @@
 //! Where calibrations run. A search works only between its gradients, so it holds some memory of one
-//! machine, but no cores, and does not queue with the jobs that need those.
+//! machine, but no cores, and does not queue with the jobs that need those. Users take turns at
+//! that memory: a search that makes way starts over later, and finds its gradients saved.
 
-use super::ledger::{Boot, Cause, Command, Job, Ledger, Report, Seat, Setback};
+use super::ledger::{Boot, Cause, Command, Epoch, Job, Ledger, Report, Seat, Setback};
 use super::placement::{Offer, take};
+use super::rests::Rest;
+use ebbtide_protocol::timeouts::Ticks;
 use ebbtide_protocol::{Capacity, Error, JobId};
 use ebbtide_runtime::Size;
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Unless there is only one, a machine's searches hold at most one byte in so many.
 const BYTES_A_SEARCH: u64 = 4;
 
-/// Starts those of the queued searches that have room, the oldest first.
-pub fn start(ledger: &Ledger, mut ready: Vec<(JobId, &Job)>, offers: &mut [Offer]) -> Vec<Command> {
-    let mut held = BTreeMap::<Boot, u64>::new();
-    for seat in ledger.epochs().filter(|epoch| epoch.is_search()).flat_map(|epoch| &epoch.seats) {
-        *held.entry(seat.boot).or_default() += seat.share.memory_bytes;
-    }
-    let most = ledger.members.values().map(|member| member.capacity.memory_bytes).max();
-    ready.sort_by_key(|(_, job)| job.turn);
-    let begin = |(id, job): (JobId, &Job)| {
-        let memory_bytes = job.spec.search_bytes();
-        if let Some(most) = most.filter(|&most| most < memory_bytes) {
-            let (needed, most) = (Size(memory_bytes), Size(most));
-            let why =
-                format!("the search needs {needed} of one machine, and the largest has {most}");
-            return Some(Command::Stop(id, Error::Refused(why)));
+/// The rests of the users whose searches have all made way.
+#[derive(Default)]
+pub struct Turns(BTreeMap<String, Rest>);
+
+/// A search that runs.
+type Running<'a> = (JobId, &'a str, &'a Epoch);
+
+impl Turns {
+    /// Starts those of the queued searches that have room, first those of the users who have fewest.
+    /// If none has, searches that are settled make way for the first that `has_waited`.
+    pub fn start(
+        &mut self,
+        now: Ticks,
+        ledger: &Ledger,
+        mut ready: Vec<(JobId, &Job)>,
+        offers: &mut [Offer],
+        has_waited: impl Fn(JobId, &Job) -> bool,
+        is_settled: impl Fn(&Epoch) -> bool,
+    ) -> Vec<Command> {
+        let all = || ledger.jobs.iter().filter(|(_, job)| job.is_search() && job.is_live());
+        self.0.retain(|user, _| all().any(|(_, job)| owner(job) == user && job.started.is_some()));
+        let mut running =
+            Vec::from_iter(all().filter_map(|(&id, job)| Some((id, owner(job), job.epoch()?))));
+        let (mut held, mut counts) = (BTreeMap::<Boot, u64>::new(), BTreeMap::<&str, u32>::new());
+        for &(_, user, Epoch { seats, .. }) in &running {
+            *held.entry(seats[0].boot).or_default() += seats[0].share.memory_bytes;
+            *counts.entry(user).or_default() += 1;
         }
-        let has_made_way = job.setbacks.last().is_some_and(|it| it.cause == Cause::Moved);
-        if has_made_way && ledger.awaited_by(job).is_some() {
-            return None;
+        let is_resting = |job: &Job| self.0.get(owner(job)).is_some_and(|rest| rest.lasts(now));
+        let mut ahead = counts.clone();
+        ready.sort_by_key(|(_, job)| job.turn);
+        let mut ready = Vec::from_iter(ready.into_iter().map(|(id, job)| {
+            let count = ahead.entry(owner(job)).or_default();
+            *count += 1;
+            ((is_resting(job), level(ledger, owner(job), *count - 1)), id, job)
+        }));
+        ready.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("weights are positive"));
+        ready.retain(|&(.., job)| {
+            let has_made_way = job.setbacks.last().is_some_and(|it| it.cause == Cause::Moved);
+            !has_made_way || ledger.awaited_by(job).is_none()
+        });
+        let starts = Vec::from_iter(
+            ready.iter().filter_map(|&(_, id, job)| begin(ledger, id, job, offers, &mut held)),
+        );
+        if !starts.is_empty() {
+            return starts;
         }
-        let fits = |Offer { member, free, .. }: &&Offer| {
-            let allowed = member.capacity.memory_bytes / BYTES_A_SEARCH;
-            free.memory_bytes >= memory_bytes
-                && held.get(&member.boot).is_none_or(|held| held + memory_bytes <= allowed)
+
+        // One that is still retracing its steps might never get further.
+        running.retain(|(id, _, epoch)| is_settled(epoch) && ledger.jobs[id].setbacks.is_empty());
+        running.sort_by_key(|&(_, user, epoch)| Reverse((counts[user], epoch.id)));
+        let mut users = BTreeSet::new();
+        ready.retain(|&((is_resting, _), id, job)| {
+            users.insert(owner(job)) && !is_resting && has_waited(id, job)
+        });
+        let victims = ready.iter().find_map(|&(.., job)| {
+            let ways = offers
+                .iter()
+                .filter_map(|offer| victims(ledger, job, offer, &running, &held, counts.clone()));
+            let cost =
+                |way: &Vec<Running>| (way.iter().filter(|it| counts[it.1] == 1).count(), way.len());
+            Some((owner(job), ways.min_by_key(cost)?))
+        });
+        let Some((user, victims)) = victims else { return Vec::new() };
+        self.0.entry(user.into()).and_modify(Rest::take_turn_back);
+        let oust = |(id, user, epoch): Running| {
+            let count = counts.get_mut(user).expect("it has one");
+            *count -= 1;
+            if *count == 0 {
+                self.0.entry(user.into()).or_default().begin(now);
+            }
+            interrupt(id, epoch, "making way for another user's calibration")
         };
-        let Offer { member, .. } = offers.iter().filter(fits).max_by_key(|offer| {
-            let is_blamed = job.blames.iter().any(|&(_, on)| on == offer.member.boot);
-            (!is_blamed, !offer.is_full, offer.free.memory_bytes)
-        })?;
-        let share = Capacity { cores: 0, memory_bytes, ..member.capacity };
-        let (boot, address) = (member.boot, member.address.clone());
-        let seats = vec![Seat { boot, address, share, borrowed_cores: 0 }];
-        *held.entry(boot).or_default() += memory_bytes;
-        take(offers, &seats);
-        Some(Command::Begin { job: id, seats, impatient: false, is_shrunk: false })
-    };
-    ready.into_iter().filter_map(begin).collect()
+        victims.into_iter().map(oust).collect()
+    }
+}
+
+fn owner(job: &Job) -> &str {
+    job.spec.search.as_ref().map_or("", |search| &search.owner)
+}
+
+fn level(ledger: &Ledger, user: &str, searches: u32) -> f64 {
+    f64::from(searches) / f64::from(ledger.terms(user).weight)
+}
+
+/// Whether a search has room beside those that hold so much, once `freed` of that is given back.
+fn fits(bytes: u64, Offer { member, free, .. }: &Offer, held: u64, freed: u64) -> bool {
+    free.memory_bytes + freed >= bytes
+        && (held == freed || held - freed + bytes <= member.capacity.memory_bytes / BYTES_A_SEARCH)
+}
+
+fn begin(
+    ledger: &Ledger,
+    id: JobId,
+    job: &Job,
+    offers: &mut [Offer],
+    held: &mut BTreeMap<Boot, u64>,
+) -> Option<Command> {
+    let memory_bytes = job.spec.search_bytes();
+    let most = ledger.members.values().map(|member| member.capacity.memory_bytes).max();
+    if let Some(most) = most.filter(|&most| most < memory_bytes) {
+        let (needed, most) = (Size(memory_bytes), Size(most));
+        let why = format!("the search needs {needed} of one machine, and the largest has {most}");
+        return Some(Command::Stop(id, Error::Refused(why)));
+    }
+    let has_room =
+        |it: &&Offer| fits(memory_bytes, it, held.get(&it.member.boot).copied().unwrap_or(0), 0);
+    let Offer { member, .. } = offers.iter().filter(has_room).max_by_key(|offer| {
+        let is_blamed = job.blames.iter().any(|&(_, on)| on == offer.member.boot);
+        (!is_blamed, !offer.is_full, offer.free.memory_bytes)
+    })?;
+    let share = Capacity { cores: 0, memory_bytes, ..member.capacity };
+    let (boot, address) = (member.boot, member.address.clone());
+    let seats = vec![Seat { boot, address, share, borrowed_cores: 0 }];
+    *held.entry(boot).or_default() += memory_bytes;
+    take(offers, &seats);
+    Some(Command::Begin { job: id, seats, impatient: false, is_shrunk: false })
+}
+
+/// The searches whose end would give the job room on a machine. Unless its user has none, no user is
+/// left with fewer than that one would then have.
+fn victims<'a>(
+    ledger: &Ledger,
+    job: &Job,
+    offer: &Offer,
+    running: &[Running<'a>],
+    held: &BTreeMap<Boot, u64>,
+    mut counts: BTreeMap<&'a str, u32>,
+) -> Option<Vec<Running<'a>>> {
+    let (user, &held) = (owner(job), held.get(&offer.member.boot)?);
+    let (own, mut victims, mut freed) = (counts.get(user).copied().unwrap_or(0), Vec::new(), 0);
+    for &(id, other, epoch) in running.iter().filter(|it| it.2.seats[0].boot == offer.member.boot) {
+        let left = counts[other] - 1;
+        if own == 0 || level(ledger, other, left) >= level(ledger, user, own + 1) {
+            counts.insert(other, left);
+            victims.push((id, other, epoch));
+            freed += epoch.seats[0].share.memory_bytes;
+            if fits(job.spec.search_bytes(), offer, held, freed) {
+                return Some(victims);
+            }
+        }
+    }
+    None
+}
+
+fn interrupt(id: JobId, epoch: &Epoch, reason: &str) -> Command {
+    let setback = Setback { reason: reason.into(), cause: Cause::Moved };
+    Command::Report(id, epoch.id, Report::Interrupted(setback))
 }
 
 /// A search whose job `has_waited` while its own machine stands idle may hold the very memory that
@@ -58,13 +173,7 @@ pub fn make_way(ledger: &Ledger, has_waited: impl Fn(JobId, &Job) -> bool) -> Op
             .awaited_by(search)
             .filter(|&(id, job)| job.epoch().is_none() && has_waited(id, job))?;
         let mut busy = ledger.epochs().filter(|it| !it.is_search()).flat_map(|it| &it.seats);
-        busy.all(|seat| seat.boot != epoch.seats[0].boot).then(|| {
-            let reason = "it gave up its memory while its gradient waited".into();
-            Command::Report(
-                id,
-                epoch.id,
-                Report::Interrupted(Setback { reason, cause: Cause::Moved }),
-            )
-        })
+        let is_idle = busy.all(|seat| seat.boot != epoch.seats[0].boot);
+        is_idle.then(|| interrupt(id, epoch, "it gave up its memory while its gradient waited"))
     })
 }

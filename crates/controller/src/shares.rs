@@ -38,6 +38,10 @@ impl Share {
         (self.held + self.lately) / self.weight
     }
 
+    pub fn has_had_more_than(&self, other: &Self) -> bool {
+        self.lately / self.weight > other.lately / other.weight
+    }
+
     pub fn is_owed(&self) -> bool {
         self.cores < self.due
     }

@@ -61,7 +61,12 @@ impl Controller {
 
     fn of_unsaved(&self, ledger: &Ledger, user: &str, id: JobId, job: &Job) -> Status {
         if let Some(claim) = left_to_others(ledger, user, job) {
-            return of_ended_claim(ledger, user, id, &job.owners, claim, job.spec.ranks);
+            let mut status = of_ended_claim(ledger, user, id, &job.owners, claim, job.spec.ranks);
+            if user == ADMIN && job.is_live() {
+                let note = "it goes on for other users, and another `cancel` ends it for them";
+                status.note.get_or_insert(note.into());
+            }
+            return status;
         }
         let ended = (!job.is_live()).then_some(job.changed);
         let times = times(ledger, job.submitted, job.started, ended);

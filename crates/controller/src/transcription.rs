@@ -185,6 +185,12 @@ impl Controller {
         logs.ends().any(is_safe).then_some(()).ok_or_else(untaken)
     }
 
+    /// In this term. After an earlier removal, the job may have been saved again, and that forgotten.
+    pub(super) fn has_just_removed(&self, job: JobId) -> bool {
+        let began = self.transcription.borrow().began;
+        self.ledger.borrow().removed_at(job) > Some(began)
+    }
+
     /// Whether the job has been saved in this term, and only a lone controller's disk says so.
     pub(super) fn has_lone_receipt(&self, ledger: &Ledger, job: JobId) -> bool {
         let Transcription { began, written, .. } = *self.transcription.borrow();

@@ -140,6 +140,8 @@ impl SoftState {
             None => self.detector.now > DOWN || current.iter().any(should_go),
         };
         let spares = ledger.up().filter(|m| !current.contains(&m.id) && self.is_fit(m.boot));
+        // One that is drained may be switched off at any time.
+        let spares = spares.filter(|member| !ledger.is_drained(member));
         let (lost, sound): (Vec<NodeId>, Vec<NodeId>) = current.iter().partition(|id| lost(id));
         let mut able: Vec<_> = sound.into_iter().chain(spares.map(|member| member.id)).collect();
         let is_full_spare =

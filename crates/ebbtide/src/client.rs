@@ -166,7 +166,8 @@ impl Client {
                 };
             }
         };
-        if status.stage != ebbtide_protocol::Stage::Saved && !status.is_lost() {
+        let has_left_gradients = status.search.is_some() && status.stage.is_final();
+        if !status.was_saved && !has_left_gradients {
             return Err(crate::Error::Input(format!("job {job} has no result to remove")));
         }
         self.change(&crate::Change::Remove { job, saved_by: status.times.ended })

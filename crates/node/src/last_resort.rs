@@ -162,9 +162,10 @@ impl Node {
         Ok(join_all(Vec::from_iter(orders)).await.into_iter().flatten().collect())
     }
 
-    pub(super) fn begin_salvage(&self, survivors: BTreeSet<String>) {
+    pub(super) fn begin_salvage(&self, survivors: BTreeSet<String>) -> Result<()> {
         tracing::warn!(event = "salvaging");
         self.known.send_modify(|known| known.lease.survivors = survivors);
+        self.forget_a_lost_last_voter()
     }
 
     pub(super) fn is_salvaged(&self) -> bool {

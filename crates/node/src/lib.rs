@@ -319,7 +319,7 @@ impl Node {
             }
             Request::Revoked => Ok(wire::encode(&self.revocations.all())),
             Request::Contact => Ok(wire::encode(&self.contact())),
-            Request::Salvage(survivors) => Ok(wire::encode(&self.begin_salvage(survivors))),
+            Request::Salvage(survivors) => Ok(wire::encode(&self.begin_salvage(survivors)?)),
             Request::Led => Ok(wire::encode(&self.end_lease())),
             Request::Logged => {
                 let log = &controller()?.log;

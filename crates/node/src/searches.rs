@@ -3,6 +3,7 @@
 use super::Node;
 use bytes::Bytes;
 use ebbtide_controller::LeaderRequest;
+use ebbtide_controller::ledger::Command;
 use ebbtide_protocol::timeouts::STATUS_HOLD;
 use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{JobId, Result, Spec, Stage, Status, Upload};
@@ -42,7 +43,10 @@ impl Node {
         if self.ask_leader(LeaderRequest::Owns(user.into(), spec.clone().into())).await? {
             return self.enter(user, spec.clone(), Vec::new()).await;
         }
-        let missing = self.reserve(user, new.iter().map(|&(upload, _)| upload).collect()).await?;
+        let uploads = Vec::from_iter(new.iter().map(|&(upload, _)| upload));
+        let asker = spec.asked_by.expect("a search names itself");
+        let reserve = Command::ReserveForSearch(user.into(), asker, uploads.clone());
+        let missing = self.reserve_by(reserve, user, uploads).await?;
         let mut sends = Vec::new();
         for (upload, bytes) in new.iter().filter(|(upload, _)| missing.contains(upload)) {
             sends.push(self.upload_from(user, upload.hash, *upload, |part| Ok(bytes.slice(part))));

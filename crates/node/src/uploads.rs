@@ -26,7 +26,15 @@ impl Node {
     pub async fn reserve(&self, user: &str, uploads: Vec<Upload>) -> Result<Vec<Upload>> {
         limits::check("uploads", uploads.len() as u64, limits::INPUTS + 1)?;
         uploads.iter().copied().try_for_each(Upload::check)?;
-        let reserve = Command::Reserve(user.into(), uploads.clone());
+        self.reserve_by(Command::Reserve(user.into(), uploads.clone()), user, uploads).await
+    }
+
+    pub(super) async fn reserve_by(
+        &self,
+        reserve: Command,
+        user: &str,
+        uploads: Vec<Upload>,
+    ) -> Result<Vec<Upload>> {
         self.ask_leader::<Applied>(LeaderRequest::Commit(reserve)).await?;
         let held = self.reservations(user, &uploads).await?;
         let missing = self.missing(user, &uploads, &held).await?;

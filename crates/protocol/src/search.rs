@@ -92,6 +92,15 @@ impl Spec {
         std::iter::once_with(first).chain(self.others().cloned().map(other))
     }
 
+    /// For a calibration: what one gradient takes of a quota, with its own values of the parameters.
+    pub fn room_for_a_gradient(&self) -> u64 {
+        let room = |_| {
+            let parameters = self.gradient_bytes();
+            parameters.saturating_add(self.planned_bytes.max(parameters))
+        };
+        self.search.as_ref().map_or(0, room)
+    }
+
     /// The memory that a calibration's search may need, if all its inputs' cells are free.
     pub fn search_bytes(&self) -> u64 {
         const PROCESS_BYTES: u64 = 64 << 20;

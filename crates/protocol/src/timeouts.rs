@@ -156,6 +156,8 @@ pub const SETTLED: Ticks = ticks(secs(20));
 pub const OVERDUE: Ticks = ticks(secs(30));
 /// A job that has run for less makes way for no other user, since each move costs it some seconds.
 pub const UNDISTURBED: Ticks = ticks(mins(2));
+/// The least and the most that work waits before it asks for a turn that it has given up.
+pub const RESTS: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(16)));
 /// A job that is to make way, and ends no step in this time, does so without a checkpoint. Each time
 /// that it has done so doubles this, so that it gets through in the end.
 pub const STEP_AWAITED: Duration = secs(20);

@@ -17,7 +17,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 48] = [
+pub const SCENES: [(&str, fn()); 51] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -65,6 +65,12 @@ pub const SCENES: [(&str, fn()); 48] = [
     ("forgotten save", witnesses::a_result_that_was_forgotten_is_not_taken_for_half_saved),
     ("forgotten owner", witnesses::no_result_is_deleted_while_a_witness_may_know_an_owner),
     ("old retention", witnesses::nor_does_one_age),
+    ("saved anew", witnesses::an_old_removal_denies_no_result_that_was_saved_again),
+    (
+        "forgotten disclaimer",
+        witnesses::a_claim_that_a_merger_takes_is_withheld_beside_other_owners,
+    ),
+    ("computed again", witnesses::a_removal_holds_though_an_old_disk_runs_the_job_again),
     ("rewound removal", witnesses::voters_that_go_back_undo_no_removal),
 ];
 

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 19] = [
+pub const SCENES: [(&str, fn()); 20] = [
     ("lone input", an_input_has_two_copies_beside_drained_nodes),
     ("lost while saving", a_result_whose_first_copies_are_lost_is_written_again),
     ("rotten heir", a_machine_does_not_go_while_its_copy_is_the_only_sound_one),
@@ -28,6 +28,7 @@ pub const SCENES: [(&str, fn()); 19] = [
     ("one after another", the_last_controller_goes_on_once_those_that_left_are_lost),
     ("last voter", former_voters_go_on_once_the_last_is_lost),
     ("drained stays", a_drained_node_is_not_left_with_the_votes),
+    ("drained spares", nor_is_it_given_a_lost_controllers),
     ("drained while saving", a_drain_does_not_wait_for_a_job_that_waits_for_it),
     ("shrunk and cut", a_lone_voter_is_not_taken_for_a_minority),
     ("crowd leaves", the_few_that_stay_are_found),
@@ -268,6 +269,20 @@ fn a_drained_node_is_not_left_with_the_votes() {
     assert_eq!(stop(&mut storm, 0..3), [0, 1, 2]);
     storm.relent();
     storm.hold(Fault::Crash(3));
+    storm.pass(seconds(20));
+    assert_eq!(controllers_up(&mut storm, &user), 3);
+}
+
+fn nor_is_it_given_a_lost_controllers() {
+    let (mut storm, mut user) = started(5, 3);
+    user.machines.truncate(3);
+    (3..5).for_each(|machine| drain(&mut storm, &user, machine, false));
+    for machine in 0..2 {
+        storm.hold(Fault::Crash(machine));
+        storm.pass(seconds(40));
+    }
+    storm.relent();
+    (3..5).for_each(|machine| storm.hold(Fault::Crash(machine)));
     storm.pass(seconds(20));
     assert_eq!(controllers_up(&mut storm, &user), 3);
 }

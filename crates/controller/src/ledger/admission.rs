@@ -1,13 +1,11 @@
 //! Taking in jobs, or refusing them, and letting a job's owners go.
 
 use super::{Claim, Edition, Job, Ledger, Member, Owners, Receipt, Seat, Stamp, State};
+use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::stored::name_of;
-use ebbtide_protocol::{Access, Capacity, Error, JobId, Kind, Result, Spec, Upload, limits};
-use ebbtide_runtime::Size;
+use ebbtide_protocol::{Access, Capacity, Error, JobId, Kind, Result, Spec, limits};
 use ebbtide_store::{Blob, Hash};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::iter::empty;
 
 /// The last places in the queue are for users who have fewer unfinished jobs than `FEW`.
 const RESERVED_PLACES: u64 = limits::UNFINISHED_JOBS / 10;
@@ -173,7 +171,7 @@ impl Ledger {
             return Ok(id);
         }
         let mut claim = Claim::new(spec.series.clone(), spec.names.clone(), now);
-        claim.search = spec.asked_by.map(|asker| asker.job);
+        claim.search = spec.asked_by.map(|asker| self.search_for(&user, id, asker));
         if self.saved.contains_key(&id) {
             self.claim_result(id, user.clone(), claim)?;
             self.adopt_uploads(&user, &spec, blobs);
@@ -190,6 +188,9 @@ impl Ledger {
             return Err(Error::Refused(why));
         }
         let planned_bytes = earlier.map_or(0, |job| job.spec.planned_bytes).max(spec.planned_bytes);
+        let asker = spec.asked_by.filter(|_| self.has_room_already(&spec));
+        let planned_bytes =
+            asker.map_or(0, |it| self.jobs[&it.job].spec.planned_bytes).max(planned_bytes);
         let spec = Spec { planned_bytes, ..spec };
         if !spec.uploads().all(|upload| self.pinned(upload).is_some_and(|b| blobs.contains(&b))) {
             return Err(Error::unavailable("the uploads expired before the job was submitted"));
@@ -227,10 +228,14 @@ impl Ledger {
         Ok(id)
     }
 
-    /// A job that several users have asked for goes on until the last has cancelled it.
+    /// A job that several users have asked for goes on until the last has cancelled it. The operator
+    /// cancels it for all, but only once it is no longer a job of the operator's own.
     pub(super) fn cancel(&mut self, user: &str, id: JobId) -> Result<()> {
         let Some(job) = self.jobs.get(&id).filter(|job| job.is_live()) else { return Ok(()) };
-        let is_own = job.owners.contains_key(user) && user != ebbtide_protocol::credentials::ADMIN;
+        let is_own = match user {
+            ADMIN => self.edition != Edition::First && job.claimants().any(|owner| owner == user),
+            _ => job.owners.contains_key(user),
+        };
         let is_meant = |owner: &&String| {
             if is_own { *owner == user } else { self.allows(owner, user, Access::Cancel) }
         };
@@ -267,7 +272,9 @@ impl Ledger {
     }
 
     fn check_room(&self, user: &str, spec: &Spec) -> Result<()> {
-        if spec.asked_by.is_some() {
+        if self.has_room_already(spec) {
+            return Ok(());
+        } else if spec.asked_by.is_some() {
             // Its calibration has been given a place in the queue.
             return self.check_storage(user, spec.uploads(), spec.result_bytes());
         }
@@ -283,61 +290,7 @@ impl Ledger {
                 "the queue is full, with {all} unfinished jobs, {own} of them {user}'s: try again later"
             )));
         }
-        self.check_storage(user, spec.uploads(), spec.result_bytes())
-    }
-
-    /// Results to come are counted, so that none has to be refused once it has been computed.
-    pub(super) fn check_storage(
-        &self,
-        user: &str,
-        uploads: impl Iterator<Item = Upload>,
-        result_bytes: u64,
-    ) -> Result<()> {
-        match self.excess(user, uploads, result_bytes) {
-            None => Ok(()),
-            Some([quota, saved, more]) => Err(Error::Refused(format!(
-                "{user} would pass a storage quota of {}, with {} of saved results and {} for \
-                 unfinished jobs and this one: `ebbtide remove` makes room",
-                Size(quota),
-                Size(saved),
-                Size(more),
-            ))),
-        }
-    }
-
-    /// If a quota would be passed: its bytes, those that are saved, and those to come.
-    pub(super) fn excess(
-        &self,
-        user: &str,
-        uploads: impl Iterator<Item = Upload>,
-        result_bytes: u64,
-    ) -> Option<[u64; 3]> {
-        let quota = self.terms(user).storage_bytes?;
-        let saved = self.accounts.get(user).map_or(0, |account| account.result_bytes);
-        let read = self.unfinished(user).flat_map(|job| job.spec.uploads());
-        let read =
-            read.chain(self.loose(user)).chain(uploads).map(|upload| (upload.hash, upload.len));
-        let read: u64 = read.collect::<BTreeMap<_, _>>().into_values().sum();
-        let written = self.unfinished(user).map(|job| job.spec.result_bytes());
-        let more = written.chain([result_bytes]).fold(read, u64::saturating_add);
-        (saved.saturating_add(more) > quota).then_some([quota, saved, more])
-    }
-
-    /// Notes how large a job's result will be, and fails the job if nobody may keep that much.
-    pub(super) fn foresee(&mut self, id: JobId, bytes: u64) {
-        let job = &self.jobs[&id];
-        let more = bytes.saturating_sub(job.spec.result_bytes());
-        for user in Vec::from_iter(job.claimants().filter(|_| more > 0).map(String::from)) {
-            self.make_way(&user, &[], more);
-        }
-        let job = &self.jobs[&id];
-        let verdicts = job.claimants().map(|user| self.check_storage(user, empty(), more));
-        let verdict = verdicts.reduce(Result::or).filter(|_| more > 0);
-        let job = self.jobs.get_mut(&id).expect("it was just read");
-        job.spec.planned_bytes = bytes;
-        if let Some(Err(refusal)) = verdict {
-            job.stop(State::Failed(refusal), self.stamp);
-        }
+        self.check_storage(user, spec.uploads(), self.charge(spec))
     }
 
     /// Keeps what one user's jobs add to the ledger within bounds: refuses one more that is

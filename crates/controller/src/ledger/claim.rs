@@ -44,8 +44,8 @@ pub struct Claim {
     pub(super) grant: Option<Box<Grant>>,
     /// When it came back from a backup. Its age counts from then.
     restored: Option<Stamp>,
-    /// The calibration that asked for it last, unless the user has asked for it too.
-    pub(super) search: Option<JobId>,
+    /// The calibration that it goes with, unless the user has asked for it too.
+    pub search: Option<JobId>,
     /// The retention that it had before a restore brought a shorter one.
     pub(super) keep_s: Option<u64>,
 }

@@ -2,7 +2,9 @@
 
 use super::{Boot, Checkpoint, Member, Page, Seat, Setback, Stamp};
 use ebbtide_protocol::tokens::Issuer;
-use ebbtide_protocol::{Change, Error, Iterate, JobId, Spec, Spent, Upload, abridge, limits};
+use ebbtide_protocol::{
+    Asker, Change, Error, Iterate, JobId, Spec, Spent, Upload, abridge, limits,
+};
 use ebbtide_store::{Blob, Hash};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -16,6 +18,8 @@ pub enum Command {
     Down(Boot),
     /// Keeps uploads for a while, whether or not their bytes have come yet.
     Reserve(String, Vec<Upload>),
+    /// The same for a calibration's next gradient.
+    ReserveForSearch(String, Asker, Vec<Upload>),
     /// This user has sent bytes of this hash and length, and they are stored.
     Sent(String, Blob),
     /// The user's job with these uploads was refused, or has not come.

@@ -163,25 +163,30 @@ impl<'a> Merger<'a> {
         numbers.into_iter().map(|number| (number, pages(number))).collect()
     }
 
-    /// Withholds those of our results that the merger takes away. A page is `None` if it is unread.
+    /// Withholds our results from the owners that the merger takes away. A page is `None` if it is unread.
     pub fn withhold(&mut self, number: u8, [before, after]: [Option<Page>; 2]) {
         let Self { ours, merged, .. } = self;
         let filed = before.iter().flatten().filter(|(id, _)| ours.page_for(**id).is_some());
         for (&id, own) in ours.saved.iter().filter(|(id, _)| id.page() == number).chain(filed) {
-            let stands = |it: &Receipt| {
-                it.owners.iter().any(|(user, claim)| !merged.has_lapsed(user, claim))
-            };
             let next = match (merged.page_for(id), &after) {
                 (None, _) => merged.saved.get(&id),
                 (Some(_), Some(page)) => page.get(&id),
                 (Some(_), None) => Some(own).filter(|_| !merged.has_removed(id, own.result)),
             };
-            let (stays, is_listed) =
-                (next.is_some_and(stands), next.is_some_and(|it| it.result == own.result));
+            let is_listed = next.is_some_and(|it| it.result == own.result);
+            let stays = |user: &str| {
+                next.and_then(|it| it.owners.get(user))
+                    .is_some_and(|it| !merged.has_lapsed(user, it))
+            };
+            let is_replaced =
+                !is_listed && next.is_some_and(|it| it.owners.keys().any(|it| stays(it)));
             let mut own = own.clone();
-            own.owners.retain(|user, claim| !ours.has_lapsed(user, claim));
-            if !stays && !own.owners.is_empty() {
-                merged.withhold(id, own, ours, is_listed);
+            own.owners.retain(|user, claim| !ours.has_lapsed(user, claim) && !stays(user));
+            if let Some(next) = next.filter(|_| is_replaced) {
+                own = Receipt { owners: own.owners, ..next.clone() };
+            }
+            if !own.owners.is_empty() {
+                merged.withhold(id, own, ours, is_listed || is_replaced);
                 tracing::warn!(event = "result_withheld", job = %id);
             }
         }

@@ -50,7 +50,12 @@ impl Ledger {
         let lease = result.group.lease;
         self.knows_as_removed(job)
             || self.results.buried.contains_key(&lease)
-            || self.results.removals.withheld.contains_key(&lease)
+            || (self.results.removals.withheld.contains_key(&lease)
+                && self.standing_claims(job).is_empty())
+    }
+
+    pub fn removed_at(&self, job: JobId) -> Option<Stamp> {
+        self.results.removals.recent.get(&job).map(|&(when, _)| when)
     }
 
     pub fn knows_as_removed(&self, job: JobId) -> bool {
@@ -123,6 +128,18 @@ impl Ledger {
         let all = &self.results.removals.disclaimers;
         let mut found = [owner, ADMIN].into_iter().filter_map(|user| all.get(user)?.get(&job));
         found.any(|it| !holder.knows(it.moment) && holder.was_saved_by(of, it.saved_by))
+            || self.has_removed_the_same(owner, job, holder, of)
+    }
+
+    /// Whether both ledgers finished one job after they had parted, and this one then removed it.
+    fn has_removed_the_same(&self, owner: &str, job: JobId, holder: &Self, of: &Receipt) -> bool {
+        self.removed_at(job).is_some_and(|removed| {
+            let shared =
+                self.history.eras.keys().map(|&era| self.end_of(era).min(holder.end_of(era)));
+            let parted = shared.max().unwrap_or(0);
+            (of.submitted..of.ended.min(removed)).contains(&parted)
+                && of.owners.get(owner).is_some_and(|claim| claim.moment().stamp <= of.ended)
+        })
     }
 
     /// For a merger. What this ledger has buried may be gone already.

@@ -5,7 +5,7 @@
 //! the ledger before anything is done with it, and what the ledger says overrides the page.
 
 use super::removals::Removals;
-use super::{Claim, Ledger, Owners, RESULT_SERIAL, Stamp};
+use super::{Claim, Edition, Ledger, Owners, RESULT_SERIAL, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::{BURIALS_KEPT, EXPIRY_INTERVAL};
 use ebbtide_protocol::{Attempt, Error, JobId, Result, Upload};
@@ -217,7 +217,9 @@ impl Ledger {
         let &Receipt { ref owners, result, .. } = &self.saved[&id];
         claim.keep_s = owners.get(&user).and_then(|former| self.reprieve_s(&user, former));
         if !owners.contains_key(&user) {
-            self.check_storage(&user, std::iter::empty(), result.len)?;
+            if claim.search.is_none() || self.edition == Edition::First {
+                self.check_storage(&user, std::iter::empty(), result.len)?;
+            }
             self.allocation(&user, result);
         }
         self.results.removals.withheld.remove(&result.group.lease);
@@ -249,6 +251,11 @@ impl Ledger {
             self.was_saved_by(receipt, saved_by) && self.may_see(user, &receipt.owners)
         };
         let Some(receipt) = self.saved.get(&id).filter(is_meant) else {
+            let has_stopped = !self.saved.contains_key(&id)
+                && self.jobs.get(&id).is_none_or(|job| !job.is_live());
+            if has_stopped && self.edition != Edition::First {
+                self.release_gradients_of(user, id);
+            }
             self.disclaim(user, id, saved_by);
             return Ok(());
         };
@@ -258,7 +265,7 @@ impl Ledger {
             )));
         }
         self.release(id, |_, owner, _| user == ADMIN || owner == user);
-        self.release_gradients_of(id);
+        self.release_gradients_of(user, id);
         Ok(())
     }
 

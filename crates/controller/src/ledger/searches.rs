@@ -1,8 +1,10 @@
 //! The jobs that calibrations submit. Such a job is its user's like any other, but for as long as
 //! only calibrations have asked for it, it ends with them, and its result gives way to a quota.
+//! A calibration holds the room for one such job from its start, so that none of them is ever refused.
 
 use super::{Claim, Edition, Job, Ledger, State};
-use ebbtide_protocol::{Asker, Error, Iterate, JobId, Result, Spec};
+use ebbtide_protocol::credentials::ADMIN;
+use ebbtide_protocol::{Asker, Error, Iterate, JobId, Result, Spec, Upload};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -46,14 +48,67 @@ impl Ledger {
     /// Whether the job has already given the calibration that submits it a failure of the model. It
     /// is not run again, since its failure may have hung on its plan, and the search has gone on from it.
     pub(super) fn has_answered(&self, user: &str, id: JobId, spec: &Spec) -> Result<bool> {
-        let Some(Asker { job, epoch }) = spec.asked_by else { return Ok(false) };
-        let search = self.jobs.get(&job).filter(|it| it.epoch().is_some_and(|it| it.id == epoch));
-        let search = search.ok_or_else(|| Error::Rejected(format!("epoch {epoch} has ended")))?;
+        let Some(asker) = spec.asked_by else { return Ok(false) };
+        let search = self.search_of(asker)?;
         Ok(self.jobs.get(&id).is_some_and(|job| {
             matches!(job.state, State::Failed(Error::Job(ebbtide_runtime::Error::Model(_))))
                 && job.changed > search.submitted
                 && job.claimants().any(|owner| owner == user)
         }))
+    }
+
+    fn search_of(&self, Asker { job, epoch }: Asker) -> Result<&Job> {
+        let search = self.jobs.get(&job).filter(|it| it.epoch().is_some_and(|it| it.id == epoch));
+        search.ok_or_else(|| Error::Rejected(format!("epoch {epoch} has ended")))
+    }
+
+    /// The search has read its latest gradient, so that may give way to the next.
+    pub(super) fn reserve_for_search(
+        &mut self,
+        user: &str,
+        asker: Asker,
+        uploads: &[Upload],
+    ) -> Result<()> {
+        if self.awaited_by(self.search_of(asker)?).is_none() {
+            self.jobs.get_mut(&asker.job).expect("it was just read").search.job = None;
+        }
+        self.shed_gradients(user, self.lack(user, &[], 0));
+        self.hold(user, uploads);
+        Ok(())
+    }
+
+    /// What a quota counts for a job besides its inputs.
+    pub(super) fn charge(&self, spec: &Spec) -> u64 {
+        let for_gradient =
+            if self.edition == Edition::First { 0 } else { spec.room_for_a_gradient() };
+        spec.result_bytes().saturating_add(for_gradient)
+    }
+
+    /// The same, less what a calibration's latest job is charged itself.
+    pub(super) fn charge_of(&self, job: &Job) -> u64 {
+        let latest = match self.awaited_by(job) {
+            Some(_) => u64::MAX,
+            None => job
+                .search
+                .job
+                .and_then(|id| self.spare_bytes(job.spec.search.as_ref()?.owner.as_str(), id))
+                .unwrap_or(0),
+        };
+        self.charge(&job.spec).saturating_sub(latest).max(job.spec.result_bytes())
+    }
+
+    /// The size of a result that the user has only for calibrations.
+    fn spare_bytes(&self, user: &str, id: JobId) -> Option<u64> {
+        let receipt = self.saved.get(&id)?;
+        receipt.owners.get(user)?.search.map(|_| receipt.result.len)
+    }
+
+    /// The calibration that a job goes with: a finished one that has used it, or else the one that asks.
+    pub(super) fn search_for(&self, user: &str, id: JobId, asker: Asker) -> JobId {
+        let earlier = self.saved.get(&id).and_then(|receipt| receipt.owners.get(user)?.search);
+        let finished =
+            earlier.filter(|it| self.saved.contains_key(it) && self.edition != Edition::First);
+        finished.unwrap_or(asker.job)
     }
 
     pub(super) fn await_job(&mut self, asker: Option<Asker>, id: JobId) {
@@ -88,18 +143,19 @@ impl Ledger {
         }
     }
 
-    /// For a calibration that has been removed.
-    pub(super) fn release_gradients_of(&mut self, search: JobId) {
+    /// For a calibration that the user has removed.
+    pub(super) fn release_gradients_of(&mut self, user: &str, search: JobId) {
+        let is_for_all = user == ADMIN || self.edition == Edition::First;
         let is_its = |claim: &Claim| claim.search == Some(search);
         let own = self.saved.iter().filter(|(_, receipt)| receipt.owners.values().any(is_its));
         for id in Vec::from_iter(own.map(|(&id, _)| id)) {
-            self.release(id, |_, _, claim| is_its(claim));
+            self.release(id, |_, owner, claim| (is_for_all || owner == user) && is_its(claim));
         }
     }
 
-    /// Frees so much of a quota, if the gradients of the user's calibrations are enough for that.
-    /// Those of unfinished ones go last, and the latest first, since a search reads from its start.
-    pub(super) fn shed_gradients(&mut self, user: &str, mut bytes: u64) {
+    /// The listed gradients that may give way, with their sizes. Those of unfinished calibrations
+    /// come last, and the latest first, since a search reads from its start.
+    pub(super) fn spare_gradients(&self, user: &str) -> Vec<(JobId, u64)> {
         let wanted = self.wanted_by_searches();
         let mut spare = Vec::from_iter(self.saved.iter().filter_map(|(&id, receipt)| {
             let is_needed =
@@ -107,16 +163,22 @@ impl Ledger {
             let entry = (is_needed, Reverse(receipt.ended), id, receipt.result.len);
             (!wanted.contains(&(user.into(), id))).then_some(entry)
         }));
-        if spare.iter().map(|&(.., len)| len).sum::<u64>() >= bytes {
-            spare.sort();
-            // A submission makes way before it is stamped, and nodes hear of removals by their stamps.
-            self.stamp += 1;
-            for (.., id, len) in spare {
-                if bytes > 0 {
-                    self.release(id, |_, owner, _| owner == user);
-                    bytes = bytes.saturating_sub(len);
-                    self.results.shed += 1;
-                }
+        spare.sort();
+        spare.into_iter().map(|(.., id, len)| (id, len)).collect()
+    }
+
+    /// Frees so much of a quota, or as much as gradients can.
+    pub(super) fn shed_gradients(&mut self, user: &str, mut bytes: u64) {
+        if bytes == 0 {
+            return;
+        }
+        // A submission makes way before it is stamped, and nodes hear of removals by their stamps.
+        self.stamp += 1;
+        for (id, len) in self.spare_gradients(user) {
+            if bytes > 0 {
+                self.release(id, |_, owner, _| owner == user);
+                bytes = bytes.saturating_sub(len);
+                self.results.shed += 1;
             }
         }
     }

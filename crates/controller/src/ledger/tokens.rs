@@ -15,9 +15,13 @@ impl Ledger {
         self.check_token(by)?;
         if let Command::Submit { user, spec, .. } = &command {
             self.make_room_for(user, spec)?;
-            let earlier = self.jobs.get(&self.id_for(user, spec));
-            let bytes = earlier.map_or(0, |job| job.spec.planned_bytes).max(spec.result_bytes());
-            self.make_way(user, &Vec::from_iter(spec.uploads()), bytes);
+            if !self.has_room_already(spec) {
+                self.make_way(
+                    user,
+                    &Vec::from_iter(spec.uploads()),
+                    self.bytes_to_come(user, spec),
+                );
+            }
             self.end_other_claims(user, spec);
         }
         let applied = self.apply(proposed, command)?;

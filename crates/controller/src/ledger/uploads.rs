@@ -84,13 +84,17 @@ impl Ledger {
         }
         self.make_way(user, uploads, 0);
         self.check_loose(user, new)?;
+        self.hold(user, uploads);
+        Ok(())
+    }
+
+    pub(super) fn hold(&mut self, user: &str, uploads: &[Upload]) {
         self.pin(NOBODY, uploads);
-        for (hash, len) in lengths {
+        for &Upload { hash, len } in uploads {
             let pin = self.pins.get_mut(&hash).expect("it was just pinned");
             let hold = pin.holds.entry(user.into()).or_default();
             (hold.len, hold.asked, hold.is_abandoned) = (hold.len.max(len), self.stamp, false);
         }
-        Ok(())
     }
 
     pub(super) fn renew(&mut self, user: &str, hash: Hash) {
@@ -141,9 +145,9 @@ impl Ledger {
             }
             !(goes && pin.holds.is_empty() && pin.loose.is_some())
         });
-        if let Some([quota, saved, more]) = self.excess(user, wanted.iter().copied(), result_bytes)
-        {
-            self.shed_gradients(user, saved.saturating_add(more) - quota);
+        let lack = self.lack(user, wanted, result_bytes);
+        if self.spare_gradients(user).iter().map(|&(_, len)| len).sum::<u64>() >= lack {
+            self.shed_gradients(user, lack);
         }
     }
 
@@ -159,6 +163,10 @@ impl Ledger {
         let hold = pin.and_then(|pin| pin.holds.get_mut(user)).filter(|hold| hold.len >= blob.len);
         let hold = hold.ok_or_else(|| Error::Lost("an upload has expired".into()))?;
         (hold.len, hold.is_sent) = (blob.len, true);
+        if self.edition != Edition::First {
+            // Many small inputs may take long, though none does.
+            self.renew(user, blob.hash);
+        }
         Ok(())
     }
 

@@ -15,6 +15,17 @@ pub struct Round<'a> {
     pub is_crowded: bool,
 }
 
+type Victim<'a> = (&'a Job, &'a Epoch);
+
+/// The epochs that are to make way for a job, and the seats that it then gets.
+#[derive(Default)]
+pub struct Ousting {
+    pub epochs: Vec<Stamp>,
+    pub seats: Vec<Seat>,
+    /// Whether their users will be as short of cores as the job's is now.
+    pub is_swap: bool,
+}
+
 impl Round<'_> {
     fn allowed(&self, user: &str, job: &Job) -> Option<usize> {
         self.is_crowded.then(|| self.shares[user].allowed(job.spec.ranks, self.machine_cores))
@@ -29,20 +40,46 @@ impl Round<'_> {
         take(&mut self.offers, &seats);
     }
 
-    /// The epochs whose end would let the job start, and where it would. The youngest go first.
-    /// No user is left with less than the job's would then have, so the favour is never returned.
+    /// The running jobs whose end would let the job start. No user is left with less than the job's
+    /// would then have, so the favour is never returned. Failing that, a user with no cores takes a turn
+    /// from those who have had more of late.
     pub fn find_victims(
         &self,
         user: &str,
         job: &Job,
         is_settled: impl Fn(&Epoch) -> bool,
-    ) -> Option<(Vec<Stamp>, Vec<Seat>)> {
+    ) -> Option<Ousting> {
+        let own = self.shares[user];
+        let fair = self.clear_for(user, job, &is_settled, |share| share.cores > share.due);
+        let fair = fair.filter(|(victims, seats)| self.is_fair(user, job, seats, victims));
+        let is_swap = fair.is_none();
+        let (victims, seats) = match fair {
+            None if own.cores == 0.0 => {
+                self.clear_for(user, job, &is_settled, |it| it.has_had_more_than(&own))?
+            }
+            fair => fair?,
+        };
+        Some(Ousting {
+            epochs: victims.iter().map(|(_, epoch)| epoch.id).collect(),
+            seats,
+            is_swap,
+        })
+    }
+
+    /// Takes running jobs away, the youngest first, until the job fits. Gives those, and its seats.
+    fn clear_for(
+        &self,
+        user: &str,
+        job: &Job,
+        is_settled: impl Fn(&Epoch) -> bool,
+        may_lose: impl Fn(&Share) -> bool,
+    ) -> Option<(Vec<Victim<'_>>, Vec<Seat>)> {
         let (mut shares, mut offers) = (self.shares.clone(), self.offers.clone());
         let mut victims = Vec::new();
         let mut running: Vec<_> = self.running().filter(|(_, epoch)| is_settled(epoch)).collect();
         running.sort_by_key(|(_, epoch)| Reverse(epoch.id));
         for (victim, epoch) in running {
-            if victim.claimants().any(|owner| shares[owner].cores <= shares[owner].due) {
+            if !victim.claimants().all(|owner| may_lose(&shares[owner])) {
                 continue;
             }
             for owner in victim.claimants() {
@@ -56,14 +93,13 @@ impl Round<'_> {
                     epoch.seats.iter().any(|a| seats.iter().any(|b| a.boot == b.boot))
                 };
                 victims.retain(|(_, epoch)| is_met(epoch));
-                let epochs = victims.iter().map(|(_, epoch)| epoch.id).collect();
-                return self.is_fair(user, job, &seats, &victims).then_some((epochs, seats));
+                return Some((victims, seats));
             }
         }
         None
     }
 
-    fn is_fair(&self, user: &str, job: &Job, seats: &[Seat], victims: &[(&Job, &Epoch)]) -> bool {
+    fn is_fair(&self, user: &str, job: &Job, seats: &[Seat], victims: &[Victim]) -> bool {
         let (mut shares, mut offers) = (self.shares.clone(), self.offers.clone());
         let mut shift = |job: &Job, seats: &[Seat], sign: f64| {
             for owner in job.claimants() {
@@ -130,7 +166,7 @@ impl Round<'_> {
     }
 
     /// Those that hold cores.
-    fn running(&self) -> impl Iterator<Item = (&Job, &Epoch)> {
+    pub fn running(&self) -> impl Iterator<Item = (&Job, &Epoch)> {
         let running = self.ledger.jobs.values().filter_map(|job| Some((job, job.epoch()?)));
         running.filter(|(_, epoch)| epoch.cores() > 0)
     }

@@ -128,16 +128,70 @@ fn a_decision_that_is_applied_late_takes_nothing_twice() {
 }
 
 #[test]
-fn jobs_that_cannot_be_divided_do_not_take_turns_at_moving() {
-    for machines in [1, 3] {
+fn jobs_that_cannot_be_divided_take_ever_longer_turns() {
+    for (machines, moves) in [(1, 2..=8), (3, 1..=1)] {
         let mut lab = Lab::new(machines, 8);
         for user in ["ada", "bob"] {
             (0..5).for_each(|_| _ = lab.submit(user, job(8, 30), 1e6));
             lab.pass(200);
         }
         lab.pass(1800);
-        assert_eq!(lab.runs.values().map(|run| run.moves).sum::<u32>(), u32::from(machines == 3));
+        let made = lab.runs.values().map(|run| run.moves).sum::<u32>();
+        assert!(moves.contains(&made), "{made} moves on {machines} machines");
     }
+}
+
+#[test]
+fn a_long_job_makes_way_whatever_machines_either_has_asked_for() {
+    let on = |machines| {
+        let mut spec = job(2, 1);
+        spec.layout.machines = Some(machines);
+        spec
+    };
+    for (hers, his) in [(2, 1), (1, 2), (2, 2)] {
+        let mut lab = Lab::new(2, 1);
+        let long = lab.submit("ada", on(hers), 40_000.0);
+        for _ in 0..3 {
+            lab.pass(300);
+            let short = lab.submit("bob", on(his), 40.0);
+            lab.finish(short, 50);
+            assert!(lab.wait(short) <= 4, "{}", lab.wait(short));
+        }
+        let other = lab.submit("bob", on(his), 40_000.0);
+        lab.pass(4 * 3600);
+        let seconds =
+            [("ada", hers), ("bob", his)].map(|(user, cores)| lab.used[user] / cores as f64);
+        assert!(seconds.iter().all(|&had| had > 3600.0), "{seconds:?} on {hers} and {his}");
+        [long, other].into_iter().for_each(|job| lab.finish(job, 80_000));
+        assert!(lab.runs.values().all(|run| run.moves <= 50), "{:?}", lab.runs);
+    }
+}
+
+#[test]
+fn calibrations_take_turns() {
+    let mut lab = Lab::default();
+    // Two searches fit.
+    lab.apply(Command::Join(super::member(1, 4, 640 << 20))).unwrap();
+    let calibrate = |lab: &mut Lab, user: &str| {
+        let search = Search { settings: Upload::of(b""), others: Vec::new(), owner: user.into() };
+        let id = lab.submit(user, Spec { search: Some(search), ..job(1, 1) }, 1.0);
+        lab.pass(30);
+        lab.wait(id)
+    };
+    let waits = ["ada", "ada", "ada", "bob", "bob", "cy"].map(|user| calibrate(&mut lab, user));
+    assert_eq!(waits, [0, 0, 30, 2, 30, 2]);
+    let mut had = std::collections::BTreeMap::<_, u32>::new();
+    for iteration in 0..3600 {
+        lab.tick();
+        let running = lab.ledger.jobs.iter().filter_map(|(&id, job)| Some((id, job.epoch()?.id)));
+        for (id, epoch) in Vec::from_iter(running) {
+            *had.entry(lab.runs[&id].user.clone()).or_default() += 1;
+            let iterate = Iterate { iteration, misfit: 0.0, prior: 0.0, gradients: 0 };
+            lab.apply(Command::Report(id, epoch, Report::Reached(iterate))).unwrap();
+        }
+    }
+    assert!(had.len() == 3 && had.values().all(|&seconds| seconds > 900), "{had:?}");
+    assert!(lab.ledger.jobs.values().map(|job| job.epochs).sum::<u32>() <= 20);
 }
 
 #[test]

@@ -76,6 +76,18 @@ fn a_quota_counts_what_is_saved_and_what_is_to_come() {
 }
 
 #[test]
+fn each_input_that_arrives_keeps_the_rest_awaited() {
+    let (mut lab, uploads) = (Lab::new(1, 8), [b"a", b"b", b"c"].map(|bytes| Upload::of(bytes)));
+    lab.allow("ada", Allowance { storage_bytes: Some(100), ..Allowance::default() });
+    lab.apply(Command::Reserve("ada".into(), uploads.into())).unwrap();
+    for upload in uploads {
+        lab.now += 20;
+        lab.apply(Command::Sent("ada".into(), lab.ledger.pinned(upload).unwrap())).unwrap();
+        assert_eq!(lab.ledger.stranded("ada", lab.ledger.stamp), []);
+    }
+}
+
+#[test]
 fn a_wrong_clock_hurries_no_retention() {
     let mut shelved = Shelved::new();
     shelved.lab.allow("ada", Allowance { keep_s: Some(3600), ..Allowance::default() });

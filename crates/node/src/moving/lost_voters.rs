@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 
 impl Node {
     pub(super) async fn do_without_lost_voters(&self, own: &Whereabouts) -> Option<Move> {
-        self.forget_a_lost_last_voter(&own.record).ok()?;
         let (log, voters) = (self.any_log()?, own.voters.last()?);
         let (answers, mut lost) =
             (self.whereabouts_of(voters.values().collect()).await, Vec::new());
@@ -54,9 +53,9 @@ impl Node {
     }
 
     /// Or the former voters would wait for the entries that this node has heard of.
-    fn forget_a_lost_last_voter(&self, record: &ClusterRecord) -> Result<()> {
-        if record.committed.is_some()
-            && matches!(&record.controllers[..], [last] if self.is_given_up(last))
+    pub(crate) fn forget_a_lost_last_voter(&self) -> Result<()> {
+        if self.voters > 1
+            && matches!(&self.record().controllers[..], [last] if self.is_given_up(last))
         {
             self.inherit(|_| None)?;
             self.known.send_modify(|known| known.record.committed = None);

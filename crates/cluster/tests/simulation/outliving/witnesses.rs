@@ -273,3 +273,44 @@ pub fn nor_does_one_age() {
     lab.live_twice(|lab| retain(lab, None), |lab| lab.storm.pass(4 * SETTLING));
     lab.assert_has("user", &kept);
 }
+
+pub fn an_old_removal_denies_no_result_that_was_saved_again() {
+    let mut lab = Lab::new(3, 1);
+    let work = Arc::new(work(Plan::Wait, STEPS).reusable());
+    let job = save(&mut lab.storm, &lab.user, &work).job;
+    lab.remove(job);
+    lab.live_twice(
+        |lab| _ = save(&mut lab.storm, &lab.user, &work),
+        |lab| {
+            lab.storm.pass(SETTLING);
+            assert!(lab.refusal_of(job).is_transient());
+        },
+    );
+    lab.assert_has("user", &(job, work));
+}
+
+pub fn a_claim_that_a_merger_takes_is_withheld_beside_other_owners() {
+    let mut lab = Lab::new(3, 1);
+    let work = Arc::new(work(Plan::Wait, STEPS).reusable());
+    let job = save(&mut lab.storm, &User { name: "bob", ..lab.user.clone() }, &work).job;
+    lab.live_twice(|lab| lab.remove(job), |lab| _ = save(&mut lab.storm, &lab.user, &work));
+    let kept = (job, work);
+    assert_eq!(lab.refusal_of(job), Error::withheld(job));
+    lab.assert_has("bob", &kept);
+    lab.change(Change::Reinstate { job });
+    ["user", "bob"].into_iter().for_each(|owner| lab.assert_has(owner, &kept));
+}
+
+pub fn a_removal_holds_though_an_old_disk_runs_the_job_again() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let (user, work) = (lab.user.clone(), work(Plan::Wait, 4 * STEPS));
+    let job = lab.storm.complete("a submission", async move { user.submit(&work).await });
+    let finish =
+        |lab: &mut Lab| _ = until(&mut lab.storm, &lab.user, job, |it| it.stage == Stage::Saved);
+    let first = |lab: &mut Lab| {
+        finish(lab);
+        lab.remove(job);
+    };
+    lab.live_twice(first, finish);
+    assert_eq!(lab.refusal_of(job), Error::withheld(job));
+}

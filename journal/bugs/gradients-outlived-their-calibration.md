@@ -1,0 +1,21 @@
+# A calibration's gradients stayed after it was removed
+
+**Seen.** Those that had been archived stayed for ever, and filled their owner's quota. So did those
+of a cancelled calibration, and those of a finished one that it had reused.
+
+**Found by.** An independent test of jobs and calibrations.
+
+**Cause.** Removing and shedding looked only at the listed results. `remove` refused a job with no
+result, and a gradient belonged to the calibration that had asked last.
+
+**Fix.** The leader first recalls such gradients from the archive, and files nothing until the
+command is committed. A stopped calibration can be removed, and a gradient stays with the finished
+one that has used it.
+
+**Test.** `test_archived_gradients_give_way_and_go_too` and
+`test_gradients_go_with_a_cancelled_calibration_too`.
+
+**Cost.** The first such command in a term reads every page of the archive, which was not timed.
+
+**Wrong guesses.** A list of all its calibrations in each claim took the ledger past its limit of 3
+MB.
