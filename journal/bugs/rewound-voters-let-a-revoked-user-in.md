@@ -16,5 +16,7 @@ honoured a revoked file while the only other node that knew was off.
 **Wrong guess.** The successor's entries alone did nothing, since they spare a ledger's own tokens, and
 this ledger keeps its id.
 
-**Removals.** The same wait keeps users from a result whose removal the voters have lost. The scene
-`rewound removal` shows that, and passed with no change.
+**A second find.** An independent test of operators' tools then got in while a machine was off that had
+joined after the group shrank, and so was in nobody's list. Users therefore wait for `salvage` in any
+case. That also keeps them from a result whose removal the voters have lost, as the scene
+`rewound removal` shows.

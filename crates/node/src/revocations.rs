@@ -111,13 +111,16 @@ impl Node {
         }
     }
 
-    /// For a controller that is about to go on without the end of its log.
+    /// For a controller that is about to go on without the end of its log, which may have added members.
     pub(super) fn await_all_members(&self) -> Result<()> {
         let mut awaited = Revoked::default();
-        self.everyone()
-            .iter()
-            .filter(|node| !self.is_given_up(node))
-            .for_each(|node| awaited.await_member(self.host.random(), node, true));
+        // Nobody can answer for these, so only `salvage` ends the wait.
+        let unknown = "any machines that joined its last controller";
+        let mut members = self.everyone();
+        members.push(unknown.into());
+        for node in members.iter().filter(|node| !self.is_given_up(node)) {
+            awaited.await_member(self.host.random(), node, true);
+        }
         self.keep_revoked(awaited)
     }
 

@@ -3,7 +3,7 @@
 use super::{Lab, SETTLING};
 use crate::chance;
 use crate::disk::Contents;
-use crate::faults::Fault;
+use crate::faults::{Fault, Storm};
 use crate::keeping::{ask, is_result, save};
 use crate::safety::{stop, submit};
 use crate::storage::until;
@@ -194,9 +194,15 @@ pub fn a_revocation_that_comes_back_spares_a_new_ledgers_grant() {
 
 /// The removal is on the disks of the last voter, which is lost, and of a machine that is late.
 pub fn voters_that_go_back_undo_no_removal() {
-    let mut lab = Lab::new(5, 5);
+    let is_newcomer = chance::one_in(2);
+    let (storm, user) = Storm::new(5, if is_newcomer { 3 } else { 5 }, None);
+    let mut lab = Lab { storm, user };
+    if is_newcomer {
+        lab.storm.hold(Fault::Crash(3));
+    }
+    lab.storm.pass(SETTLING);
     let (kept, removed) = (lab.save(), lab.save().0);
-    assert_eq!(stop(&mut lab.storm, 0..4), [0; 0]);
+    assert_eq!(stop(&mut lab.storm, 0..4 - usize::from(is_newcomer)), [0; 0]);
     lab.storm.relent();
     (0..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
     lab.user.machines = vec![4];
@@ -213,6 +219,7 @@ pub fn voters_that_go_back_undo_no_removal() {
         lab.storm.pass(Duration::from_millis(100));
     }
     lab.storm.pass(SETTLING);
+    assert_eq!(lab.salvage(0, "admin"), Ok(Vec::new()));
     assert!(lab.is_served(0, "user", kept.0));
     lab.assert_lacks("admin", removed);
 }
