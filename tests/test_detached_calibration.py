@@ -6,6 +6,7 @@ import signal
 import time
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import cases
 import numpy as np
@@ -376,8 +377,9 @@ def test_archived_gradients_give_way_and_go_too(node):
     await_up("admin.json", 1)
     job = eb.submit_calibration(stiff, CHAIN, iterations=12, **KEYWORDS, **admin)
     job.wait(progress=False)
-    ask("limit", listed="0", **admin)
-    await_filing = partial(eventually, lambda: not ask("status", **admin)["jobs"], "the archiving")
+    ask("limit", listed=0, **admin)
+    listed = partial(Caller(Path("admin.json")).ask, "GET", "/v1/jobs")
+    await_filing = partial(eventually, lambda: not listed()[1], "the archiving")
     await_filing()
     ask("limit", storage=usage("admin.json")["result_bytes"], **admin)
     eb.submit(valley, CHAIN, wrt="x", **admin).wait(progress=False)

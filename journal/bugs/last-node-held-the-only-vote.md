@@ -20,3 +20,5 @@ turn has no leader while it is alone. The wire format changed.
 **Wrong guesses.** A node that has left may count as up for 4 s, so in 5 of 24 seeds the group still
 shrank. And voters that went back after `salvage` waited at their next start for the lost one, which
 their records still named.
+
+A storm then showed it shrink just as a crashed voter came back. So all the others must be stopping.

@@ -100,20 +100,18 @@ impl SoftState {
             && 2 * heirs.intersection(current).count() <= current.len()
     }
 
-    /// Whether one node stays, and the others have gone in turn, and could come back as a majority.
+    /// Whether one node stays, and the others do not all stop together, and could come back as a majority.
     fn goes_node_by_node(&self, ledger: &Ledger, current: &BTreeSet<NodeId>) -> bool {
         let heirs = self.heirs(ledger);
         let others = current.difference(&heirs).filter_map(|id| ledger.members.get(id));
         let others = Vec::from_iter(others.filter(|member| !ledger.is_drained(member)));
-        let has_gone = |Member { boot, down_since, .. }: &&Member| {
-            down_since.is_some()
-                || !self.detector.has_heard(*boot)
-                || self.detector.of(*boot) >= DOUBTFUL
+        let is_stopping_now = |&&Member { boot, down_since, .. }: &&Member| {
+            down_since.is_none() && self.is_leaving(boot) && self.detector.of(boot) < DOUBTFUL
         };
         self.must_relieve(ledger, current)
             && heirs.len() == 1
             && 2 * others.len() > current.len()
-            && others.iter().any(has_gone)
+            && !others.iter().all(is_stopping_now)
     }
 
     /// The voters that there should be, spread over the zones. One that is drained stays only for

@@ -206,7 +206,9 @@ pub fn voters_that_go_back_undo_no_removal() {
     lab.storm.relent();
     (0..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
     lab.user.machines = vec![4];
+    lab.storm.world.machines[3].founders = Some([0, 1, 4].map(address).into());
     lab.remove(removed);
+    lab.storm.world.machines[3].founders = None;
     lab.storm.relent();
     lab.storm.hold(Fault::Crash(3));
     lab.boot_with(4, Contents::default());
