@@ -49,3 +49,13 @@ user may choose `compare="forward"` or `compare=False`.
 | Excuse a gradient wherever the residuals are only rounding | Another term may be zero there and have a wrong slope. Such a gradient still fails, and a calibration still looks beside the point. |
 
 Each output of a compared job is now written three times and not twice. The time that this takes was not measured.
+
+## A gradient that is only rounding
+
+A field's gradient can be rounding in every cell, as that for mixing is on a uniform start. Its terms cancel inside the adjoint, where no run shows them, so the job fails and names `comm.sum`. Three rules were weighed, and none was built.
+
+| Allow a gap of 1e-12 of | Why not |
+|---|---|
+| The misfit, divided by the input | This was the bug: a small guess or a large constant lets a wrong gradient through. |
+| What rounding the other inputs does to the misfit | It has no unit and no constant, but a guess of 1e-30 still passes beside any other input. |
+| The gradient at a point nearby | It is sound, but takes a second run on one rank, and a restart to ask for it. |

@@ -12,4 +12,4 @@ ranks, and has no magnitude as a factor.
 
 **Test.** `test_the_marks_of_gaps_under_a_mask_excuse_nothing`.
 
-**Cost.** None is known. A mask of floats that a loop carries as its state is not known to be exact.
+**Cost.** None is known. That rule [missed some masks](carried-masks-excused-a-wrong-halo.md).

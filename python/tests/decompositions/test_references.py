@@ -217,6 +217,38 @@ def test_the_marks_of_gaps_under_a_mask_excuse_nothing(forward, is_by_gauge):
     assert_refused(forward, model, inputs=INPUTS | {"gap": 1.0 * (np.arange(24) % 10 == 0)})
 
 
+@pytest.mark.parametrize("way", ["state", "message"])
+def test_nor_do_they_if_the_mask_has_been_handed_on(forward, way):
+    def model(comm, inputs):
+        t, gap = heated(comm, inputs, swaps_ends=True), inputs["gap"][share(comm)]
+        if way == "state":
+            gap = eb.time_loop(lambda gap, n: gap**2, gap, 2)
+        else:
+            gap = comm.sendrecv(gap, comm.rank, comm.rank)
+        eb.add_misfit((1 - gap) * (t - 1e20 * gap) ** 2 + 0.01 * t)
+
+    assert_refused(forward, model, inputs=INPUTS | {"gap": 1.0 * (np.arange(24) % 10 == 0)})
+
+
+@pytest.mark.parametrize("term", [abs, np.square])
+def test_nor_do_fill_values_that_cancel_beside_another_term(forward, term):
+    def model(comm, inputs):
+        t, gap = heated(comm, inputs, swaps_ends=True), inputs["gap"][share(comm)]
+        error = np.where(gap > 0, 1e20, t - comm.allreduce(t.sum()) / 24) - 1e20 * gap
+        eb.add_misfit(term(error) + 0.01 * t)
+
+    assert_refused(forward, model, inputs=INPUTS | {"gap": 1.0 * (np.arange(24) % 10 == 0)})
+
+
+def test_nor_does_a_gap_in_the_readings_of_a_mean(forward):
+    def model(comm, inputs):
+        t, gap = heated(comm, inputs, swaps_ends=True), inputs["gap"][...]
+        eb.add_misfit(t**2)
+        eb.add_misfit((1 - gap) * (comm.sum(t) / 24 - 1e20 * gap) ** 2)
+
+    assert_refused(forward, model, inputs=INPUTS | {"gap": 1.0})
+
+
 DRIFTS = {
     "square": lambda now, worst, total: (now - 1) ** 2,
     "power": lambda now, worst, total: abs(now - 1) ** 1.7,

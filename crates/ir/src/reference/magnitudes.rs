@@ -16,8 +16,8 @@ const DEPTH: u32 = 12;
 pub(super) fn add_to(RankProgram { tables, main }: &mut RankProgram) {
     let mut wanted = FxHashMap::default();
     find_wanted(main, tables, &mut wanted);
-    let (known, exact, of_totals, of_numbers, insts, site) = Default::default();
-    Writer { tables, wanted, known, exact, of_totals, of_numbers, insts, site }.block(main);
+    let (known, of_totals, single, insts, site) = Default::default();
+    Writer { tables, wanted, known, of_totals, single, insts, site }.block(main);
 }
 
 /// The arguments from whose magnitudes that of the result comes, and what that adds to the depth.
@@ -120,13 +120,12 @@ struct Writer<'a> {
     wanted: FxHashMap<Value, u32>,
     /// For each value in which terms may have cancelled, its magnitude, and how deep that goes.
     known: FxHashMap<Value, (Value, u32)>,
-    /// The values that no division rounds otherwise, since no sum, message or state goes into them.
-    exact: FxHashSet<Value>,
-    /// Those among the known that come from a total, which each division rounds in its own way. Only
-    /// such a zero may be something else on other ranks. That of two fill values is zero on all.
+    /// Totals, which each division rounds in its own way, and what is made only of those and of single
+    /// numbers. Only such a zero may be something else on other ranks. That of a mask such as `1 - gap`,
+    /// or of two fill values that cancel, is zero on all.
     of_totals: FxHashSet<Value>,
-    /// The arrays that are only put together from totals, as a list of drifts is, and have no cells.
-    of_numbers: FxHashSet<Value>,
+    /// The values that hold one number, perhaps many times.
+    single: FxHashSet<Value>,
     insts: Vec<Inst>,
     site: Site,
 }
@@ -134,6 +133,7 @@ struct Writer<'a> {
 impl Writer<'_> {
     fn block(&mut self, block: &mut Block) {
         let outer = std::mem::take(&mut self.insts);
+        self.note_handed_on(&block.params);
         for mut inst in std::mem::take(&mut block.insts) {
             let running = running(&inst, self.tables);
             for nested in inst.op.blocks_mut() {
@@ -144,9 +144,8 @@ impl Writer<'_> {
             self.site = inst.site;
             self.hand_out(&mut inst, running);
             let place = self.insts.len();
-            self.note_exact(&inst);
+            self.note_totals(&inst);
             self.follow(&inst);
-            self.note_numbers(&inst);
             self.insts.insert(place, inst);
         }
         block.insts = std::mem::replace(&mut self.insts, outer);
@@ -192,25 +191,27 @@ impl Writer<'_> {
         self.like(Op::Broadcast, &[fixed], x)
     }
 
-    fn note_exact(&mut self, Inst { op, args, outs, .. }: &Inst) {
-        let is_exact = match op {
-            Op::Read { .. } | Op::Const(_) => true,
-            Op::Reduce { .. } | Op::Cumsum { .. } => false,
-            op => op.is_pure() && args.iter().all(|arg| self.exact.contains(arg)),
-        };
-        let exact = outs.iter().filter(|&&out| is_exact || self.tables[out].dtype != DType::Float);
-        self.exact.extend(exact);
+    /// A number from a loop, a branch or a message may be a total.
+    fn note_handed_on(&mut self, values: &[Value]) {
+        let is_number = |x: &&Value| self.tables[**x] == Type::scalar(DType::Float);
+        self.of_totals.extend(values.iter().filter(is_number));
     }
 
-    fn note_numbers(&mut self, Inst { op, args, outs, .. }: &Inst) {
-        let is_listed = match op {
-            Op::Const(numbers) => numbers.len() == 1,
-            _ => {
-                !args.is_empty() && op.is_pure() && args.iter().all(|x| self.of_numbers.contains(x))
+    fn note_totals(&mut self, Inst { op, args, outs, .. }: &Inst) {
+        let is_single = |x: &Value| self.tables[*x].elements() == 1 || self.single.contains(x);
+        let has_cells = !args.iter().all(|x| is_single(x) || self.of_totals.contains(x));
+        let has_total = args.iter().any(|x| self.of_totals.contains(x));
+        match op {
+            Op::Read { .. } => {}
+            Op::Const(numbers) if numbers.len() > 1 => {}
+            Op::Cumsum { .. } | Op::FinishSum { .. } | Op::Reduce { kind: Reduction::Sum, .. } => {
+                self.of_totals.extend(outs)
             }
-        };
-        let is_total = |&x: &Value| self.of_totals.contains(&x) && self.tables[x].elements() == 1;
-        self.of_numbers.extend(outs.iter().filter(|x| is_listed || is_total(x)));
+            _ if !op.is_pure() => self.note_handed_on(outs),
+            _ if has_cells => {}
+            _ if has_total => self.of_totals.extend(outs),
+            _ => self.single.extend(outs),
+        }
     }
 
     fn follow(&mut self, inst: &Inst) {
@@ -231,21 +232,17 @@ impl Writer<'_> {
                     args.iter().for_each(|arg| _ = self.known.remove(arg));
                     return self.follow(inst);
                 }
-                let is_total = matches!(
+                let may_cancel = matches!(
                     inst.op,
-                    Op::Cumsum { .. }
+                    Op::Binary(Binary::Add | Binary::Sub)
+                        | Op::Update { add: true, .. }
+                        | Op::Cumsum { .. }
                         | Op::StartSum { keys: 0, .. }
                         | Op::Reduce { kind: Reduction::Sum, .. }
                 );
-                let is_sum = matches!(
-                    inst.op,
-                    Op::Binary(Binary::Add | Binary::Sub) | Op::Update { add: true, .. }
-                );
-                let has_total = is_total || args.iter().any(|arg| self.of_totals.contains(arg));
-                let may_cancel = deepest.is_some() || (is_total || is_sum) && !args.is_empty();
-                if may_cancel && (has_total || !is_curved(&inst.op)) {
+                let is_followed = !is_curved(&inst.op) || self.of_totals.contains(&out);
+                if deepest.is_some() && is_followed || may_cancel && !args.is_empty() {
                     let magnitude = self.made(inst, args);
-                    self.of_totals.extend(has_total.then_some(out));
                     self.known.insert(out, (magnitude, deepest.unwrap_or(0) + step));
                 }
             }
@@ -270,22 +267,26 @@ impl Writer<'_> {
         match *op {
             Op::Unary(Unary::Neg | Unary::Abs) | Op::StartSum { keys: 1.., .. } => self.of(x),
             Op::Binary(Add | Sub) => {
-                let [a, b] = [x, args[1]].map(|x| self.of(x));
+                let is_zero = self.is_zero(out);
+                let [a, b] = [x, args[1]].map(|x| {
+                    let (all, some) = (self.as_factor(x, out), self.as_summands(x));
+                    self.select(is_zero, all, some)
+                });
                 self.binary(Add, a, b)
             }
             Op::Binary(times @ (Mul | Scale)) => {
                 let [a, b] = [[x, args[1]], [args[1], x]].map(|[x, factor]| {
-                    let (x, factor) = (self.as_factor(x), self.at_most(factor));
+                    let (x, factor) = (self.as_factor(x, out), self.at_most(factor));
                     self.binary(times, x, factor)
                 });
                 self.binary(Max, a, b)
             }
             Op::Binary(Div) => {
-                let (x, divisor) = (self.as_factor(x), self.abs(args[1]));
+                let (x, divisor) = (self.as_factor(x, out), self.abs(args[1]));
                 self.binary(Div, x, divisor)
             }
             Op::Unary(Unary::Sqrt) => {
-                let (terms, most) = (self.as_factor(x), self.at_most(x));
+                let (terms, most) = (self.as_summands(x), self.at_most(x));
                 let root = self.elementwise(op.clone(), &[most]);
                 self.binary(Div, terms, root)
             }
@@ -354,22 +355,24 @@ impl Writer<'_> {
         self.abs(difference)
     }
 
-    /// Cells that are exactly zero add nothing, though they are the difference of two fill values.
+    /// A mask's zeros are left out here if no later sum will do so.
+    fn as_factor(&mut self, x: Value, product: Value) -> Value {
+        if self.of_totals.contains(&product) { self.as_summands(x) } else { self.of(x) }
+    }
+
+    /// Cells that are exactly zero add nothing.
     fn as_summands(&mut self, x: Value) -> Value {
-        let has_cells = self.tables[x].elements() > 1 && !self.of_numbers.contains(&x);
-        if has_cells { self.without_zeros(x) } else { self.as_factor(x) }
-    }
-
-    /// The zeros of a mask such as `1 - gap` have no rounding, whatever they multiply.
-    fn as_factor(&mut self, x: Value) -> Value {
-        if self.exact.contains(&x) { self.without_zeros(x) } else { self.of(x) }
-    }
-
-    fn without_zeros(&mut self, x: Value) -> Value {
-        let Some(&(all, _)) = self.known.get(&x) else { return self.abs(x) };
-        let zero = self.number(0.0);
-        let is_zero = self.binary(Binary::Equal, x, zero);
+        let all = self.of(x);
+        if self.of_totals.contains(&x) || !self.known.contains_key(&x) {
+            return all;
+        }
+        let (is_zero, zero) = (self.is_zero(x), self.number(0.0));
         self.select(is_zero, zero, all)
+    }
+
+    fn is_zero(&mut self, x: Value) -> Value {
+        let zero = self.number(0.0);
+        self.binary(Binary::Equal, x, zero)
     }
 
     /// Of the sums of so many equal runs.
