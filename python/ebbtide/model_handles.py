@@ -40,5 +40,5 @@ def _reached(roots: list[Any], kinds: tuple[type, ...]) -> Iterator[Any]:
     while roots:
         new = {id(x): x for x in roots if id(x) not in seen}
         seen |= new
-        yield from (x for x in new.values() if type(x) in kinds)
-        roots = gc.get_referents(*(x for x in new.values() if type(x) not in kinds))
+        yield from (x for x in new.values() if issubclass(type(x), kinds))
+        roots = gc.get_referents(*(x for x in new.values() if not issubclass(type(x), kinds)))

@@ -167,6 +167,11 @@ def test_nor_a_spacing_among_the_inputs(forward, tmp_path, like):
     assert forward(slope, SOUTHWARDS.assign(dy=3.0 * like), interpret=True).misfit == 2
 
 
+def test_a_number_in_other_units_is_no_spacing(tmp_path):
+    (inputs := SOUTHWARDS.assign(dy=((), -10.0, {"units": "W m-2"}))).to_netcdf(tmp_path / "sea.nc")
+    assert eb.trace(slope, inputs) and eb.trace(slope, tmp_path / "sea.nc")
+
+
 @pytest.mark.parametrize("number", [-3.0, row(SOUTHWARDS), ("station", [1, 2])])
 def test_other_inputs_are_doubted_only_in_a_dataset_at_hand(tmp_path, number):
     (inputs := SOUTHWARDS.assign(dy=number)).to_netcdf(path := tmp_path / "sea.nc")

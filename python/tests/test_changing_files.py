@@ -195,6 +195,7 @@ def test_a_named_model_reads_its_own_files_afresh(forward, tmp_path, monkeypatch
 
 KEPT_ALIVE = """
 import typing, netCDF4, xarray, ebbtide as eb
+class Table(netCDF4.Dataset): ...
 class Tables:
     bed = {0}("table.nc")
 def model(comm, inputs, tables: typing.Optional[Tables] = None):
@@ -203,7 +204,7 @@ def model(comm, inputs, tables: typing.Optional[Tables] = None):
 """
 
 
-@pytest.mark.parametrize("opener", ["xarray.open_dataset", "netCDF4.Dataset"])
+@pytest.mark.parametrize("opener", ["xarray.open_dataset", "netCDF4.Dataset", "Table"])
 def test_so_it_does_though_a_cache_or_an_error_keeps_it(forward, tmp_path, monkeypatch, opener):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "rough.py").write_text(KEPT_ALIVE.format(opener))

@@ -133,3 +133,17 @@ def test_the_command_takes_both_options(table, tmp_path):
     line += " --positive down --depths ignore"
     subprocess.run([find_command(), *line.split()], cwd=tmp_path, check=True)
     assert xr.load_dataset(tmp_path / "out.nc")["observed_eta"].values.tolist() == [-1.5]
+
+
+@pytest.mark.parametrize(
+    "note",
+    [
+        "m unter Messpunkt, Lizenz: CC BY",
+        "m unter GOK (www.example.org)",
+        "m below Lock 7 wall top",
+    ],
+)
+def test_a_licence_or_a_lock_hides_no_downward_level(tmp_path, note):
+    (path := tmp_path / "pier.csv").write_text(f"# {note}\ntime (s),level\n1,2\n2,3\n")
+    with pytest.raises(eb.InputError, match="positive"):
+        eb.read_gauges(path)

@@ -255,3 +255,39 @@ def test_points_below_the_floor_can_be_left_out():
     with pytest.raises(eb.InputError, match=r"1 of the 3 .* below its floor"):
         read(points, "depth", sea, floor="bed")
     assert read(points, "depth", sea, floor="bed", drop_outside=True) == [5, 15]
+
+
+@pytest.mark.parametrize(
+    ("units", "first", "zone", "hour"),
+    [
+        ("hours since 1970-01-01", 474792 + 700, "America/New_York", 700),
+        ("hours since 2024-03-01", 700, "Europe/Berlin", 699),
+    ],
+)
+def test_only_the_origin_of_counts_has_a_zone(tmp_path, units, first, zone, hour):
+    counts = first + np.array([0.0, 20, 40])  # Summer time begins among them.
+    cast(time=(counts, {"units": units, "timezone": zone})).to_netcdf(path := tmp_path / "casts.nc")
+    for source in path, eb.open(path), xarray.load_dataset(path):
+        assert read(source, "time") == [*3600 * (counts - first + hour)]
+
+
+@pytest.mark.parametrize(
+    ("name", "errors"),
+    [
+        ("Heat (K)", "Heat (uncertainty, %)"),
+        ("Heat (K)", "Heat (K)_sigma (%)"),
+        ("Heat", "Heat (relative uncertainty)"),
+        ("Heat", "Heat (2 sigma)"),
+        ("ssh", "ssh_sigma_cm"),
+    ],
+)
+def test_an_error_in_another_measure_is_no_standard_error(name, errors):
+    with pytest.raises(eb.InputError, match="different units"):
+        read(table(**{name: SALT, errors: DOWN}), f"sigma_{name}")
+
+
+def test_a_test_of_one_quantity_drops_no_other():
+    heat = "Heat (K, quality controlled)"
+    points = table(salt_spike_qc=WORDS, **{heat: DOWN})
+    assert read(points, "observed_salt") == [30, 36]
+    assert read(points, f"observed_{heat}") == [*DOWN]

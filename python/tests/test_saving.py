@@ -280,6 +280,11 @@ WRITERS = {
     "tree.nc": lambda x, path: xr.DataTree(x).to_netcdf(path),
     "path.zarr": lambda x, path: x.to_zarr(path, mode="w"),
     "store.zarr": lambda x, path: x.to_zarr(zarr.storage.LocalStore(path), mode="w"),
+    "keys.nc": lambda x, path: xr.save_mfdataset([x], {path: x}.keys()),
+    "group.zarr": lambda x, path: x.to_zarr(zarr.open_group(path).store_path, mode="w"),
+    "url.zarr": lambda x, path: x.to_zarr(
+        zarr.storage.FsspecStore.from_url(f"file://{path}", {"auto_mkdir": True}), mode="w"
+    ),
 }
 
 

@@ -5,7 +5,7 @@ target is such an array's file. See journal/saving-over-unread-files.md."""
 import functools
 import inspect
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextvars import ContextVar
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -71,13 +71,21 @@ def _only_if_guarded(write: Callable[..., Any]) -> Any:
 
 
 def _readers_of(target: Any) -> set[int]:
-    """Their ids. The target is a path, a Zarr store, or several paths."""
-    targets = target if isinstance(target, list | tuple | np.ndarray) else [target]
-    paths = [x if isinstance(x, str | os.PathLike) else getattr(x, "root", None) for x in targets]
-    written = [os.path.expanduser(os.fspath(x).removeprefix("file://")) for x in paths if x]
+    """Their ids."""
+    written = [os.path.expanduser(x.removeprefix("file://")) for x in _paths(target) if x]
     readers = {id(x): _FILES[x] for held in _FILES.keyrefs() if (x := held())}
     files = {file for file in {*readers.values()} if any(overlap(file, x) for x in written)}
     return {reader for reader, file in readers.items() if file in files}
+
+
+def _paths(target: Any) -> Iterator[str]:
+    """Of a path, several, or any of Zarr's stores, which may wrap one another."""
+    if isinstance(target, str | bytes | os.PathLike):
+        yield os.fsdecode(target)
+    elif isinstance(target, Collection) and not isinstance(target, Mapping):
+        yield from (path for x in target for path in _paths(x))
+    elif names := [x for x in ("store", "_store", "root", "path") if hasattr(target, x)]:
+        yield from _paths(getattr(target, names[0]))
 
 
 def _variables(held: Any) -> Iterator[Any]:

@@ -1,5 +1,6 @@
 """Flipping an axis leaves behind the spacings and the row numbers that were made from it."""
 
+import re
 from collections.abc import Iterable
 from typing import Any
 
@@ -12,6 +13,8 @@ from ebbtide.files.dataset import Dataset
 #: From a coordinate's unit to a spacing's: itself, a degree in radians, kilometres and metres, and
 #: kilometres to and from metres.
 FACTORS = 1, np.pi / 180, 111.2, 111.2e3, 1e3, 1e-3
+#: No spacing or row number has one of these in its units.
+OTHER_MEASURES = r"(?<![^\W\d])([WNJKs]|h?Pa|kg|day|psu|PSU|deg(rees?)?_?C|[Cc]elsius)(?![^\W\d])"
 #: These count gauges, and not rows.
 OF_GAUGES = "gauge_number", "reading_gauge"
 
@@ -43,6 +46,8 @@ def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
         for name in sorted({*names} - {*dataset.placing, *OF_GAUGES}):
             label, shape = dataset.label(name), dataset.kind(name).shape
             if len(shape) > 2 or (label and label.is_timed and len(shape) > 1):
+                continue
+            if label and re.search(OTHER_MEASURES, label.units or ""):
                 continue
             # A map is read whole only if its first row could be of steps.
             if label and shape[1:] and (dataset.part(name, (slice(1), slice(None))) >= 0).any():

@@ -65,12 +65,12 @@ MEAN = r"means?|averages?|averaged|avg|\w*mittel(wert\w*)?|gemiddeld\w*|moyennes
 EXTREME = r"max|min|maxim(um|a)|minim(um|a)|highest|lowest|peaks?"
 PERIOD = r"hourly|daily|weekly|monthly|annual|yearly|minutes?|mins?|hours?|h|days?|months?"
 ELSEWHEN = r"end|ends|ending|preceding|previous|centred|centered|centre|center|middle|midpoint"
-#: Whatever else a text says, with one of these its levels may fall as the water rises.
 #: These follow `under` where it is about a licence or an address.
-NO_PLACE = r"(?! (\w+ ){0,2}(www|https?|\w*li[cz]en[cstz]\w*))"
+NO_PLACE = r"(?! (der |de |la )?(www|https?|\w*li[cz]en[cstz]\w*))"
+#: Whatever else a text says, with one of these its levels may fall as the water rises.
 FALLING = (
     # A station may be named for what it is downstream of.
-    r"below(?! lock (and dam )?(no )?\d| (the )?confluence\b)"
+    r"below(?! lock (and dam )?(no )?\d+ ?$| (the )?confluence\b)"
     r"|beneath|under ?ground|m?b(gl|gs|ls|mp|sl|toc)|depths?|dtw|(draw)?down|downwards?"
     r"|dist|distances?|air ?gaps?|ullage|freeboard|inverted|reversed"
     r"|underneath|under (\w+ ){0,2}(surface|ground|terrain|top|datum|reference|casing|rim|msl)"

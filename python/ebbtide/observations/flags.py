@@ -20,6 +20,8 @@ NAMED = (
 )
 #: What follows a variable's whole name in that of its flag.
 NEXT = r"_?(q[acf]|qartod|quality|status|flag|valid|good|bad)|$"
+#: These name another version of a variable.
+REDONE = r"_(adj(usted)?|corr(ected)?|cal(ibrated)?|raw)_"
 #: The names of variables that number the points, or groups of them.
 GROUPS = (
     rf"({THINGS}|cast|profile|bottle|niskin|sample|cruise|dive|haul|tow|event|cycle|deployment"
@@ -57,7 +59,11 @@ def subjects(
     found = {}
     for flag, named in own.items():
         # `PSAL_ADJUSTED_QC` may be a test of `PSAL`, or be about a variable that was renamed.
-        if not named and (named := _named_in(flag, variables, "_")):
+        if (
+            not named
+            and (named := _named_in(flag, variables, "_"))
+            and re.search(REDONE, flag.word)
+        ):
             named += [x for x in unflagged if not _identifies(x)]
         is_whole = not named or any(x in places or _identifies(x) for x in named)
         found[flag] = [x for x in values if is_whole or x in named]

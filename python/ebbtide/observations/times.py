@@ -112,7 +112,9 @@ def _in_utc(variable: Variable, given: Any) -> Any:
     kind, known = pd.api.types.infer_dtype(column), column.dropna().rename(variable.name)
     zones = *zones_in(variable.name), *map(variable.says, ZONES)
     zone = next((zone for zone in zones if zone and not is_utc(zone)), "")
-    zone = "" if states_a_zone(variable.units) else zone
+    counted = variable.units or str(getattr(variable.stored, "encoding", {}).get("units", ""))
+    if zone and kind.startswith("date") and split_origin(counted)[1]:
+        return given + _to_utc(counted, zone)
     if kind.startswith("timedelta"):
         return pd.to_timedelta(column).to_numpy().reshape(given.shape)
     if kind == "string" or (zone and kind.startswith("date")):
@@ -121,3 +123,14 @@ def _in_utc(variable: Variable, given: Any) -> Any:
         return given
     dates = pd.to_datetime(known, utc=True).dt.tz_localize(None)
     return dates.reindex(column.index).to_numpy().reshape(given.shape)
+
+
+def _to_utc(counted: str, zone: str) -> Any:
+    """Counts run on through summer time, so only their origin has a zone. Unix time is in UTC."""
+    import xarray
+
+    origin = dated(xarray.Variable((), 0, {"units": counted})).values
+    if states_a_zone(counted) or origin == np.datetime64(0, "s"):
+        return np.timedelta64(0, "s")
+    in_zone = parse_times(pd.Series([str(origin.astype("M8[s]"))], name="origin"), stated=zone)
+    return pd.to_datetime(in_zone, utc=True).dt.tz_localize(None).to_numpy()[0] - origin

@@ -23,7 +23,8 @@ DECIBARS = r"db|dbars?|decibars?"
 #: What follows the first bracket in `Salt (psu)_qc` or `Salt (QC)`.
 AFTER_A_UNIT = (
     r"(?i)(.*?)[][()\s,_]*(?<![a-z])"
-    rf"((?:{COMPANIONS['sigma']}|q[acf]|qartod|quality|status|flags?)(?![a-z]).*)"
+    rf"((?:{COMPANIONS['sigma']}|q[acf]|qartod|quality|status|flags?)(?![a-z]))"
+    r"(?![ _-]?(?:controlled|checked|assured))[][()\s,_]*(?P<rest>.*?)[])\s]*"
 )
 
 
@@ -37,7 +38,7 @@ class Variable:
         #: `Depth (m)` and `DEPTH_M` have the word `depth`.
         self.word, unit = self.heading.name, self.heading.unit
         if after := re.fullmatch(AFTER_A_UNIT, unit):
-            self.word, unit = f"{self.word}_{slug(after[2])}", after[1]
+            self.word, unit = f"{self.word}_{slug(after[2])}", after["rest"] or after[1]
         stem, _, suffix = self.word.rpartition("_")
         if stem and unit in ("", suffix) and (suffix in METRES or matches(DECIBARS, suffix)):
             self.word, unit = stem, suffix
