@@ -2,6 +2,7 @@
 
 import re
 
+import numpy as np
 import pytest
 from cases import coastal
 from harness import ask, ebbtide, in_bytes, sizes
@@ -71,3 +72,16 @@ def test_a_plan_keeps_within_the_clusters_memory(desk, cluster):
     assert one <= min(sizes)
     assert one <= three <= sum(sizes)
     assert eb.plan(*job, machines=1, **options).total_bytes == one
+
+
+def test_a_plan_warns_if_the_reverse_pass_may_exceed_five_forward_runs():
+    def model(comm, inputs):
+        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(x), inputs["x"][...], 1000))
+
+    options, seen = {"wrt": "x", "max_recompute": 1000, "disk": 0}, set()
+    for memory in np.geomspace(600_000, 6_000_000, 12):
+        plan = eb.plan(model, {"x": np.ones(4096)}, memory=int(memory), **options)
+        said = "more than 5" in str(plan), "which is more than 5" in str(plan)
+        assert said == (plan.reverse_estimate > 4, plan.reverse_estimate > 5)
+        seen.add(said)
+    assert len(seen) == 3
