@@ -133,6 +133,13 @@ def test_a_products_file_has_no_false_misfit_and_can_be_replaced(user, tmp_path,
         assert {*saved} - {"provenance"} == {name} and not getattr(saved[name], "attrs", None)
 
 
+def test_it_replaces_a_released_products_file_which_has_a_misfit(user, tmp_path):
+    out = tmp_path / "out.nc"
+    xr.Dataset({"misfit": 1.0, "gradient_k": 2.0}, attrs={"program_checksum": ""}).to_netcdf(out)
+    ask(*words("hvp", tmp_path, CHANGE), cluster=user.file, out=out)
+    assert [*xr.load_dataset(out)] == ["gradient_k"]
+
+
 def pulled(comm, inputs):
     eb.add_residuals(np.array([1, 3, 9]) * (inputs["k"] ** 2 - inputs["seen"]))
 

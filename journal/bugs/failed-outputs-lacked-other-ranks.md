@@ -13,3 +13,6 @@ finished, and their common records, and goes on from there to the failing line.
 **Test.** `test_they_have_what_any_rank_recorded_first`.
 
 **Cost.** Speed was not measured.
+
+**What failed.** The first fix stopped a rank that lacks the failing line at its last collective.
+It now goes on until it steps over that line, or needs a message.

@@ -16,3 +16,8 @@ counts. The library's own harmless looks at a type note nothing.
 
 **Cost.** Each such look takes time in proportion to the trace so far. That was not measured.
 Programs of earlier releases lack the note.
+
+**What failed.** The first fix took any float constant or quotient for proof of floats. A second
+test found that `nan_to_num`, `round` and `//` use those and keep integers, and that `zeros_like`
+leaves no trail. Whole constants and quotients now prove nothing, so `np.full_like(h / 2, 0.25)`
+refuses integers too.

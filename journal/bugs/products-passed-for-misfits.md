@@ -21,3 +21,6 @@ choose that name. It serves only for earlier releases' results.
 Python. Speed was not measured.
 The kind took a busy ledger past its 3 MB, so a receipt no longer repeats two fields of its last
 attempt.
+
+**What failed.** At first the `misfit` in an earlier release's NetCDF file of a product was taken
+for a user's addition, so the file was not replaced.

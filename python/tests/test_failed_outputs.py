@@ -126,7 +126,8 @@ def test_they_end_wherever_the_failure_is(forward, fault, plain_ranks):
 @pytest.mark.parametrize("ranks", [1, 2])
 @pytest.mark.parametrize("again", [False, True])
 @pytest.mark.parametrize("waits", [False, True])
-def test_they_have_what_any_rank_recorded_first(forward, ranks, again, waits):
+@pytest.mark.parametrize("all_check", [False, True])
+def test_they_have_what_any_rank_recorded_first(forward, ranks, again, waits, all_check):
     def model(comm, inputs):
         x = inputs["x"][2 * comm.rank // comm.size : 2 * (comm.rank + 1) // comm.size]
         x = eb.time_loop(lambda x, n: 2 * x, x, 2)
@@ -135,7 +136,8 @@ def test_they_have_what_any_rank_recorded_first(forward, ranks, again, waits):
             eb.record("energy", energy)
         if waits:
             comm.barrier()
-        eb.check(x > 0, "it fell dry")
+        if all_check or comm.rank == comm.size - 1:
+            eb.check(x > 0, "it fell dry")
         if comm.rank == 0:
             eb.record("late", energy)
         if again:

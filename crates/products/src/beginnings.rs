@@ -4,6 +4,7 @@ use crate::unfolded::{Unfolded, line, retain, visit};
 use ebbtide_ir::{
     Binary, Block, ClassedProgram, Context, DType, Inst, Op, RankProgram, Type, Value,
 };
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::slice::from_ref;
@@ -85,6 +86,13 @@ fn is_at(rank: &RankProgram, top: &Inst, site: &str) -> bool {
     is_there
 }
 
+/// Of two source positions, if they are in one file.
+fn order(a: &str, b: &str) -> Option<Ordering> {
+    let [(file, a), (other, b)] = [a.rsplit_once(':')?, b.rsplit_once(':')?];
+    let number = |text: &str| text.split(|c: char| !c.is_ascii_digit()).next()?.parse::<u32>().ok();
+    (file == other).then_some(number(a)?.cmp(&number(b)?))
+}
+
 fn contexts(insts: &[Inst]) -> BTreeSet<Context> {
     let mut all = BTreeSet::new();
     for top in insts {
@@ -156,8 +164,16 @@ fn passed_by(
         }
     }
     let at_line = (passed..end).find(|&at| site.is_some_and(|site| is_at(rank, &insts[at], site)));
+    // A rank that lacks the line goes on until it steps over it, or needs a message.
+    let steps_over = |at: usize| {
+        let [from, to] =
+            [at.checked_sub(1), Some(at)].map(|it| order(&line(&rank.tables, &insts[it?]), site?));
+        to == Some(Ordering::Greater) && from != to
+    };
+    let stops = |&at: &usize| steps_over(at) || !contexts(from_ref(&insts[at])).is_empty();
+    let end = at_line.or_else(|| (passed..end).find(stops)).unwrap_or(end);
     // Its tests beyond its last record may fail too, and show nothing.
-    insts[..at_line.unwrap_or(passed)].iter().rposition(records).map_or(0, |last| last + 1)
+    insts[..end].iter().rposition(records).map_or(0, |last| last + 1)
 }
 
 impl Cut {

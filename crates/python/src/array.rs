@@ -103,6 +103,11 @@ pub fn floats_from(py: Python, x: &crate::operand::Handle) -> PyResult<Option<Ve
 }
 
 #[pyfunction]
+pub fn typed_like(py: Python, x: Operand, other: Operand) -> Answer {
+    traced(py, || x.get().typed_like(other.get()))
+}
+
+#[pyfunction]
 pub fn cast(py: Python, x: Operand, dtype: &str) -> Answer {
     let dtype = operand::dtype(dtype)?;
     traced(py, || x.get().cast(dtype))

@@ -33,7 +33,7 @@ mod _native {
     use crate::array::{
         add_at, along, bilinear, binary, broadcast_to, cast, combine_at, concatenate, extend,
         floats_from, get, interp, pad, reduce, reshape, roll, searchsorted, select, set, shift,
-        transpose, tridiagonal, unary, var,
+        transpose, tridiagonal, typed_like, unary, var,
     };
     #[pymodule_export]
     use crate::calibration::{Controls, Question, Search};

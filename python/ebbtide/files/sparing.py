@@ -66,7 +66,7 @@ def check_place(path: Path, kind: str, marks: set[str], new: Collection[str] | N
     if not marks - ({"misfit"} if "product" in held else set()) <= held.keys():
         raise _refusal(path, f"a file that is not {kind}")
     if listed is None:
-        own = {name for name in held if name.rpartition(":")[2] in DESCRIPTIONS}
+        own = marks | {name for name in held if name.rpartition(":")[2] in DESCRIPTIONS}
         listed = held if new is None else {name: held[name] for name in held.keys() & {*new, *own}}
     for name in sorted(name for name in held if name.rpartition(":")[2] not in ENCODINGS):
         if listed.get(name) not in (held[name], ""):

@@ -15,6 +15,7 @@ from ebbtide.tracing.array import (
     asarray,
     implements,
     refuse,
+    type_for,
     type_of,
     zeros,
 )
@@ -132,7 +133,7 @@ def sinc(x: Any) -> Array:
 @implements(np.nan_to_num)
 def nan_to_num(x: Any, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None) -> Array:
     x, greatest = asarray(x), np.finfo(float).max
-    if type_of(x) != np.float64:
+    if {type_for(0 if it is None else it, x).kind for it in (nan, posinf, neginf)} != {"f"}:
         return x
     mended = where(x == np.inf, greatest if posinf is None else posinf, x)
     mended = where(x == -np.inf, -greatest if neginf is None else neginf, mended)

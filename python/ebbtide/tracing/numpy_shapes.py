@@ -90,7 +90,9 @@ def astype(a: Any, dtype: Any) -> Array:
 
 @implements(np.full_like)
 def full_like(a: Any, fill_value: Any, dtype: Any = None, *, shape: Any = None) -> Array:
-    return full(a.shape if shape is None else shape, fill_value, dtype or type_for(fill_value, a))
+    made = full(a.shape if shape is None else shape, fill_value, dtype or type_for(fill_value, a))
+    has_its_floats = dtype is None and isinstance(a, Array) and type_of(a) == np.float64
+    return _native.typed_like(made, a) if has_its_floats else made
 
 
 @implements(np.zeros_like, np.empty_like)

@@ -10,6 +10,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 impl Traced {
+    /// The same array, which has its type from `other`.
+    #[track_caller]
+    pub fn typed_like(self, other: Traced) -> Traced {
+        with(|recorder| {
+            let [own, other] = [self, other].map(|x| recorder.value(x));
+            recorder.type_sources.insert(own, other);
+            recorder.handle(own)
+        })
+    }
+
     /// It holds floats if any of these inputs does. With none, it does so whatever they hold, or it
     /// holds none now. `None` if that cannot be told, as of a message.
     #[track_caller]
@@ -26,6 +36,7 @@ impl Traced {
                 if recorder.builder.type_of(value).dtype != DType::Float || !seen.insert(value) {
                     continue;
                 }
+                open.extend(recorder.type_sources.get(&value));
                 let Some(Inst { op, args, outs, .. }) = makers.get(&value) else {
                     match recorder.starts.get(&value).copied().flatten().map(Traced::value) {
                         Some(Some(start)) => open.push(start),
@@ -55,9 +66,10 @@ impl Traced {
 
 fn always_gives_floats(op: &Op) -> bool {
     match op {
-        Op::Const(_) | Op::Tridiagonal { .. } | Op::Unary(Unary::Cast) => true,
-        // The library rounds a power of integers.
-        Op::Binary(Binary::Pow) => false,
+        Op::Tridiagonal { .. } | Op::Unary(Unary::Cast) => true,
+        // The library uses the others, and these two operations, in functions that keep integers.
+        Op::Const(numbers) => numbers.iter().any(|x| x.fract().abs() > 0.0),
+        Op::Binary(Binary::Pow | Binary::Div) => false,
         Op::Unary(f) => matches!(f.definition().gives, Gives::Float),
         Op::Binary(f) => matches!(f.definition().gives, Gives::Float),
         _ => false,

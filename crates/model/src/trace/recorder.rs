@@ -40,6 +40,8 @@ pub(crate) struct Recorder {
     pub step: Option<(Traced, u64)>,
     /// The arrays that the open bodies were given. Those of a time loop have what they began as.
     pub starts: BTreeMap<Value, Option<Traced>>,
+    /// The arrays that were made with the type of another.
+    pub type_sources: BTreeMap<Value, Value>,
     /// The communicators that `split` has given this rank, each with its size.
     pub teams: Vec<(ebbtide_ir::Context, usize)>,
     /// The values that stand for counts of ties, until the trace is finished.
@@ -81,6 +83,7 @@ impl Recorder {
             own_outputs: Default::default(),
             step: None,
             starts: BTreeMap::new(),
+            type_sources: BTreeMap::new(),
             teams: Vec::new(),
             tie_counts: Default::default(),
             coasts: Vec::new(),
