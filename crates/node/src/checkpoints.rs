@@ -46,9 +46,8 @@ impl Manifest {
         if is_careful { Self::CAREFUL } else { 0 }
     }
 
-    /// Of one copy of its pieces.
-    pub fn bytes(&self) -> u64 {
-        self.fixed.values().chain(self.moving.values()).flatten().map(|piece| piece.len).sum()
+    pub fn pieces(&self) -> Vec<Blob> {
+        self.fixed.values().chain(self.moving.values()).flatten().copied().collect()
     }
 
     pub fn is_careful(&self) -> bool {

@@ -29,7 +29,7 @@ use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Command, Member, Report, Seat, Setback};
 use ebbtide_controller::{Allocation, EpochStatus, PROCESS_BYTES};
 use ebbtide_protocol::{Error, Profile, Result, Spent, Stage};
-use ebbtide_store::Group;
+use ebbtide_store::{Blob, Group};
 use ebbtide_worker::{Merging, Order, Planned, RunConfig};
 use futures::future::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -60,8 +60,8 @@ struct Lead {
     manifests: OnceCell<Manifests>,
     /// Whether the job has a checkpoint to go on from.
     has_checkpoint: AtomicBool,
-    /// Those of the last that this epoch has committed.
-    stored_bytes: AtomicU64,
+    /// The pieces of the last that this epoch has committed.
+    stored: Mutex<Option<Vec<Blob>>>,
     /// That of the compiled job, once it is ready.
     is_careful: AtomicBool,
     /// By seat.
@@ -94,7 +94,7 @@ impl Node {
             worker_group: worker_group.clone(),
             seat_statuses: watch::Sender::new(vec![SeatStatus::default(); allocation.seats.len()]),
             turns: AtomicU64::new(0),
-            stored_bytes: AtomicU64::new(0),
+            stored: Mutex::default(),
             began: self.host.wall_clock(),
             born: Instant::now(),
             manifests: OnceCell::new(),

@@ -18,8 +18,8 @@ const GLANCE: Duration = Duration::from_secs(1);
 pub struct Room {
     /// What the store could still take.
     pub free: u64,
-    /// What others have taken of the reserves, which must be free again first.
-    pub overdrawn: u64,
+    /// The whole size of the largest.
+    pub largest: u64,
     /// By the store or by anything else.
     pub used: u64,
     /// Whether no other node could come back with more.
@@ -55,20 +55,53 @@ impl Store {
         let (mut nodes, draining) = (self.peers.nodes(), self.peers.draining());
         nodes.retain(|node, _| !draining.contains(node));
         let mut unheard = nodes.values().filter(|&&is_up| is_up).count();
-        let mut room = Room { free: 0, overdrawn: 0, used: 0, is_of_all: unheard == nodes.len() };
+        let mut room = Room { free: 0, largest: 0, used: 0, is_of_all: unheard == nodes.len() };
         let add = |reply| {
             if let Reply::Room { free, used } = reply {
                 (room.free, room.used) = (
                     room.free.saturating_add(free.saturating_sub(RESERVE_BYTES)),
                     room.used.saturating_add(used),
                 );
-                room.overdrawn += RESERVE_BYTES.saturating_sub(free);
+                room.largest = room.largest.max(free.saturating_add(used));
                 unheard = unheard.saturating_sub(1);
             }
             ControlFlow::Continue(())
         };
         self.ask_all_but(draining, Request::Room, add).await;
         (unheard == 0).then_some(room)
+    }
+
+    /// Whether a blob has no room for its copies now, and would if those others were deleted. It goes
+    /// disk by disk, since one that has a chunk is of no use to that chunk's second copy.
+    pub async fn is_crowded_out(&self, blob: Blob, copies: usize, others: &[Blob]) -> bool {
+        let sized = |blob: Blob| blob.chunks().map(move |id| (id, blob.chunk_len(id.index) as u64));
+        let sizes = BTreeMap::from_iter(others.iter().copied().flat_map(sized));
+        let groups = &BTreeSet::from_iter(others.iter().chain([&blob]).map(|it| it.group));
+        let look = |node: String| async move {
+            let list = self.peers.ask(&node, Request::List(groups.iter().copied().collect()));
+            match futures::future::try_join(list, self.peers.ask(&node, Request::Room)).await {
+                Ok((Reply::Listing(held), Reply::Room { free, .. })) => {
+                    Some((BTreeSet::from_iter(held), free))
+                }
+                _ => None,
+            }
+        };
+        let disks = futures::future::join_all(self.staying().into_iter().map(look)).await;
+        let disks = Vec::from_iter(disks.into_iter().flatten());
+        let holders = |id| disks.iter().filter(|(held, _)| held.contains(&id)).count();
+        let lacking =
+            sized(blob).map(|(id, len)| (id, len, copies.saturating_sub(holders(id)) as u64));
+        let lacking = Vec::from_iter(lacking.filter(|&(.., count)| count > 0));
+        let fits = |deleted: &BTreeMap<ChunkId, u64>| {
+            let useful = |(held, free): &(BTreeSet<ChunkId>, u64)| {
+                let free = free.saturating_add(held.iter().filter_map(|id| deleted.get(id)).sum());
+                let wanted = lacking.iter().filter(|(id, ..)| !held.contains(id));
+                free.saturating_sub(RESERVE_BYTES).min(wanted.map(|(_, len, _)| len).sum())
+            };
+            disks.iter().map(useful).sum::<u64>()
+                >= lacking.iter().map(|(_, len, count)| len * count).sum()
+        };
+        !fits(&BTreeMap::new()) && fits(&sizes)
     }
 
     /// The groups of those blobs that have a chunk which can be found in only one zone, each with that

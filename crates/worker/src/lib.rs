@@ -15,7 +15,7 @@ pub use dealing::deal;
 pub use holder::Holder;
 pub use input_file::{open_input, paginate, place_of};
 pub use merging::Merge;
-pub use prepare::{build, compile, plan, screen};
+pub use prepare::{SLOWNESS, build, compile, plan, screen, usual_speed};
 pub use protocol::*;
 pub use ranks::{Resources, load, set_up_ranks};
 pub use saver::Saver;

@@ -12,6 +12,11 @@ use ebbtide_runtime::{CompiledJob, MachineShare, Machines, Options, PlannedJob, 
 use rayon::prelude::*;
 use std::path::Path;
 
+/// So small a difference in speed is noise, or what is left of an old rating.
+const ALIKE: f64 = 1.1;
+/// A machine that is so many times as slow as most is left, which costs at most a factor of two.
+pub const SLOWNESS: f64 = 3.0;
+
 pub fn compile(compilation: Compilation) -> Result<Compiled> {
     let Compilation { program, ranks, goal, fuses, is_careful } = compilation;
     let unreadable = |why| Error::Rejected(format!("unreadable program: {why}"));
@@ -46,8 +51,6 @@ pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
 }
 
 fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout) -> Machines {
-    // So small a difference is noise, or what is left of an old rating.
-    const ALIKE: f64 = 1.1;
     let slowest = speeds.iter().copied().fold(f64::INFINITY, f64::min);
     let are_alike = speeds.iter().all(|&speed| speed < ALIKE * slowest);
     let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
@@ -95,6 +98,32 @@ fn planned(
     })
 }
 
+pub fn usual_speed(speeds: &[f64]) -> f64 {
+    let mut speeds = speeds.to_vec();
+    speeds.sort_by(f64::total_cmp);
+    speeds[speeds.len() / 2]
+}
+
+/// A straggler would delay every halo however small its block, so it gets none if the others suffice.
+fn blocks_without_stragglers(
+    summary: &Summary,
+    Room { options, seats }: &Room,
+    all: &Machines,
+) -> Option<PlannedJob> {
+    let speeds = Vec::from_iter(all.shares.iter().map(|share| share.speed));
+    let least = ALIKE * usual_speed(&speeds) / SLOWNESS;
+    let kept = Vec::from_iter((0..seats.len()).filter(|&seat| speeds[seat] > least));
+    if kept.len() == seats.len() {
+        return None;
+    }
+    let shares = kept.iter().map(|&seat| all.shares[seat]).collect();
+    let job = summary.plan(options, &Machines { shares, ..*all }).ok();
+    let mut job = job.filter(|job| job.plan.block.is_some())?;
+    job.plan.result.keep_within(seats[0].memory_bytes).ok()?;
+    job.block_seats.iter_mut().for_each(|seat| seat.machine = kept[seat.machine]);
+    Some(job)
+}
+
 /// Refuses what [`plan`] would on any choice of these seats, of which the first is the largest.
 pub fn screen(summary: &[u8], Room { options, seats }: Room) -> Result<()> {
     let (summary, _): (Summary, Readers) = wire::decode(summary)?;
@@ -103,9 +132,12 @@ pub fn screen(summary: &[u8], Room { options, seats }: Room) -> Result<()> {
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
-    let Planning { summary, room: Room { options, seats }, layout, earlier, speeds } = planning;
+    let Planning { summary, room, layout, earlier, speeds } = planning;
     let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    let job = planned(&summary, &options, &seats, &machines(&seats, &speeds, &layout))?;
+    let machines = machines(&room.seats, &speeds, &layout);
+    let job = blocks_without_stragglers(&summary, &room, &machines);
+    let Room { options, seats } = room;
+    let job = job.map_or_else(|| planned(&summary, &options, &seats, &machines), Ok)?;
     let (dealer, is_plain) =
         (Dealer::new(readers, &job, &layout, &seats), job.plan.block.is_none());
     let earlier = earlier.filter(|deal| is_plain && fits(deal, &job, &seats));

@@ -16,10 +16,8 @@ pub const SCENES: [(&str, fn()); 4] = [
     ("blocks", || on_blocks(faults::simulate)),
     ("uneven blocks", || on_blocks(speeds::a_slow_machine_costs_one_move_and_the_next_job_none)),
     ("blocks in a squall", || on_blocks(speeds::moves_and_faults_change_no_bit)),
-    ("a straggling block", || on_blocks(speeds::a_straggler_is_borne_while_a_move_would_cost_more)),
+    ("a straggling block", || on_blocks(speeds::a_straggler_is_left_soon_and_once)),
 ];
-
-pub const FLAPPING: (&str, fn()) = ("flapping", || on_blocks(speeds::a_straggler_is_left_once));
 
 fn on_blocks(scene: fn()) {
     ARE_USED.set(true);

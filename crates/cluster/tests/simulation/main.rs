@@ -75,7 +75,7 @@ fn one_seed() {
         let named = scenes::SCENES
             .into_iter()
             .chain(anchors::SCENES)
-            .chain([anchors::DEAR, blocks::FLAPPING])
+            .chain([anchors::DEAR])
             .chain(blocks::SCENES)
             .chain(crowds::SCENES)
             .chain(elections::SCENES)
@@ -114,15 +114,9 @@ fn the_promises_hold_though_witnesses_are_minutes_late() {
 
 #[test]
 fn the_promises_hold_on_blocks() {
-    for ((scene, _), all) in blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4", "0..4"]) {
+    for ((scene, _), all) in blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4", "0..24"]) {
         assert_all_pass(scene, seeds(all));
     }
-}
-
-#[test]
-#[should_panic = "right: [0, 1]"]
-fn a_lasting_straggler_costs_blocks_one_move() {
-    assert_all_pass(blocks::FLAPPING.0, seeds("0..24"));
 }
 
 #[test]

@@ -110,27 +110,28 @@ fn a_moment_of_slowness_moves_nothing() {
     assert_eq!(run.moves, 0);
 }
 
-pub fn a_straggler_is_borne_while_a_move_would_cost_more() {
-    let [brief, lasting] = moves_for_a_brief_and_a_lasting_straggler();
-    assert!(brief == 0 && lasting > 0, "{brief} and {lasting} moves");
-}
-
-pub fn a_straggler_is_left_once() {
-    assert_eq!(moves_for_a_brief_and_a_lasting_straggler(), [0, 1]);
-}
-
-fn moves_for_a_brief_and_a_lasting_straggler() -> [u32; 2] {
+/// It slows down just after the turn, when a move is dearest.
+pub fn a_straggler_is_left_soon_and_once() {
     let (mut lab, victim) = (Lab::new(), chance::below(MACHINES));
-    [30, 3000].map(|lasting_s| {
-        let mut since = None;
+    let [brief, lasting] = [5, 3000].map(|lasting_s| {
+        let (mut since, mut kept_meanwhile) = (None, Vec::new());
         let run = lab.run(|lab, status| {
             since = since.or((status.progress.reversed_steps > 0).then(now));
+            // Besides the 10 s, the window that had begun must end.
+            if status.recoveries == 0
+                && since.is_some_and(|at| now() > at + Duration::from_secs(15))
+            {
+                kept_meanwhile.push(status.checkpoint);
+                kept_meanwhile.dedup();
+            }
             let is_slow = since.is_some_and(|at| now() < at + Duration::from_secs(lasting_s));
             lab.storm.world.network.shared().workers.speeds[victim] =
                 if is_slow { 0.2 } else { 1.0 };
         });
-        run.moves
-    })
+        (run.moves, kept_meanwhile)
+    });
+    assert_eq!([brief.0, lasting.0], [0, 1]);
+    assert!(lasting.1.len() <= 1, "it stayed after its next checkpoint");
 }
 
 /// Each swing lasts just about long enough to be believed.

@@ -10,7 +10,7 @@ use crate::worker_group::slowest;
 use ebbtide_protocol::Capacity;
 use ebbtide_protocol::timeouts::{REPORT_INTERVAL, RESTART, SPEEDS_WATCHED};
 use ebbtide_runtime::{Goal, MachineShare, Progress};
-use ebbtide_worker::{Dealing, Event, Order};
+use ebbtide_worker::{Dealing, Event, Order, usual_speed};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -96,7 +96,7 @@ impl Lead {
             return false;
         }
         let mut speeds = self.rated_speeds();
-        speeds[seat] = 1.0 / slowness;
+        speeds[seat] = usual_speed(&speeds) / slowness;
         let Ok(Some(new)) = self.deal(ready, &speeds).await else { return false };
         let is_relieved = self.workloads(&new.planned)[seat].work == 0.0
             && self.rate(&speeds, &self.workloads(&ready.planned), 1.0).await.is_ok();
@@ -123,7 +123,7 @@ impl Lead {
     }
 
     /// The snapshots are lost, so most steps that are yet to be reversed are repeated once more.
-    pub fn cost_of_moving_s(&self, progress: Progress) -> f64 {
+    fn cost_of_moving_s(&self, progress: Progress) -> f64 {
         let restart_s = (RESTART * self.node.slack()).as_secs_f64();
         if self.allocation.spec.options.goal == Goal::Forward {
             return restart_s;

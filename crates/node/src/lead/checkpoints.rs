@@ -72,6 +72,8 @@ impl Lead {
         let (mut fixed, mut pacing) = (None, Pacing::new(ready.planned.anchors, fault));
         let mut stored_at: Option<Instant> = None;
         let mut least = asked;
+        // A reason to move that was found during the last checkpoint.
+        let mut found = None;
         for number in 1.. {
             let rest = match self.spans_machines() {
                 true => pacing.rest(self.node.slack()),
@@ -90,18 +92,35 @@ impl Lead {
                 sleep(rest.max(least)).await;
                 _ = seat_statuses.wait_for(|all| all.iter().all(|it| it.due)).await;
             };
-            let ending = tokio::select! {
-                biased;
-                reason = &mut last_call => Some(reason),
-                () = due => None,
+            let ending = match found.take() {
+                Some(reason) => Some(reason),
+                None => tokio::select! {
+                    biased;
+                    reason = &mut last_call => Some(reason),
+                    () = due => None,
+                },
             };
             // Another would wait for the slow machine to catch up with the others.
-            if let Some(Move::Asked(Cause::Redealt, why)) = ending
-                && stored_at.is_some_and(|at| at.elapsed() < RESTART)
-            {
-                return EpochError::setback(Cause::Redealt, why);
+            if stored_at.is_some_and(|at| at.elapsed() < RESTART) {
+                match ending {
+                    Some(Move::Asked(Cause::Redealt, why)) => {
+                        return EpochError::setback(Cause::Redealt, why);
+                    }
+                    Some(Move::Shun(failure)) => return failure,
+                    _ => {}
+                }
             }
-            let spoilt = match self.checkpoint(ready, number, &mut fixed, ending.is_some()).await {
+            let mut taking = pin!(self.checkpoint(ready, number, &mut fixed, ending.is_some()));
+            // A slow machine makes checkpoints long, so it is watched during them too.
+            let taken = tokio::select! {
+                biased;
+                taken = &mut taking => taken,
+                reason = &mut last_call, if ending.is_none() => {
+                    found = Some(reason);
+                    taking.await
+                }
+            };
+            let spoilt = match taken {
                 Ok(taken) => {
                     taken.map(|taken| taken.into_iter().for_each(|it| pacing.note(it))).err()
                 }
@@ -123,7 +142,7 @@ impl Lead {
             match ending {
                 Some(Move::Asked(..)) if spoilt.is_some() => last_call.set(self.find_move(ready)),
                 Some(Move::Asked(cause, why)) => return EpochError::setback(cause, why),
-                Some(Move::Leave(failure)) => return failure,
+                Some(Move::Leave(failure) | Move::Shun(failure)) => return failure,
                 None => {}
             }
         }
@@ -238,7 +257,7 @@ impl Lead {
         let checkpoint = Checkpoint { manifest: blob, fixed, reached, anchors };
         self.report(Report::Checkpoint(checkpoint, spent)).await;
         self.has_checkpoint.store(true, Relaxed);
-        self.stored_bytes.store(manifest.bytes(), Relaxed);
+        *self.stored.lock().unwrap() = Some(manifest.pieces());
         // The ledger may drop any other at once, and its groups are then dead for good.
         if !reached.boundary.is_repeat() {
             *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });

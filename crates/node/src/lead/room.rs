@@ -79,35 +79,29 @@ impl Lead {
         if is_first_try {
             self.dismiss_ranks().await;
             self.report(Report::Computed { checkpoints_kept: 1 }).await;
-        } else if self.has_checkpoint.load(Relaxed)
-            && let Some(room) = self.node.store().room().await
+            return;
+        }
+        let (store, copies) = (self.node.store(), self.node.result_copies().required);
+        if self.has_checkpoint.load(Relaxed)
+            && store.is_crowded_out(result, copies, &self.last_checkpoint()).await
         {
-            let (store, copies) = (self.node.store(), self.node.result_copies().required);
-            let lacking = store.lacking(result.group, result.chunks(), copies).await;
-            let needed = lacking.iter().map(|(id, n)| (n * result.chunk_len(id.index)) as u64);
-            let held = self.checkpoint_bytes() * self.node.checkpoint_copies().required as u64;
-            let then = room.free.saturating_add(held).saturating_sub(room.overdrawn);
-            if (room.free.saturating_add(1)..=then).contains(&needed.sum()) {
-                self.report(Report::Computed { checkpoints_kept: 0 }).await;
-                self.has_checkpoint.store(false, Relaxed);
-            }
+            self.report(Report::Computed { checkpoints_kept: 0 }).await;
+            self.has_checkpoint.store(false, Relaxed);
         }
     }
 
-    /// Of the job's last one.
-    fn checkpoint_bytes(&self) -> u64 {
+    /// Its pieces.
+    fn last_checkpoint(&self) -> Vec<Blob> {
         let last = self.allocation.resume.last().zip(self.manifests.get());
         let resumed = last.and_then(|(last, all)| all.get(&last.reached.boundary)?.as_ref().ok());
-        match self.stored_bytes.load(Relaxed) {
-            0 => resumed.map_or(0, Manifest::bytes),
-            stored => stored,
-        }
+        let stored = self.stored.lock().unwrap().clone();
+        stored.or_else(|| resumed.map(Manifest::pieces)).unwrap_or_default()
     }
 
     /// Fails a job that has filled every machine's disk in turn, and gains no ground, if next to
     /// nothing is left on those disks once its ranks have ended. No wait would help it.
     pub async fn unless_too_large(&self, setback: Setback) -> Report {
-        let has_gained = self.stored_bytes.load(Relaxed) > 0;
+        let has_gained = self.stored.lock().unwrap().is_some();
         // The look takes seconds, so it is taken ever more seldom.
         let is_due = self
             .allocation
@@ -122,7 +116,7 @@ impl Lead {
         }
         let shelves = self.node.shelves_up();
         let inputs: u64 = self.allocation.blobs.iter().map(|blob| blob.len).sum();
-        let own = (inputs + self.checkpoint_bytes())
+        let own = (inputs + self.last_checkpoint().iter().map(|it| it.len).sum::<u64>())
             * self.node.result_copies().wanted.min(shelves) as u64;
         self.dismiss_ranks().await;
         self.report(Report::Computed { checkpoints_kept: 1 }).await;

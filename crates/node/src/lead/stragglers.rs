@@ -6,7 +6,8 @@ use crate::epoch_error::EpochError;
 use crate::worker_group::{SeatStatus, slowest};
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
-use ebbtide_protocol::timeouts::{SPEEDS_WATCHED, STEP_AWAITED, STRAGGLER_WINDOW};
+use ebbtide_protocol::timeouts::{STEP_AWAITED, STRAGGLER_WINDOW};
+use ebbtide_worker::SLOWNESS;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -19,8 +20,6 @@ const LASTING: u32 = 2;
 const RECOVERIES_COUNTED: u32 = 12;
 /// A job that is nearer to its end than this stays where it is.
 const WINDOWS_LEFT: f64 = 6.0;
-/// Doing without one machine costs at most a factor of two.
-const SLOWNESS: f64 = 3.0;
 
 /// What one machine did in a window.
 #[derive(Clone, Copy, Default)]
@@ -43,8 +42,10 @@ enum Verdict {
 }
 
 pub enum Move {
-    /// Away from a node that is slow, or wants to stop.
+    /// Away from a node that wants to stop,
     Leave(EpochError),
+    /// or from one that is slow.
+    Shun(EpochError),
     /// At the leader's wish or for speed, which is not worth the work since the last checkpoint.
     Asked(Cause, &'static str),
 }
@@ -72,10 +73,6 @@ impl Lead {
 
     /// Returns only if the job must make way, and its ranks come to no boundary for a checkpoint.
     pub async fn find_endless_step(&self) -> EpochError {
-        let steps = |seat_status: &SeatStatus| {
-            let at = seat_status.progress.unwrap_or_default();
-            at.forward_steps + at.recomputed_steps + at.reversed_steps
-        };
         let moves = self.allocation.count(Cause::Moved);
         let (glance, patience) = (STRAGGLER_WINDOW / GLANCES, STEP_AWAITED * (1 << moves.min(16)));
         let (mut done, mut waited) = (0, Duration::ZERO);
@@ -114,7 +111,8 @@ impl Lead {
         let reason = || *self.worker_group.move_reason.lock().unwrap();
         loop {
             let before = self.seat_statuses.borrow().clone();
-            for _ in 0..GLANCES {
+            let end = Instant::now() + STRAGGLER_WINDOW;
+            while Instant::now() < end || is_within_a_step(&before, &self.seat_statuses.borrow()) {
                 tokio::time::sleep(STRAGGLER_WINDOW / GLANCES).await;
                 if !is_ending && reason() == Some(MoveReason::Share) {
                     return MAKING_WAY;
@@ -141,13 +139,12 @@ impl Lead {
             };
             (verdict, windows) = (latest, if latest == verdict { windows + 1 } else { 1 });
             // Counted apart, or a machine that is a straggler now and then would keep the job small.
-            // It goes by the clock, since a window lasts for all of any checkpoint that falls in it.
+            // It goes by the clock, since a window lasts for at least a step.
             let is_wished = !is_ending && reason() == Some(MoveReason::Grow);
             wished = wished.or(Some(Instant::now())).filter(|_| is_wished);
             let wishes = wished
                 .map_or(0, |since| 1 + since.elapsed().div_duration_f32(STRAGGLER_WINDOW) as u32);
-            let endured =
-                straggler.map_or(0, |(_, slowness)| self.windows_endured(ready, slowness));
+            let endured = LASTING << self.allocation.blames.min(8);
             match verdict {
                 Verdict::Shun(seat) if windows >= endured => {
                     if let Some((_, slowness)) = straggler
@@ -158,7 +155,7 @@ impl Lead {
                     let seat = &self.allocation.seats[seat];
                     let reason = format!("node {} is much slower than the others", seat.address);
                     let cause = Cause::Blame { by: seat.boot, on: seat.boot };
-                    return Move::Leave(EpochError::setback(cause, reason));
+                    return Move::Shun(EpochError::setback(cause, reason));
                 }
                 _ if wishes >= LASTING + self.allocation.recoveries.min(RECOVERIES_COUNTED) => {
                     return Move::Asked(Cause::Moved, "moving to more machines");
@@ -171,16 +168,19 @@ impl Lead {
             }
         }
     }
+}
 
-    /// Most slowness passes, and blocks that move lose their kept halos as well as their snapshots.
-    /// So they first bear it for as long as a move would cost, or less if it is grave.
-    fn windows_endured(&self, ready: &PreparedJob, slowness: f64) -> u32 {
-        let progress = slowest(self.seat_statuses.borrow().iter().filter_map(|it| it.progress));
-        let of_blocks = progress.filter(|_| ready.planned.dealer.is_none());
-        let borne_s = of_blocks.map_or(0.0, |at| self.cost_of_moving_s(at)) * SLOWNESS / slowness;
-        let windows = borne_s.min(SPEEDS_WATCHED.1.as_secs_f64()) / STRAGGLER_WINDOW.as_secs_f64();
-        (windows as u32).max(LASTING << self.allocation.blames.min(8))
-    }
+fn steps(status: &SeatStatus) -> u64 {
+    let at = status.progress.unwrap_or_default();
+    at.forward_steps + at.recomputed_steps + at.reversed_steps
+}
+
+/// A part of a step tells nothing, since the others may have done theirs. A frozen machine shows all the same.
+fn is_within_a_step(before: &[SeatStatus], after: &[SeatStatus]) -> bool {
+    let each = || before.iter().zip(after).filter(|(_, now)| !now.done);
+    each().any(|(then, now)| steps(now) == steps(then))
+        && each()
+            .all(|(then, now)| now.frozen_s - then.frozen_s < STRAGGLER_WINDOW.as_secs_f64() / 2.0)
 }
 
 /// The machine that holds the others up, and how many times as long as most it takes for the same
