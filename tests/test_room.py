@@ -96,3 +96,20 @@ def test_a_checkpoint_that_finds_no_room_is_deleted(node):
     job.until(lambda status: "no checkpoint" in (status["note"] or ""), "a spoilt checkpoint")
     eventually(lambda: used_mib(disk) < 16, "its deletion")
     ask("cancel", job.id, **ADMIN)
+
+
+def movie(comm, inputs):
+    def step(x, n):
+        eb.record("x", x)
+        return x + inputs["k"]
+
+    eb.add_misfit(eb.time_loop(step, eb.ones(MIB), 30))
+
+
+def test_a_job_waits_for_room_for_its_result(node):
+    _, disk = on_disks(node, 1, 200)
+    (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (30 << 20)))
+    job = Job(eb.submit(movie, {"k": 1.0}, ranks=1, **PLAIN).id, **ADMIN)
+    job.until(lambda status: status["recoveries"] > 3, "several tries")
+    (disk / "other").unlink()
+    assert job.checksum()

@@ -19,4 +19,4 @@ showed to be too slow. It now comes at the second, third, fifth, ninth and so on
 **Test.** `test_an_input_that_fits_only_once_fails_its_job_by_name`.
 
 **Cost.** Beside more data than that, such a job still waits for room, since the data may be
-removed.
+removed. [A later fix](size-judged-by-others-data.md) replaced this look at the disks.

@@ -7,6 +7,7 @@ use super::ledger::{
 use super::raft::{LogId, until_leading};
 use super::roster::RosterDelta;
 use super::transcription::LONE_RECEIPT;
+use super::schedule::SoftState;
 use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
@@ -248,6 +249,8 @@ pub struct Allocation {
     pub blames: usize,
     /// The most that any machine's disk has free.
     pub disk_bytes: u64,
+    /// Whether it has gone on finding disks full for as long as a job waits.
+    pub has_awaited_room: bool,
     /// What has interrupted it since it last gained ground.
     pub causes: Vec<Cause>,
 }
@@ -506,10 +509,18 @@ impl Controller {
                     self.commit(Command::Abandon(user.clone(), stranded)).await?;
                 }
             }
-            Command::Report(
-                ..,
-                Report::Interrupted(Setback { cause: Cause::Blame { by, on }, .. }),
-            ) if by != on => self.check_on(*on).await,
+            &mut Command::Report(
+                job,
+                epoch,
+                Report::Interrupted(Setback {
+                    cause: cause @ (Cause::Blame { .. } | Cause::CutOff(_)),
+                    ..
+                }),
+            ) => {
+                if let Some(machines) = self.beyond_the_cut(cause).await {
+                    self.commit(Command::Report(job, epoch, Report::Shun(machines))).await?;
+                }
+            }
             &mut Command::Report(
                 job,
                 epoch,
@@ -641,7 +652,7 @@ impl Controller {
             let epoch = job.epoch().filter(seated)?;
             let role = match epoch.seats[0].boot == boot {
                 true if !beat.epochs.contains_key(&epoch.id) => {
-                    allocation(&ledger, id, job, epoch, soft_state.roomiest_disk(&ledger))
+                    allocation(&ledger, id, job, epoch, &soft_state)
                 }
                 true if epoch.seats.iter().any(is_drained) => Role::Move(MoveReason::Drain),
                 true => {
@@ -729,7 +740,7 @@ fn settled_voters(raft: &Raft) -> BTreeSet<NodeId> {
     configs.cloned().reduce(|all, config| &all & &config).unwrap_or_default()
 }
 
-fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, disk_bytes: u64) -> Role {
+fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, heard: &SoftState) -> Role {
     let blob = |upload| ledger.pinned(upload).expect("a live job's uploads stay pinned");
     Role::Lead(Box::new(Allocation {
         job: id,
@@ -742,8 +753,10 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, disk_bytes: 
         impatient: epoch.impatient,
         // What it shuns now it will have again, so a lack of memory here is not final.
         is_shrunk: epoch.is_shrunk || !job.blames.is_empty(),
-        blames: job.blames.len(),
-        disk_bytes,
+        // All the machines beyond one cut count once.
+        blames: job.blames.len().min(job.epochs as usize - 1),
+        disk_bytes: heard.roomiest_disk(ledger),
+        has_awaited_room: heard.disks.has_awaited_room(heard.detector.now, id),
         causes: job.setbacks.iter().map(|setback| setback.cause).collect(),
     }))
 }

@@ -22,6 +22,8 @@ pub enum Request {
     Led,
     /// Is answered once the node has reached this address by a call of its own.
     CallBack(String),
+    /// Gives whether the node reaches each of these.
+    Reach(Vec<String>),
     /// Has a controller call these nodes, and say how well it is placed to lead.
     Fitness(Vec<String>),
     Leader(LeaderRequest),

@@ -6,6 +6,7 @@
 mod answers;
 mod archive;
 mod clock;
+mod cuts;
 mod dashboard;
 mod disks;
 mod environment;

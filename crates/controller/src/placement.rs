@@ -4,7 +4,7 @@ use super::experience::RunTimes;
 use super::ledger::{Boot, Job, Member, Seat};
 use ebbtide_protocol::{Capacity, Spec};
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -308,17 +308,20 @@ fn worthwhile(
 
 /// Leaves out the stragglers, and one end of every link that has failed the job, but never all.
 fn without_blamed<'a>(offers: &'a [Offer], blames: &[(Boot, Boot)]) -> Vec<&'a Offer<'a>> {
-    let guilt = |boot| -> usize {
-        blames.iter().map(|&(by, on)| usize::from(by == boot) + 2 * usize::from(on == boot)).sum()
-    };
+    let (mut guilt, mut foes) = (BTreeMap::<Boot, usize>::new(), BTreeSet::new());
+    for &(by, on) in blames {
+        *guilt.entry(by).or_default() += 1;
+        *guilt.entry(on).or_default() += 2;
+        foes.extend([(by, on), (on, by)]);
+    }
     let mut ranked: Vec<_> = offers.iter().collect();
-    ranked.sort_by_cached_key(|offer| guilt(offer.member.boot));
+    ranked.sort_by_cached_key(|offer| guilt.get(&offer.member.boot));
     let mut kept: Vec<&Offer> = Vec::new();
     for offer in ranked {
         let boot = offer.member.boot;
-        let clashes = |other| blames.contains(&(boot, other)) || blames.contains(&(other, boot));
+        let clashes = |other| foes.contains(&(boot, other));
         let clashes = || clashes(boot) || kept.iter().any(|kept| clashes(kept.member.boot));
-        if kept.is_empty() || guilt(boot) == 0 || !clashes() {
+        if kept.is_empty() || !guilt.contains_key(&boot) || !clashes() {
             kept.push(offer);
         }
     }

@@ -268,7 +268,7 @@ impl SoftState {
         }
         let mut offers = self.offers(ledger);
         self.settled_for.take_if(|up| *up != offers.len());
-        let are_all_full = self.disks.are_all_full(&offers);
+        let full_since = self.disks.all_full_since(&offers);
         let has_sick = self.has_sick(ledger);
         let (mut ready, mut impatient) = (Vec::new(), BTreeSet::new());
         for &(id, job) in queue {
@@ -289,7 +289,7 @@ impl SoftState {
             if waited < pause || (hopeless && !impatient.contains(&id)) {
                 continue;
             }
-            match self.disks.judge(self.detector.now, id, job, are_all_full) {
+            match self.disks.judge(self.detector.now, id, job, full_since) {
                 Verdict::Try => {}
                 Verdict::Wait => {
                     self.waits.insert(id, "waiting for room: every machine's disk is full".into());

@@ -377,6 +377,20 @@ fn a_job_does_without_one_end_of_a_failed_link() {
 }
 
 #[test]
+fn a_job_forgets_no_machine_that_it_shuns() {
+    let mut ledger = Ledger::default();
+    let job = ledger.queue(spec(1));
+    for on in (100..300).chain([100; 50]) {
+        let epoch = ledger.start(job);
+        let setback = Setback { reason: "a cut".into(), cause: Cause::Blame { by: 1, on } };
+        ledger.apply(0, Command::Report(job, epoch, Report::Interrupted(setback))).unwrap();
+    }
+    let mut shunned = Vec::from_iter(ledger.jobs[&job].blames.iter().map(|&(_, on)| on));
+    shunned.sort();
+    assert_eq!(shunned, Vec::from_iter(100..300));
+}
+
+#[test]
 fn a_node_that_goes_down_clears_its_links_of_blame_but_not_itself() {
     let mut ledger = Ledger::default();
     let job = ledger.queue(spec(1));

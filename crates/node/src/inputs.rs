@@ -65,6 +65,12 @@ pub struct InputCopy {
     outdated: CancellationToken,
 }
 
+impl Delivery {
+    pub fn bytes(&self) -> u64 {
+        self.chunks.iter().map(|(&index, some)| some.bytes(self.blob.chunk_len(index)) as u64).sum()
+    }
+}
+
 impl InputCopy {
     pub fn path(&self) -> PathBuf {
         self.file.path()

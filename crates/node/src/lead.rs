@@ -62,6 +62,8 @@ struct Lead {
     has_checkpoint: AtomicBool,
     /// The pieces of the last that this epoch has committed.
     stored: Mutex<Option<Vec<Blob>>>,
+    /// Those of the result, once the ranks are done.
+    result_bytes: AtomicU64,
     /// That of the compiled job, once it is ready.
     is_careful: AtomicBool,
     /// By seat.
@@ -95,6 +97,7 @@ impl Node {
             seat_statuses: watch::Sender::new(vec![SeatStatus::default(); allocation.seats.len()]),
             turns: AtomicU64::new(0),
             stored: Mutex::default(),
+            result_bytes: AtomicU64::new(0),
             began: self.host.wall_clock(),
             born: Instant::now(),
             manifests: OnceCell::new(),
@@ -136,11 +139,12 @@ impl Lead {
             _ => None,
         };
         tracing::info!(event = "epoch_ended", %job, epoch, reason);
-        if let Report::Interrupted(setback @ Setback { cause: Cause::Full(_), .. }) = &report
-            && !self.has_other_disks()
-        {
-            self.report(Report::Shed).await;
-            report = self.unless_too_large(setback.clone()).await;
+        if let Report::Interrupted(Setback { cause: Cause::Full(boot), reason }) = &report {
+            let refusal = self.refusal_for_size(*boot, reason).await;
+            if refusal.is_some() || !self.has_other_disks() {
+                self.report(Report::Shed).await;
+            }
+            report = refusal.map_or(report, Report::Failed);
         }
         self.report(report).await;
     }
@@ -168,6 +172,7 @@ impl Lead {
                 failure = self.prime_standby(&ready) => return Err(failure),
             }
             self.tell(|status| status.stage = Stage::Saving);
+            self.result_bytes.store(ready.compiled.result_bytes, Relaxed);
             let shares = self.ask_all::<Vec<Bytes>>(|_| Task::Collect);
             let (shares, ()) = futures::try_join!(shares, self.rate_at_end(&ready.planned))?;
             Ok((self.merge(&ready, shares.concat()).await?, ready))
@@ -177,6 +182,7 @@ impl Lead {
             failure = self.follow_seats() => return Err(failure),
             computed = compute => computed?,
         };
+        self.result_bytes.store(result.len(), Relaxed);
         let result = tokio::select! {
             biased;
             never = self.make_room(result.len()) => match never {},
@@ -212,6 +218,7 @@ impl Lead {
             portions[portion.seat].insert(worker, ready.filled(portion.clone()));
         }
         *self.seats_of_workers.lock().unwrap() = planned.workers.iter().map(|w| w.seat).collect();
+        self.timesheet.lock().unwrap().expect(planned);
 
         let spawn = self.ask_all::<Vec<u16>>(|seat| Task::Spawn(portions[seat].len()));
         let (ports, ()) = futures::try_join!(spawn, self.deliver_inputs(&portions))?;

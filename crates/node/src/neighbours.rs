@@ -8,7 +8,7 @@ use super::{Node, Request};
 use ebbtide_controller::LeaderRequest;
 use ebbtide_controller::ledger::Boot;
 use ebbtide_protocol::scaling;
-use ebbtide_protocol::timeouts::{HANDSHAKE_PATIENCE, LEADER_PATIENCE, PING_INTERVAL};
+use ebbtide_protocol::timeouts::{CUT_SURVEY, HANDSHAKE_PATIENCE, LEADER_PATIENCE, PING_INTERVAL};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -51,6 +51,11 @@ impl Node {
             }
             sleep(PING_INTERVAL).await;
         }
+    }
+
+    pub(super) async fn reaches(&self, nodes: &[String]) -> Vec<bool> {
+        let pings = nodes.iter().map(|node| self.calls.call::<()>(node, Request::Ping, CUT_SURVEY));
+        futures::future::join_all(Vec::from_iter(pings)).await.iter().map(Result::is_ok).collect()
     }
 
     pub(super) async fn until_large(&self) {

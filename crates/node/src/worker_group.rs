@@ -71,6 +71,8 @@ pub enum Task {
     Parcels(u64, Bytes),
     /// Ends the workers, and so frees the disk that their rows take.
     Dismiss,
+    /// Gives the bytes of scratch space that the workers and their inputs have needed.
+    Footprint,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ pub struct Start {
 pub struct SeatStatus {
     /// That of the slowest worker.
     pub progress: Option<Progress>,
+    pub phase: usize,
     /// The time that all its ranks have been running for.
     pub busy_s: f64,
     /// The longest that any of its workers has been kept from running.
@@ -112,6 +115,8 @@ pub struct WorkerGroup {
     /// The number of the last task.
     turn: AtomicU64,
     inputs: Mutex<Arrays<Arc<InputCopy>>>,
+    /// What those copies take once they are whole.
+    input_bytes: AtomicU64,
     /// Where the workers count their rows, once they begin.
     count: OnceLock<Unnamed>,
     /// Until the workers begin.
@@ -185,6 +190,7 @@ impl WorkerGroup {
             move_reason: Mutex::default(),
             turn: AtomicU64::new(0),
             inputs: Mutex::default(),
+            input_bytes: AtomicU64::new(0),
             count: OnceLock::new(),
             start: Mutex::default(),
             configs: Mutex::default(),
@@ -238,6 +244,10 @@ impl WorkerGroup {
             Task::Parcels(number, asks) => {
                 wire::encode(&Ok::<_, EpochError>(self.parcels(number, asks).await))
             }
+            Task::Footprint => {
+                let written: u64 = self.state.borrow().pulses.iter().map(|it| it.disk_bytes).sum();
+                wire::encode(&Ok::<_, EpochError>(written + self.input_bytes.load(Relaxed)))
+            }
             Task::Dismiss => {
                 self.dismissed.cancel();
                 wire::encode(&Ok::<_, EpochError>(()))
@@ -261,8 +271,11 @@ impl WorkerGroup {
         let state = self.state.borrow();
         state.failure.clone().map_or(Ok(()), Err)?;
         let progress = state.pulses.iter().map(|pulse| pulse.progress);
+        let behind =
+            state.pulses.iter().min_by(|a, b| a.progress.fraction.total_cmp(&b.progress.fraction));
         Ok(SeatStatus {
             progress: slowest(progress.clone()),
+            phase: behind.map_or(0, |pulse| pulse.phase),
             busy_s: progress.map(|progress| progress.busy_s).sum(),
             frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
             due: state.is_spawned && state.pulses.iter().all(|pulse| pulse.due),
@@ -296,6 +309,7 @@ impl WorkerGroup {
     }
 
     async fn fetch(&self, node: &Node, inputs: Arrays<Delivery>) -> Result<u64, EpochError> {
+        self.input_bytes.store(inputs.values().map(|(_, it)| it.bytes()).sum(), Relaxed);
         let fetches = inputs.into_iter().map(|(name, (input, delivery))| async move {
             let begun = self.inputs.lock().unwrap().get(&name).map(|(_, copy)| copy.clone());
             let copy = begun.map_or_else(|| node.hold_copy(&delivery, self.ending()), Ok);

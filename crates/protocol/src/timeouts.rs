@@ -190,6 +190,8 @@ pub const REPORT_PATIENCE: Duration = secs(6);
 pub const RELAY_PATIENCE: Duration = secs(1);
 /// How long the leader holds a blame back, to find out whether the accused node is lost.
 pub const BLAME_DOUBTED: Duration = secs(5);
+/// For the ends of a cut link to call all the other nodes.
+pub const CUT_SURVEY: Duration = ms(1200);
 /// Tasks move data, and may take long. A node that is gone fails its reports much sooner.
 pub const TASK_PATIENCE: Duration = mins(15);
 /// How long a seat holds the lead's call for a checkpoint. A step may take any time, so it is asked again.
@@ -394,6 +396,7 @@ ascending!(PROBE_PATIENCE.saturating_mul(3), time(UNANSWERED), time(DOWN));
 ascending!(sum(REACH_PATIENCE, OPINION_PATIENCE), time(UNANSWERED));
 // Whoever knows most about a fault speaks first, so that no sound link or machine is blamed.
 ascending!(time(DOWN), NEWS_PATIENCE, REPORT_PATIENCE, LINK_STALL, TASK_PATIENCE);
+ascending!(sum(CUT_SURVEY, LEADER_PATIENCE).saturating_mul(2), ELECTION_PATIENCE);
 ascending!(CAPTURE_HOLD, TASK_PATIENCE);
 ascending!(time(DOWN), BLAME_DOUBTED, ELECTION_PATIENCE);
 ascending!(PULSE_INTERVAL.saturating_mul(10), WORKER_SILENCE, LINK_STALL);

@@ -208,6 +208,12 @@ impl Checkpoints {
         Boundary::at_place(self.reached.iter().map(|it| it.0.load(SeqCst)).fold(0, u64::max))
     }
 
+    /// The last that every rank has reached.
+    pub fn last_boundary(&self) -> Boundary {
+        let next = self.reached.iter().map(|it| it.0.load(SeqCst)).min();
+        Boundary::at_place(next.unwrap_or(0).saturating_sub(1))
+    }
+
     /// The earliest boundary that this worker can still save. Its ranks stop there until
     /// [`decide`](Self::decide). `None` while the last checkpoint is under way, since the budget
     /// has room for only one.

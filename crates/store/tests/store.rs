@@ -27,6 +27,8 @@ struct Nodes {
     /// Whether the network flips a bit of each chunk that is sent, and of each that is fetched.
     garbles: Mutex<(bool, bool)>,
     requests: Mutex<usize>,
+    /// What each says that it has free beyond its reserve, if not the truth.
+    free: Mutex<Vec<u64>>,
 }
 
 #[async_trait]
@@ -64,6 +66,9 @@ impl Peers for Nodes {
             other => other,
         };
         Ok(match self.shelves[node].serve_peer(request)? {
+            Reply::Room { used, .. } if let Some(free) = self.free.lock().unwrap().get(node) => {
+                Reply::Room { free: ebbtide_store::RESERVE_BYTES + free, used }
+            }
             Reply::Chunk(id, sealed) if fetched => Reply::Chunk(id, garbled(&sealed)),
             other => other,
         })
@@ -81,8 +86,19 @@ impl Nodes {
         let root = tempfile::tempdir().unwrap();
         let disk = |n: usize| Arc::new(FileDisk::open(&root.path().join(n.to_string())).unwrap());
         let shelves = (0..count).map(|n| Arc::new(Shelf::new(disk(n), n.to_string()))).collect();
-        let (down, paused, delay, draining, zones, garbles, requests) = Default::default();
-        Arc::new(Self { root, shelves, down, paused, delay, draining, zones, garbles, requests })
+        let (down, paused, delay, draining, zones, garbles, requests, free) = Default::default();
+        Arc::new(Self {
+            root,
+            shelves,
+            down,
+            paused,
+            delay,
+            draining,
+            zones,
+            garbles,
+            requests,
+            free,
+        })
     }
 
     fn store(self: &Arc<Self>, node: usize) -> Store {
@@ -677,4 +693,19 @@ async fn a_reader_does_not_keep_adding_to_the_load_of_slow_holders() {
     *nodes.requests.lock().unwrap() = 0;
     assert_eq!(nodes.store(0).get(blob).await.unwrap(), content(9));
     assert_eq!(*nodes.requests.lock().unwrap(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_copy_needs_room_on_a_second_disk() {
+    let (nodes, one) = (Nodes::new(2), Copies { required: 1, wanted: 1 });
+    let put = async |node, serial| {
+        nodes.store(node).put_here(Group { serial, ..GROUP }, content(100), one).await.unwrap()
+    };
+    let (result, beside, apart) = (put(0, 1).await, put(0, 2).await, put(1, 3).await);
+    for (free, other, expected) in
+        [([500, 0], beside, false), ([0, 0], apart, true), ([0, 100], apart, false)]
+    {
+        *nodes.free.lock().unwrap() = free.into();
+        assert_eq!(nodes.store(0).is_crowded_out(result, 2, &[other]).await, expected);
+    }
 }

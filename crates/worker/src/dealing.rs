@@ -7,6 +7,7 @@ use ebbtide_protocol::{Capacity, Layout, Result, limits, wire};
 use ebbtide_runtime::{BlockSeat, Graph, PlannedJob, Summary, stretches_to_deliver};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 /// The ranks that read each set of stretches. Neighbours often read the same.
 pub(super) type Readers = BTreeMap<Reads, BTreeSet<u32>>;
@@ -128,6 +129,18 @@ impl Planned {
         let pieces = BTreeMap::from_iter(self.workers.iter().flat_map(|portion| &portion.pieces));
         give_pieces(&mut workers, |rank| pieces[&rank].clone());
         Self { workers, follows_speeds: true, ..self.clone() }
+    }
+
+    /// By seat, the estimated work of these phases, up to a factor that all seats share.
+    pub fn work_in(&self, phases: RangeInclusive<usize>, seats: usize) -> Vec<f64> {
+        let mut work = vec![0.0; seats];
+        for portion in &self.workers {
+            let ranks =
+                portion.pieces.keys().filter_map(|&rank| self.phase_work.get(rank as usize));
+            let each = ranks.flat_map(|all| &all[phases.clone()]).copied();
+            work[portion.seat] += each.reduce(|sum, work| sum + work).unwrap_or(portion.work);
+        }
+        work
     }
 
     pub fn deal(&self, seats: &[Capacity]) -> Deal {

@@ -155,6 +155,7 @@ pub fn plan(planning: Planning) -> Result<Planned> {
         }
     };
     give_pieces(&mut workers, |rank| wire::encode(&job.pieces[rank as usize]));
+    let plain_ranks = 0..if is_plain { job.pieces.len() } else { 0 };
     Ok(Planned {
         plan: wire::encode(&job.plan),
         steps: job.plan.steps,
@@ -162,6 +163,9 @@ pub fn plan(planning: Planning) -> Result<Planned> {
         saving_bytes: job.plan.result.held_bytes,
         rank_bytes: job.plan.rank_bytes,
         workers,
+        phase_work: plain_ranks
+            .map(|rank| summary.phase_work(&job.plan.phases, rank).collect())
+            .collect(),
         follows_speeds,
         dealer: is_plain.then(|| wire::encode(&dealer)),
     })

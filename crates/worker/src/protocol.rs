@@ -107,6 +107,10 @@ pub struct Pulse {
     pub due: bool,
     /// How long the process has been kept from running at all.
     pub frozen_s: f64,
+    /// That of its slowest rank. Time loops have odd numbers.
+    pub phase: usize,
+    /// What its ranks have needed of the disk for their rows and messages.
+    pub disk_bytes: u64,
 }
 
 /// A piece of a rank's part of a stored checkpoint. Those after its last are empty.
@@ -194,6 +198,8 @@ pub struct Planned {
     pub rank_bytes: u64,
     /// In the order of their seats.
     pub workers: Vec<Portion>,
+    /// By rank, the estimated work of each phase. Blocks have none, since they share all phases alike.
+    pub phase_work: Vec<Vec<f64>>,
     /// Whether the ranks have been dealt by measured speeds.
     pub follows_speeds: bool,
     /// What a worker needs to deal the ranks out anew. Blocks have none, and are planned anew.

@@ -117,13 +117,14 @@ pub(super) fn run(
     });
     let cache = cache.as_ref().and_then(|at| File::options().read(true).write(true).open(at).ok());
     let shelves = cache.as_ref().and_then(|_| tempfile::tempfile_in(&settings.scratch).ok());
+    let disk = Arc::new(comm::FileDisk::new(settings.scratch.clone()));
     let resources = Resources {
         inputs: inputs.collect::<Result<_>>()?,
         transport: match delays {
             Some(seed) => Delayed::new(network.clone(), seed.wrapping_add((*worker).into())),
             None => network.clone(),
         },
-        disk: Arc::new(comm::FileDisk::new(settings.scratch.clone())),
+        disk: disk.clone(),
         payloads: cache.map(|file| Arc::new(file) as _),
         snapshots: shelves.map(|file| Arc::new(file) as _),
         parts_bytes: Arc::new(MappedCount::open(count).at(count.display())?),
@@ -135,6 +136,7 @@ pub(super) fn run(
     ranks.exchange().disturb(Disturbance { delays, arrival_order: false });
     network.start(receiver.clone());
     let (finished, holder) = (&AtomicBool::new(false), saver.holder.clone());
+    let phase = saver.phase_finder();
     // The saver never returns, so the network stays up for the workers that are not done.
     std::thread::scope(|scope| {
         scope.spawn(move || {
@@ -147,12 +149,22 @@ pub(super) fn run(
             }
         });
         let mut ending = ranks.run(|progress| {
-            *link.pulse.lock().unwrap() =
-                Pulse { progress, due: checkpoints.is_due(), frozen_s: 0.0 };
+            *link.pulse.lock().unwrap() = Pulse {
+                progress,
+                due: checkpoints.is_due(),
+                frozen_s: 0.0,
+                phase: phase(),
+                disk_bytes: disk.appended_bytes(),
+            };
             ControlFlow::Continue(())
         });
         finished.store(true, SeqCst);
         ending.iter_mut().for_each(|share| share.statistics.sent_bytes = network.sent_bytes());
+        if let Err(ebbtide_runtime::Error::Full(_)) = ending {
+            let pulse = &mut *link.pulse.lock().unwrap();
+            pulse.disk_bytes = disk.appended_bytes();
+            link.send(&Event::Pulse(*pulse));
+        }
         link.send(&holder.ending(ending));
     });
     Ok(())

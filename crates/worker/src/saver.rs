@@ -41,6 +41,12 @@ impl Saver {
         }
     }
 
+    /// Tells any thread in which phase the slowest rank is.
+    pub fn phase_finder(&self) -> impl Fn() -> usize + use<> {
+        let (checkpoints, plan) = (self.checkpoints.clone(), self.plan.clone());
+        move || plan.phase_at(checkpoints.last_boundary())
+    }
+
     pub fn is_busy(&self) -> bool {
         self.awaited > 0
     }

@@ -32,6 +32,8 @@ pub struct State {
     pub is_full_for_logs: bool,
     /// How many bytes of chunks it has room for, if that is bounded.
     pub store_bytes: Option<u64>,
+    /// What other programs take of a disk with such a limit.
+    pub others_bytes: u64,
     /// Nothing that a process does while it is being torn down reaches the disk.
     pub off: bool,
     /// Every file that was ever written here.
@@ -164,7 +166,7 @@ impl ebbtide_store::Disk for Disk {
 
     /// It is another program that fills it.
     fn used_bytes(&self) -> io::Result<u64> {
-        Ok(u64::MAX)
+        Ok(if self.state().store_bytes.is_some() { self.state().others_bytes } else { u64::MAX })
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -22,6 +22,7 @@ mod room;
 mod safety;
 mod scenes;
 mod setbacks;
+mod sizes;
 mod speeds;
 mod stopping;
 mod storage;
@@ -89,6 +90,7 @@ fn one_seed() {
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
             .chain(room::SCENES)
             .chain(safety::SCENES)
+            .chain(sizes::SCENES)
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
             .chain(stopping::SCENES)
@@ -255,6 +257,13 @@ fn assert_all_pass(scene: &str, seeds: Range<u64>) {
 #[test]
 fn survivors_at_new_addresses_find_one_anothers_chunks() {
     assert_all_pass(operators::SCATTERED.0, 0..2);
+}
+
+#[test]
+fn a_job_that_can_fit_waits_and_any_other_ends() {
+    for (scene, _) in sizes::SCENES {
+        assert_all_pass(scene, seeds("0..4"));
+    }
 }
 
 #[test]

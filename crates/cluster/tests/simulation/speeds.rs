@@ -237,7 +237,7 @@ impl Lab {
     }
 }
 
-fn ring() -> Work {
+pub fn ring() -> Work {
     let x: Vec<_> = (0..RANKS).map(|_| chance::below(1000) as f64 / 1000.0).collect();
     let program = trace(RANKS, Arc::new(Arrays::default().with("x", &[RANKS], &x[..])), |comm| {
         let x = input("x").read_part(&[Index::At(comm.rank() as isize)]);

@@ -41,6 +41,8 @@ pub struct Workers {
     /// The hashes of the compiled jobs and kernels that they have made.
     pub compiled: Vec<String>,
     pub is_scratch_full: bool,
+    /// What each says that its ranks have written there.
+    pub disk_bytes: u64,
     /// The machines on which the system kills every worker that has ranks.
     pub starved: Vec<usize>,
     pub ailments: BTreeMap<usize, Ailment>,
@@ -328,8 +330,11 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         checkpoints: Arc::new(line.fetch(&assignment).await?),
     };
     let (ranks, mut saver) = worker::set_up_ranks(*assignment, resources).unwrap();
+    let phase = saver.phase_finder();
     let (receiver, mut ranks) = (ranks.receiver(), Some(ranks));
     let (mut pulse, mut rested, mut events) = (Pulse::default(), 0, Vec::new());
+    pulse.disk_bytes = network.shared().workers.disk_bytes;
+    events.extend((pulse.disk_bytes > 0).then_some(Event::Pulse(pulse)));
     // The time that its threads have yet to spend on what the ranks have done.
     let mut owed_s = 0.0;
     loop {
@@ -387,6 +392,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             let speed = network.shared().workers.speeds.get(machine).copied();
             let worked_s = speed.map_or(0.0, |speed| done_s.max(0.0) * size / speed);
             owed_s += worked_s;
+            pulse.phase = phase();
             pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }
         if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {

@@ -4,6 +4,7 @@ use crate::chance;
 use crate::faults::{Fault, Storm};
 use crate::keeping::{fetch, is_result, machines, operate, save, started, status};
 use crate::stopping::save_some;
+use crate::storage::until;
 use crate::users::{Plan, STEPS, User, work};
 use crate::world::{address, machine_at, now};
 use ebbtide_protocol::Change;
@@ -12,13 +13,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 8] = [
+pub const SCENES: [(&str, fn()); 9] = [
     ("lost arc", a_zone_of_neighbours_on_the_ring_is_destroyed_under_load),
     ("lost zone", one_of_three_zones_is_destroyed_under_load),
     ("zoned storm", the_promises_hold_in_a_storm_over_zones),
     ("lone zone", a_result_is_saved_in_one_zone_only_if_no_other_is_up),
     ("full zone", a_zone_that_has_no_room_holds_up_no_result),
     ("new zones", a_store_that_had_no_zones_is_spread_over_them),
+    ("cut racks", a_cut_between_racks_costs_one_recovery),
     ("surplus", surplus_copies_go_only_while_there_is_a_leader),
     ("surplus page", the_controllers_keep_their_copies_of_a_page),
 ];
@@ -199,4 +201,23 @@ fn holders(user: &User) -> BTreeMap<String, BTreeSet<usize>> {
 /// The zones that these machines are in.
 fn count(machines: &BTreeSet<usize>, zone_of: impl Fn(usize) -> usize) -> usize {
     BTreeSet::from_iter(machines.iter().copied().map(zone_of)).len()
+}
+
+/// Both still reach the third, which has the controller.
+fn a_cut_between_racks_costs_one_recovery() {
+    const MACHINES: usize = 24;
+    let (mut storm, user) = zoned(MACHINES, 1, |machine| machine % 3);
+    let mut work = crate::speeds::ring();
+    work.spec.layout.machines = Some(MACHINES);
+    let asker = user.clone();
+    let job = storm.complete("a submission", async move { asker.submit(&work).await });
+    until(&mut storm, &user, job, |status| status.checkpoint.is_some());
+    let rack = |first| (first..MACHINES).step_by(3);
+    rack(1).for_each(|one| rack(2).for_each(|other| storm.hold(Fault::Cut(one, other))));
+    storm.pass(Duration::from_secs(11));
+    let before = until(&mut storm, &user, job, |_| true);
+    assert_eq!((before.recoveries, before.machines), (1, 2 * MACHINES / 3));
+    storm.pass(Duration::from_secs(30));
+    let after = until(&mut storm, &user, job, |_| true);
+    assert!(after.recoveries == 1 && after.checkpoint != before.checkpoint);
 }

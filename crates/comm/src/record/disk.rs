@@ -35,6 +35,11 @@ impl FileDisk {
         Self { dir: dir.into(), file: OnceLock::new(), end: Mutex::new(0) }
     }
 
+    /// With any that found no room.
+    pub fn appended_bytes(&self) -> u64 {
+        *lock(&self.end)
+    }
+
     fn file(&self) -> io::Result<&File> {
         match self.file.get() {
             Some(file) => Ok(file),

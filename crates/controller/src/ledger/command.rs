@@ -190,6 +190,8 @@ pub enum Report {
     },
     Failed(Error),
     Interrupted(Setback),
+    /// These machines lie beyond the cut that is about to interrupt it.
+    Shun(BTreeSet<Boot>),
     /// No client waits for the job, and it was not meant to outlive them.
     Unattended,
     /// A calibration has come this far.

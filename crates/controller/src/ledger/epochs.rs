@@ -203,6 +203,7 @@ impl Ledger {
                 let reason = format!("making more room for the late messages of rank {rank}");
                 job.interrupt(Setback { reason, cause: Cause::Outgrown }, now);
             }
+            Report::Shun(machines) => job.blames.extend(machines.iter().map(|&boot| (boot, boot))),
             Report::Unattended => job.stop(State::Queued, now),
         }
         Ok(())

@@ -224,7 +224,13 @@ impl Job {
         }
         self.setbacks.push(setback);
         keep_last(&mut self.setbacks, REMEMBERED);
-        keep_last(&mut self.blames, REMEMBERED);
+        // Only repeats go, or a job could forget the first machines that it shuns before it has found the last.
+        let is_repeated = |&at: &usize| self.blames[at + 1..].contains(&self.blames[at]);
+        if self.blames.len() > REMEMBERED
+            && let Some(oldest) = (0..self.blames.len()).find(is_repeated)
+        {
+            self.blames.remove(oldest);
+        }
         self.stop(state, now);
     }
 }

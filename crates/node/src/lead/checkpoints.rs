@@ -79,6 +79,7 @@ impl Lead {
                 true => pacing.rest(self.node.slack()),
                 false => CHECKPOINT_SETTLING,
             };
+            let rest = rest.max(least);
             let due = async {
                 let has_begun = |all: &Vec<SeatStatus>| {
                     let progress = slowest(all.iter().filter_map(|it| it.progress));
@@ -86,10 +87,10 @@ impl Lead {
                 };
                 if self.has_own_disks() {
                     _ = seat_statuses.wait_for(has_begun).await;
-                    return sleep(rest.max(least)).await;
+                    return sleep(rest).await;
                 }
                 // On one disk, the workers know best what a checkpoint costs.
-                sleep(rest.max(least)).await;
+                sleep(rest).await;
                 _ = seat_statuses.wait_for(|all| all.iter().all(|it| it.due)).await;
             };
             let ending = match found.take() {

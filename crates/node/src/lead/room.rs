@@ -5,25 +5,28 @@ use super::Lead;
 use crate::checkpoints::Manifest;
 use crate::epoch_error::EpochError;
 use crate::worker_group::Task;
-use ebbtide_controller::ledger::{Cause, Report, Setback};
+use ebbtide_controller::Allocation;
+use ebbtide_controller::ledger::{Boot, Cause, Report};
 use ebbtide_protocol::Error;
 use ebbtide_protocol::parts::PART_BYTES;
-use ebbtide_protocol::timeouts::{REPORT_PATIENCE, SHEDDING};
+use ebbtide_protocol::timeouts::REPORT_PATIENCE;
 use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, RESERVE_BYTES};
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-/// A job has the disks to itself if all else takes at most one in so many of their bytes.
-const OTHERS_SHARE: u64 = 16;
+/// One in so many of a disk's bytes. A job that gets less has found the disk full, and one that leaves
+/// less has had it to itself.
+const SLIGHT: u64 = 16;
 
 fn is_full(cause: &Cause) -> bool {
     matches!(cause, Cause::Full(_))
 }
 
 impl Lead {
-    /// Refuses a new job whose result the store could not take. One that has run waits for room.
+    /// Refuses a new job whose result the store could not take. A detached one waits for room, if
+    /// the disks are large enough.
     pub async fn check_room(&self, result_bytes: u64) -> Result<(), EpochError> {
         let is_before_steps =
             |cause: &Cause| is_full(cause) || matches!(cause, Cause::Shortage { .. });
@@ -44,15 +47,17 @@ impl Lead {
         let needed =
             result_bytes * (self.node.result_copies().required as u64 + u64::from(is_large));
         let free = self.node.make_room_for(needed).await?;
-        if let Some(room) = self.node.store().room().await.filter(|room| room.free < needed) {
-            return lack(needed, ", and the cluster", room.free, !room.is_of_all);
+        let (room, waits) = (self.node.store().room().await, self.allocation.spec.detached);
+        if let Some(room) = room.filter(|room| room.free < needed) {
+            let may_pass = !room.is_of_all || (waits && needed - room.free <= room.used);
+            return lack(needed, ", and the cluster", room.free, may_pass);
         }
         // Its share of the rows is here too.
         let needed = result_bytes + result_bytes / self.allocation.seats.len() as u64;
+        let may_pass =
+            self.has_other_disks() || (waits && room.is_none_or(|it| needed <= it.largest));
         match is_large && free < needed {
-            true => {
-                lack(needed, " on the job's first machine, which", free, self.has_other_disks())
-            }
+            true => lack(needed, " on the job's first machine, which", free, may_pass),
             false => Ok(()),
         }
     }
@@ -98,39 +103,45 @@ impl Lead {
         stored.or_else(|| resumed.map(Manifest::pieces)).unwrap_or_default()
     }
 
-    /// Fails a job that has filled every machine's disk in turn, and gains no ground, if next to
-    /// nothing is left on those disks once its ranks have ended. No wait would help it.
-    pub async fn unless_too_large(&self, setback: Setback) -> Report {
-        let has_gained = self.stored.lock().unwrap().is_some();
-        // The look takes seconds, so it is taken ever more seldom.
-        let is_due = self
-            .allocation
-            .causes
-            .iter()
-            .rev()
-            .take_while(|it| is_full(it))
-            .count()
-            .is_power_of_two();
-        if has_gained || !is_due || !self.node.has_one_job() {
-            return Report::Interrupted(setback);
-        }
-        let shelves = self.node.shelves_up();
-        let inputs: u64 = self.allocation.blobs.iter().map(|blob| blob.len).sum();
-        let own = (inputs + self.last_checkpoint().iter().map(|it| it.len).sum::<u64>())
-            * self.node.result_copies().wanted.min(shelves) as u64;
-        self.dismiss_ranks().await;
-        self.report(Report::Computed { checkpoints_kept: 1 }).await;
-        sleep(SHEDDING).await;
-        let room = self.node.store().room().await.filter(|room| room.is_of_all);
-        let Some(room) = room else { return Report::Interrupted(setback) };
-        let all = room.free.saturating_add(room.used);
-        if room.used > own + all / OTHERS_SHARE + shelves as u64 * RESERVE_BYTES {
-            return Report::Interrupted(setback);
-        }
-        Report::Failed(Error::Refused(format!(
-            "the job alone fills the cluster's {} of disk, so it needs larger disks: {}",
-            Size(all),
-            setback.reason
-        )))
+    /// Whether a job that has found this machine's disk full is too large. It goes by what the job
+    /// itself has needed, since other data comes and goes.
+    pub async fn refusal_for_size(&self, boot: Boot, reason: &str) -> Option<Error> {
+        let Allocation { spec, seats, is_shrunk, has_awaited_room, .. } = &self.allocation;
+        let own = self.bytes_needed_at(seats.iter().position(|seat| seat.boot == boot)?).await?;
+        let room = self.node.store().room().await?;
+        let (is_alone, spare) =
+            (self.node.shelves_up() == 1, room.largest / SLIGHT + RESERVE_BYTES);
+        let may_spread = !room.is_of_all || (*is_shrunk && spec.ranks > 1 && !is_alone);
+        let why = if own >= room.largest - spare.min(room.largest / 2) && !may_spread {
+            format!(
+                "the job alone fills the largest disk, of {}, so it needs larger disks",
+                Size(room.largest)
+            )
+        } else if *has_awaited_room
+            && own > room.largest / SLIGHT
+            && self.stored.lock().unwrap().is_none()
+        {
+            format!(
+                "the job needs {} or more of one disk, and has waited in vain for other data to make room",
+                Size(own)
+            )
+        } else {
+            return None;
+        };
+        Some(Error::Refused(format!("{why}: {reason}")))
+    }
+
+    /// With an even share of what the job has in the store.
+    async fn bytes_needed_at(&self, seat: usize) -> Option<u64> {
+        let scratch: u64 =
+            timeout(REPORT_PATIENCE, self.ask(seat, Task::Footprint)).await.ok()?.ok()?;
+        let shelves = self.node.shelves_up().max(1);
+        let copies = self.node.result_copies().required.min(shelves);
+        let share = |bytes: u64| bytes * copies as u64 / shelves as u64;
+        let stored = |blobs: &[Blob]| share(blobs.iter().map(|blob| blob.len).sum());
+        let result = self.result_bytes.load(Relaxed);
+        let spooled = if self.is_large(result) { result } else { 0 };
+        let running = scratch + stored(&self.last_checkpoint());
+        Some(stored(&self.allocation.blobs) + spooled + running.max(share(result)))
     }
 }

@@ -17,6 +17,8 @@ use tokio::time::Instant;
 /// A step that is under way has been worked on and is not yet counted, so a stretch needs several.
 /// Two machines' errors together are then less than the difference for which a job moves.
 const LEAST_STEPS: u64 = 12;
+/// With less than this part of another's work, a machine mostly waits, and shows nothing of its speed.
+pub const NEGLIGIBLE: f64 = 0.02;
 const READINGS_KEPT: usize = 2 * SPEEDS_WATCHED.1.div_duration_f64(SPEED_INTERVAL) as usize;
 
 /// How fast this node's cores were in its last job on several machines.
@@ -47,6 +49,10 @@ pub struct Workload {
 pub struct Timesheet {
     /// By seat, the speeds at which they were rated when the epoch began.
     pub rated: Vec<f64>,
+    /// By phase and seat, the work that the whole job would have if it were all like that phase.
+    work: Vec<Vec<f64>>,
+    /// The time loop of which all the readings are.
+    phase: usize,
     /// Of the seats that have ranks.
     readings: VecDeque<(Instant, Vec<Progress>)>,
 }
@@ -61,6 +67,16 @@ pub struct Stretch {
 }
 
 impl Timesheet {
+    pub fn expect(&mut self, planned: &Planned) {
+        let all: f64 = planned.workers.iter().map(|portion| portion.work).sum();
+        let scaled = |phase| {
+            let work = planned.work_in(phase..=phase, self.rated.len());
+            let scale = all / work.iter().sum::<f64>();
+            work.iter().map(|own| own * scale).collect()
+        };
+        self.work = (0..planned.phase_work.first().map_or(0, Vec::len)).map(scaled).collect();
+    }
+
     /// Takes a reading if one is due, and all have ended a step since the last.
     pub fn note(&mut self, statuses: &[SeatStatus]) {
         if self.readings.back().is_some_and(|(at, _)| at.elapsed() < SPEED_INTERVAL) {
@@ -73,7 +89,13 @@ impl Timesheet {
             })
         };
         let working = statuses.iter().filter(|status| status.progress.is_some() || !status.done);
-        let Some(now) = working.map(begun).collect::<Option<Vec<_>>>() else { return };
+        let Some(now) = working.clone().map(begun).collect::<Option<Vec<_>>>() else { return };
+        let mut phases = working.map(|status| status.phase);
+        let common = phases.next().filter(|&first| first % 2 == 1 && phases.all(|it| it == first));
+        let Some(phase) = common else { return };
+        if std::mem::replace(&mut self.phase, phase) != phase {
+            self.readings.clear();
+        }
         if self.readings.back().is_none_or(|(_, last)| are_apart(last, &now, 1)) {
             self.readings.drain(..self.readings.len().saturating_sub(READINGS_KEPT));
             self.readings.push_back((Instant::now(), now));
@@ -114,9 +136,10 @@ impl Timesheet {
         let ((start, before), (end, after)) = (self.readings.get(from)?, self.readings.get(to)?);
         let working = || (0..workloads.len()).filter(|&seat| workloads[seat].work > 0.0);
         let speed = |(seat, (before, after)): (usize, (&Progress, &Progress))| {
-            let speed = workloads[seat].work * (after.fraction - before.fraction)
-                / (after.busy_s - before.busy_s);
-            (speed.is_normal() && speed > 0.0).then_some(speed)
+            let of_job = workloads[seat].work;
+            let work = self.work.get(self.phase).map_or(of_job, |all| all[seat]);
+            let speed = work * (after.fraction - before.fraction) / (after.busy_s - before.busy_s);
+            (work > NEGLIGIBLE * of_job && speed.is_normal() && speed > 0.0).then_some(speed)
         };
         let shown: Vec<_> =
             working().zip(before.iter().zip(after)).map(speed).collect::<Option<_>>()?;

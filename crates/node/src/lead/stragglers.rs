@@ -2,6 +2,7 @@
 
 use super::Lead;
 use super::preparation::PreparedJob;
+use super::speeds::NEGLIGIBLE;
 use crate::epoch_error::EpochError;
 use crate::worker_group::{SeatStatus, slowest};
 use ebbtide_controller::MoveReason;
@@ -24,7 +25,7 @@ const WINDOWS_LEFT: f64 = 6.0;
 /// What one machine did in a window.
 #[derive(Clone, Copy, Default)]
 struct Effort {
-    /// The planner's estimate for the whole job.
+    /// The planner's estimate for the phases that were under way.
     work: f64,
     threads: usize,
     busy_s: f64,
@@ -103,7 +104,6 @@ impl Lead {
     async fn find_better_machines(&self, ready: &PreparedJob) -> Move {
         let mut efforts = vec![Effort::default(); self.allocation.seats.len()];
         for portion in &ready.planned.workers {
-            efforts[portion.seat].work += portion.work;
             efforts[portion.seat].threads += portion.threads;
         }
         let (mut verdict, mut windows, mut is_ending) = (Verdict::Stay, 0, true);
@@ -125,6 +125,14 @@ impl Lead {
                 let [before, after] = [before, after].map(|it| it.progress.unwrap_or_default());
                 effort.done = after.fraction - before.fraction;
                 effort.repeats = after.recomputed_steps.saturating_sub(before.recomputed_steps);
+            }
+            let load = |&seat: &usize| efforts[seat].busy_s / efforts[seat].threads.max(1) as f64;
+            let busiest =
+                (0..efforts.len()).max_by(|a, b| load(a).total_cmp(&load(b))).unwrap_or(0);
+            let [first, last] = [&before, &after].map(|all| all[busiest].phase);
+            let work = ready.planned.work_in(first.min(last)..=first.max(last), efforts.len());
+            for (effort, &own) in efforts.iter_mut().zip(&work) {
+                effort.work = if own < NEGLIGIBLE * work[busiest] { 0.0 } else { own };
             }
             let done = |all: &[SeatStatus]| {
                 slowest(all.iter().filter_map(|it| it.progress))

@@ -101,10 +101,6 @@ impl NodeView {
         self.0.shelves_up()
     }
 
-    pub fn has_one_job(&self) -> bool {
-        self.0.known.borrow().worker_groups.len() == 1
-    }
-
     pub async fn make_room_for(&self, bytes: u64) -> ebbtide_protocol::Result<u64> {
         self.0.make_room_for(bytes).await
     }

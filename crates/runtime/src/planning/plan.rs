@@ -101,6 +101,14 @@ impl PhasePlan {
     }
 }
 
+impl Summary {
+    /// The estimated nanoseconds of each of a rank's phases.
+    pub fn phase_work(&self, phases: &[PhasePlan], rank: usize) -> impl Iterator<Item = f64> {
+        let each = phases.iter().zip(&self.costs[self.members[rank].class as usize]);
+        each.map(|(phase, costs)| phase.work(costs).iter().sum())
+    }
+}
+
 impl Plan {
     pub(super) fn new(
         summary: &Summary,
@@ -206,6 +214,10 @@ impl Plan {
     pub fn stage(&self, boundary: Boundary) -> usize {
         let phase = self.phases.partition_point(|phase| phase.offset <= boundary.step());
         2 * phase + usize::from(boundary.is_reverse())
+    }
+
+    pub fn phase_at(&self, boundary: Boundary) -> usize {
+        self.stage(boundary) / 2 - 1
     }
 
     /// How far a job has come at a boundary, if its loops run to their ends.
