@@ -120,7 +120,6 @@ def test_a_machine_that_fits_the_jobs_own_ranks_compares_a_forward_run_if_asked(
     assert eb.gradient(program, {"k": 0.5}, **options).rank_check.endswith("a run on 1 rank")
 
 
-@pytest.mark.xfail(strict=True, raises=eb.Refused)
 def test_what_plan_accepts_for_several_machines_is_not_refused(node):
     def model(comm, inputs):
         def step(t, n):

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 import numpy as np
+import pytest
 from by_hand import await_up, free_address, kill
 from callers import Caller
 from faults import Job
@@ -113,3 +114,14 @@ def test_a_job_waits_for_room_for_its_result(node):
     job.until(lambda status: status["recoveries"] > 3, "several tries")
     (disk / "other").unlink()
     assert job.checksum()
+
+
+def long_wave(comm, inputs):
+    eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), eb.ones(MIB), 4000))
+
+
+def test_a_refusal_names_disks_that_are_too_small(node):
+    on_disks(node, 1, 540)
+    options = ADMIN | {"ranks": 1, "wrt": "k", "interpret": True, "memory": "64MiB"}
+    with pytest.raises(eb.Refused, match="the disks have too little room.* the job needs"):
+        eb.submit(long_wave, {"k": 1.0}, max_recompute=1.2, **options)

@@ -23,7 +23,7 @@ took from 22 to 130 s.
 
 **Test.** The scene `a straggling block`, with 24 seeds. It replaces two scenes that asked for no move
 within 30 s of slowness, which was the weakened promise. It asks for none within 5 s, for exactly one if
-the slowness lasts, and for that at the first checkpoint after 15 s.
+the slowness lasts, and for that at the first checkpoint after three slow steps, which take 23 s.
 
 **Cost.** A slowness of 10 s to 2 minutes again costs blocks a move. The machine stays without a block
 until the job next starts. Nothing was timed on real machines.

@@ -6,8 +6,10 @@
 
 **Cause.** `plan` adds up the machines' memory in the client. A job's lead holds back almost one rank's room on each machine but one, since a machine takes whole ranks.
 
-**Why it is open.** No fix was tried. The lead also chooses the machines, searches for a leaner budget and falls back on other comparisons, so copying only the allowance could make `plan` refuse jobs that run.
-The fix is for `plan` to ask the cluster, which needs a new request.
+**Fix.** `plan`, the screening and the lead [ask one function](../one-rule-for-memory.md). I had thought that `plan` would need a new request to the cluster, but the list of machines is enough.
+With `--machines` it had also taken the smallest machines, and now takes the largest.
 
-**Test.** `test_what_plan_accepts_for_several_machines_is_not_refused` is expected to fail. Without the third run the job needs only 41.1 MiB, and those
+**Cost.** `plan` refuses some jobs that it used to accept, and heeds `--threads`.
+
+**Test.** `test_what_plan_accepts_for_several_machines_is_not_refused`. Without the third run the job needs only 41.1 MiB, and those
 machines run it. The test now has 21, 14 and 10 MiB. A megabyte more on each, or less on the first two, is refused as well.

@@ -128,6 +128,7 @@ impl<'a> Submission<'a> {
             names: Names::fitted(program.notes.get("model").map(|name| &**name), *inputs_name),
             numerics: ebbtide_runtime::NUMERICS_VERSION,
             planned_bytes: 0,
+            accepted_with: None,
             search: None,
             asked_by: None,
             kind: Some(Kind::of_program(&program.notes, options.goal != Goal::Forward)),

@@ -6,8 +6,8 @@ use super::ledger::{
 };
 use super::raft::{LogId, until_leading};
 use super::roster::RosterDelta;
-use super::transcription::LONE_RECEIPT;
 use super::schedule::SoftState;
+use super::transcription::LONE_RECEIPT;
 use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
@@ -61,7 +61,7 @@ pub enum LeaderRequest {
     Prospect(String, Box<Spec>),
     /// Whether a submission names a result that is the user's already, and is not lost.
     Owns(String, Box<Spec>),
-    /// Whether any job is to go on with no client.
+    /// Whether any job is to go on with no client, and has the memory to.
     AnyDetached,
     /// Gives a [`Status`](ebbtide_protocol::Status) once the job has ended, or after `hold`.
     Status {
@@ -359,8 +359,13 @@ impl Controller {
                 wire::encode(&receipt.is_some_and(|receipt| receipt.owners.contains_key(&user)))
             }
             LeaderRequest::AnyDetached => {
-                let detached = |job: &Job| job.is_live() && job.spec.detached;
-                wire::encode(&self.ledger.borrow().jobs.values().any(detached))
+                let ledger = self.ledger.borrow();
+                let outsized = &self.soft_state.lock().unwrap().outsized;
+                let goes_on = |(&id, job): (&JobId, &Job)| {
+                    let next = ledger.awaited_by(job).map_or(id, |(gradient, _)| gradient);
+                    job.is_live() && job.spec.detached && !outsized.contains(&next)
+                };
+                wire::encode(&ledger.jobs.iter().any(goes_on))
             }
             LeaderRequest::Status { user, job, hold } => {
                 let status = || self.with_job(job, |ledger, _| self.status(ledger, &user, job));

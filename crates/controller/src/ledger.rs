@@ -146,6 +146,13 @@ impl Ledger {
                     job.stop(State::Failed(error), now);
                 }
             }
+            Command::Refuse(id, settings, error) => {
+                if let Some(job @ Job { state: State::Queued, .. }) = self.jobs.get_mut(&id)
+                    && job.spec.identity_with_settings() == settings
+                {
+                    job.stop(State::Failed(error), now);
+                }
+            }
             Command::Begin { job, seats, impatient, is_shrunk } => {
                 self.begin(job, seats, impatient, is_shrunk)?
             }

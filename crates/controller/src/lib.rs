@@ -49,7 +49,6 @@ pub use dashboard::{DashboardQuery, Filter};
 pub use environment::{Environment, Probe, Request};
 pub use leases::Bulletin;
 pub use log::{LedgerId, Log, LogFile, RELEASED_LEDGER};
-pub use placement::{PROCESS_BYTES, overhead_bytes};
 pub use queue::MoveReason;
 pub use raft::{LogId, Message};
 pub use rejoin::{ClusterRecord, RaftStatus, RollCall};

@@ -1,15 +1,12 @@
 //! Choosing a job's machines, so that no core and no byte of memory is given out twice.
 
 use super::experience::RunTimes;
-use super::ledger::{Boot, Job, Member, Seat};
-use ebbtide_protocol::{Capacity, Spec};
+use super::ledger::{Boot, Cause, Job, Member, Seat, Setback};
+use ebbtide_protocol::{Capacity, Memory, Spec};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-
-/// What a worker process holds besides its ranks.
-pub const PROCESS_BYTES: u64 = 8 << 20;
 
 /// More machines are taken only if fewer would be this many times as slow.
 const WORTHWHILE: f64 = 1.03;
@@ -40,11 +37,6 @@ impl Offer<'_> {
     }
 }
 
-/// What one rank costs a machine besides its own budget.
-pub fn overhead_bytes(spec: &Spec) -> u64 {
-    spec.layout.ranks_per_process.map_or(0, |ranks| PROCESS_BYTES / ranks as u64)
-}
-
 /// Where a job is to run. It holds its seats' memory until it has been planned, and then gives back the rest.
 pub struct Placing {
     pub seats: Vec<Seat>,
@@ -69,7 +61,8 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
     let is_sharing = allowed.is_some() && !is_starved(job);
     let quick = size.offers.iter().filter(|(offer, _)| offer.is_quick());
     let quick = BTreeSet::from_iter(quick.map(|(offer, _)| offer.member.boot));
-    let free = size.offers.iter().map(|&(offer, _)| (offer.member, usable(&job.spec, offer.free)));
+    let free =
+        size.offers.iter().map(|&(offer, _)| (offer.member, job.spec.layout.usable(offer.free)));
     // Cores with no memory would stand idle, while their ranks crowded onto the other machines.
     let is_of_use = |(Member { capacity: whole, .. }, free): &(&Member, Capacity)| {
         let of_core = (size.bytes / size.cores as u64).min(whole.memory_bytes / whole.cores as u64);
@@ -107,8 +100,16 @@ pub fn place(job: &Job, offers: &[Offer], allowed: Option<usize>) -> Option<Plac
         None => usize::MAX,
     };
     let halved = || fewest_with(size.cores.div_ceil(2), most).filter(|_| is_sharing);
-    let chosen =
-        warm().or_else(tightest).or_else(|| fewest_with(size.cores, most)).or_else(halved)?;
+    let roomiest = || {
+        let mut roomiest = free.clone();
+        roomiest.sort_by_key(|(_, free)| Reverse(free.memory_bytes));
+        roomiest.truncate(size.machines);
+        (total(roomiest.iter().map(|(_, free)| free)).1 >= size.bytes).then_some(roomiest)
+    };
+    let chosen = match is_starved(job) {
+        true => roomiest(),
+        false => warm().or_else(tightest).or_else(|| fewest_with(size.cores, most)).or_else(halved),
+    }?;
 
     let cores = deal(size.cores as u64, chosen.iter().map(|(_, free)| free.cores as u64));
     let all_cores: u64 = cores.iter().sum();
@@ -195,9 +196,12 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     offers.retain(|offer| !(spares_full && offer.is_full));
     let offers = offers.into_iter();
     let mut offers: Vec<_> =
-        offers.map(|offer| (offer, usable(spec, offer.member.capacity))).collect();
+        offers.map(|offer| (offer, spec.layout.usable(offer.member.capacity))).collect();
     offers
         .sort_by_key(|(offer, whole)| Reverse((whole.cores, offer.is_quick(), whole.memory_bytes)));
+    if is_starved(job) {
+        offers.sort_by_key(|(_, whole)| Reverse(whole.memory_bytes));
+    }
     let idle: Vec<_> = offers.iter().map(|&(_, whole)| whole).take(ranks).collect();
     let of_core = |(offer, _): &(&Offer, _)| {
         offer.member.capacity.memory_bytes / offer.member.capacity.cores as u64
@@ -205,13 +209,15 @@ fn size<'a>(job: &Job, offers: &'a [Offer], allowed: Option<usize>) -> Option<Si
     let of_core = offers.iter().map(of_core).min()?;
 
     // Ranks are whole, so each machine but one may be left with room for almost another.
-    let budget = spec.options.rank_bytes.map(|bytes| bytes.saturating_add(overhead_bytes(spec)));
+    let budget =
+        spec.options.rank_bytes.map(|bytes| bytes.saturating_add(spec.layout.overhead_bytes()));
     let wish = |machines| budget.map(|bytes| bytes.saturating_mul((ranks + machines - 1) as u64));
     let enough = || fewest(&idle, |machines| (ranks, wish(machines).unwrap_or(0)));
     let most = spec.layout.machines.or_else(enough).unwrap_or(idle.len()).min(idle.len());
     let round_trip = usual_round_trip(offers.iter().filter_map(|(offer, _)| offer.round_trip));
     let most =
         round_trip.and_then(|time| worthwhile(job, &offers[..most], time, wish)).unwrap_or(most);
+    let most = if is_starved(job) { machines_for_memory(job, &idle, most) } else { most };
     let (most_cores, most_bytes) = total(&idle[..most]);
     // Threads beyond the ranks share their large operations. That is less efficient, so it is only
     // for a job that has a cluster of one machine to itself.
@@ -261,17 +267,33 @@ fn useful_threads(spec: &Spec) -> usize {
     spec.inputs.values().map(|input| elements(&input.shape)).max().unwrap_or(0) / ELEMENTS_A_THREAD
 }
 
-/// It has twice been given too little memory. Now it waits for whole machines, on which a refusal is final.
-fn is_starved(job: &Job) -> bool {
+/// It has twice been given too little memory. Now it waits for the largest machines, and has them whole.
+pub fn is_starved(job: &Job) -> bool {
     job.shortages().count() > 1
 }
 
-fn usable(spec: &Spec, capacity: Capacity) -> Capacity {
-    Capacity {
-        cores: capacity.cores.min(spec.layout.threads.unwrap_or(usize::MAX)),
-        vectors: capacity.vectors.min(spec.layout.vectors.unwrap_or(capacity.vectors)),
-        ..capacity
+/// Those that cover what it has lacked, and twice as many after each try, up to all that add memory.
+fn machines_for_memory(job: &Job, idle: &[Capacity], usual: usize) -> usize {
+    let lacked = job.shortages().max().unwrap_or(0);
+    let enough = fewest(idle, |_| (0, lacked)).unwrap_or(idle.len()).max(usual);
+    let useful = job.spec.layout.roomiest(idle.iter().copied(), job.spec.ranks).len();
+    useful.min(enough << (job.shortages().count() - 2).min(16))
+}
+
+/// Whether it has just found too little memory in the best of these machines, so that no try would help.
+pub fn awaits_larger(job: &Job, offers: &[Offer]) -> bool {
+    let is_short =
+        matches!(job.setbacks.last(), Some(Setback { cause: Cause::Shortage { .. }, .. }));
+    if !is_short || job.shortages().count() <= 2 {
+        return false;
     }
+    let whole = |boot| {
+        let place = offers.binary_search_by_key(boot, |offer| offer.member.boot).ok()?;
+        Some(offers[place].member.capacity)
+    };
+    let tried: Option<Vec<_>> = job.seated.iter().map(whole).collect();
+    let best = job.spec.memory_of(offers.iter().map(|offer| offer.member.capacity));
+    tried.is_some_and(|tried| Memory::of(&tried, job.spec.ranks).covers(best))
 }
 
 /// A node's quickest answer may have taken two trips, as when the leader asks its followers.

@@ -7,7 +7,7 @@ use super::ledger::{
     Boot, Cause, Command, Epoch, Job, Ledger, Member, Report, Setback, Stamp, State,
 };
 use super::losses::is_timing_an_absence;
-use super::placement::{Offer, Placing, take, total, usual_round_trip};
+use super::placement::{Offer, Placing, awaits_larger, take, total, usual_round_trip};
 use super::queue::{Queue, is_small};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, searches};
@@ -60,6 +60,8 @@ pub struct SoftState {
     pub losses: super::losses::Losses,
     pub searches: super::archive::Searches,
     pub epoch_status: BTreeMap<Stamp, EpochStatus>,
+    /// The jobs that wait for machines with more memory.
+    pub outsized: BTreeSet<JobId>,
     /// Why each queued job is not running.
     pub waits: BTreeMap<JobId, Cow<'static, str>>,
 }
@@ -168,6 +170,7 @@ impl SoftState {
             .retain(|(id, n), _| ledger.jobs.get(id).is_some_and(|j| j.blames.len() == *n));
         self.disks.forget_the_past(now, ledger);
         self.waits.clear();
+        self.outsized.clear();
     }
 
     fn speed(&self, boot: Boot) -> f64 {
@@ -287,6 +290,10 @@ impl SoftState {
             let has_looked = cause == Some(Cause::InputsAway { as_of: ledger.members_stamp });
             let pause = if has_looked { INPUTS_SOUGHT } else { backoff(job) };
             if waited < pause || (hopeless && !impatient.contains(&id)) {
+                continue;
+            }
+            if awaits_larger(job, &offers) {
+                self.outsized.insert(id);
                 continue;
             }
             match self.disks.judge(self.detector.now, id, job, full_since) {

@@ -114,7 +114,8 @@ fn begin(
 ) -> Option<Command> {
     let memory_bytes = job.spec.search_bytes();
     let most = ledger.members.values().map(|member| member.capacity.memory_bytes).max();
-    if let Some(most) = most.filter(|&most| most < memory_bytes) {
+    let hoped = most.max(job.spec.accepted_with.map(|memory| memory.first_bytes));
+    if let Some(most) = hoped.filter(|&most| most < memory_bytes) {
         let (needed, most) = (Size(memory_bytes), Size(most));
         let why = format!("the search needs {needed} of one machine, and the largest has {most}");
         return Some(Command::Stop(id, Error::Refused(why)));

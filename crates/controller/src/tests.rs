@@ -35,6 +35,7 @@ fn spec(ranks: u32) -> Spec {
         names: Default::default(),
         numerics: 3,
         planned_bytes: 0,
+        accepted_with: None,
         search: None,
         asked_by: None,
         kind: Some(ebbtide_protocol::Kind::Forward),

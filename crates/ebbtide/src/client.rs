@@ -6,8 +6,9 @@ use crate::{JobId, Machine, Options, Outcome, Plan, Problem, Profile, Progress, 
 use ebbtide_backup as backup;
 use ebbtide_calibration::Request;
 use ebbtide_client::{Memo, Submission};
-use ebbtide_protocol::{CALIBRATION, Capacity, Saved};
-use ebbtide_runtime::{Goal, MachineShare, Machines};
+use ebbtide_protocol::{CALIBRATION, Capacity, Saved, Vectors};
+use ebbtide_runtime::{CompiledJob, Goal, Machines};
+use ebbtide_worker::Room;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -107,10 +108,7 @@ impl Client {
     /// The schedule that a gradient would follow on this cluster if it were idle, or the refusal.
     pub fn plan(&self, problem: &Problem, options: &Options) -> Result<Plan> {
         let up = self.machines()?.into_iter().filter(|m| m.up && m.drain.is_none());
-        let mut sizes = Vec::from_iter(up.map(|machine| machine.capacity));
-        sizes.sort_by_key(|size| size.memory_bytes);
-        sizes.truncate(options.machines.unwrap_or(usize::MAX));
-        plan_within(Some(&sizes), problem, options)
+        plan_on(up.map(|machine| machine.capacity), problem, options)
     }
 
     pub fn machines(&self) -> Result<Vec<Machine>> {
@@ -321,37 +319,24 @@ fn submission<'a>(
 
 /// The schedule that a gradient would follow on this machine, or the refusal.
 pub fn plan(problem: &Problem, options: &Options) -> Result<Plan> {
-    plan_within(None, problem, options)
+    let (cores, memory_bytes) =
+        (Machines::this_one().shares[0].cores, ebbtide_runtime::spare_memory());
+    plan_on([Capacity { cores, memory_bytes, vectors: Vectors::Sse2 }], problem, options)
 }
 
-/// `machines` are those of a cluster, the largest last.
-fn plan_within(
-    machines: Option<&[Capacity]>,
+fn plan_on(
+    machines: impl IntoIterator<Item = Capacity>,
     problem: &Problem,
     options: &Options,
 ) -> Result<Plan> {
-    let goal = options.gradient_goal();
-    problem.check(&goal)?;
-    let share =
-        |it: &Capacity| MachineShare { cores: it.cores, bytes: it.memory_bytes, speed: 1.0 };
-    let for_blocks = Machines {
-        shares: machines
-            .map_or(Machines::this_one().shares, |all| all.iter().rev().map(share).collect()),
-        ranks_per_block: options.ranks_per_process,
-    };
-    let prepare =
-        |planning: &_| ebbtide_runtime::prepare_on(&*problem.program, planning, &for_blocks);
-    let sizes = machines.map(|all| Vec::from_iter(all.iter().map(|it| it.memory_bytes)));
-    let machines = sizes.as_deref();
-    let machine_bytes = machines.map(|sizes| sizes.iter().sum());
-    let networked = machines.is_some_and(|sizes| sizes.len().min(problem.program.ranks.len()) > 1);
-    let planning = ebbtide_runtime::Options { machine_bytes, networked, ..options.planning(goal) };
-    let mut plan = prepare(&planning)?.plan;
-    let largest = machines.and_then(|sizes| sizes.iter().copied().max());
-    if largest.is_some_and(|largest| plan.rank_bytes > largest) {
-        let planning = ebbtide_runtime::Options { rank_bytes: largest, ..planning };
-        plan = prepare(&planning)?.plan;
+    let (planning, layout) = (options.planning(options.gradient_goal()), options.layout(false));
+    problem.check(&planning.goal)?;
+    planning.check()?;
+    let ranks = problem.program.ranks.len() as u32;
+    let seats = layout.roomiest(machines, ranks);
+    if seats.is_empty() {
+        return Err(crate::Error::Refused("there is no machine to plan for".into()));
     }
-    plan.result.check_memory(largest.unwrap_or_else(ebbtide_runtime::spare_memory))?;
-    Ok(plan)
+    let job = CompiledJob::new(&problem.program, &planning.goal, planning.compiled)?;
+    Ok(Room::new(&planning, &layout, ranks, &seats).fit(&job.summary)?.plan)
 }

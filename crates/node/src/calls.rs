@@ -93,7 +93,7 @@ pub struct Calls {
 }
 
 impl Calls {
-    fn node(&self) -> Result<Arc<Node>> {
+    pub(super) fn node(&self) -> Result<Arc<Node>> {
         self.node.upgrade().ok_or_else(|| Error::unavailable("the node is stopping"))
     }
 

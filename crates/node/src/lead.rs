@@ -5,6 +5,7 @@
 mod balance;
 mod checkpoints;
 mod inputs;
+mod memory;
 mod merging;
 mod pacing;
 mod preparation;
@@ -16,6 +17,7 @@ mod stragglers;
 mod tasks;
 mod view;
 
+pub use memory::is_refusal;
 pub use preparation::Deals;
 pub use speeds::Rating;
 
@@ -27,8 +29,8 @@ use crate::tree::SeatError;
 use crate::worker_group::{SeatStatus, Start, Task, WorkerGroup, slowest};
 use bytes::Bytes;
 use ebbtide_controller::ledger::{Cause, Command, Member, Report, Seat, Setback};
-use ebbtide_controller::{Allocation, EpochStatus, PROCESS_BYTES};
-use ebbtide_protocol::{Error, Profile, Result, Spent, Stage};
+use ebbtide_controller::{Allocation, EpochStatus};
+use ebbtide_protocol::{Error, PROCESS_BYTES, Profile, Result, Spent, Stage};
 use ebbtide_store::{Blob, Group};
 use ebbtide_worker::{Merging, Order, Planned, RunConfig};
 use futures::future::FutureExt;
@@ -118,10 +120,10 @@ impl Lead {
         let bug = || Error::Rejected("internal error: see the log of the job's first node".into());
         let attempt = AssertUnwindSafe(self.attempt()).catch_unwind().await;
         let attempt = attempt.unwrap_or_else(|_| Err(EpochError::Fatal(bug()).doubted()));
+        let is_placed = !self.seats_of_workers.lock().unwrap().is_empty();
+        let attempt = attempt.map_err(|it| if is_placed { self.unless_cramped(it) } else { it });
         // What no seat has been blamed for by now is this node's own.
-        let mut report = match attempt
-            .map_err(|failure| self.blame(0, self.unless_cramped(failure)))
-        {
+        let mut report = match attempt.map_err(|failure| self.blame(0, failure)) {
             Ok(saved) => saved,
             Err(EpochError::Fatal(Error::Job(error)))
                 if error.needs_care() && !self.is_careful.load(Relaxed) =>

@@ -3,20 +3,20 @@
 use super::Node;
 use super::compiled::Entries;
 use super::epoch_error::EpochError;
+use super::lead::is_refusal;
 use super::worker_process::WorkerProcess;
 use ebbtide_controller::LeaderRequest;
-use ebbtide_controller::ledger::Prospect;
-use ebbtide_protocol::timeouts::SCREENING_PATIENCE;
-use ebbtide_protocol::{Error, Result, Spec, wire};
-use ebbtide_runtime::Error::Refused;
-use ebbtide_runtime::Options;
+use ebbtide_controller::ledger::{Applied, Command, Prospect};
+use ebbtide_protocol::timeouts::{LEADING_HOLD, PREPARING_PATIENCE, SCREENING_PATIENCE};
+use ebbtide_protocol::{Error, JobId, Memory, Result, Spec, Stage, wire};
 use ebbtide_store::{Blob, Hash};
 use ebbtide_worker::{Event, Order, Room};
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use std::collections::VecDeque;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// The workers use cores and memory that no job has been given.
 const AT_ONCE: usize = 2;
@@ -34,76 +34,123 @@ impl Default for Screening {
     }
 }
 
+/// The greatest size of the job's result, 0 in any doubt, or the refusal.
+type Verdict = Result<u64>;
+
+/// A screening that takes longer than a client waits.
+pub struct Unfinished {
+    node: Arc<Node>,
+    settings: Hash,
+    verdict: BoxFuture<'static, Verdict>,
+}
+
 impl Node {
-    /// Refuses a job that the whole cluster would. In any doubt the job passes, and its lead decides.
-    /// Gives the greatest size of its result, or 0 if that is left to the lead too.
+    /// Refuses a job that the whole cluster would, and notes on any other what it can hope for. In
+    /// any doubt the job passes, and its lead decides.
     pub(super) async fn screen(
         &self,
         user: &str,
-        spec: &Spec,
+        spec: &mut Spec,
         program: Blob,
         is_followed: bool,
-    ) -> Result<u64> {
+    ) -> Result<Option<Unfinished>> {
         let ask = LeaderRequest::Prospect(user.into(), Box::new(spec.clone()));
-        let prospect: Option<Prospect> = self.ask_leader(ask).await?;
-        // A client that follows a job which starts at once hears as soon from its lead.
-        let Some(Prospect { machines: mut seats, has_checkpoints, disk_bytes, .. }) =
-            prospect.filter(|prospect| prospect.may_wait || !is_followed)
+        let Some(Prospect { machines, may_wait, has_checkpoints, disk_bytes }) =
+            self.ask_leader(ask).await?
         else {
-            return Ok(0);
+            return Ok(None);
         };
-        let ranks = spec.ranks as usize;
-        let wanted = spec.layout.machines.map(|machines| machines.min(ranks));
-        seats.truncate(wanted.unwrap_or(ranks));
-        // The job waits a little for machines that have yet to join.
-        let Some(&largest) = seats.first() else { return Ok(0) };
-        seats.resize(wanted.unwrap_or(seats.len()), largest);
-        let all: u64 = seats.iter().map(|seat| seat.memory_bytes).sum();
-        let mut options = Options {
-            machine_bytes: Some(spec.options.machine_bytes.unwrap_or(all).min(all)),
-            free_disk_bytes: has_checkpoints.then_some(u64::MAX).or(spec.options.free_disk_bytes),
-            networked: seats.len() > 1,
-            ..spec.options.clone()
+        let mut seats = spec.layout.roomiest(machines, spec.ranks);
+        spec.accepted_with = Some(Memory::of(&seats, spec.ranks));
+        // A client that follows a job which starts at once hears as soon from its lead.
+        let Some(&largest) = seats.first().filter(|_| may_wait || !is_followed) else {
+            return Ok(None);
         };
-        let terms = Hash::of(&wire::encode(&(spec.program, ranks, &options, &seats)));
+        if let Some(wanted) = spec.layout.machines {
+            // The job waits a little for machines that have yet to join.
+            seats.resize(wanted.min(spec.ranks as usize), largest);
+        }
+        let room = Room::new(&spec.options, &spec.layout, spec.ranks, &seats);
+        let room = if has_checkpoints { room.with_free_disk(u64::MAX) } else { room };
+        let node = self.calls.node()?;
+        let mut verdict = node.clone().verdict(spec.clone(), program, room, disk_bytes).boxed();
+        let Ok(in_time) = timeout(SCREENING_PATIENCE, &mut verdict).await else {
+            return Ok(Some(Unfinished { node, settings: spec.identity_with_settings(), verdict }));
+        };
+        spec.planned_bytes = in_time?;
+        Ok(None)
+    }
+
+    async fn verdict(
+        self: Arc<Self>,
+        spec: Spec,
+        program: Blob,
+        mut room: Room,
+        disk_bytes: u64,
+    ) -> Verdict {
+        let terms = Hash::of(&wire::encode(&(spec.program, spec.ranks, &room)));
         let Screening { turns, passed } = &self.screening;
         let passed_as = || passed.lock().unwrap().iter().find(|pass| pass.0 == terms).map(|p| p.1);
+        let _turn = OptionFuture::from(passed_as().is_none().then(|| turns.acquire())).await;
         if let Some(result_bytes) = passed_as() {
             return Ok(result_bytes);
         }
-        let (mut result_bytes, mut are_disks_full) = (0, false);
-        let verdict = async {
-            let _turn = turns.acquire().await;
-            if let Some(known) = passed_as() {
-                result_bytes = known;
-                return Ok(());
-            }
-            let entries = Entries { node: self, spec, program, is_careful: false };
-            let (job, keeping) = entries.compiled().await?;
-            result_bytes = job.most_result_bytes;
-            // The leader's figures are some seconds old.
-            let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
-            options.free_disk_bytes.get_or_insert(roomiest.saturating_mul(seats.len() as u64));
-            let room = Room { options: options.clone(), seats: seats.clone() };
-            let mut worker =
-                WorkerProcess::start(&*self.host, Order::Screen(job.summary.clone(), room))?;
-            // The job's lead will then find it in the store.
-            let (answer, _) = futures::join!(worker.answer(), OptionFuture::from(keeping));
-            // The plan had the roomiest disk. Any earlier lack of room was only this node's.
-            are_disks_full = matches!(answer, Err(EpochError::Fatal(Error::Full(_))));
-            if let Event::Screened = answer? {
+        let entries = Entries { node: &self, spec: &spec, program, is_careful: false };
+        let (job, keeping) = match entries.compiled().await {
+            Ok(compiled) => compiled,
+            Err(EpochError::Fatal(refusal)) if is_refusal(&refusal) => return Err(refusal),
+            Err(_) => return Ok(0),
+        };
+        // The leader's figures are some seconds old.
+        let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
+        room.options
+            .free_disk_bytes
+            .get_or_insert(roomiest.saturating_mul(room.seats.len() as u64));
+        let order = Order::Screen(job.summary.clone(), room);
+        let answer = async { WorkerProcess::start(&*self.host, order)?.answer().await };
+        // The job's lead will then find it in the store.
+        match futures::join!(answer, OptionFuture::from(keeping)).0 {
+            Ok(Event::Screened) => {
                 let mut passed = passed.lock().unwrap();
                 passed.truncate(PASSES_KEPT - 1);
-                passed.push_front((terms, result_bytes));
+                passed.push_front((terms, job.most_result_bytes));
             }
-            Ok(())
-        };
-        match timeout(SCREENING_PATIENCE, verdict).await {
-            Ok(Err(EpochError::Fatal(refusal @ (Error::Refused(_) | Error::Job(Refused(_)))))) => {
-                Err(refusal)
+            // The plan had the roomiest disk. Any earlier lack of room was only this node's.
+            Err(EpochError::Fatal(error))
+                if is_refusal(&error) || matches!(error, Error::Full(_)) =>
+            {
+                return Err(error);
             }
-            Ok(Err(EpochError::Fatal(full))) if are_disks_full => Err(full),
-            _ => Ok(result_bytes),
+            _ => {}
         }
+        Ok(job.most_result_bytes)
+    }
+}
+
+impl Unfinished {
+    /// It goes on for as long as the job is in the queue, so that a refusal does not wait for its turn.
+    pub fn go_on(self, user: String, job: JobId) {
+        let Self { node, settings, verdict } = self;
+        tokio::spawn(timeout(PREPARING_PATIENCE, async move {
+            let until_started = async {
+                let mut pause = LEADING_HOLD;
+                while !node
+                    .status(&user, job, Duration::ZERO)
+                    .await
+                    .is_ok_and(|it| it.stage != Stage::Queued)
+                {
+                    sleep(pause).await;
+                    pause *= 2;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = until_started => {}
+                verdict = verdict => if let Some(refusal) = verdict.err().filter(is_refusal) {
+                    let ask = LeaderRequest::Commit(Command::Refuse(job, settings, refusal));
+                    _ = node.ask_leader::<Applied>(ask).await;
+                }
+            }
+        }));
     }
 }

@@ -59,7 +59,8 @@ impl Node {
             .kind
             .filter(|&kind| kind != Kind::Calibration)
             .or(Some(Kind::plain(spec.reverses())));
-        let mut spec = Spec { numerics, planned_bytes: 0, asked_by: None, kind, ..spec };
+        let mut spec =
+            Spec { numerics, planned_bytes: 0, accepted_with: None, asked_by: None, kind, ..spec };
         if let Some(search) = &mut spec.search {
             (search.owner, spec.detached) = (user.into(), true);
         }
@@ -69,10 +70,12 @@ impl Node {
             Err(Error::Lost(_)) if self.ask_leader(owns).await? => Vec::new(),
             blobs => blobs?,
         };
-        if let Some(&program) = blobs.last() {
-            spec.planned_bytes = self.screen(user, &spec, program, is_followed).await?;
-        }
+        let screening = match blobs.last() {
+            Some(&program) => self.screen(user, &mut spec, program, is_followed).await?,
+            None => None,
+        };
         let status = self.enter(user, spec, blobs).await?;
+        screening.into_iter().for_each(|unfinished| unfinished.go_on(user.into(), status.job));
         // Only reading shows damage. The next try finds the result, or has it computed again.
         if status.was_saved {
             let (job, blob) = (status.job, self.result_blob(user, status.job).await?);

@@ -235,6 +235,9 @@ pub struct Spec {
     /// cluster fills it in when it has planned the job.
     #[serde(default)]
     pub planned_bytes: u64,
+    /// The most that the cluster could give the job when it took it. While it has less, a job that does
+    /// not fit waits. Only the cluster sets it.
+    pub accepted_with: Option<crate::Memory>,
     pub search: Option<Search>,
     /// Only the cluster sets it.
     pub asked_by: Option<Asker>,
@@ -286,6 +289,11 @@ impl Spec {
         let options = (&o.goal, room, o.max_recompute, o.compiled, o.networked);
         let spread = (l.machines, l.threads, l.ranks_per_process, l.vectors);
         name_of(&(self.identity(), options, spread, l.delays, l.checkpoint_interval_s, l.profile))
+    }
+
+    /// The most that these machines can give it.
+    pub fn memory_of(&self, machines: impl IntoIterator<Item = crate::Capacity>) -> crate::Memory {
+        crate::Memory::of(&self.layout.roomiest(machines, self.ranks), self.ranks)
     }
 
     /// The inputs come first, and the program last.

@@ -12,6 +12,7 @@ mod kind;
 pub mod limits;
 pub mod local;
 mod machine;
+mod memory;
 mod part;
 pub mod parts;
 mod result;
@@ -34,6 +35,7 @@ pub use job::{
 };
 pub use kind::Kind;
 pub use machine::{Capacity, Drain, Machine};
+pub use memory::{Memory, PROCESS_BYTES};
 pub use part::{PART_BYTES, Part};
 pub use result::{Frame, Laps, OnDisk, Origin, Placed, Profile, Saved, Unloaded, Verified};
 pub use search::{Asker, CALIBRATION, Case, Iterate, Search, Searching};

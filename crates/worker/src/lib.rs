@@ -1,6 +1,7 @@
 //! The process in which a job's code runs. It does what its node orders, and dies with it.
 
 mod dealing;
+mod fitting;
 mod holder;
 mod input_file;
 mod merging;
@@ -12,10 +13,11 @@ mod search;
 mod shared_count;
 
 pub use dealing::deal;
+pub use fitting::{SLOWNESS, usual_speed};
 pub use holder::Holder;
 pub use input_file::{open_input, paginate, place_of};
 pub use merging::Merge;
-pub use prepare::{SLOWNESS, build, compile, plan, screen, usual_speed};
+pub use prepare::{build, compile, plan, screen};
 pub use protocol::*;
 pub use ranks::{Resources, load, set_up_ranks};
 pub use saver::Saver;
@@ -124,26 +126,16 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
         room.options.free_disk_bytes.get_or_insert(free);
         room
     };
-    // A job that needs snapshots on disk may fit once there is room for them again.
-    let unless_full = |error, summary: &[u8], mut room: Room| {
-        // By the figure that the plan had, since the disk may have been cleared meanwhile.
-        let free = room.options.free_disk_bytes.replace(u64::MAX).unwrap_or(0);
-        let is_full = matches!(error, Error::Job(ebbtide_runtime::Error::Refused(_)))
-            && ebbtide_comm::Allotment::room(free / room.seats.len() as u64, true) == 0
-            && screen(summary, room).is_ok();
-        if is_full {
+    let naming_the_disk = |error| match error {
+        Error::Full(advice) => {
             let full = ebbtide_store::Error::Full(settings.scratch.display().to_string());
-            Error::Full(format!(
-                "{full}: make room for the job's snapshots, or give it more memory"
-            ))
-        } else {
-            error
+            Error::Full(format!("{full}: {advice}"))
         }
+        other => other,
     };
     match orders.recv().map_err(Error::unavailable)? {
         Order::Screen(summary, room) => {
-            let room = with_disks(room);
-            screen(&summary, room.clone()).map_err(|it| unless_full(it, &summary, room))?;
+            screen(&summary, with_disks(room)).map_err(naming_the_disk)?;
             link.send(&Event::Screened);
         }
         Order::Compile(compilation) => link.send(&Event::Compiled(compile(compilation)?)),
@@ -153,9 +145,8 @@ fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>
             link.send(&Event::Built(build(&source, vectors, &settings.kernels)?));
         }
         Order::Plan(planning) => {
-            let (summary, room) = (planning.summary.clone(), with_disks(planning.room));
-            let planned = plan(Planning { room: room.clone(), ..planning });
-            link.send(&Event::Planned(planned.map_err(|it| unless_full(it, &summary, room))?));
+            let planned = plan(Planning { room: with_disks(planning.room), ..planning });
+            link.send(&Event::Planned(planned.map_err(naming_the_disk)?));
         }
         Order::Deal(dealing) => link.send(&Event::Dealt(deal(dealing)?)),
         Order::Listen(index) => {

@@ -7,15 +7,10 @@ use bytes::Bytes;
 use ebbtide_ir::{ClassedProgram, PackedSweeps};
 use ebbtide_kernels::Source;
 use ebbtide_protocol::sealed::PROGRAM;
-use ebbtide_protocol::{Capacity, Error, Layout, Result, Vectors, wire};
-use ebbtide_runtime::{CompiledJob, MachineShare, Machines, Options, PlannedJob, Summary};
+use ebbtide_protocol::{Capacity, Error, Result, Vectors, wire};
+use ebbtide_runtime::{CompiledJob, PlannedJob, Summary};
 use rayon::prelude::*;
 use std::path::Path;
-
-/// So small a difference in speed is noise, or what is left of an old rating.
-const ALIKE: f64 = 1.1;
-/// A machine that is so many times as slow as most is left, which costs at most a factor of two.
-pub const SLOWNESS: f64 = 3.0;
 
 pub fn compile(compilation: Compilation) -> Result<Compiled> {
     let Compilation { program, ranks, goal, fuses, is_careful } = compilation;
@@ -50,109 +45,22 @@ pub fn build(source: &[u8], vectors: Vectors, cache: &Path) -> Result<Bytes> {
     Ok(wire::deflate(&binary.map_err(super::ranks::from_kernels)?))
 }
 
-fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout) -> Machines {
-    let slowest = speeds.iter().copied().fold(f64::INFINITY, f64::min);
-    let are_alike = speeds.iter().all(|&speed| speed < ALIKE * slowest);
-    let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
-        cores: layout.threads.unwrap_or(seat.cores),
-        bytes: seat.memory_bytes,
-        speed: if are_alike { 1.0 } else { speed },
-    };
-    let shares = seats.iter().zip(speeds).map(share).collect();
-    Machines { shares, ranks_per_block: layout.ranks_per_process }
-}
-
-fn planned(
-    summary: &Summary,
-    options: &Options,
-    seats: &[Capacity],
-    machines: &Machines,
-) -> Result<PlannedJob> {
-    let largest = seats.iter().map(|seat| seat.memory_bytes).max().unwrap_or(0);
-    let within = |options: &Options| -> Result<PlannedJob> {
-        let mut job = summary.plan(options, machines)?;
-        job.plan.result.keep_within(seats[0].memory_bytes)?;
-        Ok(job)
-    };
-    let mut job = within(options)?;
-    if job.plan.block.is_some() {
-        return Ok(job);
-    }
-    // Schedules count each phase's ranks together, but a machine keeps room for each rank's fullest
-    // phase. Those differ in a job that is compared, which may then fit only in a smaller budget.
-    let all = seats.iter().fold(0, |all, seat| seat.memory_bytes.saturating_add(all));
-    let (mut low, mut high) = (0, if job.plan.total_bytes > all { job.plan.rank_bytes } else { 0 });
-    while high - low > high / 256 + 1 {
-        let budget = low.midpoint(high);
-        match within(&Options { rank_bytes: Some(budget), ..options.clone() }) {
-            Ok(leaner) if leaner.plan.total_bytes <= all => (job, low) = (leaner, budget),
-            Ok(_) => high = budget,
-            Err(_) => low = budget,
-        }
-    }
-    if job.plan.rank_bytes <= largest {
-        return Ok(job);
-    }
-    within(&Options { rank_bytes: Some(largest), ..options.clone() }).map_err(|refusal| {
-        Error::Refused(format!("no machine has room for one of this job's ranks: {refusal}"))
-    })
-}
-
-pub fn usual_speed(speeds: &[f64]) -> f64 {
-    let mut speeds = speeds.to_vec();
-    speeds.sort_by(f64::total_cmp);
-    speeds[speeds.len() / 2]
-}
-
-/// A straggler would delay every halo however small its block, so it gets none if the others suffice.
-fn blocks_without_stragglers(
-    summary: &Summary,
-    Room { options, seats }: &Room,
-    all: &Machines,
-) -> Option<PlannedJob> {
-    let speeds = Vec::from_iter(all.shares.iter().map(|share| share.speed));
-    let least = ALIKE * usual_speed(&speeds) / SLOWNESS;
-    let kept = Vec::from_iter((0..seats.len()).filter(|&seat| speeds[seat] > least));
-    if kept.len() == seats.len() {
-        return None;
-    }
-    let shares = kept.iter().map(|&seat| all.shares[seat]).collect();
-    let job = summary.plan(options, &Machines { shares, ..*all }).ok();
-    let mut job = job.filter(|job| job.plan.block.is_some())?;
-    job.plan.result.keep_within(seats[0].memory_bytes).ok()?;
-    job.block_seats.iter_mut().for_each(|seat| seat.machine = kept[seat.machine]);
-    Some(job)
-}
-
-/// Refuses what [`plan`] would on any choice of these seats, of which the first is the largest.
-pub fn screen(summary: &[u8], Room { options, seats }: Room) -> Result<()> {
+/// Refuses what [`plan`] would.
+pub fn screen(summary: &[u8], room: Room) -> Result<()> {
     let (summary, _): (Summary, Readers) = wire::decode(summary)?;
-    let machines = machines(&seats, &vec![1.0; seats.len()], &Layout::default());
-    planned(&summary, &options, &seats, &machines).map(drop)
+    room.fit(&summary).map(drop)
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
-    let Planning { summary, room, layout, earlier, speeds } = planning;
+    let Planning { summary, room, earlier, speeds } = planning;
     let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    let machines = machines(&room.seats, &speeds, &layout);
-    let job = blocks_without_stragglers(&summary, &room, &machines);
-    let Room { options, seats } = room;
-    let job = job.map_or_else(|| planned(&summary, &options, &seats, &machines), Ok)?;
-    let (dealer, is_plain) =
-        (Dealer::new(readers, &job, &layout, &seats), job.plan.block.is_none());
-    let earlier = earlier.filter(|deal| is_plain && fits(deal, &job, &seats));
+    let (job, Room { layout, seats, .. }) = (room.fit_by_speeds(&summary, &speeds)?, &room);
+    let (dealer, is_plain) = (Dealer::new(readers, &job, layout, seats), job.plan.block.is_none());
+    let earlier = earlier.filter(|deal| is_plain && fits(deal, &job, seats));
     let (mut workers, follows_speeds) = match earlier {
         Some(deal) => (dealer.portions(&deal.ranks), deal.follows_speeds),
         None if !is_plain => (dealer.block_portions(&summary, &job), true),
-        None => {
-            let share = |seat: &Capacity| MachineShare {
-                cores: seat.cores,
-                bytes: seat.memory_bytes,
-                speed: 1.0,
-            };
-            let ranks = job.graph.deal(&Vec::from_iter(seats.iter().map(share)))?;
-            (dealer.portions(&ranks), false)
-        }
+        None => (dealer.portions(&room.deal_evenly(&job)?), false),
     };
     give_pieces(&mut workers, |rank| wire::encode(&job.pieces[rank as usize]));
     let plain_ranks = 0..if is_plain { job.pieces.len() } else { 0 };

@@ -153,6 +153,7 @@ pub struct Compiled {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Room {
     pub options: Options,
+    pub layout: Layout,
     /// What the ranks may use of each machine.
     pub seats: Vec<Capacity>,
 }
@@ -162,7 +163,6 @@ pub struct Planning {
     /// That of the [`Compiled`] job.
     pub summary: Bytes,
     pub room: Room,
-    pub layout: Layout,
     /// It stands if there is still room for it.
     pub earlier: Option<Deal>,
     /// By seat, the speeds by which blocks are sized.

@@ -262,7 +262,7 @@ fn survivors_at_new_addresses_find_one_anothers_chunks() {
 #[test]
 fn a_job_that_can_fit_waits_and_any_other_ends() {
     for (scene, _) in sizes::SCENES {
-        assert_all_pass(scene, seeds("0..4"));
+        assert_all_pass(scene, seeds(if scene == sizes::UNEQUAL { "0..24" } else { "0..4" }));
     }
 }
 

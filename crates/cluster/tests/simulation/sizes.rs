@@ -1,15 +1,23 @@
 //! Jobs that lack disk or memory, for a while or for good.
 
 use crate::chance;
-use crate::faults::Storm;
+use crate::faults::{Fault, Storm};
 use crate::keeping::{fetch, save, started};
 use crate::storage::until;
-use crate::users::{Plan, STEPS, User, Work, work};
-use ebbtide_protocol::{JobId, Stage};
+use crate::users::{Plan, STEPS, User, Work, work, work_of};
+use crate::world::tell;
+use ebbtide_model::{Arrays, Index, add_own_misfit, input, record, time_loop, trace};
+use ebbtide_protocol::{Error, JobId, Stage};
+use ebbtide_runtime::Error::Refused;
+use ebbtide_runtime::{Goal, Options};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 2] = [
+pub const UNEQUAL: &str = "unequal memories";
+
+pub const SCENES: [(&str, fn()); 4] = [
+    (UNEQUAL, a_job_is_refused_at_once_or_is_saved),
+    ("slow screening", a_refusal_that_takes_long_does_not_wait_for_its_turn),
     ("too large", a_job_that_no_disk_can_hold_ends_whatever_else_they_hold),
     ("full for long", a_small_job_waits_for_as_long_as_others_fill_the_disks),
 ];
@@ -56,4 +64,72 @@ fn a_small_job_waits_for_as_long_as_others_fill_the_disks() {
     user.network.shared().workers.is_scratch_full = false;
     assert!(until(&mut storm, &user, job, |it| it.stage == Stage::Saved).recoveries > 10);
     fetch(&mut storm, &user, job, &work);
+}
+
+/// Its ranks and its result each need up to about 30 MiB.
+fn of_any_size() -> Work {
+    let (ranks, row) = (1 + chance::below(5), 1 + chance::below(2) * chance::below(40_000));
+    let (x, cells) = (vec![0.5; ranks], (10_000 + chance::below(200_000)) / ranks);
+    let program = trace(ranks, Arc::new(Arrays::default().with("x", &[ranks], &x[..])), |comm| {
+        let x = input("x").read_part(&[Index::At(comm.rank() as isize)]);
+        add_own_misfit(time_loop(8, x.broadcast_to(&[cells]), |u, _| {
+            if comm.rank() == 0 {
+                record("u", u.mean().broadcast_to(&[row]));
+            }
+            u * u + 0.1 * x
+        }));
+    });
+    let options = Options {
+        goal: Goal::Gradient { wrt: vec!["x".into()] },
+        machine_bytes: Some(1 << 30),
+        disk_bytes: Some(0),
+        compiled: false,
+        ..Options::default()
+    };
+    let mut work = work_of(&program.unwrap(), x, options);
+    work.spec.layout.threads = None;
+    work
+}
+
+fn a_job_is_refused_at_once_or_is_saved() {
+    let count = 2 + chance::below(4);
+    let (mut storm, mut user) = Storm::new(count, 1, None);
+    user.machines.truncate(1);
+    user.network.shared().only_processes_die = true;
+    for machine in &mut storm.world.machines {
+        machine.memory_bytes = Some((4 + chance::below(24) as u64) << 20);
+    }
+    storm.pass(Duration::from_secs(10));
+    let mut accepted = Vec::new();
+    while accepted.len() < 8 {
+        (1..count).filter(|_| chance::one_in(3)).for_each(|it| storm.begin(Fault::Crash(it)));
+        storm.pass(chance::millis(0..4000));
+        let work = Arc::new(of_any_size());
+        let (asker, asked) = (user.clone(), work.clone());
+        match storm.complete("an answer", async move { asker.offer(&asked, false).await }) {
+            Ok(job) => accepted.push((job, work)),
+            Err(refusal) => tell(refusal),
+        }
+    }
+    for (job, work) in accepted {
+        until(&mut storm, &user, job, |status| status.stage == Stage::Saved);
+        fetch(&mut storm, &user, job, &work);
+    }
+}
+
+fn a_refusal_that_takes_long_does_not_wait_for_its_turn() {
+    let (mut storm, user) = started(1, 1);
+    let submit = |storm: &mut Storm, steps, rank_bytes| {
+        let (mut work, user) = (work(Plan::Wait, steps), user.clone());
+        (work.spec.layout.threads, work.spec.options.rank_bytes) = (None, rank_bytes);
+        storm.complete("a submission", async move { user.submit(&work).await })
+    };
+    let long = submit(&mut storm, 100 * STEPS, None);
+    until(&mut storm, &user, long, |status| status.checkpoint.is_some());
+    user.network.shared().workers.preparing_turns = 200;
+    let (unfit, fit) = (submit(&mut storm, STEPS, Some(1)), submit(&mut storm, 2 * STEPS, None));
+    storm.pass(Duration::from_secs(15));
+    let [unfit, fit] = [unfit, fit].map(|job| until(&mut storm, &user, job, |_| true).stage);
+    assert!(matches!(unfit, Stage::Failed(Error::Job(Refused(_)))), "{unfit:?}");
+    assert_eq!(fit, Stage::Queued);
 }

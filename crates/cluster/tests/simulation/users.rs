@@ -152,6 +152,7 @@ pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
         names: Default::default(),
         numerics: runtime::NUMERICS_VERSION,
         planned_bytes: 0,
+        accepted_with: None,
         search: None,
         asked_by: None,
         kind: None,
@@ -178,6 +179,11 @@ impl User {
     }
 
     pub async fn submit(&self, work: &Work) -> JobId {
+        self.offer(work, true).await.unwrap()
+    }
+
+    /// Tries until the job is accepted, or is refused and not to be followed.
+    pub async fn offer(&self, work: &Work, is_followed: bool) -> Result<JobId> {
         let (name, request) = (self.name, Some(chance::any()));
         loop {
             let (spec, uploads) = (Spec { request, ..work.spec.clone() }, work.uploads.clone());
@@ -186,10 +192,15 @@ impl User {
                 for bytes in uploads.into_iter().filter(|b| missing.contains(&Upload::of(b))) {
                     node.upload(name, Upload::of(&bytes).hash, bytes).await?;
                 }
-                node.submit(name, spec, true).await
+                node.submit(name, spec, is_followed).await
             };
             match self.ask(submit).await {
-                Ok(status) => return status.job,
+                Ok(status) => return Ok(status.job),
+                Err(refusal @ (Error::Refused(_) | Error::Job(runtime::Error::Refused(_))))
+                    if !is_followed =>
+                {
+                    return Err(refusal);
+                }
                 Err(error) => tell(format_args!("a submission failed: {error}")),
             }
             sleep(Duration::from_secs(1)).await;

@@ -38,6 +38,8 @@ pub struct Workers {
     /// By port.
     pub running: BTreeMap<u16, Presence>,
     pub preparations: usize,
+    /// How many turns each takes.
+    pub preparing_turns: u32,
     /// The hashes of the compiled jobs and kernels that they have made.
     pub compiled: Vec<String>,
     pub is_scratch_full: bool,
@@ -251,6 +253,11 @@ async fn live(network: Network, machine: usize, mut line: Line) -> Option<()> {
     let answer: Result<Event> = match line.orders.recv().await? {
         Order::Compile(order) => {
             network.shared().workers.preparations += 1;
+            let turns = network.shared().workers.preparing_turns;
+            for _ in 0..turns {
+                sleep(TURN).await;
+                line.events.send(Event::Pulse(Pulse::default())).await.ok()?;
+            }
             worker::compile(order).map(|job| Event::Compiled(noted(&network, job)))
         }
         Order::Build(source, isa) => worker::build(&source, isa, Path::new(KERNELS))

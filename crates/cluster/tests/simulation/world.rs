@@ -238,6 +238,8 @@ impl Host for Surroundings {
 pub struct Machine {
     pub disk: Disk,
     pub zone: Option<String>,
+    /// If it has less than the usual.
+    pub memory_bytes: Option<u64>,
     pub paused: bool,
     /// As when that has no room.
     pub lacks_log: bool,
@@ -308,7 +310,10 @@ impl World {
             }),
             address: address(machine),
             zone: self.machines[machine].zone.clone(),
-            capacity: CAPACITY,
+            capacity: Capacity {
+                memory_bytes: self.machines[machine].memory_bytes.unwrap_or(CAPACITY.memory_bytes),
+                ..CAPACITY
+            },
             founders: self.machines[machine].founders.as_ref().unwrap_or(&self.founders).clone(),
             disk: Arc::new(disk),
             shared_disk: false,

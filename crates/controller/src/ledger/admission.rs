@@ -35,7 +35,7 @@ pub struct Predecessor {
 /// What a submission that is yet to be planned can hope for.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Prospect {
-    /// Every member that is up or may come back, the one with most memory first.
+    /// Every member that is up or may come back.
     pub machines: Vec<Capacity>,
     /// Whether other jobs are unfinished, or machines are away, so that it may have to wait.
     pub may_wait: bool,
@@ -55,10 +55,10 @@ impl Ledger {
             return None;
         }
         let has_checkpoints = job.is_some_and(|job| !job.checkpoints.is_empty());
-        // The nodes of a shared folder's earlier allocations will not come back.
-        let counts = |m: &&Member| m.down_since.is_none() || !has_shared_disk || has_checkpoints;
-        let mut machines = Vec::from_iter(self.members.values().filter(counts).map(|m| m.capacity));
-        machines.sort_by_key(|machine| std::cmp::Reverse(machine.memory_bytes));
+        // The nodes of a shared folder's earlier allocations will not come back, and drained ones may not.
+        let may_return = |m: &Member| !self.is_drained(m) && (!has_shared_disk || has_checkpoints);
+        let counts = |m: &&Member| m.down_since.is_none() || may_return(m);
+        let machines = Vec::from_iter(self.members.values().filter(counts).map(|m| m.capacity));
         let are_all_fit = self.up().filter(|m| !self.is_drained(m)).count() == machines.len();
         Some(Prospect {
             machines,

@@ -54,6 +54,8 @@ pub enum Command {
     Recount(super::Recount),
     /// Fails a job that no epoch could, for want of machines.
     Stop(JobId, Error),
+    /// A screening that outlasted the submission has refused the job with these settings.
+    Refuse(JobId, Hash, Error),
     Begin {
         job: JobId,
         seats: Vec<Seat>,
@@ -137,6 +139,7 @@ impl Command {
             self,
             Self::Cancel(..)
                 | Self::Stop(..)
+                | Self::Refuse(..)
                 | Self::Report(.., Report::Failed(_) | Report::Interrupted(_))
                 | Self::Change(_, Change::Revoke { .. }, _)
                 | Self::MergeRights(..)
@@ -159,7 +162,7 @@ impl Command {
     /// Cuts the texts that a model or a machine has worded, before they enter the log.
     pub(crate) fn abridge(&mut self) {
         match self {
-            Self::Stop(_, error) => error.abridge(),
+            Self::Stop(_, error) | Self::Refuse(.., error) => error.abridge(),
             Self::Report(.., report) => report.abridge(),
             _ => {}
         }

@@ -2,7 +2,10 @@
 
 use super::command::Outgrowth;
 use super::job::keep_last;
-use super::{Boot, Cause, Checkpoint, Job, Ledger, Receipt, Report, Setback, Stamp, State};
+use super::{
+    Boot, Cause, Checkpoint, Edition, Job, Ledger, Receipt, Report, Setback, Stamp, State,
+};
+use crate::placement::is_starved;
 use crate::telemetry::seconds;
 use ebbtide_protocol::{Capacity, Error, JobId, Result};
 use ebbtide_runtime::Progress;
@@ -91,6 +94,10 @@ impl Ledger {
         let has_room = self.has_room_for(&seats);
         match self.jobs.get_mut(&id) {
             Some(job @ Job { state: State::Queued, .. }) if has_room => {
+                if is_starved(job) && self.edition != Edition::First {
+                    // The largest machine must stay first, since it gathers the result.
+                    job.seated.clear();
+                }
                 job.reseat(&mut seats);
                 let resume = job.checkpoints.clone();
                 job.begin_attempt(Epoch {

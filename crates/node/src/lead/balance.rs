@@ -41,7 +41,7 @@ impl Lead {
         let speeds = &self.rated_speeds();
         let worth =
             if self.allocation.resume.is_empty() { WORTH_A_DEAL } else { WORTH_THE_PAYLOADS };
-        let (seats, old) = (&self.room().0, self.workloads(&ready.planned));
+        let (seats, old) = (&self.room().seats, self.workloads(&ready.planned));
         let pays =
             |new: &[Workload]| time(new, seats, speeds) < (1.0 - worth) * time(&old, seats, speeds);
         // The first deal is the best for like machines.
@@ -63,7 +63,7 @@ impl Lead {
         if !self.spans_machines() {
             return std::future::pending().await;
         }
-        let (seats, old) = (&self.room().0, self.workloads(&ready.planned));
+        let (seats, old) = (&self.room().seats, self.workloads(&ready.planned));
         let are_blocks = ready.planned.dealer.is_none();
         let (mut patience, mut next_try) = (SPEEDS_WATCHED.0, Instant::now());
         loop {
@@ -139,10 +139,10 @@ impl Lead {
         speeds: &[f64],
     ) -> Result<Option<PreparedJob>, EpochError> {
         let Some(dealer) = ready.planned.dealer.clone() else {
-            let planned = self.plan_within(self.usual_bytes(), &ready.compiled, None, speeds);
+            let planned = self.plan(&ready.compiled, None, speeds.into());
             return Ok(Some(PreparedJob { planned: planned.await?.into(), ..ready.clone() }));
         };
-        let order = Order::Deal(Dealing { dealer, machines: shares(&self.room().0, speeds) });
+        let order = Order::Deal(Dealing { dealer, machines: shares(&self.room().seats, speeds) });
         let dealt = self.node.start_worker(order)?.answer().await?;
         let Event::Dealt(workers) = dealt else { return Err(EpochError::out_of_turn()) };
         Ok(workers.map(|workers| ready.redealt(workers)))

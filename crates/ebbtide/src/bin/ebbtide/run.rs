@@ -66,7 +66,6 @@ pub fn plan(job: &JobArgs) -> Result<()> {
     let JobArgs { model, options, asking } = job;
     let running = [
         ("machines", options.machines.is_some() && asking.cluster.is_none()),
-        ("threads", options.threads.is_some()),
         ("delays", options.delays.is_some()),
     ];
     note_unused("a plan", &[&worker_options(job)[..], &running].concat());
@@ -74,8 +73,7 @@ pub fn plan(job: &JobArgs) -> Result<()> {
         Some(cluster) => Client::connect(cluster)?.plan(&load(model, &options.wrt)?, options)?,
         None => ebbtide::plan(&load(model, &options.wrt)?, options)?,
     };
-    let has_processes = options.ranks_per_process.is_some() && plan.block.is_none();
-    note_unused("a plan", &[("ranks-per-process", has_processes)]);
+    note_unused("a plan", &[("threads", options.threads.is_some() && plan.block.is_none())]);
     print(asking.json, &plan, json!(plan))
 }
 

@@ -1,0 +1,151 @@
+//! Whether a job fits some machines, and how. `plan`, a submission and a job's lead all ask here.
+
+use super::Room;
+use ebbtide_protocol::{Capacity, Error, Layout, Memory, Result};
+use ebbtide_runtime::Error::Refused;
+use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Summary};
+
+/// So small a difference in speed is noise, or what is left of an old rating.
+const ALIKE: f64 = 1.1;
+/// A machine that is so many times as slow as most is left, which costs at most a factor of two.
+pub const SLOWNESS: f64 = 3.0;
+
+impl Room {
+    /// What a job has of these parts of machines.
+    pub fn new(options: &Options, layout: &Layout, ranks: u32, shares: &[Capacity]) -> Self {
+        let rank_bytes = Memory::of(shares, ranks).usable_bytes / u64::from(ranks.max(1));
+        let own_bytes = rank_bytes.saturating_sub(layout.overhead_bytes());
+        let for_ranks = |&share: &Capacity| Capacity {
+            memory_bytes: share.memory_bytes
+                - share.memory_bytes / rank_bytes.max(1) * (rank_bytes - own_bytes),
+            ..share
+        };
+        let all = options.machine_bytes.unwrap_or(u64::MAX).min(own_bytes * u64::from(ranks));
+        let options =
+            Options { machine_bytes: Some(all), networked: shares.len() > 1, ..options.clone() };
+        Self { options, layout: layout.clone(), seats: shares.iter().map(for_ranks).collect() }
+    }
+
+    pub fn with_free_disk(mut self, bytes: u64) -> Self {
+        self.options.free_disk_bytes = Some(bytes);
+        self
+    }
+
+    /// The plan for machines of like speed, or the refusal.
+    pub fn fit(&self, summary: &Summary) -> Result<PlannedJob> {
+        let speeds = vec![1.0; self.seats.len()];
+        let job = self.fit_by_speeds(summary, &speeds)?;
+        if job.plan.block.is_none() && self.seats.len() > 1 {
+            self.deal_evenly(&job)?;
+        }
+        Ok(job)
+    }
+
+    /// Plain ranks are yet to be dealt out.
+    pub(super) fn fit_by_speeds(&self, summary: &Summary, speeds: &[f64]) -> Result<PlannedJob> {
+        let machines = machines(&self.seats, speeds, &self.layout);
+        if let Some(job) = blocks_without_stragglers(summary, self, &machines) {
+            return Ok(job);
+        }
+        let within = |room: &Self| planned(summary, &room.options, &room.seats, &machines);
+        within(self).map_err(|error| match error {
+            Error::Job(Refused(refusal))
+                if within(&self.clone().with_free_disk(u64::MAX)).is_ok() =>
+            {
+                let free = self.options.free_disk_bytes.map(|all| all / self.seats.len() as u64);
+                match free.map(|free| ebbtide_comm::Allotment::room(free, true)) {
+                    Some(0) => Error::Full(
+                        "make room for the job's snapshots, or give it more memory".into(),
+                    ),
+                    _ => Error::Refused(format!(
+                        "the disks have too little room for the job's snapshots, so {refusal}"
+                    )),
+                }
+            }
+            other => other,
+        })
+    }
+
+    pub(super) fn deal_evenly(&self, job: &PlannedJob) -> Result<Vec<Vec<u32>>> {
+        let share = |seat: &Capacity| MachineShare {
+            cores: seat.cores,
+            bytes: seat.memory_bytes,
+            speed: 1.0,
+        };
+        Ok(job.graph.deal(&Vec::from_iter(self.seats.iter().map(share)))?)
+    }
+}
+
+fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout) -> Machines {
+    let slowest = speeds.iter().copied().fold(f64::INFINITY, f64::min);
+    let are_alike = speeds.iter().all(|&speed| speed < ALIKE * slowest);
+    let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
+        cores: layout.threads.unwrap_or(seat.cores),
+        bytes: seat.memory_bytes,
+        speed: if are_alike { 1.0 } else { speed },
+    };
+    let shares = seats.iter().zip(speeds).map(share).collect();
+    Machines { shares, ranks_per_block: layout.ranks_per_process }
+}
+
+fn planned(
+    summary: &Summary,
+    options: &Options,
+    seats: &[Capacity],
+    machines: &Machines,
+) -> Result<PlannedJob> {
+    let largest = seats.iter().map(|seat| seat.memory_bytes).max().unwrap_or(0);
+    let within = |options: &Options| -> Result<PlannedJob> {
+        let mut job = summary.plan(options, machines)?;
+        job.plan.result.keep_within(seats[0].memory_bytes)?;
+        Ok(job)
+    };
+    let mut job = within(options)?;
+    if job.plan.block.is_some() {
+        return Ok(job);
+    }
+    // Schedules count each phase's ranks together, but a machine keeps room for each rank's fullest
+    // phase. Those differ in a job that is compared, which may then fit only in a smaller budget.
+    let all = seats.iter().fold(0, |all, seat| seat.memory_bytes.saturating_add(all));
+    let (mut low, mut high) = (0, if job.plan.total_bytes > all { job.plan.rank_bytes } else { 0 });
+    while high - low > high / 256 + 1 {
+        let budget = low.midpoint(high);
+        match within(&Options { rank_bytes: Some(budget), ..options.clone() }) {
+            Ok(leaner) if leaner.plan.total_bytes <= all => (job, low) = (leaner, budget),
+            Ok(_) => high = budget,
+            Err(_) => low = budget,
+        }
+    }
+    if job.plan.rank_bytes <= largest {
+        return Ok(job);
+    }
+    within(&Options { rank_bytes: Some(largest), ..options.clone() }).map_err(|refusal| {
+        Error::Refused(format!("no machine has room for one of this job's ranks: {refusal}"))
+    })
+}
+
+pub fn usual_speed(speeds: &[f64]) -> f64 {
+    let mut speeds = speeds.to_vec();
+    speeds.sort_by(f64::total_cmp);
+    speeds[speeds.len() / 2]
+}
+
+/// A straggler would delay every halo however small its block, so it gets none if the others suffice.
+fn blocks_without_stragglers(
+    summary: &Summary,
+    Room { options, seats, .. }: &Room,
+    all: &Machines,
+) -> Option<PlannedJob> {
+    let speeds = Vec::from_iter(all.shares.iter().map(|share| share.speed));
+    let least = ALIKE * usual_speed(&speeds) / SLOWNESS;
+    let kept = Vec::from_iter((0..seats.len()).filter(|&seat| speeds[seat] > least));
+    if kept.len() == seats.len() {
+        return None;
+    }
+    let shares = kept.iter().map(|&seat| all.shares[seat]).collect();
+    let job = summary.plan(options, &Machines { shares, ..*all }).ok();
+    let mut job = job.filter(|job| job.plan.block.is_some())?;
+    job.plan.result.keep_within(seats[0].memory_bytes).ok()?;
+    job.block_seats.iter_mut().for_each(|seat| seat.machine = kept[seat.machine]);
+    Some(job)
+}
