@@ -43,14 +43,18 @@ def plate(comm, inputs):
 
     def step(c, n):
         p = grid.exchange(c)
-        return c + k * (grid.at(p, x=1) + grid.at(p, y=1) + grid.at(p, y=-1) - 3 * c)
+        c = c + k * (grid.at(p, x=1) + grid.at(p, y=1) + grid.at(p, y=-1) - 3 * c)
+        for i in range(4):
+            c = c + 1e-3 * np.sin(3 * c + i)
+        return c
 
-    eb.add_misfit(eb.time_loop(step, grid.read(inputs["c"]), 10**7) ** 2)
+    eb.add_misfit(eb.time_loop(step, grid.read(inputs["c"]), 10**5) ** 2)
 
 
 def test_blocks_wait_for_the_one_machine_that_suits_their_budget(machine):
     inputs = {"k": np.full((384, 384), 0.1), "c": np.ones((4, 384, 384))}
-    program, options = eb.trace(plate, inputs, ranks=4), {"wrt": "k", "max_recompute": 20}
+    program = eb.trace(plate, inputs, ranks=4)
+    options = {"wrt": "k", "max_recompute": 20, "disk": 0}
     with pytest.raises(eb.Refused) as refusal:
         eb.plan(program, inputs, memory="1MiB", threads=1, **options)
     least = float(re.search(r"needs ([\d.]+)MiB", str(refusal.value))[1])
@@ -86,6 +90,9 @@ def test_the_machine_that_can_gather_the_result_gets_the_first_seat_back(machine
     until_it_runs(job)
     kill(large)
     assert "gathering" in until_it_waits(job)["note"]
+    other = eb.submit(bowl, {"k": 0.5}, ranks=1, forward=True, interpret=True, **ADMIN)
+    until_it_runs(Job(other.id, **ADMIN))
+    other.cancel()
     machine(1, 1024)
     assert until_it_runs(job)["machines"] == 2
 

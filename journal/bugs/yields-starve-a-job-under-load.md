@@ -22,3 +22,7 @@ and for a second at most.
 **How near the limit is.** The 240 s are for each wait, and not for the test. In a run of 284 s, on a machine with a load average near 300, the longest waits were 106 s for the first
 job and 71 s for the next reverse sweep. A second run, with a stopwatch on each process, had 96 s for the first job. Of that, 46 s went to the rest of `rustc`'s 11.6 s of work
 at a tenth of a core, and 50 s to the sweeps, in which each of three workers used 2.5 s. No time went to waiting, so nothing was changed.
+
+**Looked at again, after a run that did not end.** On 1bae5f4c, plain ranks passed seven runs of seven, in 265 to 377 s, at load averages of 30 to 140. The two whose logs I read had no stall
+and no needless recovery. Their longest waits were 113 and 163 s. Most of that is `rustc` at a tenth of a core, and the test pays it twice, since its four jobs have different kernels. The full
+run that seemed to hang had begun this test last, and ran out of time. The earlier failure at 240 s did not repeat. A core that is half again as slow as in the worse run would explain it.
