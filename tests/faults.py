@@ -216,6 +216,16 @@ class Job:
         assert place(after["resumed_from"]) >= place(before["checkpoint"]) > (0, 0)
         return after
 
+    def resting(self):
+        """Waits until it lacks memory, and has stopped trying the machines that are up."""
+
+        def rests(status):
+            if status["stage"] == "queued" and "more memory" in (status["note"] or ""):
+                time.sleep(4)
+                return self.status()["recoveries"] == status["recoveries"]
+
+        return self.until(rests, "its wait for memory")
+
     def checksum(self):
         assert ask("wait", self.id, **self.where)["stage"] == "saved"
         return ask("verify", self.id, **self.where)["checksum"]

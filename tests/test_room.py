@@ -123,5 +123,5 @@ def long_wave(comm, inputs):
 def test_a_refusal_names_disks_that_are_too_small(node):
     on_disks(node, 1, 540)
     options = ADMIN | {"ranks": 1, "wrt": "k", "interpret": True, "memory": "64MiB"}
-    with pytest.raises(eb.Refused, match="the disks have too little room.* the job needs"):
+    with pytest.raises(eb.Refused, match=r"the disks have too little room.* the job needs"):
         eb.submit(long_wave, {"k": 1.0}, max_recompute=1.2, **options)

@@ -1,7 +1,6 @@
 """A refusal comes at submission. A later lack of memory only makes a job wait."""
 
 import re
-import time
 
 import numpy as np
 import pytest
@@ -20,17 +19,6 @@ def machine(node):
     addresses = [free_address() for _ in range(3)]
     assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
     return lambda n, mib, **more: node(f"n{n}", addresses[n], memory=f"{mib}MiB", **ADMIN, **more)
-
-
-def until_it_waits(job):
-    """It tries a few ways first, and then rests."""
-
-    def rests(status):
-        if status["stage"] == "queued" and "more memory" in (status["note"] or ""):
-            time.sleep(4)
-            return job.status()["recoveries"] == status["recoveries"]
-
-    return job.until(rests, "its wait for memory")
 
 
 def until_it_runs(job):
@@ -66,7 +54,7 @@ def test_blocks_wait_for_the_one_machine_that_suits_their_budget(machine):
     job = Job(eb.submit(program, inputs, **options, **ADMIN).id, **ADMIN)
     until_it_runs(job)
     kill(large)
-    assert "a memory budget" in until_it_waits(job)["note"]
+    assert "a memory budget" in job.resting()["note"]
     machine(2, 20 * least)
     until_it_runs(job)
 
@@ -89,7 +77,7 @@ def test_the_machine_that_can_gather_the_result_gets_the_first_seat_back(machine
     job = Job(eb.submit(program, {"k": 0.5}, **options, **ADMIN).id, **ADMIN)
     until_it_runs(job)
     kill(large)
-    assert "gathering" in until_it_waits(job)["note"]
+    assert "gathering" in job.resting()["note"]
     other = eb.submit(bowl, {"k": 0.5}, ranks=1, forward=True, interpret=True, **ADMIN)
     until_it_runs(Job(other.id, **ADMIN))
     other.cancel()
@@ -118,7 +106,7 @@ def test_jobs_wait_for_the_rest_of_a_new_allocation(node):
     kill(*first)
     start("c", 1)
     for job in jobs:
-        until_it_waits(job)
+        job.resting()
     start("d", 2)
     while jobs:
         runner = eventually(

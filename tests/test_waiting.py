@@ -14,7 +14,7 @@ import pytest
 from browser import link
 from by_hand import await_up, free_address
 from cases import FRUGAL, coastal, endless
-from faults import Cluster
+from faults import Cluster, Job
 from harness import MODELS, ask, ebbtide, eventually, finish, parsed, start
 from test_page import get
 from test_security import request
@@ -163,7 +163,7 @@ def test_a_job_waits_for_the_only_machine_that_has_its_memory(node, desk, how):
     else:
         process.kill() if how == "killed" else process.terminate()
         process.wait()
-    eventually(lambda: status()["recoveries"] > 3, "the small machine to be tried")
+    assert Job(job, **admin).resting()["recoveries"] >= 3, "the small machine is tried"
     if how == "drained":
         ask("drain", large, undo=True, **admin)
     else:
