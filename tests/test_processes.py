@@ -4,6 +4,7 @@ import fcntl
 import os
 import signal
 import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -113,6 +114,33 @@ def test_up_and_down(desk):
         assert (kept["reused"], kept["checksum"]) == (True, run.checksum)
     finally:
         ebbtide("down", dir=folder)
+
+
+#: Each keeps the lock for a second after it seems to have ended.
+SLOW_ENDS = {
+    "thread": "threading.Timer(1, os._exit, [0]).start(); ctypes.CDLL(None).pthread_exit(0)",
+    "child": "os.fork() or time.sleep(1)",
+}
+
+
+@pytest.mark.parametrize("last", SLOW_ENDS)
+def test_up_starts_a_node_whose_lock_outlasts_its_process(tmp_path, last):
+    ask("up", nodes=1, dir=tmp_path)
+    assert ebbtide("down", dir=tmp_path).returncode == 0
+    script = f"""if True:
+        import ctypes, fcntl, os, threading, time
+        fcntl.flock(lock := open("node0/node.lock", "w"), fcntl.LOCK_EX)
+        print(os.getpid(), file=lock, flush=True)
+        {SLOW_ENDS[last]}
+    """
+    with psutil.Popen([sys.executable, "-c", script], cwd=tmp_path) as former:
+        eventually(lambda: not alive(former), "its end")
+        try:
+            (node,) = ask("up", nodes=1, dir=tmp_path)["nodes"]
+            assert [node["pid"]] == [process.pid for process in nodes(tmp_path)]
+        finally:
+            ebbtide("down", dir=tmp_path)
+    assert former.returncode == 0
 
 
 def test_a_command_returns_only_when_its_node_has_left_the_folder(empty_desk):

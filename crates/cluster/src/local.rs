@@ -14,6 +14,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 const MOST_NODES: u64 = 1000;
+/// In the status of a process whose first thread has ended.
+const ZOMBIE: &str = "\nState:\tZ";
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LocalNode {
@@ -86,7 +88,6 @@ pub fn down(dir: &Path) -> Result<()> {
     let nodes = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node"));
     let paths = nodes.map(|entry| entry.path()).filter(|path| path.is_dir()).chain([dir.into()]);
     let folders = paths.map(|path| Folder::create(&path)).collect::<Result<Vec<_>>>()?;
-    let is_foreign = |folder: &Folder| folder.is_taken() && folder.owner().is_none();
     wait_while(OWNER_PATIENCE, || folders.iter().any(is_foreign));
     let (foreign, folders): (Vec<_>, Vec<_>) = folders.into_iter().partition(is_foreign);
     for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
@@ -110,13 +111,20 @@ pub fn down(dir: &Path) -> Result<()> {
     }
 }
 
-fn is_alive(pid: &Pid) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
-    status.is_ok_and(|status| !status.contains("\nState:\tZ"))
+fn is_foreign(folder: &Folder) -> bool {
+    folder.is_taken() && folder.owner().is_none()
+}
+
+fn status(pid: Pid) -> Option<String> {
+    std::fs::read_to_string(format!("/proc/{pid}/status")).ok()
+}
+
+fn is_alive(&pid: &Pid) -> bool {
+    status(pid).is_some_and(|status| !status.contains(ZOMBIE))
 }
 
 fn is_killed(pid: Pid) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let status = status(pid).unwrap_or_default();
     let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
     let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
     pending.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1)
@@ -141,8 +149,11 @@ impl Place {
         let path = root.of_node(index);
         root.check_maker(&path.file_name().unwrap_or_default().to_string_lossy())?;
         let folder = Folder::for_node(&path, false)?;
-        // A killed process keeps its locks for a moment.
-        wait_while(STOP_PATIENCE, || folder.holder_id().is_some_and(is_killed));
+        // A process keeps its locks until its last thread has ended, and so does a child that it was
+        // just starting.
+        let is_ending = |pid| is_killed(pid) || status(pid).is_some_and(|it| it.contains(ZOMBIE));
+        wait_while(STOP_PATIENCE, || folder.holder_id().is_some_and(is_ending));
+        wait_while(OWNER_PATIENCE, || is_foreign(&folder));
         // Beside the node's folder, so that the node keeps its address if it loses its disk.
         let note = folder.path().with_extension("address");
         if let Some(address) = named.filter(|_| !note.exists()) {
