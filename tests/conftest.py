@@ -1,6 +1,11 @@
+import signal
+
 import pytest
 from by_hand import starter
 from harness import Desk, ask, ebbtide
+
+# A shell's background job ignores Ctrl-C, and so would the programs that these tests interrupt.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")

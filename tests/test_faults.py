@@ -217,7 +217,7 @@ def test_the_embedded_cluster_resumes_only_the_same_job(empty_desk, inputs, unbr
 
     before = job.checkpointed("reverse")
     client.send_signal(signal.SIGINT)
-    finish(client)
+    assert finish(client).returncode == -signal.SIGINT
     eventually(lambda: not nodes(desk.store), "the node to end")
     changed = lasting()
     changed["log_drag"][10, 10] += 1e-9

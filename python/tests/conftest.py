@@ -1,9 +1,13 @@
 import os
+import signal
 
 import pytest
 
 import ebbtide as eb
 from ebbtide.files import streams, unloaded
+
+# A shell's background job ignores Ctrl-C, and so would the programs that these tests interrupt.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 # A threshold of size may change the cost, and never the meaning. `make test-large` checks that.
 if "EBBTIDE_ALL_ARE_LARGE" in os.environ:
