@@ -8,7 +8,6 @@ has stopped with no warning, or every result has its three copies. `EBBTIDE_SEED
 import os
 import random
 import shutil
-import subprocess
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPException
@@ -20,8 +19,8 @@ from by_hand import await_event, await_up, free_address, kill
 from callers import Caller, name_of
 from faults import flip_a_bit
 from harness import PATIENCE_S, ask, ebbtide, eventually
-from manual import skip
-from test_full_disks import PRIVATE, fill
+from small_disks import small_disks
+from test_full_disks import fill
 
 MACHINES, USERS = range(5), ("ada", "bob")
 SEEDS = range(*map(int, os.environ.get("EBBTIDE_SEEDS", "0..2").split("..")))
@@ -61,8 +60,8 @@ def read(caller, job):
 
 
 class Lab:
-    def __init__(self, node, mounts, seed):
-        self.node, self.mounts, self.dice, self.model = node, mounts, random.Random(seed), Model()
+    def __init__(self, node, disks, seed):
+        self.node, self.disks, self.dice, self.model = node, disks, random.Random(seed), Model()
         self.addresses, self.running = [free_address() for _ in MACHINES], {}
         founders = ",".join(self.addresses[:3])
         assert ebbtide("init", "cluster.json", controllers=founders).returncode == 0
@@ -72,15 +71,11 @@ class Lab:
         self.users = {it: Caller.granted(it, "cluster.json", Path(f"{it}.json")) for it in USERS}
 
     def start(self, machines):
-        under = ["nsenter", f"--target={self.mounts}", "-U", "-m", "-w", "--preserve-credentials"]
         for it in machines:
-            self.running[it] = self.node(f"node{it}", self.addresses[it], under, **ADMIN)
-
-    def disk(self, machine):
-        return Path(f"/proc/{self.mounts}/cwd/node{machine}")
+            self.running[it] = self.node(f"node{it}", self.addresses[it], self.disks.under, **ADMIN)
 
     def wipe(self, machine):
-        for entry in self.disk(machine).iterdir():
+        for entry in self.disks[machine].iterdir():
             shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
 
     def submit(self):
@@ -101,7 +96,7 @@ class Lab:
         """Damages every copy of one result, but that of one of the `spared` machines if any."""
         job = self.dice.choice(self.kept_jobs())
         pattern = f"store/*-ffffffffffffffff/{self.model.saved[job][1]}-0"
-        copies = {it: file for it in MACHINES for file in self.disk(it).glob(pattern)}
+        copies = {it: file for it in MACHINES for file in self.disks[it].glob(pattern)}
         assert len(copies) >= 3
         sound = next((it for it in spared if it in copies), None)
         for machine in copies.keys() - {sound}:
@@ -158,9 +153,9 @@ class Lab:
 
     def do_stop_beside_a_full_disk(self):
         full, *others = self.shuffled()
-        fill(self.disk(full))
+        fill(self.disks[full])
         self.reclaim(others[:2])
-        (self.disk(full) / "filler").unlink()
+        (self.disks[full] / "filler").unlink()
 
     def do_back_up(self):
         ask("backup", "backup", **ADMIN)
@@ -232,25 +227,13 @@ class Lab:
     def is_repaired(self):
         machines = await_up("cluster.json", len(MACHINES))
         copies = {answer(self.admin, "GET", f"/v1/jobs/{job}/copies") for job in self.model.kept}
-        have_joined = all((self.disk(it) / "store/memento").exists() for it in MACHINES)
+        have_joined = all((self.disks[it] / "store/memento").exists() for it in MACHINES)
         return (
             have_joined and sum(it["controller"] for it in machines) == 3 and copies == {(200, 3)}
         )
 
 
-@pytest.fixture
-def mounts(node):
-    """A process in whose namespace each machine has a small disk."""
-    each = (
-        "for disk; do mkdir $disk && mount -t tmpfs -o size=128m,mode=700 none $disk || exit; done"
-    )
-    line = [*PRIVATE, f"{each}; echo; read end", "sh", *(f"node{it}" for it in MACHINES)]
-    with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        if not process.stdout.readline():
-            skip("this system lets no user mount a small disk")
-        yield process.pid
-
-
 @pytest.mark.parametrize("seed", SEEDS)
-def test_no_action_of_an_operator_loses_or_opens_a_result(node, mounts, seed):
-    Lab(node, mounts, seed).run()
+def test_no_action_of_an_operator_loses_or_opens_a_result(node, seed):
+    with small_disks([128] * len(MACHINES)) as disks:
+        Lab(node, disks, seed).run()

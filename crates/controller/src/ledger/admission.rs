@@ -254,16 +254,20 @@ impl Ledger {
         let Some(epoch) = job.epoch() else { return };
         for (user, claim) in job.owners.iter().filter(|(_, claim)| !claim.is_withdrawn) {
             let own = line(user, claim, &job.spec);
-            let is_kin = |other: &Job| {
+            let is_kin = |other: &&Job| {
                 other.spec.program.hash == own.2 && other.owners[user].series == own.1
             };
-            if !self.unfinished(user).any(is_kin) {
+            let kin = || self.unfinished(user).filter(is_kin);
+            if kin().all(|other| other.spec.search.is_some() && self.edition != Edition::First) {
+                // A search may never end, so each of its gradients queues anew.
+                let is_searched = kin().next().is_some();
                 let predecessor = Predecessor {
-                    turn: job.turn,
+                    turn: if is_searched { self.stamp } else { job.turn },
                     seats: epoch.seats.clone(),
                     started: epoch.id,
                     ended: self.stamp,
-                    is_awaited: claim.series.is_some() || job.turn < job.submitted,
+                    is_awaited: !is_searched
+                        && (claim.series.is_some() || job.turn < job.submitted),
                     uploads: job.spec.uploads().map(|upload| upload.hash).collect(),
                 };
                 self.predecessors.insert(own, predecessor);
