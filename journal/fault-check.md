@@ -528,7 +528,7 @@ The milder version stays, as `gale`, since only its machines are slow enough to 
 overran too, on seed 106, and the median waits are alike: 2,171 s then and 2,153 s now.
 
 **`drift` is open.** It fails 2 of 40 seeds, and failed 1 of 40 before. The job stays, and takes 1.6 times as long, which fits a slowing at the very end of the range in which the scene demands a move. The
-rule for a first move has not changed.
+rule for a first move has not changed. It was [mended later](bugs/slow-machine-noticed-late.md).
 
 ## The histories at `79f302d`
 

@@ -59,6 +59,19 @@ def test_a_mistake_in_the_first_step_is_remembered(cluster, desk):
 TIGHT = {"wrt": "x", "memory": "4MiB", "max_recompute": 6, "disk": 0}
 
 
+def test_a_comparison_in_pooled_budgets_outlives_its_lead_in_the_reverse_sweep(cluster, desk):
+    inputs = desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 2000, "leak": 0.0})
+    roomy = cluster.ask("gradient", MODEL, inputs, ranks=6, wrt="x", out=desk.folder / "a.npz")
+    job = cluster.submit(inputs, MODEL, **TIGHT)
+    before = job.checkpointed("reverse")
+    lead = before["nodes"][0]
+    with cluster.without(cluster.nodes[lead], SIGKILL):
+        job.resumed(before, without=lead)
+        assert job.checksum() == roomy["checksum"]
+    tight = cluster.ask("result", job.id, out=desk.folder / "b.npz")
+    assert tight["rank_check"] == roomy["rank_check"] == "compared with a run on 1 rank"
+
+
 def long_rod(desk, leak=0.0):
     # The forward sweep must outlast the two seconds before the first checkpoint is due.
     return desk.save({"x": np.random.default_rng(0).random(60_000), "steps": 6000, "leak": leak})

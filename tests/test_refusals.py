@@ -106,17 +106,29 @@ def test_machines_with_no_room_for_one_rank_refuse_the_job_and_name_a_word(node)
     eb.gradient(eb.trace(model, {"k": 0.5}, ranks=4, compare=False), {"k": 0.5}, **options)
 
 
-def test_a_machine_that_fits_the_jobs_own_ranks_compares_a_forward_run_if_asked(node):
-    def model(comm, inputs):
-        x = eb.ones((4 << 20) // comm.size)
-        eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 2))
+def long_rod(comm, inputs):
+    x = eb.ones((4 << 20) // comm.size)
+    eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), x, 2))
 
+
+@pytest.mark.parametrize(
+    "compare",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=eb.Refused))],
+)
+def test_machines_that_fit_the_jobs_own_ranks_have_room_to_compare(node, compare):
+    node("desk", "127.0.0.1:0", memory="480MiB", threads=1)
+    await_up("desk", 1)
+    program = eb.trace(long_rod, {"k": 0.5}, ranks=2, compare=compare)
+    eb.gradient(program, {"k": 0.5}, wrt="k", cluster="desk", interpret=True, progress=False)
+
+
+def test_a_machine_that_fits_the_jobs_own_ranks_compares_a_forward_run_if_asked(node):
     node("desk", "127.0.0.1:0", memory="480MiB", threads=1)
     await_up("desk", 1)
     options = {"wrt": "k", "cluster": "desk", "interpret": True, "progress": False}
     with pytest.raises(eb.Refused, match=r'the job needs .*`compare="forward"`'):
-        eb.gradient(model, {"k": 0.5}, ranks=2, **options)
-    program = eb.trace(model, {"k": 0.5}, ranks=2, compare="forward")
+        eb.gradient(long_rod, {"k": 0.5}, ranks=2, **options)
+    program = eb.trace(long_rod, {"k": 0.5}, ranks=2, compare="forward")
     assert eb.gradient(program, {"k": 0.5}, **options).rank_check.endswith("a run on 1 rank")
 
 
@@ -156,8 +168,9 @@ def test_a_budget_that_the_machines_cannot_give_every_run_is_not_all_taken(node)
     node("desk", "127.0.0.1:0", memory="380MiB", threads=1)
     await_up("desk", 1)
     options = {"ranks": 4, "wrt": "k", "cluster": "desk", "interpret": True, "progress": False}
-    result = eb.gradient(model, {"k": 0.1}, memory="120MiB", disk=0, max_recompute=6, **options)
-    assert result.rank_check == "compared with a run on 1 rank"
+    for memory in "60MiB", "120MiB":
+        result = eb.gradient(model, {"k": 0.1}, memory=memory, disk=0, fresh=True, **options)
+        assert result.rank_check == "compared with a run on 1 rank"
 
 
 def test_a_job_that_could_not_be_planned_once_is_refused_the_next_time(node):

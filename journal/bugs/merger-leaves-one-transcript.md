@@ -8,6 +8,6 @@
 
 **Fix.** A merger begins a new transcript, which waits until the node has heard of the members that came with it. No older one is deleted before that is written.
 
-**Test.** That seed, at that time. Of 600 seeds two failed before, and one after, for [another reason](two-votes-on-one-machine.md). The three parts of the fix were not tried apart.
+**Test.** The scenes `merged and lost` and `merged on one disk`. If older transcripts may go before the new one is written, 19 of their 20 seeds lose a result. They pass if a merger begins no new transcript, and the wait for the members was not taken out. In the storm, of 600 seeds two failed before, and one after, for [another reason](two-votes-on-one-machine.md).
 
 **Cost.** After a merger, users may wait a second longer for a job's acknowledgement.

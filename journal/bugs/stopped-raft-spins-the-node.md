@@ -7,4 +7,4 @@ Once Raft has stopped, as it does when its log cannot be written, that wait fail
 
 A failed wait now disables its branch, which costs nothing. The two other new waits are safe: one returns on a failure, and the other's sender lives as long as its node.
 
-`test_a_full_disk_under_the_store` now also waits for the node to end. Raft must stop between two polls for the fault to show, and in one try the test passed without the fix. So it guards against this only now and then.
+`every_chore_yields_once_raft_has_stopped` polls all the controller's loops after Raft has stopped.

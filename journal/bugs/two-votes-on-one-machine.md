@@ -9,4 +9,4 @@ The same disk was lost again, and no majority was left for good.
 
 **Fix.** It counts as lost as soon as any voter is to go.
 
-**Test.** That seed, at that time. No scripted scene forces the order.
+**Test.** The scene `two votes` forces the order, with a drain in place of the stop. Without the fix, the cluster has no leader at its end.

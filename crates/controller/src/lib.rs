@@ -177,18 +177,7 @@ impl Controller {
                 _ = raft.initialize(BTreeMap::from_iter(voters)).await;
             }
             self.catch_up(raft, &record).await;
-            futures::join!(
-                self.schedule(raft),
-                self.probe(raft),
-                self.step_aside_if_unfit(raft),
-                self.step_aside_for_the_absent(raft),
-                self.fall_silent_if_stalled(raft),
-                self.replace_voters(raft),
-                self.discard_leftovers(raft),
-                self.keep_archive(raft),
-                self.keep_transcripts(raft),
-                self.audit(raft)
-            )
+            self.do_chores(raft).await
         };
         let wait = raft.wait(None);
         tokio::select! {
@@ -200,8 +189,24 @@ impl Controller {
                 })
             }
             remedy = self.until_parted() => self.give_up_log(raft, remedy).await,
-            (never, ..) = work => match never {},
+            never = work => match never {},
         }
+    }
+
+    async fn do_chores(&self, raft: &Raft) -> std::convert::Infallible {
+        futures::join!(
+            self.schedule(raft),
+            self.probe(raft),
+            self.step_aside_if_unfit(raft),
+            self.step_aside_for_the_absent(raft),
+            self.fall_silent_if_stalled(raft),
+            self.replace_voters(raft),
+            self.discard_leftovers(raft),
+            self.keep_archive(raft),
+            self.keep_transcripts(raft),
+            self.audit(raft)
+        )
+        .0
     }
 
     async fn start(&self, record: impl Fn() -> ClusterRecord) -> Result<&Raft> {

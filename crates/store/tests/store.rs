@@ -457,9 +457,20 @@ fn a_drain_waits_for_no_removal() {
     let mut upkeep = Upkeep::new(Shelf::new(disk.clone(), "0".into()).into(), nodes.store(0));
     upkeep.nodes_changed(10);
     let (tell, told) = std::sync::mpsc::channel();
-    std::thread::spawn(move || tell.send(runtime.block_on(upkeep.tend(&[(GROUP, Fate::Dead)]))));
+    // The second begins after the round's own timers, so no load can make it end before them.
+    let is_prompt = async move {
+        tokio::select! {
+            biased;
+            _ = upkeep.tend(&[(GROUP, Fate::Dead)]) => true,
+            () = async { tokio::time::sleep(Duration::from_secs(1)).await } => false,
+        }
+    };
+    let handle = runtime.handle().clone();
+    std::thread::spawn(move || tell.send(handle.block_on(is_prompt)));
     disk.1.wait();
-    assert!(told.recv_timeout(Duration::from_secs(60)).is_ok(), "the drain waits");
+    let is_prompt = told.recv_timeout(Duration::from_secs(60));
+    runtime.shutdown_background();
+    assert_eq!(is_prompt, Ok(true), "the drain waits");
 }
 
 #[test]

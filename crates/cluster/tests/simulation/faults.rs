@@ -5,6 +5,7 @@ use crate::disk::{Contents, Disk};
 use crate::users::{Excuses, User};
 use crate::world::{World, now, tell};
 use ebbtide_node::Node;
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,13 @@ pub const STORM: Duration = Duration::from_secs(50);
 const CALM: Duration = Duration::from_secs(180);
 const LABEL_BYTES: usize = 128;
 pub const RESULT_FOLDER_END: &str = "-ffffffffffffffff/";
+
+thread_local! {
+    /// When a log was last wiped, damaged or put back.
+    pub static LAST_LOG_LOSS: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// Whether a node has been asked to stop, which may leave the controllers fewer.
+    pub static HAS_STOPPED: Cell<bool> = const { Cell::new(false) };
+}
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -205,7 +213,10 @@ impl Storm {
         let everyone = 0..self.world.machines.len();
         match fault {
             Fault::Crash(machine) => self.world.cut_power(machine),
-            Fault::Leave(machine) => self.world.ask_to_leave(machine),
+            Fault::Leave(machine) => {
+                HAS_STOPPED.set(true);
+                self.world.ask_to_leave(machine)
+            }
             Fault::PowerCut => everyone.for_each(|machine| self.world.cut_power(machine)),
             Fault::KillWorker | Fault::PauseWorker => {
                 let running = &mut network.shared().workers.running;
@@ -259,6 +270,7 @@ impl Storm {
             self.active.push((Fault::Crash(witness), now() + chance::millis(60_000..160_000)));
         }
         tell(format_args!("machine {victim} suffers {loss:?}"));
+        LAST_LOG_LOSS.set(now());
         let mut state = disk.state();
         match loss {
             Loss::FlipInLog => state.contents.damage_log(),

@@ -2,6 +2,7 @@
 
 mod leases;
 mod parting;
+mod second_losses;
 mod witnesses;
 
 use crate::chance;
@@ -17,7 +18,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 51] = [
+pub const SCENES: [(&str, fn()); 54] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -54,6 +55,9 @@ pub const SCENES: [(&str, fn()); 51] = [
     ("stale transcript", a_stale_transcript_goes_though_the_ledger_is_idle),
     ("operator apart", a_removal_holds_for_the_operator_on_a_node_that_is_cut_off),
     ("walled restart", leases::a_removal_holds_after_a_restart_behind_a_firewall),
+    ("two votes", second_losses::no_machine_has_two_votes),
+    ("merged and lost", second_losses::a_merger_is_on_another_disk_when_the_old_transcripts_go),
+    ("merged on one disk", second_losses::they_stay_while_no_other_disk_takes_it),
     ("unheard", witnesses::nothing_is_denied_or_deleted_while_a_witness_is_minutes_late),
     ("dead witness", witnesses::a_dead_machine_is_waited_for_only_so_long),
     ("former member", witnesses::a_new_ledger_honours_no_old_token_until_all_are_heard),
@@ -98,7 +102,8 @@ fn a_lone_controller_gets_back_all_that_it_has_lost() {
     lab.storm.pass(Duration::from_secs(1));
 
     let mut contents = lab.disk(0);
-    match chance::below(if machines == 1 { 2 } else { 4 }) {
+    let loss = chance::below(if machines == 1 { 2 } else { 4 });
+    match loss {
         0 => contents = Contents::default().with_files(contents.files),
         1 => contents = backup.with_files(contents.files),
         2 => contents = backup,
@@ -111,7 +116,11 @@ fn a_lone_controller_gets_back_all_that_it_has_lost() {
     assert!(resumed.resumed_from.is_some(), "P4: it goes on from a checkpoint");
     lab.assert_has("guest", &kept);
     lab.assert_lacks("stranger", kept.0);
-    [early.0, removed.0].into_iter().for_each(|job| lab.assert_lacks("admin", job));
+    lab.assert_lacks("admin", removed.0);
+    match loss {
+        1 | 2 => lab.assert_withheld(early.0),
+        _ => lab.assert_lacks("admin", early.0),
+    }
     let usage = lab.usage("user");
     assert_eq!((usage.terms.jobs, usage.results), (7, 1));
 }
@@ -145,7 +154,7 @@ fn an_old_disk_is_made_good_when_the_witness_returns() {
         down.into_iter().for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
         lab.user.machines = vec![witness];
         [&kept].into_iter().chain(&meanwhile).for_each(|result| lab.assert_has("user", result));
-        lab.assert_lacks("user", removed.0);
+        lab.assert_withheld(removed.0);
         assert!(!status(&mut lab.storm, &lab.user, job).unwrap().stage.is_final());
         lab.storm.relent();
         lab.storm.pass(Duration::from_secs(10));
@@ -184,7 +193,7 @@ fn what_was_done_before_and_after_a_loss_both_stand() {
     lab.storm.relent();
     lab.storm.pass(SETTLING);
     // The old disks had it, so it is only withheld until its removal is repeated.
-    lab.assert_lacks("admin", goes_first.0);
+    lab.assert_withheld(goes_first.0);
     assert_eq!(lab.results_on_disks(), 4);
     lab.remove(goes_first.0);
     lab.storm.pass(SETTLING);
@@ -207,7 +216,7 @@ fn a_removal_in_one_life_spares_a_claim_in_the_other() {
     };
     lab.live_twice(|lab| lab.remove(job), claim);
     lab.assert_has("bob", &(job, work));
-    lab.assert_lacks("user", job);
+    lab.assert_withheld(job);
 }
 
 fn a_long_second_life_deletes_nothing_of_the_first() {
@@ -559,12 +568,6 @@ fn a_stale_transcript_goes_though_the_ledger_is_idle() {
     [first, second].iter().for_each(|kept| lab.assert_has("user", kept));
 }
 
-/// A removal that an old disk had missed leaves the result withheld.
-pub fn assert_removed(answer: Result<()>, job: JobId) {
-    let refusals = [Error::no_job(job), Error::withheld(job)].map(Err);
-    assert!(refusals.contains(&answer), "job {job} was removed, and gives {answer:?}");
-}
-
 struct Lab {
     storm: Storm,
     user: User,
@@ -649,9 +652,21 @@ impl Lab {
         self.storm.complete("a result", async move { user.result(name, job, &checksum).await });
     }
 
-    fn assert_lacks(&mut self, name: &'static str, job: JobId) {
+    fn fetch(&mut self, name: &'static str, job: JobId) -> Result<()> {
         let result = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
-        assert_removed(ask(&mut self.storm, &self.user, result), job);
+        ask(&mut self.storm, &self.user, result)
+    }
+
+    #[track_caller]
+    fn assert_lacks(&mut self, name: &'static str, job: JobId) {
+        assert_eq!(self.fetch(name, job), Err(Error::no_job(job)));
+    }
+
+    /// For a removal that an old disk had missed. No stranger is told of it.
+    #[track_caller]
+    fn assert_withheld(&mut self, job: JobId) {
+        assert_eq!(self.fetch("user", job), Err(Error::withheld(job)));
+        self.assert_lacks("stranger", job);
     }
 
     fn salvage(&mut self, machine: usize, name: &'static str) -> Result<Vec<String>> {

@@ -2,7 +2,7 @@
 //! if it is the only one. The cluster may forget for a while, but must end with all that it promised.
 
 use crate::chance;
-use crate::faults::{STORM, Storm};
+use crate::faults::{LAST_LOG_LOSS, STORM, Storm};
 use crate::users::{HOLD, Plan, STEPS, User, work};
 use crate::world::{now, tell};
 use ebbtide_node::Node;
@@ -12,8 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-/// A job that was acknowledged, with its checksum unless its result has been removed.
-type Promise = (JobId, Option<String>);
+/// What became of a job that was acknowledged.
+enum End {
+    Saved { checksum: String },
+    Removed { asked: Duration },
+}
 
 pub fn simulate() {
     storm(false)
@@ -43,20 +46,20 @@ fn storm(is_strict: bool) {
     let promises = storm.complete("P4: the jobs finish", futures::future::join_all(users));
     storm.pass(Duration::from_secs(30));
     storm.complete("P3: the results are their owner's", async move {
-        for (job, checksum) in promises.into_iter().flat_map(Result::unwrap) {
+        for (job, end) in promises.into_iter().flat_map(Result::unwrap) {
             let status = status(&user, job).await;
-            match checksum {
-                Some(checksum) => {
+            match end {
+                End::Saved { checksum } => {
                     assert_eq!(status.map(|status| status.stage), Ok(Stage::Saved), "job {job}");
                     user.result("user", job, &checksum).await;
                 }
-                None => crate::outliving::assert_removed(status.map(drop), job),
+                End::Removed { asked } => assert_removed(&user, job, asked, status).await,
             }
         }
     });
 }
 
-async fn keep_busy(user: User, victim: usize, is_strict: bool) -> Vec<Promise> {
+async fn keep_busy(user: User, victim: usize, is_strict: bool) -> Vec<(JobId, End)> {
     let mut promises = Vec::new();
     while now() < STORM {
         sleep(chance::millis(0..4000)).await;
@@ -74,10 +77,11 @@ async fn keep_busy(user: User, victim: usize, is_strict: bool) -> Vec<Promise> {
             }
         }
         tell(format_args!("job {job} is saved"));
+        let asked = now();
         if !chance::one_in(3) {
-            promises.push((job, work.expected.ok()));
+            promises.push((job, End::Saved { checksum: work.expected.unwrap() }));
         } else if remove(&user, job, victim).await || is_strict {
-            promises.push((job, None));
+            promises.push((job, End::Removed { asked }));
         }
     }
     promises
@@ -95,6 +99,17 @@ async fn remove(user: &User, job: JobId, victim: usize) -> bool {
     user.clone().change(Change::Remove { job, saved_by: None }).await;
     tell(format_args!("job {job} is removed"));
     now() < asked + Duration::from_secs(1) && pieces() != before
+}
+
+/// A log that has gone back since may have missed the removal. Only then may the result be withheld,
+/// and only until the removal is repeated.
+async fn assert_removed(user: &User, job: JobId, since: Duration, mut told: Result<Status, Error>) {
+    let may_have_missed = LAST_LOG_LOSS.get() >= since;
+    if may_have_missed && told.as_ref().err() == Some(&Error::withheld(job)) {
+        user.clone().change(Change::Remove { job, saved_by: None }).await;
+        told = status(user, job).await;
+    }
+    assert_eq!(told.err(), Some(Error::no_job(job)), "it was removed");
 }
 
 async fn status(user: &User, job: JobId) -> Result<Status, Error> {

@@ -3,7 +3,7 @@
 
 use crate::chance;
 use crate::disk::Disk;
-use crate::faults::{RESULT_FOLDER_END, Storm};
+use crate::faults::{HAS_STOPPED, RESULT_FOLDER_END, Storm};
 use crate::users::{HOLD, Plan, STEPS, User, Work, work};
 use crate::world::{now, tell};
 use ebbtide_node::Node;
@@ -83,13 +83,28 @@ fn folders(user: &User, part: &str) -> BTreeSet<String> {
 }
 
 impl User {
+    /// As a client does, it also repeats a change that a lone controller has made, and that the other
+    /// disks are too full to take note of. No other change may be refused for room.
+    pub async fn insist<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        request: impl FnOnce(Arc<Node>) -> F + Clone + Send + 'static,
+    ) -> Result<T> {
+        loop {
+            let answer = self.ask(request.clone()).await;
+            let may_be_lone = self.controllers == 1 || HAS_STOPPED.get();
+            let is_made = matches!(&answer, Err(Error::Full(why)) if why.contains("has been made"));
+            if !(is_made && may_be_lone && self.disks.len() > 1) {
+                return answer;
+            }
+            sleep(chance::millis(0..300)).await;
+        }
+    }
+
     pub async fn change(self, change: Change) {
         static NUMBER: AtomicU64 = AtomicU64::new(0);
         let (name, request) = (self.name, Some(NUMBER.fetch_add(1, Relaxed)));
-        let change = async move |node: Arc<Node>| {
-            node.change(name, change, request).await.map_err(crate::users::wait_for_room)
-        };
-        self.ask(change).await.unwrap();
+        let change = async move |node: Arc<Node>| node.change(name, change, request).await;
+        self.insist(change).await.unwrap();
     }
 
     async fn drain_until(self, end: Duration) {

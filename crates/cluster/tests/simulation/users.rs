@@ -247,9 +247,8 @@ impl User {
         tell(format_args!("job {job} is accepted; its user will {plan:?}"));
         if plan == Plan::Cancel {
             sleep(chance::millis(0..12_000)).await;
-            let cancel = self.ask(async move |node: Arc<Node>| {
-                node.cancel("user", job, None).await.map_err(wait_for_room)
-            });
+            let cancel =
+                self.insist(async move |node: Arc<Node>| node.cancel("user", job, None).await);
             if let cancelled @ Stage::Failed(_) = cancel.await.unwrap().stage {
                 sleep(Duration::from_secs(8)).await;
                 assert_eq!(
@@ -346,9 +345,4 @@ impl User {
             sleep(Duration::from_secs(1)).await;
         }
     }
-}
-
-/// A client repeats a change that full disks cannot acknowledge.
-pub fn wait_for_room(error: Error) -> Error {
-    if let Error::Full(why) = error { Error::Unavailable(why) } else { error }
 }

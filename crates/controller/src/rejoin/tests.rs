@@ -136,3 +136,19 @@ async fn it_waits_a_while_for_a_silent_controller_and_for_good_without_a_majorit
     sleep(100 * REJOIN_GRACE).await;
     assert!(!hears_a_candidate(&controller, 2).await);
 }
+
+/// Raft has threads of its own, so it can stop just after the branch that would end the node is polled.
+#[test]
+fn every_chore_yields_once_raft_has_stopped() {
+    let (tell, told) = std::sync::mpsc::channel();
+    let poll = async move {
+        let controller = restarted(["b", "c"].map(|it| (it, status(Some(2), None)))).await;
+        let raft = controller.raft().unwrap();
+        raft.shutdown().await.unwrap();
+        tell.send(tokio::time::timeout(REJOIN_GRACE, controller.do_chores(raft)).await)
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    std::thread::spawn(move || runtime.block_on(poll));
+    assert!(told.recv_timeout(Duration::from_secs(60)).is_ok(), "a chore spins");
+}

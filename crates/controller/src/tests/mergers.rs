@@ -300,6 +300,63 @@ fn an_ended_share_and_retention_stay_so_through_a_second_upgrade() {
     assert_eq!(is_shared_and_deleted(ours, id), [false; 2], "the old rules are back");
 }
 
+#[test]
+fn a_backup_that_idles_on_a_release_deletes_no_later_result_and_undoes_no_rule() {
+    for has_gone_on in [false, true] {
+        let (mut backup, _) = with_a_share_and_a_retention();
+        let mut live = backup.clone();
+        has_gone_on.then(|| start_a_release(&mut live, 2, 1));
+        liftings().into_iter().for_each(|command| commit(&mut live, 2, 0, command));
+        let id = save(&mut live, Some(2), 1);
+        start_a_release(&mut backup, 3, 100);
+        commit(&mut backup, 3, 0, Command::Mark);
+        let (mut led_by_the_backup, result) = (backup.clone(), live.saved[&id].result);
+        offer(&mut led_by_the_backup, &live);
+        idle_for_two_hours(&mut led_by_the_backup);
+        assert!(is_kept(&led_by_the_backup, result));
+        offer(&mut live, &backup);
+        assert_eq!(is_shared_and_deleted(live, id), [false; 2], "the old rules are back");
+    }
+}
+
+#[test]
+fn a_share_that_this_life_has_ended_stays_so_whichever_has_run_for_longer() {
+    for runs_s in [1, 100] {
+        let (mut ours, _) = with_a_share_and_a_retention();
+        let mut theirs = ours.clone();
+        for (ledger, offset, runs_s, guest) in
+            [(&mut ours, 2, runs_s, "bob"), (&mut theirs, 3, 10, "cy")]
+        {
+            start_a_release(ledger, offset, runs_s);
+            let end = Change::Share { with: guest.into(), access: None };
+            ledger.apply(0, Command::Change("ada".into(), end, Some(ledger.stamp))).unwrap();
+        }
+        commit(&mut theirs, 2, 0, Command::Mark);
+        offer(&mut ours, &theirs);
+        assert!(!ours.allows("ada", "bob", Access::Read));
+    }
+}
+
+#[test]
+fn a_result_that_a_return_has_regained_outlasts_the_second_upgrade() {
+    for has_gone_on in [false, true] {
+        let (Lab { ledger: mut ours, .. }, job) = with_a_result();
+        start_a_release(&mut ours, 1, 1);
+        let mut theirs = ours.clone();
+        has_gone_on.then(|| start_a_release(&mut theirs, 2, 100));
+        let removal = Change::Remove { job, saved_by: None };
+        commit(&mut theirs, 2, 0, Command::Change("ada".into(), removal, Some(1)));
+        start_a_release(&mut ours, 3, 1);
+        save(&mut ours, None, 1);
+        // A machine that comes later has more of the first upgrade's transcript.
+        for _ in 0..2 {
+            offer(&mut ours, &theirs);
+            assert!(!ours.has_removed(job, ours.result_of(job).expect("it is deleted again")));
+            commit(&mut theirs, 2, 1, Command::Mark);
+        }
+    }
+}
+
 pub(super) fn await_result(ledger: &mut Ledger, job: JobId, Blob { hash, len, .. }: Blob) -> Blob {
     commit(ledger, 1, 1, Command::Await(job, Upload { hash, len }));
     ledger.awaited(job).unwrap()

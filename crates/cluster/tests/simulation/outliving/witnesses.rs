@@ -59,7 +59,7 @@ pub fn nothing_is_denied_or_deleted_while_a_witness_is_minutes_late() {
     lab.storm.relent();
     lab.storm.pass(SETTLING);
     lab.assert_has("user", &kept);
-    lab.assert_lacks("user", removed);
+    lab.assert_withheld(removed);
 }
 
 pub fn a_dead_machine_is_waited_for_only_so_long() {
@@ -223,7 +223,7 @@ pub fn voters_that_go_back_undo_no_removal() {
     lab.storm.pass(SETTLING);
     assert_eq!(lab.salvage(0, "admin"), Ok(Vec::new()));
     assert!(lab.is_served(0, "user", kept.0));
-    lab.assert_lacks("admin", removed);
+    lab.assert_withheld(removed);
 }
 
 /// The old disks are from while the job ran, and their ledger does not run it again.

@@ -1,6 +1,6 @@
 //! Upgrades of controllers that 282d52d has run twice from one backup. See `record_lives.py`.
 
-use super::returns::{SETTLING, declare, last_word, life_of};
+use super::returns::{SETTLING, declare, life_of};
 use super::{at_the_addresses_of, load, unpack};
 use crate::chance;
 use crate::disk::Contents;
@@ -13,6 +13,10 @@ use serde_json::Value;
 use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
+
+/// Who must not get which result.
+const DENIED: [(&str, &str); 4] =
+    [("ada", "removed"), ("ada", "given_up"), ("bob", "returned"), ("bob", "regained")];
 
 pub fn a_controller_that_missed_a_return_undoes_nothing() {
     let mut lives = Lives::after_a_return();
@@ -72,6 +76,7 @@ pub fn one_that_missed_the_upgrade_makes_a_majority_once_it_is_told() {
     let life = life_of(&mut lives.storm, 1);
     declare(&mut lives.storm, 2, Declared::Life(life));
     lives.fill_the_log();
+    lives.outwait_the_dead_machine();
     lives.assert_the_return_stands();
 }
 
@@ -88,6 +93,7 @@ pub fn one_that_is_only_behind_still_makes_a_majority() {
         (0..3).for_each(|machine| lives.storm.world.cut_power(machine));
         lives.storm.hold(Fault::Crash(chance::below(3)));
         lives.fill_the_log();
+        lives.outwait_the_dead_machine();
         lives.assert_the_return_stands();
     }
 }
@@ -166,13 +172,27 @@ impl Lives {
         }
     }
 
+    /// Controllers that have started beside it deny no id for some minutes. All else holds at once.
+    fn outwait_the_dead_machine(&mut self) {
+        ["returned", "regained"].into_iter().for_each(|result| self.assert_has(result));
+        for (name, result) in DENIED {
+            let job = self.job(result);
+            let fetch = async move |node: Arc<Node>| match node.result(name, job).await {
+                Err(error) if error.is_deferred() => Err(Error::no_job(job)),
+                answer => answer.map(drop),
+            };
+            assert_eq!(ask(&mut self.storm, &self.user, fetch), Err(Error::no_job(job)));
+        }
+        self.storm.pass(ebbtide_protocol::timeouts::RESULT_AWAITED);
+    }
+
     fn assert_the_return_stands(&mut self) {
         self.assert_has("returned");
         self.assert_has("regained");
-        let gone = [("ada", "removed"), ("ada", "given_up")];
-        for (name, result) in gone.into_iter().chain([("bob", "returned"), ("bob", "regained")]) {
+        for (name, result) in DENIED {
             let job = self.job(result);
-            let answer = last_word(&mut self.storm, &self.user, name, job);
+            let fetch = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
+            let answer = ask(&mut self.storm, &self.user, fetch);
             assert_eq!(answer, Err(Error::no_job(job)), "{name} asks for `{result}`");
         }
     }

@@ -59,25 +59,6 @@ pub fn the_operator_can_keep_the_life_that_was_given_up() {
     lab.save();
 }
 
-/// The answer to a fetch, once the leader has waited for any machine that is silent.
-pub fn last_word(
-    storm: &mut Storm,
-    user: &User,
-    name: &'static str,
-    job: JobId,
-) -> Result<(), Error> {
-    let fetch = async move |node: Arc<Node>| node.result(name, job).await.map(drop);
-    let first = async move |node| match fetch(node).await {
-        Err(error) if error.is_deferred() => Ok(None),
-        answer => answer.map(Some),
-    };
-    if ask(storm, user, first)?.is_some() {
-        return Ok(());
-    }
-    storm.pass(ebbtide_protocol::timeouts::RESULT_AWAITED);
-    ask(storm, user, fetch)
-}
-
 /// The folders that are missed the second time are the controllers', and so have a leader.
 pub fn a_second_return_does_not_join_the_first() {
     let mut lab = Lab::new();
@@ -158,6 +139,7 @@ impl Lab {
             self.storm
                 .complete("a result", async move { user.result("user", job, &checksum).await });
         }
-        assert_eq!(last_word(&mut self.storm, &self.user, "user", gone), Err(Error::no_job(gone)));
+        let fetch = async move |node: Arc<Node>| node.result("user", gone).await.map(drop);
+        assert_eq!(ask(&mut self.storm, &self.user, fetch), Err(Error::no_job(gone)));
     }
 }
