@@ -12,4 +12,4 @@
 
 **Cost.** A few operations for each such product, and one more cotangent in a loop that reads a root from before it. At first a weighted root that was zero by its weight got NaN too, which failed 3 of 1,500 random programs. A speed at rest is no such root, and costs nothing.
 
-**Left open.** A gradient still gives 0 and a kink if the state, a branch or a message lies between the root and its square. Taking every zero from there for a root would fail any sea that starts at rest.
+[Roots that are out of sight](far-roots-lose-their-slope.md) came later.

@@ -17,11 +17,7 @@ are read and read nothing themselves, which no symmetric matrix does, their cota
 **A third fault.** That fix made NaN of an island's rows too, if a wall was read anywhere, and so failed a gradient that had been right. A tester of the fix found it. Only rows that have a cotangent
 now count in that decision, which takes one more product. `test_a_far_wall_does_not_spoil_an_island` tests that.
 
-**Left open.** The rows that fail are still not told apart, since only the transpose says which are read. A gradient that needs an island's rows may fail if a wall is read too, unless the misfit
-reads the island and lies far from the wall. That is loud, and a known issue.
-
-**Not done.** One more step would give the true gradient in those rows, but a rule has no transpose of the matrix to take it with. Nor is the forward solve helped, which may fail if those rows
-hold values other than zero: that would cost every solve three more products. Both are loud, and are a known issue.
+[Moving those rows' values to the right side](walls-with-values.md) has since replaced the last two fixes.
 
 **Tests.** The three on symmetry in `python/tests/test_custom_rules.py`.
 

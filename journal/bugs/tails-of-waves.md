@@ -13,8 +13,6 @@ a multiple of the subnormal difference, and has lost its digits before the rule 
 
 **Left open.** Those three still fail the job. They are known issues. A cotangent may also [underflow with no failure](faint-cotangents.md).
 
-**Limits.** A misfit of the speed itself still fails if its squares underflow out of sight.
-
 **Tests.** `python/tests/test_tails.py`.
 
 **Cost.** A kernel with a root that may have kinks now has no quick form in a job with a custom rule either.

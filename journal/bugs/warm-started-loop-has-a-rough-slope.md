@@ -12,4 +12,4 @@
 
 **Cost.** A few sums for each call, and in a tangent for each turn. That was not timed.
 
-**Left open.** One sound call excuses the rough ones at its line, which still count as kinks if they take no turn. Telling them apart needs the slope that each start brings, which no reverse pass has.
+[Warm calls beside cold ones](a-cold-call-excused-a-warm-one.md) came later.

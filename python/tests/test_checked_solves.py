@@ -357,13 +357,84 @@ def test_all_ranks_may_hold_the_unknown_of_their_own_solver(linearize):
     agrees(linearize(level, np.arange(1.0, 5)[None], ranks=2), 0.1, -0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its residual is small as a whole")
-def test_a_large_cotangent_hides_no_unsolved_one(linearize):
-    def levels(comm, p):
-        unit = np.array([1, 1e9])
-        return eb.linear_solve(lambda x: x, unit * p[...], lambda b: b, lambda b: b / [1, 2]) / unit
+@pytest.mark.parametrize("coupling", [0, 1])
+@pytest.mark.parametrize("size", [1e6, 1e9, 1e30])
+def test_a_large_cotangent_hides_no_unsolved_one(linearize, size, coupling):
+    matrix, unit = np.kron(np.eye(2), 3 * np.eye(2) - coupling), np.repeat([1, size], 2)
 
-    assert slopes(linearize(levels, 1.0)) == pytest.approx(2)
+    def slope(part):
+        def solve(b):
+            return np.linalg.inv(matrix) @ b
+
+        def levels(comm, p):
+            solvers = solve, lambda b: np.repeat([1, part], 2) * solve(b)
+            return eb.linear_solve(lambda x: matrix @ x, unit * p[...], *solvers) / unit
+
+        return slopes(linearize(levels, 1.0))
+
+    assert slope(1) == pytest.approx(4 / (3 - 2 * coupling))
+    for part in 0, 0.5, 0.99:
+        with pytest.raises(eb.RunError, match="`solve_transposed` did not converge"):
+            slope(part)
+
+
+def test_a_sound_solver_may_leave_the_tails_of_an_adjoint_rough(linearize):
+    def solve(b):
+        return eb.for_loop(lambda u, _: (b + around(u)) / 4, 0 * b, 24)
+
+    def dye(comm, p):
+        def step(x, n):
+            return eb.linear_solve(lambda u: 4 * u - around(u), x, solve, solve)
+
+        return eb.time_loop(step, p[...], 3)[0]
+
+    wanted = np.linalg.matrix_power(inverse(4, 90), 3)[0]
+    np.testing.assert_allclose(slopes(linearize(dye, np.ones(90))), wanted, atol=1e-8)
+
+
+def test_ranks_may_share_the_unknowns_of_a_matrix_that_exchanges(linearize):
+    def amplitude(comm, p):
+        grid = eb.Grid(comm, p.shape)
+        mode = grid.read(p)
+
+        def apply(a):
+            u = grid.exchange(a * mode)
+            return comm.sum(mode * (3 * grid.interior(u) - grid.at(u, x=1) - grid.at(u, x=-1)))
+
+        return eb.linear_solve(apply, 1.0, *2 * [lambda b: b / apply(1.0)])
+
+    p, matrix = np.arange(1.0, 5), np.linalg.inv(inverse(3, 4))
+    size = p @ matrix @ p
+    agrees(linearize(amplitude, p[None], ranks=2), 1 / size, -2 * matrix @ p / size**2)
+
+
+def test_a_masked_fill_value_excuses_no_river_without_an_outlet(linearize):
+    def lid(comm, p):
+        def outflow(u):
+            flux = (1 - p[...]) * u
+            return flux - np.roll(flux, -1)
+
+        b = outflow(np.where(land, 1e20, 0.1)) + np.eye(8)[2]
+        return eb.conjugate_gradient(comm, lambda x: outflow(x - np.roll(x, 1)), b, singular=True)
+
+    land = np.eye(8)[0]
+    with pytest.raises(eb.RunError, match="does not add up to zero"):
+        slopes(linearize(lid, land))
+
+
+def test_a_fixed_points_reverse_plans_no_room_for_the_messages_of_all_turns(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (32, 32), periodic=True)
+        k = grid.read(inputs["k"])
+
+        def step(b, n):
+            return eb.fixed_point(comm, lambda x: (b + grid.at(grid.exchange(x), x=1)) / k, b)
+
+        eb.add_misfit(eb.time_loop(step, 1 + 0 * k, 3))
+
+    options = {"wrt": "k", "ranks": 4, "memory": "16MiB", "interpret": True}
+    found = gradient(model, {"k": np.full((32, 32), 2.0)}, **options)
+    np.testing.assert_allclose(found.gradient["k"], -3)
 
 
 def test_walls_that_a_solver_leaves_out_spoil_no_earlier_step(linearize):

@@ -66,23 +66,26 @@ def test_an_argument_that_only_the_rule_reads_may_be_trimmed_too(gradient):
 
 
 @pytest.mark.parametrize(("has_wall", "unit"), [(False, 1), (True, 1), (True, 1e-8)])
-def test_a_matrix_that_is_not_symmetric_is_refused_whatever_the_misfit(gradient, has_wall, unit):
+def test_a_matrix_that_is_not_symmetric_is_refused_but_for_its_walls(gradient, has_wall, unit):
     """The reverse solution is level, or is zero in the one cell whose row does not fit."""
     inside = np.arange(CELLS) > 0
 
-    def model(comm, inputs):
-        def apply(x):
-            lost = np.diff(np.pad(0.3 * np.diff(x), 1))
-            if has_wall:
-                return np.where(inside, unit * (x - lost), x)
-            return x - lost / (1 + 0.3 * K)
+    def apply(x):
+        lost = np.diff(np.pad(0.3 * np.diff(x), 1))
+        if has_wall:
+            return np.where(inside, unit * (x - lost), x)
+        return x - lost / (1 + 0.3 * K)
 
+    def model(comm, inputs):
         b = inputs["k"][...] - K[0]
         eb.add_misfit((inside | (not has_wall)) * eb.conjugate_gradient(comm, apply, b))
 
-    why = "gradient for `k` is not finite" if has_wall else "need a symmetric matrix"
-    with pytest.raises(eb.RunError, match=why):
-        for_k(gradient, model, ranks=1)
+    if has_wall:
+        matrix = np.stack([apply(column) for column in np.eye(CELLS)])
+        np.testing.assert_allclose(for_k(gradient, model, ranks=1), np.linalg.solve(matrix, inside))
+    else:
+        with pytest.raises(eb.RunError, match="need a symmetric matrix"):
+            for_k(gradient, model, ranks=1)
 
 
 def test_a_wall_whose_value_has_no_derivative_need_not_be_symmetric(gradient):

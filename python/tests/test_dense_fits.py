@@ -248,6 +248,18 @@ def test_no_array_of_a_result_replaces_a_fitted_field(calibrate, tmp_path, name)
         assert_allclose(saved[f"{name}_"], ours.get(name, best.history.cost))
 
 
+def test_a_field_named_provenance_is_saved_where_that_name_is_free(calibrate, tmp_path):
+    def model(comm, inputs):
+        eb.add_residuals(inputs["provenance"][...] - 7)
+
+    best = calibrate(model, {"provenance": 0.0}, wrt="provenance")
+    with pytest.raises((eb.Error, OSError), match=r"keeps the name `provenance`.*NetCDF"):
+        best.save(tmp_path / "fit.npz")
+    best.save(tmp_path / "fit.nc")
+    assert [path.name for path in tmp_path.glob("*fit*")] == ["fit.nc"]
+    assert_allclose(xr.load_dataset(tmp_path / "fit.nc")["provenance"], 7)
+
+
 def test_a_logbook_does_not_answer_for_a_model_with_another_bound(calibrate):
     def channel(bound):
         def model(comm, inputs):

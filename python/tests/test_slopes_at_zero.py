@@ -81,6 +81,7 @@ SQUARES = {
     "scaled": lambda h: (np.sqrt(h) / 2) ** 2 * 4,
     "weighted": lambda h: (1 + h) * np.sqrt(h) * np.sqrt(h) - h * h,
     "two waves": lambda h: (np.sqrt(h) + 1) * (np.sqrt(h) - 1),
+    "a decay": lambda h: (1 - np.exp(-np.sqrt(h))) * np.sqrt(h) * (h == 0) + h * (h > 0),
 }
 HIDDEN = {
     "two roots": lambda h: np.sqrt(h) * np.sqrt(4 * h) / 2,
@@ -117,6 +118,8 @@ def test_other_roots_of_zero_hide_no_slope(linearize, form):
     [
         lambda u: u * np.sqrt(u**2),
         lambda h: h * np.sqrt(h),
+        lambda h: h * h / (1 + np.sqrt(h)),
+        lambda h: h * h * np.exp(np.sqrt(h)),
         lambda h: np.sqrt(h) ** 3,
         lambda h: np.sqrt(h) ** 5,
         lambda h: (h * np.sqrt(h)) ** 2,
@@ -130,10 +133,96 @@ def test_a_root_that_is_outweighed_keeps_its_slope_of_zero(linearize, flat):
     assert not slopes(lin).any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state hides the root")
+@pytest.mark.parametrize(
+    "curved", [lambda s: 1 / np.cosh(s), lambda s: s / (1 + s) - s, lambda s: np.log(1 + s) - s]
+)
+def test_no_curve_hides_the_slope_of_a_root(linearize, curved):
+    with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
+        slopes(linearize(of(lambda h: curved(np.sqrt(h))), 0.0))
+
+
 def test_a_root_of_zero_may_be_squared_in_a_later_step(linearize):
     lin = linearize(of(lambda h: eb.time_loop(lambda c, n: np.sqrt(h + c), 0.0, 1) ** 2), 0.0)
     assert slopes(lin) == 1
+
+
+def a_step_later(h):
+    return eb.time_loop(lambda s, n: (np.sqrt(h), s[1] + s[0] * s[0] / 2), (0 * h, 0 * h), 3)[1]
+
+
+def carried(x):
+    return eb.time_loop(lambda x, n: -x, x, 2)
+
+
+FAR = {
+    "a step later": a_step_later,
+    "in a branch": lambda h: eb.when(h[1] > 0, lambda: np.sqrt(h), lambda: h) ** 2,
+    "scaled in a loop": lambda h: eb.for_loop(lambda c, n: c[::-1] / 2, 4 * np.sqrt(h), 2) ** 2,
+    "weighted": lambda h: (c := carried(np.sqrt(h) * np.array([3, 1]))) / np.array([9, 1]) * c,
+    "beside a level": lambda h: (carried(np.sqrt(h) + 1) - 1) ** 2,
+}
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("form", FAR)
+def test_the_square_of_a_far_root_has_its_slope_at_zero(linearize, form, interpret):
+    lin = linearize(of(FAR[form]), np.array([0.0, 4]), interpret=interpret)
+    np.testing.assert_allclose(slopes(lin), 1)
+
+
+@pytest.mark.parametrize(("ranks", "plain_ranks"), [(1, True), (4, True), (4, False)])
+def test_so_has_that_of_a_root_in_a_halo(linearize, ranks, plain_ranks):
+    depth, weight = np.random.default_rng(0).uniform(1, 2, (2, 4, 8))
+    depth[::2] = 0
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, depth.shape, periodic=True)
+        speed = grid.exchange(np.sqrt(9.8 * grid.read(inputs["x"])))
+        eb.add_misfit(weight[grid.tile] * grid.at(speed, x=1) ** 2)
+
+    lin = linearize(model, depth, ranks=ranks, plain_ranks=plain_ranks)
+    np.testing.assert_allclose(slopes(lin), 9.8 * np.roll(weight, 1, 1))
+
+
+MIXED = {
+    "a weir's total": lambda comm, h: eb.time_loop(lambda v, n: v + np.sqrt(h), 0 * h, 3) ** 2,
+    "a sum over ranks": lambda comm, h: comm.sum(np.sqrt(h)) ** 2,
+    "two roots": lambda comm, h: carried(np.sqrt(h)) * carried(np.sqrt(2 * h)),
+    "a cube root": lambda comm, h: carried(np.cbrt(h)) ** 2,
+    "a cosine": lambda comm, h: np.cos(carried(np.sqrt(h))),
+}
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("form", MIXED)
+def test_other_far_roots_hide_no_slope(linearize, form, ranks):
+    def model(comm, inputs):
+        eb.add_misfit(MIXED[form](comm, np.maximum(eb.Grid(comm, (1, 2)).read(inputs["x"]), 0)))
+
+    with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
+        slopes(linearize(model, np.zeros((1, 2)), ranks=ranks))
+    assert not slopes(linearize(model, -np.ones((1, 2)), ranks=ranks)).any()
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_sea_at_rest_with_dry_cells_keeps_its_slope_of_zero(linearize, ranks):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (1, 4), periodic=True)
+        depth = grid.read(inputs["x"])
+
+        def step(level, n):
+            speed, padded = grid.exchange(np.sqrt(depth + level)), grid.exchange(level)
+            eb.add_misfit(grid.at(speed, x=1) ** 3 * level**2)
+            return level + 0.1 * grid.at(speed, x=1) * (grid.at(padded, x=1) - level)
+
+        eb.add_misfit(eb.time_loop(step, 0 * depth, 3) ** 2)
+
+    assert not slopes(linearize(model, np.array([[0.0, 1, 0, 2]]), ranks=ranks)).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only squares are followed that far")
+def test_a_cube_root_of_zero_may_be_cubed_in_a_later_step(linearize):
+    assert slopes(linearize(of(lambda h: carried(np.cbrt(h)) ** 3), 0.0)) == 1
 
 
 LIMITERS = {

@@ -92,10 +92,32 @@ def test_a_misfit_may_read_the_cells_of_identity_rows(gradient, ranks):
     np.testing.assert_allclose(*walled(gradient, 0.0, "source", ranks), rtol=1e-10)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the matrix is not symmetric")
 @pytest.mark.parametrize(("wall", "wrt"), [(1.0, "source"), (0.0, "wall")])
-def test_identity_rows_may_hold_boundary_values(gradient, wall, wrt):
-    np.testing.assert_allclose(*walled(gradient, wall, wrt), rtol=1e-10)
+@pytest.mark.parametrize("ranks", [1, 4])
+def test_identity_rows_may_hold_boundary_values(gradient, wall, wrt, ranks):
+    np.testing.assert_allclose(*walled(gradient, wall, wrt, ranks), rtol=1e-10)
+
+
+def test_such_rows_have_every_product_even_for_a_coupling_that_is_zero(cluster):
+    def matrix(p):
+        inside = np.diag([0, 1, 1, 1, 0]) @ (2 * np.eye(5) - np.eye(5, k=1) - np.eye(5, k=-1))
+        return p[0] * inside + p[1] * np.diag([1, 0, 0, 0, 2]) + p[2] * np.outer(*np.eye(5)[:2])
+
+    def model(comm, inputs):
+        p = inputs["p"][...]
+        eb.add_misfit(eb.conjugate_gradient(comm, lambda x: matrix(p) @ x, p[3] * side) ** 2)
+
+    def slopes(p):
+        steps = p + 1e-30j * np.eye(4)
+        return 1e30 * np.imag([sum(np.linalg.solve(matrix(q), q[3] * side) ** 2) for q in steps])
+
+    side, p, v = np.arange(1.0, 6), np.array([2, 3, 0, 0.5]), np.array([1, -2, 3, 1])
+    options = {"cluster": cluster, "ranks": 1, "progress": False, "interpret": True}
+    lin = eb.linearize(model, {"p": p}, wrt="p", **options)
+    np.testing.assert_allclose(lin.vjp({"misfit": 1})["p"], slopes(p), 1e-10)
+    assert lin.jvp({"p": v})["misfit"] == pytest.approx(slopes(p) @ v, 1e-10)
+    curvature = (slopes(p + 1e-6 * v) - slopes(p - 1e-6 * v)) / 2e-6
+    np.testing.assert_allclose(lin.hvp({"p": v})["p"], curvature, 1e-7)
 
 
 def test_a_singular_matrix_must_be_symmetric_too(gradient):
@@ -118,7 +140,6 @@ def test_several_ranks_may_have_no_rows(gradient):
     np.testing.assert_allclose(found.gradient["b"], 0.25)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its error passes for asymmetry")
 def test_a_matrix_may_be_applied_by_a_loose_solver(gradient):
     def model(comm, inputs):
         def diffuse(x):
@@ -132,6 +153,26 @@ def test_a_matrix_may_be_applied_by_a_loose_solver(gradient):
     b = np.linspace(0, 1, 64)
     found = gradient(model, {"b": b}, wrt="b", ranks=1, interpret=True).gradient["b"]
     assert found.sum() == pytest.approx(0.5, rel=0.05)
+
+
+@pytest.mark.parametrize("inner", [1e-6, 1e-4])
+def test_but_it_hides_no_lack_of_symmetry(gradient, inner):
+    diffusion = 11 * np.eye(64) - 5 * (np.roll(np.eye(64), 1, 0) + np.roll(np.eye(64), -1, 0))
+
+    def slope(drift):
+        def model(comm, inputs):
+            def apply(x):
+                spread = eb.conjugate_gradient(comm, lambda x: diffusion @ x, x, tolerance=inner)
+                return inputs["k"][...] * x + spread + drift * np.roll(x, 1)
+
+            eb.add_misfit(eb.conjugate_gradient(comm, apply, b, tolerance=10 * inner)[7])
+
+        return gradient(model, {"k": 1.0}, wrt="k", ranks=1, interpret=True).gradient["k"]
+
+    b, inverse = np.linspace(0, 1, 64), np.linalg.inv(np.eye(64) + np.linalg.inv(diffusion))
+    assert slope(0) == pytest.approx(-(inverse @ inverse @ b)[7], abs=10 * inner)
+    with pytest.raises(eb.RunError, match="symmetric"):
+        slope(100 * inner)
 
 
 def decay_around_an_island(gradient, ranks, first):
@@ -165,7 +206,6 @@ def test_a_far_wall_does_not_spoil_an_island(gradient, ranks):
     decay_around_an_island(gradient, ranks, 20)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="nothing says which rows are read")
 def test_no_wall_spoils_an_island(gradient):
     decay_around_an_island(gradient, 1, 1)
 

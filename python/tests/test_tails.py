@@ -289,7 +289,6 @@ def test_the_greatest_of_all_ranks_may_not_be_too_huge(gradient):
         over_all_ranks(gradient, greatest, 1e-200)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="nothing says that they were squares")
 def test_a_speed_may_underflow_on_another_rank(gradient):
     def model(comm, inputs):
         other = 1 - comm.rank
@@ -300,7 +299,6 @@ def test_a_speed_may_underflow_on_another_rank(gradient):
     assert found.gradient["u"][0] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the squares of its sides underflow")
 def test_an_angle_has_its_slope_at_any_size(gradient):
     u = TAIL[:-2]
     found = run(gradient, np.arctan2, True, v=4 * u, u=3 * u).gradient

@@ -112,6 +112,8 @@ RIGHT = {
     "steps that nearly reach one": substeps(lambda t: abs(1 - t) > 1e-12),
     "a start that brings its slope": (after_a_cold_call, -4),
     "nothing to adjust": damped(lambda x: (x < 0).any()),
+    "nothing to clip": damped(lambda x: np.linalg.norm(np.minimum(x - 1, 0)) > 1e-9),
+    "a small limit": damped(lambda x: abs(1e-6 * x).max() > 1e-4),
     "nothing to limit": damped(lambda x: abs(x).max() > 5),
     "a limit from the inputs": (lambda comm, k: below(9 * k.max())(comm, k), 3),
     "turns that are meant": (meant, 4),
@@ -124,9 +126,97 @@ def test_other_loops_keep_their_slopes(products, case):
     assert [product() for product in products(function)[:2]] == pytest.approx([slope] * 2, 1e-6, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one sound call excuses its line")
-def test_a_warm_call_is_not_excused_by_a_cold_one(products):
-    def levels(comm, k):
-        return sum(LOOPS["a norm"](comm, k, start + 0 * k) for start in (1, 2)) / 2
+@pytest.mark.parametrize(("start", "tolerance"), [(2 + 2e-9, 5e-10), (2.005, 1e-3)])
+def test_a_correction_is_warm_if_its_residual_starts_small(products, start, tolerance):
+    def level(h):
+        def solve(comm, k):
+            def left(d):
+                return 1 - k * (h + d)
 
-    assert products(levels)[0]() == pytest.approx(-4)
+            def is_far(d):
+                return abs(left(d)).max() > tolerance
+
+            return h + eb.while_loop(is_far, lambda d: d + left(d) / 5, eb.zeros(k.shape), most=400)
+
+        return products(solve)[:2]
+
+    assert [product() for product in level(1)] == pytest.approx([-4, -4], rel=0.02)
+    for product in level(start):
+        with pytest.raises(eb.RunError, match=ROUGH):
+            product()
+
+
+def lake(comm, k, h):
+    return LOOPS["a norm"](comm, k, h + eb.zeros(k.shape))
+
+
+def storm(start, is_kept, watched=0):
+    """The outflow doubles in step 2. The misfit adds up the levels from one step on."""
+
+    def levels(comm, k):
+        def step(state, n):
+            h = lake(comm, k * np.where(n < 2, 1, 2), state[0] if is_kept else start)
+            return h, state[1] + (n >= watched) * h
+
+        return eb.time_loop(step, (start + eb.zeros(k.shape), eb.zeros(k.shape)), 4)[1]
+
+    return levels
+
+
+UNEXCUSED = {
+    "side by side": lambda comm, k: lake(comm, k, 1 + 0 * k) + lake(comm, k, 2 + 0 * k),
+    "in a loop": lambda comm, k: eb.for_loop(lambda x, n: x + lake(comm, k, 1.0 + n), 0 * k, 2),
+    "one guess for all steps": storm(2.0, False),
+    "a storm after a spin-up": storm(2 + 1e-8, True),
+}
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("case", UNEXCUSED)
+def test_a_warm_call_is_not_excused_by_a_cold_one(products, case, ranks):
+    for product in products(UNEXCUSED[case], ranks):
+        with pytest.raises(eb.RunError, match=ROUGH):
+            product()
+
+
+def test_a_warm_start_that_the_misfit_has_forgotten_does_no_harm(products):
+    assert products(storm(2.0, True, 2))[0]() == pytest.approx(-4)
+    assert [product() for product in products(storm(1.0, True))] == pytest.approx([-12, -12, 48])
+
+
+SIGNED = {
+    "a residual": lambda k, h: (1 - k * h).max() > 5e-10,
+    "two sides": lambda k, h: (k * h < 1 - 5e-10).any(),
+}
+
+
+@pytest.mark.parametrize("test", SIGNED)
+def test_a_loop_that_tests_no_magnitude_needs_a_cold_start_too(products, test):
+    def level(start):
+        def solve(comm, k):
+            first = start * eb.ones(k.shape)
+            return eb.while_loop(lambda h: SIGNED[test](k, h), relaxed(k), first, most=400)
+
+        return products(solve)
+
+    assert [product() for product in level(1.0)] == pytest.approx([-4, -4, 16], rel=1e-5)
+    for product in *level(2 - 1e-8), *level(2.0):
+        with pytest.raises(eb.RunError, match=ROUGH):
+            product()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is like a sea not yet forced")
+def test_implicit_steps_may_begin_in_balance(products):
+    def levels(comm, k):
+        def step(old, n):
+            def residual(h):
+                return old + 1 + n - (1 + k) * h
+
+            def is_far(h):
+                return abs(residual(h)).max() > 1e-12
+
+            return eb.while_loop(is_far, lambda h: h + residual(h) / 2, old, most=99)
+
+        return eb.time_loop(step, 2 * eb.ones(k.shape), 2)
+
+    assert products(levels)[0]() == pytest.approx(-8 / 3)

@@ -13,6 +13,7 @@ mod loose;
 mod lower;
 mod prune;
 mod reverse;
+mod signs;
 
 pub use activity::check_rules;
 pub use emit::{Hoisted, hoist};
@@ -20,6 +21,7 @@ pub use lower::{lag, makes_choices, renumber};
 pub use prune::{prune, prune_repeats};
 pub use reverse::Care;
 pub use reverse::idle::tests_state;
+pub use reverse::starts::{Starts, starts};
 pub use reverse::warm::{Iteration, Measures};
 
 use activity::{Activity, Channels};
@@ -147,7 +149,7 @@ pub fn differentiate(
     let is_reversed = phases.reduce_with(either).unwrap_or_default();
 
     let lower = |(rank, activity): (Hoisted, Activity)| {
-        let mut reverser = RankReverser::new(&rank.main, &activity, &sums.loose);
+        let mut reverser = RankReverser::new(&rank, &activity, &sums.loose);
         let sweeps = lower::lower(rank, |emitter, position, phase| {
             let hoisted = is_reversed[position].then(|| reverser.reverse(emitter, position, phase));
             reverser.leave(phase);

@@ -35,17 +35,40 @@ impl crate::ClassedProgram {
     }
 }
 
-/// What the calls of a loop that iterates to a tolerance have found of its slopes, as a set of bits.
+/// What the calls of a loop that iterates to a tolerance have found of its slopes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct Settling(pub u8);
+pub struct Settling {
+    /// As a set of bits.
+    findings: u8,
+    /// For adjoints and for tangents, by how much the lost slopes exceed their allowed part of all.
+    excess: [f64; 2],
+}
 
 impl Settling {
     /// That a call left them rough, and that one settled them.
     pub const OF_ADJOINTS: [u8; 2] = [1, 2];
     pub const OF_TANGENTS: [u8; 2] = [4, 8];
+    /// A slope is rough if this part of it is yet to be settled.
+    pub const ROUGH: f64 = 1e-3;
+
+    /// Of one call, with the sizes of the slopes that it has lost and settled.
+    pub fn new([finding, lost, settled]: [f64; 3]) -> Self {
+        let findings = finding as u8;
+        let own =
+            |kinds: [u8; 2]| kinds.contains(&findings).then_some(lost - Self::ROUGH * settled);
+        let excess = [Self::OF_ADJOINTS, Self::OF_TANGENTS].map(|kinds| own(kinds).unwrap_or(0.0));
+        Self { findings, excess }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.findings |= other.findings;
+        self.excess = [0, 1].map(|kind| self.excess[kind] + other.excess[kind]);
+    }
 
     pub fn stayed_rough(self) -> bool {
-        let has_only = |[rough, sound]: [u8; 2]| self.0 & (rough | sound) == rough;
-        has_only(Self::OF_ADJOINTS) || has_only(Self::OF_TANGENTS)
+        let has_only = |[rough, sound]: [u8; 2]| self.findings & (rough | sound) == rough;
+        has_only(Self::OF_ADJOINTS)
+            || has_only(Self::OF_TANGENTS)
+            || self.excess.iter().any(|&x| x > 0.0)
     }
 }

@@ -135,7 +135,7 @@ pub fn output_types(
         (Op::AssumeEqual(region), [x, y]) if x == y => {
             return region_shape(region, &x.shape).map(|_| smallvec![]);
         }
-        (Op::CountKinks, [_] | [_, _] | [_, _, _]) => return Ok(smallvec![]),
+        (Op::CountKinks, [_] | [_, _] | [_, _, _, _, _]) => return Ok(smallvec![]),
         (Op::FixedPoint { .. }, [signal]) if **signal == Type::scalar(Float) => {
             return Ok(smallvec![]);
         }

@@ -10,6 +10,7 @@ mod regular;
 mod rows;
 mod terms;
 mod transpose;
+mod walls;
 mod waves;
 
 pub use basins::Singular;
@@ -26,13 +27,16 @@ use probe::Probe;
 use regular::Regular;
 use rows::Attempt;
 use transpose::Transpose;
+use walls::Walls;
 use waves::Waves;
 
 /// The transposed system is also solved if only `guess` needs a derivative. That derivative is zero
 /// unless the matrix is singular, which the solver then finds out. It is given the forward solution too.
+/// Both solvers are for the equations as `combined` makes them.
 #[track_caller]
 fn solve_beside(
     apply: impl FnOnce(Traced) -> Traced,
+    combined: impl Fn(Traced) -> Traced,
     b: Traced,
     guess: Traced,
     solve: impl FnOnce(Traced) -> Traced,
@@ -41,16 +45,18 @@ fn solve_beside(
     // A tangent's solve replaces this copy, and leaves any other use of `b` alone.
     let copy = |x: Traced| emit_as(Op::Reshape, &[x], &x.ty());
     let b = copy(b.cast(DType::Float));
+    let side = keeping_site(|| combined(b));
     // Inside `custom`, the solver's messages have no adjoints even if they share `apply`'s tags.
-    let solution = keeping_site(|| custom_as(Role::Solver, (), |()| solve(copy(b)), |(), _, _| ()))
-        .stop_gradient();
+    let solution =
+        keeping_site(|| custom_as(Role::Solver, (), |()| solve(copy(side)), |(), _, _| ()))
+            .stop_gradient();
     let image = keeping_site(|| apply(solution));
     let (given, wanted) = (image.ty(), b.ty());
     ensure!(given == wanted, Shape, "the matrix gives {given}, but the right side is {wanted}");
     // A change in the residual moves the solution by the inverse of the matrix times that change.
     custom_as(
         Role::Solution,
-        (solution, b - image, guess),
+        (solution, keeping_site(|| combined(b - image)), guess),
         |(solution, ..)| solution,
         |(solution, ..), _, cotangent| {
             let adjoint = solve_transposed(cotangent, solution);
@@ -184,7 +190,16 @@ impl ConjugateGradient {
             let fits = given.shape == wanted.shape;
             ensure!(fits, Shape, "the basins' labels are {given}, but the right side is {wanted}");
         }
-        let apply = |x| keeping_site(|| apply(x));
+        let as_given = |x| {
+            let image = keeping_site(|| apply(x));
+            let (given, wanted) = (image.ty(), b.ty());
+            let fits = given.shape == wanted.shape;
+            ensure!(fits, Shape, "the matrix gives {given}, but the right side is {wanted}");
+            image
+        };
+        let may_have_walls = !matches!(singular, Some(Singular::Everywhere));
+        let walls = keeping_site(|| may_have_walls.then(|| Walls::new(comm, &as_given, &shape)));
+        let apply = |x| walls.as_ref().map_or_else(|| as_given(x), |walls| walls.apply(x));
         let precondition = |residual| keeping_site(|| precondition(residual));
         let probe = || Probe::new(comm, &apply, &shape, tolerance);
         let iterate = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
@@ -237,7 +252,12 @@ impl ConjugateGradient {
             cotangent
         };
         let x = solve_beside(
-            |x| custom_as(Role::Test, apply(x), |image| image, check_waves),
+            |x| {
+                let image = as_given(x);
+                walls.iter().for_each(|walls| walls.check(comm, x, image));
+                custom_as(Role::Test, image, |image| image, check_waves)
+            },
+            |b| walls.as_ref().map_or(b, |walls| walls.moved(b)),
             b,
             start,
             solve,

@@ -49,15 +49,15 @@ impl Idleness {
     pub const NOTE: &str = "idle loop at ";
     pub const ALWAYS: &str = "never took a turn";
 
-    pub(crate) fn note(&mut self, turns: f64, settling: f64) {
-        let settling = ebbtide_ir::Settling(settling as u8);
+    pub(crate) fn note(&mut self, turns: f64, settling: [f64; 3]) {
+        let settling = ebbtide_ir::Settling::new(settling);
         self.merge(Self { was_idle: turns == 0.0, has_turned: turns > 0.0, settling });
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
         self.was_idle |= other.was_idle;
         self.has_turned |= other.has_turned;
-        self.settling.0 |= other.settling.0;
+        self.settling.merge(other.settling);
     }
 
     /// Why the job has no right derivative, if this is all that the loop at `site` has done.

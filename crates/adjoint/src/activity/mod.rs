@@ -9,6 +9,7 @@ mod carriers;
 mod channels;
 mod closures;
 mod poles;
+mod roots;
 
 pub use channels::Channels;
 pub use closures::check_rules;
@@ -34,6 +35,7 @@ pub struct Activity<'a> {
     carriers: Graph,
     after_quotients: Graph,
     after_powers: Graph,
+    pub roots: roots::FarRoots,
     channels: &'a Channels,
     /// Whether any rank has a custom rule, which may do anything with a cotangent.
     pub has_rules: bool,
@@ -57,9 +59,10 @@ impl<'a> Activity<'a> {
             .any(|rank| rank.main.insts.iter().any(|inst| crate::contains(inst, &is_rule)));
         let after_poles = poles::after(&flows, &active, |_| true);
         let after_logarithms = poles::after(&flows, &active, |pole| pole.is_logarithm);
-        let each = active.into_iter().zip(after_poles).zip(after_logarithms);
+        let roots = roots::find(ranks, &flows, &active);
+        let each = active.into_iter().zip(after_poles).zip(after_logarithms).zip(roots);
         let mut activities =
-            Vec::from_iter(each.map(|((active, after_poles), after_logarithms)| {
+            Vec::from_iter(each.map(|(((active, after_poles), after_logarithms), roots)| {
                 let (carriers, after_quotients, after_powers) = Default::default();
                 Self {
                     active,
@@ -68,6 +71,7 @@ impl<'a> Activity<'a> {
                     carriers,
                     after_quotients,
                     after_powers,
+                    roots,
                     channels,
                     has_rules,
                     plain_phases,
@@ -119,6 +123,11 @@ impl<'a> Activity<'a> {
     pub fn carries(&self, op: &Op, phase: usize) -> bool {
         self.is_careful(phase)
             && self.shared(op, phase).is_some_and(|node| self.carriers.reached(node))
+    }
+
+    /// Whether a message may bring a value whose square has a cotangent. All ranks agree on it.
+    pub fn carries_roots(&self, op: &Op, phase: usize) -> bool {
+        self.shared(op, phase).is_some_and(|node| self.roots.carriers.reached(node))
     }
 
     /// Where one end of a message or a sum meets the others.

@@ -32,7 +32,7 @@ impl<'a> Reverser<'a> {
     pub fn when(&mut self, inst: &Inst, branches: [&'a Block; 2]) {
         let targets = self.slots(&self.active_captures(branches));
         let positions = 0..inst.outs.len();
-        let outs = [Lane::Plain, Lane::Faint].map(|lane| positions.clone().map(move |i| (i, lane)));
+        let outs = Lane::ALL.map(|lane| positions.clone().map(move |i| (i, lane)));
         let seed = |(i, lane)| Some((i, lane, self.take_from((inst.outs[i], lane))?));
         let seeds = Vec::from_iter(outs.into_iter().flatten().filter_map(seed));
         let running: Vec<_> = targets.iter().map(|&target| self.take_plain_from(target)).collect();

@@ -3,6 +3,7 @@
 //! A cotangent is a list of terms until something reads it. No terms is a zero that costs nothing.
 
 use super::Reverser;
+use super::faint::Lane;
 use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary, Inst, Op, Reduction, Unary, Value};
 use rustc_hash::FxHashMap;
@@ -27,8 +28,9 @@ pub struct Cotangents {
     terms: FxHashMap<Value, Terms>,
     /// The targets that have gained dense terms since the last `settle`.
     unsettled: Vec<Value>,
-    /// The terms of the other [lane](super::faint::Lane).
-    aside: FxHashMap<Value, Terms>,
+    /// The lane of `terms`, and the terms of the others.
+    pub lane: Lane,
+    aside: [FxHashMap<Value, Terms>; Lane::ALL.len()],
     /// Values that could not carry a faint cotangent, each with that, until they are marked.
     pub lost: Vec<(Value, Value)>,
     /// The sum of the [alarms](super::alarms) of each shape, until they are checked.
@@ -39,28 +41,42 @@ impl Cotangents {
     /// Ends a block. A cotangent that nothing has taken would be missing from the gradient.
     pub fn finish(self) {
         let lost = Vec::from_iter(
-            self.terms.keys().chain(self.aside.keys()).chain(self.lost.iter().map(|(x, _)| x)),
+            self.terms
+                .keys()
+                .chain(self.aside.iter().flat_map(|x| x.keys()))
+                .chain(self.lost.iter().map(|(x, _)| x)),
         );
         assert!(lost.is_empty(), "the cotangents of {lost:?} were lost");
         assert!(self.alarms.is_empty(), "some alarms were not checked");
     }
 
-    pub fn swap_lanes(&mut self) {
-        std::mem::swap(&mut self.terms, &mut self.aside);
+    /// Gives the lane that it has left.
+    pub fn enter(&mut self, lane: Lane) -> Lane {
+        for lane in [self.lane, lane] {
+            std::mem::swap(&mut self.terms, &mut self.aside[lane as usize]);
+        }
+        std::mem::replace(&mut self.lane, lane)
     }
 }
 
 impl Reverser<'_> {
     pub fn add(&mut self, target: Value, term: Scaled) {
-        if self.activity.value(target) && term.by != 0.0 {
+        if self.takes_terms(target) && term.by != 0.0 {
             self.cotangents.terms.entry(target).or_default().dense.push(term);
             self.cotangents.unsettled.push(target);
         }
     }
 
     pub fn patch(&mut self, target: Value, patch: Patch) {
-        if self.activity.value(target) {
+        if self.takes_terms(target) {
             self.cotangents.terms.entry(target).or_default().patches.push(patch);
+        }
+    }
+
+    fn takes_terms(&self, target: Value) -> bool {
+        match self.cotangents.lane {
+            Lane::Square => self.activity.roots.carriers.reached(target),
+            _ => self.activity.value(target),
         }
     }
 

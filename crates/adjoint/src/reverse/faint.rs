@@ -29,11 +29,18 @@ const REST: f64 = LIFT / PACKED * LIFT;
 /// A number overflows if it is multiplied by this, from about 1e150.
 const TOO_HUGE: f64 = f64::MAX / 1e150;
 
-/// Which of a value's two cotangents is meant. The true one is their sum, without the lift.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Which of a value's cotangents is meant. The true one is the sum of the first two, without the lift.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Lane {
+    #[default]
     Plain,
     Faint,
+    /// That of the square of its change, on the way to a [far](super::far) root.
+    Square,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Plain, Self::Faint, Self::Square];
 }
 
 pub type Slot = (Value, Lane);
@@ -46,8 +53,13 @@ impl Reverser<'_> {
 
     /// The cotangents that these values may have.
     pub fn slots(&self, values: &[Value]) -> Vec<Slot> {
-        let faint = values.iter().filter(|&&value| self.is_carrier(value));
-        values.iter().map(|&x| (x, Lane::Plain)).chain(faint.map(|&x| (x, Lane::Faint))).collect()
+        let all = Lane::ALL.into_iter().flat_map(|lane| values.iter().map(move |&x| (x, lane)));
+        let exists = |&(x, lane): &Slot| match lane {
+            Lane::Plain => true,
+            Lane::Faint => self.is_carrier(x),
+            Lane::Square => self.activity.roots.carriers.reached(x),
+        };
+        all.filter(exists).collect()
     }
 
     /// A value that has no faint cotangent gets such a term in its plain one.
@@ -69,13 +81,10 @@ impl Reverser<'_> {
     }
 
     /// Does some work with one lane's cotangents in the place of the plain ones.
-    fn in_lane<T>(&mut self, lane: Lane, work: impl FnOnce(&mut Self) -> T) -> T {
-        if lane == Lane::Plain {
-            return work(self);
-        }
-        self.cotangents.swap_lanes();
+    pub fn in_lane<T>(&mut self, lane: Lane, work: impl FnOnce(&mut Self) -> T) -> T {
+        let earlier = self.cotangents.enter(lane);
         let result = work(self);
-        self.cotangents.swap_lanes();
+        self.cotangents.enter(earlier);
         result
     }
 
@@ -173,7 +182,7 @@ impl Reverser<'_> {
     pub fn pass_faint(&mut self, inst: &Inst) {
         let activity = self.activity;
         let Some(&y) = inst.outs.first().filter(|&&y| self.is_carrier(y)) else { return };
-        self.cotangents.swap_lanes();
+        self.cotangents.enter(Lane::Faint);
         let mut plain = Vec::new();
         if let Some((at, power)) = activity.divisor(inst, self.e) {
             if let Some(g) = self.take(y) {
@@ -206,14 +215,14 @@ impl Reverser<'_> {
                 self.lose(x, term);
             }
         }
-        self.cotangents.swap_lanes();
+        self.cotangents.enter(Lane::Plain);
         plain.into_iter().for_each(|(x, term)| self.add(x, term));
     }
 
     /// Takes the cells in which an argument is huge out of its term, and gives them a faint one.
     pub fn split_faint(&mut self, inst: &Inst, at: usize, g: Scaled, term: Scaled) -> Scaled {
         let is_divisor = self.activity.flattened(inst, self.e) == Some(at);
-        if !is_divisor || !self.is_carrier(inst.args[at]) {
+        if !is_divisor || !self.is_carrier(inst.args[at]) || self.cotangents.lane == Lane::Square {
             return term;
         }
         let (x, lift, zero) =

@@ -9,11 +9,15 @@ use ebbtide_ir::{Binary, Block, Inst, Op, Value};
 use rustc_hash::FxHashSet;
 
 impl Reverser<'_> {
-    pub fn count_idle(&mut self, body: &Block, turns: Value, settling: Option<Value>) {
+    pub fn count_idle(&mut self, body: &Block, turns: Value, settling: Option<[Value; 3]>) {
         if tests_state(body, |value| self.activity.value(value)) {
             let zero = self.e.int(0);
             let is_idle = self.e.binary(Binary::Equal, turns, zero);
-            self.e.push(Op::CountKinks, [&[is_idle, turns], settling.as_slice()].concat(), None);
+            self.e.push(
+                Op::CountKinks,
+                [&[is_idle, turns], settling.as_slice().as_flattened()].concat(),
+                None,
+            );
         }
     }
 }

@@ -14,12 +14,14 @@ impl Reverser<'_> {
             Op::Send(_) => {
                 let (ticket, ty) = (self.primal.of(outs[0]), self.e.floats(args[0]));
                 let cotangent = self.e.push(Op::ReceiveAdjoint, vec![ticket], Some(&ty))[0];
+                let cotangent = self.without_square(inst, cotangent);
                 for (lane, cotangent) in self.lanes(inst, cotangent, args[0]) {
                     self.add_to((args[0], lane), cotangent.into());
                 }
             }
             Op::Wait(_) => {
-                let args = vec![self.take_packed(outs[0]), self.primal.of(outs[4])];
+                let cotangent = self.take_packed(outs[0]);
+                let args = vec![self.with_square(inst, cotangent), self.primal.of(outs[4])];
                 self.e.push(Op::SendAdjoint, args, None);
             }
             Op::FinishSum { context } => self.send_totals(context, args[0], outs[0]),
@@ -58,6 +60,7 @@ impl Reverser<'_> {
 
     /// Every member got a sum's totals, so their cotangents are summed in turn.
     fn send_totals(&mut self, context: Context, request: Value, result: Value) {
+        self.give_up_square(result);
         let cotangent = self.take_packed(result);
         if self.loose.contains(&context) {
             self.e.push(Op::SendAdjoint, vec![cotangent, self.primal.of(request)], None);

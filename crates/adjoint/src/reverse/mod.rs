@@ -10,6 +10,7 @@ mod cotangents;
 mod delay;
 mod elementwise;
 mod faint;
+mod far;
 pub mod idle;
 mod infinities;
 mod keep;
@@ -23,11 +24,13 @@ mod rest;
 mod roots;
 mod rules;
 mod squares;
+pub mod starts;
 mod survey;
 pub mod warm;
 
 pub use alarms::{Care, NEEDS_CARE};
 pub use limits::check_limits;
+pub use survey::is_followed;
 
 use crate::activity::Activity;
 use crate::emit::{Emitter, Names, Runs};
@@ -53,12 +56,19 @@ pub struct RankReverser<'a> {
     doubts: Doubts,
     later: Vec<Later>,
     steady: Steady,
+    starts: starts::Starts,
 }
 
 impl<'a> RankReverser<'a> {
-    pub fn new(main: &Block, activity: &'a Activity<'a>, loose: &'a FxHashSet<Context>) -> Self {
+    pub fn new(
+        rank: &crate::Hoisted,
+        activity: &'a Activity<'a>,
+        loose: &'a FxHashSet<Context>,
+    ) -> Self {
         let (running, doubts, later) = Default::default();
-        Self { activity, loose, running, doubts, later, steady: survey::steady(main, activity) }
+        let steady = survey::steady(&rank.main, activity);
+        let starts = starts::starts(&rank.main, &rank.emitter.tables, |x| activity.value(x));
+        Self { activity, loose, running, doubts, later, steady, starts }
     }
 
     /// Ends the rank. A cotangent that no phase has taken would be missing from the gradient.
@@ -127,6 +137,7 @@ struct Reverser<'a> {
     doubts: &'a mut Doubts,
     later: &'a [Later],
     steady: &'a Steady,
+    starts: &'a starts::Starts,
     phase: usize,
     state: &'a [Value],
     definitions: FxHashMap<Value, &'a Inst>,
@@ -166,6 +177,7 @@ impl<'a> Reverser<'a> {
             doubts: &mut rank.doubts,
             later: &rank.later,
             steady: &rank.steady,
+            starts: &rank.starts,
             phase,
             state: &body.params,
             definitions,
@@ -237,7 +249,7 @@ impl<'a> Reverser<'a> {
 
     /// Takes over what later phases found of a fixed value's cotangent.
     fn resume(&mut self, value: Value) {
-        for slot in [Lane::Plain, Lane::Faint].map(|lane| (value, lane)) {
+        for slot in Lane::ALL.map(|lane| (value, lane)) {
             let terms = self.running.remove(&slot).unwrap_or_default();
             terms.into_iter().for_each(|term| self.add_to(slot, term.into()));
         }
@@ -271,6 +283,8 @@ impl<'a> Reverser<'a> {
                     self.doubts.exponents.extend(roots::data_exponent(inst, self.e));
                     self.pass_faint(inst);
                     self.count_kinks(inst, &mut kinks);
+                    self.pass_square(inst);
+                    self.rest_if_underflowed(inst);
                     self.undo_roots(inst, &|value| local.contains(&value));
                     let steering = self.heed_infinities(inst, &mut kinks);
                     self.rule(inst, steering);

@@ -4,7 +4,7 @@ use super::Reverser;
 use super::infinities::{NEARLY_ZERO, STEP};
 use super::survey::Singularities;
 use ebbtide_ir::elementwise::Writer;
-use ebbtide_ir::{Binary::*, Unary::*, Value};
+use ebbtide_ir::{Binary::*, Inst, Op, Unary::*, Value};
 
 /// How far back the squares under a root are looked for.
 const SQUARE_DEPTH: usize = 8 * STEP;
@@ -40,5 +40,22 @@ impl Reverser<'_> {
         let (cells, zero) = (self.e.binary(And, points, is_dropped), self.e.float(0.0));
         let value = self.e.select(cells, zero, value);
         self.add(y, g.on(value));
+    }
+
+    /// Comes before an instruction's rule. A square that has underflowed drops the infinite slope of a
+    /// root that could not see it, as the square of zero does.
+    pub fn rest_if_underflowed(&mut self, Inst { op, args, outs, .. }: &Inst) {
+        if *op == Op::Binary(Mul)
+            && self.activity.roots.under.reached(outs[0])
+            && (self.has_factor(args[0], args[1]) || self.has_factor(args[1], args[0]))
+            && let Some(g) = self.take(outs[0])
+        {
+            let [square, size] = [self.primal.of(outs[0]), g.value].map(|x| self.e.unary(Abs, x));
+            let is_nil = self.e.with_number(Less, square, NEARLY_ZERO * NEARLY_ZERO);
+            let is_infinite = self.e.with_number(Equal, size, f64::INFINITY);
+            let (cells, zero) = (self.e.binary(And, is_nil, is_infinite), self.e.float(0.0));
+            let value = self.e.select(cells, zero, g.value);
+            self.add(outs[0], g.on(value));
+        }
     }
 }

@@ -6,9 +6,11 @@
 //! than its components do.
 
 use super::Reverser;
+use super::faint::Lane;
 use super::infinities::{STEP, behind};
-use ebbtide_ir::elementwise::{Scaled, Writer};
+use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary::*, Inst, Op, Unary::*, Value};
+use std::collections::BTreeSet;
 
 /// How far behind a factor a root is looked for.
 const DEPTH: usize = 6 * STEP;
@@ -23,22 +25,48 @@ type IsLocal<'f> = &'f dyn Fn(Value) -> bool;
 impl<'a> Reverser<'a> {
     /// Comes before the instruction's own rule.
     pub fn undo_roots(&mut self, inst: &Inst, is_local: IsLocal) {
-        let (factors, times) = match (&inst.op, &inst.args[..]) {
-            (Op::Binary(Mul), &[a, b]) => ([a, b], 2.0),
-            (Op::Unary(Cos), &[x]) => ([x, x], 2.0),
-            (Op::Binary(Pow), &[x, n]) if self.e.literal(n).is_none_or(|n| n > 1.0) => {
-                ([x, x], self.e.literal(n).unwrap_or(1.0))
+        match (&inst.op, &inst.args[..]) {
+            (Op::Binary(Mul), &[a, b]) => self.undo_product(inst, [a, b], 2.0, is_local),
+            (Op::Binary(Div), &[a, b]) => {
+                self.undo_product(inst, [a, b], 2.0, is_local);
+                self.undo_product(inst, [b, b], 2.0, is_local);
             }
-            _ => return,
+            (Op::Unary(Cos | Exp | Expm1 | Log | Log1p), &[x]) => {
+                self.undo_product(inst, [x, x], 2.0, is_local);
+            }
+            (Op::Binary(Pow), &[x, n]) if self.e.literal(n).is_none_or(|n| n > 1.0) => {
+                self.undo_product(inst, [x, x], self.e.literal(n).unwrap_or(1.0), is_local);
+            }
+            _ => {}
+        }
+    }
+
+    /// For an operation that curves as the product of these factors does, or of so many `times` one.
+    fn undo_product(&mut self, inst: &Inst, factors: [Value; 2], times: f64, is_local: IsLocal) {
+        let mut roots = factors.map(|x| self.roots_behind(x, DEPTH, is_local));
+        // One root that has only been shifted, as into a halo, gets its true slope that way too.
+        let known = &self.activity.roots;
+        let is_shifted = |x: Value| {
+            let is_alone = inst.op == Op::Binary(Mul) && roots.iter().all(|side| side[..] == [x]);
+            is_alone && known.far.reached(x) && !known.mixed.reached(x)
         };
-        let [firsts, seconds] = factors.map(|x| self.roots_behind(x, DEPTH, is_local));
+        let mut far = BTreeSet::from_iter(roots.concat());
+        far.retain(|&x| is_shifted(x) || self.order_at_zero(x, ORDER_DEPTH) >= 1.0);
+        let is_flat = matches!(inst.op, Op::Binary(Mul | Pow) | Op::Unary(Cos));
+        for &x in far.iter().filter(|_| is_flat && times <= 2.0) {
+            self.square_far_root(inst, x, (factors, &roots), is_local);
+        }
+        roots.iter_mut().for_each(|side| side.retain(|x| !far.contains(x)));
+        let [firsts, seconds] = roots;
         let mut pairs =
             Vec::from_iter(firsts.iter().flat_map(|&a| seconds.iter().map(move |&b| [a, b])));
         pairs.retain(|pair| times * self.mean_order(*pair) <= FIRST);
         let y = inst.outs[0];
         let Some(g) = (!pairs.is_empty()).then(|| self.take(y)).flatten() else { return };
         for roots in pairs {
-            let mut term = g;
+            let is_proportional =
+                inst.op == Op::Unary(Exp) || inst.op == Op::Binary(Div) && factors[0] == factors[1];
+            let mut term = if is_proportional { self.times(g, self.primal.of(y)) } else { g };
             for (factor, root) in factors.into_iter().zip(roots) {
                 let slope = self.slope_for(root, factor, DEPTH, is_local).expect("it was found");
                 let is_zero = self.e.with_number(Equal, self.primal.of(root), 0.0);
@@ -58,12 +86,47 @@ impl<'a> Reverser<'a> {
                         let is_steep = self.steep_cells(&self.survey(root, ORDER_DEPTH), root);
                         term.value = self.e.only_where(is_steep, term.value);
                     }
-                    let marks = self.e.with_number(Scale, term.value, f64::NAN);
-                    roots.into_iter().for_each(|root| self.add(root, marks.into()));
+                    let marks = self.unknown(term);
+                    roots.into_iter().for_each(|root| self.add(root, marks));
                 }
             }
         }
         self.add(y, g);
+    }
+
+    /// Gives a cotangent to the square of `x`, whose root is [out of sight](super::far).
+    fn square_far_root(
+        &mut self,
+        inst: &Inst,
+        x: Value,
+        (factors, roots): ([Value; 2], &[Vec<Value>; 2]),
+        is_local: IsLocal,
+    ) {
+        // A wave's speed times a height at rest is flat, though a root may have moved both.
+        let is_pure = |x: Value| !self.activity.roots.mixed.reached(x);
+        let partners = roots.each_ref().map(|side| match side.contains(&x) {
+            true => Some(x),
+            false => side.iter().copied().find(|&other| is_pure(other) && is_pure(x)),
+        });
+        let [Some(a), Some(b)] = partners else { return };
+        let Some(mut term) = self.take(inst.outs[0]) else { return };
+        self.add(inst.outs[0], term);
+        for (factor, root) in factors.into_iter().zip([a, b]) {
+            let mut slope = self.slope_for(root, factor, DEPTH, is_local).expect("it was found");
+            if root != x {
+                let is_zero = self.e.with_number(Equal, self.primal.of(root), 0.0);
+                slope = self.e.only_where(is_zero, slope);
+            }
+            term = self.times(term, slope);
+        }
+        if inst.op == Op::Binary(Pow) {
+            let is_low = self.e.with_number(LessEqual, self.primal.of(inst.args[1]), 2.0);
+            term.value = self.e.only_where(is_low, term.value);
+        }
+        if inst.op != Op::Binary(Mul) || roots.iter().any(|side| side[..] != [x]) {
+            term = self.unknown(term);
+        }
+        self.add_to((x, Lane::Square), term);
     }
 
     /// What may get such a slope, even from a block that reads only its root.
@@ -81,18 +144,21 @@ impl<'a> Reverser<'a> {
         let inst = self.maker(x).filter(|_| depth > 0 && is_local(x))?;
         let is_smooth = match inst.op {
             Op::Binary(Mul) => inst.args.iter().any(|&x| self.order_at_zero(x, ORDER_DEPTH) >= 1.0),
-            _ => matches!(inst.op, Op::Unary(Neg) | Op::Binary(Add | Sub | Div) | Op::Select),
+            Op::Unary(f) => matches!(f, Neg | Exp | Expm1 | Log | Log1p | Sin | Tanh | Atan),
+            _ => matches!(inst.op, Op::Binary(Add | Sub | Div) | Op::Select),
         };
         is_smooth.then_some(inst)
     }
 
-    /// The values with an infinite slope at zero, of which `x` is a smooth function.
+    /// The values that may have an infinite slope, of which `x` is a smooth function.
     fn roots_behind(&mut self, x: Value, depth: usize, is_local: IsLocal) -> Vec<Value> {
         let Some(Inst { op, args, .. }) = self.smooth_maker(x, depth, is_local) else {
-            return Vec::from_iter((self.order_at_zero(x, ORDER_DEPTH) < 1.0).then_some(x));
+            let may_be_steep =
+                self.order_at_zero(x, ORDER_DEPTH) < 1.0 || self.activity.roots.far.reached(x);
+            return Vec::from_iter(may_be_steep.then_some(x));
         };
         let each = args.iter().flat_map(|&x| self.roots_behind(x, behind(op, depth), is_local));
-        std::collections::BTreeSet::from_iter(each).into_iter().collect()
+        BTreeSet::from_iter(each).into_iter().collect()
     }
 
     /// The slope of `x` for one of those. `None` is zero.
@@ -115,7 +181,7 @@ impl<'a> Reverser<'a> {
             let slope = self.e.broadcast(slope, &self.e.shape(x));
             let term = match *op {
                 Op::Binary(f) => self.binary(f, [args[0], args[1]], x, slope.into())[at],
-                Op::Unary(_) => -Scaled::from(slope),
+                Op::Unary(f) => self.unary(f, arg, x, slope.into()),
                 _ => {
                     let zero = self.e.float(0.0);
                     let [a, b] = if at == 1 { [slope, zero] } else { [zero, slope] };

@@ -18,7 +18,7 @@ pub fn steady(main: &Block, activity: &Activity) -> Steady {
 }
 
 /// Whether [`orders`](super::orders) has a rule for an operation.
-fn is_followed(op: &Op) -> bool {
+pub fn is_followed(op: &Op) -> bool {
     match op {
         Op::Unary(Cast | Neg | Abs | Sqrt | Cbrt | Exp | Expm1 | Log | Log1p) => true,
         Op::Unary(Sin | Cos | Tanh | Atan) => true,

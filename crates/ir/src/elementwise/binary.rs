@@ -189,19 +189,26 @@ fn power(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
 }
 
 fn angle(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {
-    // Sides whose squares might overflow are first brought down, by a power of two.
+    // Sides whose squares might overflow or underflow are first scaled, by a power of two. Those near
+    // the least float are not, since a cotangent that they are a factor of has lost its digits.
     let [size_a, size_b] = [a, b].map(|x| e.unary(Unary::Abs, x));
     let size = e.binary(Add, size_a, size_b);
-    let is_usual = e.with_number(Less, size, 1e120);
-    let [one, small] = [1.0, f64::from_bits((1023 - 700) << 52)].map(|x| e.float(x));
-    let unit = e.select(is_usual, one, small);
+    let large = f64::from_bits((1023 + 700) << 52);
+    let mut unit = e.float(1.0 / large);
+    for (limit, factor) in [(1e120, 1.0), (1e-120, large), (1e-300, 1.0)] {
+        let (is_below, factor) = (e.with_number(Less, size, limit), e.float(factor));
+        unit = e.select(is_below, factor, unit);
+    }
     let [a, b] = [a, b].map(|x| e.binary(Mul, x, unit));
     let [aa, bb] = [a, b].map(|x| e.binary(Mul, x, x));
     let norm = e.binary(Add, aa, bb);
     let inverse = e.reciprocal(norm);
-    let g = e.times(g, inverse);
-    let [for_a, for_b] = [e.times(g, b), -e.times(g, a)];
-    [e.times(for_a, unit), e.times(for_b, unit)]
+    let [for_a, for_b] = [b, a].map(|side| {
+        let slope = e.binary(Scale, side, inverse);
+        let slope = e.binary(Mul, slope, unit);
+        e.times(g, slope)
+    });
+    [for_a, -for_b]
 }
 
 fn remainder(e: &mut dyn ChainRule, [a, b]: [Value; 2], g: Scaled) -> [Scaled; 2] {

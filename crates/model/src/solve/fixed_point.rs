@@ -6,7 +6,7 @@
 //! adds one term.
 
 use super::convergence::{Judge, Past, Turn, Verdict};
-use super::{aside, state_tolerance};
+use super::{aside, state_tolerance, tally};
 use crate::error::ensure;
 use crate::state::{flatten, flatten_carried, refill};
 use crate::trace::{self, Mark, emit_effect, keeping_site, mark};
@@ -132,6 +132,8 @@ impl Run<'_> {
     fn watch(self, comm: &Comm, state: (Progress, Vec<Traced>)) -> (Progress, Vec<Traced>) {
         let rule = |_, _, (progress, terms): (Progress, Vec<Traced>)| {
             mark(zeros(&[0]), Mark::ExactRule);
+            // A plan keeps room for the messages of all turns, unless it sees each wait for all ranks.
+            tally(comm, [Traced::from(0.0)]);
             (aside(progress, |progress| self.add(comm, progress, &terms)), terms)
         };
         custom_as(Role::Series, state, |state| state, rule)

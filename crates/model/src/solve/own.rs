@@ -4,7 +4,7 @@ use super::{fraction, probe, solve_beside, tally};
 use crate::comm::teams_of;
 use crate::error::ensure;
 use crate::trace::{self, Claim, Mark, Subject, keeping_site};
-use crate::{Comm, DType, Grid, Reduction, Traced, for_loop, insist, select, zeros};
+use crate::{Comm, DType, Grid, Reduction, Traced, for_loop, insist, select, when, zeros};
 use std::cell::OnceCell;
 
 /// What such a solver is taken to reach, if it applies the matrix of another.
@@ -22,7 +22,7 @@ pub fn linear_solve(
     apply: impl Fn(Traced) -> Traced,
     b: Traced,
     solve: impl FnOnce(Traced) -> Traced,
-    solve_transposed: impl FnOnce(Traced) -> Traced,
+    solve_transposed: impl Fn(Traced) -> Traced,
 ) -> Traced {
     LinearSolve::default().solve(apply, b, solve, solve_transposed)
 }
@@ -52,7 +52,7 @@ impl LinearSolve<'_> {
         apply: impl Fn(Traced) -> Traced,
         b: Traced,
         solve: impl FnOnce(Traced) -> Traced,
-        solve_transposed: impl FnOnce(Traced) -> Traced,
+        solve_transposed: impl Fn(Traced) -> Traced,
     ) -> Traced {
         let Self { tolerance, comm } = self;
         super::require_tolerance(tolerance);
@@ -74,9 +74,9 @@ impl LinearSolve<'_> {
             system.get_or_init(|| System { apply, teams, tolerance }).check(b, x, images);
             x
         };
-        let solve_transposed = |given: Traced, _| {
+        let solve_transposed = |given: Traced, solution| {
             let system = system.get().expect("a function is traced before its rule");
-            let rows = system.rows(&given.shape(), &b.shape());
+            let rows = system.rows(solution, &b.shape());
             let found = |like: Traced, cells: &dyn Fn() -> Traced| {
                 let cells = super::aside(zeros(&like.shape()), |none| select(cells(), 1.0, none));
                 Claim::without_grid(Subject::Found, &[like], cells.gt(0))
@@ -84,15 +84,19 @@ impl LinearSolve<'_> {
             // A solver could spread the NaN that a later solve has left in a wall.
             let was_spoilt = || rows.is_lone & given.isnan();
             let side = select(found(given, &was_spoilt), 0.0, given);
-            let x = fitting("transposed solver", keeping_site(|| solve_transposed(side)));
+            let solve = |b| fitting("transposed solver", keeping_site(|| solve_transposed(b)));
+            let x = solve(side);
             let spoilt = found(x, &|| match x.shape() == given.shape() {
-                true => system.check_transposed(&rows, side, x) | was_spoilt(),
+                true => {
+                    system.check_faint(&rows, [side, x], solve);
+                    system.check_transposed(&rows, side, x) | was_spoilt()
+                }
                 false => system.check_transposed(&rows, side, x),
             });
             // A division is what the error's message traces a NaN back to.
             select(spoilt, 0.0, x) / select(spoilt, 0.0, 1.0)
         };
-        solve_beside(apply, b, zeros(&[0]), solve, solve_transposed)
+        solve_beside(apply, |b| b, b, zeros(&[0]), solve, solve_transposed)
     }
 }
 
@@ -107,6 +111,7 @@ struct Rows {
     has_equation: Traced,
     /// Whether a row reads no other unknown.
     is_lone: Traced,
+    size: Traced,
     noises: [Traced; 2],
 }
 
@@ -128,8 +133,9 @@ impl System<'_> {
         insist(is_solved, &self.failure("`solve`", "the matrix"));
     }
 
-    /// For unknowns and equations of these shapes.
-    fn rows(&self, unknowns: &[usize], equations: &[usize]) -> Rows {
+    /// For a forward solution, and equations of this shape.
+    fn rows(&self, solution: Traced, equations: &[usize]) -> Rows {
+        let unknowns = &solution.shape()[..];
         let count_calls = || {
             trace::with(|recorder| {
                 let results = recorder.marks.values().filter(|x| matches!(x, Mark::Result { .. }));
@@ -144,15 +150,22 @@ impl System<'_> {
             false => false.into(),
         };
         // A residual may cancel between tiles that have the same noise. But a matrix that takes a
-        // collective, and nothing from a grid, may count on all ranks holding the same unknowns.
+        // collective may count on all ranks holding the same unknowns. If it uses a grid too, their
+        // solutions tell.
         let [all_collectives, all_of_grids] = count_calls();
-        let may_be_shared = all_collectives > collectives && all_of_grids == of_grids;
-        let teams = self.teams.iter().filter(|_| !may_be_shared);
+        let may_be_shared = all_collectives > collectives;
+        let teams = self.teams.iter().filter(|_| !may_be_shared || all_of_grids > of_grids);
         let noises = teams.fold([u, w], |noises, team| {
-            let place = team.scan(1.0, Reduction::Sum);
+            let mut place = team.scan(1.0, Reduction::Sum);
+            if may_be_shared {
+                let own = select(solution.isfinite(), solution * v, 0.0).sum();
+                let [all, ranks] = tally(team, [own, 1.0.into()]);
+                let [spread] = tally(team, [(own - all / ranks).abs()]);
+                place = select(spread.le(self.tolerance * all.abs()), 1.0, place);
+            }
             noises.map(|noise| 2.0 * fraction(noise * place) - 1.0)
         });
-        Rows { has_equation: size.gt(0) & size.isfinite(), is_lone, noises }
+        Rows { has_equation: size.gt(0) & size.isfinite(), is_lone, size, noises }
     }
 
     /// The transpose is known only by `x . A v = b . v`, which must hold for any noise `v`.
@@ -160,7 +173,7 @@ impl System<'_> {
     /// A solver may leave out rows that only fix a value, as at a wall. If it has, this gives those
     /// rows, so that the job fails only if the gradient needs them.
     fn check_transposed(&self, rows: &Rows, b: Traced, x: Traced) -> Traced {
-        let Rows { has_equation, is_lone, noises: [u, w] } = *rows;
+        let Rows { has_equation, is_lone, noises: [u, w], .. } = *rows;
         // Only then is each unknown known to have a row of its own.
         let counts = match x.shape() == b.shape() {
             true => has_equation & !is_left_as_land(x, b),
@@ -183,6 +196,37 @@ impl System<'_> {
         let is_wrong = first | second | joined.eq(0) & (third | fourth);
         insist(!is_wrong, &self.failure("`solve_transposed`", "the matrix's transpose"));
         walls & (third | fourth)
+    }
+
+    /// The residual's norm says nothing of unknowns whose cotangents are faint, as in a large unit. A
+    /// sound solver leaves the far tails of an adjoint just as rough. So if some are, it must solve
+    /// for a right side that lies on those unknowns alone.
+    fn check_faint(&self, rows: &Rows, [b, x]: [Traced; 2], solve: impl Fn(Traced) -> Traced) {
+        let Rows { has_equation, is_lone, size, noises: [u, _] } = *rows;
+        super::aside(zeros(&[0]), |none| {
+            let counts = has_equation & !is_left_as_land(x, b) & b.isfinite();
+            let [whole] = self.norms([select(counts, b, 0.0)]);
+            let [joined] = self.sums([select(counts & !is_lone, 1.0, 0.0)]);
+            let is_faint = b.ne(0) & b.abs().lt(self.tolerance.sqrt() * whole);
+            let is_faint = is_faint & counts & (!is_lone | joined.eq(0));
+            // Each unknown is weighed by its own terms.
+            let terms = b.abs() + (size * x).abs();
+            let v = select(is_faint & terms.gt(UNDERFLOW), u / terms, 0.0);
+            let probes = [v, select(is_faint, u / size, 0.0), zeros(&b.shape()) + 1.0];
+            let [image, side, row_sums] = images(self.apply, probes, &b.shape());
+            let gaps =
+                select(has_equation & image.ne(0), x * image, 0.0) - select(v.ne(0), b * v, 0.0);
+            let is_held = counts & !is_lone & row_sums.abs().gt(ROUNDING * size);
+            let [gap, held] = self.sums([gaps, select(is_held, 1.0, 0.0)]);
+            // If the level is free, the transpose has no solution for most right sides.
+            let is_regular = held.gt(0) | joined.eq(0);
+            let trial = || {
+                let side = select(counts & (!is_lone | joined.eq(0)), side, 0.0);
+                self.check_transposed(rows, side, solve(side));
+            };
+            when(is_regular & gap.abs().gt(MARGIN * self.tolerance), trial, || ());
+            none
+        });
     }
 
     fn failure(&self, solver: &str, matrix: &str) -> String {

@@ -15,39 +15,47 @@ pub fn note_solver(tolerance: f64) {
     LOOSEST.set(LOOSEST.get().max(tolerance));
 }
 
-pub struct Probe {
+pub struct Probe<const NOISES: usize = 2> {
     pub noise: Traced,
     pub image: Traced,
+    pub row_sums: Traced,
     /// The rows that read other unknowns. The rest are *lone*, as on land or a closed edge.
     pub is_joined: Traced,
-    /// Two noises on those rows, each with its image.
-    pub joined: [(Traced, Traced); 2],
+    /// Noises on those rows, each with its image.
+    pub joined: [(Traced, Traced); NOISES],
     /// The relative error of a product, if a solver applies the matrix. Otherwise zero.
     pub error: f64,
+    /// The tolerance of that solver.
+    pub inner: f64,
 }
 
-impl Probe {
+impl<const NOISES: usize> Probe<NOISES> {
     pub fn new(
         comm: &Comm,
         apply: &dyn Fn(Traced) -> Traced,
         shape: &[usize],
         tolerance: f64,
     ) -> Self {
-        let noise = noise(comm, shape);
+        Self::by(noise(comm, shape), apply, tolerance)
+    }
+
+    pub fn by(noise: Traced, apply: &dyn Fn(Traced) -> Traced, tolerance: f64) -> Self {
         let earlier = LOOSEST.take();
-        let (image, row_sums) = (apply(noise), apply(zeros(shape) + 1.0));
+        let (image, row_sums) = (apply(noise), apply(zeros(&noise.shape()) + 1.0));
         let inner = LOOSEST.get();
         note_solver(earlier);
         let error = if inner > 0.0 { 10.0 * inner.max(tolerance) } else { 0.0 };
         let is_joined = !(image - row_sums * noise).abs().le(1e-13 * image.abs());
         let is_joined = Claim::without_grid(Subject::Found, &[row_sums], is_joined);
-        let joined = [noise, another(noise)].map(|noise| {
-            let v = select(is_joined, noise, 0.0);
+        let joined = std::array::from_fn(|i| {
+            let v = select(is_joined, (0..i).fold(noise, |x, _| another(x)), 0.0);
             (v, apply(v))
         });
-        Self { noise, image, is_joined, joined, error }
+        Self { noise, image, row_sums, is_joined, joined, error, inner }
     }
+}
 
+impl Probe {
     /// What brings each row of a residual to like units, as far as the preconditioner knows them. A
     /// test's right side is divided by these, or it would be lost in the rounding of large rows.
     pub fn weights(&self, precondition: &dyn Fn(Traced) -> Traced) -> Traced {

@@ -3,12 +3,14 @@
 //! The divergence of a flow that has none is nothing else, and its own size cannot show that.
 
 use crate::trace::{self, emit_as};
-use crate::{DType, Traced};
+use crate::{DType, Traced, select};
 use ebbtide_ir::{Binary::*, Inst, Op, Reduction, Unary, Value};
 use rustc_hash::FxHashMap;
 
 /// How many operations back it looks.
 const DEPTH: usize = 16;
+/// So many zeros and ones may be added up to make a mask.
+const MASKS: f64 = 8.0;
 
 /// Works `x` out again with each term's sign dropped. What a loop, a branch or a message has
 /// brought is one term.
@@ -43,10 +45,15 @@ fn size(value: Value, depth: usize, known: &mut FxHashMap<Value, Traced>) -> Tra
             _ => return None,
         };
         let operand = |(position, &arg): (usize, &Value)| match terms.contains(&position) {
+            // The zeros of a mask such as `1 - land` have no rounding, whatever they multiply.
+            true if op == Op::Binary(Mul) => {
+                let size = size(arg, depth - 1, known);
+                select(handle(arg).eq(0) & size.eq(size.floor()) & size.le(MASKS), 0.0, size)
+            }
             true => size(arg, depth - 1, known),
             false => handle(arg),
         };
-        Some(emit_as(op, &Vec::from_iter(args.iter().enumerate().map(operand)), &x.ty()))
+        Some(emit_as(op.clone(), &Vec::from_iter(args.iter().enumerate().map(operand)), &x.ty()))
     });
     let own = again.unwrap_or(x).cast(DType::Float).abs();
     // A state keeps the rounding of its start, however far the rest has decayed.

@@ -27,8 +27,8 @@ pub struct Transpose<'a> {
 }
 
 impl Transpose<'_> {
-    /// Other rows may read the unknown of a lone one, which spoils the solution in that row alone. It
-    /// is then NaN there, so that the job fails only if the gradient needs it.
+    /// A lone row that is read, and is not among the [walls](super::walls), spoils its own solution.
+    /// That is then NaN there, so that the job fails only if the gradient needs it.
     /// `smooth` solves roughly, and never fails.
     pub fn solve(
         &self,
@@ -37,22 +37,14 @@ impl Transpose<'_> {
         smooth: impl Fn(Traced) -> Traced,
     ) -> Traced {
         let Self { comm, apply, .. } = *self;
-        let Probe { noise, image, is_joined, joined: [of_joined, of_other], error } = *self.probe;
+        let Probe { noise, image, is_joined, joined: [of_joined, of_other], error, inner, .. } =
+            *self.probe;
         let is_lone = !is_joined;
         // A row of zeros has no equation, and so no derivative.
         let is_fixed = is_lone & !image.eq(0);
-        let is_driven = is_fixed & b.abs().gt(0);
-        let [of_fixed, of_driven] = [is_fixed, is_driven].map(|rows| {
-            let v = select(rows, noise, 0.0);
-            (v, apply(v))
-        });
-        // If fixed rows are read but do not read, their right side is no part of the transpose's
-        // other rows. No symmetric matrix is like that. Only those that have a right side matter.
-        let any = |rows: Traced, x: Traced| (select(rows, 1.0, 0.0), select(x.eq(0), 0.0, 1.0));
-        let [reads, is_read] =
-            dots(comm, [any(is_fixed, of_joined.1), any(is_joined, of_driven.1)]);
-        let is_one_way = reads.eq(0) & is_read.gt(0);
-        let was_spoilt = is_lone & !b.eq(b) | is_driven & is_one_way;
+        let of_fixed = select(is_fixed, noise, 0.0);
+        let of_fixed = (of_fixed, apply(of_fixed));
+        let was_spoilt = is_lone & !b.eq(b);
         let solution = solve(select(was_spoilt, 0.0, b));
 
         let (u, _) = normalised(comm, solution);
@@ -64,14 +56,16 @@ impl Transpose<'_> {
             let (gap, size) = (terms[0] - terms[1], terms[0].abs() + terms[1].abs());
             let (one, (size, total)) = (zeros(&u.shape()) + 1.0, normalised(comm, size));
             let [gap, square] = dots(comm, [(one, gap), (size, size)]);
-            gap.abs().le(total * (ASYMMETRY * square.sqrt() + error.clamp(1e-11, ASYMMETRY)))
+            gap.abs()
+                .le(total * (ASYMMETRY * square.sqrt() + error.clamp(1e-11, ASYMMETRY).max(inner)))
         };
         // Noise hardly shows a slight and smooth lack of symmetry. This does, unless `u` is level.
         let v = u * u.abs();
         let av = apply(v);
         let [a, b, uu, vv, auau, avav] =
             dots(comm, [(u, av), (v, au), (u, u), (v, v), (au, au), (av, av)]);
-        let is_near = (a - b).abs().le(ASYMMETRY * ((uu * avav).sqrt() + (vv * auau).sqrt()));
+        let is_near =
+            (a - b).abs().le(ASYMMETRY.max(inner) * ((uu * avav).sqrt() + (vv * auau).sqrt()));
         // And this does, unless the forward solution is.
         let (v, _) = normalised(comm, self.varying());
         let (av, [us, vs]) = (apply(v), [u, v].map(Traced::abs));

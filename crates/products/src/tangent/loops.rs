@@ -9,6 +9,8 @@ use ebbtide_ir::{Binary::*, *};
 
 /// A turn that ends this far below its tolerance has settled the tangent too, as Newton's does.
 const OVERSHOT: f64 = 1e-4;
+/// A tangent that still moves is taken to lack this part.
+const LOST: f64 = 0.1;
 
 impl Forward<'_> {
     pub fn looped(&mut self, inst: &Inst, old: &Block) -> Result<(), Error> {
@@ -30,7 +32,8 @@ impl Forward<'_> {
         };
 
         let literal = |value| self.literals.get(&value).copied();
-        let iteration = Iteration::of(old, self.w.tables, literal, |value| self.is_active(value));
+        let iteration =
+            Iteration::of(old, self.w.tables, &self.starts, literal, |value| self.is_active(value));
         let [no, yes] = [0.0, 1.0].map(|x| self.w.full(&Type::scalar(DType::Bool), x));
         let mut outs = inst.outs.clone();
         let watched = iteration.map(|iteration| {
@@ -51,14 +54,25 @@ impl Forward<'_> {
         let finding = watched.map(|(iteration, still_moves)| {
             let [firsts, lasts] = [&inst.args[1..], &inst.outs[..]]
                 .map(|ends| Vec::from_iter(ends.iter().map(|&x| self.within_grid(x))));
-            let is_rough = iteration.is_warm(&mut self.w, [&firsts, &lasts], |_, _| still_moves);
-            let [rough, sound] = Settling::OF_TANGENTS.map(|finding| self.w.float(finding.into()));
-            self.w.select(is_rough, rough, sound)
+            let call = ([&firsts[..], &lasts], inst.args[0]);
+            let [finding, is_lost] =
+                iteration.judge(&mut self.w, call, |_, _| still_moves, Settling::OF_TANGENTS);
+            let size = iteration.unknowns.iter().fold(self.w.float(0.0), |sum, &slot| {
+                let tangent = self.tangent_or_zeros(inst.outs[slot]);
+                let tangent = self.within_grid(tangent);
+                let size = self.w.size(tangent);
+                self.w.binary(Add, sum, size)
+            });
+            // With no turn, nothing shows how large the tangent should be.
+            let (part, endless) =
+                (self.w.with_number(Mul, size, LOST), self.w.float(f64::INFINITY));
+            let lost = self.w.select(inst.args[0], part, endless);
+            [finding, self.w.only_where(is_lost, lost), size]
         });
         if tells || finding.is_some() {
             self.w.push(
                 Op::CountKinks,
-                &[&[is_idle, inst.args[0]], finding.as_slice()].concat(),
+                &[&[is_idle, inst.args[0]], finding.as_slice().as_flattened()].concat(),
                 None,
             );
         }
@@ -90,7 +104,7 @@ impl Forward<'_> {
             let earlier = w.cast(old.params[0], DType::Float);
             let (turns, change) = (w.with_number(Add, earlier, 1.0), w.binary(Sub, after, before));
             let change = w.binary(Mul, change, turns);
-            let is_large = w.exceeds(change, Iteration::ROUGH, after);
+            let is_large = w.exceeds(change, Settling::ROUGH, after);
             moves = w.binary(Or, moves, is_large);
         }
         if iteration.tests_result {
@@ -113,5 +127,11 @@ impl Measures for Writer<'_> {
         let sum = |x, axis| self.apply(Op::Reduce { kind: Reduction::Sum, axis }, &[x]);
         let total = axes.fold(x, sum);
         self.push(Op::Reshape, &[total], Some(&Type::scalar(DType::Float)))[0]
+    }
+
+    fn is_first(&mut self, index: Option<Value>) -> Value {
+        let turn = index.unwrap_or_else(|| self.push(Op::Step, &[], None)[0]);
+        let zero = self.int(0.0);
+        self.binary(Equal, turn, zero)
     }
 }

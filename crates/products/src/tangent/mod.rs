@@ -72,6 +72,7 @@ pub fn tangent(
             ranks.par_iter_mut().enumerate().map(|(rank, RankProgram { tables, main })| {
                 activity.widen(&mut tables.bounds);
                 let (tangents, leanings, sides, literals, squares, solvers) = Default::default();
+                let starts = ebbtide_adjoint::starts(main, tables, |x| activity.value(rank, x));
                 let w = Writer::new(tables);
                 *main = Forward {
                     w,
@@ -87,6 +88,7 @@ pub fn tangent(
                     literals,
                     squares,
                     solvers,
+                    starts,
                 }
                 .block(main)?;
                 ebbtide_adjoint::prune(main);
@@ -117,6 +119,7 @@ struct Forward<'a> {
     /// Those of roots, found without taking the root.
     squares: FxHashMap<Value, Value>,
     solvers: solvers::Open,
+    starts: ebbtide_adjoint::Starts,
 }
 
 impl Forward<'_> {
