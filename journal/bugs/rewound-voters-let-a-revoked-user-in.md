@@ -19,4 +19,4 @@ this ledger keeps its id.
 **A second find.** An independent test of operators' tools then got in while a machine was off that had
 joined after the group shrank, and so was in nobody's list. Users therefore wait for `salvage` in any
 case. That also keeps them from a result whose removal the voters have lost, as the scene
-`rewound removal` shows.
+`rewound removal` shows. Until then the operator is told to try again for a job that is unknown.

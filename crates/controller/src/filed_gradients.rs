@@ -23,8 +23,7 @@ impl Controller {
             }
             _ => None,
         };
-        let removed = removed
-            .filter(|job| self.ledger.borrow().saved.get(job).is_none_or(Receipt::is_of_search));
+        let removed = removed.filter(|&job| self.ledger.borrow().may_be_a_search(job));
         let lacks = self.ledger.borrow().lacks_for(command);
         if removed.is_none() && lacks.is_empty() {
             return Ok(None);

@@ -134,7 +134,16 @@ impl Node {
             )
         );
         let asks_for_the_list = matches!(inner, LeaderRequest::Revoked);
-        let answer = controller.answer(ask).await?;
+        let denial = match inner {
+            &LeaderRequest::Status { job, .. } => Some(Error::no_job(job)),
+            _ => None,
+        };
+        let answer = controller.answer(ask).await;
+        if let Some(ledger) = self.ledger().filter(|_| denial.is_some_and(|it| answer == Err(it))) {
+            // Those who may know of a revocation may know of the job.
+            self.check_former_members(Issuer(ledger))?;
+        }
+        let answer = answer?;
         if asks_for_the_list {
             let mut all = controller.revoked();
             all.add(&self.revocations.all());

@@ -111,13 +111,11 @@ impl Node {
         }
     }
 
-    /// For a controller that is about to go on without the end of its log, which may have added members.
-    pub(super) fn await_all_members(&self) -> Result<()> {
-        let mut awaited = Revoked::default();
-        // Nobody can answer for these, so only `salvage` ends the wait.
-        let unknown = "any machines that joined its last controller";
-        let mut members = self.everyone();
-        members.push(unknown.into());
+    /// For a controller that is about to go on with a log whose end may be missing. One that is
+    /// `sure_to_lack` entries cannot know all the members, so only `salvage` ends that wait.
+    pub(super) fn await_all_members(&self, sure_to_lack: bool) -> Result<()> {
+        let (mut awaited, mut members) = (Revoked::default(), self.everyone());
+        members.extend(sure_to_lack.then(|| "any machines that joined its last controller".into()));
         for node in members.iter().filter(|node| !self.is_given_up(node)) {
             awaited.await_member(self.host.random(), node, true);
         }
@@ -139,7 +137,7 @@ impl Node {
         if silent.is_empty() || self.is_salvaged() {
             return Ok(());
         }
-        let since = "its controller lost the ledger, so this token may have been revoked. The \
+        let since = "its controller lost the ledger, so it may lack jobs and revocations. The \
                      operator can start or drain those machines, or run `ebbtide salvage`";
         Err(Error::unheard(&silent, since))
     }

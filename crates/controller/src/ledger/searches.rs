@@ -2,7 +2,7 @@
 //! only calibrations have asked for it, it ends with them, and its result gives way to a quota.
 //! A calibration holds the room for one such job from its start, so that none of them is ever refused.
 
-use super::{Claim, Edition, Job, Ledger, State};
+use super::{Claim, Edition, Job, Ledger, Receipt, State};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{Asker, Error, Iterate, JobId, Result, Spec, Upload};
 use std::cmp::Reverse;
@@ -55,6 +55,12 @@ impl Ledger {
                 && job.changed > search.submitted
                 && job.claimants().any(|owner| owner == user)
         }))
+    }
+
+    /// One that stopped long ago is no longer known.
+    pub fn may_be_a_search(&self, id: JobId) -> bool {
+        let saved = self.saved.get(&id).map(Receipt::is_of_search);
+        saved.or(self.jobs.get(&id).map(Job::is_search)).unwrap_or(!self.knows_as_removed(id))
     }
 
     fn search_of(&self, Asker { job, epoch }: Asker) -> Result<&Job> {

@@ -64,7 +64,7 @@ impl Node {
     }
 
     pub(super) fn go_back(&self, log: &Log, entry: u64) -> Result<()> {
-        self.await_all_members()?;
+        self.await_all_members(true)?;
         log.rewind(entry).at("the controller's log")?;
         match self.record().committed {
             // An empty node answers for the last voter.
@@ -76,6 +76,8 @@ impl Node {
     pub(super) fn go_on_alone(&self) -> Result<()> {
         tracing::warn!(event = "going_on_alone");
         let controller = self.controller.as_ref().expect("its log is not displaced");
+        // The others may have come back without it, before they were lost.
+        self.await_all_members(false)?;
         controller.take_all_votes().at("the controller's log")?;
         self.note_voters(&controller.log, controller.log.last())
     }

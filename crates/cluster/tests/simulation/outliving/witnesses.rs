@@ -208,13 +208,14 @@ pub fn voters_that_go_back_undo_no_removal() {
     lab.user.machines = vec![4];
     lab.storm.world.machines[3].founders = Some([0, 1, 4].map(address).into());
     lab.remove(removed);
+    let later = lab.save();
     lab.storm.world.machines[3].founders = None;
     lab.storm.relent();
     lab.storm.hold(Fault::Crash(3));
     lab.boot_with(4, Contents::default());
     lab.storm.pass(RESULT_AWAITED + 2 * SETTLING);
     assert!(lab.is_served(0, "admin", kept.0));
-    assert!(!lab.is_served(0, "user", removed));
+    assert!(!lab.is_served(0, "user", removed) && lab.refusal_of(later.0).is_transient());
     lab.storm.relent();
     for _ in 0..100 {
         assert!(!lab.is_served(chance::below(3), "user", removed));
@@ -223,6 +224,7 @@ pub fn voters_that_go_back_undo_no_removal() {
     lab.storm.pass(SETTLING);
     assert_eq!(lab.salvage(0, "admin"), Ok(Vec::new()));
     assert!(lab.is_served(0, "user", kept.0));
+    lab.assert_has("user", &later);
     lab.assert_withheld(removed);
 }
 
