@@ -14,7 +14,13 @@ We took the third. Machines that are reclaimed mostly go together, while a stop 
 operator shuts a cluster down. Those odds are a judgement, and were not measured.
 
 No wait is for good. An empty node at a voter's address shows that the voter leads nowhere, and
-`salvage` is the operator's word for it. Then C makes itself the only voter, if its log ends with
+`salvage --for-good` is the operator's word for it.
+Then C makes itself the only voter, if its log ends with
 all the others leaving, or A and B cut their logs back to before the group shrank.
 
 A time limit in place of that evidence was rejected, since a cut can outlast any limit.
+
+An independent review broke the first form of this in two ways. A plain `salvage` counted as that
+word, though it is also meant for machines that are only off, and those later led behind a cut. And
+C let users in at once, though A and B had meanwhile run without it and revoked one. So the word is
+now an option of its own, and without it users wait for `salvage`.

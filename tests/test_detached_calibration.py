@@ -370,12 +370,24 @@ def test_gradients_go_with_a_cancelled_calibration_too(grant):
     assert usage(gus)["results"] == 0
 
 
+def test_those_that_a_longer_one_has_used_stay_for_that(grant):
+    hal = grant("hal")
+    submit = partial(eb.submit_calibration, stiff, CHAIN | {"limit": 95.0}, cluster=hal, **KEYWORDS)
+    (short := submit(iterations=3)).wait(progress=False)
+    (long := submit(iterations=5)).wait(progress=False)
+    had = usage(hal)["results"]
+    short.remove()
+    assert usage(hal)["results"] == had - 1
+    long.remove()
+    assert usage(hal)["results"] == 0
+
+
 def test_archived_gradients_give_way_and_go_too(node):
     address, admin = free_address(), {"cluster": "admin.json"}
     assert ebbtide("init", "admin.json", controllers=address).returncode == 0
     node("only", address, **admin)
     await_up("admin.json", 1)
-    job = eb.submit_calibration(stiff, CHAIN, iterations=12, **KEYWORDS, **admin)
+    job = eb.submit_calibration(stiff, CHAIN | {"limit": 96.0}, iterations=12, **KEYWORDS, **admin)
     job.wait(progress=False)
     ask("limit", listed=0, **admin)
     listed = partial(Caller(Path("admin.json")).ask, "GET", "/v1/jobs")

@@ -19,3 +19,6 @@ one that has used it.
 
 **Wrong guesses.** A list of all its calibrations in each claim took the ledger past its limit of 3
 MB.
+
+An independent review then found that removing a short calibration took the gradients of a longer
+one. They now pass to a calibration of their series that was running when they were last asked for.

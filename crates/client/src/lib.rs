@@ -131,8 +131,9 @@ impl Client {
     }
 
     /// Says that most controllers are lost. Gives the nodes that now serve results without them.
-    pub fn salvage(&self) -> Result<Vec<String>> {
-        let path = format!("/v1/salvage?nodes={}", self.credentials()?.addresses.join(","));
+    pub fn salvage(&self, for_good: bool) -> Result<Vec<String>> {
+        let nodes = self.credentials()?.addresses.join(",");
+        let path = format!("/v1/salvage?nodes={nodes}&for_good={for_good}");
         self.runtime.block_on(self.link.send(Method::POST, &path, &(), CLIENT_PATIENCE))
     }
 

@@ -301,7 +301,7 @@ impl Controller {
             *soft_state = SoftState::new(term);
             self.transcription.send_replace(transcription::Transcription::new(
                 self.node.random().max(1),
-                stamp,
+                stamp + 1,
                 self.voters == 1,
             ));
             self.leases.send_replace(leases::Leases::default());

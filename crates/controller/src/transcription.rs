@@ -32,7 +32,7 @@ fn untaken() -> Error {
 #[derive(Default)]
 pub struct Transcription {
     pub era: Era,
-    /// The ledger's stamp when the term began, or it last took in another.
+    /// The first stamp of the term, or that at which the ledger last took in another.
     began: Stamp,
     /// Whether users must wait, because the ledger may be about to learn what it has lost.
     is_closed: bool,
@@ -188,13 +188,13 @@ impl Controller {
     /// In this term. After an earlier removal, the job may have been saved again, and that forgotten.
     pub(super) fn has_just_removed(&self, job: JobId) -> bool {
         let began = self.transcription.borrow().began;
-        self.ledger.borrow().removed_at(job) > Some(began)
+        self.ledger.borrow().removed_at(job) >= Some(began)
     }
 
     /// Whether the job has been saved in this term, and only a lone controller's disk says so.
     pub(super) fn has_lone_receipt(&self, ledger: &Ledger, job: JobId) -> bool {
         let Transcription { began, written, .. } = *self.transcription.borrow();
-        ledger.saved.get(&job).is_some_and(|receipt| receipt.ended > began.max(written))
+        ledger.saved.get(&job).is_some_and(|receipt| receipt.ended >= began.max(written + 1))
             && self.needs_a_second_disk(ledger)
     }
 

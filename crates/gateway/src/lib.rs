@@ -55,6 +55,8 @@ struct Survivors {
     /// Addresses with commas between them.
     #[serde(default)]
     nodes: String,
+    #[serde(default)]
+    for_good: bool,
 }
 
 /// Tells the copies of one request from a new one.
@@ -252,9 +254,11 @@ async fn grant(
 async fn salvage(
     node: Served,
     Extension(user): By,
-    Query(Survivors { nodes }): Query<Survivors>,
+    Query(Survivors { nodes, for_good }): Query<Survivors>,
 ) -> Result<Json<Vec<String>>> {
-    node.salvage(&user.0, nodes.split_terminator(',').map(String::from).collect()).await.map(Json)
+    node.salvage(&user.0, nodes.split_terminator(',').map(String::from).collect(), for_good)
+        .await
+        .map(Json)
 }
 
 async fn machines(node: Served) -> Result<Json<Vec<ebbtide_protocol::Machine>>> {

@@ -39,7 +39,7 @@ pub enum Request {
     /// Gives what the node has lately had to do with a leader.
     Contact,
     /// The operator has said that most controllers are lost. These nodes are left.
-    Salvage(BTreeSet<String>),
+    Salvage(super::last_resort::Salvage),
     /// A leader is about to take something away, and has had no heartbeat from the node.
     Led,
     /// Gives the ledger as a controller's own log has it.

@@ -31,6 +31,15 @@ pub struct ReadLease {
     renewed: Option<Instant>,
     /// The nodes that were left when the operator said that the controllers are lost.
     pub survivors: BTreeSet<String>,
+    /// Whether the operator added that the others will never start with their disks again.
+    is_for_good: bool,
+}
+
+/// The operator's word that most controllers are off or lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Salvage {
+    survivors: BTreeSet<String>,
+    is_for_good: bool,
 }
 
 impl ReadLease {
@@ -138,7 +147,12 @@ impl Node {
     /// of new addresses, they find one another by the `named` ones.
     ///
     /// If a new ledger only waits for former members, that wait ends, and no node is given.
-    pub async fn salvage(&self, asker: &str, named: Vec<String>) -> Result<Vec<String>> {
+    pub async fn salvage(
+        &self,
+        asker: &str,
+        named: Vec<String>,
+        is_for_good: bool,
+    ) -> Result<Vec<String>> {
         if asker != ADMIN {
             return Err(Error::rejected("only the operator may do that"));
         }
@@ -152,19 +166,20 @@ impl Node {
             let why = format!("the controllers are not lost: node {node} has a leader");
             return Err(Error::Rejected(why));
         }
+        let salvage = Salvage { survivors: contacts.keys().cloned().collect(), is_for_good };
         let orders = contacts.keys().map(async |node| {
-            let told = self
-                .calls
-                .call(node, Request::Salvage(contacts.keys().cloned().collect()), SEARCH_PATIENCE)
-                .await;
+            let told =
+                self.calls.call(node, Request::Salvage(salvage.clone()), SEARCH_PATIENCE).await;
             told.ok().map(|()| node.clone())
         });
         Ok(join_all(Vec::from_iter(orders)).await.into_iter().flatten().collect())
     }
 
-    pub(super) fn begin_salvage(&self, survivors: BTreeSet<String>) -> Result<()> {
+    pub(super) fn begin_salvage(&self, Salvage { survivors, is_for_good }: Salvage) -> Result<()> {
         tracing::warn!(event = "salvaging");
-        self.known.send_modify(|known| known.lease.survivors = survivors);
+        self.known.send_modify(|known| {
+            (known.lease.survivors, known.lease.is_for_good) = (survivors, is_for_good)
+        });
         self.forget_a_lost_last_voter()
     }
 
@@ -172,9 +187,10 @@ impl Node {
         !self.known.borrow().lease.survivors.is_empty()
     }
 
-    /// Whether the operator has said that the node at this address is off or lost.
+    /// Whether the operator has said that the node at this address is lost for good.
     pub(super) fn is_given_up(&self, address: &str) -> bool {
-        self.is_salvaged() && !self.known.borrow().lease.survivors.contains(address)
+        let lease = &self.known.borrow().lease;
+        lease.is_for_good && !lease.survivors.contains(address)
     }
 
     /// Whether it has a lease that it has just had to renew.

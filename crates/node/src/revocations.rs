@@ -111,11 +111,11 @@ impl Node {
         }
     }
 
-    /// For a controller that is about to go on with a log whose end may be missing. One that is
-    /// `sure_to_lack` entries cannot know all the members, so only `salvage` ends that wait.
-    pub(super) fn await_all_members(&self, sure_to_lack: bool) -> Result<()> {
+    /// For a controller that is about to go on with a log whose end may be missing. That may have added
+    /// members, so only `salvage` ends the wait.
+    pub(super) fn await_all_members(&self) -> Result<()> {
         let (mut awaited, mut members) = (Revoked::default(), self.everyone());
-        members.extend(sure_to_lack.then(|| "any machines that joined its last controller".into()));
+        members.push("any machines that only lost controllers knew".into());
         for node in members.iter().filter(|node| !self.is_given_up(node)) {
             awaited.await_member(self.host.random(), node, true);
         }

@@ -122,7 +122,9 @@ pub fn simulate() {
         }
         storm.complete("P3: results outlive any two machines", async move {
             // It is refused if the controllers that are left have a leader.
-            _ = user.ask(async |node: Arc<Node>| node.salvage("admin", Vec::new()).await).await;
+            _ = user
+                .ask(async |node: Arc<Node>| node.salvage("admin", Vec::new(), false).await)
+                .await;
             for (job, checksum) in promises {
                 user.result("admin", job, &checksum).await;
             }

@@ -671,7 +671,7 @@ impl Lab {
 
     fn salvage(&mut self, machine: usize, name: &'static str) -> Result<Vec<String>> {
         let network = self.user.network.clone();
-        let salvage = async move |node: Arc<Node>| node.salvage(name, Vec::new()).await;
+        let salvage = async move |node: Arc<Node>| node.salvage(name, Vec::new(), false).await;
         let visit = async move { network.visit(None, machine, salvage).await };
         self.storm.complete("an answer", visit).unwrap()
     }

@@ -209,7 +209,7 @@ fn the_last_controller_goes_on_once_those_that_left_are_lost() {
     }
     assert_has_no_leader(&mut storm, &user, last);
     if chance::one_in(2) {
-        salvage(&mut storm, &user, last);
+        salvage(&mut storm, &user, last, true);
         assert_eq!(controllers_up(&mut storm, &user), 1);
     }
     gone.iter().for_each(|&machine| user.disks[machine].state().contents = Default::default());
@@ -232,7 +232,7 @@ fn former_voters_go_on_once_the_last_is_lost() {
     assert_has_no_leader(&mut storm, &user, user.machines[0]);
     if chance::one_in(2) {
         // The operator is wrong, and the machine comes back.
-        salvage(&mut storm, &user, user.machines[0]);
+        salvage(&mut storm, &user, user.machines[0], true);
         saved.extend(save_some(&mut storm, &user));
     } else {
         user.disks[last].state().contents = Default::default();
@@ -244,8 +244,10 @@ fn former_voters_go_on_once_the_last_is_lost() {
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
 
-/// Those that are silent may have one.
+/// Those that are silent may have one, and those that are only off may elect one later.
 fn assert_has_no_leader(storm: &mut Storm, user: &User, machine: usize) {
+    storm.pass(seconds(10));
+    salvage(storm, user, machine, false);
     storm.pass(seconds(60));
     let (network, ask) = (user.network.clone(), async |node: Arc<Node>| node.machines().await);
     let answer =
@@ -253,9 +255,9 @@ fn assert_has_no_leader(storm: &mut Storm, user: &User, machine: usize) {
     assert!(answer.unwrap().is_err(), "it has a leader");
 }
 
-fn salvage(storm: &mut Storm, user: &User, machine: usize) {
+fn salvage(storm: &mut Storm, user: &User, machine: usize, is_for_good: bool) {
     let network = user.network.clone();
-    let ask = async |node: Arc<Node>| node.salvage("admin", Vec::new()).await;
+    let ask = async move |node: Arc<Node>| node.salvage("admin", Vec::new(), is_for_good).await;
     let answer =
         storm.complete("an answer", async move { network.visit(None, machine, ask).await });
     answer.unwrap().unwrap();

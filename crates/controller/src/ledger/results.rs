@@ -251,11 +251,7 @@ impl Ledger {
             self.was_saved_by(receipt, saved_by) && self.may_see(user, &receipt.owners)
         };
         let Some(receipt) = self.saved.get(&id).filter(is_meant) else {
-            let has_stopped = !self.saved.contains_key(&id)
-                && self.jobs.get(&id).is_none_or(|job| !job.is_live());
-            if has_stopped && self.edition != Edition::First {
-                self.release_gradients_of(user, id);
-            }
+            self.remove_stopped_search(user, id);
             self.disclaim(user, id, saved_by);
             return Ok(());
         };

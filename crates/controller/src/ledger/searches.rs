@@ -2,11 +2,12 @@
 //! only calibrations have asked for it, it ends with them, and its result gives way to a quota.
 //! A calibration holds the room for one such job from its start, so that none of them is ever refused.
 
-use super::{Claim, Edition, Job, Ledger, Receipt, State};
+use super::{Claim, Edition, Job, Ledger, Owners, Receipt, Stamp, State};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{Asker, Error, Iterate, JobId, Result, Spec, Upload};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 impl Job {
     pub fn is_search(&self) -> bool {
@@ -152,10 +153,52 @@ impl Ledger {
     /// For a calibration that the user has removed.
     pub(super) fn release_gradients_of(&mut self, user: &str, search: JobId) {
         let is_for_all = user == ADMIN || self.edition == Edition::First;
-        let is_its = |claim: &Claim| claim.search == Some(search);
-        let own = self.saved.iter().filter(|(_, receipt)| receipt.owners.values().any(is_its));
-        for id in Vec::from_iter(own.map(|(&id, _)| id)) {
-            self.release(id, |_, owner, claim| (is_for_all || owner == user) && is_its(claim));
+        let claims =
+            self.saved.iter().flat_map(|(&id, it)| it.owners.iter().map(move |it| (id, it)));
+        let own = claims.filter(|(_, (owner, claim))| {
+            (is_for_all || *owner == user) && claim.search == Some(search)
+        });
+        let others = self.searches_besides(search);
+        let heir = |owner: &str, claim: &Claim| {
+            let has_asked = |(_, owners, span): &&(JobId, &Owners, RangeInclusive<Stamp>)| {
+                span.contains(&claim.asked)
+                    && owners.get(owner).is_some_and(|it| it.series == claim.series)
+            };
+            others.iter().find(has_asked).map(|it| it.0).filter(|_| self.edition != Edition::First)
+        };
+        for (id, owner, heir) in
+            Vec::from_iter(own.map(|(id, (owner, claim))| (id, owner.clone(), heir(owner, claim))))
+        {
+            if heir.is_none() {
+                self.release(id, |_, other, _| other == owner);
+            } else if let Some(receipt) = self.saved.get_mut(&id) {
+                receipt.owners.entry(owner).and_modify(|claim| claim.search = heir);
+                receipt.touched = self.stamp;
+            }
+        }
+    }
+
+    /// The other listed calibrations, each with the time in which it may have asked for gradients.
+    fn searches_besides(&self, search: JobId) -> Vec<(JobId, &Owners, RangeInclusive<Stamp>)> {
+        let unsaved = self.jobs.iter().filter(|(_, job)| job.is_search()).map(|(&id, job)| {
+            (id, &job.owners, job.submitted..=if job.is_live() { Stamp::MAX } else { job.changed })
+        });
+        let saved = self.saved.iter().filter(|(_, receipt)| receipt.is_of_search());
+        let saved = saved.map(|(&id, it)| (id, &it.owners, it.submitted..=it.ended));
+        saved.chain(unsaved).filter(|it| it.0 != search).collect()
+    }
+
+    /// For the removal of a job that has no result, which may be a calibration that has stopped.
+    pub(super) fn remove_stopped_search(&mut self, user: &str, id: JobId) {
+        let may_go = |job: &Job| {
+            job.is_search() && !job.is_live() && (user == ADMIN || job.owners.contains_key(user))
+        };
+        if !self.saved.contains_key(&id)
+            && self.jobs.get(&id).is_none_or(may_go)
+            && self.edition != Edition::First
+        {
+            self.jobs.remove(&id);
+            self.release_gradients_of(user, id);
         }
     }
 

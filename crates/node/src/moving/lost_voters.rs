@@ -1,7 +1,7 @@
 //! Going on after voters that were stopped have been lost, with the majority that they held.
 //!
 //! A voter that is silent may be leading elsewhere. So it counts as lost only once an empty node answers
-//! at its address, or the operator has run `salvage`.
+//! at its address, or the operator has run `salvage --for-good`.
 
 use super::{Move, Whereabouts};
 use crate::{Node, RECORD_FILE, Request};
@@ -64,7 +64,7 @@ impl Node {
     }
 
     pub(super) fn go_back(&self, log: &Log, entry: u64) -> Result<()> {
-        self.await_all_members(true)?;
+        self.await_all_members()?;
         log.rewind(entry).at("the controller's log")?;
         match self.record().committed {
             // An empty node answers for the last voter.
@@ -77,7 +77,7 @@ impl Node {
         tracing::warn!(event = "going_on_alone");
         let controller = self.controller.as_ref().expect("its log is not displaced");
         // The others may have come back without it, before they were lost.
-        self.await_all_members(false)?;
+        self.await_all_members()?;
         controller.take_all_votes().at("the controller's log")?;
         self.note_voters(&controller.log, controller.log.last())
     }
@@ -93,7 +93,7 @@ impl Node {
     }
 }
 
-/// Whether the log ends with all other nodes stopping, so that it lacks nothing that they agreed on.
+/// Whether the log ends with all other nodes stopping, so that it had all that they had agreed on.
 fn was_left_by_all(log: &Log) -> bool {
     log.replay().is_ok_and(|ledger| {
         let leaving = &ledger.notices.leaving;

@@ -196,7 +196,7 @@ pub fn survivors_at_new_addresses_serve_results() {
     lab.carry([2, 3, 4], [5, 6, 7]);
     lab.restart(&[5, 6, 7], &[0, 1, 2]);
     let salvage = async |node: std::sync::Arc<ebbtide_node::Node>| {
-        node.salvage("admin", (5..8).map(crate::world::address).collect()).await
+        node.salvage("admin", (5..8).map(crate::world::address).collect(), false).await
     };
     let operator = User { machines: vec![5], ..lab.user.clone() };
     assert_eq!(crate::keeping::ask(&mut lab.storm, &operator, salvage).unwrap().len(), 3);

@@ -63,6 +63,9 @@ pub enum Command {
     },
     /// Once most controllers are lost, have the nodes that are left give users their results
     Salvage {
+        /// The other controllers will never start with their disks again
+        #[arg(long)]
+        for_good: bool,
         #[command(flatten)]
         asking: Asking,
     },
@@ -112,10 +115,10 @@ pub fn dispatch(command: Command) -> Result<()> {
             connect(&asking)?.revoke(&user)?;
             print(asking.json, &done, json!({ "done": done }))
         }
-        Command::Salvage { asking } => {
+        Command::Salvage { for_good, asking } => {
             let needed = || Error::Input("`salvage` needs --cluster".into());
             let cluster = asking.cluster.as_ref().ok_or_else(needed)?;
-            let nodes = ebbtide_client::Client::connect(cluster)?.salvage()?;
+            let nodes = ebbtide_client::Client::connect(cluster)?.salvage(for_good)?;
             let done = "these serve results until they have a leader, or start again";
             let done = match nodes.is_empty() {
                 true => "the cluster no longer waits for its former members".into(),
