@@ -173,7 +173,10 @@ def test_a_copy_of_a_lone_controller_leaves_the_real_cluster_alone(node):
     node("copy", moved, **admin)
     await_event("copy", "another_cluster_answers")
     assert leader("cluster.json", 1) == moved
+    # Or the removal would wait for a second disk.
+    ask("drain", addresses[1], **admin)
     ask("remove", job, **admin)
+    ask("drain", addresses[1], undo=True, **admin)
     assert leader(real, 2) == addresses[0]
     ask("result", job, out="again.npz", cluster=real)
 

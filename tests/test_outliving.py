@@ -142,6 +142,8 @@ def test_a_client_takes_the_word_of_a_leader_over_that_of_a_node_with_none(node)
         eventually(lambda: ask("verify", removed["job"], **admin)["copies"] == 2, "copies")
     Path("direct.json").write_text(json.dumps(keys | {"addresses": [direct]}))
     await_up("direct.json", 1)
+    # Or the removal would wait for a second disk.
+    ask("drain", cut_off, cluster="direct.json")
     ask("remove", removed["job"], cluster="direct.json")
     assert not is_served(removed, cluster="both.json")
     assert is_served(kept, cluster="both.json")
