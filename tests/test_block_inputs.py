@@ -55,3 +55,35 @@ def test_three_machines_fetch_under_half_of_the_inputs_each(cluster):
     finally:
         job.cancel()
     assert 1 <= copied / sum(field.nbytes for field in INPUTS.values()) < 1.5
+
+
+def mixed(comm, inputs):
+    """The compiler takes an axis of tracers apart, and joins them again for sums and records."""
+    grid = eb.Grid(comm, inputs["dye"].shape[-2:])
+
+    def step(dye, n):
+        return dye + 0.1 * np.tanh(grid.at(grid.exchange(dye), y=1) - dye)
+
+    end = eb.time_loop(step, grid.read(inputs["dye"]), int(inputs["steps"]))
+    grid.record("end", end)
+    eb.add_misfit(end**2)
+
+
+def test_tracers_are_fetched_by_parts_and_give_the_same_bits(cluster):
+    inputs = {"dye": np.random.default_rng(1).random((2, 20, 400, 80)), "steps": 3}
+    options = OPTIONS | {"wrt": "dye", "cluster": cluster, "fresh": True}
+    assert eb.trace(mixed, inputs, ranks=3).blocks == "yes"
+    divided = eb.gradient(mixed, inputs, machines=3, **options)
+    assert divided.stats.machines == 3
+    assert divided.checksum == eb.gradient(mixed, inputs, interpret=True, **options).checksum
+    plain = eb.gradient(mixed, inputs, interpret=True, plain_ranks=True, **options)
+    np.testing.assert_allclose(divided.gradient["dye"], plain.gradient["dye"], rtol=1e-12)
+    np.testing.assert_allclose(divided.outputs["end"], plain.outputs["end"], rtol=1e-12)
+
+    job = eb.submit(mixed, inputs | {"steps": 10**6}, machines=3, **options)
+    try:
+        Job(job.id, cluster=cluster).until(lambda it: it["forward_steps"], "a step")
+        copied = sum(map(copied_bytes, nodes(cluster)))
+    finally:
+        job.cancel()
+    assert 1 <= copied / inputs["dye"].nbytes < 2

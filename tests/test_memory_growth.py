@@ -69,9 +69,9 @@ def watching():
     assert max(sizes)
 
 
-def least_budget(model, inputs, **options):
+def least_budget(model, inputs, ask=eb.plan, **options):
     with pytest.raises(eb.Refused) as refusal:
-        eb.plan(model, inputs, memory=1000, **options)
+        ask(model, inputs, memory=1000, **options)
     return int(MIB * float(re.search(r"needs ([\d.]+)MiB", str(refusal.value))[1])) + 1
 
 
@@ -141,3 +141,69 @@ def test_a_block_lets_go_of_the_fields_of_an_earlier_loop(machines):
     queuing = run(memory=2 * budget)
     assert queuing.stats.peak_rank_bytes <= 2 * budget
     assert queuing.checksum == tight.checksum
+
+
+def test_ten_times_the_outputs_and_their_rows_keep_within_the_budget(machines):
+    def peak(gauges, steps):
+        def model(comm, inputs):
+            k, own = inputs["k"][comm.rank], slice(comm.rank, comm.rank + 1)
+
+            def step(level, n):
+                for name, value in enumerate(level):
+                    eb.record(f"gauge{name}", value[None], shape=(4,), at=(own,))
+                return level + k
+
+            eb.add_misfit(eb.time_loop(step, k, steps), own=True)
+
+        k = np.arange(4.0 * gauges).reshape(4, gauges)
+        options = {"ranks": 4, "memory": MIB, "interpret": True, "cluster": "cluster.json"}
+        with watching() as sizes:
+            outputs = eb.forward(model, {"k": k}, **options).outputs
+        for name in range(gauges):
+            assert (outputs[f"gauge{name}"] == np.outer(1 + np.arange(steps), k[:, name])).all()
+        print(max(sizes) / MIB)
+        return max(sizes)
+
+    machines(1)
+    assert max(peak(10, 1000), peak(100, 10_000)) <= 4 * MIB + allowed()
+
+
+def test_idle_threads_help_only_as_far_as_the_budget_gives_them_memory(machines):
+    def channel(comm, inputs):
+        k = inputs["k"][...]
+
+        def step(t, n):
+            for _ in range(20):
+                t = 0.5 * (t + eb.shift(t, 1))
+                t = 0.5 * (t + eb.shift(t, -1))
+            return t - k * t * t
+
+        eb.add_misfit(eb.time_loop(step, np.linspace(0, 1, 50)[:, None, None] * k, 10)[0] ** 2)
+
+    machines(1, threads=8)
+    inputs = {"k": np.full((8, 16384), 0.1)}
+    traced = eb.trace(channel, inputs, ranks=1)
+    budget = least_budget(traced, inputs, eb.forward, cluster="cluster.json")
+    with watching() as sizes:
+        eb.forward(traced, inputs, memory=budget, threads=8, cluster="cluster.json")
+    assert max(sizes) <= budget + allowed(threads=8)
+
+
+@pytest.mark.parametrize("tables", [1, 12])
+def test_constants_keep_within_the_budget_while_they_are_loaded(machines, tables):
+    def model(comm, inputs):
+        x, looked_up = inputs["x"][...], list(map(eb.asarray, numbers))
+
+        def step(u, n):
+            return 0.5 * np.sin(u) + sum(table[n] for table in looked_up) * x
+
+        eb.add_misfit(eb.time_loop(step, x, 5000) ** 2)
+
+    machines(1)
+    numbers, inputs = np.random.default_rng(0).random((tables, 3 * MIB // tables)), {"x": np.ones(9)}
+    traced, options = eb.trace(model, inputs, ranks=1), {"wrt": "x", "interpret": True}
+    budget = least_budget(traced, inputs, **options)
+    with watching() as sizes:
+        eb.gradient(traced, inputs, memory=budget, cluster="cluster.json", **options)
+    print(max(sizes) / MIB, budget / MIB)
+    assert max(sizes) <= budget + allowed()

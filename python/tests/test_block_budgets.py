@@ -70,3 +70,12 @@ def test_blocks_take_any_budget_that_plain_ranks_do(job, most):
     budget = least_budget(*job, plain_ranks=True, max_recompute=most)
     assert eb.trace(*job).blocks == "yes"
     eb.plan(*job, memory=budget, max_recompute=most)
+
+
+def test_many_blocks_hold_no_tracers_whole():
+    options = {"ranks": 16, "ranks_per_process": 1}
+    tracers, layers = (
+        float(least_budget(*plate(*axes, 400, 400), **options).removesuffix("MiB"))
+        for axes in ([2, 10], [20])
+    )
+    assert tracers <= 1.1 * layers

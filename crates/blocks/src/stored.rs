@@ -73,6 +73,16 @@ impl Stored {
         own_area(&self.layout)
     }
 
+    /// As `[layers, rows, columns]` of that area.
+    pub fn dense(&self, cells: Cells) -> Array {
+        let plane = self.area().cells();
+        let mut dense = Array::scratch(self.layers() * plane);
+        for (layer, place) in dense.make_mut().chunks_mut(plane.max(1)).enumerate() {
+            place.copy_from_slice(&self.layer(layer, cells));
+        }
+        dense
+    }
+
     /// As `[rows, columns]` of that area.
     pub fn layer(&self, layer: usize, cells: Cells) -> Array {
         self.rows(self.area().rows, layer, cells)

@@ -10,6 +10,7 @@ mod care;
 mod fusion;
 mod known;
 mod overlap;
+mod reads;
 mod rotate;
 mod simplify;
 mod totals;
@@ -126,6 +127,9 @@ fn differentiated(
         watch.traced(Pass::Rotate, rank, &code)?;
 
         arrange::arrange(&mut code);
+        if frame_of(program).is_some() {
+            reads::narrow_reads(&mut code.main);
+        }
         watch.traced(Pass::Arrange, rank, &code)?;
 
         windows::windows(&mut code);

@@ -1,8 +1,9 @@
 //! Sweeps on their way to a worker. A mask has a number for each cell of the grid, in every block of
 //! code that uses it. Here it is a list of runs, and it is written out only once on arrival.
+//! Any other long constant travels as bytes, which are decoded with no further copy.
 
 use crate::classes::each_mut;
-use crate::{Op, Sweeps, Threshold};
+use crate::{Array, Op, Sweeps, Threshold};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -16,21 +17,35 @@ type Runs = Vec<(u64, usize)>;
 pub struct PackedSweeps {
     rest: Sweeps,
     distinct: Vec<Runs>,
-    /// For each constant in turn, which of those has been taken out of it.
-    taken: Vec<Option<usize>>,
+    /// For each constant in turn, what has been taken out of it.
+    taken: Vec<Taken>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Taken {
+    Nothing,
+    /// One of the distinct lists.
+    Runs(usize),
+    Numbers(Array),
 }
 
 impl PackedSweeps {
     pub fn new(sweeps: &Sweeps) -> Self {
         let (mut rest, mut distinct, mut taken) = (sweeps.clone(), Vec::new(), Vec::new());
         each_constant(&mut rest, |numbers| {
-            taken.push(runs_of(numbers).map(|runs| {
-                *numbers = Arc::default();
-                distinct.iter().position(|known| *known == runs).unwrap_or_else(|| {
-                    distinct.push(runs);
-                    distinct.len() - 1
-                })
-            }));
+            taken.push(match runs_of(numbers) {
+                Some(runs) => {
+                    *numbers = Arc::default();
+                    Taken::Runs(distinct.iter().position(|known| *known == runs).unwrap_or_else(
+                        || {
+                            distinct.push(runs);
+                            distinct.len() - 1
+                        },
+                    ))
+                }
+                None if numbers.len() < LEAST_LEN.get() => Taken::Nothing,
+                None => Taken::Numbers(std::mem::take(numbers)[..].into()),
+            });
         });
         Self { rest, distinct, taken }
     }
@@ -39,8 +54,10 @@ impl PackedSweeps {
         let distinct = Vec::from_iter(self.distinct.iter().map(written_out));
         let mut taken = self.taken.into_iter();
         each_constant(&mut self.rest, |numbers| {
-            if let Some(which) = taken.next().expect("each constant is listed") {
-                *numbers = distinct[which].clone();
+            match taken.next().expect("each constant is listed") {
+                Taken::Nothing => {}
+                Taken::Runs(which) => *numbers = distinct[which].clone(),
+                Taken::Numbers(all) => *numbers = all[..].into(),
             }
         });
         self.rest

@@ -24,7 +24,7 @@ pub use build::{Binary, Isa, tidy_cache};
 pub use compiler::Compiler;
 pub use cut::{REACH, why_unfused};
 pub use frame::extents;
-pub use library::{Form, Library};
+pub use library::{Form, Library, OWN_SCRATCH};
 pub use source::{Source, Tuning, fuse, fuse_with, outline};
 pub use verdict::Verdict;
 

@@ -12,6 +12,9 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
 
+/// The most scratch memory that a thread keeps for itself, in elements. More is a rank's to give.
+pub const OWN_SCRATCH: usize = 128 << 10;
+
 /// Takes the arguments then the outputs, scratch memory, the call's numbers, and which share of how many.
 type Entry = unsafe extern "C" fn(*const *mut f64, *mut f64, *const f64, usize, usize) -> Verdict;
 
@@ -114,20 +117,26 @@ impl Library {
     /// Performs a call from the sweeps that this library was made for.
     /// The caller keeps `careful` for the instruction, starting from false: it
     /// saves trying the quick form again where that has already failed.
+    /// Other threads help only as far as `lent_bytes` gives them scratch memory.
     pub fn run(
         &self,
         call: &Fused,
         args: &[&Array],
         outs: &mut [Array],
         careful: &mut bool,
+        lent_bytes: usize,
     ) -> Verdict {
+        let most = match call.scratch {
+            ..=OWN_SCRATCH => usize::MAX,
+            len => 1 + lent_bytes / Array::footprint(len),
+        };
         self.run_by(call, args, outs, careful, |form| {
             let Kernel::Whole(_, sharing) = self.kernels[call.kernel as usize] else {
                 unreachable!()
             };
             let size = (call.numbers[0] * call.numbers[1]) as usize * sharing.column_size;
             let worst = Mutex::new(Verdict::Finite);
-            share_out(size, sharing.most, |share| {
+            share_out(size, sharing.most.min(most), |share| {
                 let verdict = with_scratch(call, |scratch| form(scratch, share));
                 if verdict != Verdict::Finite {
                     let mut worst = worst.lock().unwrap();
@@ -189,6 +198,9 @@ impl Library {
 }
 
 fn with_scratch<T>(call: &Fused, work: impl FnOnce(&mut [f64]) -> T) -> T {
+    if call.scratch > OWN_SCRATCH {
+        return work(Array::scratch(call.scratch).make_mut());
+    }
     SCRATCH.with_borrow_mut(|scratch| {
         if scratch.len() < call.scratch {
             *scratch = vec![0.0; call.scratch];

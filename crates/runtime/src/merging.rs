@@ -9,6 +9,7 @@ use crate::rank::{Contribution, Entry};
 use crate::shares::Cut;
 use crate::{Ask, Error, ModelFailure, Outcome, Parcel, Plan, Share, ShareIndex, Tensor};
 use ebbtide_ir::{ExactSum, Pick, Rank, Threshold, add_selected, adjoint_output, write_selected};
+use roaring::RoaringTreemap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,7 +30,7 @@ struct Array {
     /// The shape of a gradient that a block holds in one piece. Each element then counts as a row.
     cut_from: Option<Vec<usize>>,
     /// The numbers of an output's rows, in order. A gradient's are their places.
-    rows: Option<Vec<u64>>,
+    rows: Option<RoaringTreemap>,
     /// By rank, the elements that it may have for one row.
     loads: Vec<usize>,
 }
@@ -45,6 +46,8 @@ enum Step {
 struct Window {
     array: usize,
     places: Range<usize>,
+    /// The numbers of an output's rows.
+    rows: Vec<u64>,
     elements: Vec<f64>,
 }
 
@@ -75,11 +78,11 @@ impl Merger {
             }));
         }
         let (mut outcome, mut ranks) = (Outline::default(), Vec::new());
-        let mut written = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut written = BTreeMap::<_, RoaringTreemap>::new();
         for ShareIndex { share, rows } in indices {
             outcome.statistics.include(&share.statistics);
             ranks.extend(share.contributions);
-            rows.into_iter().for_each(|(name, rows)| written.entry(name).or_default().extend(rows));
+            rows.into_iter().for_each(|(name, rows)| *written.entry(name).or_default() |= rows);
         }
         ranks.sort_by_key(|contribution| contribution.rank);
         if !ranks.iter().map(|contribution| contribution.rank.0).eq(0..plan.pieces()) {
@@ -108,7 +111,8 @@ impl Merger {
             outcome.gradients.insert(name.clone(), plan.inputs[name].shape.to_vec());
         }
         for (name, output) in &plan.outputs {
-            let rows = output.has_rows.then(|| written.get(name).map_or(0, BTreeSet::len));
+            let rows =
+                output.has_rows.then(|| written.get(name).map_or(0, |rows| rows.len() as usize));
             let shape = rows.into_iter().chain(output.shape.iter().copied());
             outcome.outputs.insert(name.clone(), shape.collect());
         }
@@ -129,7 +133,7 @@ impl Merger {
     fn list_steps(
         &mut self,
         plan: &Plan,
-        mut written: BTreeMap<Arc<str>, BTreeSet<u64>>,
+        mut written: BTreeMap<Arc<str>, RoaringTreemap>,
         most: usize,
     ) -> Vec<(Step, usize)> {
         let Self { outline, ranks, arrays, .. } = self;
@@ -172,17 +176,14 @@ impl Merger {
                 (plan.block.is_some() && plan.compared.is_none() && len > WINDOW_ELEMENTS.get())
                     && (is_gradient && !has_rows && !added_by_records.contains(&**name));
             let row_shape = if is_cut { &[] } else { &shape[usize::from(has_rows)..] };
-            arrays.extend([name.clone()].into_iter().chain(others).map(|name| {
-                Array {
-                    rows: (has_rows && !is_gradient)
-                        .then(|| Vec::from_iter(written.remove(&name).unwrap_or_default())),
-                    loads: loads.get(&(&*name, is_gradient)).cloned().unwrap_or_default(),
-                    row_shape: row_shape.into(),
-                    has_rows,
-                    cut_from: is_cut.then(|| shape.clone()),
-                    is_gradient,
-                    name,
-                }
+            arrays.extend([name.clone()].into_iter().chain(others).map(|name| Array {
+                rows: (has_rows && !is_gradient).then(|| written.remove(&name).unwrap_or_default()),
+                loads: loads.get(&(&*name, is_gradient)).cloned().unwrap_or_default(),
+                row_shape: row_shape.into(),
+                has_rows,
+                cut_from: is_cut.then(|| shape.clone()),
+                is_gradient,
+                name,
             }));
             let rows = if has_rows { shape[0] } else { 1 };
             let at_once = (WINDOW_ELEMENTS.get()
@@ -225,13 +226,19 @@ impl Merger {
         for step in self.batches.pop_front().ok_or_else(missing)? {
             match step {
                 Step::Open(array, places) => {
-                    let Array { is_gradient, row_shape, .. } = &self.arrays[array];
+                    let Array { is_gradient, row_shape, rows, .. } = &self.arrays[array];
+                    let rows = rows.iter().flat_map(|all| {
+                        let mut rows = all.iter();
+                        rows.advance_to(self.arrays[array].row(places.start));
+                        rows.take(places.len())
+                    });
+                    let rows = rows.collect();
                     let mut elements = self.spare.pop().unwrap_or_default();
                     let len = places.len() * row_shape.iter().product::<usize>();
                     elements.clear();
                     elements.reserve_exact(len);
                     elements.resize(len, if *is_gradient { 0.0 } else { f64::NAN });
-                    self.open.push(Window { array, places, elements });
+                    self.open.push(Window { array, places, rows, elements });
                 }
                 Step::Add(Ask { is_gradient, ranks, cut, .. }) => {
                     for rank in in_order(ranks, is_gradient) {
@@ -252,8 +259,8 @@ impl Merger {
 
     fn write(&mut self, Parcel { rank, entries, .. }: Parcel, cut: Option<&Cut>) {
         let is_jobs = self.open.len() == 1;
-        let Window { array, places, elements } = self.open.last_mut().expect("one is open");
-        let Array { name, is_gradient, row_shape, rows, .. } = &self.arrays[*array];
+        let Window { array, places, rows, elements } = self.open.last_mut().expect("one is open");
+        let Array { name, is_gradient, row_shape, .. } = &self.arrays[*array];
         for Entry { target, row, elements: part, .. } in entries {
             let (picks, row) =
                 (&self.ranks[rank.0 as usize].targets[target].selection, row.unwrap_or(0));
@@ -267,9 +274,11 @@ impl Merger {
             }
             // A gradient that is merged whole may be added to by records too.
             let shape = &row_shape[row_shape.len() - picks.len()..];
-            let place =
-                rows.as_ref().map_or(row as usize, |all| all.partition_point(|&it| it < row));
-            let cells = &mut elements[(place - places.start) * shape.iter().product::<usize>()..];
+            let place = match rows.is_empty() {
+                true => row as usize - places.start,
+                false => rows.partition_point(|&it| it < row),
+            };
+            let cells = &mut elements[place * shape.iter().product::<usize>()..];
             if !is_gradient {
                 write_selected(cells, shape, picks, &part);
                 continue;
@@ -318,8 +327,13 @@ impl Merger {
 const ENTRY_ELEMENTS: usize = 16;
 
 impl Array {
+    fn row(&self, place: usize) -> u64 {
+        let numbered = |all: &RoaringTreemap| all.select(place as u64).expect("it has so many");
+        self.rows.as_ref().map_or(place as u64, numbered)
+    }
+
     fn asks(&self, places: &Range<usize>, most: usize) -> impl Iterator<Item = (Step, usize)> {
-        let row = |place: usize| self.rows.as_ref().map_or(place as u64, |all| all[place]);
+        let row = |place| self.row(place);
         let rows =
             if self.has_rows { row(places.start)..=row(places.end - 1) } else { 0..=u64::MAX };
         let is_gradient = self.is_gradient;

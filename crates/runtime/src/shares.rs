@@ -5,8 +5,9 @@ use crate::rank::{Entry, Rows};
 use crate::{Error, Share};
 use ebbtide_ir::{Array, Pick, Rank, selection_runs};
 use rayon::prelude::*;
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
@@ -66,7 +67,7 @@ pub struct Parcel {
 pub struct ShareIndex {
     pub(crate) share: Share,
     /// Those that its ranks wrote of each output.
-    pub(crate) rows: BTreeMap<Arc<str>, BTreeSet<u64>>,
+    pub(crate) rows: BTreeMap<Arc<str>, RoaringTreemap>,
 }
 
 /// The numbers.
@@ -80,14 +81,17 @@ struct RankRows {
 
 impl Share {
     pub fn split(mut self) -> Result<(ShareIndex, ShareRows), Error> {
-        let written = Mutex::new(BTreeMap::<_, BTreeSet<_>>::new());
+        let written = Mutex::new(BTreeMap::<_, RoaringTreemap>::new());
         let ranks = self.contributions.par_iter_mut().map(|contribution| {
             let (targets, mut rows) =
                 (contribution.targets.clone(), std::mem::take(&mut contribution.rows));
-            let mut own = vec![Vec::new(); targets.len()];
-            rows.index(|target, row| own[target].push(row))?;
+            let mut own = vec![RoaringTreemap::new(); targets.len()];
+            rows.index(|target, rows| own[target] = rows)?;
             for (target, own) in targets.iter().zip(own).filter(|(_, own)| !own.is_empty()) {
-                written.lock().unwrap().entry(target.name.clone()).or_default().extend(own);
+                let written = &mut *written.lock().unwrap();
+                let all = written.entry(target.name.clone()).or_default();
+                *all |= own;
+                all.optimize();
             }
             Ok(RankRows { rank: contribution.rank, targets, rows })
         });

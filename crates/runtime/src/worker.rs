@@ -344,6 +344,8 @@ impl Worker {
             share.origins.extend(ending.origins);
             turned = turned.max(ending.times.turned.unwrap_or(turned));
         }
+        // Another process gathers the result.
+        ebbtide_ir::tidy_pool();
         let statistics = &mut share.statistics;
         statistics.busy_s = progress.busy_s;
         statistics.thread_s = total_s * self.around.threads as f64;

@@ -311,7 +311,7 @@ fn marks_for_infinities_do_not_keep_an_adjoint_from_its_quick_form() {
         let filled = |&x: &Value| Array::filled(tables[x].elements(), 0.5);
         let args = Vec::from_iter(inst.args.iter().map(filled));
         let mut outs = Vec::from_iter(inst.outs.iter().map(filled));
-        library.run(call, &Vec::from_iter(&args), &mut outs, &mut careful);
+        library.run(call, &Vec::from_iter(&args), &mut outs, &mut careful, 0);
         calls += 1;
     }
     assert!(calls > 0 && !careful);

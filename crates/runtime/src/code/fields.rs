@@ -1,5 +1,6 @@
 //! Lowers the instructions that touch a block's fields.
 
+use super::columns::Columns;
 use super::{Kind, Sizes};
 use ebbtide_blocks::Cells;
 use ebbtide_ir::{
@@ -38,7 +39,11 @@ pub enum FieldWork {
         layers: usize,
     },
     CountKinks,
-    /// What the engine lacks is interpreted, on dense copies of the fields' `cells`.
+    Columns {
+        work: Columns,
+        bytes: u64,
+    },
+    /// Whatever else the engine lacks is interpreted, on dense copies of the fields' `cells`.
     Dense {
         work: PreparedBlock,
         cells: Cells,
@@ -62,7 +67,7 @@ impl Kind {
 impl FieldWork {
     /// What it holds for a moment, besides its arguments and outputs.
     pub fn dense_bytes(&self) -> u64 {
-        if let Self::Dense { bytes, .. } = self { *bytes } else { 0 }
+        if let Self::Dense { bytes, .. } | Self::Columns { bytes, .. } = self { *bytes } else { 0 }
     }
 }
 
@@ -118,6 +123,12 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
             FieldWork::Spread { cells: cells.clone(), layers }
         }
         (Op::CountKinks, _) => FieldWork::CountKinks,
+        _ if let Some(work) = Columns::new(inst, tables) => {
+            let fields = inst.args.iter().chain(&inst.outs).filter(|value| layers(value).is_some());
+            let bytes =
+                fields.map(|&field| sizes.part_bytes(tables[field].elements()) as u64).sum();
+            FieldWork::Columns { work, bytes }
+        }
         (op, _) => {
             // All else only moves cells about, and they may come back to a field.
             let leaves = matches!(op, Op::Window { .. } | Op::Reduce { .. } | Op::Total);
@@ -136,7 +147,7 @@ pub fn lower_on_fields(inst: &Inst, tables: &Tables, sizes: &Sizes) -> Option<Ki
     Some(Kind::Fields(work.into()))
 }
 
-fn alone(inst: &Inst, tables: &Tables) -> PreparedBlock {
+pub(super) fn alone(inst: &Inst, tables: &Tables) -> PreparedBlock {
     let (params, results) = (inst.args.clone(), inst.outs.clone());
     PreparedBlock::new(&Block { params, insts: vec![inst.clone()], results }, tables)
 }

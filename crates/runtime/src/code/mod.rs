@@ -1,6 +1,7 @@
 //! The compact form in which a rank's blocks run: flat instructions over numbered slots, with
 //! every last use marked. Lowering also finds the most bytes that each block holds.
 
+mod columns;
 mod copies;
 mod edges;
 mod fields;

@@ -4,9 +4,10 @@ use super::backlog::Backlog;
 use super::bounds::Bounded;
 use super::{Plan, Windows};
 use crate::code::{Pass, RankCode, Sizes};
-use crate::rank::{INDEX_BYTES, LOG_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES, rows_in_page};
+use crate::rank::{INDEX_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES, log_bytes, rows_in_page};
 use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
 use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Type, Value};
+use ebbtide_kernels::OWN_SCRATCH;
 use ebbtide_schedule::{Need, Schedule};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -18,6 +19,8 @@ pub const RECORD_BYTES: usize = 32 << 10;
 const TASK_BYTES: f64 = 8192.0;
 /// An instruction as it is traced or as it is lowered, with its arguments and its value's type.
 const INSTRUCTION_BYTES: f64 = 320.0;
+/// A constant is held as it was sent, inflated and decoded.
+const LOADING_COPIES: f64 = 3.0;
 /// A message's header and its place in a queue, or one total of a sum.
 const ENVELOPE_BYTES: f64 = 192.0;
 /// A backlog is held by the rank itself, and by a durable checkpoint while that is written.
@@ -47,6 +50,10 @@ pub struct Account {
     backlog: Backlog,
     /// The most that a step leaves open in sums for its lagging block.
     lagging_sums: f64,
+    /// What its worker holds while it loads the program, before any phase.
+    loading: f64,
+    /// Whether threads that help with its kernels need memory of it.
+    lends: bool,
     phases: Vec<PhaseAccount>,
 }
 
@@ -88,6 +95,9 @@ impl Account {
             whole_step: 0.0,
             backlog,
             lagging_sums: 0.0,
+            loading: code.slots.iter().map(|x| LOADING_COPIES * size_of_val(&**x) as f64).sum(),
+            lends: (code.watched.iter())
+                .any(|inst| matches!(&inst.op, Op::Fused(call) if call.scratch > OWN_SCRATCH)),
             phases: Vec::new(),
         };
         let (mut checkpoint, mut events, bounded) = (0f64, 0f64, Bounded::new(sweeps));
@@ -190,9 +200,19 @@ impl Account {
         };
         Self {
             constant: mix(&|it| it.constant),
+            loading: mix(&|it| it.loading),
             queue: mix(&|it| it.queue),
             phases: (0..self.phases.len()).map(phase).collect(),
             ..self.clone()
+        }
+    }
+
+    /// How much of its spare memory goes to threads that help it. Messages may use the rest.
+    pub fn lent_bytes(&self, spare: u64) -> u64 {
+        match (self.lends, self.incoming) {
+            (false, _) => 0,
+            (true, [0.0, 0.0]) => spare,
+            (true, _) => spare / 2,
         }
     }
 
@@ -251,7 +271,9 @@ impl Account {
             },
             snapshot: if phase.snapshot > 0.0 { whole(phase.snapshot + forward) } else { 0 },
         };
-        self.phases.iter().map(need).collect()
+        let mut needs = Vec::from_iter(self.phases.iter().map(need));
+        needs[0].first = needs[0].first.max(whole(self.loading));
+        needs
     }
 
     /// The planned backlog, and as much more as `spare` bytes allow under these schedules. The rank
@@ -297,7 +319,7 @@ fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
     let constants: usize = code.slots.iter().map(|x| Array::footprint(x.len())).chain(fields).sum();
     let mut total =
         TASK_BYTES + (constants + (sweeps.tables.types.len() + code.slots.len()) * 24) as f64;
-    let mut longest_row = None;
+    let (mut longest_row, mut logs) = (None, 0);
     for phase in &sweeps.phases {
         let reverse = phase.reverse.iter().flat_map(|r| [&r.again, &r.start, &r.step]);
         for block in [&phase.first, &phase.lagging].into_iter().chain(reverse) {
@@ -313,6 +335,7 @@ fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
                         let is_once = is_once && page == 0;
                         total += if is_once { row } else { 2.0 * row };
                         if !is_once {
+                            logs += usize::from(matches!(inst.op, Op::Record { .. }));
                             longest_row = Some(row.max(longest_row.unwrap_or(0.0)));
                         }
                     }
@@ -322,8 +345,8 @@ fn lasting(sweeps: &Sweeps, code: &RankCode, sizes: &Sizes) -> f64 {
             }
         }
     }
-    // A page of closed rows, the same as bytes, and a checkpoint's older page.
-    total + longest_row.map_or(0.0, |row| 3.0 * LOG_BYTES as f64 + 2.0 * row)
+    // Closed rows, the room into which they grow, and a checkpoint's older ones.
+    total + longest_row.map_or(0.0, |row| 3.0 * log_bytes(logs) as f64 + 2.0 * row)
 }
 
 /// What is held in memory for each page that the gradients of streamed inputs can have on disk.

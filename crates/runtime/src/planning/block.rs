@@ -169,7 +169,9 @@ pub(super) fn queue_bytes(Sweeps { tables, phases }: &Sweeps, sizes: &Sizes) -> 
                 Some(Kind::Fields(work)) if matches!(*work, FieldWork::Read { .. }) => {
                     part(&inst.outs[0])
                 }
-                Some(Kind::Fields(work)) if work.dense_bytes() > 0 => {
+                Some(Kind::Fields(work))
+                    if matches!(*work, FieldWork::Dense { bytes: 1.., .. }) =>
+                {
                     inst.outs.iter().filter(is_field).map(dense).sum()
                 }
                 Some(Kind::Fields(_)) => {

@@ -121,7 +121,7 @@ pub struct PlannedJob {
     /// What each rank's worker needs, in rank order.
     pub pieces: Vec<Piece>,
     pub graph: Graph,
-    /// By rank, how far its backlog of messages may grow beyond its account.
+    /// By rank, what its backlog of messages and its helpers may take beyond its account.
     pub spare_bytes: Vec<u64>,
     /// One for each piece, if those are blocks.
     pub block_seats: Vec<BlockSeat>,
@@ -144,6 +144,8 @@ pub struct Piece {
     pub gathers: Vec<Gather>,
     /// Its part of the memory with which its worker keeps payloads, if the plan does.
     pub(crate) keeping_bytes: usize,
+    /// The scratch memory that other threads may take, to help with its kernels.
+    pub(crate) lent_bytes: u64,
     /// By phase, the most that one of its snapshots takes.
     pub(crate) snapshot_bytes: Vec<u64>,
     /// By phase, what a block's other arrays leave for its fields, in the first pass and in reverse.
@@ -290,13 +292,16 @@ impl Summary {
         let mut plan = Plan::new(self, phases, windows, keeps_payloads, options, &graph);
         let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
         plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum());
-        // A backlog may grow into the rest of its rank's budget, but not fill the machines.
+        // Helping threads and a backlog may take the rest of a rank's budget, but not fill the machines.
         let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
-        // The slots of snapshots on disk have no room to grow.
-        let share = if plan.disk_snapshots > 0 { 0 } else { share };
-        let spare = |load: &Load| {
-            options.rank_bytes.map_or(share, |all| share.min(all.saturating_sub(load.bytes)))
+        let spare = |(rank, load): (usize, &Load)| {
+            let all =
+                options.rank_bytes.map_or(share, |all| share.min(all.saturating_sub(load.bytes)));
+            let lent = accounts[class(rank)].lent_bytes(all);
+            // The slots of snapshots on disk have no room to grow.
+            (lent, if plan.disk_snapshots > 0 { 0 } else { all - lent })
         };
+        let (lent, spare): (Vec<_>, Vec<_>) = graph.ranks.iter().enumerate().map(spare).unzip();
         let ranks = u64::from(plan.ranks);
         let most_waiting = options
             .rank_bytes
@@ -308,7 +313,8 @@ impl Summary {
             member: members[rank].clone(),
             load: load.clone(),
             sizes: self.sizes.clone(),
-            reserve: accounts[class(rank)].reserve(&plan, &schedules, spare(load), most_waiting),
+            reserve: accounts[class(rank)].reserve(&plan, &schedules, spare[rank], most_waiting),
+            lent_bytes: lent[rank],
             gathers: self.gathers[rank].clone(),
             keeping_bytes: accounts[class(rank)].keeping_bytes(windows) as usize,
             snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
@@ -316,7 +322,7 @@ impl Summary {
             fingerprint: compiled::hash(&(rank, self.hashes[class(rank)], &members[rank])),
         };
         let pieces = graph.ranks.iter().enumerate().map(piece).collect();
-        let spare_bytes = graph.ranks.iter().map(spare).collect();
+        let spare_bytes = spare.iter().zip(&lent).map(|(spare, lent)| spare + lent).collect();
         Ok(PlannedJob {
             plan,
             pieces,

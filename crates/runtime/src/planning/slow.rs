@@ -82,7 +82,7 @@ impl Search<'_> {
         let lowered = || lower_on_fields(inst, self.tables, &self.sizes);
         inst.args.iter().chain(&inst.outs).any(|x| self.is_field(x))
             && !RowKernel::suits(inst, self.tables)
-            && matches!(lowered(), Some(Kind::Fields(work)) if matches!(*work, FieldWork::Dense { .. }))
+            && matches!(lowered(), Some(Kind::Fields(work)) if matches!(*work, FieldWork::Dense { .. } | FieldWork::Columns { .. }))
     }
 
     /// Whether it takes a field out of the frame, or puts one in.

@@ -177,6 +177,18 @@ impl OnBlock {
                 engine.count_kinks(field(first()));
                 return Ok(Vec::new());
             }
+            FieldWork::Columns { work, .. } => {
+                let own = args.map(|arg| match arg.held::<Field>() {
+                    Some(field) => engine.store(field).map(|stored| stored.dense(Cells::Computed)),
+                    None => Ok(arg.clone()),
+                });
+                let own = own.collect::<Result<_, _>>()?;
+                let made = match self.own.is_empty() {
+                    true => Array::default(),
+                    false => work.on(self.own.shape()).eval(own)?.remove(0),
+                };
+                Array::holding(engine.restore(made, work.layers())?)
+            }
             FieldWork::Dense { work, cells, is_result: true, .. } => {
                 let dense = args.map(|arg| match arg.held::<Field>() {
                     Some(field) => engine.collect(field, *cells),

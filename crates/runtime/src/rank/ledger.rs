@@ -1,21 +1,28 @@
 //! What a rank has added to the misfit, the gradients and the outputs.
 //!
 //! Each target has one open row. A write to another row of an output closes it, and closed rows go
-//! to disk, so that a long output does not grow in memory. Nor does the gradient of streamed
-//! forcing, which has a [`Table`].
+//! to disk, so that a long output does not grow in memory. A page has rows of only one output, since
+//! outputs are gathered one at a time. The gradient of streamed forcing has a [`Table`] instead.
 
 use super::table::Table;
 use crate::Idleness;
-use ebbtide_comm::Disk;
+use ebbtide_comm::{Disk, Extent, Index};
 use ebbtide_ir::{Array, ExactSum};
+use parking_lot::Mutex;
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-/// Closed rows go to disk when they take this much.
-pub const LOG_BYTES: usize = 16 << 10;
+/// The index lists the pages of so many neighbouring rows together.
+const INDEXED_ROWS: u64 = 32;
+
+/// The most that the closed rows of so many targets take before they go to disk.
+pub fn log_bytes(targets: usize) -> usize {
+    targets.max(16) << 10
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -37,21 +44,20 @@ pub struct Ledger {
     writes: u64,
     open: Vec<Option<Entry>>,
     tables: BTreeMap<usize, Table>,
-    closed: Vec<Entry>,
-    closed_bytes: usize,
-    /// The newest page on disk. Each page starts with the one before it.
-    #[serde(skip)]
-    spilled: Option<Page>,
+    logs: BTreeMap<usize, Log>,
     /// The bytes that have gone to disk since this was last taken.
     #[serde(skip)]
     pub newly_spilled: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Page {
-    offset: u64,
-    len: usize,
-    checksum: [u8; 32],
+/// An output's closed rows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Log {
+    /// Those of the next page, encoded one after another.
+    closed: Vec<u8>,
+    /// The newest page on disk. Each page starts with the one before it.
+    #[serde(skip)]
+    spilled: Option<Extent>,
 }
 
 impl Ledger {
@@ -93,16 +99,14 @@ impl Ledger {
             self.newly_spilled += table.store(page, &entry.elements, disk)?;
             return Ok(());
         }
-        self.closed_bytes += size_of::<Entry>() + Array::footprint(entry.elements.len());
-        self.closed.push(entry);
-        if self.closed_bytes >= LOG_BYTES {
-            let bytes =
-                postcard::to_stdvec(&(self.spilled, &self.closed)).map_err(io::Error::other)?;
-            let (offset, checksum) = (disk.append(&bytes)?, blake3::hash(&bytes).into());
-            self.spilled = Some(Page { offset, len: bytes.len(), checksum });
-            self.newly_spilled += bytes.len() as u64;
-            self.closed.clear();
-            self.closed_bytes = 0;
+        let log = self.logs.entry(entry.target).or_default();
+        postcard::to_io(&entry, &mut log.closed).map_err(io::Error::other)?;
+        if log.closed.len() * self.open.len() >= log_bytes(self.open.len()) {
+            drop(entry);
+            let mut page = postcard::to_stdvec(&log.spilled).map_err(io::Error::other)?;
+            page.extend(std::mem::take(&mut log.closed));
+            log.spilled = Some(Extent::write(disk, &page)?);
+            self.newly_spilled += page.len() as u64;
         }
         Ok(())
     }
@@ -119,43 +123,66 @@ impl Ledger {
                 visit(Entry { target, row: Some(number), elements, order: 0 })?;
             }
         }
-        self.logged(disk, |_, entries| entries.into_iter().try_for_each(&mut visit))
+        let mut each = |_, entries: Vec<Entry>| entries.into_iter().try_for_each(&mut visit);
+        self.logs.values().try_for_each(|log| log.pages(disk, &mut each))
     }
 
-    fn logged(
+    /// A target's rows that are in memory.
+    fn held(&self, target: usize) -> io::Result<Vec<Entry>> {
+        let mut entries = decode(self.logs.get(&target).map_or(&[], |log| &log.closed))?;
+        entries.extend(self.open[target].clone());
+        Ok(entries)
+    }
+}
+
+impl Log {
+    fn pages(
         &self,
         disk: &dyn Disk,
-        mut visit: impl FnMut(Page, Vec<Entry>) -> io::Result<()>,
+        mut visit: impl FnMut(Extent, Vec<Entry>) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut next = self.spilled;
         while let Some(page) = next {
             let entries;
-            (next, entries) = page.read(disk)?;
+            (next, entries) = read_page(page, disk)?;
             visit(page, entries)?;
         }
         Ok(())
     }
-
-    fn held(&self) -> impl Iterator<Item = &Entry> {
-        self.open.iter().flatten().chain(&self.closed)
-    }
 }
 
-impl Page {
-    /// Gives the page before it too.
-    fn read(self, disk: &dyn Disk) -> io::Result<(Option<Self>, Vec<Entry>)> {
-        let mut bytes = vec![0; self.len];
-        read_checked(disk, self.offset, &mut bytes, self.checksum.into())?;
-        postcard::from_bytes(&bytes).map_err(io::Error::other)
+/// Gives the page before it too.
+fn read_page(page: Extent, disk: &dyn Disk) -> io::Result<(Option<Extent>, Vec<Entry>)> {
+    let bytes = page.read(disk)?;
+    let (before, entries) = postcard::take_from_bytes(&bytes).map_err(io::Error::other)?;
+    Ok((before, decode(entries)?))
+}
+
+fn decode(mut bytes: &[u8]) -> io::Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    while !bytes.is_empty() {
+        let entry;
+        (entry, bytes) = postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
+        entries.push(entry);
     }
+    Ok(entries)
 }
 
 /// The ledger of a rank that has ended.
 #[derive(Clone, Default)]
 pub struct Rows {
     kept: Option<(Ledger, Arc<dyn Disk>)>,
-    /// By target, each page that has rows of it, with the least and the greatest of those.
-    pages: BTreeMap<usize, Vec<(Page, [u64; 2])>>,
+    /// By [`key`].
+    pages: Arc<Mutex<Index<Pages>>>,
+    /// By target, the least and the greatest row on disk.
+    ends: BTreeMap<usize, [u64; 2]>,
+}
+
+/// Each with its least and its greatest row.
+type Pages = Vec<(Extent, [u64; 2])>;
+
+fn key(target: usize, row: u64) -> u64 {
+    (target as u64) << u32::BITS | (row / INDEXED_ROWS)
 }
 
 impl std::fmt::Debug for Rows {
@@ -166,27 +193,34 @@ impl std::fmt::Debug for Rows {
 
 impl Rows {
     pub(crate) fn new(ledger: Ledger, disk: Arc<dyn Disk>) -> Self {
-        Self { kept: Some((ledger, disk)), pages: BTreeMap::new() }
+        Self { kept: Some((ledger, disk)), ..Self::default() }
     }
 
-    /// Finds where the outputs' rows are, for [`Self::read`]. `visit` gets each with its target.
-    pub(crate) fn index(&mut self, mut visit: impl FnMut(usize, u64)) -> io::Result<()> {
+    /// Finds where the outputs' rows are, for [`Self::read`]. `visit` gets those of each target.
+    pub(crate) fn index(&mut self, mut visit: impl FnMut(usize, RoaringTreemap)) -> io::Result<()> {
         let Some((ledger, disk)) = &self.kept else { return Ok(()) };
-        let row = |entry: &Entry| Some((entry.target, entry.row?));
-        ledger.held().filter_map(row).for_each(|(target, row)| visit(target, row));
-        ledger.logged(&**disk, |page, entries| {
-            for &Entry { target, row, .. } in &entries {
-                row.inspect(|&row| visit(target, row));
-                let (pages, row) = (self.pages.entry(target).or_default(), row.unwrap_or(0));
-                match pages.last_mut() {
-                    Some((last, ends)) if last.offset == page.offset => {
-                        *ends = [row.min(ends[0]), row.max(ends[1])]
-                    }
-                    _ => pages.push((page, [row; 2])),
-                }
-            }
-            Ok(())
-        })
+        let (disk, index) = (&**disk, &mut *self.pages.lock());
+        for target in 0..ledger.open.len() {
+            let mut written =
+                RoaringTreemap::from_iter(ledger.held(target)?.iter().flat_map(|it| it.row));
+            ledger.logs.get(&target).unwrap_or(&Log::default()).pages(disk, |page, entries| {
+                let mut rows = Vec::from_iter(entries.iter().map(|entry| entry.row.unwrap_or(0)));
+                rows.sort_unstable();
+                written.extend(entries.iter().filter_map(|entry| entry.row));
+                let ends = [rows[0], rows[rows.len() - 1]];
+                let all = self.ends.entry(target).or_insert(ends);
+                *all = [ends[0].min(all[0]), ends[1].max(all[1])];
+                rows.dedup_by_key(|row| key(target, *row));
+                rows.into_iter().map(|row| key(target, row)).try_for_each(|key| {
+                    let mut pages = index.get(key, disk)?.unwrap_or_default();
+                    pages.push((page, ends));
+                    index.insert(key, pages, disk)
+                })
+            })?;
+            written.optimize();
+            visit(target, written);
+        }
+        Ok(())
     }
 
     /// Some rows of some targets, in the order of their last writes.
@@ -196,15 +230,24 @@ impl Rows {
         rows: &RangeInclusive<u64>,
     ) -> io::Result<Vec<Entry>> {
         let Some((ledger, disk)) = &self.kept else { return Ok(Vec::new()) };
-        let is_wanted = |it: &Entry| is_asked(it.target) && rows.contains(&it.row.unwrap_or(0));
-        let mut entries = Vec::from_iter(ledger.held().filter(|it| is_wanted(it)).cloned());
-        let pages = self.pages.iter().filter(|(target, _)| is_asked(**target)).flat_map(|it| it.1);
-        let pages = pages.filter(|(_, [first, last])| first <= rows.end() && last >= rows.start());
-        for page in BTreeMap::from_iter(pages.map(|(page, _)| (page.offset, page))).into_values() {
-            entries.extend(page.read(&**disk)?.1.into_iter().filter(is_wanted));
+        let (disk, mut entries) = (&**disk, Vec::new());
+        let is_wanted = |entry: &Entry| rows.contains(&entry.row.unwrap_or(0));
+        for target in (0..ledger.open.len()).filter(|&target| is_asked(target)) {
+            entries.extend(ledger.held(target)?.into_iter().filter(is_wanted));
+            let Some(&[least, greatest]) = self.ends.get(&target) else { continue };
+            let (first, last) = (least.max(*rows.start()), greatest.min(*rows.end()));
+            let mut pages = BTreeMap::new();
+            for key in key(target, first)..=key(target, last) {
+                let listed = self.pages.lock().get(key, disk)?.into_iter().flatten();
+                let listed = listed.filter(|(_, ends)| ends[0] <= last && first <= ends[1]);
+                pages.extend(listed.map(|(page, _)| (page.offset, page)));
+            }
+            for page in pages.into_values() {
+                entries.extend(read_page(page, disk)?.1.into_iter().filter(is_wanted));
+            }
         }
         for (&target, table) in ledger.tables.iter().filter(|(target, _)| is_asked(**target)) {
-            table.rows(&**disk, rows, |record, elements| {
+            table.rows(disk, rows, |record, elements| {
                 entries.push(Entry { target, row: Some(record), elements, order: 0 });
             })?;
         }
@@ -291,12 +334,36 @@ mod tests {
     }
 
     #[test]
+    fn any_rows_of_one_of_many_outputs_are_found_after_a_resume() {
+        let (mut ledger, disk) = (Ledger::new(40), MemoryDisk::default());
+        // A lagging block writes its rows late, and a later loop's numbers start far on.
+        let all = Vec::from_iter((0..900).chain(300_000..300_900).map(|n| 3 * (n ^ 4)));
+        for (&row, target) in all.iter().flat_map(|row| (0..40).map(move |target| (row, target))) {
+            let elements = Array::filled(1 + target, row as f64);
+            ledger.write((target, Some(row)), elements, false, &disk).unwrap();
+        }
+        let bytes = postcard::to_stdvec(&ledger).unwrap();
+        let (mut resumed, other): (Ledger, MemoryDisk) =
+            (postcard::from_bytes(&bytes).unwrap(), Default::default());
+        ledger.spilled(&disk, |entry| resumed.close(entry, &other)).unwrap();
+        let (mut rows, mut count) = (Rows::new(resumed, Arc::new(other)), 0);
+        rows.index(|_, rows| count += rows.len() as usize).unwrap();
+        assert_eq!(count, 40 * all.len());
+        for (target, asked) in [(0, 0..=u64::MAX), (7, 100..=100), (39, 999..=900_300), (1, 3..=3)]
+        {
+            let found = rows.read(|other| other == target, &asked).unwrap();
+            let found = found.iter().map(|it| (it.row.unwrap(), it.elements[target]));
+            assert!(found.eq(all.iter().filter(|n| asked.contains(n)).map(|&n| (n, n as f64))));
+        }
+    }
+
+    #[test]
     fn a_flipped_bit_in_a_spilled_row_is_an_error() {
         let (mut ledger, disk) = (Ledger::new(1), MemoryDisk::default());
         for row in 0..100 {
             ledger.write((0, Some(row)), [1.5; 64][..].into(), false, &disk).unwrap();
         }
-        assert!(ledger.newly_spilled > 2 * LOG_BYTES as u64);
+        assert!(ledger.newly_spilled > 2 * log_bytes(1) as u64);
         for place in (0..ledger.newly_spilled as usize).step_by(97) {
             assert_eq!(ledger.entries(&disk).unwrap().len(), 100);
             disk.0.lock().unwrap()[place] ^= 1;

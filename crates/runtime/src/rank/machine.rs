@@ -81,6 +81,8 @@ pub struct Machine {
     pub block: Option<Box<OnBlock>>,
     /// Whether it has met a failure that other blocks may not, and so can ask them for nothing more.
     pub fails_alone: bool,
+    /// As in [`Piece`](crate::Piece).
+    pub lent_bytes: usize,
 }
 
 impl Machine {
@@ -351,7 +353,7 @@ impl Machine {
         let verdict = {
             let inputs: SmallVec<[&Array; 64]> = args.iter().map(|&arg| &self.slots[arg]).collect();
             let (library, careful) = (&self.around.library, &mut self.careful[watched]);
-            let run = || library.run(call, &inputs, &mut self.staged, careful);
+            let run = || library.run(call, &inputs, &mut self.staged, careful, self.lent_bytes);
             crate::profile::kernel(call.kernel, run)
         };
         if verdict == Verdict::Failed {
@@ -408,7 +410,7 @@ impl Machine {
             }
             self.record(name, args.get(1).copied(), site)?
         } else {
-            self.step.in_loop.map(|_| self.step.number << u8::BITS | u64::from(site.later))
+            self.step.in_loop.map(|n| self.first_row() + n + u64::from(site.later))
         };
         if !self.keeps_results() {
             return Ok(());
@@ -424,6 +426,14 @@ impl Machine {
                 .check_parts(self.around.parts_bytes.get().fetch_add(new, Relaxed) + new)
                 .map_err(|error| Stop::Fault(error.into())),
         }
+    }
+
+    /// The number of the first row that this phase can write. Each of the model's steps has the next,
+    /// and no stride is above 256.
+    fn first_row(&self) -> u64 {
+        let phases = &self.around.plan.phases;
+        phases[phases.partition_point(|phase| phase.offset <= self.step.number) - 1].offset
+            << u8::BITS
     }
 
     fn require_finite(&self, terms: Operand, what: impl Display, site: Site) -> Result<(), Stop> {

@@ -17,7 +17,7 @@ mod watch;
 
 pub use block::{KeptHalos, Links};
 pub use ledger::Rows;
-pub use ledger::{Entry, LOG_BYTES};
+pub use ledger::{Entry, log_bytes};
 pub use saved::Saved;
 pub use shelf::Shelf;
 pub use table::{INDEX_BYTES, PAGE_ELEMENTS, rows_in_page};
@@ -190,6 +190,7 @@ pub async fn run(
         staged: Vec::new(),
         block,
         fails_alone: false,
+        lent_bytes: piece.lent_bytes as usize,
     };
     let layout = piece.sizes.frame.as_ref().map(|frame| match &around.plan.division {
         Some(division) => Layout::of(frame, division, piece.rank.0 as usize),
