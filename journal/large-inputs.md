@@ -54,6 +54,6 @@ That disk had no room for the node, whose own was in memory. So the transfers co
 | 2 GB | 8.5 s | 3.3 s | 4.3 s | 3.4 s | 5.5 s | 221 MiB | 138 MiB | 318 MiB |
 | 20 GB | 46.8 s | 40.9 s | 22.7 s | 40.2 s | 31.5 s | 222 MiB | 184 MiB | 624 MiB |
 
-The worker's memory is not level there. Those runs had no budget, and the likely cause is that the longer one was given more snapshots. The benchmark now sets one, with which 2 GB takes 260 MiB. I have not run 20 GB with it.
+The worker's memory is not level there. Those runs had no budget, so the longer one was given more snapshots. That was checked with as many steps over four records that come round. Without a budget, the plans had 30 and 98 snapshots, and the workers took 305 and 848 MiB, each within its plan. With the 20 MiB a rank that the benchmark now sets, they took 247 and 252 MiB.
 
 With `--gigabytes 5 --nodes 3 --kill`, a node, the leader and the client were each killed while sending, and again while copying. The job took 49 s, and its gradient was exact.

@@ -35,7 +35,8 @@ A field has three halos on each side, rows of whole groups, four rows of slack a
 
 ## What is left
 
-With the default limit, 4 x 32 x 64 now needs 3.54 MiB, 128 x 128 needs 2.13, and 50 x 40 x 40 needs 10.19.
+A block that waits copies its fields for a checkpoint only between steps, so the copy is charged only as far as a step's own memory does not cover it.
+With any limit on repeats, 4 x 32 x 64 now needs 3.46 MiB, 128 x 128 needs 1.99, and 50 x 40 x 40 needs 9.39. With a limit of 50, plain ranks need 4.12, 2.11 and 10.0.
 
-A grid whose state has under 256 KiB of padding stays on blocks, however little of it is cells. So 20 x 16 x 16 needs 1.19 MiB, where the release needed 0.87.
-A limit on repeats near 0 needs a disk that the release did not, and with one of 50 two of those grids need 1 to 2% more than it did.
+A grid whose state has under 256 KiB of padding stays on blocks, however little of it is cells. So 20 x 16 x 16 needs 1.11 MiB, where the release needed 0.87.
+A limit on repeats near 0 needs a disk that the release did not.

@@ -17,9 +17,7 @@ import pytest
 ROOT = Path(__file__).parents[1]
 FOLDER = ROOT / "tests/known"
 #: The others are slow, mount disks or depend on the load, so only `make test-known` runs them.
-QUICK = {
-    "tracers_are_read_whole_by_every_block",
-}
+QUICK = set()
 RUNS_ALL = "EBBTIDE_ALL_KNOWN" in os.environ
 
 

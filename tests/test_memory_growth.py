@@ -2,6 +2,7 @@
 
 import re
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -59,6 +60,7 @@ def watching():
                 sizes.extend(map(resident, found))
                 is_over.wait(0.01)
 
+    eventually(lambda: not any(map(runs_ranks, workers(folder))), "earlier workers to end")
     thread = threading.Thread(target=watch)
     thread.start()
     try:
@@ -161,11 +163,11 @@ def test_ten_times_the_outputs_and_their_rows_keep_within_the_budget(machines):
             outputs = eb.forward(model, {"k": k}, **options).outputs
         for name in range(gauges):
             assert (outputs[f"gauge{name}"] == np.outer(1 + np.arange(steps), k[:, name])).all()
-        print(max(sizes) / MIB)
         return max(sizes)
 
     machines(1)
-    assert max(peak(10, 1000), peak(100, 10_000)) <= 4 * MIB + allowed()
+    # A worker hands its rows over in batches of 20 MiB.
+    assert max(peak(10, 1000), peak(100, 10_000)) <= (4 + 20) * MIB + allowed()
 
 
 def test_idle_threads_help_only_as_far_as_the_budget_gives_them_memory(machines):
@@ -200,10 +202,67 @@ def test_constants_keep_within_the_budget_while_they_are_loaded(machines, tables
         eb.add_misfit(eb.time_loop(step, x, 5000) ** 2)
 
     machines(1)
-    numbers, inputs = np.random.default_rng(0).random((tables, 3 * MIB // tables)), {"x": np.ones(9)}
+    numbers = np.random.default_rng(0).random((tables, 3 * MIB // tables))
+    inputs = {"x": np.ones(9)}
     traced, options = eb.trace(model, inputs, ranks=1), {"wrt": "x", "interpret": True}
     budget = least_budget(traced, inputs, **options)
     with watching() as sizes:
         eb.gradient(traced, inputs, memory=budget, cluster="cluster.json", **options)
-    print(max(sizes) / MIB, budget / MIB)
     assert max(sizes) <= budget + allowed()
+
+
+def test_the_rings_of_a_deep_model_keep_within_the_budget(machines):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["k"].shape)
+        k = grid.read(inputs["k"])
+
+        def step(c, n):
+            for _ in range(8):
+                c = c + k * np.tanh(laplacian(grid, grid.exchange(c)))
+            return c
+
+        eb.add_misfit(eb.time_loop(step, k * np.linspace(0, 1, 150)[:, None, None], 6) ** 2)
+
+    machines(1, threads=8)
+    inputs = {"k": 0.1 * np.random.default_rng(0).random((32, 256))}
+    traced = eb.trace(model, inputs, ranks=8)
+    assert traced.blocks == "yes"
+    run = partial(eb.gradient, traced, inputs, wrt="k", threads=8, cluster="cluster.json")
+    least, roomy = least_budget(traced, inputs, wrt="k"), run()
+    for budget in least, 3 * least:
+        with watching() as sizes:
+            assert run(memory=budget, fresh=True).checksum == roomy.checksum
+        assert max(sizes) <= 8 * budget + allowed(threads=8)
+
+
+def test_ten_times_the_jobs_take_no_more_of_a_node(machines):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["x"][...] ** 2)
+
+    def after(numbers):
+        options = {"wrt": "x", "interpret": True, "cluster": "cluster.json", "progress": False}
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda x: eb.gradient(traced, {"x": np.full(4, x)}, **options), numbers))
+        return resident(node)
+
+    (node,) = machines(1, threads=4)
+    assert ebbtide("limit", listed=20, cluster="cluster.json").returncode == 0
+    traced = eb.trace(model, {"x": np.ones(4)}, ranks=1)
+    few = after(np.arange(50.0))
+    many = after(np.arange(50.0, 500.0))
+    assert many <= few + 7 * MIB
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="no budget covers compiling")
+def test_a_constant_table_is_compiled_within_the_nodes_memory(machines):
+    def model(comm, inputs):
+        table = eb.asarray(np.random.default_rng(0).random(7 * MIB))
+        eb.add_misfit(eb.time_loop(lambda u, n: u + table[n], inputs["x"][...], 9))
+
+    (node,) = machines(1, memory="96MiB")
+    with suppress(eb.Refused):
+        eb.forward(model, {"x": np.ones(9)}, ranks=1, interpret=True, cluster="cluster.json")
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    peak, files = (int(re.search(rf"{key}:\s*(\d+)", status)[1]) for key in ("VmHWM", "RssFile"))
+    if peak - files > 96 << 10:
+        raise MemoryError(f"the node alone held {peak - files >> 10} MiB")

@@ -31,3 +31,6 @@ on three nodes of 3106f26, and a worker was killed after each checkpoint of its 
 
 So a recovery leaks no more than about 0.01 MiB, and nothing that goes with the number of workers. Open files did not rise. Neither run lost a node or resumed a
 reverse sweep, so the long run's rise is not explained.
+
+A node does grow with the jobs that it lists. One node of 1bae5f4c took 166 MiB after 8,000 small jobs, which is about as many as it lists, and 193 to 210 MiB at 19,500 to 22,000.
+The cause of that slower rise was not found. `test_ten_times_the_jobs_take_no_more_of_a_node` has a short list.

@@ -61,7 +61,10 @@ TINY = pytest.mark.xfail(strict=True, raises=eb.Refused, reason="most of its fie
     [
         (sea(64, 32, 4), 2),
         (sea(32, 32, 16), 2),
+        (sea(32, 32, 16), 50),
         (plate(128, 128), 2),
+        (plate(128, 128), 50),
+        (plate(50, 40, 40), 50),
         (plate(50, 64, 64), 0),
         pytest.param(plate(20, 16, 16), 2, marks=TINY),
     ],

@@ -38,7 +38,11 @@ impl Division {
     /// Forward and in reverse. Deeper halos have more room to spare for reversed sweeps, which are
     /// shorter, and a crossing costs more than their margins: see `journal/trials-within-a-run.md`.
     pub fn periods(&self) -> [usize; 2] {
-        [self.period, 2 * self.period - 1]
+        Self::periods_of(self.period)
+    }
+
+    pub fn periods_of(period: usize) -> [usize; 2] {
+        [period, 2 * period - 1]
     }
 
     pub fn undivided(frame: &Frame) -> Self {

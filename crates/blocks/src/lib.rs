@@ -23,6 +23,7 @@ mod points;
 mod post;
 mod queue;
 mod reach;
+mod rings;
 mod rounds;
 mod sinks;
 mod sources;
@@ -42,6 +43,7 @@ pub use layout::{Cells, Layout};
 pub use post::{Fault, Inbox, Peers, Post};
 pub use queue::Field;
 pub use reach::halo_depth;
+pub use rings::{OWN_RING_BYTES, Sketch};
 pub use spans::Span;
 pub use stored::Stored;
 pub use tiling::Tuning;
@@ -371,8 +373,9 @@ impl Block {
         Meter::default().install().plus(self.pool_bytes as isize - before as isize).install();
     }
 
-    pub fn ring_bytes(&self) -> usize {
-        self.threads.ring_bytes()
+    /// Lets its tasks have this much working memory beyond their threads' own. It comes before any work.
+    pub fn lend(&mut self, bytes: usize) {
+        self.threads.rack().set_room(self.threads.rack().room_bytes().saturating_add(bytes));
     }
 
     fn add_kinks(&mut self, before_sweep: u64) -> Result<(), Fault> {
@@ -481,6 +484,9 @@ impl Block {
                     tiling::extents(layout, pipeline, threads.count(), tuning),
                 ),
             };
+            let room_bytes = threads.rack().room_bytes();
+            let tiles =
+                tiles.into_iter().flat_map(|tile| plan.narrowed(tile, room_bytes)).collect();
             let borders = team.as_ref().map(|team| &*team.borders);
             Tiling::new(self.submitted as usize, tiles, plan.reach, borders)
         });

@@ -4,7 +4,7 @@
 use crate::margin::Margin;
 use crate::queue::{Kind, Pattern};
 use ebbtide_kernels::Library;
-use ebbtide_kernels::rows::{Place, Row, RowEntry, RowForm};
+use ebbtide_kernels::rows::{GROUP, Place, Row, RowEntry, RowForm, RowKernel};
 
 /// Where a task's table has the pointer to a row: at `first + (row & mask)`.
 #[derive(Clone, Copy, Default)]
@@ -38,7 +38,8 @@ pub struct Value {
 pub enum Action {
     Stage {
         node: usize,
-        entry: RowEntry,
+        /// Unless the pipeline is only measured.
+        entry: Option<RowEntry>,
     },
     Source {
         node: usize,
@@ -115,6 +116,8 @@ pub struct Pipeline {
     /// The groups that a stage may read beyond a task's own.
     pub overhang: i32,
     pub scratch: usize,
+    /// By class, the most rows that are in use at once.
+    most_rows: Vec<usize>,
     /// Whether it has quick forms, and so may give up.
     pub is_quick: bool,
 }
@@ -122,6 +125,16 @@ pub struct Pipeline {
 impl Pipeline {
     /// With quick forms if they are wanted, and no NaN of theirs could be hidden.
     pub fn new(pattern: &Pattern, library: &Library, is_quick: bool) -> Self {
+        let rows = |kernel| library.row_kernel(kernel).expect("a kernel on fields has rows");
+        Self::of(pattern, &rows, Some(library), is_quick)
+    }
+
+    pub fn of<'a>(
+        pattern: &Pattern,
+        rows: &dyn Fn(u32) -> &'a RowKernel,
+        library: Option<&Library>,
+        is_quick: bool,
+    ) -> Self {
         let value = |&layers| Value { layers, ..Value::default() };
         let mut this =
             Self { values: pattern.layers.iter().map(value).collect(), ..Self::default() };
@@ -129,7 +142,7 @@ impl Pipeline {
         for (node, asked) in pattern.nodes.iter().enumerate() {
             match asked.kind {
                 Kind::Kernel(kernel) => {
-                    let forms = library.row_kernel(kernel).expect("a kernel on fields has rows");
+                    let forms = rows(kernel);
                     let quick = forms.quick.as_ref().filter(|_| is_quick);
                     let form = quick.unwrap_or(&forms.exact);
                     let is_suspect =
@@ -140,14 +153,14 @@ impl Pipeline {
                         .zip(&form.hides)
                         .any(|(arg, &hides)| hides && is_suspect(arg))
                     {
-                        return Self::new(pattern, library, false);
+                        return Self::of(pattern, rows, library, false);
                     }
                     let given = Vec::from_iter(asked.args.iter().map(is_suspect));
                     for (out, (is_scaled, inputs)) in asked.outs.clone().zip(&forms.origins) {
                         this.values[out].is_suspect =
                             *is_scaled && quick.is_some() || inputs.iter().any(|&at| given[at]);
                     }
-                    let entry = |stage| library.row_entry(kernel, quick.is_some(), stage);
+                    let entry = |stage| Some(library?.row_entry(kernel, quick.is_some(), stage));
                     this.add_stages(pattern, node, form, entry);
                 }
                 Kind::Source => {
@@ -165,6 +178,7 @@ impl Pipeline {
         this.add_exits(&exits);
         this.lay_rings();
         this.point();
+        this.count_rows();
         this
     }
 
@@ -173,7 +187,7 @@ impl Pipeline {
         pattern: &Pattern,
         node: usize,
         form: &RowForm,
-        entry: impl Fn(usize) -> RowEntry,
+        entry: impl Fn(usize) -> Option<RowEntry>,
     ) {
         let (asked, temporaries) = (&pattern.nodes[node], self.values.len());
         let temporary = |&layers| Value { layers, ..Value::default() };
@@ -340,6 +354,32 @@ impl Pipeline {
                 call.fetches.push((value, true));
             }
         }
+    }
+
+    fn count_rows(&mut self) {
+        // Each class has a blank row, and each result may have one that has yet to leave.
+        let mut live = vec![1; self.classes.len()];
+        for Value { class, rows, .. } in self.ringed.iter().map(|&value| &self.values[value]) {
+            live[*class] += rows.map_or(0, |[oldest, newest]| (newest - oldest) as usize);
+        }
+        for call in &self.calls {
+            if let Action::Store { value } = call.action {
+                live[self.values[value].class] += 1;
+            }
+        }
+        self.most_rows = live.clone();
+        for call in &self.calls {
+            call.made.iter().for_each(|&value| live[self.values[value].class] += 1);
+            self.most_rows.iter_mut().zip(&live).for_each(|(most, &now)| *most = now.max(*most));
+            call.freed.iter().for_each(|&value| live[self.values[value].class] -= 1);
+        }
+    }
+
+    /// The most lines of working memory that a task touches, on a tile of so many groups.
+    pub fn ring_lines(&self, groups: usize) -> usize {
+        let row = |layers: usize| (groups + 2 * self.overhang as usize) * layers + 1;
+        let rows = self.classes.iter().zip(&self.most_rows).map(|(&layers, n)| n * row(layers));
+        self.scratch.div_ceil(GROUP) + rows.sum::<usize>()
     }
 
     /// The layers of each value that it stores.

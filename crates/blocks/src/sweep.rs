@@ -5,9 +5,10 @@ use crate::margin::Margin;
 use crate::memory::Line;
 use crate::pipeline::Pipeline;
 use crate::queue::{Pattern, Work};
+use crate::rings::{Rack, ring_bytes};
 use crate::spans::{Shares, shares};
-use crate::task::{Rings, Task};
-use crate::tiling::{Tile, Tuning};
+use crate::task::Task;
+use crate::tiling::{Tile, Tuning, pieces};
 use crate::{Area, Layout};
 use ebbtide_kernels::Library;
 use std::collections::BTreeMap;
@@ -91,6 +92,15 @@ impl Plan {
         }
     }
 
+    /// Cuts up a tile whose rings alone would not fit in this room.
+    pub fn narrowed(&self, Tile { y, x }: Tile, room_bytes: usize) -> impl Iterator<Item = Tile> {
+        let pipelines = || [&self.usual].into_iter().chain(&self.guarded);
+        let fits =
+            |&groups: &usize| pipelines().all(|it| ring_bytes(it.ring_lines(groups)) <= room_bytes);
+        let most = (1..=x.len()).rfind(fits).unwrap_or(1);
+        pieces(x, most).map(move |x| Tile { y: y.clone(), x })
+    }
+
     pub fn tiling(&self, make: impl FnOnce(&Pipeline) -> Tiling) -> Arc<Tiling> {
         self.tiling.get_or_init(|| make(&self.usual).into()).clone()
     }
@@ -123,14 +133,18 @@ impl Sweep {
     }
 
     /// A task changes nothing that it reads, so it can be run again.
-    pub fn run(&self, tile: usize, rings: &mut Rings) {
+    pub fn run(&self, tile: usize, rack: &Rack, thread: usize) {
         let Plan { usual, guarded, streams, .. } = &*self.plan;
         let Tiling { tiles, is_careful, .. } = &*self.tiling;
         let most = self.further.iter().fold(Margin::default(), |most, it| most.max(it.1));
         if Area::from(&tiles[tile]).meet(&self.wanted.grown(most)).is_empty() {
             return;
         }
-        let mut run = |pipeline| Task::new(self, pipeline, &tiles[tile], *streams, rings).run();
+        let run = |pipeline: &Pipeline| {
+            rack.lend(thread, pipeline.ring_lines(tiles[tile].x.len()), |rings| {
+                Task::new(self, pipeline, &tiles[tile], *streams, rings).run()
+            })
+        };
         if is_careful[tile].load(Relaxed) || !run(usual) {
             is_careful[tile].store(true, Relaxed);
             run(guarded.as_ref().expect("only quick forms give up"));

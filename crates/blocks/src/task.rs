@@ -4,9 +4,10 @@ mod outflow;
 
 use crate::area::meet;
 use crate::margin::Margin;
-use crate::memory::{Line, Lines};
+use crate::memory::Line;
 use crate::pipeline::{Action, Call, Pipeline, Value};
 use crate::queue::Work;
+use crate::rings::Rings;
 use crate::sinks::{Partial, verify};
 use crate::sweep::Sweep;
 use crate::tiling::Tile;
@@ -15,15 +16,6 @@ use ebbtide_kernels::rows::GROUP;
 use outflow::{Outflow, stream};
 use std::arch::x86_64::*;
 use std::ops::Range;
-
-/// A thread's working memory.
-#[derive(Default)]
-pub struct Rings {
-    memory: Option<Lines>,
-    capacity: usize,
-    /// The most lines that a task has used.
-    pub peak: usize,
-}
 
 pub struct Task<'a> {
     sweep: &'a Sweep,
@@ -73,10 +65,7 @@ impl<'a> Task<'a> {
         let outflow = Outflow::new(leaving.clone().count(), leaving.clone().sum(), pipeline.work());
         let rows = pipeline.ringed.iter().map(ring).chain(leaving.map(row));
         let most = used + blank + rows.sum::<usize>();
-        if rings.capacity < most {
-            (rings.memory, rings.capacity) = (Some(Lines::new(most, 0)), most);
-        }
-        let scratch = rings.memory.as_ref().map_or(std::ptr::null_mut(), |memory| memory.first);
+        let scratch = rings.reserve(most);
         let mut task = Self {
             sweep,
             layout: &sweep.layout,
@@ -163,7 +152,6 @@ impl<'a> Task<'a> {
             stored.iter().for_each(|&value| self.find(value, turn + self.rows(value)[1] + 1));
             calls.iter().all(|call| self.call(call, turn, &mut pointers))
         });
-        self.rings.peak = self.rings.peak.max(self.used);
         for (work, partial) in self.sweep.works.iter().zip(self.partials).filter(|_| is_whole) {
             if let Work::Sink(sink) = work {
                 sink.commit(partial);
@@ -241,6 +229,7 @@ impl<'a> Task<'a> {
         match call.action {
             Action::Stage { node, entry } => {
                 let Work::Kernel(kernel, _) = &works[node] else { unreachable!("it has stages") };
+                let entry = entry.expect("it was made to run");
                 pointers.clear();
                 pointers.extend(call.pointers.iter().map(|(at, dy)| self.table[at.at(y + dy)]));
                 let Range { start: from, end: to } = self.columns(call.margin, &x);

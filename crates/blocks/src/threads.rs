@@ -1,10 +1,9 @@
 //! Runs the tasks that the board has ready.
 
 use crate::board::{Board, Followers, Part};
-use crate::memory::Line;
 use crate::post::{COLLECTED, Label, ROUND};
+use crate::rings::{OWN_RING_BYTES, Rack};
 use crate::sweep::Sweep;
-use crate::task::Rings;
 use crate::{Fault, Inbox, Peers, Post, Span};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -26,7 +25,6 @@ struct State {
     /// Whether a caller that works is waiting for either that or a task.
     is_awaited: bool,
     busy: Duration,
-    ring_lines: usize,
     spans: Option<Vec<Span>>,
 }
 
@@ -38,6 +36,7 @@ pub struct Shared {
     changes: AtomicU64,
     /// For a caller that does not work.
     news: Condvar,
+    rack: Rack,
 }
 
 impl Shared {
@@ -70,13 +69,13 @@ impl Shared {
     }
 
     /// The caller works until there is news, and the others until the end.
-    fn work(&self, rings: &mut Rings, thread: usize, post: Option<&dyn Post>) {
+    fn work(&self, thread: usize, post: Option<&dyn Post>) {
         let is_caller = thread == 0;
         let (mut state, mut has_spun) = (self.state.lock(), false);
         while state.fault.is_none() && !(is_caller && state.has_news) {
             if let Some((ticket, sweep, message)) = state.board.take() {
                 self.pass_on(&state);
-                let (started, peak, rings_used) = (Instant::now(), rings.peak, &mut *rings);
+                let started = Instant::now();
                 let is_noted = state.spans.is_some() && ticket.part == Part::Tile;
                 let kernels = is_noted.then(|| sweep.plan.kernels.clone());
                 let is_reverse = Some(sweep.is_reverse);
@@ -87,7 +86,7 @@ impl Shared {
                         Ok(())
                     }
                     _ => {
-                        sweep.run(ticket.index as usize, rings_used);
+                        sweep.run(ticket.index as usize, &self.rack, thread);
                         Ok(())
                     }
                 });
@@ -105,7 +104,6 @@ impl Shared {
                     let (time, kernels) = (started..Instant::now(), kernels.unwrap_or_default());
                     spans.push(Span { thread, time, is_reverse, kernels });
                 }
-                state.ring_lines += rings.peak - peak;
                 has_spun = false;
                 continue;
             }
@@ -144,8 +142,8 @@ pub struct Threads {
     pub others: Vec<JoinHandle<()>>,
     /// When the caller last stopped waiting, if spans are kept.
     resumed: Option<Instant>,
-    /// The caller's, if it is one of them.
-    rings: Option<Rings>,
+    /// Whether the caller is one of them.
+    has_caller: bool,
     post: Option<Arc<dyn Post>>,
 }
 
@@ -153,24 +151,25 @@ impl Threads {
     /// The caller of a lone block works whenever it would wait. Among several, a task of its own
     /// would hold up what the others wait for, and its halos could not leave while it is elsewhere.
     pub fn new(count: usize, peers: Option<Peers>) -> Self {
-        let rings = (peers.is_none() || count == 0).then(Rings::default);
+        let has_caller = peers.is_none() || count == 0;
         let (inbox, post) = peers.map(|peers| (peers.inbox, peers.post)).unzip();
         let Inbox(shared) = inbox.unwrap_or_default();
+        shared.rack.set_room(count.max(1) * OWN_RING_BYTES);
         let start = |nth: usize| {
             let shared = shared.clone();
-            std::thread::spawn(move || shared.work(&mut Rings::default(), nth + 1, None))
+            std::thread::spawn(move || shared.work(nth + 1, None))
         };
         Self {
-            others: (0..count.saturating_sub(rings.is_some().into())).map(start).collect(),
+            others: (0..count.saturating_sub(has_caller.into())).map(start).collect(),
             resumed: None,
             shared,
-            rings,
+            has_caller,
             post,
         }
     }
 
     pub fn count(&self) -> usize {
-        self.others.len() + usize::from(self.rings.is_some())
+        self.others.len() + usize::from(self.has_caller)
     }
 
     pub fn submit(&mut self, sweep: Sweep, followers: Followers) {
@@ -193,9 +192,9 @@ impl Threads {
     /// Returns once anything has happened since the last call of [`ended`](Self::ended).
     pub fn await_news(&mut self) {
         self.end_own_span();
-        match &mut self.rings {
-            Some(rings) => self.shared.work(rings, 0, self.post.as_deref()),
-            None => self.shared.news.wait_while(&mut self.shared.state.lock(), |x| !x.has_news),
+        match self.has_caller {
+            true => self.shared.work(0, self.post.as_deref()),
+            false => self.shared.news.wait_while(&mut self.shared.state.lock(), |x| !x.has_news),
         }
         self.resumed = self.resumed.map(|_| Instant::now());
     }
@@ -225,8 +224,8 @@ impl Threads {
         self.shared.state.lock().busy
     }
 
-    pub fn ring_bytes(&self) -> usize {
-        self.shared.state.lock().ring_lines * size_of::<Line>()
+    pub fn rack(&self) -> &Rack {
+        &self.shared.rack
     }
 }
 

@@ -80,10 +80,14 @@ impl Source {
     }
 
     pub fn row_kernels(&self) -> impl Iterator<Item = &crate::rows::RowKernel> {
-        self.kernels.iter().filter_map(|kernel| match kernel {
+        (0..self.kernels.len() as u32).filter_map(|kernel| self.row_kernel(kernel))
+    }
+
+    pub fn row_kernel(&self, kernel: u32) -> Option<&crate::rows::RowKernel> {
+        match &self.kernels[kernel as usize] {
             Exports::Rows(kernel) => Some(kernel),
             Exports::Whole(..) | Exports::Product => None,
-        })
+        }
     }
 
     pub fn build(&self, isa: Isa, cache: &Path) -> Result<Binary, Error> {

@@ -68,6 +68,8 @@ struct PhaseAccount {
     snapshot: f64,
     /// What a repeated step holds at most.
     again: f64,
+    /// What is free between steps, of `first` and of `reverse`.
+    idle: [f64; 2],
 }
 
 impl Account {
@@ -96,8 +98,9 @@ impl Account {
             backlog,
             lagging_sums: 0.0,
             loading: code.slots.iter().map(|x| LOADING_COPIES * size_of_val(&**x) as f64).sum(),
-            lends: (code.watched.iter())
-                .any(|inst| matches!(&inst.op, Op::Fused(call) if call.scratch > OWN_SCRATCH)),
+            lends: sizes.frame.is_some()
+                || (code.watched.iter())
+                    .any(|inst| matches!(&inst.op, Op::Fused(call) if call.scratch > OWN_SCRATCH)),
             phases: Vec::new(),
         };
         let (mut checkpoint, mut events, bounded) = (0f64, 0f64, Bounded::new(sweeps));
@@ -110,6 +113,7 @@ impl Account {
             let working =
                 (lowered.first.peak_bytes as f64).max(state + lowered.lagging.peak_bytes as f64);
             own.first = fixed(&lowered.pass) + working;
+            own.idle[0] = working - state;
             let deferred = size(&phase.lagging.params);
             match is_loop {
                 true => (own.state, own.deferred) = (size(&phase.initial), deferred),
@@ -137,6 +141,8 @@ impl Account {
                     account.constant += references;
                 }
                 own.reverse = fixed(&lowered.pass) + working;
+                // It may be loading a state, beside the one after it.
+                own.idle[1] = (working - own.snapshot - state - adjoint).max(0.0);
                 account.constant += kept;
                 checkpoint = checkpoint.max(fixed(&lowered.pass) + state + adjoint);
                 blocks.extend([&reverse.again, &reverse.start, &reverse.step]);
@@ -165,6 +171,10 @@ impl Account {
         account
     }
 
+    pub fn with_more(&self, bytes: f64) -> Self {
+        Self { constant: self.constant + bytes, ..self.clone() }
+    }
+
     pub fn with_queue(&self, period: usize) -> Self {
         Self { constant: self.constant + period as f64 * self.queue, ..self.clone() }
     }
@@ -175,8 +185,16 @@ impl Account {
     }
 
     /// For a rank that waits while its checkpoint is written, and so holds nothing more for it.
+    /// A block then copies its fields only between steps, and in their memory.
     pub fn without_checkpoint(&self) -> Self {
-        Self { constant: self.constant - self.checkpoint, checkpoint: 0.0, ..self.clone() }
+        let [passing, _] = self.handed;
+        let constant = self.constant - self.checkpoint - passing;
+        let mut own = Self { constant, checkpoint: 0.0, ..self.clone() };
+        for PhaseAccount { first, reverse, idle, .. } in &mut own.phases {
+            *first += (passing - idle[0]).max(0.0);
+            *reverse += if *reverse > 0.0 { (passing - idle[1]).max(0.0) } else { 0.0 };
+        }
+        own
     }
 
     /// With no snapshots or messages.
@@ -196,6 +214,7 @@ impl Account {
             deferred: mix(&|it| it.phases[n].deferred),
             reverse: mix(&|it| it.phases[n].reverse),
             snapshot: mix(&|it| it.phases[n].snapshot),
+            idle: [0.0; 2],
             again: mix(&|it| it.phases[n].again),
         };
         Self {

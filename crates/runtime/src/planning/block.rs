@@ -70,13 +70,18 @@ impl Summary {
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
         let [forward, period] = division.as_ref().map_or([1; 2], |division| division.periods());
         let windows = Windows { lag: WINDOWS.lag * forward as u32, ..WINDOWS };
-        let queuing =
-            |it: Account, thrift| if thrift == Thrift::None { it.with_queue(period) } else { it };
+        let rings = |thrift| {
+            let period = if thrift == Thrift::None { forward } else { 0 };
+            self.ring_bytes.get(period).copied().unwrap_or(0.0)
+        };
+        let account = |is_first, others: usize, share, thrift| {
+            let own = self.account_of(is_first, others, share, thrift);
+            let own = own.with_more((1 + others) as f64 * rings(thrift));
+            if thrift == Thrift::None { own.with_queue(period) } else { own }
+        };
         let planned = |thrift, shelving: fn(Windows) -> u64| {
-            let together =
-                self.account_of(true, seats.len() - 1, field_shares.iter().sum(), thrift);
-            self.plan_pieces(&pooled, None, windows, &[queuing(together, thrift)], shelving)
-                .map(|job| (job, thrift))
+            let together = account(true, seats.len() - 1, field_shares.iter().sum(), thrift);
+            self.plan_pieces(&pooled, None, windows, &[together], shelving).map(|job| (job, thrift))
         };
         let mut found = planned(Thrift::None, shelving_period)
             .or_else(|_| planned(Thrift::NoQueue, shelving_period));
@@ -96,12 +101,11 @@ impl Summary {
         let schedules = Vec::from_iter(job.plan.phases.iter().map(|phase| phase.schedule));
         let (whole, weight) = (job.pieces.remove(0), seats.iter().map(|it| it.weight).sum::<f64>());
         for (block, (seat, &share)) in (0..).zip(seats.iter().zip(field_shares)) {
-            let needs = queuing(self.account_of(block == 0, 0, share, thrift), thrift)
-                .needs(windows, false);
+            let needs = account(block == 0, 0, share, thrift).needs(windows, false);
             let work = whole.load.work * seat.weight / weight;
             let load = Load { work, bytes: peak_bytes(&needs, &schedules), edges: Vec::new() };
             let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();
-            let dense = queuing(self.account_of(block == 0, 0, 0.0, thrift), thrift);
+            let dense = account(block == 0, 0, 0.0, thrift);
             let queues = if thrift == Thrift::None { period } else { 0 };
             let parts = (share * self.accounts[0].handed_bytes(queues)) as u64;
             let field_rooms =
@@ -115,6 +119,10 @@ impl Summary {
         (plan.ranks, plan.division) = (ranks, division.clone());
         plan.block = Some(BlockPlan { count: seats.len() as u32, threads, thrift });
         plan.total_bytes = job.graph.ranks.iter().map(|load| load.bytes).sum();
+        let spare = (whole.load.bytes + whole.lent_bytes).saturating_sub(plan.total_bytes);
+        for piece in &mut job.pieces {
+            piece.lent_bytes = rings(thrift) as u64 + spare / seats.len() as u64;
+        }
         plan.rank_bytes = plan.total_bytes.div_ceil(ranks.into());
         Ok(PlannedJob { block_seats: seats.clone(), ..job })
     }

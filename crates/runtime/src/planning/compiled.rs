@@ -3,6 +3,7 @@
 use super::account::{self, Account};
 use super::cost::StepCosts;
 use super::reads::{BlockRead, block_reads};
+use super::rings::ring_bytes;
 use super::{Goal, Graph, Output, ResultSize, backlog, gathers, limits, windows};
 use crate::code::{Sizes, check_fields};
 use crate::{Compared, Error};
@@ -43,6 +44,8 @@ pub struct Summary {
     /// What the first block and each other one hold, however few their cells.
     pub(super) without_fields: Option<[Account; 2]>,
     pub(super) halo_depth: usize,
+    /// As [`ring_bytes`] gives them.
+    pub(super) ring_bytes: Vec<f64>,
     pub(super) block_reads: Option<Vec<BlockRead>>,
     /// By class.
     pub(super) accounts: Vec<Account>,
@@ -137,6 +140,11 @@ impl CompiledJob {
             phases,
             sums_lag: windows::sums_lag(&classes),
             block_reads: sizes.frame.as_ref().map(|_| block_reads(&classes[0], &sizes)),
+            ring_bytes: sizes
+                .frame
+                .iter()
+                .flat_map(|_| ring_bytes(&classes[0], &sizes, &source))
+                .collect(),
             sizes,
             without_fields,
             halo_depth: ebbtide_blocks::halo_depth(source.row_kernels()),

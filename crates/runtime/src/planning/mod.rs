@@ -20,6 +20,7 @@ pub(crate) mod partition;
 mod plan;
 pub(crate) mod reads;
 mod results;
+mod rings;
 mod slow;
 mod windows;
 
@@ -144,7 +145,7 @@ pub struct Piece {
     pub gathers: Vec<Gather>,
     /// Its part of the memory with which its worker keeps payloads, if the plan does.
     pub(crate) keeping_bytes: usize,
-    /// The scratch memory that other threads may take, to help with its kernels.
+    /// The scratch memory that other threads may take, to help with its kernels. A block has its rings there.
     pub(crate) lent_bytes: u64,
     /// By phase, the most that one of its snapshots takes.
     pub(crate) snapshot_bytes: Vec<u64>,

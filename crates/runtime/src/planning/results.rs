@@ -17,9 +17,10 @@ const MOST_BYTES: u64 = 1 << 40;
 /// result, which does not wait on disk. Besides, there are so many copies of one window.
 const STREAMING_BYTES: f64 = (512 << 20) as f64;
 const WINDOW_COPIES: f64 = 8.0;
-/// The most that the number of an output's row takes, in a worker, the node and the merger together.
-/// Rows that follow each other take nothing.
-const NUMBER_BYTES: f64 = 8.0;
+/// Generous bounds: for the number of each row of an output, and as a share of the parts, for the lists
+/// of windows and chunks.
+const NUMBER_BYTES: f64 = 64.0;
+const INDEX_SHARE: f64 = 0.01;
 /// The most that rows which no plan can count may add to a result, whatever the memory.
 const RESULT_BYTES: u64 = 2 << 30;
 /// Memory is held for the ranks' parts of it, which may overlap, to be this much larger.
@@ -137,7 +138,8 @@ impl ResultSize {
         let streaming = STREAMING_BYTES
             + WINDOW_COPIES * longest_row.max(8.0 * WINDOW_ELEMENTS.0 as f64)
             + (0..program.ranks.len()).map(open).sum::<f64>()
-            + NUMBER_BYTES * numbered;
+            + NUMBER_BYTES * numbered
+            + INDEX_SHARE * most_parts.min(parts + least + PARTS_BYTES as f64);
         let enough_bytes = most_saving.min(streaming) as u64;
         let [held, saving] = [most_saving.min(saving + capped), saving].map(|it| it.min(streaming));
         let [least_bytes, most_bytes, saving_bytes, held_bytes, parts_bytes] =

@@ -50,7 +50,7 @@ impl OnBlock {
     pub fn new(frame: &Frame, piece: &Piece, around: &Surroundings) -> Self {
         let Rank(block) = piece.rank;
         let Surroundings { plan, library, scheduler, .. } = around;
-        let (engine, own) = match plan.division.clone().zip(around.links.clone()) {
+        let (mut engine, own) = match plan.division.clone().zip(around.links.clone()) {
             Some((division, post)) => {
                 let (block, inbox) = (block as usize, scheduler.inbox.clone());
                 let (reverses, keep) =
@@ -62,6 +62,7 @@ impl OnBlock {
             }
             None => (Block::new(frame, library.clone(), around.threads), Area::whole(frame.shape)),
         };
+        engine.lend(piece.lent_bytes as usize);
         Self {
             engine,
             own,

@@ -6,7 +6,6 @@ use super::link::Crossing;
 use super::saved::{Reader, Saved, Tally};
 use super::timeline::{Snapshot, Timeline, Trail};
 use super::{Stop, Surroundings};
-use crate::code::PhaseCode;
 use crate::{Boundary, Error, Part, PhasePlan};
 use ebbtide_comm::{Endpoint, Open, items};
 use ebbtide_ir::Array;
@@ -36,22 +35,6 @@ pub struct Durable {
 pub type Resumed = (Option<Vec<Array>>, Vec<Array>);
 
 impl Timeline {
-    /// Passes a boundary of the phase on top of the trails, and saves it if that is wanted.
-    pub async fn pass(
-        &mut self,
-        boundary: Boundary,
-        phase: &PhaseCode,
-        values: Option<&[Array]>,
-        adjoint: &[Array],
-    ) -> Result<(), Stop> {
-        if self.is_wanted(boundary).await? {
-            // No checkpoint is complete past an unfinished check.
-            self.catch_up(phase, 0).await?;
-            self.save(boundary, values, adjoint).await?;
-        }
-        Ok(())
-    }
-
     /// Comes to a boundary, and tells whether it must be saved.
     pub async fn is_wanted(&mut self, boundary: Boundary) -> Result<bool, Stop> {
         poll_fn(|_| {
@@ -67,6 +50,7 @@ impl Timeline {
         values: Option<&[Array]>,
         adjoint: &[Array],
     ) -> Result<(), Stop> {
+        self.check_used_snapshots()?;
         self.settle_block()?;
         let phase = |trail: &Trail| (trail.kept.clone(), trail.snapshots[0].crossing.clone());
         let tally = Tally {
@@ -171,7 +155,7 @@ impl Timeline {
         let mut load = || {
             let (values, crossing) =
                 self.open(&around, boundary, Part::Moving, true)?.snapshot(&self.machine.link)?;
-            Ok(Snapshot { values: values.ok_or_else(|| damaged("it has no state"))?, crossing })
+            Ok(Snapshot::new(values.ok_or_else(|| damaged("it has no state"))?, crossing))
         };
         load().map_err(|error| failed_to_resume(boundary, error))
     }

@@ -14,6 +14,7 @@ mod table;
 mod thinning;
 mod timeline;
 mod watch;
+mod witnesses;
 
 pub use block::{KeptHalos, Links};
 pub use ledger::Rows;

@@ -27,7 +27,7 @@ pub struct Recomputation<'a> {
     /// How many of a snapshot's values are the state.
     states: usize,
     /// The states that the schedule has given up, in the order of their reversal.
-    ready: VecDeque<Vec<Array>>,
+    pub ready: VecDeque<Vec<Array>>,
     /// What is left of the schedule's last action.
     action: Option<Action>,
     /// The state that an unfinished advance has come to.
@@ -154,16 +154,21 @@ impl Timeline {
             Action::Load(n) => {
                 let snapshot = self.load(plan.offset + n)?;
                 self.trail().snapshots.push(snapshot);
-                return Ok(());
+                return self.witness_top(plan, n);
             }
-            Action::Unshelve(n) => return self.unshelve(n),
+            Action::Unshelve(n) => {
+                return self.unshelve(n).and_then(|()| self.witness_top(plan, n));
+            }
             Action::Reverse(_) | Action::Forget => unreachable!("it makes no state"),
         };
         let shelves = matches!(action, Action::Shelve { .. });
         self.machine.link.0.stay_online(shelves || work.online_steps > 0);
         work.online_steps = work.online_steps.saturating_sub(1);
-        let top = self.trails.last().and_then(|trail| trail.snapshots.last());
+        let top = self.trails.last_mut().and_then(|trail| trail.snapshots.last_mut());
         let top = top.expect("an advance starts from a snapshot");
+        if work.advanced.is_none() {
+            top.used_as = Some(from);
+        }
         if !std::mem::replace(&mut work.is_at_top, true) {
             self.machine.link.restore(&top.crossing);
         }
@@ -189,6 +194,7 @@ impl Timeline {
         } else {
             self.shelf.pause();
             let may_repeat = to + 1 < self.trail().cursor.end();
+            self.witness(plan, to, &values)?;
             self.push(values, may_repeat);
         }
         Ok(())

@@ -132,7 +132,7 @@ impl Timeline {
         let witness = || is_plain.then(|| checksum(values));
         let shelf = &mut self.shelf;
         if let Some((position, values)) = stored {
-            let snapshot = Snapshot { values, crossing: self.machine.link.snapshot(true) };
+            let snapshot = Snapshot::new(values, self.machine.link.snapshot(true));
             let witnesses = [shelf.witness.take(), witness()];
             shelf.waiting = Some((position, snapshot, witnesses));
         }
@@ -220,9 +220,8 @@ impl Timeline {
         let trail = &mut self.trails[phase];
         trail.snapshots.push(snapshot);
         for (state, witness) in (n - 1..).zip(witnesses) {
-            let known = trail.witnesses.binary_search_by_key(&state, |(state, _)| *state);
-            if let (Err(at), Some(witness)) = (known, witness) {
-                trail.witnesses.insert(at, (state, witness));
+            if let Some(witness) = witness {
+                trail.witnesses.entry(state).or_insert(witness);
             }
         }
         Ok(())
@@ -241,7 +240,7 @@ fn digest<'a>(slot: &Range<u64>, parts: impl IntoIterator<Item = &'a [u8]>) -> u
 fn write(
     allotment: &Allotment,
     slot: &Range<u64>,
-    Snapshot { values, crossing }: Snapshot,
+    Snapshot { values, crossing, .. }: Snapshot,
     witnesses: Witnesses,
 ) -> io::Result<Option<Overflow>> {
     let contents = Contents { extents: values.iter().map(Extent::of).collect(), witnesses };
@@ -293,5 +292,5 @@ fn read(
     };
     let values = extents.into_iter().map(array).collect::<io::Result<_>>()?;
     require(sum == label[2])?;
-    Ok((Snapshot { values, crossing }, witnesses))
+    Ok((Snapshot::new(values, crossing), witnesses))
 }

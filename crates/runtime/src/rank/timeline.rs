@@ -1,6 +1,5 @@
 //! Takes one rank through the plan: every phase forwards, then the reversed ones backwards.
 
-use super::checksum::checksum;
 use super::durable::{Durable, Resumed};
 use super::link::Crossing;
 use super::machine::Machine;
@@ -12,7 +11,7 @@ use crate::{Boundary, PhasePlan};
 use ebbtide_comm::{Endpoint, Pass, Step};
 use ebbtide_ir::{Array, Site};
 use ebbtide_schedule::Cursor;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -24,6 +23,14 @@ pub const SNAPSHOT_BYTES: usize = 1024;
 pub struct Snapshot {
     pub values: Vec<Array>,
     pub crossing: Crossing,
+    /// Its number, if steps have been repeated from it since its witness was last compared.
+    pub used_as: Option<u64>,
+}
+
+impl Snapshot {
+    pub fn new(values: Vec<Array>, crossing: Crossing) -> Self {
+        Self { values, crossing, used_as: None }
+    }
 }
 
 /// What the first pass leaves for a phase's reversal.
@@ -35,9 +42,9 @@ pub struct Trail {
     pub cursor: Cursor,
     /// The first has no values until the reversal: those are fixed.
     pub snapshots: Vec<Snapshot>,
-    /// Checksums of the first pass: of each stored state, and of the state before it, which is
-    /// the last that the stretch before it recomputes.
-    pub witnesses: Vec<(u64, u64)>,
+    /// The checksum of each stored state. The first pass also takes that of the state before, which
+    /// is the last that the stretch before it recomputes.
+    pub witnesses: BTreeMap<u64, u64>,
     pub shelved: Shelved,
 }
 
@@ -47,8 +54,8 @@ impl Trail {
             steps: 0,
             kept: Vec::new(),
             cursor: Cursor::new(plan.schedule),
-            snapshots: vec![Snapshot { values: Vec::new(), crossing }],
-            witnesses: Vec::new(),
+            snapshots: vec![Snapshot::new(Vec::new(), crossing)],
+            witnesses: BTreeMap::new(),
             shelved: Shelved::default(),
         }
     }
@@ -107,7 +114,12 @@ impl Timeline {
         let resumed = resumed.and_then(|(values, _)| values);
         let mut values = resumed.unwrap_or_else(|| self.enter(phase, plan));
         for n in self.trail().steps..plan.steps {
-            self.pass(Boundary::forward(plan.offset + n), phase, Some(&values), &[]).await?;
+            let boundary = Boundary::forward(plan.offset + n);
+            if self.is_wanted(boundary).await? {
+                // No checkpoint is complete past an unfinished check.
+                self.catch_up(phase, 0).await?;
+                self.save(boundary, Some(&values), &[]).await?;
+            }
             self.shed_if_crowded();
             if plan.schedule.disk.states > 0 && !self.has_shed {
                 // A state that cannot be written is only lost, and the reverse pass repeats more.
@@ -118,10 +130,7 @@ impl Timeline {
                 self.push(values.clone(), n + 1 < plan.steps);
             }
             if is_stored || n > 0 && self.trail().cursor.wanted() == Some(n + 1) {
-                match &mut self.machine.block {
-                    Some(block) => block.witness(plan.offset + n, &values)?,
-                    None => self.trail().witnesses.push((n, checksum(&values))),
-                }
+                self.witness(plan, n, &values)?;
             }
             values.truncate(states);
 
@@ -198,10 +207,16 @@ impl Timeline {
             Some(last) => last,
             None => self.recover(&mut recomputation, steps).await?,
         };
-        self.check_witness(plan, steps, &next)?;
+        self.dismiss_witness(plan.offset, steps, &next)?;
         for n in (0..steps).rev() {
             let saved = (end == Some(n + 1)).then_some(&next[..]);
-            self.pass(Boundary::reverse(plan.offset + n), phase, saved, &adjoint).await?;
+            let boundary = Boundary::reverse(plan.offset + n);
+            if self.is_wanted(boundary).await? {
+                for (n, state) in (0..=n).rev().zip(&recomputation.ready) {
+                    self.check_witness(plan.offset, n, state)?;
+                }
+                self.save(boundary, saved, &adjoint).await?;
+            }
             let state = self.recover(&mut recomputation, n).await?;
             self.begin(plan.step(n, Pass::Reverse)).await?;
             values.extend_from_slice(&state[..states]);
@@ -215,24 +230,13 @@ impl Timeline {
             next = state;
 
             // The step has just brought the state into the cache.
-            self.check_witness(plan, n, &next)?;
+            self.dismiss_witness(plan.offset, n, &next)?;
             self.end(plan, None).await?;
             self.trail().steps = n;
         }
         self.conclude(&code.pass, adjoint);
         // A damaged state must show before the first block alone finds fault with a gradient.
         self.settle_block()
-    }
-
-    fn check_witness(&mut self, plan: &PhasePlan, n: u64, state: &[Array]) -> Result<(), Stop> {
-        if let Some(block) = &mut self.machine.block {
-            return block.check_witness(plan.offset, n, state);
-        }
-        let witness = self.trail().witnesses.pop_if(|(state, _)| *state == n);
-        if witness.is_some_and(|(_, first)| first != checksum(state)) {
-            return Err(Stop::drifted(format_args!("rank {}", self.machine.rank.0), n));
-        }
-        Ok(())
     }
 
     /// Gives a phase's last state and its first adjoint state.
@@ -314,7 +318,7 @@ impl Timeline {
 
     pub fn push(&mut self, values: Vec<Array>, may_repeat: bool) {
         let crossing = self.machine.link.snapshot(may_repeat);
-        self.trail().snapshots.push(Snapshot { values, crossing });
+        self.trail().snapshots.push(Snapshot::new(values, crossing));
     }
 
     fn fixed(&self, slots: &[usize]) -> Vec<Array> {

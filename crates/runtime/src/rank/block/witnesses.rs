@@ -1,4 +1,4 @@
-//! Holds a block's recomputed states against those of the first pass, without stalling its sweeps.
+//! Holds a block's states against their witnesses, without stalling its sweeps.
 
 use super::OnBlock;
 use super::later::is_unsettled;
@@ -6,9 +6,10 @@ use crate::rank::Stop;
 use crate::rank::checksum::checksum;
 use ebbtide_blocks::{Fault, Field, Pending};
 use ebbtide_ir::Array;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// The checksum of one of a state's arrays.
+#[derive(Clone)]
 enum Sum {
     Known(u64),
     OfField(Pending),
@@ -18,8 +19,10 @@ enum Sum {
 
 #[derive(Default)]
 pub struct Witnesses {
-    /// Those of the first pass, by the state's number over the whole run.
-    first: Vec<(u64, Vec<Sum>)>,
+    /// By the state's number over the whole run.
+    first: BTreeMap<u64, Vec<Sum>>,
+    /// The state before which the first pass's are numbers.
+    known: u64,
     /// In the order of their reversal.
     due: VecDeque<Comparison>,
 }
@@ -32,31 +35,32 @@ struct Comparison {
 
 impl OnBlock {
     pub fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {
-        let sums = self.sums(values);
-        let mut first = std::mem::take(&mut self.witnesses.first);
+        if !self.witnesses.first.contains_key(&state) {
+            let sums = self.sums(values);
+            self.witnesses.first.insert(state, sums);
+        }
         // Those that are ready become numbers, and let go of the arrays that they were taken of.
-        let ahead = self.engine.steps_ahead(false) as u64;
-        let ready = first.iter_mut().rev().skip_while(|(at, _)| at + ahead > state);
-        let is_known = |sum: &Sum| matches!(sum, Sum::Known(_));
-        for (_, sums) in ready.take_while(|(_, sums)| !sums.iter().all(is_known)) {
-            for sum in sums {
+        let end = (state + 1).saturating_sub(self.engine.steps_ahead(false) as u64);
+        if end > self.witnesses.known {
+            let mut first = std::mem::take(&mut self.witnesses.first);
+            for sum in first.range_mut(self.witnesses.known..end).flat_map(|(_, sums)| sums) {
                 *sum = Sum::Known(self.number(sum)?);
             }
+            (self.witnesses.first, self.witnesses.known) = (first, end);
         }
-        first.push((state, sums));
-        self.witnesses.first = first;
         Ok(())
     }
 
     /// For state `n` of the phase that starts at `offset`. A fault shows some steps later.
-    pub fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) -> Result<(), Stop> {
-        let state = offset + n;
-        // A loop that has stopped early leaves some for states that are never reversed.
-        while self.witnesses.first.pop_if(|(first, _)| *first > state).is_some() {}
-        if let Some((_, first)) = self.witnesses.first.pop_if(|(first, _)| *first == state) {
+    pub fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) {
+        if let Some(first) = self.witnesses.first.get(&(offset + n)).cloned() {
             let sums = [first, self.sums(values)];
-            self.witnesses.due.push_back(Comparison { state, in_loop: n, sums });
+            self.witnesses.due.push_back(Comparison { state: offset + n, in_loop: n, sums });
         }
+    }
+
+    pub fn dismiss_witness(&mut self, state: u64) -> Result<(), Stop> {
+        self.witnesses.first.remove(&state);
         self.compare_witnesses(state + self.engine.steps_ahead(true) as u64)
     }
 

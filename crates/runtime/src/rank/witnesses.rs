@@ -1,0 +1,56 @@
+//! Notices a snapshot that has changed in memory, before a result or a checkpoint can depend on it.
+//!
+//! Each gets a checksum, its *witness*, when it is made. That is compared once its step has been
+//! reversed, and before any checkpoint that follows steps which were repeated from it.
+
+use super::Stop;
+use super::checksum::checksum;
+use super::timeline::Timeline;
+use crate::PhasePlan;
+use ebbtide_ir::Array;
+
+impl Timeline {
+    /// For state `n` of a phase. It keeps the witness that it has.
+    pub fn witness(&mut self, plan: &PhasePlan, n: u64, state: &[Array]) -> Result<(), Stop> {
+        match &mut self.machine.block {
+            Some(block) => block.witness(plan.offset + n, state)?,
+            None => _ = self.trail().witnesses.entry(n).or_insert_with(|| checksum(state)),
+        }
+        Ok(())
+    }
+
+    /// The same for the newest snapshot.
+    pub fn witness_top(&mut self, plan: &PhasePlan, n: u64) -> Result<(), Stop> {
+        let state = self.trail().snapshots.last().expect("one was made").values.clone();
+        self.witness(plan, n, &state)
+    }
+
+    pub fn check_witness(&mut self, offset: u64, n: u64, state: &[Array]) -> Result<(), Stop> {
+        if let Some(block) = &mut self.machine.block {
+            block.check_witness(offset, n, state);
+        } else if self.trail().witnesses.get(&n).is_some_and(|&first| first != checksum(state)) {
+            return Err(Stop::drifted(format_args!("rank {}", self.machine.rank.0), n));
+        }
+        Ok(())
+    }
+
+    /// The same for a state whose step has been reversed.
+    pub fn dismiss_witness(&mut self, offset: u64, n: u64, state: &[Array]) -> Result<(), Stop> {
+        self.check_witness(offset, n, state)?;
+        self.trail().witnesses.remove(&n);
+        self.machine.block.iter_mut().try_for_each(|block| block.dismiss_witness(offset + n))
+    }
+
+    /// Comes before a checkpoint.
+    pub fn check_used_snapshots(&mut self) -> Result<(), Stop> {
+        let offset = self.machine.around.plan.phases[self.trails.len() - 1].offset;
+        for place in (0..self.trail().snapshots.len()).rev() {
+            let snapshot = &mut self.trail().snapshots[place];
+            if let Some(n) = snapshot.used_as.take().filter(|_| !snapshot.values.is_empty()) {
+                let state = snapshot.values.clone();
+                self.check_witness(offset, n, &state)?;
+            }
+        }
+        Ok(())
+    }
+}
