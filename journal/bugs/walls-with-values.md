@@ -10,4 +10,4 @@
 
 **Test.** `test_identity_rows_may_hold_boundary_values`, the one after it, and `test_no_wall_spoils_an_island`.
 
-**Cost.** Six more products and a sum in each forward solve, one product fewer in reverse, and two selections in each iteration. Under `singular=True` there are none.
+**Cost.** Six more products and two sums in each solve, and two selections in each iteration, unless `singular` is `True`. The reverse pass repeats the products, and a step keeps two numbers and any halos for them. At first it kept a whole field. None of that was timed.

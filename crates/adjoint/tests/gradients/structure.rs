@@ -226,13 +226,17 @@ fn multiples_of_a_scalar_share_one_reduction() {
 
 #[test]
 fn a_solution_in_the_next_state_is_not_kept_twice() {
-    let case = with("b", &[2], &[1.0, 2.0]).on(1, |comm| {
+    let case = with("b", &[4], &[1.0, 2.0, 1.0, 2.0]).on(1, |comm| {
         let apply = |x: Traced| x * read("b");
         let step = |x, _| ConjugateGradient::default().solve(comm, apply, x);
         add_misfit(time_loop(3, read("b"), step));
     });
-    assert_eq!(case.sweeps()[0].phases[1].reverse.as_ref().unwrap().kept, 0);
-    case.expect(1.25, &[("b", &[-2.0, -0.25])]);
+    let sweeps = &case.sweeps()[0];
+    let phase = &sweeps.phases[1];
+    let kept = phase.first.results.iter().rev().take(phase.reverse.as_ref().unwrap().kept);
+    // Only the two totals that tell whether the matrix has walls.
+    assert_eq!(Vec::from_iter(kept.map(|&x| sweeps.tables[x].elements())), [1, 1]);
+    case.expect(2.5, &[("b", &[-2.0, -0.25, -2.0, -0.25])]);
 }
 
 #[test]
