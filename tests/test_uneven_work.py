@@ -3,6 +3,7 @@
 import time
 
 import numpy as np
+import pytest
 from faults import Cluster, Job
 
 import ebbtide as eb
@@ -20,15 +21,42 @@ def in_turns(comm, inputs):
         eb.add_misfit(eb.time_loop(step, start, 10**6), own=True)
 
 
-def test_a_loop_that_one_rank_runs_alone_costs_no_recovery(tmp_path):
-    cluster, inputs = Cluster(tmp_path / "cluster", 2), {"k": 0.5}
+def by_the_data(comm, inputs):
+    k, other = inputs["k"][...], (comm.rank + 1) % comm.size
+
+    def step(x, n):
+        x = x + comm.sendrecv(x[:1], other, other)
+        return eb.when(
+            k > comm.rank, lambda: eb.for_loop(lambda y, i: np.sin(y), x, 200), lambda: x * 0
+        )
+
+    eb.add_misfit(eb.time_loop(step, eb.ones(1 << 14), 10**6), own=True)
+
+
+class Moved(Exception):
+    pass
+
+
+def watch(model, seconds, folder):
+    cluster, inputs = Cluster(folder / "cluster", 2), {"k": 0.5}
     try:
-        program = eb.trace(in_turns, inputs, ranks=2, compare=False)
+        program = eb.trace(model, inputs, ranks=2, compare=False)
         options = {"forward": True, "interpret": True, "machines": 2, "cluster": cluster.folder}
         job = Job(eb.submit(program, inputs, **options).id, cluster=cluster.folder)
         job.checkpointed("forward")
-        time.sleep(20)
-        status = job.status()
-        assert (status["recoveries"], status["machines"]) == (0, 2), status["note"]
+        end = time.monotonic() + seconds
+        status = job.until(lambda it: it["recoveries"] or time.monotonic() > end, "the watch's end")
+        if status["recoveries"]:
+            raise Moved(status["note"])
+        assert status["machines"] == 2
     finally:
         cluster.down()
+
+
+def test_a_loop_that_one_rank_runs_alone_costs_no_recovery(tmp_path):
+    watch(in_turns, 20, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=Moved)
+def test_nor_does_work_that_the_data_gives_to_one_rank(tmp_path):
+    watch(by_the_data, 180, tmp_path)
