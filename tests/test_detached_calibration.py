@@ -2,6 +2,7 @@
 
 import pickle
 import random
+import re
 import signal
 import time
 from contextlib import suppress
@@ -399,3 +400,29 @@ def test_archived_gradients_give_way_and_go_too(node):
     assert usage("admin.json")["results"] > 5
     job.remove()
     assert usage("admin.json")["results"] == 1
+
+
+class Repeated(Exception):
+    """Gradients were computed twice."""
+
+
+@pytest.mark.xfail(strict=True, raises=Repeated, reason="a search that makes way starts over")
+def test_a_turn_repeats_no_gradient_under_a_quota(node):
+    address, admin = free_address(), {"cluster": "admin.json"}
+    assert ebbtide("init", "admin.json", controllers=address).returncode == 0
+    node("only", address, memory="512MiB", **admin)
+    await_up("admin.json", 1)
+    assert ebbtide("grant", "bob", out="bob.json", **admin).returncode == 0
+    ask("limit", storage="150kB", **admin)
+    job = Job(eb.submit_calibration(stiff, CHAIN, **KEYWORDS, **ENDLESS, **admin).id, **admin)
+    goes_on(job, by=12)
+    other = eb.submit_calibration(valley, CHAIN, iterations=1, cluster="bob.json", **KEYWORDS)
+    other.wait(progress=False)
+
+    def saved():
+        return re.findall(r'"event":"saved","job":"(\w+)"', Path("only.log").read_text())
+
+    before = len(saved())
+    eventually(lambda: len(saved()) > before + 2, "the first calibration to go on")
+    if len(jobs := saved()) > len(set(jobs)):
+        raise Repeated
