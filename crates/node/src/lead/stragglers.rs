@@ -20,7 +20,7 @@ const LASTING: u32 = 2;
 /// Or a job that has been through many faults would stay on few machines long after they have ended.
 const RECOVERIES_COUNTED: u32 = 12;
 /// A job that is nearer to its end than this stays where it is.
-const WINDOWS_LEFT: f64 = 6.0;
+const ENDING: Duration = Duration::from_secs(30);
 
 /// What one machine did in a window.
 #[derive(Clone, Copy, Default)]
@@ -111,8 +111,10 @@ impl Lead {
         let reason = || *self.worker_group.move_reason.lock().unwrap();
         loop {
             let before = self.seat_statuses.borrow().clone();
-            let end = Instant::now() + STRAGGLER_WINDOW;
-            while Instant::now() < end || is_within_a_step(&before, &self.seat_statuses.borrow()) {
+            let began = Instant::now();
+            while began.elapsed() < STRAGGLER_WINDOW
+                || is_within_a_step(&before, &self.seat_statuses.borrow())
+            {
                 tokio::time::sleep(STRAGGLER_WINDOW / GLANCES).await;
                 if !is_ending && reason() == Some(MoveReason::Share) {
                     return MAKING_WAY;
@@ -138,7 +140,7 @@ impl Lead {
                 slowest(all.iter().filter_map(|it| it.progress))
                     .map_or(0.0, |progress| progress.fraction)
             };
-            is_ending = 1.0 - done(&after) < WINDOWS_LEFT * (done(&after) - done(&before));
+            is_ending = is_near_its_end(done(&before), done(&after), began.elapsed());
             let straggler = straggler(&efforts);
             let latest = match straggler {
                 _ if is_ending => Verdict::Stay,
@@ -178,6 +180,11 @@ impl Lead {
     }
 }
 
+/// By the parts of the job that were done before and after a window, which lasts at least a step.
+fn is_near_its_end(before: f64, after: f64, lasted: Duration) -> bool {
+    1.0 - after < ENDING.div_duration_f64(lasted) * (after - before)
+}
+
 fn steps(status: &SeatStatus) -> u64 {
     let at = status.progress.unwrap_or_default();
     at.forward_steps + at.recomputed_steps + at.reversed_steps
@@ -208,6 +215,12 @@ fn straggler(efforts: &[Effort]) -> Option<(usize, f64)> {
     let usual = usual * gain.max(1.0);
     let saturated = busy_s > 0.6 * threads as f64 * STRAGGLER_WINDOW.as_secs_f64();
     (saturated && usual > 0.0 && worst > SLOWNESS * usual).then(|| (seat, worst / usual))
+}
+
+#[test]
+fn a_job_is_near_its_end_by_the_clock_and_not_by_its_steps() {
+    let with_steps_of = |seconds| is_near_its_end(0.5, 0.6, Duration::from_secs(seconds));
+    assert_eq!([5, 7, 8, 200].map(with_steps_of), [true, true, false, false]);
 }
 
 #[cfg(test)]
