@@ -126,6 +126,11 @@ class Order:
     #: `awaited`, `cancelled`, `saved` or `removed`.
     state: str = "awaited"
 
+    def least_budget(self):
+        with pytest.raises(eb.Refused, match="budget of 1KiB") as refusal:
+            submit(self.model, self.number, memory="1KiB", **self.options)
+        return sizes(str(refusal.value))[1]
+
     def place(self):
         self.job, self.state = submit(self.model, self.number, **self.options), "awaited"
         print(f"  {self.job.id} is {self.model.__name__} with {self.options}")
@@ -226,9 +231,7 @@ class Lab:
         order = Order(model, next(self.numbers), {"cluster": "bob.json"})
         if model is not bowl:
             order.options = {"cluster": "ada.json", "machines": self.dice.choice([None, 2, 3])}
-            with pytest.raises(eb.Refused, match="budget of 1KiB") as refusal:
-                submit(model, order.number, memory="1KiB", **order.options)
-            order.options["memory"] = self.dice.choice([None, sizes(str(refusal.value))[1]])
+            order.options["memory"] = self.dice.choice([None, order.least_budget()])
         order.place()
         self.orders.append(order)
         return order
@@ -352,3 +355,16 @@ def test_every_accepted_job_is_saved_and_leaves_nothing_behind(node, answers, se
     print(f"{mibs} MiB of disk")
     with small_disks(mibs) as disks:
         Lab(node, disks, dice, answers).run()
+
+
+@pytest.mark.parametrize("model", [ring, plate])
+def test_disks_that_each_have_no_room_for_snapshots_have_none_together(node, answers, model):
+    with small_disks([200] * len(MACHINES)) as disks:
+        lab = Lab(node, disks, random.Random(0), answers)
+        first = lab.memories.index(max(lab.memories))
+        (disks[first] / "other").write_bytes(bytes(130 * MIB))
+        order = Order(model, 0, {"cluster": "ada.json", "machines": 3})
+        order.options["memory"] = order.least_budget()
+        order.place()
+        status = lab.until(order, lambda it: "disk" in (it.note or ""))
+        assert status.stage == "saved", status.note

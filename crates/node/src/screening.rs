@@ -85,7 +85,7 @@ impl Node {
         self: Arc<Self>,
         spec: Spec,
         program: Blob,
-        mut room: Room,
+        room: Room,
         disk_bytes: u64,
     ) -> Verdict {
         let terms = Hash::of(&wire::encode(&(spec.program, spec.ranks, &room)));
@@ -103,10 +103,7 @@ impl Node {
         };
         // The leader's figures are some seconds old.
         let roomiest = self.probe_disk().await.unwrap_or(0).max(disk_bytes);
-        room.options
-            .free_disk_bytes
-            .get_or_insert(roomiest.saturating_mul(room.seats.len() as u64));
-        let order = Order::Screen(job.summary.clone(), room);
+        let order = Order::Screen(job.summary.clone(), room.with_disks_like(roomiest));
         let answer = async { WorkerProcess::start(&*self.host, order)?.answer().await };
         // The job's lead will then find it in the store.
         match futures::join!(answer, OptionFuture::from(keeping)).0 {

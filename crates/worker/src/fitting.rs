@@ -1,6 +1,7 @@
 //! Whether a job fits some machines, and how. `plan`, a submission and a job's lead all ask here.
 
 use super::Room;
+use ebbtide_comm::Allotment;
 use ebbtide_protocol::{Capacity, Error, Layout, Memory, Result};
 use ebbtide_runtime::Error::Refused;
 use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Summary};
@@ -31,6 +32,15 @@ impl Room {
         self
     }
 
+    /// Unless the room on the disks is known, each machine is taken to have so much free. What must be
+    /// left of a disk is left of each, though the plan sees them as one.
+    pub fn with_disks_like(mut self, free_bytes: u64) -> Self {
+        let others = self.seats.len().saturating_sub(1) as u64;
+        let of_others = Allotment::room(free_bytes, true).saturating_mul(others);
+        self.options.free_disk_bytes.get_or_insert(free_bytes.saturating_add(of_others));
+        self
+    }
+
     /// The plan for machines of like speed, or the refusal.
     pub fn fit(&self, summary: &Summary) -> Result<PlannedJob> {
         let speeds = vec![1.0; self.seats.len()];
@@ -52,8 +62,7 @@ impl Room {
             Error::Job(Refused(refusal))
                 if within(&self.clone().with_free_disk(u64::MAX)).is_ok() =>
             {
-                let free = self.options.free_disk_bytes.map(|all| all / self.seats.len() as u64);
-                match free.map(|free| ebbtide_comm::Allotment::room(free, true)) {
+                match self.options.free_disk_bytes.map(|free| Allotment::room(free, true)) {
                     Some(0) => Error::Full(
                         "make room for the job's snapshots, or give it more memory".into(),
                     ),

@@ -121,11 +121,7 @@ fn give_way_to_node(settings: &Settings) {
 
 fn obey(settings: &Settings, link: &Arc<NodeLink>, orders: mpsc::Receiver<Order>) -> Result<()> {
     // The other machines are taken to be like this one. Any that is not keeps less.
-    let with_disks = |mut room: Room| {
-        let free = free_disk(&settings.scratch).saturating_mul(room.seats.len() as u64);
-        room.options.free_disk_bytes.get_or_insert(free);
-        room
-    };
+    let with_disks = |room: Room| room.with_disks_like(free_disk(&settings.scratch));
     let naming_the_disk = |error| match error {
         Error::Full(advice) => {
             let full = ebbtide_store::Error::Full(settings.scratch.display().to_string());

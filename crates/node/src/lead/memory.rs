@@ -67,9 +67,7 @@ impl Lead {
         let with_disks = |shares: &[Capacity]| {
             // A job that was accepted waits for room, and any other may have the roomiest disks.
             let hoped = if spec.planned_bytes == 0 { *disk_bytes } else { u64::MAX };
-            let mut room = self.room_in(shares);
-            room.options.free_disk_bytes.get_or_insert(hoped.saturating_mul(shares.len() as u64));
-            room
+            self.room_in(shares).with_disks_like(hoped)
         };
         if let Some(last_word) = self.refusal_in(job, with_disks(&whole)).await? {
             let has_shrunk =
