@@ -15,5 +15,5 @@ number of machines, and took that much off only once.
 
 **Cost.** A plan counts on up to 256 MiB less of each further machine's disk.
 
-**What is left.** The screening still takes every disk to be like the roomiest. That was not tried
-with one large disk beside small ones.
+**What is left.** The screening still takes every disk to be like the roomiest. With one large disk
+beside two small ones, both of the test's jobs were saved in one try.

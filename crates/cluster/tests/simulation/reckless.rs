@@ -15,7 +15,7 @@ use tokio::time::sleep;
 /// What became of a job that was acknowledged.
 enum End {
     Saved { checksum: String },
-    Removed { asked: Duration },
+    Removed { submitted: Duration },
 }
 
 pub fn simulate() {
@@ -53,7 +53,7 @@ fn storm(is_strict: bool) {
                     assert_eq!(status.map(|status| status.stage), Ok(Stage::Saved), "job {job}");
                     user.result("user", job, &checksum).await;
                 }
-                End::Removed { asked } => assert_removed(&user, job, asked, status).await,
+                End::Removed { submitted } => assert_removed(&user, job, submitted, status).await,
             }
         }
     });
@@ -64,7 +64,7 @@ async fn keep_busy(user: User, victim: usize, is_strict: bool) -> Vec<(JobId, En
     while now() < STORM {
         sleep(chance::millis(0..4000)).await;
         let work = work(Plan::Wait, STEPS);
-        let job = user.submit(&work).await;
+        let (submitted, job) = (now(), user.submit(&work).await);
         tell(format_args!("job {job} is accepted"));
         loop {
             match status(&user, job).await.map(|status| status.stage) {
@@ -77,11 +77,10 @@ async fn keep_busy(user: User, victim: usize, is_strict: bool) -> Vec<(JobId, En
             }
         }
         tell(format_args!("job {job} is saved"));
-        let asked = now();
         if !chance::one_in(3) {
             promises.push((job, End::Saved { checksum: work.expected.unwrap() }));
         } else if remove(&user, job, victim).await || is_strict {
-            promises.push((job, End::Removed { asked }));
+            promises.push((job, End::Removed { submitted }));
         }
     }
     promises
@@ -101,8 +100,8 @@ async fn remove(user: &User, job: JobId, victim: usize) -> bool {
     now() < asked + Duration::from_secs(1) && pieces() != before
 }
 
-/// A log that has gone back since may have missed the removal. Only then may the result be withheld,
-/// and only until the removal is repeated.
+/// A log that has gone back since may have missed the removal, or a first saving of the job. Only then
+/// may a result be withheld, and only until the removal is repeated.
 async fn assert_removed(user: &User, job: JobId, since: Duration, mut told: Result<Status, Error>) {
     let may_have_missed = LAST_LOG_LOSS.get() >= since;
     if may_have_missed && told.as_ref().err() == Some(&Error::withheld(job)) {
