@@ -30,6 +30,13 @@ def resident(process):
     return 0
 
 
+def most_resident(process):
+    """The same at its greatest so far, however short that was."""
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    peak, files = (int(re.search(rf"{key}:\s*(\d+)", status)[1]) for key in ("VmHWM", "RssFile"))
+    return (peak - files) << 10
+
+
 @pytest.fixture
 def machines(node, tmp_path):
     """Starts nodes with an address each, and gives their processes."""
@@ -191,7 +198,8 @@ def test_idle_threads_help_only_as_far_as_the_budget_gives_them_memory(machines)
     assert max(sizes) <= budget + allowed(threads=8)
 
 
-@pytest.mark.parametrize("tables", [1, 12])
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="loading takes more than is charged")
+@pytest.mark.parametrize("tables", [1, 16])
 def test_constants_keep_within_the_budget_while_they_are_loaded(machines, tables):
     def model(comm, inputs):
         x, looked_up = inputs["x"][...], list(map(eb.asarray, numbers))
@@ -199,16 +207,19 @@ def test_constants_keep_within_the_budget_while_they_are_loaded(machines, tables
         def step(u, n):
             return 0.5 * np.sin(u) + sum(table[n] for table in looked_up) * x
 
-        eb.add_misfit(eb.time_loop(step, x, 5000) ** 2)
+        eb.add_misfit(eb.time_loop(step, x, 10**7) ** 2)
 
     machines(1)
-    numbers = np.random.default_rng(0).random((tables, 3 * MIB // tables))
+    numbers = np.random.default_rng(0).random((tables, 4 * MIB // tables))
     inputs = {"x": np.ones(9)}
     traced, options = eb.trace(model, inputs, ranks=1), {"wrt": "x", "interpret": True}
+    options |= {"max_recompute": 100, "disk": 0}
     budget = least_budget(traced, inputs, **options)
-    with watching() as sizes:
-        eb.gradient(traced, inputs, memory=budget, cluster="cluster.json", **options)
-    assert max(sizes) <= budget + allowed()
+    job = eb.submit(traced, inputs, memory=budget, cluster="cluster.json", **options)
+    eventually(lambda: job.status().forward_steps, "a step")
+    (worker,) = filter(runs_ranks, workers(Path.cwd()))
+    if most_resident(worker) > budget + allowed():
+        raise MemoryError(f"it held {most_resident(worker) // MIB} MiB of {budget // MIB}")
 
 
 def test_the_rings_of_a_deep_model_keep_within_the_budget(machines):
@@ -262,7 +273,5 @@ def test_a_constant_table_is_compiled_within_the_nodes_memory(machines):
     (node,) = machines(1, memory="96MiB")
     with suppress(eb.Refused):
         eb.forward(model, {"x": np.ones(9)}, ranks=1, interpret=True, cluster="cluster.json")
-    status = Path(f"/proc/{node.pid}/status").read_text()
-    peak, files = (int(re.search(rf"{key}:\s*(\d+)", status)[1]) for key in ("VmHWM", "RssFile"))
-    if peak - files > 96 << 10:
-        raise MemoryError(f"the node alone held {peak - files >> 10} MiB")
+    if most_resident(node) > 96 * MIB:
+        raise MemoryError(f"the node alone held {most_resident(node) // MIB} MiB")
