@@ -1,5 +1,60 @@
 # Evidence for each promise
 
+## For 0.4.0
+
+### One gradient of an hour
+
+At 2c9cf70a, an independent tester ran the coastal model on 64 x 48 x 3 cells for 450,000 steps, with 8 ranks of 8 MiB, on blocks across four nodes of one thread on one
+machine of 32 cores. The job is small, and was made long by `--delays`. So that it could not end early, its workers were also paused together for 0.3 s at a time, 11 minutes in all.
+**It was saved after 60.8 minutes and 19 faults, with the checksum of an unbroken run on one thread.** It was run once.
+
+A fault came every three minutes. Each was asserted to have hit a living process of the job's machines, and the job to have resumed from no older a checkpoint than it had shown before.
+It also moved back to four machines 13 times, which makes 32 recoveries. It repeated 3.4 steps for each step, against 1.0 unbroken, since each recovery loses the snapshots.
+
+| Fault | Seconds until it ran again |
+|---|---|
+| A worker is killed; paused | 0.9, 1.2; 6.9, 6.8 |
+| A node is killed; paused; gets SIGTERM | 1.4, 1.1, 1.2; 4.8, 5.3; 0.9, 1.7 |
+| The leader is killed; paused; gets SIGTERM | 4.2, 4.6; 6.0, 6.7; 5.5, 20.8 |
+| All processes are killed, and start after 3 s | 7.0, 7.8 |
+
+After SIGTERM the job was looked at only once the node had ended, which took 17.2 s in the last case, for no known reason. Killing every process does not drop unsynced writes, as a real power cut would.
+
+These are the median and the most, in MiB, of samples 5 s apart. The last column has snapshots and kept halos.
+
+| Minutes | Median load | A node's memory | A worker's | All stores | All scratch files |
+|---|---|---|---|---|---|
+| 0 to 10 | 101 | 45, 78 | 27, 49 | 304, 515 | 1,554, 3,693 |
+| 10 to 20 | 169 | 79, 122 | 36, 52 | 652, 690 | 446, 769 |
+| 20 to 30 | 279 | 70, 197 | 36, 51 | 656, 714 | 365, 883 |
+| 30 to 40 | 215 | 54, 110 | 37, 52 | 656, 690 | 392, 1,073 |
+| 40 to 50 | 107 | 51, 101 | 36, 52 | 481, 703 | 360, 937 |
+| 50 to 60 | 94 | 52, 101 | 37, 52 | 654, 702 | 320, 735 |
+
+Workers and stores were level after the first pass. The Raft log's file grew to 1.2 MiB. A node's memory moved in steps, and did not always fall again: one went from 42 to 122 MiB in 24 minutes.
+No node lived for over 27 minutes, so this run cannot rule out a slow leak. In a second job, three nodes that were never restarted stayed between 38 and 59 MiB through 104 kills of workers in 13 minutes.
+
+### Promises that the manual had dropped
+
+The same tester tried rows W15, W17 and W19 to W27 of [the list](promises-of-0.3.0.md) on real processes, at 2c9cf70a and 6cc59960, under loads of 80 to 320. The manual states them again, but for C10.
+
+| Id | Trial | Outcome |
+|---|---|---|
+| A21 | One bit of a snapshot flipped in a worker's memory | **Broken**: gradients 3 to 12% off. After [the fix](bugs/damaged-snapshot-spoilt-a-checkpoint.md), all six cases had the right bits. |
+| A12 | Six fatal signals to workers, on both ways; a damaged kernel file | Kept |
+| C9, M6 | Mistakes beside own terms; eight rules that are not linear, and a closure | Kept. A rule that clips inside a loop is caught only by the comparison. A mistake of 1e-13 of the whole misfit passes. |
+| C10 | Its test | Replaced: a job with no room for one rank is now refused, unless it asks for a forward comparison. |
+| D2 | 18 small budgets, with every machine drained | 17 were refused within 10 s. The other does run, though `plan --interpret` refuses it. |
+| D9, D10 | Budgets of up to 1 TiB on a node of 400 MiB; plans of 3 to 98 forward runs | Kept. On blocks, more memory can give a slower plan, which is a known issue. |
+| Q1, Q9 | Five small jobs beside a long one; one job from two users, of whom one gave too little or the least | Kept |
+| Q8 | 24 requests with most controllers killed or paused | 503 after 6 s, but after 8 s for a result beside paused ones |
+| R17 | Three absences of 80 s each | Kept |
+| S4, S6, S10 | Bad sectors in one copy and in all; a removal before two controllers got old disks; clocks 30 days off each way | Kept |
+| S8 | A drain while another node restarted 18 times | It ended in 12 s. |
+| S14 | A new and a restored ledger, each for 400 s | Every file of the result stayed. |
+| U4 | A node of 0.3.0 and one of this version, each as the controller | Neither joined the other. In 20 s, neither logged why. |
+| D13, F4, Q4, R16, S12, X2, X5, and D9's late messages | The project's own tests of them | Kept |
+
 ## For 0.3.0
 
 A tester who wrote none of the code recorded what users sent and got back while nodes failed, and held the record against the promises. Each node had its own

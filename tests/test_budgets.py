@@ -85,3 +85,17 @@ def test_a_plan_warns_if_the_reverse_pass_may_exceed_five_forward_runs():
         assert said == (plan.reverse_estimate > 4, plan.reverse_estimate > 5)
         seen.add(said)
     assert len(seen) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_more_memory_gives_blocks_no_more_repeats(inputs):
+    model, repeats = eb.trace("coastal", inputs, ranks=4), []
+    for kib in range(2432, 3584, 256):
+        repeats.append(eb.plan(model, inputs, memory=kib << 10, max_recompute=10).recomputed_steps)
+    assert max(repeats / np.minimum.accumulate(repeats)) < 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_plan_advises_more_memory_only_if_it_would_take_it(inputs):
+    some, more = (eb.plan("coastal", inputs, ranks=4, memory=size) for size in ("64MiB", "1GiB"))
+    assert "more memory" not in str(some) or more.reverse_estimate < some.reverse_estimate
