@@ -240,11 +240,21 @@ def test_nor_do_fill_values_that_cancel_beside_another_term(forward, term):
     assert_refused(forward, model, inputs=INPUTS | {"gap": 1.0 * (np.arange(24) % 10 == 0)})
 
 
-def test_nor_does_a_gap_in_the_readings_of_a_mean(forward):
+OF_A_MEAN = {
+    "input": lambda comm, gap, error: (1 - gap) * error**2,
+    "branch": lambda comm, gap, error: (1 - eb.when(gap > 0, lambda: 1.0, lambda: 0.0)) * error**2,
+    "state": lambda comm, gap, error: (1 - eb.time_loop(lambda x, n: x * x, gap, 2)) * error**2,
+    "sum": lambda comm, gap, error: (1 - comm.allreduce(gap * (comm.rank == 0))) * error**2,
+    "cosine": lambda comm, gap, error: 1 - np.cos(error),
+}
+
+
+@pytest.mark.parametrize("term", OF_A_MEAN)
+def test_nor_does_a_gap_in_the_readings_of_a_mean(forward, term):
     def model(comm, inputs):
         t, gap = heated(comm, inputs, swaps_ends=True), inputs["gap"][...]
         eb.add_misfit(t**2)
-        eb.add_misfit((1 - gap) * (comm.sum(t) / 24 - 1e20 * gap) ** 2)
+        eb.add_misfit(OF_A_MEAN[term](comm, gap, comm.sum(t) / 24 - 1e20 * gap))
 
     assert_refused(forward, model, inputs=INPUTS | {"gap": 1.0})
 

@@ -16,8 +16,8 @@ const DEPTH: u32 = 12;
 pub(super) fn add_to(RankProgram { tables, main }: &mut RankProgram) {
     let mut wanted = FxHashMap::default();
     find_wanted(main, tables, &mut wanted);
-    let (known, of_totals, single, insts, site) = Default::default();
-    Writer { tables, wanted, known, of_totals, single, insts, site }.block(main);
+    let (known, of_totals, single, constants, insts, site) = Default::default();
+    Writer { tables, wanted, known, of_totals, single, constants, insts, site }.block(main);
 }
 
 /// The arguments from whose magnitudes that of the result comes, and what that adds to the depth.
@@ -53,14 +53,10 @@ fn followed<'a>(inst: &'a Inst, tables: &Tables) -> (&'a [Value], u32) {
     if args.iter().any(is_float) && !args.iter().all(is_empty) { (args, depth) } else { (&[], 0) }
 }
 
-/// Whether it is a continuous function of its first argument that has no rule of its own here.
+/// Whether it is a power or a logarithm, of which a drift is often given. These share one rule.
 fn is_curved(op: &Op) -> bool {
     use Unary::*;
-    matches!(
-        op,
-        Op::Binary(Binary::Pow)
-            | Op::Unary(Cbrt | Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan)
-    )
+    matches!(op, Op::Binary(Binary::Pow) | Op::Unary(Cbrt | Expm1 | Log | Log1p))
 }
 
 /// The places in a time loop's state of the numbers that only gather a total or an extreme.
@@ -126,6 +122,7 @@ struct Writer<'a> {
     of_totals: FxHashSet<Value>,
     /// The values that hold one number, perhaps many times.
     single: FxHashSet<Value>,
+    constants: FxHashSet<Value>,
     insts: Vec<Inst>,
     site: Site,
 }
@@ -145,6 +142,7 @@ impl Writer<'_> {
             self.hand_out(&mut inst, running);
             let place = self.insts.len();
             self.note_totals(&inst);
+            self.constants.extend(inst.outs.iter().filter(|_| matches!(inst.op, Op::Const(_))));
             self.follow(&inst);
             self.insts.insert(place, inst);
         }
@@ -276,7 +274,13 @@ impl Writer<'_> {
             }
             Op::Binary(times @ (Mul | Scale)) => {
                 let [a, b] = [[x, args[1]], [args[1], x]].map(|[x, factor]| {
-                    let (x, factor) = (self.as_factor(x, out), self.at_most(factor));
+                    // Even a total may be a mask, and what it multiplies may be a fill value.
+                    let may_mask = x != factor && !self.constants.contains(&factor);
+                    let x = match may_mask && self.of_totals.contains(&out) {
+                        true => self.without_zeros(x),
+                        false => self.as_factor(x, out),
+                    };
+                    let factor = if may_mask { self.abs(factor) } else { self.at_most(factor) };
                     self.binary(times, x, factor)
                 });
                 self.binary(Max, a, b)
@@ -362,10 +366,11 @@ impl Writer<'_> {
 
     /// Cells that are exactly zero add nothing.
     fn as_summands(&mut self, x: Value) -> Value {
-        let all = self.of(x);
-        if self.of_totals.contains(&x) || !self.known.contains_key(&x) {
-            return all;
-        }
+        if self.of_totals.contains(&x) { self.of(x) } else { self.without_zeros(x) }
+    }
+
+    fn without_zeros(&mut self, x: Value) -> Value {
+        let Some(&(all, _)) = self.known.get(&x) else { return self.abs(x) };
         let (is_zero, zero) = (self.is_zero(x), self.number(0.0));
         self.select(is_zero, zero, all)
     }
