@@ -24,3 +24,6 @@ An independent review broke the first form of this in two ways. A plain `salvage
 word, though it is also meant for machines that are only off, and those later led behind a cut. And
 C let users in at once, though A and B had meanwhile run without it and revoked one. So the word is
 now an option of its own, and without it users wait for `salvage`.
+
+C now always needs that word. Beside two empty nodes it still served the operator a removed result,
+and led a second cluster, since A and B had given their votes to others before they were wiped.

@@ -22,3 +22,5 @@ shrank. And voters that went back after `salvage` waited at their next start for
 their records still named.
 
 A storm then showed it shrink just as a crashed voter came back. So all the others must be stopping.
+
+Empty nodes proved too little for the last node, which now needs `salvage --for-good`.

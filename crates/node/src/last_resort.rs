@@ -32,7 +32,7 @@ pub struct ReadLease {
     /// The nodes that were left when the operator said that the controllers are lost.
     pub survivors: BTreeSet<String>,
     /// Whether the operator added that the others will never start with their disks again.
-    is_for_good: bool,
+    pub is_for_good: bool,
 }
 
 /// The operator's word that most controllers are off or lost.

@@ -208,11 +208,13 @@ fn the_last_controller_goes_on_once_those_that_left_are_lost() {
         storm.world.cut_power(last);
     }
     assert_has_no_leader(&mut storm, &user, last);
-    if chance::one_in(2) {
-        salvage(&mut storm, &user, last, true);
-        assert_eq!(controllers_up(&mut storm, &user), 1);
-    }
     gone.iter().for_each(|&machine| user.disks[machine].state().contents = Default::default());
+    if chance::one_in(2) {
+        storm.relent();
+        assert_has_no_leader(&mut storm, &user, last);
+    }
+    salvage(&mut storm, &user, last, true);
+    assert!(controllers_up(&mut storm, &user) > 0);
     storm.relent();
     storm.pass(seconds(60));
     saved.extend(save_some(&mut storm, &user));

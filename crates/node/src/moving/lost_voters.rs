@@ -46,7 +46,10 @@ impl Node {
             tracing::warn!(event = "ledger_went_back", reason);
             return Some(Move::Back(entry));
         }
-        let is_last = !own.is_displaced
+        // Empty nodes are not enough, since the lost voters may have come back and moved their votes.
+        let is_for_good = self.known.borrow().lease.is_for_good;
+        let is_last = is_for_good
+            && !own.is_displaced
             && !kin().any(|it| it.supersedes(own))
             && blocking(|| was_left_by_all(log));
         is_last.then_some(Move::Alone)
