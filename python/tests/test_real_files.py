@@ -1,5 +1,7 @@
 """The coastal model on labelled files: any layout gives one answer, and gauges go by position."""
 
+import os
+import pickle
 import subprocess
 
 import numpy as np
@@ -249,3 +251,10 @@ def test_the_command_adds_a_table(run, expected, tmp_path, source, target):
     summary = subprocess.check_output(line, text=True)
     assert [line[0] for line in summary.splitlines()[1:]] == list("ABCDE")
     assert run(out).checksum == expected.checksum
+
+
+def test_a_file_that_was_reopened_is_no_array_of_the_built_in_model(tmp_path):
+    (southwards := placed().isel(lat=slice(None, None, -1))).to_netcdf(path := tmp_path / "sea.nc")
+    os.utime(path, (0, 0))
+    pickle.loads(pickle.dumps(eb.open(path))).load()
+    assert eb.trace(coastal, southwards, ranks=2).rank_check.startswith("proved")

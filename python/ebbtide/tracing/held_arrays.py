@@ -20,16 +20,18 @@ def check_held_arrays(
     name: str, model: Any, inputs: Dataset, read: set[str], *, is_named: bool
 ) -> None:
     """A model that `is_named` is imported afresh, and so has nothing from its caller."""
-    has_dataset = not inputs.path and not is_named and package_of(model) != "ebbtide"
+    if package_of(model) == "ebbtide":  # A built-in one holds nothing.
+        return
+    has_dataset = not inputs.path and not is_named
     labels = filter(None, map(inputs.label, sorted(read)))
     sizes = {dim: x.shape[x.dims.index(dim)] for x in labels for dim in sorted(x.reordered)}
 
     def is_whole(held: Any) -> bool:
-        """A library is trusted wherever it lies, and a built-in model uses nothing else."""
+        """A library is trusted wherever it lies."""
         if not isinstance(held, types.FunctionType | types.ModuleType | type):
             return _is_array(held)
         own, package = package_of(model), package_of(held)
-        return package != own and (own == "ebbtide" or is_library(package))
+        return package != own and is_library(package)
 
     reached = [*Reach({name: model}).named(is_whole, with_atoms=True)] if sizes else []
     for called, held in reached:
@@ -40,7 +42,7 @@ def check_held_arrays(
                 "transposed. Make it an input with named axes, or compute it in the model from "
                 "`inputs`, or `sortby` and `transpose` the dataset first"
             )
-    flipped = flipped_sides(inputs, read) if package_of(model) != "ebbtide" else {}
+    flipped = flipped_sides(inputs, read)
     for called, held in reached:
         if (numbers := _plain_numbers(held)) is None:
             continue
