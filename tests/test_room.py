@@ -20,14 +20,19 @@ PLAIN = ADMIN | {"forward": True, "interpret": True}
 MIB = 1 << 17  # In doubles.
 
 
-def on_disks(node, count, mib):
+def on_disks(node, count, mib, **options):
     mount = f'mkdir -p "$0" && mount -t tmpfs -o size={mib}m none "$0"'
     if subprocess.run([*PRIVATE, mount, "trial"], capture_output=True).returncode:
         skip("this system lets no user mount a small disk")
     addresses = [free_address() for _ in range(count)]
     assert ebbtide("init", "cluster.json", controllers=addresses[0]).returncode == 0
     nodes = [
-        node(f"node{it}", address, [*PRIVATE, mount + ' && exec "$@"', f"node{it}"], **ADMIN)
+        node(
+            f"node{it}",
+            address,
+            [*PRIVATE, mount + ' && exec "$@"', f"node{it}"],
+            **ADMIN | options,
+        )
         for it, address in enumerate(addresses)
     ]
     await_up("cluster.json", count)
@@ -125,3 +130,21 @@ def test_a_refusal_names_disks_that_are_too_small(node):
     options = ADMIN | {"ranks": 1, "wrt": "k", "interpret": True, "memory": "64MiB"}
     with pytest.raises(eb.Refused, match=r"the disks have too little room.* the job needs"):
         eb.submit(long_wave, {"k": 1.0}, max_recompute=1.2, **options)
+
+
+def wide_wave(comm, inputs):
+    eb.add_misfit(eb.time_loop(lambda x, n: np.sin(inputs["k"] * x), eb.ones(4 * MIB), 400))
+
+
+def test_a_job_takes_room_that_comes_free_before_a_larger_machine_returns(node):
+    _, disk = on_disks(node, 1, 1024, memory="78MiB")
+    large = node("large", free_address(), memory="1GiB", **ADMIN)
+    await_up("cluster.json", 2)
+    kill(large)
+    await_up("cluster.json", 1)
+    (disk / "other").write_bytes(bytes(500 << 20))
+    job = eb.submit(wide_wave, {"k": 1.0}, ranks=1, wrt="k", interpret=True, **ADMIN)
+    job = Job(job.id, **ADMIN)
+    job.until(lambda status: status["recoveries"] >= 3, "several tries")
+    (disk / "other").unlink()
+    job.until(lambda status: status["stage"] in ("forward", "reverse", "saved"), "its steps")

@@ -20,7 +20,8 @@ def many_divisions(comm, inputs):
     def step(w, n):
         w = 0.5 * (w + grid.at(grid.exchange(w), y=1, x=1))
         for _ in range(12):
-            w = np.sqrt(c + w / (2 + w**2))
+            # A root that may be of zero would give it the careful adjoint from the start.
+            w = np.sqrt(np.maximum(c + w / (2 + w**2), 1e-300))
         return w
 
     eb.add_misfit(1 / (1 + 1 / c))

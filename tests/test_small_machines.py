@@ -114,3 +114,22 @@ def test_jobs_wait_for_the_rest_of_a_new_allocation(node):
         )[0]
         jobs.remove(runner)
         ask("cancel", runner.id, cluster="jobs")
+
+
+def flood(comm, inputs):
+    def step(x, n):
+        part = np.s_[comm.rank : comm.rank + 1, :]
+        eb.when(x[0] > -5, lambda: eb.record("level", x[None], shape=(4, 4096), at=part))
+        return np.cos(x + inputs["k"])
+
+    eb.add_misfit(eb.time_loop(step, eb.ones(4096), 3000), own=True)
+
+
+def test_rows_that_outgrow_a_machine_await_no_drained_one_of_its_size(machine):
+    machine(0, 128), machine(1, 128)
+    await_up("cluster.json", 2)
+    (spare,) = (it["address"] for it in ask("machines", **ADMIN)["machines"] if not it["leader"])
+    ask("drain", spare, **ADMIN)
+    program = eb.trace(flood, {"k": 0.5}, ranks=4, compare=False)
+    job = eb.submit(program, {"k": 0.5}, forward=True, interpret=True, **ADMIN)
+    eventually(lambda: job.status().stage == "failed", "its end")

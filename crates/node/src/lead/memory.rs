@@ -79,8 +79,10 @@ impl Lead {
             return Ok(if waits { shortage(&refusal) } else { EpochError::Fatal(last_word) });
         }
         let lacks_disk = self.refusal_in(job, with_disks(&self.shares())).await?.is_none();
-        if !self.has_as_much_as(&whole)
-            && (!lacks_disk || self.refusal_in(job, self.room_in(&whole)).await?.is_none())
+        // Its disk may have room again before a larger machine returns.
+        let at_hand = self.roomiest(|is_down, is_drained| !is_down && !is_drained);
+        if !self.has_as_much_as(if lacks_disk { &at_hand } else { &whole })
+            && (!lacks_disk || self.refusal_in(job, self.room_in(&at_hand)).await?.is_none())
         {
             return Ok(shortage(&refusal));
         }
@@ -107,9 +109,12 @@ impl Lead {
         // That more would help is a guess, so the job does not wait for the little that a restart can cost a node.
         let generous =
             |it: &Capacity| Capacity { memory_bytes: it.memory_bytes + it.memory_bytes / 4, ..*it };
+        // Drained machines were counted when it was accepted, so only a larger one is worth a wait.
+        let [serving, up] = [&in_service, &self.roomiest(|is_down, _| !is_down)]
+            .map(|machines| spec.memory_of(machines.iter().map(generous)));
         let has_shrunk = spec
             .accepted_with
-            .is_some_and(|it| !spec.memory_of(in_service.iter().map(generous)).covers(it));
+            .is_some_and(|it| !up.covers(it) || serving.first_bytes < it.first_bytes);
         let tries = causes.iter().filter(|it| matches!(it, Cause::Shortage { .. })).count();
         if self.has_as_much_as(largest) && !has_shrunk && !(*is_shrunk && tries < 2) {
             return failure;

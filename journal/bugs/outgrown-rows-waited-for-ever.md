@@ -1,0 +1,15 @@
+# A job whose rows outgrew every machine waited for a drained one
+
+**Found by** an independent reading of the new rule that a lack of memory only delays a job, before
+it was released.
+
+**How it showed.** With one of two equal machines drained, the job stayed queued for ever.
+
+**Cause.** Its memory at acceptance counted the drained machine, so the cluster seemed to have
+shrunk.
+
+**Fix.** A drained machine is awaited only if it is larger than any in service.
+
+**Test.** `test_rows_that_outgrow_a_machine_await_no_drained_one_of_its_size`.
+
+**Cost.** None is known.
