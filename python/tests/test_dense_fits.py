@@ -369,11 +369,13 @@ def test_with_no_readings_a_smoothed_fit_is_the_nearest_field_to_its_mean(calibr
     assert_allclose(calibrate(soundings, given, **options).fields["x"], mean.clip(-1.5, 1), 0, 1e-3)
 
 
-def test_a_level_mean_outside_level_bounds_is_the_priors_as_it_stands(calibrate):
+@pytest.mark.parametrize("nudge", [0, 1e-12])
+def test_a_level_mean_outside_level_bounds_is_the_priors_as_it_stands(calibrate, nudge):
     root, matrix = root_of_prior(np.ones(12, bool), 1.5), 5 * np.eye(12)[[2, 3]]
     wanted, cost = best_within((1, np.inf), root, matrix, [10, 15])
     given = {"x": np.full(12, 2.0), "matrix": matrix, "seen": [10.0, 15]}
-    best = calibrate(linear, given, prior_mean=0, prior_sigma=1, bounds=(1, None), smoothing=1.5)
+    mean = nudge * np.eye(12)[11]
+    best = calibrate(linear, given, prior_mean=mean, prior_sigma=1, bounds=(1, None), smoothing=1.5)
     assert_allclose([best.cost, *best.fields["x"].values], [cost, *wanted], rtol=1e-3)
 
 

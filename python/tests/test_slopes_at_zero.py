@@ -171,14 +171,15 @@ def test_the_square_of_a_far_root_has_its_slope_at_zero(linearize, form, interpr
 
 
 @pytest.mark.parametrize(("ranks", "plain_ranks"), [(1, True), (4, True), (4, False)])
-def test_so_has_that_of_a_root_in_a_halo(linearize, ranks, plain_ranks):
+@pytest.mark.parametrize("level", [0, 1])
+def test_so_has_that_of_a_root_in_a_halo(linearize, ranks, plain_ranks, level):
     depth, weight = np.random.default_rng(0).uniform(1, 2, (2, 4, 8))
     depth[::2] = 0
 
     def model(comm, inputs):
         grid = eb.Grid(comm, depth.shape, periodic=True)
-        speed = grid.exchange(np.sqrt(9.8 * grid.read(inputs["x"])))
-        eb.add_misfit(weight[grid.tile] * grid.at(speed, x=1) ** 2)
+        speed = grid.exchange(np.sqrt(9.8 * grid.read(inputs["x"])) + level)
+        eb.add_misfit(weight[grid.tile] * (grid.at(speed, x=1) - level) ** 2)
 
     lin = linearize(model, depth, ranks=ranks, plain_ranks=plain_ranks)
     np.testing.assert_allclose(slopes(lin), 9.8 * np.roll(weight, 1, 1))
@@ -223,6 +224,32 @@ def test_a_sea_at_rest_with_dry_cells_keeps_its_slope_of_zero(linearize, ranks):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only squares are followed that far")
 def test_a_cube_root_of_zero_may_be_cubed_in_a_later_step(linearize):
     assert slopes(linearize(of(lambda h: carried(np.cbrt(h)) ** 3), 0.0)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the message has no room for it")
+def test_a_root_in_a_halo_may_lie_on_a_tiny_level(linearize):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (1, 4), periodic=True)
+        speed = grid.exchange(np.sqrt(grid.read(inputs["x"])) + 1e-40)
+        eb.add_misfit((grid.at(speed, x=1) - 1e-40) ** 2)
+
+    np.testing.assert_allclose(slopes(linearize(model, np.zeros((1, 4)), ranks=2)), 1)
+
+
+SOLVED = {
+    "conjugate_gradient": lambda comm, s: eb.conjugate_gradient(comm, lambda x: 2 * x, 2 * s),
+    "fixed_point": lambda comm, s: eb.fixed_point(comm, lambda x: (x + s) / 2, eb.zeros(2)),
+    "linear_solve": lambda comm, s: eb.linear_solve(np.negative, -s, np.negative, np.negative),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no solver's rule passes a square on")
+@pytest.mark.parametrize("solver", SOLVED)
+def test_a_root_of_zero_may_be_squared_after_a_solver(linearize, solver):
+    def model(comm, inputs):
+        eb.add_misfit(SOLVED[solver](comm, np.sqrt(inputs["x"][...])) ** 2)
+
+    np.testing.assert_allclose(slopes(linearize(model, np.array([0.0, 4]))), 1)
 
 
 LIMITERS = {

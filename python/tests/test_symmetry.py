@@ -249,3 +249,36 @@ def test_a_mean_of_mild_diffusion_has_a_gradient_within_five_forward_runs(cluste
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise takes more iterations")
 def test_any_mean_has_a_gradient_within_five_forward_runs(cluster):
     assert cost_of_a_mean(cluster, 100.0) <= 5
+
+
+def channel(gradient, cells, ranks, *, is_masked=False):
+    """The slopes for a channel's diffusivities, between two walls with values."""
+    inside = np.pad(np.ones(cells - 2), 1)
+    b = (1 - inside) * np.linspace(1, 2, cells)
+    given = {"k": 2 + np.sin(np.arange(cells))[None], "b": b[None], "inside": inside[None]}
+
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (1, cells))
+        k, b, inside = (grid.read(inputs[name]) for name in given)
+
+        def apply(x):
+            padded = grid.exchange(x)
+            beside = grid.at(padded, x=1) + grid.at(padded, x=-1)
+            return np.where(inside > 0, (2 + 0.1 / k) * x - beside, x)
+
+        mask = inside if is_masked else 1
+        x = eb.conjugate_gradient(comm, apply, b, guess=b, precondition=lambda r: mask * r / 2)
+        eb.add_misfit(x**2)
+
+    return gradient(model, given, wrt="k", ranks=ranks, interpret=True).gradient["k"]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_preconditioner_may_leave_the_walls_out(gradient, ranks):
+    found = channel(gradient, 12, ranks, is_masked=True)
+    np.testing.assert_allclose(found, channel(gradient, 12, 1), rtol=1e-9)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="all ranks probe with the same noise")
+def test_walls_are_found_with_one_cell_on_each_rank(gradient):
+    np.testing.assert_allclose(channel(gradient, 5, 5), channel(gradient, 5, 1), rtol=1e-9)

@@ -220,3 +220,36 @@ def test_implicit_steps_may_begin_in_balance(products):
         return eb.time_loop(step, 2 * eb.ones(k.shape), 2)
 
     assert products(levels)[0]() == pytest.approx(-8 / 3)
+
+
+def test_a_relative_residual_hides_no_warm_start(products):
+    def level(start):
+        def solve(comm, k):
+            def is_far(state):
+                return np.linalg.norm(state[1]) / np.linalg.norm(state[0]) > 1e-9
+
+            def turn(state):
+                h, residual = state
+                return h + residual / 5, residual - k * residual / 5
+
+            h = start * eb.ones(k.shape)
+            return eb.while_loop(is_far, turn, (h, 1 - k * h), most=400)[0]
+
+        return products(solve)[:2]
+
+    assert [product() for product in level(1.0)] == pytest.approx([-4, -4], rel=1e-5)
+    for product in level(2 + 1e-8):
+        with pytest.raises(eb.RunError, match=ROUGH):
+            product()
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it is like a guess that loses a slope")
+def test_a_tide_may_start_from_a_resting_level(products):
+    def levels(comm, k):
+        def step(total, n):
+            return total + heron(1 + k * np.sin(0.3 * n), eb.ones(k.shape))
+
+        return eb.time_loop(step, eb.zeros(k.shape), 10)
+
+    tide = np.sin(0.3 * np.arange(10))
+    assert products(levels)[0]() == pytest.approx((tide / 2 / np.sqrt(1 + tide / 2)).sum())

@@ -178,12 +178,11 @@ impl Control {
             // No smooth change takes one cell far to its bound and spares its neighbours. So the mean
             // is cut there, and the rest presses on the bound, as it does with no smoothing.
             let cut = each(count, |i| mean[i].clamp(lower[i], upper[i]));
-            let mut rest = each(count, |i| (cut[i] - mean[i]) / sigma[i]);
-            if varies(&rest) {
-                mean = cut
-            } else {
-                rest.fill(0.0)
-            }
+            let excess = each(count, |i| (cut[i] - mean[i]) / sigma[i]);
+            // What all cells have in common is no detail, and stays in the mean.
+            let common = excess.iter().fold(excess[0], |a, &b| a.max(b.min(0.0)).min(b.max(0.0)));
+            let rest = each(count, |i| excess[i] - common);
+            mean = each(count, |i| cut[i] - common * sigma[i]);
             let away = |i: usize| (start[i] - mean[i]) / sigma[i];
             (first, origin) =
                 (smoother.transposed(each(count, |i| rest[i] / gain[i])), mean.clone());

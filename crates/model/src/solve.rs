@@ -200,7 +200,10 @@ impl ConjugateGradient {
         let may_have_walls = !matches!(singular, Some(Singular::Everywhere));
         let walls = keeping_site(|| may_have_walls.then(|| Walls::new(comm, &as_given, &shape)));
         let apply = |x| walls.as_ref().map_or_else(|| as_given(x), |walls| walls.apply(x));
-        let precondition = |residual| keeping_site(|| precondition(residual));
+        let precondition = |residual| {
+            let descent = keeping_site(|| precondition(residual));
+            walls.as_ref().map_or(descent, |walls| walls.completed(descent, residual))
+        };
         let probe = || Probe::new(comm, &apply, &shape, tolerance);
         let iterate = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
         let solve_in = |basins: &Basins, b, guess: Option<Traced>| {

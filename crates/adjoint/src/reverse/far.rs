@@ -10,11 +10,13 @@ use super::roots::may_be_root;
 use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary::*, Inst, Op, Unary::*, Value};
 
-/// A message has one number for each cell. At a zero with no cotangent, it holds that of the square
+/// A message has one number for each cell. Where it has no cotangent, it holds that of the square
 /// times this, about 1e250, and is known by being above `LEAST`. `MOST` stands for NaN.
 const LIFT: f64 = f64::from_bits((1023 + 830) << 52);
 const LEAST: f64 = 1e150;
 const MOST: f64 = 1e300;
+/// A value that is not zero, nor within this factor of 1, may need such numbers for its own cotangent.
+const ORDINARY: f64 = 1e30;
 
 impl Reverser<'_> {
     /// Comes before the instruction's own rule.
@@ -131,7 +133,11 @@ impl Reverser<'_> {
         // Of two truths, `a < b` is "not a, but b".
         let is_lifted = self.e.binary(Less, is_small, is_finite);
         let is_zero = self.e.with_number(Equal, self.primal.of(x), 0.0);
-        self.e.binary(And, is_zero, is_lifted)
+        let [is_tiny, is_bounded] =
+            [1.0 / ORDINARY, ORDINARY].map(|limit| self.is_below(self.primal.of(x), limit));
+        let is_ordinary = self.e.binary(Less, is_tiny, is_bounded);
+        let has_room = self.e.binary(Or, is_zero, is_ordinary);
+        self.e.binary(And, has_room, is_lifted)
     }
 
     fn is_below(&mut self, x: Value, limit: f64) -> Value {

@@ -116,7 +116,16 @@ impl Iteration {
         // The size of the unknowns themselves is held to a limit, however small its unit.
         let is_seen = |&slot: &usize| behind.contains(&body.results[1 + slot]);
         let is_new = |x: &Value| unknowns.iter().any(|&slot| body.results[1 + slot] == *x);
-        let is_plain = |x: &Value| is_new(x) || test.only_measures(*x);
+        // But one over another may be a relative residual.
+        let is_ratio = |inst: &&Inst| {
+            inst.op == Op::Binary(Div) && {
+                let below = needs(body, inst.args[1]);
+                unknowns.iter().any(|&slot| below.contains(&state[slot]))
+            }
+        };
+        let is_plain = |x: &Value| {
+            is_new(x) || test.only_measures(*x) && !test.makers.get(x).is_some_and(is_ratio)
+        };
         if !is_signed && !is_given && unknowns.iter().all(is_seen) && behind.iter().all(is_plain) {
             return None;
         }

@@ -51,7 +51,14 @@ impl<'a> Walls<'a> {
         select(is_wall, b, b - (self.apply)(values))
     }
 
-    /// The product with that matrix.
+    /// A preconditioner may leave walls out, though their rows must be solved too.
+    pub fn completed(&self, descent: Traced, residual: Traced) -> Traced {
+        let is_wall = self.diagonal.ne(0);
+        let inverse = 1.0 / select(is_wall, self.diagonal, 1.0);
+        select(is_wall & descent.eq(0), inverse * residual, descent)
+    }
+
+    /// The product with the symmetric matrix.
     pub fn apply(&self, x: Traced) -> Traced {
         let is_wall = self.diagonal.ne(0);
         select(is_wall, self.diagonal * x, (self.apply)(select(is_wall, 0.0, x)))

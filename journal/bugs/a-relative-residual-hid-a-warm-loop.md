@@ -1,0 +1,13 @@
+# A relative residual hid a warm loop
+
+**Found by** an independent test of the fix for guards that were failed as warm.
+
+**How it showed.** A warm loop that carried its residual, and tested `norm(r) / norm(x)`, gave a wrong slope.
+
+**Cause.** A test made only of the sizes of all unknowns was taken for a limit on them.
+
+**Fix.** A test that divides by something made from an unknown is no longer excused.
+
+**Test.** `test_a_relative_residual_hides_no_warm_start`.
+
+**Cost.** An idle guard that holds such a ratio below 1e-3 or less fails by name, and needs `stop_gradient` in its test.

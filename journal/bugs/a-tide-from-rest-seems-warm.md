@@ -1,0 +1,11 @@
+# A tide from rest is failed as a warm start
+
+**Found by** an independent test of the fix for cold calls that excused warm ones.
+
+**How it showed.** Newton's method from a resting level of 1, under a forcing `k * sin(t)`, fails and names `fixed_point`. Version 0.3.0 gave the right gradient.
+
+**Cause.** The first call starts at its answer and takes no turn. Its forcing has no slope yet, so nothing is lost, but only reversing a turn that was never taken could show that.
+
+**Fix.** There is none yet. Undoing the rule was rejected, since the same start under a forcing that has a slope would again give a wrong gradient in silence.
+
+**Test.** `test_a_tide_may_start_from_a_resting_level` is expected to fail.
