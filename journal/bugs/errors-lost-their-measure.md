@@ -13,3 +13,6 @@ stated one.
 **Test.** `test_an_error_in_another_measure_is_no_standard_error`.
 
 **Cost.** A quantity with no unit is refused beside an error that has one.
+
+**What that broke.** The edit left the check of an error's axes unreachable, which a second reading
+found: `test_a_standard_error_may_have_no_axis_of_its_own`.

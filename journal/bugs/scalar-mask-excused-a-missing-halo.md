@@ -14,3 +14,6 @@ Only powers and logarithms are followed.
 **Test.** `test_nor_does_a_gap_in_the_readings_of_a_mean`.
 
 **Cost.** An output fails if it is only a drift times an input, and one rank has exactly zero.
+
+**What that missed.** A second reading got through with a constant fill value, and with a quotient. No
+zero that goes into the misfit now keeps a magnitude, so a misfit that is only a drift can fail too.

@@ -12,3 +12,6 @@ counted across the start of summer time lost one.
 **Test.** `test_only_the_origin_of_counts_has_a_zone`.
 
 **Cost.** None.
+
+**What that missed.** xarray saves a wall clock's times as such counts too, so counts across a change
+of the clocks are ambiguous. They are now refused: `test_counts_across_a_change_of_the_clocks_are_ambiguous`.

@@ -261,11 +261,11 @@ def test_points_below_the_floor_can_be_left_out():
     ("units", "first", "zone", "hour"),
     [
         ("hours since 1970-01-01", 474792 + 700, "America/New_York", 700),
-        ("hours since 2024-03-01", 700, "Europe/Berlin", 699),
+        ("hours since 2024-03-01", 600, "Europe/Berlin", 599),
     ],
 )
 def test_only_the_origin_of_counts_has_a_zone(tmp_path, units, first, zone, hour):
-    counts = first + np.array([0.0, 20, 40])  # Summer time begins among them.
+    counts = first + np.array([0.0, 20, 40])
     cast(time=(counts, {"units": units, "timezone": zone})).to_netcdf(path := tmp_path / "casts.nc")
     for source in path, eb.open(path), xarray.load_dataset(path):
         assert read(source, "time") == [*3600 * (counts - first + hour)]
@@ -291,3 +291,14 @@ def test_a_test_of_one_quantity_drops_no_other():
     points = table(salt_spike_qc=WORDS, **{heat: DOWN})
     assert read(points, "observed_salt") == [30, 36]
     assert read(points, f"observed_{heat}") == [*DOWN]
+
+
+def test_counts_across_a_change_of_the_clocks_are_ambiguous():
+    stated = {"units": "hours since 2024-03-01", "timezone": "Europe/Berlin"}
+    with pytest.raises(eb.InputError, match="change during its counts"):
+        read(cast(time=([700.0, 720, 740], stated)), "time")
+
+
+def test_a_standard_error_may_have_no_axis_of_its_own():
+    with pytest.raises(eb.InputError, match="salt_sigma"):
+        read(cast().assign(salt_sigma=(("n", "kind"), np.ones((3, 2)))), "observed_salt")

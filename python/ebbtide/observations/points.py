@@ -157,10 +157,11 @@ def _quantities(
                 f"nothing says where the values of `{x.name}` lie along `{min(widest - placed)}`: "
                 + depths.ADVICE
             )
-        if (sigma := errors.get(x)) and sigma.units and not same_units(x.units or "1", sigma.units):
-            raise InputError(
-                f"`{x.name}` and `{sigma.name}` have different units: convert one, or state both"
-            )
+        if sigma := errors.get(x):
+            if sigma.units and not same_units(x.units or "1", sigma.units):
+                raise InputError(
+                    f"`{x.name}` and `{sigma.name}` have different units: give both the same"
+                )
             if not _axes(sigma.numbers()) <= widest:
                 raise InputError(f"`{sigma.name}` has an axis that `{x.name}` lacks")
     return values, {x: errors[x] for x in values if x in errors}

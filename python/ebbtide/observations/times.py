@@ -114,7 +114,7 @@ def _in_utc(variable: Variable, given: Any) -> Any:
     zone = next((zone for zone in zones if zone and not is_utc(zone)), "")
     counted = variable.units or str(getattr(variable.stored, "encoding", {}).get("units", ""))
     if zone and kind.startswith("date") and split_origin(counted)[1]:
-        return given + _to_utc(counted, zone)
+        return given + _to_utc(counted, zone, known)
     if kind.startswith("timedelta"):
         return pd.to_timedelta(column).to_numpy().reshape(given.shape)
     if kind == "string" or (zone and kind.startswith("date")):
@@ -125,12 +125,19 @@ def _in_utc(variable: Variable, given: Any) -> Any:
     return dates.reindex(column.index).to_numpy().reshape(given.shape)
 
 
-def _to_utc(counted: str, zone: str) -> Any:
-    """Counts run on through summer time, so only their origin has a zone. Unix time is in UTC."""
+def _to_utc(counted: str, zone: str, dates: Any) -> Any:
+    """Only the origin of counts has a zone, and that of Unix time is UTC."""
     import xarray
 
     origin = dated(xarray.Variable((), 0, {"units": counted})).values
     if states_a_zone(counted) or origin == np.datetime64(0, "s"):
         return np.timedelta64(0, "s")
-    in_zone = parse_times(pd.Series([str(origin.astype("M8[s]"))], name="origin"), stated=zone)
-    return pd.to_datetime(in_zone, utc=True).dt.tz_localize(None).to_numpy()[0] - origin
+    local = np.unique(np.append(np.asarray(dates, "M8[s]"), origin.astype("M8[s]")))
+    in_zone = parse_times(pd.Series(local.astype(str), name=dates.name), stated=zone)
+    offsets = pd.to_datetime(in_zone, utc=True).dt.tz_localize(None).to_numpy() - local
+    if (offsets != offsets[0]).any():
+        raise InputError(
+            f"the clocks of `{zone}` change during its counts, which may or may not show that: "
+            "write an offset in its `units` if they are elapsed time, or else convert it to UTC"
+        )
+    return offsets[0]

@@ -245,6 +245,8 @@ OF_A_MEAN = {
     "branch": lambda comm, gap, error: (1 - eb.when(gap > 0, lambda: 1.0, lambda: 0.0)) * error**2,
     "state": lambda comm, gap, error: (1 - eb.time_loop(lambda x, n: x * x, gap, 2)) * error**2,
     "sum": lambda comm, gap, error: (1 - comm.allreduce(gap * (comm.rank == 0))) * error**2,
+    "constant": lambda comm, gap, error: (1e20 * (1 - comm.sum(gap * (comm.rank == 0)))) ** 2,
+    "quotient": lambda comm, gap, error: (1 - comm.sum(gap * (comm.rank == 0))) / (1 / error**2),
     "cosine": lambda comm, gap, error: 1 - np.cos(error),
 }
 

@@ -48,7 +48,8 @@ fn a_job_that_no_disk_can_hold_ends_whatever_else_they_hold() {
     {
         let (mut storm, user, job, work) = out_of_room(written_mib);
         storm.pass(Duration::from_mins(minutes));
-        assert!(!until(&mut storm, &user, job, |_| true).stage.is_final());
+        // One that needs larger disks has nothing to wait for, and may have ended already.
+        assert!(minutes == 0 || !until(&mut storm, &user, job, |_| true).stage.is_final());
         let ended = until(&mut storm, &user, job, |status| status.stage.is_final());
         assert!(ended.note.as_ref().is_some_and(|note| note.contains(words)), "{:?}", ended.note);
         user.network.shared().workers.is_scratch_full = false;

@@ -14,10 +14,14 @@ const DEPTH: u32 = 12;
 /// The magnitudes of an output become another output. Those of a term are added to the misfit with
 /// both signs, so that they leave its exact sum as it is, and count among its terms.
 pub(super) fn add_to(RankProgram { tables, main }: &mut RankProgram) {
-    let mut wanted = FxHashMap::default();
-    find_wanted(main, tables, &mut wanted);
+    let [wanted, in_misfit] = [true, false].map(|with_outputs| {
+        let mut wanted = FxHashMap::default();
+        find_wanted(main, tables, with_outputs, &mut wanted);
+        wanted
+    });
     let (known, of_totals, single, constants, insts, site) = Default::default();
-    Writer { tables, wanted, known, of_totals, single, constants, insts, site }.block(main);
+    Writer { tables, wanted, in_misfit, known, of_totals, single, constants, insts, site }
+        .block(main);
 }
 
 /// The arguments from whose magnitudes that of the result comes, and what that adds to the depth.
@@ -84,10 +88,17 @@ fn running(inst: &Inst, tables: &Tables) -> Vec<usize> {
 }
 
 /// By value, how much deeper its terms are to be followed.
-fn find_wanted(block: &Block, tables: &Tables, wanted: &mut FxHashMap<Value, u32>) {
+fn find_wanted(
+    block: &Block,
+    tables: &Tables,
+    with_outputs: bool,
+    wanted: &mut FxHashMap<Value, u32>,
+) {
     for inst in block.insts.iter().rev() {
         for nested in inst.op.blocks() {
-            let after = running(inst, tables).into_iter().map(|place| nested.results[1 + place]);
+            let mut places = running(inst, tables);
+            places.retain(|&place| with_outputs || wanted.contains_key(&inst.outs[place]));
+            let after = places.into_iter().map(|place| nested.results[1 + place]);
             wanted.extend(after.map(|after| (after, DEPTH)));
             if matches!(inst.op, Op::When { .. }) {
                 for (out, &result) in inst.outs.iter().zip(&nested.results) {
@@ -96,8 +107,9 @@ fn find_wanted(block: &Block, tables: &Tables, wanted: &mut FxHashMap<Value, u32
                 }
             }
         }
-        inst.op.blocks().for_each(|nested| find_wanted(nested, tables, wanted));
+        inst.op.blocks().for_each(|nested| find_wanted(nested, tables, with_outputs, wanted));
         let (args, left) = match inst.op {
+            Op::Record { .. } if !with_outputs => continue,
             Op::AddMisfit | Op::Record { .. } => (&inst.args[..], Some(DEPTH)),
             _ => {
                 let (args, depth) = followed(inst, tables);
@@ -114,6 +126,9 @@ fn find_wanted(block: &Block, tables: &Tables, wanted: &mut FxHashMap<Value, u32
 struct Writer<'a> {
     tables: &'a mut Tables,
     wanted: FxHashMap<Value, u32>,
+    /// Those that go into the misfit. None counts among `of_totals`, since one term's allowance
+    /// excuses all the others.
+    in_misfit: FxHashMap<Value, u32>,
     /// For each value in which terms may have cancelled, its magnitude, and how deep that goes.
     known: FxHashMap<Value, (Value, u32)>,
     /// Totals, which each division rounds in its own way, and what is made only of those and of single
@@ -212,6 +227,10 @@ impl Writer<'_> {
         }
     }
 
+    fn is_of_totals(&self, x: Value) -> bool {
+        self.of_totals.contains(&x) && !self.in_misfit.contains_key(&x)
+    }
+
     fn follow(&mut self, inst: &Inst) {
         match &inst.op {
             Op::AddMisfit if self.known.contains_key(&inst.args[0]) => self.term(inst.args[0]),
@@ -238,7 +257,7 @@ impl Writer<'_> {
                         | Op::StartSum { keys: 0, .. }
                         | Op::Reduce { kind: Reduction::Sum, .. }
                 );
-                let is_followed = !is_curved(&inst.op) || self.of_totals.contains(&out);
+                let is_followed = !is_curved(&inst.op) || self.is_of_totals(out);
                 if deepest.is_some() && is_followed || may_cancel && !args.is_empty() {
                     let magnitude = self.made(inst, args);
                     self.known.insert(out, (magnitude, deepest.unwrap_or(0) + step));
@@ -276,7 +295,7 @@ impl Writer<'_> {
                 let [a, b] = [[x, args[1]], [args[1], x]].map(|[x, factor]| {
                     // Even a total may be a mask, and what it multiplies may be a fill value.
                     let may_mask = x != factor && !self.constants.contains(&factor);
-                    let x = match may_mask && self.of_totals.contains(&out) {
+                    let x = match may_mask && self.is_of_totals(out) {
                         true => self.without_zeros(x),
                         false => self.as_factor(x, out),
                     };
@@ -347,7 +366,7 @@ impl Writer<'_> {
     /// How large a value may be on other ranks.
     fn at_most(&mut self, x: Value) -> Value {
         let size = self.abs(x);
-        if !self.of_totals.contains(&x) {
+        if !self.is_of_totals(x) {
             return size;
         }
         let error = self.error(x);
@@ -361,12 +380,12 @@ impl Writer<'_> {
 
     /// A mask's zeros are left out here if no later sum will do so.
     fn as_factor(&mut self, x: Value, product: Value) -> Value {
-        if self.of_totals.contains(&product) { self.as_summands(x) } else { self.of(x) }
+        if self.is_of_totals(product) { self.as_summands(x) } else { self.of(x) }
     }
 
     /// Cells that are exactly zero add nothing.
     fn as_summands(&mut self, x: Value) -> Value {
-        if self.of_totals.contains(&x) { self.of(x) } else { self.without_zeros(x) }
+        if self.is_of_totals(x) { self.of(x) } else { self.without_zeros(x) }
     }
 
     fn without_zeros(&mut self, x: Value) -> Value {
