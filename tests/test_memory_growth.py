@@ -205,7 +205,7 @@ def test_constants_keep_within_the_budget_while_they_are_loaded(machines, tables
         x, looked_up = inputs["x"][...], list(map(eb.asarray, numbers))
 
         def step(u, n):
-            return 0.5 * np.sin(u) + sum(table[n] for table in looked_up) * x
+            return 0.5 * np.sin(u) + sum(table[n % table.size] for table in looked_up) * x
 
         eb.add_misfit(eb.time_loop(step, x, 10**7) ** 2)
 
