@@ -174,7 +174,7 @@ def test_ten_times_the_outputs_and_their_rows_keep_within_the_budget(machines):
 
     machines(1)
     # A worker hands its rows over in batches of 20 MiB.
-    assert max(peak(10, 1000), peak(100, 10_000)) <= (4 + 20) * MIB + allowed()
+    assert max(peak(10, 20_000), peak(100, 10_000)) <= (4 + 20) * MIB + allowed()
 
 
 def test_idle_threads_help_only_as_far_as_the_budget_gives_them_memory(machines):
