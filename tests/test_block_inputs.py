@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from faults import Job
-from harness import nodes
+from harness import eventually, nodes
 
 import ebbtide as eb
 
@@ -39,6 +39,22 @@ def copied_bytes(node):
     return total
 
 
+def copied_for(model, inputs, *, cluster, **options):
+    """The bytes that three machines hold while they run the job."""
+
+    def copied():
+        return sum(map(copied_bytes, nodes(cluster)))
+
+    # A job that was cancelled leaves its copies for a while, in case it comes back.
+    eventually(lambda: not copied(), "the copies of earlier jobs to go")
+    job = eb.submit(model, inputs | {"steps": 10**6}, machines=3, cluster=cluster, **options)
+    try:
+        Job(job.id, cluster=cluster).until(lambda it: it["forward_steps"], "a step")
+        return copied()
+    finally:
+        job.cancel()
+
+
 @pytest.mark.parametrize("machines", [2, 3])
 def test_each_block_gets_all_that_it_reads(cluster, machines):
     inputs, options = INPUTS | {"steps": 4}, OPTIONS | {"cluster": cluster, "fresh": True}
@@ -48,12 +64,7 @@ def test_each_block_gets_all_that_it_reads(cluster, machines):
 
 
 def test_three_machines_fetch_under_half_of_the_inputs_each(cluster):
-    job = eb.submit(blown, INPUTS | {"steps": 10**6}, machines=3, cluster=cluster, **OPTIONS)
-    try:
-        Job(job.id, cluster=cluster).until(lambda it: it["forward_steps"], "a step")
-        copied = sum(map(copied_bytes, nodes(cluster)))
-    finally:
-        job.cancel()
+    copied = copied_for(blown, INPUTS, cluster=cluster, **OPTIONS)
     assert 1 <= copied / sum(field.nbytes for field in INPUTS.values()) < 1.5
 
 
@@ -80,10 +91,4 @@ def test_tracers_are_fetched_by_parts_and_give_the_same_bits(cluster):
     np.testing.assert_allclose(divided.gradient["dye"], plain.gradient["dye"], rtol=1e-12)
     np.testing.assert_allclose(divided.outputs["end"], plain.outputs["end"], rtol=1e-12)
 
-    job = eb.submit(mixed, inputs | {"steps": 10**6}, machines=3, **options)
-    try:
-        Job(job.id, cluster=cluster).until(lambda it: it["forward_steps"], "a step")
-        copied = sum(map(copied_bytes, nodes(cluster)))
-    finally:
-        job.cancel()
-    assert 1 <= copied / inputs["dye"].nbytes < 2
+    assert 1 <= copied_for(mixed, inputs, **options) / inputs["dye"].nbytes < 2
