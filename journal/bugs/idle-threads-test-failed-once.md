@@ -8,3 +8,5 @@
 That an earlier test leaves a job running on the shared cluster: a look after each of the 4,700 quick tests found none.
 
 **Fix.** None. The test is unchanged.
+
+**Cost.** Nothing was changed, so there is none.

@@ -13,3 +13,5 @@ very message. How the first run was started is not on record.
 
 **Fix.** The tests restore the signal's usual action, and this one checks that its client was
 interrupted. The product is unchanged, since a command should keep ignoring what it was told to.
+
+**Cost.** There is none.
