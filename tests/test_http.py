@@ -60,8 +60,9 @@ def form(**fields):
 
 
 def keys(value):
+    """A stage is one value, though that of another test's failed job is an object."""
     if isinstance(value, dict):
-        return set(value) | keys(list(value.values()))
+        return set(value) | keys([inner for key, inner in value.items() if key != "stage"])
     return set().union(*map(keys, value)) if isinstance(value, list) else set()
 
 

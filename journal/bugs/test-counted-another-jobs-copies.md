@@ -14,3 +14,7 @@ than that, so earlier runs passed.
 **Cost.** The second test can take 10 s longer.
 
 **Test.** Run in the reverse order, the two tests failed before the change and pass after it.
+
+**The same mistake elsewhere.** All 164 tests in `tests` that share a cluster were then run in a shuffled order.
+One more depended on its place: `test_every_route_and_field_is_in_the_manual` took the error of a later
+test's failed job for fields. It now reads a stage as one value, and checks the same fields as before.
