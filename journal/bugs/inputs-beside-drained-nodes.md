@@ -15,3 +15,7 @@ could be queued during maintenance.
 
 **Cost.** A drained node can be written to. In that state the two copies are made one after the other.
 Neither was timed.
+
+**If the drained nodes are full,** the upload is refused. That is meant: with one copy the job would
+not outlive a disk, and its result could not be saved before the operator acts anyway. The refusal
+now names the ways out, which the scene `full spares` checks.

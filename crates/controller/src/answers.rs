@@ -12,7 +12,9 @@ use super::voters::GroupState;
 use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
-use ebbtide_protocol::timeouts::{ARCHIVE_INTERVAL, HINT_KEPT, ROSTER_CALM, TURN_PATIENCE};
+use ebbtide_protocol::timeouts::{
+    ARCHIVE_INTERVAL, HINT_KEPT, LEADER_PATIENCE, ROSTER_CALM, TURN_PATIENCE,
+};
 use ebbtide_protocol::tokens::{Bearer, Revoked};
 use ebbtide_protocol::{
     Change, Drain, Error, JobId, Machine, Result, Spec, Spent, Stage, Status, Upload, Users, wire,
@@ -549,16 +551,14 @@ impl Controller {
             command,
             Command::Change(
                 _,
-                Change::Drain { .. }
-                    | Change::Revoke { .. }
-                    | Change::Reach { .. }
-                    | Change::Conclude { .. },
+                Change::Revoke { .. } | Change::Reach { .. } | Change::Conclude { .. },
                 _
             )
         );
         let (is_decision, is_restore) = (command.is_decision(), command.is_restore());
         let is_cancellation = matches!(command, Command::Cancel(..));
         let is_withdrawal = command.is_withdrawal();
+        let is_drain = matches!(command, Command::Change(_, Change::Drain { .. }, _));
         let removal = match &command {
             Command::Change(user, change @ Change::Remove { job, .. }, _) => {
                 self.check_sure().is_err().then(|| (user.clone(), *job, change.clone()))
@@ -586,6 +586,10 @@ impl Controller {
             self.as_safe_as_inputs().await?;
         } else if is_cancellation {
             self.as_safe_as_inputs().await?;
+        } else if is_drain {
+            // Nodes that differ on who is drained refuse one another's writes. A silent one is not awaited.
+            let told = timeout(LEADER_PATIENCE * self.slack(), self.tell_all());
+            _ = futures::join!(told, self.all_transcribed());
         } else if is_light {
             _ = self.all_transcribed().await;
         } else if is_decision {

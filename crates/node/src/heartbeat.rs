@@ -78,6 +78,7 @@ impl Node {
             match answer {
                 Ok(view) => {
                     self.obey(view, asked);
+                    self.reopen_shelf();
                     self.note_leavers();
                     joined.get_or_insert(asked);
                     pause = Backoff::default();

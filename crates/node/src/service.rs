@@ -66,8 +66,13 @@ impl Node {
         }
         let owns = LeaderRequest::Owns(user.into(), Box::new(spec.clone()));
         let blobs = match self.uploads_of(user, &spec, is_followed).await {
-            // Its owner has sent them once, and may have no room to send them again.
-            Err(Error::Lost(_)) if self.ask_leader(owns).await? => Vec::new(),
+            Err(error) if error == Error::no_leader() => return Err(error),
+            // Its owner has sent them once, and there may be no place for them now.
+            Err(Error::Lost(_) | Error::Full(_) | Error::Unavailable(_))
+                if self.ask_leader(owns.clone()).await? =>
+            {
+                Vec::new()
+            }
             blobs => blobs?,
         };
         let screening = match blobs.last() {

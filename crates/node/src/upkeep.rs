@@ -62,6 +62,13 @@ impl Node {
         }
     }
 
+    /// Other nodes count on this shelf as soon as they hear that its drain has ended.
+    pub(super) fn reopen_shelf(&self) {
+        if !self.draining().contains(&self.me.address) && self.shelf.reopen() {
+            self.store_status.lock().unwrap().tidy_stamp = 0;
+        }
+    }
+
     /// Tells whether any surplus copy has gone.
     async fn trim(&self, upkeep: &mut Upkeep) -> bool {
         let surplus = upkeep.surplus();

@@ -19,7 +19,7 @@ impl Proofs {
             let ending = ended.clone();
             tokio::spawn(async move {
                 let began = Instant::now();
-                store.shortfall(blob.chunks(), copies).await;
+                _ = store.mend(blob, copies).await;
                 if began.elapsed() > ANSWER_PATIENCE / 2 {
                     ending.cancel();
                     sleep(PROOF_KEPT).await;

@@ -9,9 +9,11 @@ use ebbtide_protocol::timeouts::UPLOADS_AWAITED;
 use ebbtide_protocol::{Error, Result, Spec, Upload, limits};
 use ebbtide_runtime::Size;
 use ebbtide_store::{Blob, Copies, Hash, Store, blocking};
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, StreamExt, TryStreamExt};
 use std::ops::Range;
 use tokio::time::sleep;
+
+const CHECKED_AT_ONCE: usize = 8;
 
 impl Node {
     /// An upload has as many copies as a result. Its job can run while the result would wait for a
@@ -141,18 +143,36 @@ impl Node {
     ) -> Result<Vec<Blob>> {
         let uploads = Vec::from_iter(spec.uploads());
         let reservations = self.reservations(user, &uploads).await?;
-        for (upload, held) in uploads.iter().zip(&reservations) {
-            if !is_followed && upload.is_large() && held.is_sent {
-                let (store, copies) = self.upload_store();
+        let checks = uploads.into_iter().zip(reservations);
+        let checks = checks.map(|(upload, held)| self.secure(user, upload, held, is_followed));
+        stream::iter(Vec::from_iter(checks)).buffered(CHECKED_AT_ONCE).try_collect().await
+    }
+
+    /// An upload that can be read is not lost, even if the nodes that took it no longer count.
+    async fn secure(
+        &self,
+        user: &str,
+        upload: Upload,
+        held: Reservation,
+        is_followed: bool,
+    ) -> Result<Blob> {
+        held.check(upload)?;
+        let (store, copies) = self.upload_store();
+        let is_there = if !held.is_sent {
+            false
+        } else if upload.is_large() {
+            if !is_followed {
                 self.proofs.read(&store, held.blob, copies).await;
             }
-        }
-        match self.missing(user, &uploads, &reservations).await?.first() {
-            Some(Upload { hash, .. }) => {
-                Err(Error::Lost(format!("upload {hash} is not in the store")))
+            self.lack_of_parts(user, held).await.is_empty()
+        } else {
+            match store.mend(held.blob, copies).await {
+                Err(ebbtide_store::Error::Lost(_)) => false,
+                mended => mended.map(|()| true)?,
             }
-            None => Ok(reservations.iter().map(|reservation| reservation.blob).collect()),
-        }
+        };
+        let lost = || Error::Lost(format!("upload {} is not in the store", upload.hash));
+        is_there.then_some(held.blob).ok_or_else(lost)
     }
 
     pub(super) async fn reservation(&self, user: &str, hash: Hash) -> Result<Reservation> {
@@ -186,7 +206,10 @@ impl Node {
                 };
             Ok((!is_there).then_some(upload))
         });
-        let checks = stream::iter(checks.collect::<Vec<_>>()).buffered(8).collect::<Vec<_>>().await;
+        let checks = stream::iter(checks.collect::<Vec<_>>())
+            .buffered(CHECKED_AT_ONCE)
+            .collect::<Vec<_>>()
+            .await;
         checks.into_iter().filter_map(Result::transpose).collect()
     }
 

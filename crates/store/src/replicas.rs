@@ -411,7 +411,13 @@ impl Store {
             drained.retain(|node| draining.contains(node) && !got.nodes.contains(node));
             let spare = self.gather_across(None, drained, of_spare, ONE).await;
             got.nodes.extend(spare.nodes);
-            got.failure = spare.failure;
+            got.failure = spare.failure.map(|failure| match failure {
+                Error::Full(place) => Error::Full(format!(
+                    "{place}; only drained nodes are left for a second copy: make room there, or \
+                     stop them if the cluster is meant to shrink"
+                )),
+                other => other,
+            });
         }
         got
     }

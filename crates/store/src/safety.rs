@@ -5,7 +5,7 @@ use crate::replicas::CHUNKS_AT_ONCE;
 use crate::{Blob, ChunkId, Copies, Error, Hash, Reply, Request, Result, Store};
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -37,6 +37,18 @@ impl Store {
             (lacking > 0 || is_confined).then_some((id, lacking))
         };
         crate::blocking(|| held.into_iter().filter_map(lack).collect())
+    }
+
+    /// Makes the copies that a blob lacks from any sound one, as on a node that has been drained since.
+    /// It is [lost](Error::Lost) if a chunk cannot be read. A second zone is left to repair.
+    pub async fn mend(&self, blob: Blob, copies: Copies) -> Result<()> {
+        let shortfall = self.shortfall(blob.chunks(), copies).await;
+        let due = shortfall.into_iter().filter(|&(_, lacking)| lacking > 0);
+        let writes = Vec::from_iter(due.map(|(id, _)| async move {
+            let (payload, hash) = self.get_chunk(id).await.map_err(|_| Error::Lost(id.path()))?;
+            self.put_chunk(id, payload, Some(hash), copies).await
+        }));
+        stream::iter(writes).buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
     }
 
     /// Reading takes long, and the first holders may have gone by its end. Listing takes a moment.

@@ -214,6 +214,11 @@ impl Shelf {
         self.is_closed.swap(is_closed, SeqCst) != is_closed
     }
 
+    /// For a drain that has ended, since upkeep may be resting. Tells whether it was closed.
+    pub fn reopen(&self) -> bool {
+        self.set_closed(false)
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         self.is_closed.load(SeqCst)
     }

@@ -74,7 +74,7 @@ impl Upkeep {
     pub fn nodes_changed(&mut self, version: u64) {
         self.repair.nodes_changed(version);
         let is_draining = self.store.peers.draining().contains(&self.store.me);
-        if self.shelf.set_closed(is_draining) {
+        if self.shelf.set_closed(is_draining) || is_draining != self.draining_since.is_some() {
             self.draining_since = is_draining.then(|| self.repair.version());
             self.repair.set_wants_proof(is_draining);
         }
@@ -85,7 +85,8 @@ impl Upkeep {
         let placed = self.placed_as_of().min(self.tended);
         // The nodes that it has handed its chunks to may have been drained or lost since.
         let is_needed = self.backlog().lone_chunks > 0;
-        self.draining_since.and_then(|since| (placed >= since && !is_needed).then_some(placed))
+        let since = self.draining_since.filter(|_| self.shelf.is_closed());
+        since.and_then(|since| (placed >= since && !is_needed).then_some(placed))
     }
 
     /// The version of the nodes since which every chunk here has been seen in all its places.

@@ -5,17 +5,20 @@ use crate::faults::{Fault, Storm};
 use crate::keeping::{fetch, is_result, machines, operate, save, started, status};
 use crate::stopping::{save_some, until_stopped};
 use crate::storage::until;
-use crate::users::{Plan, STEPS, User, Work, work};
+use crate::users::{Plan, STEPS, User, Work, send, work};
 use crate::worker::Ailment;
 use crate::world::{TICK, address, has_warned, machine_at, now};
 use crate::zones::zoned;
 use ebbtide_node::Node;
-use ebbtide_protocol::{Change, Drain, JobId, Stage};
+use ebbtide_protocol::{Change, Drain, Error, JobId, Result, Stage, Status};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 20] = [
+pub const SCENES: [(&str, fn()); 23] = [
+    ("drains in haste", a_request_right_after_a_drain_or_its_end_is_served),
+    ("drained input", an_input_that_only_drained_nodes_have_is_not_lost),
+    ("full spares", an_input_with_no_room_for_a_spare_is_told_the_way_out),
     ("lone input", an_input_has_two_copies_beside_drained_nodes),
     ("lost while saving", a_result_whose_first_copies_are_lost_is_written_again),
     ("rotten heir", a_machine_does_not_go_while_its_copy_is_the_only_sound_one),
@@ -50,6 +53,72 @@ fn an_input_has_two_copies_beside_drained_nodes() {
     user.disks[0].state().contents.files.retain(|path, _| !path.contains(&name));
     (1..3).for_each(|machine| drain(&mut storm, &user, machine, true));
     until(&mut storm, &user, job, |status| status.stage == Stage::Saved);
+    fetch(&mut storm, &user, job, &work);
+}
+
+/// Asks the first machine, and does not try again.
+fn upload_once(storm: &mut Storm, user: &User, work: &Arc<Work>) -> Result<()> {
+    let (network, work) = (user.network.clone(), work.clone());
+    let send = async move |node: Arc<Node>| send(&node, "user", work.uploads.clone()).await;
+    storm.complete("an upload", async move { network.visit(None, 0, send).await }).unwrap()
+}
+
+fn submit_once(storm: &mut Storm, user: &User, work: &Work) -> Result<Status> {
+    let (network, spec) = (user.network.clone(), work.spec.clone());
+    let ask = async move |node: Arc<Node>| node.submit("user", spec, false).await;
+    storm.complete("an answer", async move { network.visit(None, 0, ask).await }).unwrap()
+}
+
+/// Once all are drained, the controllers hold the store again.
+fn a_request_right_after_a_drain_or_its_end_is_served() {
+    let (mut storm, user) = started(3, 3);
+    storm.world.network.shared().latency = Some(chance::millis(0..60));
+    let works = [(); 2].map(|()| Arc::new(work(Plan::Wait, STEPS)));
+    upload_once(&mut storm, &user, &works[0]).unwrap();
+    for (undo, work) in [false, true].into_iter().zip(&works) {
+        let last = 2 - usize::from(undo);
+        (0..last).for_each(|machine| drain(&mut storm, &user, machine, undo));
+        storm.pass(chance::millis(5000..7000));
+        (last..3).for_each(|machine| drain(&mut storm, &user, machine, undo));
+        if undo {
+            upload_once(&mut storm, &user, work).unwrap();
+        }
+        submit_once(&mut storm, &user, work).unwrap();
+    }
+}
+
+fn an_input_that_only_drained_nodes_have_is_not_lost() {
+    let (mut storm, user) = started(5, 1);
+    let work = Arc::new(work(Plan::Wait, STEPS));
+    upload_once(&mut storm, &user, &work).unwrap();
+    storm.pass(seconds(1));
+    let name = work.spec.inputs["x"].upload.hash.to_string();
+    let has_it =
+        |&it: &usize| user.disks[it].state().contents.files.keys().any(|at| at.contains(&name));
+    let (holders, others): (Vec<_>, Vec<_>) = (0..5).partition(has_it);
+    let fill = |is_full| others.iter().for_each(|&it| user.disks[it].state().is_brimming = is_full);
+    fill(true);
+    holders.into_iter().for_each(|machine| drain(&mut storm, &user, machine, false));
+    assert!(!others.iter().any(has_it));
+    fill(false);
+    submit_once(&mut storm, &user, &work).unwrap();
+    assert_eq!(others.into_iter().filter(has_it).count(), 2);
+}
+
+fn an_input_with_no_room_for_a_spare_is_told_the_way_out() {
+    let (mut storm, mut user) = started(3, [1, 3][chance::below(2)]);
+    user.machines.truncate(1);
+    (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
+    storm.pass(seconds(5));
+    user.disks[1..].iter().for_each(|disk| disk.state().is_brimming = true);
+    let work = Arc::new(work(Plan::Wait, STEPS));
+    let refusal = upload_once(&mut storm, &user, &work).unwrap_err();
+    assert!(matches!(&refusal, Error::Full(why) if why.contains("stop them")), "{refusal}");
+    assert_eq!(stop(&mut storm, 1..3), [0; 0]);
+    while machines(&mut storm, &user).iter().filter(|machine| machine.up).count() > 1 {}
+    storm.pass(seconds(2));
+    upload_once(&mut storm, &user, &work).unwrap();
+    let job = save(&mut storm, &user, &work).job;
     fetch(&mut storm, &user, job, &work);
 }
 

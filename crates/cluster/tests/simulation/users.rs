@@ -56,7 +56,7 @@ pub type Promise = (JobId, String);
 
 pub struct Work {
     pub spec: Spec,
-    uploads: [Bytes; 2],
+    pub uploads: [Bytes; 2],
     pub expected: Result<String, runtime::Error>,
 }
 
@@ -160,6 +160,16 @@ pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
     Work { spec, uploads, expected }
 }
 
+/// Uploads those that the node lacks.
+pub async fn send(node: &Node, user: &str, uploads: [Bytes; 2]) -> Result<()> {
+    let names = Vec::from_iter(uploads.iter().rev().map(|bytes| Upload::of(bytes)));
+    let missing = node.reserve(user, names).await?;
+    for bytes in uploads.into_iter().filter(|b| missing.contains(&Upload::of(b))) {
+        node.upload(user, Upload::of(&bytes).hash, bytes).await?;
+    }
+    Ok(())
+}
+
 impl User {
     /// Asks one node after another, for as long as none can answer.
     pub async fn ask<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
@@ -188,10 +198,7 @@ impl User {
         loop {
             let (spec, uploads) = (Spec { request, ..work.spec.clone() }, work.uploads.clone());
             let submit = async move |node: Arc<Node>| {
-                let missing = node.reserve(name, spec.uploads().collect()).await?;
-                for bytes in uploads.into_iter().filter(|b| missing.contains(&Upload::of(b))) {
-                    node.upload(name, Upload::of(&bytes).hash, bytes).await?;
-                }
+                send(&node, name, uploads).await?;
                 node.submit(name, spec, is_followed).await
             };
             match self.ask(submit).await {
