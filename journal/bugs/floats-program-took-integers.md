@@ -19,5 +19,5 @@ Programs of earlier releases lack the note.
 
 **What failed.** The first fix took any float constant or quotient for proof of floats. A second
 test found that `nan_to_num`, `round` and `//` use those and keep integers, and that `zeros_like`
-leaves no trail. Whole constants and quotients now prove nothing, so `np.full_like(h / 2, 0.25)`
-refuses integers too.
+leaves no trail. Whole constants now prove nothing, and
+[only true quotients do](floats-program-took-booleans.md).

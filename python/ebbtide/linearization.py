@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide import _native
-from ebbtide.calibration.settings import check_stand_in, spread
+from ebbtide.calibration.settings import check_kinds, check_stand_in, kinds_of, spread
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
 from ebbtide.files.matching import beside_output
@@ -47,6 +47,8 @@ class Linearization(Summarised):
         self._options, self._dataset = parse(options, inputs), Dataset(inputs)
         self._program = traced(model, self._dataset, ranks, self._options.wrt, plain_ranks)
         self.wrt: list[str] = list(dict.fromkeys(self._options.wrt or self._program.default_wrt))
+        #: The kinds of numbers that `at` has put in place of the inputs' own.
+        self._kinds: dict[str, str] = {}
         posed = problem(self._program, self._dataset, None, ())
         self._native = _native.Linearization(posed, self._options)
         self._watcher, self._stack = watcher(progress), ExitStack()
@@ -65,6 +67,9 @@ class Linearization(Summarised):
         for name, given in values.items():
             check_stand_in(given, name, self._dataset, self._program)
         moved = copy.copy(self)
+        moved._kinds = {name: kind for name, kind in self._kinds.items() if name not in values}
+        moved._kinds |= kinds_of(values, self._program, self.wrt)
+        check_kinds(moved._kinds, self._dataset, self._program, self.wrt)
         vars(moved).pop("result", None)
         moved._native = self._native.at(arrays)
         return moved

@@ -158,7 +158,7 @@ def _traced(
         if plain_ranks and found._program.is_on_blocks:
             raise InputError("the model was traced for blocks: trace it again for plain ranks")
         check_looks(found._program.notes, dataset)
-        check_cuts(found._program.notes, dataset, [*wrt, *found.default_wrt])
+        check_cuts(found._program.notes, dataset, [*wrt, *found.default_wrt], {})
         check_traced_layout(found._program, dataset)
         check_spacings(found._program, dataset)
         check_outputs(found._program, dataset)

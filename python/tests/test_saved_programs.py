@@ -147,6 +147,11 @@ def plan_with_no_python(program, inputs, folder, *words):
         ("np.full_like(np.nan_to_num(h, nan=0.5), 0.25)", True),
         ("np.full_like(np.zeros_like(np.nanmax(h)), 0.25)", True),
         ("np.pad(np.tril(np.ones_like(h)), 1, constant_values=0.5)", True),
+        ("np.full_like(h // 2, 0.25)", True),
+        ("np.full_like(h // (h + 1), 0.25)", True),
+        ("np.full_like(np.round(h), 0.25)", True),
+        ("np.full_like(h / 2, 0.25)", False),
+        ("np.full_like(np.round(h / 2) // 2, 0.25)", False),
         ("np.full_like(h * g, 0.25)", False),
         ("np.full_like(np.sqrt(h), 0.25) + np.full_like(0.5 * h, 0.5)", False),
         ("eb.time_loop(lambda u, n: u + h * np.full_like(u, 0.25), eb.ones((2, 2)), 2)", False),
@@ -172,10 +177,55 @@ def test_a_program_for_floats_refuses_integers_that_its_model_cuts(forward, tmp_
     eb.plan(program, whole, wrt="h")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes them as 0 and 1")
-def test_a_program_for_floats_adds_booleans_as_its_model_does(forward):
-    program = eb.trace(lambda comm, x: eb.add_misfit(x["a"] + x["b"]), {"a": 1.0, "b": 1.0})
-    assert forward(program, {"a": True, "b": True}, interpret=True).misfit == 1
+@pytest.mark.parametrize(
+    "term", ["a + a", "a + (g > 0)", "a @ a", "np.diff(a)", "np.ones_like(a) + (g > 0)"]
+)
+def test_a_program_for_floats_refuses_booleans(forward, tmp_path, term):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["g"] * eval(term, {"np": np, "a": inputs["a"][...], "g": inputs["g"]}))
+
+    floats, truths = ({"g": 1.0, "a": np.array([1, 1, 0], kind)} for kind in (float, bool))
+    misfits = {forward(model, inputs, interpret=True).misfit for inputs in (floats, truths)}
+    assert len(misfits) == 2
+    with pytest.raises(eb.InputError, match="the type of `a`"):
+        forward(program := eb.trace(model, floats), truths, interpret=True)
+    assert "the type of `a`" in plan_with_no_python(program, truths, tmp_path, "--wrt=g")
+
+
+def test_an_input_that_is_read_as_plain_numpy_keeps_its_type():
+    def program(dtype):
+        return eb.trace(lambda _, x: eb.add_misfit(np.reciprocal(np.asarray(x["h"], dtype))), MORE)
+
+    eb.trace(program(float), WHOLE)
+    with pytest.raises(eb.InputError, match="the type of `h`"):
+        eb.trace(program(None), WHOLE)
+
+
+def test_the_coastal_programs_mask_may_become_integers():
+    case = make_inputs(CASE)
+    floats, whole = (case | {"mask": case["mask"].astype(kind)} for kind in (float, int))
+    eb.trace(eb.trace("coastal", floats), whole)
+
+
+def test_new_values_are_held_to_the_types_of_the_trace(cluster):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["g"] * np.full_like(inputs["h"] * inputs["k"], 0.25))
+
+    options = {"wrt": "g", "interpret": True, "cluster": cluster, "progress": False}
+    inputs, whole = MORE | {"k": 1.0}, {"h": WHOLE["h"], "k": 1}
+    with (
+        eb.linearize(model, inputs, **options) as here,
+        eb.value_and_gradient(model, inputs, **options) as objective,
+    ):
+        for run in lambda x: here.at(x).result.misfit, lambda x: objective({}, data=x)[0]:
+            for values in {"h": WHOLE["h"]}, {"k": 1}, {"h": 1, "k": 1}:
+                assert run(values) == 1
+            for values in whole, {"h": PLAIN["h"] > 0}:
+                with pytest.raises(eb.InputError, match="the type of `h`"):
+                    run(values)
+        with pytest.raises(eb.InputError, match="the type of `h`"):
+            here.at({"k": 1}).at({"h": WHOLE["h"]})
+        assert here.at({"k": 1}).at(whole | {"k": 1.0, "g": 2}).result.misfit == 2
 
 
 def test_a_mesh_keeps_its_numbering(forward):

@@ -10,7 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.calibration.events import Events, Sources
-from ebbtide.calibration.settings import Setting, check_stand_in, for_each, spread
+from ebbtide.calibration.settings import (
+    Setting,
+    check_kinds,
+    check_stand_in,
+    for_each,
+    kinds_of,
+    spread,
+)
 from ebbtide.errors import InputError, Refused, RunError
 from ebbtide.files.matching import as_floats
 from ebbtide.program import Model
@@ -189,6 +196,7 @@ class Objective(Summarised):
                 raise InputError(f"the model reads no input `{name}`")
             check_stand_in(data[name], name, self._dataset, program)
         fields = {name: spread("data", x, name, self._dataset) for name, x in data.items()}
+        check_kinds(kinds_of(data, program, self.wrt), self._dataset, program, self.wrt)
         for name in data.keys() - self._replaced.keys():
             # The user's own array may have changed since.
             self._replaced[name] = self._native.elements(name)

@@ -11,6 +11,7 @@ from ebbtide.files import Dataset
 from ebbtide.files.arrays import as_variable
 from ebbtide.files.units import differ_in_scale, quotient, same_units, split_origin
 from ebbtide.program import TracedModel
+from ebbtide.tracing.cuts import check_cuts
 from ebbtide.tracing.looks import has_looked_at_units, type_looked_at
 
 #: One value for all the inputs of `wrt`, or a dict by name. A value is a number, an array, or the
@@ -44,14 +45,36 @@ def spread(keyword: str, value: Any, name: str, dataset: Dataset) -> NDArray[np.
         raise InputError(f"`{keyword}` does not fit `{name}` of shape {shape}: {error}") from error
 
 
+def kinds_of(values: Mapping[str, Any], program: TracedModel, wrt: list[str]) -> dict[str, str]:
+    """NumPy's, for other values of inputs. Those of `wrt` are floats, and one number for a whole
+    field takes that field's type."""
+    arrays = {name: as_variable(x) for name, x in values.items() if name not in wrt}
+    return {k: x.dtype.kind for k, x in arrays.items() if x.ndim or not program.inputs[k]}
+
+
+def check_kinds(
+    kinds: Mapping[str, str], dataset: Dataset, program: TracedModel, wrt: list[str]
+) -> None:
+    notes = program._program.notes
+    check_cuts(notes, dataset, wrt, kinds)
+    for name, kind in kinds.items():
+        traced, given = type_looked_at(notes, name), {"i": "int64", "u": "int64", "b": "bool"}
+        if traced and given.get(kind, traced) != traced:
+            raise _other_type(name, traced, given[kind])
+
+
+def _other_type(name: str, traced: str, given: str) -> InputError:
+    return InputError(
+        f"the type of `{name}` shaped this program as {traced}, and what is given for it holds "
+        f"{given}: give both in one type"
+    )
+
+
 def check_stand_in(value: Any, name: str, dataset: Dataset, program: TracedModel) -> None:
     """For other values of an input, which run with no new trace."""
     traced = type_looked_at(program._program.notes, name)
     if traced in ("int64", "bool") and as_variable(value).dtype.kind == "f":
-        raise InputError(
-            f"the type of `{name}` shaped this program as {traced}, and what is given for it holds "
-            "floats: give both in one type"
-        )
+        raise _other_type(name, traced, "floats")
     ours, theirs = _units(dataset, name), _stated(value)
     are_dates = all(split_origin(units)[1] for units in (ours, theirs))
     # xarray gives `x - step * gradient` the gradient's units, if `x` states none.

@@ -31,7 +31,7 @@ def require_shape(given: eb.Input, shape: tuple[int, ...], reason: str) -> None:
 
 
 def check_inputs(inputs: eb.Inputs, maps: Iterable[str]) -> None:
-    mask = np.asarray(inputs["mask"])
+    mask = np.asarray(inputs["mask"], float)
     require(mask.ndim == 2, f"`mask` has shape {mask.shape}, but must have the axes (y, x)")
     is_binary = np.isin(np.nan_to_num(mask), (0, 1)).all()
     require(is_binary, "`mask` must be 1 in wet cells, and 0 or NaN on land")
@@ -70,7 +70,7 @@ def check_orientation(inputs: eb.Inputs, maps: list[str]) -> None:
     for name in maps:
         dataset.look("axes", name)
     for name in dataset.require_north_up(*maps):
-        np.asarray(inputs[name])  # It shapes the program, for jobs that have no Python to ask.
+        np.asarray(inputs[name], float)  # It shapes the program, for jobs with no Python to ask.
 
 
 def check_series(inputs: eb.Inputs, dt: float) -> None:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, Operand, refuse
+from ebbtide.tracing.cuts import note_type
 from ebbtide.tracing.looks import TRACING, WatchedDataset
 from ebbtide.tracing.positions import ANY_AXIS, FIRST_AXIS, STEP, is_partial, note_input
 
@@ -51,7 +52,7 @@ class Input(Operand):
         return self._dataset.look("units", self.name)
 
     def __getitem__(self, index: Any) -> Array:
-        self._dataset.note_type(self.name)
+        note_type(self._dataset, self.name)
         if is_partial(index):
             first = STEP if isinstance(index, Operand) else FIRST_AXIS
             note_input(self.name, ANY_AXIS if isinstance(index, tuple) else first, "an index")
@@ -61,12 +62,12 @@ class Input(Operand):
         self._input.shape_program()
         if self.size > 1:
             note_input(self.name, ANY_AXIS, f"`{self.name}` as a plain array")
-        return np.array(self._dataset[self.name], dtype, copy=copy)
+        return np.array(self._dataset[self.name], dtype or self.dtype, copy=copy)
 
     def __float__(self) -> float:
         if self.size != 1:
             self._is_not(f"one number, but has shape {self.shape}")
-        return float(np.asarray(self).item())
+        return float(np.asarray(self, float).item())
 
     def __index__(self) -> int:
         if not float(self).is_integer():
@@ -126,5 +127,5 @@ def native_input(input: Any) -> Any:
             'only a whole input can be read by tile, as in `read(inputs["depth"])`. Compute with '
             'it afterwards, and give a record as a second argument: `read(inputs["wind"], n)`'
         )
-    input._dataset.note_type(input.name)
+    note_type(input._dataset, input.name)
     return input._input

@@ -136,12 +136,6 @@ class WatchedDataset:
         self.look("numbering", name)
         return self._dataset.connectivity(name)
 
-    def note_type(self, name: str) -> None:
-        """A program may cut to whole numbers what it computes from integers. One that was traced
-        with floats takes any numbers as floats."""
-        if self.kind(name).dtype.kind != "f":
-            self.look("type", name)
-
     def require_one_grid(self, grid: object, name: str) -> None:
         self._dataset.require_one_grid(grid, name)
         if (first := self._maps_read.setdefault(grid, name)) != name:

@@ -100,7 +100,9 @@ def clip(a: Any, a_min: Any = None, a_max: Any = None, *, min: Any = None, max: 
 @implements(np.round, np.around)
 def round_to(a: Any, decimals: int = 0) -> Array:
     scale = 10.0 ** abs(decimals)
-    rounded = np.rint(a * scale) / scale if decimals > 0 else np.rint(a / scale) * scale
+    a = asarray(a)
+    quotient = _native.typed_like((np.rint(a * scale) if decimals > 0 else a) / scale, a)
+    rounded = quotient if decimals > 0 else np.rint(quotient) * scale
     return astype(rounded, int) if type_of(a) == np.int64 else rounded
 
 

@@ -39,7 +39,7 @@ class Readings:
             )
         dataset.require_one_grid(grid, mask)
         for name in (*table.shaped_by, "gauge_mean_over", "reading_mean_over"):
-            np.asarray(inputs.get(name))  # Its values, or its absence, shape the program.
+            np.asarray(inputs.get(name), float)  # Its values, or its absence, shape the program.
         #: The gauges, to sample or record a field at.
         self.gauges = Gauges(grid._grid.gauges(table.rows, table.columns))
         #: The quantities that were observed, such as `eta` for the input `observed_eta`.

@@ -150,15 +150,18 @@ impl<'a> Archive<'a> {
             }
             Ok(Value::Null)
         };
-        let is_cut = |name: &String| {
+        let is_one_of = |types: &[&str], name: &String| {
             let is_widened =
                 wrt.contains(name) || program.default_wrt.iter().any(|it| **it == **name);
-            !is_widened && matches!(self.header(name), Ok(Some(("int64" | "bool", _))))
+            !is_widened && matches!(self.header(name), Ok(Some((ty, _))) if types.contains(&ty))
         };
         for (key, then) in &program.notes {
-            if let Some(list) = key.strip_prefix("needs floats in one of ")
+            let need = |prefix, unfit: &'static [&str]| key.strip_prefix(prefix).zip(Some(unfit));
+            if let Some((list, unfit)) = need("needs floats in one of ", &["int64", "bool"])
+                .or(need("needs numbers in one of ", &["bool"]))
                 && let Ok(list) = serde_json::from_str::<Vec<String>>(list)
-                && let Some(first) = list.first().filter(|_| list.iter().all(is_cut))
+                && list.iter().all(|name| is_one_of(unfit, name))
+                && let Some(first) = list.first()
             {
                 return Err(Error::Input(format!(
                     "the type of `{first}` shaped this program, which was traced with floats: give \

@@ -127,12 +127,12 @@ impl Traced {
         clip(x, low, high) => high.minimum(low.maximum(x));
         floor_divide(x, y) => {
             let remainder = x % y;
-            let quotient = ((x - remainder) / y).round();
+            let quotient = ((x - remainder) / y).typed_like(remainder).round();
             if remainder.dtype() != DType::Float || y.known().is_some_and(f64::is_normal) {
                 return quotient.cast(remainder.dtype());
             }
             let beside_infinity = select(x.isfinite() & remainder.isinf(), -1.0, quotient);
-            select(y.eq(0), (x / y).stop_gradient(), beside_infinity)
+            select(y.eq(0), (x / y).typed_like(remainder).stop_gradient(), beside_infinity)
         };
         hypot(x, y) => {
             // A power of two keeps the squares in range, and changes no bit of the rest.

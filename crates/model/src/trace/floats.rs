@@ -13,6 +13,9 @@ impl Traced {
     /// The same array, which has its type from `other`.
     #[track_caller]
     pub fn typed_like(self, other: Traced) -> Traced {
+        if other.value().is_none() {
+            return self;
+        }
         with(|recorder| {
             let [own, other] = [self, other].map(|x| recorder.value(x));
             recorder.type_sources.insert(own, other);
@@ -36,7 +39,8 @@ impl Traced {
                 if recorder.builder.type_of(value).dtype != DType::Float || !seen.insert(value) {
                     continue;
                 }
-                open.extend(recorder.type_sources.get(&value));
+                let source = recorder.type_sources.get(&value);
+                open.extend(source);
                 let Some(Inst { op, args, outs, .. }) = makers.get(&value) else {
                     match recorder.starts.get(&value).copied().flatten().map(Traced::value) {
                         Some(Some(start)) => open.push(start),
@@ -55,7 +59,9 @@ impl Traced {
                         )
                     }
                     _ if op.communicates() || op.blocks().next().is_some() => is_in_doubt = true,
-                    _ if always_gives_floats(op) => return Some(BTreeSet::new()),
+                    _ if source.is_none() && always_gives_floats(op) => {
+                        return Some(BTreeSet::new());
+                    }
                     _ => open.extend(args),
                 }
             }
@@ -67,9 +73,9 @@ impl Traced {
 fn always_gives_floats(op: &Op) -> bool {
     match op {
         Op::Tridiagonal { .. } | Op::Unary(Unary::Cast) => true,
-        // The library uses the others, and these two operations, in functions that keep integers.
+        // The library uses the others, and powers, in functions that keep integers.
         Op::Const(numbers) => numbers.iter().any(|x| x.fract().abs() > 0.0),
-        Op::Binary(Binary::Pow | Binary::Div) => false,
+        Op::Binary(Binary::Pow) => false,
         Op::Unary(f) => matches!(f.definition().gives, Gives::Float),
         Op::Binary(f) => matches!(f.definition().gives, Gives::Float),
         _ => false,
