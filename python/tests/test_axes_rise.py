@@ -172,12 +172,48 @@ def test_a_number_in_other_units_is_no_spacing(tmp_path):
     assert eb.trace(slope, inputs) and eb.trace(slope, tmp_path / "sea.nc")
 
 
-@pytest.mark.parametrize("number", [-3.0, row(SOUTHWARDS), ("station", [1, 2])])
-def test_other_inputs_are_doubted_only_in_a_dataset_at_hand(tmp_path, number):
-    (inputs := SOUTHWARDS.assign(dy=number)).to_netcdf(path := tmp_path / "sea.nc")
+def test_other_inputs_are_doubted_only_in_a_dataset_at_hand(tmp_path):
+    (inputs := SOUTHWARDS.assign(dy=-3.0)).to_netcdf(path := tmp_path / "sea.nc")
     with pytest.raises(eb.InputError, match="`dy` may hold a spacing or a row number"):
         eb.trace(slope, inputs)
     eb.trace(slope, path)
+
+
+@pytest.mark.parametrize("number", [row(SOUTHWARDS), ("station", [1, 2])])
+def test_a_files_own_row_numbers_are_doubted_by_its_path_too(tmp_path, number):
+    (inputs := SOUTHWARDS.assign(at=number)).to_netcdf(path := tmp_path / "sea.nc")
+    model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][...][inputs["at"][...]]))
+    for given in inputs, path:
+        with pytest.raises(eb.InputError, match="`at` may hold a spacing or a row number"):
+            eb.trace(model, given)
+
+
+SCRIPT = """
+import xarray as xr
+import ebbtide as eb
+
+with xr.open_dataset({path!r}) as ds:
+    ds = ds{sort}
+    ROW = int(abs(ds.lat.values - 40).argmin())
+
+def model(comm, inputs):
+    eb.axes_rise()
+    eb.add_misfit(inputs["h"][ROW, 0])
+"""
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_so_are_those_of_a_script_that_has_opened_the_file(forward, tmp_path, is_named):
+    def misfit(name, sort):
+        (script := tmp_path / name).write_text(SCRIPT.format(path=str(path), sort=sort))
+        exec(script.read_text(), names := {"__name__": "script"})
+        model = f"{script}:model" if is_named else names["model"]
+        return forward(model, path, interpret=True).misfit
+
+    SOUTHWARDS.to_netcdf(path := tmp_path / "sea.nc")
+    with pytest.raises(eb.InputError, match=r"uses the number `.*ROW`"):
+        misfit("stored.py", "")
+    assert misfit("sorted.py", ".sortby('lat')") == SEA.h.sel(lat=40)[0]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is only a number")

@@ -40,8 +40,8 @@ def is_falling_step(values: Any, dataset: Dataset, dim: str) -> bool:
 
 
 def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
-    """Any of the caller's numbers may be from a dataset that they hold. In a file, only the steps
-    themselves show that."""
+    """Any of the caller's numbers may be from a dataset that they hold. A file's integers may be
+    its rows too, but only the steps themselves show a spacing there."""
     for dim, length in flipped_sides(dataset, names).items():
         for name in sorted({*names} - {*dataset.placing, *OF_GAUGES}):
             label, shape = dataset.label(name), dataset.kind(name).shape
@@ -53,8 +53,9 @@ def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
             if label and shape[1:] and (dataset.part(name, (slice(1), slice(None))) >= 0).any():
                 continue
             values = dataset.part(name)
-            is_loose = not dataset.path and not (label and (label.sides or label.is_timed))
-            if is_falling_step(values, dataset, dim) or (is_loose and _may_be_of(values, length)):
+            is_loose = not (label and (label.sides or label.is_timed))
+            is_loose &= not dataset.path or values.dtype.kind in "iu"
+            if is_falling_step(values, dataset, dim) or (is_loose and may_be_of(values, length)):
                 raise InputError(
                     f"the input `{name}` may hold a spacing or a row number of `{dim}` as that is "
                     "stored, but a model sees that axis flipped. `sortby` the dataset first, and "
@@ -62,7 +63,8 @@ def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
                 )
 
 
-def _may_be_of(values: NDArray[Any], length: int) -> bool:
+def may_be_of(values: NDArray[Any], length: int) -> bool:
+    """Whether they could be row numbers, or the spacing, of a falling axis of this length."""
     if values.dtype.kind in "iu" and values.size and (values < length).all():
         return True
     return values.size == 1 and bool(values.item() < 0)

@@ -9,7 +9,8 @@ import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
-from ebbtide.files.spacings import flipped_sides, is_falling_step
+from ebbtide.files.sources import overlap, sources_of
+from ebbtide.files.spacings import flipped_sides, is_falling_step, may_be_of
 from ebbtide.files.strays import stray_axis
 from ebbtide.tracing.contents import package_of
 from ebbtide.tracing.reach import Reach
@@ -43,18 +44,30 @@ def check_held_arrays(
                 "`inputs`, or `sortby` and `transpose` the dataset first"
             )
     flipped = flipped_sides(inputs, read)
+    functions = (x for _, x in reached if isinstance(x, types.FunctionType) and not is_whole(x))
+    scripts = {id(x.__globals__): x.__globals__ for x in functions}.values()
+    has_opened = any(_is_unsorted_file(x, inputs) for names in scripts for x in [*names.values()])
     for called, held in reached:
         if (numbers := _plain_numbers(held)) is None:
             continue
         # A whole number is more likely an axis or an index.
         steps = [dim for dim in flipped if is_falling_step(numbers, inputs, dim)]
-        if has_dataset or (steps and numbers.dtype.kind == "f"):
+        is_of_file = has_opened and any(may_be_of(numbers, n) for n in flipped.values())
+        if has_dataset or is_of_file or (steps and numbers.dtype.kind == "f"):
             raise InputError(
                 f"`{name}` calls `eb.axes_rise()`, but uses the number `{called}`, which was made "
                 f"outside it and may be a row number or a spacing of `{min(steps or sizes)}` as "
                 "that is stored. A model sees its inputs flipped or transposed. `sortby` and "
                 "`transpose` the dataset first, and make such numbers from the sorted one"
             )
+
+
+def _is_unsorted_file(held: Any, inputs: Dataset) -> bool:
+    """Whether xarray has opened it from the inputs' own file, and it still lies as that does."""
+    if not inputs.path or not _is_array(held):
+        return False
+    is_own = any(overlap(source, inputs.path) for source in sources_of(held))
+    return is_own and bool(_doubtful_axis(held, {}, inputs))
 
 
 def _plain_numbers(held: Any) -> Any:
