@@ -302,3 +302,78 @@ def test_counts_across_a_change_of_the_clocks_are_ambiguous():
 def test_a_standard_error_may_have_no_axis_of_its_own():
     with pytest.raises(eb.InputError, match="salt_sigma"):
         read(cast().assign(salt_sigma=(("n", "kind"), np.ones((3, 2)))), "observed_salt")
+
+
+def test_errors_may_be_a_multiple_of_the_standard_one():
+    def points(multiplier):
+        return cast(salt_sigma=([0.2, 0.4, 1], {"standard_error_multiplier": multiplier}))
+
+    assert read(points(2), "sigma_salt") == [0.1, 0.2, 0.5]
+    for multiplier in 0, "two", np.inf:
+        with pytest.raises(eb.InputError, match="`standard_error_multiplier`"):
+            read(points(multiplier), "sigma_salt")
+
+
+def sea_with(attrs):
+    coords = {"lat": SEA["lat"], "lon": ("lon", SEA["lon"], attrs)}
+    return xarray.Dataset({"mask": (("lat", "lon"), SEA["mask"])}, coords)
+
+
+@pytest.mark.parametrize(
+    "attrs",
+    [
+        {"units": "degrees_west"},
+        {"units": "degrees (positive west)"},
+        {"units": "degrees", "positive": "west"},
+        {"long_name": "Longitude, positive westward"},
+        {"long_name": "West longitude"},
+        {"long_name": "Longitude (degrees W)"},
+        {"comment": "West is positive"},
+    ],
+)
+def test_longitudes_that_count_west(attrs):
+    assert read(cast(lon=([70.0] * 3, attrs)), "column") == read(cast(), "column")
+    for points, sea in (cast(lon=([-70.0] * 3, attrs)), SEA), (cast(), sea_with(attrs)):
+        with pytest.raises(eb.InputError, match="`degrees_east`"):
+            read(points, "column", sea)
+    with pytest.raises(eb.InputError, match="`degrees_east`"):
+        eb.with_gauges(sea_with(attrs), table()[:1].rename(columns={"time": "time (s)"}))
+
+
+@pytest.mark.parametrize(
+    "attrs",
+    [
+        {"units": "degrees, negative west"},
+        {"units": "degree_east", "description": "LONGITUDE, WEST IS NEGATIVE"},
+        {"comment": "east positive west negative"},
+        {"comment": "degrees east (negative west)"},
+        {"comment": "west negative east positive"},
+        {"long_name": "longitude of the west face"},
+    ],
+)
+def test_longitudes_that_only_speak_of_the_west(attrs):
+    found = read(cast(lon=([290.0] * 3, attrs)), "column", sea_with(attrs))
+    assert found == read(cast(), "column")
+
+
+def test_a_position_may_not_count_both_ways():
+    with pytest.raises(eb.InputError, match="`positive`"):
+        read(cast(lat=([30.0] * 3, {"units": "degrees_north", "positive": "south"})), "row")
+
+
+@pytest.mark.parametrize(
+    ("name", "attrs"),
+    [("height", {}), ("z", {"standard_name": "altitude"}), ("lev", {"long_name": "Elevation"})],
+)
+def test_heights_are_no_depths(name, attrs):
+    attrs = attrs | {"axis": "Z", "units": "m"}
+    with pytest.raises(eb.InputError, match="counts upward"):
+        read(cast(**{name: (DOWN, attrs)}), "depth")
+    for stated in (-DOWN, attrs), (DOWN, attrs | {"positive": "down"}):
+        assert read(cast(**{name: stated}), "depth") == DOWN.tolist()
+
+
+@pytest.mark.parametrize("name", ["z", "depth"])
+def test_nor_is_a_distance_above_the_bed(name):
+    with pytest.raises(eb.InputError, match="from the sea floor"):
+        read(cast(**{name: (DOWN, {"axis": "Z", "long_name": "Distance above the bed"})}), "depth")

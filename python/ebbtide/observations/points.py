@@ -1,7 +1,7 @@
 """A dataset of observations, as lists with one entry for each point."""
 
-import re
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
+from ebbtide.files.hemispheres import ADVICE, counts_backwards
 from ebbtide.files.roles import matches
 from ebbtide.files.units import METRES, same_units
 from ebbtide.observations import depths, flags, times
@@ -44,7 +45,7 @@ def read_points(source: Any, start: Any, depth: depths.Choice, good: Any, missin
     others = [x for x in variables if x not in places.variables]
     values, errors = _quantities(others, places, {x.says("bounds") for x in variables})
     values = {x: without_marks(z, missing) for x, z in values.items()}
-    sigmas = {x: without_marks(z.numbers(), missing) for x, z in errors.items()}
+    sigmas = {x: without_marks(z.numbers(), missing) / _multiplier(z) for x, z in errors.items()}
     arrays = [*places.arrays.values(), *values.values(), *sigmas.values()]
     axes = set().union(*map(_axes, arrays))
 
@@ -119,14 +120,23 @@ def _degrees(variable: Variable, angles: Any) -> Any:
         raise InputError(f"`{name}` says that it is no true latitude or longitude: convert it")
     if matches(r"rad(ians?)?", units):
         return np.degrees(angles)
-    if not re.search(r"(?i)(^|[\W_]|deg|degrees|degree(?!s$))(w|west|s|south)$", units):
+    if not counts_backwards(name, variable.attrs | {"units": units}):
         return angles
     if (angles < 0).any():
         raise InputError(
-            f"`{name}` is in `{units}` and has negative values, which may lie on either side: "
-            "give it in `degrees_east` or `degrees_north`"
+            f"`{name}` counts south or west and has negative values, which may lie on either "
+            f"side: {ADVICE}"
         )
     return -angles
+
+
+def _multiplier(errors: Variable) -> float:
+    """How many standard errors each of its values is."""
+    stated = errors.attrs.get("standard_error_multiplier", 1)
+    with suppress(ValueError):
+        if 0 < (number := np.asarray(stated, float).item()) < np.inf:
+            return float(number)
+    raise InputError(f"the `standard_error_multiplier` of `{errors.name}` is no positive number")
 
 
 def _quantities(

@@ -1,0 +1,13 @@
+# Longitudes that count west were taken to count east
+
+**Seen.** Observations with `positive = "west"`, or a long name or a comment that says so, lay in the other hemisphere. Those in `degrees, negative west` were wrongly turned. A map in `degrees_west` counted east.
+
+**Found by** a review of the readers, as a lead.
+
+**Cause.** Only the last word of an observation's unit was read, and nothing of a map's.
+
+**Fix.** `files/hemispheres.py` answers for both. Observations are turned, unless they have negative values or their attributes disagree. A map is refused wherever its positions are used, since its axis has been laid out to rise, and so runs west.
+
+**Test.** `test_longitudes_that_count_west`, `test_longitudes_that_only_speak_of_the_west`, `test_a_position_may_not_count_both_ways`.
+
+**Cost.** A map that counts west must be converted, even beside a table that silently does the same. Only English is understood.
