@@ -207,3 +207,20 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
     assert [*pool.map(work, range(48))] == [[71] * 3] * 48
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=300)
+
+
+@pytest.mark.parametrize("is_auto", [False, True])
+@pytest.mark.parametrize("chunk", [2, 3, 6])
+def test_a_store_may_be_written_over_a_region_at_a_time(tmp_path, chunk, is_auto):
+    first = xr.Dataset({"v": (("t", "x"), np.arange(18.0).reshape(6, 3))}, {"t": range(10, 16)})
+    path = tmp_path / "a.zarr"
+    first.to_zarr(path, consolidated=False, encoding={"v": {"chunks": (chunk, 3)}})
+    opened = eb.open(path)
+    for start in 2, 0, 4:
+        region = {"t": slice(start, start + 2)}
+        (2 * opened.v[region]).to_zarr(
+            path, consolidated=False, region="auto" if is_auto else region
+        )
+        with pytest.raises(eb.InputError, match="has changed"):
+            opened.v[start + 1].load()
+    xr.testing.assert_equal(eb.open(path), 2 * first)

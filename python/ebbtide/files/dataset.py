@@ -3,7 +3,7 @@
 import copy
 import os
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
@@ -151,6 +151,13 @@ class Dataset:
     def require_header(self, header: str) -> None:
         if self._version and self._version.name != header:
             raise self._version.refusal()
+
+    def giving_up(self, name: str, region: Mapping[Any, Any]) -> AbstractContextManager[None]:
+        """Around a write to a region of one of its store's arrays."""
+        if not self._version or name not in self._labelled:
+            return nullcontext()
+        part = tuple(region.get(dim, slice(None)) for dim in self._labelled[name].dims)
+        return self._version.giving_up(name, part)
 
     def widen(self, names: Iterable[str]) -> None:
         """Only floats have gradients, yet a file may well hold its depths in whole metres."""

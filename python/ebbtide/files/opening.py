@@ -11,7 +11,7 @@ from ebbtide.files import streams
 from ebbtide.files.clocks import dated
 from ebbtide.files.dataset import Dataset
 from ebbtide.files.joining import joined
-from ebbtide.files.overwriting import keep_until_read
+from ebbtide.files.overwriting import OPENED, keep_until_read
 from ebbtide.files.ranges import parts_of
 from ebbtide.files.reading import UNORDERED, File, ValidRange, is_npz
 from ebbtide.files.values import FILLS, LIMITS, PACKING, UNCLEAR_FILL, UnclearFillError, flags_of
@@ -128,6 +128,7 @@ class _Array:
         file = str(dataset.path), dataset.valid_range(name), dataset.header()
         self.__setstate__((file, name, dtype))
         self._dataset: Dataset | None = dataset
+        OPENED[dataset] = self._file[0]
 
     def __getstate__(self) -> tuple[Any, ...]:
         return self._file, self._name, self._dtype

@@ -6,6 +6,7 @@ import functools
 import inspect
 import os
 from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import ExitStack
 from contextvars import ContextVar
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -13,10 +14,13 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from ebbtide.errors import InputError
+from ebbtide.files.dataset import Dataset
 from ebbtide.files.sources import overlap
 
 #: By each reader of an unread array, its file.
 _FILES: WeakKeyDictionary[object, str] = WeakKeyDictionary()
+#: The same, by each dataset that such arrays are read from.
+OPENED: WeakKeyDictionary[Dataset, str] = WeakKeyDictionary()
 _IS_GUARDED = ContextVar("whether a wrapped writer has read its arrays", default=False)
 
 
@@ -48,13 +52,34 @@ def _reading_first(write: Callable[..., Any]) -> Any:
             for variable in _variables(given[held]):
                 if variable.chunks is None or _may_use(variable.data, readers):
                     variable.load()
-        before = _IS_GUARDED.set(True)
-        try:
+        with ExitStack() as stack:
+            stack.callback(_IS_GUARDED.reset, _IS_GUARDED.set(True))
+            if given.get("region") and given.get("compute", True) and not given.get("group"):
+                for dataset in _opened_from(given.get(target)):
+                    _give_up_region(stack, dataset, given[held], given["region"])
             return write(*arguments, **options)
-        finally:
-            _IS_GUARDED.reset(before)
 
     return wrapped
+
+
+def _opened_from(target: Any) -> list[Dataset]:
+    stores = {os.path.realpath(x) for x in _paths(target)}
+    alive = (x for held in OPENED.keyrefs() if (x := held()))
+    return [x for x in alive if os.path.realpath(OPENED[x]) in stores]
+
+
+def _give_up_region(stack: ExitStack, dataset: Dataset, written: Any, region: Any) -> None:
+    """A loop over regions has yet to read the cells that share a chunk with this one."""
+    import xarray
+
+    keys = dict(region) if isinstance(region, Mapping) else dict.fromkeys(written.dims, region)
+    for dim in [dim for dim, key in keys.items() if not isinstance(key, slice)]:
+        stored = xarray.open_zarr(dataset.path, chunks=None, consolidated=False).indexes
+        is_placed = dim in stored and dim in written.indexes
+        keys[dim] = stored[dim].get_indexer(written.indexes[dim]) if is_placed else slice(None)
+    names = getattr(written, "data_vars", None) or [getattr(written, "name", None)]
+    for name in {*names, *written.coords} - {*written.indexes}:
+        stack.enter_context(dataset.giving_up(str(name), keys))
 
 
 def _only_if_guarded(write: Callable[..., Any]) -> Any:

@@ -8,7 +8,7 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cache, cached_property
 from itertools import islice, product
 from pathlib import Path
@@ -42,6 +42,8 @@ class Version:
         names = {x.parent.name for x in files if x != path}
         self._chunks = {x: _stamp(x) for name in names for x in self._files_of(name)}
         self._arrays: dict[str, Any] = {}
+        #: By a chunk's file, the parts of its array that this process has written over.
+        self._spent: dict[str, list[tuple[Any, ...]]] = {}
 
     @cached_property
     def name(self) -> str:
@@ -66,9 +68,24 @@ class Version:
     def require_unchanged(self, name: str, at: tuple[Any, ...] | None = None) -> None:
         """In all that bears on an array, or on this part of it."""
         if any(_stamp(file) != stamp for file, stamp in self._headers.items()) or any(
-            _stamp(file) != self._chunks.get(file, ()) for file in self._chunks_of(name, at)
+            self._has_changed(file)
+            or any(_meet(self._arrays[name].shape, at, x) for x in self._spent.get(file, ()))
+            for file in self._chunks_of(name, at)
         ):
             raise self.refusal()
+
+    @contextmanager
+    def giving_up(self, name: str, part: tuple[Any, ...]) -> Iterator[None]:
+        """Around a write to a part of a store's array. The rest of its chunks is still this
+        version's."""
+        files = [file for file in self._chunks_of(name, part) if not self._has_changed(file)]
+        for file in self._chunks_of(name, part):
+            self._spent.setdefault(file, []).append(part)
+        yield
+        self._chunks.update({file: _stamp(file) for file in files})
+
+    def _has_changed(self, chunk: str) -> bool:
+        return _stamp(chunk) != self._chunks.get(chunk, ())
 
     def refusal(self) -> InputError:
         return InputError(f"{self._path} has changed while it was being read. Open it again")
@@ -92,6 +109,12 @@ class Version:
         keys = (slice(None),) * array.ndim if at is None else at
         axes = map(_chunks_along, array.shape, array.shards or array.chunks, keys)
         yield from (f"{folder}/{array.metadata.encode_chunk_key(x)}" for x in product(*axes))
+
+
+def _meet(shape: tuple[int, ...], one: tuple[Any, ...] | None, other: tuple[Any, ...]) -> bool:
+    """Whether two parts of an array share a cell. `None` is all of it."""
+    axes = zip(map(np.arange, shape), one or (), other, strict=False)
+    return all(np.isin(cells[a], cells[b]).any() for cells, a, b in axes)
 
 
 def _chunks_along(length: int, size: int, key: Any) -> Any:
