@@ -13,3 +13,25 @@
 **Test.** `test_a_scaled_flag_in_a_store_becomes_no_value`, `test_a_coordinate_may_bear_a_short_range`, `test_floats_with_a_short_range_are_the_same_file_as_unpacked_flags`.
 
 **Cost.** Ordinary floats in a store with a range such as `[0, 100]` need `valid_range`.
+
+## What no reader can know
+
+Each pair has the same bytes, which a test in `test_valid_ranges.py` shows with the real libraries.
+
+| A file that was computed from flags | An ordinary one | Both are |
+|---|---|---|
+| Bytes `[80, 254]` at 0.01, over 4, with the range `[0.0, 1.0]` | `[0.2, 0.635]` | Read, since that is how every array of floats states its range. A bare `.values` has not even the range. |
+| Bytes `[50, 254]` at 0.25, saved in Zarr with `[0, 100]` | `[12.5, 63.5]` | Refused until `valid_range` is given |
+| Shorts `[150, 200]` at 0.01, with a range of shorts | `[1.5, 2.0]` | The same |
+
+So the first is a limit that the manual states, and `eb.open` is the way round it.
+
+## Narrowing the refusal
+
+Version 0.3.0 read the last two pairs, one of each wrongly. Floats with no fill value at all are read again, since xarray gives one to all that it saves, unless it is told not to: `test_floats_with_no_fill_value_may_bear_a_short_range`.
+
+| Wider rule, judged on paper | Why not |
+|---|---|
+| Read values that fill much of their range | Ice that is packed as 0 to 250 and saved in percent fills 40% with its flags. A salinity under `[0, 100]` fills 35%. |
+| Read floats whose fill value is not NaN | Users often save with a `_FillValue` of -9999. |
+| Undo the rule for Zarr | A flag that is silently fitted is worse than a refusal that names its option. |

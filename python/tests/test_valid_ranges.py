@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_allclose, assert_array_equal
 
 import ebbtide as eb
@@ -269,13 +270,31 @@ def test_a_coordinate_may_bear_a_short_range(tmp_path):
     assert_array_equal([Dataset(path)["lat"], eb.open(path).lat], [lat[1]] * 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordinary data has the same bytes")
-@pytest.mark.parametrize("is_bare", [False, True])
-def test_a_flag_that_has_left_no_sign_becomes_no_value(tmp_path, is_bare):
-    attrs = {"scale_factor": 0.01, "valid_range": [0.0, 1.0]}
-    scaled = xr.load_dataset(saved(tmp_path / "ice.nc", np.uint8([80, 254]), attrs)) / 4
-    scaled.to_netcdf(path := tmp_path / "scaled.nc")
-    assert np.nanmax(Dataset({"v": scaled.v.values} if is_bare else path)["v"]) <= 0.25
+def test_a_scaled_flag_under_a_range_of_floats_is_the_same_file_as_a_value(tmp_path):
+    limits = {"valid_range": [0.0, 1.0]}
+    ice = saved(tmp_path / "ice.nc", np.uint8([80, 254]), limits | {"scale_factor": 0.01})
+    (xr.load_dataset(ice) / 4).to_netcdf(scaled := tmp_path / "scaled.nc")
+    assert saved(tmp_path / "plain.nc", [0.2, 0.635], limits).read_bytes() == scaled.read_bytes()
+    assert_array_equal(Dataset({"v": (eb.open(ice).v / 4).values})["v"], [0.2, NAN])
+
+
+def test_a_store_with_a_whole_range_is_the_same_as_one_of_unpacked_flags(tmp_path):
+    def files(dataset, name):
+        dataset.to_zarr(store := tmp_path / name, consolidated=False)
+        return {x.relative_to(store): x.read_bytes() for x in store.rglob("*") if x.is_file()}
+
+    limits = {"valid_range": [0, 100]}
+    ice = saved(tmp_path / "ice.nc", np.uint8([50, 254]), limits | {"scale_factor": 0.25})
+    plain = xr.Dataset({"v": ("n", [12.5, 63.5], limits)})
+    assert files(1 * xr.load_dataset(ice), "a.zarr") == files(plain, "b.zarr")
+
+
+def test_floats_with_no_fill_value_may_bear_a_short_range(tmp_path):
+    saved(tmp_path / "a.nc", [1.5, 2.0], {"valid_range": np.int16([0, 100])}, _FillValue=None)
+    how = {"dimension_names": ["n"], "attributes": {"valid_range": [0, 100]}}
+    zarr.create_group(tmp_path / "a.zarr").create_array("v", data=np.array([1.5, 2.0]), **how)
+    for path in tmp_path / "a.nc", tmp_path / "a.zarr":
+        assert_array_equal([Dataset(path)["v"], eb.open(path).v], [[1.5, 2]] * 2)
 
 
 def test_a_part_of_an_array_with_flags_is_still_its_files_own(tmp_path):
