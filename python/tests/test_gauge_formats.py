@@ -79,6 +79,13 @@ Discharge / Débit (cms),Grade,Symbol / Symbole,QA/QC
 08XX001,2021-05-31T17:00:00-08:00,3.048,,,1,,,,1
 """
 GRADED = WATER_SURVEY.replace("9.9,-2", "9.9,20").replace("3.048,", "3.048,50")
+
+
+def reordered(table, order, separator=","):
+    rows = [line.split(separator) for line in table.splitlines() if not line.startswith("#")]
+    return "\n".join(separator.join(row[int(at)] for at in order) for row in rows)
+
+
 PIER = {"station": "Pier", "lat": 50.0, "lon": -1.0}
 TIMES = [pd.Timestamp("2021-06-01 00:00Z"), pd.Timestamp("2021-06-01 01:00Z")]
 FORMATS = {
@@ -93,6 +100,10 @@ FORMATS = {
     "noaa's page": (NOAA_PAGE, {}, {"station": "table"}),
     "usgs, under test": (USGS.replace("Eqp", "Tst"), {}, {"station": "01000001"}),
     "water survey, graded": (GRADED, {}, {"station": "08XX001"}),
+    "usgs, reordered": (reordered(USGS, "12367450", "\t"), {}, {"station": "01000001"}),
+    "water survey, id last": (reordered(WATER_SURVEY, "1234567890"), {}, {"station": "08XX001"}),
+    "water survey, date last": (reordered(WATER_SURVEY, "0234567891"), {}, {"station": "08XX001"}),
+    "water survey, grade third": (reordered(GRADED, "0125436789"), {}, {"station": "08XX001"}),
     "water survey": (WATER_SURVEY, {}, {"station": "08XX001"}),
 }
 

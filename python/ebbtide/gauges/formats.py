@@ -8,7 +8,7 @@ from itertools import pairwise
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.headings import Heading, slug
+from ebbtide.gauges.headings import TIME_ROLES, Heading, slug
 from ebbtide.gauges.layout import Block, block, under
 from ebbtide.gauges.sheet import Sheet
 from ebbtide.gauges.statements import Statements
@@ -18,6 +18,7 @@ from ebbtide.gauges.words import BAD, lengths_in
 AMERICAN = {"UTC": 0, "GMT": 0, "NST": -3.5, "NDT": -2.5, "AST": -4, "ADT": -3, "EST": -5}
 AMERICAN |= {"EDT": -4, "CST": -6, "CDT": -5, "MST": -7, "MDT": -6, "PST": -8, "PDT": -7}
 AMERICAN |= {"AKST": -9, "AKDT": -8, "HST": -10, "SST": -11}
+PLACING = {"station", "lat", "lon", *TIME_ROLES}
 USGS_LEVELS = {
     **dict.fromkeys(["00065", "62614", "62615", "62619", "62620", "63158", "63160", "72279"], "ft"),
     "30207": "m",
@@ -110,21 +111,27 @@ def _noaa_page(table: Block, verified: int, preliminary: int, is_renamed: bool) 
 def _water_survey(table: Block, level: int) -> Block:
     """The Water Survey of Canada follows each quantity with its grade, its symbol, and how far it
     has been reviewed."""
-    headings = [h._replace(role="ignore") if i > level else h for i, h in enumerate(table.headings)]
+    headings = [
+        old._replace(role="ignore") if at > level and old.role not in PLACING else old
+        for at, old in enumerate(table.headings)
+    ]
     headings[level] = headings[level]._replace(role="eta")
-    for at, old in enumerate(table.headings[level + 1 : level + 3], level + 1):
+    for at, old in enumerate(table.headings[level + 1 :], level + 1):
+        if old.role is None and (old.unit or old.name.startswith("discharge")):
+            break
         if old.name.startswith(("grade", "symbol")):
-            headings[at] = _flag(old, r"-1|0|50|R", r"-2|20|40|D|E")
+            headings[at] = _flag(old, r"-1|0|50|R", r"-2|20|40|D|E", headings[level].name)
     return replace(table, headings=headings)
 
 
 def _usgs(sheet: Sheet) -> Iterator[Block]:
     """An RDB file has a table for each site, with a row of field widths under its headings."""
     cells = sheet.cells
-    starts = [
-        *cells.iloc[:, 0].str.fullmatch("agency.cd", case=False).to_numpy().nonzero()[0],
-        len(cells),
-    ]
+    # Anyone's table may have that column further on, but not with its width.
+    tops = (" ".join(cells[column].head(2)) for column in cells)
+    at = next((at for at, top in enumerate(tops) if re.fullmatch(r"agency_cd \d+s", top)), 0)
+    is_start = cells.iloc[:, at].str.fullmatch("agency.cd", case=False)
+    starts = [*is_start.to_numpy().nonzero()[0], len(cells)]
     tables = []
     for start, end in pairwise(starts):
         rows = cells.iloc[start + 1 : end]

@@ -1,0 +1,15 @@
+# An agency's table with its columns in another order
+
+**Seen.** A Water Survey table with `ID` after the level had all its readings under the file's name. With the date there it was refused, and a grade behind `QA/QC` was passed over. A USGS table was refused unless `agency_cd` came first.
+
+**Found by** moving each column of five formats to each place. Both of NOAA's were right in all 67 orders.
+
+**Cause.** All that followed the level was ignored, but for two columns.
+
+**Fix.** Columns that say where and when count anywhere, and the level has every grade and symbol up to the next quantity. `agency_cd` may be any column.
+
+**What stays.** The Water Survey repeats `Grade` for each quantity, so only its place says whose it is. One that comes before the level needs `columns` or `good`, and one that is moved behind the discharge is the discharge's. A MEDS file whose two columns are swapped under its notes is refused.
+
+**Test.** `test_a_named_format`.
+
+**Cost.** None.
