@@ -375,7 +375,7 @@ def test_a_float_in_an_unchanged_part_is_traced(forward):
     assert forward(model, {}, interpret=True).misfit == 2
 
 
-def beside_its_start(use):
+def beside_its_start(use, copy=lambda start: start):
     def model(comm, inputs):
         start = {"h": inputs["x"] * 1}
 
@@ -383,7 +383,7 @@ def beside_its_start(use):
             state["h"] = state["h"] + use(start["h"])
             return state
 
-        eb.add_misfit(eb.time_loop(step, eb.stop_gradient(start), 2)["h"])
+        eb.add_misfit(eb.time_loop(step, eb.stop_gradient(copy(start)), 2)["h"])
 
     return model
 
@@ -393,9 +393,14 @@ def test_a_hidden_original_is_not_unequal_to_everything():
         eb.trace(beside_its_start(lambda h: np.where(h == 1, 1.0, 0.0)), {"x": 1.0})
 
 
-@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="it looks like a name left behind")
-def test_a_step_may_read_the_original_of_its_copy_on_purpose(forward):
-    assert forward(beside_its_start(lambda h: h), {"x": 1.0}, interpret=True).misfit == 3
+def test_a_step_may_not_read_the_original_of_the_copy_that_it_changes():
+    """It means 3 if `stop_gradient` copies, and 4 if it hands its argument on."""
+    with pytest.raises(eb.TraceError, match="copy it yourself first"):
+        eb.trace(beside_its_start(lambda h: h), {"x": 1.0})
+
+
+def test_it_may_if_the_model_makes_the_copy(forward):
+    assert forward(beside_its_start(lambda h: h, dict), {"x": 1.0}, interpret=True).misfit == 3
 
 
 def test_both_branches_may_set_a_field_in_place(forward):

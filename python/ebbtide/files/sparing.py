@@ -122,7 +122,8 @@ def guarding() -> Iterator[None]:
             if was_opened():
                 raise InputError(
                     f"cannot write {out}: it would overwrite a file which the job reads, or which "
-                    "another program opened while the model was traced"
+                    "another program opened while the model was traced. Choose another name, or "
+                    "remove the file first"
                 )
 
 

@@ -34,7 +34,8 @@ class Stale:
     def of_copy(cls, maker: str, original: Any, writer: Any = None) -> "Stale":
         return cls(
             f"a `{type(original).__name__}` that {maker} has copied is changed in place, and then "
-            "used by another name, which does not follow. Build a new one in place of the change",
+            "used by another name, which does not follow. Build a new one in place of the change, "
+            "or copy it yourself first",
             writer,
         )
 
