@@ -10,6 +10,8 @@
 
 **Not chosen.** Refusing only where booleans make a difference. They do in `+`, `@`, `diff`, `einsum`, `pad` and every `*_like`, after any move, message or loop, and `ones_like(a) + (g > 0)` leaves no trace of `a` in the program.
 
+**What failed.** The first fix noted every read, and so refused the coastal program a mask of booleans. A read that is only compared, converted or chosen by is now no computation.
+
 **Test.** `test_a_program_for_floats_refuses_booleans`, `test_new_values_are_held_to_the_types_of_the_trace`, `test_an_input_that_is_read_as_plain_numpy_keeps_its_type`.
 
-**Cost.** Harmless booleans, such as a mask or weights that were traced as floats, need `.astype(float)`. Programs of earlier releases lack the note.
+**Cost.** Harmless booleans, such as weights that were traced as floats and multiply a residual, need `.astype(float)`. Programs of earlier releases lack the note.

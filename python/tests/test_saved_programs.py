@@ -201,10 +201,25 @@ def test_an_input_that_is_read_as_plain_numpy_keeps_its_type():
         eb.trace(program(None), WHOLE)
 
 
-def test_the_coastal_programs_mask_may_become_integers():
-    case = make_inputs(CASE)
-    floats, whole = (case | {"mask": case["mask"].astype(kind)} for kind in (float, int))
-    eb.trace(eb.trace("coastal", floats), whole)
+@pytest.mark.parametrize(
+    "term",
+    [
+        "a > 0",
+        "0.5 < a[1:]",
+        "grid.read_padded(a, fill=-1) < 0",
+        "grid.read_padded(a, fill=0.5) == 1",
+        "a.astype(float) + a[...].astype(int)",
+        "np.where(grid.read(a), 2, 5)",
+    ],
+)
+def test_but_not_as_a_mask(forward, term):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (2, 2), wet=inputs["a"])
+        eb.add_misfit(eval(term, {"np": np, "a": inputs["a"], "grid": grid}).sum())
+
+    floats, truths = ({"a": np.tri(2, dtype=kind)} for kind in (float, bool))
+    found = forward(eb.trace(model, floats), truths, interpret=True).misfit
+    assert found == forward(model, truths, interpret=True).misfit
 
 
 def test_new_values_are_held_to_the_types_of_the_trace(cluster):

@@ -20,11 +20,14 @@ UNFIT_KINDS = {FLOATS: "iub", NUMBERS: "b"}
 
 
 def note_type(inputs: WatchedDataset, name: str) -> None:
-    """The model computes with this input. Integers may stand for floats, as in `rate=1`."""
-    if inputs.kind(name).dtype.kind == "f":
-        inputs.notes[NUMBERS + json.dumps([name])] = ""
-    else:
+    """Integers may stand for floats, as in `rate=1`. Any other type must stay."""
+    if inputs.kind(name).dtype.kind != "f":
         inputs.look("type", name)
+
+
+def note_arithmetic(name: str) -> None:
+    if (inputs := TRACING.get(None)) is not None:
+        inputs.notes[NUMBERS + json.dumps([name])] = ""
 
 
 def note_cut(handle: Any) -> None:

@@ -11,7 +11,7 @@ from ebbtide.tracing.array import Array, as_shape, refuse, require_laid_out
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.control import NOTES, State, count_of, note_no_map, note_rows, trace_step
 from ebbtide.tracing.in_place import LoopState
-from ebbtide.tracing.inputs import Input, native_input
+from ebbtide.tracing.inputs import Input, native_input, part_of
 from ebbtide.tracing.looks import TRACING
 from ebbtide.tracing.nest import leaves
 from ebbtide.tracing.positions import note_plain, note_position
@@ -80,11 +80,11 @@ class Grid:
 
     def read(self, input: Any, record: Any = None) -> Array:
         """This rank's tile of an input, or of `input[record]`, which streams long forcing."""
-        return self._grid.read(self._map(input), record, None)
+        return part_of(input, self._grid.read(self._map(input), record, None))
 
     def read_padded(self, input: Any, record: Any = None, *, fill: Any = 0) -> Array:
         """As `read`, with the halo, which is `fill` outside the domain. It sends no messages."""
-        return self._grid.read(self._map(input), record, fill)
+        return part_of(input, self._grid.read(self._map(input), record, fill))
 
     def _map(self, input: Any) -> Any:
         native = native_input(input)

@@ -9,7 +9,7 @@ from ebbtide import _native
 from ebbtide.tracing.array import Array, refuse
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.control import count_of, note_rows
-from ebbtide.tracing.inputs import Input, native_input
+from ebbtide.tracing.inputs import Input, native_input, part_of
 from ebbtide.tracing.looks import TRACING
 
 
@@ -55,14 +55,14 @@ class Mesh:
 
     def read(self, input: Any, record: Any = None) -> Array:
         """This rank's own nodes of an input, or of `input[record]`."""
-        return self._mesh.read("own_nodes", native_input(input), record)
+        return part_of(input, self._mesh.read("own_nodes", native_input(input), record))
 
     def read_padded(self, input: Any, record: Any = None) -> Array:
-        return self._mesh.read("padded_nodes", native_input(input), record)
+        return part_of(input, self._mesh.read("padded_nodes", native_input(input), record))
 
     def read_elements(self, input: Any, record: Any = None) -> Array:
         """This rank's elements of an input whose last axis runs over the elements."""
-        return self._mesh.read("elements", native_input(input), record)
+        return part_of(input, self._mesh.read("elements", native_input(input), record))
 
     def exchange(self, *fields: Any) -> Any:
         """Each field padded with its ghosts: one array for one field, or a tuple for several."""

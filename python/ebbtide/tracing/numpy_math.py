@@ -19,6 +19,7 @@ from ebbtide.tracing.array import (
     type_of,
     zeros,
 )
+from ebbtide.tracing.inputs import Unchanged
 from ebbtide.tracing.numpy_shapes import (
     along,
     astype,
@@ -77,6 +78,7 @@ FUNCTIONS |= {
 def where(condition: Any, *choices: Any) -> Array:
     if len(choices) != 2:
         refuse("`np.where(condition)` has no fixed size. Use `np.where(condition, a, b)`")
+    condition = condition.astype(bool) if isinstance(condition, Unchanged) else condition
     return _native.select(condition, *choices)
 
 
