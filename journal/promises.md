@@ -1,5 +1,65 @@
 # What Ebbtide promises
 
+## What records have judged for 0.4.0
+
+An independent tester held 14 records against [the 201 promises](promises-of-0.3.0.md), at ef3ca1f9. They have 302 faults or procedures, and 132,712 requests.
+**124 promises had an occasion, and no result had a wrong bit.** Each node had its own network, disk, clock, nodes' file and keepsake.
+The runs shared 8 of 32 cores with other work. No seed was run twice. [Earlier checks](evidence.md) have a page of their own.
+
+The *storm* has long jobs. In the *office*, teams of users share, cancel, remove and repeat requests over HTTP, under quotas and revocations, and a model knows each answer.
+*Scientists* hold gradients, products, solvers, fits and errors against JAX and closed forms, on one small model each. That shows that faults do not spoil them, and little about other models.
+
+| Seed | Users | Controllers of nodes | Median load | Faults | Requests | Violations |
+|---|---|---|---|---|---|---|
+| 61001 | storm | 5 of 7 | 109 | 30 | 11,445 | One stop of two nodes took 29.6 s, with a status of 1 and 10.4 s with no answer, at a load of 200. A restart printed a harmless panic. |
+| 61002 | storm, one fault at a time | 5 of 7 | 135 | 16 | 20,379 | None |
+| 61003 | the same, crowded, in 3 zones | 3 of 6 | 76 | 15 | 11,900 | None |
+| 62001, 62003, 62008, 62009 | office | 3 of 6, 1 of 4, 5 of 7, 3 of 3 | 76 to 214 | 88 | 33,771 | None |
+| 62002, 62004 | office | 5 of 7, 3 of 4 | 215, 213 | 38 | 6,696 | Twice a folder that joined by `--life` voided a newer grant. Twice the check asked too early whether it was down. |
+| 62006 | office, with late witnesses | 3 of 5 | 126 | 16 | 10,606 | A removed job was shown, and a newer grant was voided. The manual admits both. |
+| 62007, 62010 | office, with lost disks | 1 of 4, 1 of 3 | 126, 74 | 52 | 24,653 | **Three times a second owner was forgotten.** |
+| 62005, 62011 | office and scientists | 3 of 6, 5 of 6 | 128, 74 | 47 | 13,262 | None by the product. By the check's mistake, scientists asked an emptied cluster before its restore, which gave six. |
+
+The operator made 9 restores into a cluster in use, 5 onto empty nodes, 10 declared returns, of which 4 missed a folder, 5 salvages and 14 drains.
+One rule was wrong, and was changed: it took a 503 after a restore for a loss, though the repeated request was answered.
+
+These bugs were each shown by a script, with a control. `bugs/` tells what has been fixed since.
+
+| Promise | Bug at ef3ca1f9 |
+|---|---|
+| S3, S5 | Beside full disks, a lone controller tells a second owner that a job is saved, and forgets that with its disk. The first owner's removal then deletes the result. |
+| Z4 | A node that gets SIGTERM while it restarts or waits for its log hands nothing over, and logs no warning. |
+| V4, Q4 | A restore forgets a cancellation, or hides a restored result behind one. |
+| A9, Q6 | Of two runs of one job, the second is no longer found by submitting it once the first is removed. |
+
+**The times are thinly judged.** R3, R4, R5, R7, R10, R11, R12, R20 and R25 had one to eight occasions each, and no cluster had over 7 nodes.
+These scenes of `tests/history/keeping.py`, which CI leaves out, passed once each: `absence`, `clocks`, `damage`, `loss`, `memory`, `room`, `silences` and `workers`.
+At loads of 150 to 270, `quorum` replaced a controller in 22.7 s for 20, and `upgrade` saved too few results to begin. Both passed at loads under 80.
+
+### The other 77
+
+Every test file that the list names exists. Their tests were matched to the promises by name, and only some were read. They were not run for this check.
+
+| Promises | Evidence |
+|---|---|
+| G5, N7, Q9, U3, U4, V7, X7 | One trial each on real nodes kept them, as it did V6. |
+| U1, U2, U5 | The scene `upgrade`, from 0.3.0 |
+| B8, D5, G9, N1, N4, N5, N6, R28 | Only benchmarks, but for one solver's cost |
+| N2, N3 | Only the simulation and the store's tests. No test was found that counts four or five copies in a cluster. |
+| A10, A16, A19, A21, B3, B6, B7, C5, C7 to C12, D9 to D13, E3, E5, E6, F1 to F9, G3, G4, G6, G7, H7, M1, M2, M6, M7, M9, M11, O1 to O3, Q3, Q11, R8, R24, S13, S14, T5, T8 to T10, X4, X6 | Only the repository's tests |
+
+The list names the wrong evidence, or none, for five promises.
+
+| Promise | Its test is in |
+|---|---|
+| A17, the checksum's formula | `tests/test_results.py` |
+| D10, the warning but not the estimate | `tests/test_budgets.py` |
+| E10, tracing once and sending only changes | `python/tests/test_calibration.py` |
+| N7 | The simulation's scene `fewer` |
+| U4 | `tests/test_membership.py` |
+
+## The first list
+
 As of commit 282d52d. Ids are stable: never renumber, and strike a row out only if the user's brief allows it.
 *Brief* and *Design* are what the project set out to do, and other sources are pages of `docs/` with their heading.
 In the last column, a `name` is a rule that judges a history of requests, recorded while nodes fail under load.
