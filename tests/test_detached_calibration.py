@@ -402,27 +402,54 @@ def test_archived_gradients_give_way_and_go_too(node):
     assert usage("admin.json")["results"] == 1
 
 
-class Repeated(Exception):
-    """Gradients were computed twice."""
+@pytest.fixture
+def tight(node):
+    """Starts one node, on which a quota keeps few of the operator's gradients."""
+
+    def start(memory, storage):
+        address = free_address()
+        assert ebbtide("init", "admin.json", controllers=address).returncode == 0
+        node("only", address, memory=memory, cluster="admin.json")
+        await_up("admin.json", 1)
+        ask("limit", "admin", storage=storage, cluster="admin.json")
+        return address
+
+    return start
 
 
-@pytest.mark.xfail(strict=True, raises=Repeated, reason="a search that makes way starts over")
-def test_a_turn_repeats_no_gradient_under_a_quota(node):
-    address, admin = free_address(), {"cluster": "admin.json"}
-    assert ebbtide("init", "admin.json", controllers=address).returncode == 0
-    node("only", address, memory="512MiB", **admin)
-    await_up("admin.json", 1)
+def saved_once():
+    jobs = re.findall(r'"event":"saved","job":"(\w+)"', Path("only.log").read_text())
+    assert len(jobs) == len(set(jobs)), "gradients were computed twice"
+    return len(jobs)
+
+
+def test_a_turn_repeats_no_gradient_under_a_quota(tight):
+    tight("512MiB", "150kB")
+    admin = {"cluster": "admin.json"}
     assert ebbtide("grant", "bob", out="bob.json", **admin).returncode == 0
-    ask("limit", storage="150kB", **admin)
     job = Job(eb.submit_calibration(stiff, CHAIN, **KEYWORDS, **ENDLESS, **admin).id, **admin)
     goes_on(job, by=12)
     other = eb.submit_calibration(valley, CHAIN, iterations=1, cluster="bob.json", **KEYWORDS)
     other.wait(progress=False)
+    before = saved_once()
+    eventually(lambda: saved_once() > before + 2, "the first calibration to go on")
+    assert job.status()["recoveries"]
 
-    def saved():
-        return re.findall(r'"event":"saved","job":"(\w+)"', Path("only.log").read_text())
 
-    before = len(saved())
-    eventually(lambda: len(saved()) > before + 2, "the first calibration to go on")
-    if len(jobs := saved()) > len(set(jobs)):
-        raise Repeated
+@pytest.mark.parametrize("method", ["l-bfgs-b", "gauss-newton"])
+def test_nor_does_a_drain_and_the_bits_are_the_same(tight, desk, method):
+    def model(comm, inputs):
+        eb.add_residuals(np.logspace(0, 2, 200) * (np.sinh(inputs["x"][...]) - inputs["goal"][...]))
+
+    address, admin = tight("512MiB", "30kB"), {"cluster": "admin.json"}
+    storms = [{"x": np.zeros(200), "goal": goal} for goal in (1.0, 3.0)]
+    options = {"wrt": "x", "method": method, "interpret": True, "progress": False}
+    options["iterations"] = 60 if method == "l-bfgs-b" else 6
+    job = eb.submit_calibration(model, storms, **options, **admin)
+    for _ in range(3):
+        due = saved_once() + 5
+        eventually(lambda due=due: saved_once() >= due or job.status().times["ended"], "gradients")
+        ask("drain", address, **admin)
+        ask("drain", address, undo=True, **admin)
+    assert_same(job.result(progress=False), eb.calibrate(model, storms, dir=desk.store, **options))
+    assert job.status().recoveries and usage("admin.json")["results"] < saved_once() / 2

@@ -664,9 +664,7 @@ impl Controller {
                     allocation(&ledger, id, job, epoch, &soft_state)
                 }
                 true if epoch.seats.iter().any(is_drained) => Role::Move(MoveReason::Drain),
-                true => {
-                    soft_state.queue.moves.get(&epoch.id).copied().map_or(Role::Follow, Role::Move)
-                }
+                true => soft_state.move_reason(epoch.id).map_or(Role::Follow, Role::Move),
                 false => Role::Follow,
             };
             Some((epoch.id, role))

@@ -8,7 +8,7 @@ use super::ledger::{
 };
 use super::losses::is_timing_an_absence;
 use super::placement::{Offer, Placing, awaits_larger, take, total, usual_round_trip};
-use super::queue::{Queue, is_small};
+use super::queue::{MoveReason, Queue, is_small};
 use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, searches};
 use crate::metrics::METRICS;
@@ -158,6 +158,7 @@ impl SoftState {
         self.queued
             .retain(|(id, stamp), _| ledger.jobs.get(id).is_some_and(|j| j.changed == *stamp));
         self.running.retain(|id, _| epochs.contains(id));
+        self.turns.asked.retain(|id| epochs.contains(id));
         for (&id, _) in self.epoch_status.iter().filter(|(_, it)| it.stage != Stage::Starting) {
             self.running.entry(id).or_insert(now);
         }
@@ -231,10 +232,14 @@ impl SoftState {
             self.queued.get(&(id, job.changed)).is_some_and(|at| self.detector.now - at >= SETTLED)
         };
         if starts.is_empty() {
-            Vec::from_iter(searches::make_way(ledger, has_waited))
-        } else {
-            starts
+            self.turns.asked.extend(searches::make_way(ledger, has_waited));
         }
+        starts
+    }
+
+    pub fn move_reason(&self, epoch: Stamp) -> Option<MoveReason> {
+        let of_search = self.turns.asked.contains(&epoch).then_some(MoveReason::Share);
+        self.queue.moves.get(&epoch).copied().or(of_search)
     }
 
     /// A short retention needs it more often, and receipts are filed only once it has dated them.

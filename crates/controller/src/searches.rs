@@ -1,8 +1,8 @@
 //! Where calibrations run. A search works only between its gradients, so it holds some memory of one
 //! machine, but no cores, and does not queue with the jobs that need those. Users take turns at
-//! that memory: a search that makes way starts over later, and finds its gradients saved.
+//! that memory: a search that makes way keeps its state, and goes on later.
 
-use super::ledger::{Boot, Cause, Command, Epoch, Job, Ledger, Report, Seat, Setback};
+use super::ledger::{Boot, Cause, Command, Epoch, Job, Ledger, Seat, Stamp};
 use super::placement::{Offer, take};
 use super::rests::Rest;
 use ebbtide_protocol::timeouts::Ticks;
@@ -14,12 +14,16 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Unless there is only one, a machine's searches hold at most one byte in so many.
 const BYTES_A_SEARCH: u64 = 4;
 
-/// The rests of the users whose searches have all made way.
 #[derive(Default)]
-pub struct Turns(BTreeMap<String, Rest>);
+pub struct Turns {
+    /// Of the users whose searches have all made way.
+    rests: BTreeMap<String, Rest>,
+    /// The epochs that are asked to make way.
+    pub asked: BTreeSet<Stamp>,
+}
 
-/// A search that runs.
-type Running<'a> = (JobId, &'a str, &'a Epoch);
+/// A search that runs, with its owner.
+type Running<'a> = (&'a str, &'a Epoch);
 
 impl Turns {
     /// Starts those of the queued searches that have room, first those of the users who have fewest.
@@ -34,15 +38,16 @@ impl Turns {
         is_settled: impl Fn(&Epoch) -> bool,
     ) -> Vec<Command> {
         let all = || ledger.jobs.iter().filter(|(_, job)| job.is_search() && job.is_live());
-        self.0.retain(|user, _| all().any(|(_, job)| owner(job) == user && job.started.is_some()));
+        self.rests
+            .retain(|user, _| all().any(|(_, job)| owner(job) == user && job.started.is_some()));
         let mut running =
-            Vec::from_iter(all().filter_map(|(&id, job)| Some((id, owner(job), job.epoch()?))));
+            Vec::from_iter(all().filter_map(|(_, job)| Some((owner(job), job.epoch()?))));
         let (mut held, mut counts) = (BTreeMap::<Boot, u64>::new(), BTreeMap::<&str, u32>::new());
-        for &(_, user, Epoch { seats, .. }) in &running {
+        for &(user, Epoch { seats, .. }) in &running {
             *held.entry(seats[0].boot).or_default() += seats[0].share.memory_bytes;
             *counts.entry(user).or_default() += 1;
         }
-        let is_resting = |job: &Job| self.0.get(owner(job)).is_some_and(|rest| rest.lasts(now));
+        let is_resting = |job: &Job| self.rests.get(owner(job)).is_some_and(|rest| rest.lasts(now));
         let mut ahead = counts.clone();
         ready.sort_by_key(|(_, job)| job.turn);
         let mut ready = Vec::from_iter(ready.into_iter().map(|(id, job)| {
@@ -58,13 +63,12 @@ impl Turns {
         let starts = Vec::from_iter(
             ready.iter().filter_map(|&(_, id, job)| begin(ledger, id, job, offers, &mut held)),
         );
-        if !starts.is_empty() {
+        if !starts.is_empty() || !self.asked.is_empty() {
             return starts;
         }
 
-        // One that is still retracing its steps might never get further.
-        running.retain(|(id, _, epoch)| is_settled(epoch) && ledger.jobs[id].setbacks.is_empty());
-        running.sort_by_key(|&(_, user, epoch)| Reverse((counts[user], epoch.id)));
+        running.retain(|(.., epoch)| is_settled(epoch));
+        running.sort_by_key(|&(user, epoch)| Reverse((counts[user], epoch.id)));
         let mut users = BTreeSet::new();
         ready.retain(|&((is_resting, _), id, job)| {
             users.insert(owner(job)) && !is_resting && has_waited(id, job)
@@ -74,20 +78,20 @@ impl Turns {
                 .iter()
                 .filter_map(|offer| victims(ledger, job, offer, &running, &held, counts.clone()));
             let cost =
-                |way: &Vec<Running>| (way.iter().filter(|it| counts[it.1] == 1).count(), way.len());
+                |way: &Vec<Running>| (way.iter().filter(|it| counts[it.0] == 1).count(), way.len());
             Some((owner(job), ways.min_by_key(cost)?))
         });
         let Some((user, victims)) = victims else { return Vec::new() };
-        self.0.entry(user.into()).and_modify(Rest::take_turn_back);
-        let oust = |(id, user, epoch): Running| {
+        self.rests.entry(user.into()).and_modify(Rest::take_turn_back);
+        for (user, epoch) in victims {
             let count = counts.get_mut(user).expect("it has one");
             *count -= 1;
             if *count == 0 {
-                self.0.entry(user.into()).or_default().begin(now);
+                self.rests.entry(user.into()).or_default().begin(now);
             }
-            interrupt(id, epoch, "making way for another user's calibration")
-        };
-        victims.into_iter().map(oust).collect()
+            self.asked.insert(epoch.id);
+        }
+        Vec::new()
     }
 }
 
@@ -146,11 +150,11 @@ fn victims<'a>(
 ) -> Option<Vec<Running<'a>>> {
     let (user, &held) = (owner(job), held.get(&offer.member.boot)?);
     let (own, mut victims, mut freed) = (counts.get(user).copied().unwrap_or(0), Vec::new(), 0);
-    for &(id, other, epoch) in running.iter().filter(|it| it.2.seats[0].boot == offer.member.boot) {
+    for &(other, epoch) in running.iter().filter(|it| it.1.seats[0].boot == offer.member.boot) {
         let left = counts[other] - 1;
         if own == 0 || level(ledger, other, left) >= level(ledger, user, own + 1) {
             counts.insert(other, left);
-            victims.push((id, other, epoch));
+            victims.push((other, epoch));
             freed += epoch.seats[0].share.memory_bytes;
             if fits(job.spec.search_bytes(), offer, held, freed) {
                 return Some(victims);
@@ -160,21 +164,16 @@ fn victims<'a>(
     None
 }
 
-fn interrupt(id: JobId, epoch: &Epoch, reason: &str) -> Command {
-    let setback = Setback { reason: reason.into(), cause: Cause::Moved };
-    Command::Report(id, epoch.id, Report::Interrupted(setback))
-}
-
 /// A search whose job `has_waited` while its own machine stands idle may hold the very memory that
 /// the queue is waiting for. It then rests until that job has ended.
-pub fn make_way(ledger: &Ledger, has_waited: impl Fn(JobId, &Job) -> bool) -> Option<Command> {
-    ledger.jobs.iter().filter(|(_, job)| job.is_search()).find_map(|(&id, search)| {
+pub fn make_way(ledger: &Ledger, has_waited: impl Fn(JobId, &Job) -> bool) -> Option<Stamp> {
+    ledger.jobs.values().filter(|job| job.is_search()).find_map(|search| {
         let epoch = search.epoch()?;
         ledger
             .awaited_by(search)
             .filter(|&(id, job)| job.epoch().is_none() && has_waited(id, job))?;
         let mut busy = ledger.epochs().filter(|it| !it.is_search()).flat_map(|it| &it.seats);
         let is_idle = busy.all(|seat| seat.boot != epoch.seats[0].boot);
-        is_idle.then(|| interrupt(id, epoch, "it gave up its memory while its gradient waited"))
+        is_idle.then_some(epoch.id)
     })
 }

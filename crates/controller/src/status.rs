@@ -75,7 +75,8 @@ impl Controller {
         let soft_state = self.soft_state.lock().unwrap();
         let heard = job.epoch().and_then(|epoch| soft_state.epoch_status.get(&epoch.id));
         let seats = job.epoch().map_or(&[][..], |epoch| &epoch.seats);
-        let checkpoint = job.checkpoints.last().map(|checkpoint| checkpoint.reached.progress);
+        let checkpoint =
+            job.checkpoints.last().filter(|_| !job.is_search()).map(|it| it.reached.progress);
         let setback = job.setbacks.last().map(|setback| setback.reason.clone());
         let (stage, note) = match (&job.state, heard) {
             (State::Queued, _) => {

@@ -17,6 +17,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     postcard::to_extend(value, header).expect("every type here can be encoded").into()
 }
 
+/// The same, for a value that is too large to be held twice.
+pub fn encode_to(mut to: impl io::Write, value: &impl Serialize) -> io::Result<()> {
+    to.write_all(&encode(&()))?;
+    postcard::to_io(value, to).map_err(io::Error::other)?.flush()
+}
+
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let unreadable = |why: String| Error::Rejected(format!("unreadable data: {why}"));
     match bytes.strip_prefix(&[FORMAT]).and_then(|rest| rest.strip_prefix(&BUILD)) {

@@ -56,8 +56,12 @@ pub enum Order {
     Search(Box<Calibration>),
     /// The answer to an [`Errand::Read`].
     Part(Bytes),
+    /// In its place, if a search's state is out of reach.
+    Missing,
     /// The answer to an [`Errand::Run`].
     Ran(Ran),
+    /// In its place. Answered by the [`Event::Elements`] of the search's state, then [`Errand::Keep`].
+    Pause,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -278,6 +282,8 @@ pub struct Calibration {
     pub spec: Spec,
     /// Of its uploads.
     pub blobs: Vec<Blob>,
+    /// From when it last paused.
+    pub state: Option<Blob>,
     pub recoveries: u32,
 }
 
@@ -289,6 +295,7 @@ pub enum Errand {
     /// Sees a job to its end, given those of its uploads that are not the calibration's own.
     Run(Box<Spec>, Vec<(Upload, Bytes)>),
     Note(Iterate),
+    Keep,
     /// With the misfit, and the number of gradients that were asked for.
     Save(f64, u64),
 }

@@ -75,7 +75,7 @@ impl Epoch {
     }
 
     pub fn resumed_from(&self) -> Option<Progress> {
-        self.resume.last().map(|checkpoint| checkpoint.reached.progress)
+        self.resume.last().filter(|_| !self.is_search()).map(|it| it.reached.progress)
     }
 }
 

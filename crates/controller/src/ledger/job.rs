@@ -156,7 +156,10 @@ impl Job {
     }
 
     pub(super) fn stop(&mut self, state: State, now: Stamp) {
-        if let State::Failed(Error::Job(ebbtide_runtime::Error::Model(_))) = state {
+        // A search's state counts what one submission has computed.
+        if let State::Failed(error) = &state
+            && (self.is_search() || matches!(error, Error::Job(ebbtide_runtime::Error::Model(_))))
+        {
             self.checkpoints.clear();
         }
         self.end_attempt(now);

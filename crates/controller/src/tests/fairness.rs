@@ -167,14 +167,42 @@ fn a_long_job_makes_way_whatever_machines_either_has_asked_for() {
     }
 }
 
+fn calibration(user: &str) -> Spec {
+    let search = Search { settings: Upload::of(b""), others: Vec::new(), owner: user.into() };
+    Spec { search: Some(search), ..job(1, 1) }
+}
+
+#[test]
+fn a_gradient_that_needs_its_searchs_memory_gets_a_turn_from_a_long_job() {
+    let mut lab = Lab::new(1, 4);
+    let search = lab.submit("ada", calibration("ada"), 1.0);
+    lab.submit("bob", job(2, 4), 1e9);
+    lab.pass(300);
+    let asker = Asker { job: search, epoch: lab.ledger.jobs[&search].epoch().unwrap().id };
+    let gradient = lab.submit("ada", Spec { asked_by: Some(asker), ..job(4, 16) }, 40.0);
+    lab.finish(gradient, 120);
+}
+
+#[test]
+fn a_calibration_that_has_been_interrupted_makes_way_too() {
+    let mut lab = Lab::default();
+    lab.apply(Command::Join(super::member(1, 4, 320 << 20))).unwrap();
+    let hers = lab.submit("ada", calibration("ada"), 1.0);
+    lab.tick();
+    lab.interrupt(hers, Cause::Departure);
+    lab.pass(30);
+    let his = lab.submit("bob", calibration("bob"), 1.0);
+    lab.pass(30);
+    assert_eq!(lab.wait(his), 2);
+}
+
 #[test]
 fn calibrations_take_turns() {
     let mut lab = Lab::default();
     // Two searches fit.
     lab.apply(Command::Join(super::member(1, 4, 640 << 20))).unwrap();
     let calibrate = |lab: &mut Lab, user: &str| {
-        let search = Search { settings: Upload::of(b""), others: Vec::new(), owner: user.into() };
-        let id = lab.submit(user, Spec { search: Some(search), ..job(1, 1) }, 1.0);
+        let id = lab.submit(user, calibration(user), 1.0);
         lab.pass(30);
         lab.wait(id)
     };

@@ -158,7 +158,7 @@ impl Lab {
             *self.used.entry(run.user.clone()).or_default() += cores;
             let is_drained =
                 epoch.seats.iter().any(|s| self.ledger.notices.drained.contains_key(&s.address));
-            let move_reason = self.soft_state.queue.moves.get(&epoch.id).copied();
+            let move_reason = self.soft_state.move_reason(epoch.id);
             if run.left <= 0.0 {
                 run.ended = Some(self.now);
                 self.save(id, epoch.id, 8);
@@ -196,7 +196,7 @@ impl Lab {
             if commands.is_empty() {
                 commands = self.soft_state.decide(&self.ledger);
             }
-            let Some(command) = commands.pop() else { return };
+            let Some(command) = commands.pop().or_else(|| self.pause_a_search()) else { return };
             self.apply(command.clone()).unwrap();
             if let Command::Begin { job, seats, .. } = command {
                 assert!(
@@ -208,6 +208,16 @@ impl Lab {
                 self.check_that_nothing_is_given_twice();
             }
         }
+    }
+
+    /// It has no step to end first.
+    fn pause_a_search(&self) -> Option<Command> {
+        self.ledger.jobs.iter().filter(|(_, job)| job.is_search()).find_map(|(&id, job)| {
+            let epoch = job.epoch()?.id;
+            self.soft_state.move_reason(epoch)?;
+            let setback = Setback { reason: String::new(), cause: Cause::Moved };
+            Some(Command::Report(id, epoch, Report::Interrupted(setback)))
+        })
     }
 
     fn check_that_nothing_is_given_twice(&self) {

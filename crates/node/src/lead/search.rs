@@ -3,53 +3,103 @@
 use super::Lead;
 use crate::epoch_error::EpochError;
 use crate::spool::Spool;
+use crate::worker_process::WorkerProcess;
 use bytes::Bytes;
-use ebbtide_controller::Allocation;
-use ebbtide_controller::ledger::{Cause, Report};
+use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
+use ebbtide_controller::{Allocation, MoveReason};
 use ebbtide_protocol::backoff::Backoff;
-use ebbtide_protocol::timeouts::LEADING_HOLD;
-use ebbtide_protocol::{Asker, Error, Spec, Stage, Upload};
+use ebbtide_protocol::timeouts::{LEADING_HOLD, STEP_AWAITED};
+use ebbtide_protocol::{Asker, Error, Reached, Spec, Stage, Upload};
+use ebbtide_runtime::Boundary;
 use ebbtide_store::Blob;
 use ebbtide_worker::{Calibration, Errand, Event, Order, Ran};
+use futures::FutureExt;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use tokio::time::sleep;
 
 /// So often is a job submitted again because its inputs or its result have gone.
 const MOST_LOSSES: usize = 5;
 
 impl Lead {
     pub async fn search(&self, owner: &str) -> Result<Report, EpochError> {
-        let leaving = async {
-            while !self.node.is_leaving() && self.worker_group.move_reason.lock().unwrap().is_none()
-            {
-                tokio::time::sleep(LEADING_HOLD).await;
+        match self.run_errands(owner).await {
+            // These are its gradients' ends, which no other plan or machine of its own would change.
+            Err(EpochError::Fatal(error @ (Error::Job(_) | Error::Refused(_)))) => {
+                Ok(Report::Failed(error))
             }
-            format!("node {} is being stopped or drained", self.node.me().address)
-        };
+            other => other,
+        }
+    }
+
+    async fn reason_to_pause(&self) -> EpochError {
+        loop {
+            let asked = *self.worker_group.move_reason.lock().unwrap();
+            if self.node.is_leaving() || asked == Some(MoveReason::Drain) {
+                let reason = format!("node {} is being stopped or drained", self.node.me().address);
+                return EpochError::setback(Cause::Departure, reason);
+            } else if asked.is_some() {
+                return EpochError::setback(Cause::Moved, "giving its memory to other jobs");
+            }
+            sleep(LEADING_HOLD).await;
+        }
+    }
+
+    /// A search that is asked to pause, and comes to no gradient, goes without its state.
+    async fn unless_overdue<T>(
+        &self,
+        work: impl Future<Output = Result<T, EpochError>>,
+    ) -> Result<T, EpochError> {
+        let overdue = self.reason_to_pause().then(|reason| sleep(STEP_AWAITED).map(|()| reason));
         tokio::select! {
             biased;
-            reason = leaving => Err(EpochError::setback(Cause::Departure, reason)),
-            ended = self.run_errands(owner) => match ended {
-                // These are its gradients' ends, which no other plan or machine of its own would change.
-                Err(EpochError::Fatal(error @ (Error::Job(_) | Error::Refused(_)))) => Ok(Report::Failed(error)),
-                other => other,
-            },
+            done = work => done,
+            reason = overdue => Err(reason),
         }
+    }
+
+    /// Has a worker that waits for a gradient hand over its state, which is the job's checkpoint.
+    async fn keep_state(&self, mut worker: WorkerProcess) -> Result<(), EpochError> {
+        _ = worker.0.orders.send(Order::Pause);
+        let mut state = Spool::default();
+        while let Event::Elements(bytes) = worker.answer().await? {
+            state.add(self.node.host(), bytes)?;
+        }
+        drop(worker);
+        let (group, hash) = (self.group(2), state.hash().await?);
+        let manifest = Blob { group, hash, len: state.len(), home: None };
+        let copies = self.node.checkpoint_copies();
+        self.node.store().put_from(manifest, |part| state.read(part), copies).await?;
+        let boundary = Boundary(self.allocation.recoveries.into());
+        let reached = Reached { boundary, stage: 0, progress: Default::default() };
+        let checkpoint = Checkpoint { manifest, fixed: group, reached, anchors: None };
+        self.report(Report::Checkpoint(checkpoint, self.spent())).await;
+        self.report(Report::Shed).await;
+        Ok(())
     }
 
     async fn run_errands(&self, owner: &str) -> Result<Report, EpochError> {
         let Allocation { job, spec, blobs, recoveries, .. } = self.allocation.clone();
-        let order = Order::Search(Calibration { job, spec, blobs, recoveries }.into());
+        let state = self.allocation.resume.last().map(|checkpoint| checkpoint.manifest);
+        let order = Order::Search(Calibration { job, spec, blobs, state, recoveries }.into());
         let (mut worker, mut result) = (self.node.start_worker(order)?, Spool::default());
         self.tell(|status| status.stage = Stage::Running);
         let misfit = loop {
-            let answer = match worker.answer().await? {
+            let answer = match self.unless_overdue(worker.answer()).await? {
                 Event::Errand(Errand::Read(blob, chunks)) => {
-                    Order::Part(self.read(blob, chunks).await?)
+                    match self.unless_overdue(self.read(blob, chunks).map(Ok)).await? {
+                        Err(_) if state == Some(blob) => Order::Missing,
+                        part => Order::Part(part?),
+                    }
                 }
                 // A gradient may take hours, and a worker that dies meanwhile can catch up in them.
                 Event::Errand(Errand::Run(spec, new)) => tokio::select! {
                     biased;
+                    reason = self.reason_to_pause() => {
+                        // Without it, the next epoch only has further to retrace.
+                        _ = self.keep_state(worker).await;
+                        return Err(reason);
+                    }
                     ran = self.see_through(owner, *spec, &new) => Order::Ran(ran?),
                     event = worker.answer() => return event.and(Err(EpochError::out_of_turn())),
                 },
@@ -72,7 +122,7 @@ impl Lead {
         drop(worker);
         self.tell(|status| status.stage = Stage::Saving);
         Ok(Report::Saved {
-            result: self.save(result).await?,
+            result: self.unless_overdue(self.save(result)).await?,
             steps: 0,
             misfit,
             spent: self.spent(),

@@ -2,9 +2,13 @@
 
 use crate::{Errand, Event, NodeLink, Order, Ran, out_of_turn};
 use bytes::Bytes;
-use ebbtide_protocol::{At, Error, OnDisk, Result, Saved, Spec, Upload};
-use ebbtide_store::Blob;
-use std::io::{Seek, Write};
+use ebbtide_protocol::{At, Error, OnDisk, Result, Saved, Spec, Upload, wire};
+use ebbtide_store::{Blob, CHUNK_BYTES};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::cell::Cell;
+use std::fs::File;
+use std::io::{self, BufWriter, Seek, Write};
 use std::path::Path;
 use std::sync::mpsc;
 
@@ -16,6 +20,8 @@ pub struct Cluster<'a> {
     pub scratch: &'a Path,
     /// Of the calibration's own uploads.
     pub blobs: Vec<Blob>,
+    /// Whether a job has failed only because the search is to pause.
+    pub is_pausing: Cell<bool>,
 }
 
 /// A [`Ran`], with its result fetched.
@@ -39,9 +45,9 @@ impl Cluster<'_> {
         are_wanted: bool,
     ) -> Result<Answer> {
         new.retain(|&(upload, _)| self.blob(upload).is_none());
-        let Order::Ran(Ran { end, after_s }) = self.ask(Errand::Run(spec.into(), new))? else {
-            return Err(out_of_turn());
-        };
+        let order = self.ask(Errand::Run(spec.into(), new))?;
+        self.is_pausing.set(matches!(order, Order::Pause));
+        let Order::Ran(Ran { end, after_s }) = order else { return Err(out_of_turn()) };
         let end = match end {
             Ok(blob) => Ok(self.fetch(blob, are_wanted)?),
             Err(failure) => Err(failure),
@@ -49,19 +55,40 @@ impl Cluster<'_> {
         Ok(Answer { end, after_s })
     }
 
+    pub fn keep(&self, state: &impl Serialize) -> Result<()> {
+        let node = BufWriter::with_capacity(CHUNK_BYTES, Elements(self.link));
+        wire::encode_to(node, state).at("a search's state")?;
+        self.link.send(&Event::Errand(Errand::Keep));
+        Ok(())
+    }
+
+    /// Fails for a state that another build has kept.
+    pub fn recall<State: DeserializeOwned>(&self, blob: Blob) -> Result<State> {
+        self.through_disk(blob, |file| {
+            // SAFETY: the file has no name, and nothing writes it any more.
+            wire::decode(&unsafe { memmap2::Mmap::map(&file) }.at(self.scratch.display())?)
+        })
+    }
+
     fn fetch(&self, blob: Blob, with_outputs: bool) -> Result<Saved> {
+        self.through_disk(blob, |file| {
+            let mut saved = Saved::<OnDisk>::open(file)?;
+            saved.outcome.outputs.retain(|_, _| with_outputs);
+            saved.load(usize::MAX).at(self.scratch.display())
+        })
+    }
+
+    fn through_disk<T>(&self, blob: Blob, load: impl FnOnce(File) -> Result<T>) -> Result<T> {
         let place = self.scratch.display();
         let mut file = tempfile::tempfile_in(self.scratch).at(&place)?;
         self.read(blob, &mut file)?;
-        let mut saved = Saved::<OnDisk>::open(file.try_clone().at(&place)?);
-        saved.iter_mut().for_each(|saved| saved.outcome.outputs.retain(|_, _| with_outputs));
-        let saved = saved.and_then(|saved| saved.load(usize::MAX).at(&place));
+        let loaded = load(file.try_clone().at(&place)?);
         let mut hasher = blake3::Hasher::new();
         file.rewind().and_then(|()| hasher.update_reader(&file)).at(&place)?;
         if hasher.finalize() != blob.hash.0 {
             return Err(Error::Unavailable(format!("{place} is damaged")));
         }
-        saved
+        loaded
     }
 
     fn blob(&self, upload: Upload) -> Option<Blob> {
@@ -81,5 +108,18 @@ impl Cluster<'_> {
     fn ask(&self, errand: Errand) -> Result<Order> {
         self.link.send(&Event::Errand(errand));
         self.orders.recv().map_err(Error::unavailable)
+    }
+}
+
+struct Elements<'a>(&'a NodeLink);
+
+impl Write for Elements<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.send(&Event::Elements(Bytes::copy_from_slice(bytes)));
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

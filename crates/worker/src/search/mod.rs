@@ -1,30 +1,33 @@
 //! A calibration's search, which has its node run one job after another.
 //!
-//! It saves no state. It is a function of its answers, and those are saved results, which a job's
-//! identity finds again. So after an interruption it begins anew, and computes nothing twice.
+//! It is a function of its answers, and those are saved results, which a job's identity finds again.
+//! So after a fault it retraces its steps. A quota may have taken some, so one that is asked to pause
+//! has its state kept.
 
 mod cluster;
 mod model;
 
 use super::{Calibration, Errand, Event, NodeLink, Order};
 use cluster::Cluster;
-use ebbtide_calibration::{End, Failure, Request, Step};
+use ebbtide_calibration::{End, Failure, Point, Request, Search, Step};
 use ebbtide_protocol::{CALIBRATION, Error, Iterate, Origin, Result, Saved, stored};
 use ebbtide_runtime::{Outcome, Tensor};
 use ebbtide_store::CHUNK_BYTES;
-use model::{Free, Model};
+use model::{Free, Model, Tensors};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 pub(super) fn run(
-    Calibration { job, spec, blobs, recoveries }: Calibration,
+    Calibration { job, spec, blobs, state, recoveries }: Calibration,
     scratch: &Path,
     link: &NodeLink,
     orders: &mpsc::Receiver<Order>,
 ) -> Result<()> {
-    let cluster = Cluster { link, orders, scratch, blobs };
+    let cluster = Cluster { link, orders, scratch, blobs, is_pausing: false.into() };
     let settings = spec.search.as_ref().expect("it is a calibration").settings;
     let request = CALIBRATION.decode(&cluster.upload(settings)?);
     let request: Request = request.map_err(Error::rejected)?;
@@ -32,36 +35,13 @@ pub(super) fn run(
     let models = spec.cases().map(|case| Model::new(&cluster, case, &free));
     let mut models = models.collect::<Result<Vec<_>>>()?;
     let is_compared = models.iter().any(Model::is_compared);
-    let mut search = request.search(is_compared).map_err(Error::rejected)?;
-    let mut log = Log::default();
-    let (best, values, end) = loop {
-        match search.advance().map_err(|Failure(why)| log.failures[&why].clone())? {
-            Step::Ask { values, comparison } => {
-                let answers = models.iter_mut().map(|model| model.gradient(&values, comparison));
-                match log.add_up(answers, &free)? {
-                    Ok((misfit, gradient)) => search.tell(Ok((misfit, &gradient))),
-                    Err(failure) => search.tell(Err(failure)),
-                }
-            }
-            Step::Multiply { values, direction } => {
-                let products = models.iter_mut().map(|model| model.product(&values, &direction));
-                let products: Option<Vec<_>> = products.collect::<Result<_>>()?;
-                search
-                    .tell_product(products.and_then(|all| all.into_iter().reduce(add)).as_deref());
-                log.products += 1;
-            }
-            Step::Reached { point, .. } => {
-                let iterate = Iterate {
-                    iteration: log.history.len() as u64,
-                    misfit: point.misfit,
-                    prior: point.prior,
-                    gradients: log.origins.len() as u64,
-                };
-                link.send(&Event::Errand(Errand::Note(iterate)));
-                log.history.push((iterate, point.steepness));
-            }
-            Step::Ended { point, values, end } => break (point, values, end),
-        }
+    let (mut search, mut log) = match state.and_then(|blob| cluster.recall(blob).ok()) {
+        Some(state) => state,
+        None => (request.search(is_compared).map_err(Error::rejected)?, Log::default()),
+    };
+    let (best, values, end) = match descend(&mut search, &mut log, &mut models, &free, link) {
+        Err(_) if cluster.is_pausing.get() => return cluster.keep(&(search, log)),
+        ended => ended?,
     };
 
     let mut figures = log.figures(&end);
@@ -92,9 +72,79 @@ pub(super) fn run(
     Ok(())
 }
 
+fn descend(
+    search: &mut Search,
+    log: &mut Log,
+    models: &mut [Model],
+    free: &Free,
+    link: &NodeLink,
+) -> Result<(Point, Vec<f64>, End)> {
+    loop {
+        let unasked = &mut models[log.sum.problems..];
+        match search.advance().map_err(|Failure(why)| log.failures[&why].clone())? {
+            Step::Ask { values, comparison } => {
+                let answers = unasked.iter_mut().map(|model| model.gradient(&values, comparison));
+                let outcome = log.add_up(answers, free)?;
+                let Sum { misfit, vector, origin, is_new, .. } = take(&mut log.sum);
+                log.computed += usize::from(is_new);
+                log.origins.push(origin.filter(|_| outcome.is_ok()));
+                search.tell(outcome.map(|()| (misfit, &vector[..])));
+            }
+            Step::Multiply { values, direction } => {
+                for model in unasked {
+                    match model.product(&values, &direction, &mut log.sum.outputs)? {
+                        Some(product) => log.sum.add(0.0, product),
+                        None => break,
+                    }
+                }
+                let Sum { problems, vector, .. } = take(&mut log.sum);
+                search.tell_product((problems == models.len()).then_some(&vector));
+                log.products += 1;
+            }
+            Step::Reached { point, .. } => {
+                let iterate = Iterate {
+                    iteration: log.history.len() as u64,
+                    misfit: point.misfit,
+                    prior: point.prior,
+                    gradients: log.origins.len() as u64,
+                };
+                link.send(&Event::Errand(Errand::Note(iterate)));
+                log.history.push((iterate, point.steepness));
+            }
+            Step::Ended { point, values, end } => return Ok((point, values, end)),
+        }
+    }
+}
+
+/// What the first problems have answered to the open question.
+#[derive(Default, Serialize, Deserialize)]
+struct Sum {
+    problems: usize,
+    misfit: f64,
+    vector: Vec<f64>,
+    origin: Option<Origin>,
+    is_new: bool,
+    /// Of the runs towards the next problem's product.
+    outputs: Vec<Tensors>,
+}
+
+impl Sum {
+    fn add(&mut self, misfit: f64, vector: Vec<f64>) {
+        if self.problems == 0 {
+            (self.misfit, self.vector) = (misfit, vector);
+        } else {
+            self.misfit += misfit;
+            self.vector.iter_mut().zip(vector).for_each(|(sum, term)| *sum += term);
+        }
+        self.problems += 1;
+        self.outputs.clear();
+    }
+}
+
 /// What the result tells of the way to it.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Log {
+    sum: Sum,
     /// Each iterate with its steepness.
     history: Vec<(Iterate, f64)>,
     /// For each answer, that of its first job, unless the model failed.
@@ -108,38 +158,30 @@ struct Log {
 }
 
 impl Log {
-    /// The misfit and the gradient of all the problems together.
+    /// Adds the problems' misfits and gradients to the sum, until one fails.
     fn add_up(
         &mut self,
         answers: impl Iterator<Item = Result<cluster::Answer>>,
         free: &Free,
-    ) -> Result<Result<(f64, Vec<f64>), Failure>> {
-        let (mut sum, mut origin, mut is_new) = (Ok(None), None, false);
+    ) -> Result<Result<(), Failure>> {
         for answer in answers {
             let answer = answer?;
-            is_new |= answer.after_s >= 0.0;
+            self.sum.is_new |= answer.after_s >= 0.0;
             self.total_s = self.total_s.max(answer.after_s);
-            let Saved { outcome, origin: own, .. } = match answer.end {
+            let Saved { outcome, origin, .. } = match answer.end {
                 Ok(saved) => saved,
                 Err(error) => {
-                    (sum, origin) = (Err(Failure(error.to_string())), None);
-                    self.failures.insert(error.to_string(), error);
-                    break;
+                    self.failures.insert(error.to_string(), error.clone());
+                    return Ok(Err(Failure(error.to_string())));
                 }
             };
             if answer.after_s >= 0.0 {
                 self.sweeps_s += outcome.statistics.forward_s + outcome.statistics.reverse_s;
             }
-            origin.get_or_insert(own);
-            let gradient = free.pack(&outcome.gradients)?;
-            sum = sum.map(|earlier| match earlier {
-                Some((misfit, slopes)) => Some((misfit + outcome.misfit, add(slopes, gradient))),
-                None => Some((outcome.misfit, gradient)),
-            });
+            self.sum.origin.get_or_insert(origin);
+            self.sum.add(outcome.misfit, free.pack(&outcome.gradients)?);
         }
-        self.computed += usize::from(is_new);
-        self.origins.push(origin);
-        Ok(sum.map(|sum| sum.expect("a calibration has a problem")))
+        Ok(Ok(()))
     }
 
     fn figures(&self, end: &End) -> serde_json::Value {
@@ -165,9 +207,4 @@ impl Log {
             (format!("history of {name}").into(), Tensor { shape: vec![elements.len()], elements })
         })
     }
-}
-
-fn add(mut sum: Vec<f64>, term: Vec<f64>) -> Vec<f64> {
-    sum.iter_mut().zip(term).for_each(|(sum, term)| *sum += term);
-    sum
 }

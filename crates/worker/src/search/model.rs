@@ -11,7 +11,7 @@ use ebbtide_runtime::{Forecast, Goal, NUMERICS_VERSION, Options, Tensor};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-type Tensors = BTreeMap<Arc<str>, Tensor>;
+pub type Tensors = BTreeMap<Arc<str>, Tensor>;
 
 /// For each input that may change, its shape and its free cells. A vector holds those, end to end.
 pub struct Free(Vec<(Arc<str>, Vec<usize>, Vec<bool>)>);
@@ -107,15 +107,26 @@ impl<'a> Model<'a> {
         answer
     }
 
-    /// With the Gauss-Newton matrix, unless the model fails.
-    pub fn product(&self, values: &[f64], direction: &[f64]) -> Result<Option<Vec<f64>>> {
-        match self.multiply(values, direction) {
+    /// With the Gauss-Newton matrix, unless the model fails. `known` has the outputs of those of its
+    /// forward runs that are done.
+    pub fn product(
+        &self,
+        values: &[f64],
+        direction: &[f64],
+        known: &mut Vec<Tensors>,
+    ) -> Result<Option<Vec<f64>>> {
+        match self.multiply(values, direction, known) {
             Err(Error::Job(ebbtide_runtime::Error::Model(_))) => Ok(None),
             product => self.free.pack(&product?).map(Some),
         }
     }
 
-    fn multiply(&self, values: &[f64], direction: &[f64]) -> Result<Tensors> {
+    fn multiply(
+        &self,
+        values: &[f64],
+        direction: &[f64],
+        known: &mut Vec<Tensors>,
+    ) -> Result<Tensors> {
         let run = |program: &ClassedProgram, reverses, mut inputs: Tensors| {
             inputs.extend(self.fields(values));
             self.run(&self.encode(program, reverses), inputs)?.end.map(|saved| saved.outcome)
@@ -127,11 +138,19 @@ impl<'a> Model<'a> {
             let product = tangent(&program, &along, &Purpose::GaussNewton);
             return Ok(run(&product.map_err(Error::rejected)?, true, direction)?.gradients);
         };
+        let mut runs = 0;
+        let mut outputs = |program: &ClassedProgram, inputs| {
+            runs += 1;
+            if known.len() < runs {
+                known.push(run(program, false, inputs)?.outputs);
+            }
+            Ok::<_, Error>(known[runs - 1].clone())
+        };
         let first = tangent(&program, &along, &Purpose::Jacobian(Some(residuals)));
-        let weights = run(&first.map_err(Error::rejected)?, false, direction)?.outputs;
+        let weights = outputs(&first.map_err(Error::rejected)?, direction)?;
         let names = Vec::from_iter(weights.keys().cloned());
         let Weighted { program, tables } = weighted(&program, &names, |survey| {
-            let outputs = run(&survey, false, Tensors::new()).map_err(Unmade)?.outputs;
+            let outputs = outputs(&survey, Tensors::new()).map_err(Unmade)?;
             let array = |x: Tensor| (Type::new(DType::Float, &x.shape), x.elements);
             Ok(outputs.into_iter().map(|(name, x)| (name, array(x))).collect())
         })
