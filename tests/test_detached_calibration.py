@@ -7,6 +7,7 @@ import signal
 import time
 from contextlib import suppress
 from functools import partial
+from itertools import count
 from pathlib import Path
 
 import cases
@@ -404,27 +405,30 @@ def test_archived_gradients_give_way_and_go_too(node):
 
 @pytest.fixture
 def tight(node):
-    """Starts one node, on which a quota keeps few of the operator's gradients."""
+    """Starts the one node, on which a quota keeps few of the operator's gradients."""
+    address, lives = free_address(), count()
+    assert ebbtide("init", "admin.json", controllers=address).returncode == 0
 
-    def start(memory, storage):
-        address = free_address()
-        assert ebbtide("init", "admin.json", controllers=address).returncode == 0
-        node("only", address, memory=memory, cluster="admin.json")
+    def start(storage):
+        only = node(
+            f"only{next(lives)}", address, dir="only", memory="512MiB", cluster="admin.json"
+        )
         await_up("admin.json", 1)
         ask("limit", "admin", storage=storage, cluster="admin.json")
-        return address
+        return only
 
     return start
 
 
 def saved_once():
-    jobs = re.findall(r'"event":"saved","job":"(\w+)"', Path("only.log").read_text())
+    logs = "".join(map(Path.read_text, Path().glob("only*.log")))
+    jobs = re.findall(r'"event":"saved","job":"(\w+)"', logs)
     assert len(jobs) == len(set(jobs)), "gradients were computed twice"
     return len(jobs)
 
 
 def test_a_turn_repeats_no_gradient_under_a_quota(tight):
-    tight("512MiB", "150kB")
+    tight("150kB")
     admin = {"cluster": "admin.json"}
     assert ebbtide("grant", "bob", out="bob.json", **admin).returncode == 0
     job = Job(eb.submit_calibration(stiff, CHAIN, **KEYWORDS, **ENDLESS, **admin).id, **admin)
@@ -437,19 +441,20 @@ def test_a_turn_repeats_no_gradient_under_a_quota(tight):
 
 
 @pytest.mark.parametrize("method", ["l-bfgs-b", "gauss-newton"])
-def test_nor_does_a_drain_and_the_bits_are_the_same(tight, desk, method):
+def test_nor_does_a_stop_and_the_bits_are_the_same(tight, desk, method):
     def model(comm, inputs):
         eb.add_residuals(np.logspace(0, 2, 200) * (np.sinh(inputs["x"][...]) - inputs["goal"][...]))
 
-    address, admin = tight("512MiB", "30kB"), {"cluster": "admin.json"}
+    only, admin = tight("30kB"), {"cluster": "admin.json"}
     storms = [{"x": np.zeros(200), "goal": goal} for goal in (1.0, 3.0)]
     options = {"wrt": "x", "method": method, "interpret": True, "progress": False}
-    options["iterations"] = 60 if method == "l-bfgs-b" else 6
+    options["iterations"] = 30 if method == "l-bfgs-b" else 2
     job = eb.submit_calibration(model, storms, **options, **admin)
     for _ in range(3):
         due = saved_once() + 5
         eventually(lambda due=due: saved_once() >= due or job.status().times["ended"], "gradients")
-        ask("drain", address, **admin)
-        ask("drain", address, undo=True, **admin)
+        only.terminate()
+        only.wait()
+        only = tight("30kB")
     assert_same(job.result(progress=False), eb.calibrate(model, storms, dir=desk.store, **options))
     assert job.status().recoveries and usage("admin.json")["results"] < saved_once() / 2

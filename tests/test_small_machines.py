@@ -125,11 +125,17 @@ def flood(comm, inputs):
     eb.add_misfit(eb.time_loop(step, eb.ones(4096), 3000), own=True)
 
 
-def test_rows_that_outgrow_a_machine_await_no_drained_one_of_its_size(machine):
-    machine(0, 128), machine(1, 128)
+@pytest.mark.parametrize("fate", ["drained", "stopped"])
+def test_rows_that_outgrow_a_machine_await_no_other_of_its_size(machine, fate):
+    _, second = machine(0, 128), machine(1, 128)
     await_up("cluster.json", 2)
     (spare,) = (it["address"] for it in ask("machines", **ADMIN)["machines"] if not it["leader"])
-    ask("drain", spare, **ADMIN)
+    if fate == "drained":
+        ask("drain", spare, **ADMIN)
+    else:
+        kill(second)
+        await_up("cluster.json", 1)
     program = eb.trace(flood, {"k": 0.5}, ranks=4, compare=False)
     job = eb.submit(program, {"k": 0.5}, forward=True, interpret=True, **ADMIN)
     eventually(lambda: job.status().stage == "failed", "its end")
+    assert "Record fewer steps" in job.status().note

@@ -122,12 +122,12 @@ def workers(lab):
         send(lab.nodes[node].workers(), number)
         return before["nodes"][-1]
 
-    def hit_until_it_fails(for_memory):
+    def hit_until_it_fails(number, for_memory=False):
         job = within(30, lambda: lab.submit(LONG, machines=2, delays=1, checkpoint_interval=3600))
         lab.forfeit.add(job)
         statuses = lab.watch(job, time.monotonic(), 60, lambda s: s["stage"] == "Running")[-1:]
         while not rules.has_failed(statuses[-1]) and len(statuses) <= rules.MOST_CRASHES + 1:
-            hit(statuses[-1], for_memory=for_memory)
+            hit(statuses[-1], number, for_memory)
             statuses.append(lab.resumed(statuses[-1]))
         return statuses[1:]
 
@@ -144,8 +144,11 @@ def workers(lab):
         facts = {"machine": hit(before, for_memory=True), "after": lab.resumed(before)}
         lab.judge(rules.a_job_goes_on_without_the_machine, before=before, **facts)
     assert lab.ends(before["job"])
-    lab.judge(rules.the_3rd_memory_kill_fails_a_job, statuses=hit_until_it_fails(True))
-    lab.judge(rules.the_20th_crash_fails_a_job, statuses=hit_until_it_fails(False))
+    lab.judge(
+        rules.the_3rd_memory_kill_fails_a_job, statuses=hit_until_it_fails(signal.SIGKILL, True)
+    )
+    lab.judge(rules.the_20th_crash_fails_a_job, statuses=hit_until_it_fails(signal.SIGABRT))
+    lab.judge(rules.kills_from_outside_fail_no_job, statuses=hit_until_it_fails(signal.SIGKILL))
 
 
 def waits(lab, before, seconds, mend):

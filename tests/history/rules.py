@@ -74,6 +74,10 @@ def the_20th_crash_fails_a_job(statuses):
     return gives_up_after(MOST_CRASHES, statuses)
 
 
+def kills_from_outside_fail_no_job(statuses):
+    return len(statuses) > MOST_CRASHES and not any(map(has_failed, statuses))
+
+
 def the_3rd_memory_kill_fails_a_job(statuses):
     return gives_up_after(MOST_MEMORY_KILLS, statuses) and "memory" in statuses[-1]["note"]
 

@@ -453,6 +453,10 @@ impl Host for System {
         self.network.call(address, lane, request).await
     }
 
+    async fn is_open(&self, address: &str) -> bool {
+        tokio::net::TcpStream::connect(address).await.is_ok()
+    }
+
     fn raft_runtime(&self) -> Handle {
         self.raft.clone()
     }

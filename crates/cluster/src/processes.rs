@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ebbtide_node::WorkerLink;
-use ebbtide_protocol::timeouts::{KILLS_REMEMBERED, PULSE_INTERVAL};
+use ebbtide_protocol::timeouts::{DEATH_AWAITED, PULSE_INTERVAL};
 use ebbtide_protocol::wire::{self, read_frame, write_frame};
 use ebbtide_protocol::{Error, limits};
 use ebbtide_store::blocking;
@@ -27,12 +27,22 @@ pub struct Launcher {
 struct Worker(Child);
 
 impl Worker {
+    /// A large process takes seconds to end, and the signal stays pending throughout.
+    fn is_being_killed(&self) -> bool {
+        let pending = || {
+            let status = std::fs::read_to_string(format!("/proc/{}/status", self.0.id()?)).ok()?;
+            let mask = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"))?;
+            u64::from_str_radix(mask.trim(), 16).ok()
+        };
+        pending().is_some_and(|mask| mask & 1 << (Signal::KILL.as_raw() - 1) != 0)
+    }
+
     /// Once its socket has closed: whether it ended as a kill for lack of memory ends a process.
     async fn was_killed(&mut self) -> bool {
         let Some(pid) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) else { return false };
         // It is not reaped, so that its group can still be killed.
         let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
-        for _ in 0..KILLS_REMEMBERED.div_duration_f32(PULSE_INTERVAL / 20) as u32 {
+        for _ in 0..DEATH_AWAITED.div_duration_f32(PULSE_INTERVAL / 20) as u32 {
             match rustix::process::waitid(WaitId::Pid(pid), options) {
                 Ok(None) => tokio::time::sleep(PULSE_INTERVAL / 20).await,
                 Ok(Some(end)) => return end.terminating_signal() == Some(Signal::KILL.as_raw()),
@@ -79,7 +89,7 @@ impl Launcher {
             match spawned.await {
                 Ok(Ok(mut worker)) => {
                     let kills = || memory_kills(Path::new("/"));
-                    relay(socket, settings, to_send, received, kills, worker.was_killed()).await
+                    relay(socket, settings, to_send, received, kills, &mut worker).await
                 }
                 Ok(Err(error)) => {
                     let error = Error::Unavailable(format!("cannot start a worker: {error}"));
@@ -107,7 +117,7 @@ async fn relay(
     mut orders: mpsc::UnboundedReceiver<Order>,
     events: mpsc::Sender<Event>,
     memory_kills: impl Fn() -> Option<u64>,
-    was_killed: impl Future<Output = bool>,
+    worker: &mut Worker,
 ) {
     let (mut from, mut to) = socket.into_split();
     let send = async {
@@ -130,11 +140,16 @@ async fn relay(
             }
         }
     };
-    let mut kills = [memory_kills(); 2];
+    let mut outlived = memory_kills();
     let watch = async {
+        let mut kills = outlived;
         loop {
-            tokio::time::sleep(KILLS_REMEMBERED).await;
-            kills = [kills[1], memory_kills()];
+            // The system counts a kill just before it sends the signal.
+            tokio::time::sleep(PULSE_INTERVAL).await;
+            if kills != outlived && !worker.is_being_killed() {
+                outlived = kills;
+            }
+            kills = memory_kills();
         }
     };
     tokio::select! {
@@ -143,8 +158,9 @@ async fn relay(
         () = receive => {}
         () = watch => {}
     }
-    if kills[0].zip(memory_kills()).is_some_and(|(before, now)| now > before) && was_killed.await {
-        _ = events.send(Event::OutOfMemory).await;
+    if worker.was_killed().await {
+        let is_victim = outlived.zip(memory_kills()).is_some_and(|(before, now)| now > before);
+        _ = events.send(if is_victim { Event::OutOfMemory } else { Event::Killed }).await;
     }
 }
 
@@ -182,8 +198,7 @@ mod tests {
         let ((_orders, to_send), (received, mut events)) =
             (mpsc::unbounded_channel(), mpsc::channel(1));
         let count = Cell::new(Some(7));
-        relay(ours, Bytes::new(), to_send, received, || count.replace(after), worker.was_killed())
-            .await;
+        relay(ours, Bytes::new(), to_send, received, || count.replace(after), &mut worker).await;
         matches!(events.recv().await, Some(Event::OutOfMemory))
     }
 
@@ -193,6 +208,36 @@ mod tests {
         assert!(is_out_of_memory(Some(8), KILLED).await);
         assert!(!is_out_of_memory(Some(7), KILLED).await && !is_out_of_memory(None, KILLED).await);
         assert!(!is_out_of_memory(Some(8), "kill -HUP $$").await, "the kill was another's");
+    }
+
+    /// The count rises at the second look, and the worker is killed at this one. Its socket closes later.
+    async fn end_of_a_worker_killed_at(look: u64) -> Option<Event> {
+        let mut worker =
+            Worker(Command::new("sleep").arg("60").kill_on_drop(true).spawn().unwrap());
+        let pid = Pid::from_raw(worker.0.id()? as i32)?;
+        let (ours, theirs) = tokio::net::UnixStream::pair().unwrap();
+        let ((_orders, to_send), (received, mut events)) =
+            (mpsc::unbounded_channel(), mpsc::channel(1));
+        let (looks, theirs) = (Cell::new(0), Cell::new(Some(theirs)));
+        let kills = || {
+            looks.set(looks.get() + 1);
+            if looks.get() == look {
+                rustix::process::kill_process(pid, Signal::KILL).unwrap();
+            }
+            if looks.get() == 4 {
+                theirs.take();
+            }
+            Some(u64::from(looks.get() >= 2))
+        };
+        let ended = relay(ours, Bytes::new(), to_send, received, kills, &mut worker);
+        tokio::time::timeout(40 * PULSE_INTERVAL, ended).await.expect("it looks too seldom");
+        events.recv().await
+    }
+
+    #[tokio::test]
+    async fn a_worker_that_outlives_a_kill_was_not_its_victim() {
+        assert!(matches!(end_of_a_worker_killed_at(4).await, Some(Event::Killed)));
+        assert!(matches!(end_of_a_worker_killed_at(2).await, Some(Event::OutOfMemory)));
     }
 
     #[test]

@@ -524,7 +524,7 @@ impl Controller {
                     ..
                 }),
             ) => {
-                if let Some(machines) = self.beyond_the_cut(cause).await {
+                if let Some(machines) = self.beyond_the_cut(cause, epoch).await {
                     self.commit(Command::Report(job, epoch, Report::Shun(machines))).await?;
                 }
             }

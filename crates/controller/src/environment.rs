@@ -22,8 +22,8 @@ pub enum Request {
     Led,
     /// Is answered once the node has reached this address by a call of its own.
     CallBack(String),
-    /// Gives whether the node reaches each of these.
-    Reach(Vec<String>),
+    /// Gives whether the node reaches each of these, and their workers in this epoch.
+    Reach(Vec<String>, Stamp),
     /// Has a controller call these nodes, and say how well it is placed to lead.
     Fitness(Vec<String>),
     Leader(LeaderRequest),

@@ -35,7 +35,7 @@ impl From<ebbtide_runtime::Error> for Error {
         let message = error.to_string();
         match error {
             Invalid(_) => Self::Input(message),
-            Refused(_) | TooLarge(_) | Full(_) => Self::Refused(message),
+            Refused(_) | TooLarge(_) | Backlog(_) | Full(_) => Self::Refused(message),
             Model(_) => Self::Model(message),
             Machine(_) | Link { .. } | Checkpoint { .. } => Self::Cluster(message),
             Cancelled => Self::Cancelled,

@@ -29,8 +29,8 @@ pub enum Request {
     Watch,
     /// Is answered once the node has had an answer to a `Ping` at this address.
     CallBack(String),
-    /// Gives whether each of these answers a `Ping`.
-    Reach(Vec<String>),
+    /// Gives whether each of these answers a `Ping`, and its workers in this epoch take calls.
+    Reach(Vec<String>, Stamp),
     Greet(super::founding::Greeting),
     /// From a node that is stopping. Gives whether this one stays.
     Farewell(super::farewells::Farewell),
@@ -163,7 +163,7 @@ impl From<controller::Request> for Request {
             controller::Request::Raft(to, message) => Self::Raft(to, message),
             controller::Request::RaftStatus => Self::RaftStatus,
             controller::Request::CallBack(address) => Self::CallBack(address),
-            controller::Request::Reach(nodes) => Self::Reach(nodes),
+            controller::Request::Reach(nodes, epoch) => Self::Reach(nodes, epoch),
             controller::Request::Led => Self::Led,
             controller::Request::Fitness(nodes) => Self::Fitness(nodes),
             controller::Request::Leader(request) => Self::Leader(request),

@@ -21,6 +21,8 @@ use tokio::sync::mpsc;
 pub trait Host: Send + Sync {
     /// Has the node at `address` [`serve`](crate::Node::serve) a request, perhaps more than once.
     async fn call(&self, address: &str, lane: Lane, request: Bytes) -> io::Result<Bytes>;
+    /// Whether a worker's port takes a connection. It may never return.
+    async fn is_open(&self, address: &str) -> bool;
     /// Where Raft's tasks run, so that no request to the node can make a vote wait.
     fn raft_runtime(&self) -> Handle {
         Handle::current()

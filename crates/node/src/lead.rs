@@ -225,7 +225,7 @@ impl Lead {
         let spawn = self.ask_all::<Vec<u16>>(|seat| Task::Spawn(portions[seat].len()));
         let (ports, ()) = futures::try_join!(spawn, self.deliver_inputs(&portions))?;
         let peers = seats.iter().zip(ports).flat_map(|(seat, ports)| {
-            let host = host_of(seat);
+            let host = host_of(&seat.address);
             ports.into_iter().map(move |port| format!("{host}:{port}"))
         });
         let peers: Vec<_> = peers.collect();
@@ -369,15 +369,17 @@ impl Lead {
                 let reason = format!("from {} to {}: {reason}", by.address, on.address);
                 EpochError::setback(if by == on { Cause::CrashOn(by.boot) } else { blame }, reason)
             }
-            // Only a job that has nothing to lose, and a client at hand to be told, does not wait.
             EpochError::Fatal(Error::Full(reason))
-                if self.allocation.spec.detached
-                    || self.has_other_disks()
-                    || self.has_checkpoint.load(Relaxed) =>
+                if self.is_patient() || self.has_other_disks() =>
             {
                 EpochError::setback(Cause::Full(by.boot), reason)
             }
-            EpochError::Setback(Setback { cause: Cause::Crash, reason }) => {
+            EpochError::Setback(Setback { cause: Cause::Struck(None), reason })
+                if self.is_patient() =>
+            {
+                EpochError::setback(Cause::Struck(Some(by.boot)), reason)
+            }
+            EpochError::Setback(Setback { cause: Cause::Crash | Cause::Struck(None), reason }) => {
                 EpochError::setback(Cause::CrashOn(by.boot), reason)
             }
             EpochError::Setback(Setback { cause: Cause::Unexplained(None), reason }) => {
@@ -401,6 +403,12 @@ impl Lead {
         }
     }
 
+    /// Only a job that has nothing to lose, and a client at hand to be told, does not wait for a
+    /// fault to pass.
+    fn is_patient(&self) -> bool {
+        self.allocation.spec.detached || self.has_checkpoint.load(Relaxed)
+    }
+
     /// That a machine fails again says nothing of the job, while another is yet to be tried.
     fn awaits_second_opinion(&self, seat: &Seat) -> bool {
         // About three minutes' worth, since the other may never come back, or never be chosen.
@@ -422,7 +430,8 @@ impl Lead {
     }
 
     fn spans_machines(&self) -> bool {
-        self.allocation.seats.iter().any(|seat| host_of(seat) != host_of(&self.allocation.seats[0]))
+        let seats = &self.allocation.seats;
+        seats.iter().any(|seat| host_of(&seat.address) != host_of(&seats[0].address))
     }
 
     fn group(&self, serial: u64) -> Group {
@@ -443,6 +452,6 @@ impl Lead {
     }
 }
 
-fn host_of(seat: &Seat) -> &str {
-    seat.address.rsplit_once(':').map_or(&seat.address, |(host, _)| host)
+pub fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }

@@ -334,7 +334,7 @@ impl Node {
             Request::CallBack(address) => {
                 self.calls.send_within(&address, Request::Ping, REACH_PATIENCE).await
             }
-            Request::Reach(nodes) => Ok(wire::encode(&self.reaches(&nodes).await)),
+            Request::Reach(nodes, epoch) => Ok(wire::encode(&self.reaches(&nodes, epoch).await)),
             Request::UntilLeading(hold) => {
                 Ok(wire::encode(&controller()?.leads_within(hold).await?))
             }

@@ -4,15 +4,17 @@
 //! and tells the leader of any that does not answer. That is only a hint: the leader asks the node
 //! for a heartbeat at once, and gives up on it only if none comes.
 
+use super::lead::host_of;
 use super::{Node, Request};
 use ebbtide_controller::LeaderRequest;
-use ebbtide_controller::ledger::Boot;
+use ebbtide_controller::ledger::{Boot, Stamp};
 use ebbtide_protocol::scaling;
 use ebbtide_protocol::timeouts::{CUT_SURVEY, HANDSHAKE_PATIENCE, LEADER_PATIENCE, PING_INTERVAL};
+use futures::future::OptionFuture;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const WATCHED: usize = 3;
 /// With one of three zones, one node in 27 goes together with all its watchers. So a node watches one
@@ -53,9 +55,19 @@ impl Node {
         }
     }
 
-    pub(super) async fn reaches(&self, nodes: &[String]) -> Vec<bool> {
-        let pings = nodes.iter().map(|node| self.calls.call::<()>(node, Request::Ping, CUT_SURVEY));
-        futures::future::join_all(Vec::from_iter(pings)).await.iter().map(Result::is_ok).collect()
+    /// A firewall may stop the workers' ports alone.
+    pub(super) async fn reaches(&self, nodes: &[String], epoch: Stamp) -> Vec<bool> {
+        let group = self.known.borrow().worker_groups.get(&epoch).cloned();
+        let peers = group.iter().filter_map(|group| group.peers.get()).flatten();
+        let peers = BTreeMap::from_iter(peers.map(|peer| (host_of(peer), peer)));
+        let reaches = async |node: &String| {
+            let worker =
+                peers.get(host_of(node)).map(|peer| timeout(CUT_SURVEY, self.host.is_open(peer)));
+            let ping = self.calls.call::<()>(node, Request::Ping, CUT_SURVEY);
+            let (ping, worker) = futures::join!(ping, OptionFuture::from(worker));
+            ping.is_ok() && worker.is_none_or(|is_open| is_open == Ok(true))
+        };
+        futures::future::join_all(Vec::from_iter(nodes.iter().map(|node| reaches(node)))).await
     }
 
     pub(super) async fn until_large(&self) {

@@ -94,6 +94,8 @@ pub struct SeatStatus {
     pub phase: usize,
     /// The time that all its ranks have been running for.
     pub busy_s: f64,
+    /// The planner's nanoseconds for all that they have run, unless they are blocks.
+    pub work: u64,
     /// The longest that any of its workers has been kept from running.
     pub frozen_s: f64,
     /// Whether every worker would have a checkpoint.
@@ -124,6 +126,8 @@ pub struct WorkerGroup {
     configs: Mutex<BTreeMap<Vectors, RunConfig>>,
     /// Set when they do.
     stored: Arc<OnceLock<Stored>>,
+    /// Each worker's `host:port`, from then on too.
+    pub peers: OnceLock<Vec<String>>,
     pub handles: tokio::sync::Mutex<Vec<WorkerHandle>>,
     pub capturing: watch::Sender<Capturing>,
     state: watch::Sender<State>,
@@ -195,6 +199,7 @@ impl WorkerGroup {
             start: Mutex::default(),
             configs: Mutex::default(),
             stored: Arc::default(),
+            peers: OnceLock::new(),
             handles: Default::default(),
             capturing: watch::Sender::new(Ok(None)),
             state: watch::Sender::default(),
@@ -277,6 +282,7 @@ impl WorkerGroup {
             progress: slowest(progress.clone()),
             phase: behind.map_or(0, |pulse| pulse.phase),
             busy_s: progress.map(|progress| progress.busy_s).sum(),
+            work: state.pulses.iter().map(|pulse| pulse.work).sum(),
             frozen_s: state.pulses.iter().map(|pulse| pulse.frozen_s).fold(0.0, f64::max),
             due: state.is_spawned && state.pulses.iter().all(|pulse| pulse.due),
             done: state.is_done(),
@@ -354,6 +360,7 @@ impl WorkerGroup {
         let Start { vectors, portions, resume, writers, impatient } = *start;
         let config = std::mem::take(&mut *self.configs.lock().unwrap()).remove(&vectors);
         let config = config.ok_or_else(EpochError::out_of_turn)?;
+        self.peers.get_or_init(|| config.peers.clone());
         self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume, impatient));
         let handles = self.handles.lock().await;
         let inputs = self.inputs.lock().unwrap();

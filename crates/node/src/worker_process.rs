@@ -38,12 +38,21 @@ impl WorkerProcess {
                     let reason = "the system killed a worker for lack of memory";
                     return Err(EpochError::setback(Cause::OutOfMemory(None), reason));
                 }
+                Ok(Some(Event::Killed)) => {
+                    return Err(EpochError::setback(
+                        Cause::Struck(None),
+                        "a worker died of SIGKILL",
+                    ));
+                }
+                Ok(Some(Event::Backlog(reason))) => {
+                    return Err(EpochError::setback(Cause::Shortage { least_bytes: 0 }, reason));
+                }
                 Ok(Some(event)) => return Ok(event),
                 Ok(None) => return Err(EpochError::setback(Cause::Crash, "a worker died")),
                 Err(_) => {}
             }
         }
-        Err(EpochError::setback(Cause::Crash, "a worker stopped answering"))
+        Err(EpochError::setback(Cause::Struck(None), "a worker stopped answering"))
     }
 
     /// The next event that is more than a sign of life.

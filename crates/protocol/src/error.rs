@@ -109,6 +109,7 @@ impl Error {
                 Job::Invalid(words)
                 | Job::Machine(words)
                 | Job::TooLarge(words)
+                | Job::Backlog(words)
                 | Job::Full(words)
                 | Job::Link { cause: words, .. }
                 | Job::Checkpoint { cause: words, .. },
@@ -149,7 +150,9 @@ impl From<ebbtide_runtime::Error> for Error {
             ebbtide_runtime::Error::Link { .. } | ebbtide_runtime::Error::Checkpoint { .. } => {
                 Self::unavailable(error)
             }
-            ebbtide_runtime::Error::TooLarge(why) => Self::Refused(why),
+            ebbtide_runtime::Error::TooLarge(why) | ebbtide_runtime::Error::Backlog(why) => {
+                Self::Refused(why)
+            }
             ebbtide_runtime::Error::Full(why) => Self::Full(why),
             own => Self::Job(own),
         }

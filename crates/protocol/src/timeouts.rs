@@ -242,8 +242,8 @@ pub const PULSE_INTERVAL: Duration = ms(200);
 pub const WORKER_SILENCE: Duration = secs(6);
 /// A link between workers that is silent for this long has been cut.
 pub const LINK_STALL: Duration = secs(8);
-/// A worker that dies this soon after a kill for lack of memory is taken to have been its victim.
-pub const KILLS_REMEMBERED: Duration = secs(5);
+/// For a worker whose socket has closed to end, and so show how.
+pub const DEATH_AWAITED: Duration = secs(5);
 
 // The store, and saved results.
 

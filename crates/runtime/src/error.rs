@@ -33,6 +33,10 @@ pub enum Error {
     #[error("{0}")]
     #[serde(skip)]
     TooLarge(String),
+    /// More messages wait than the ranks have room for. A cluster makes a refusal of this too.
+    #[error("{0}")]
+    #[serde(skip)]
+    Backlog(String),
     /// This machine's disk has no room for what the ranks must write. A cluster has an error of
     /// its own for this too.
     #[error("{0}")]

@@ -362,7 +362,7 @@ impl Host for Scheduler {
         self.halt(match halt {
             // More memory would have held them, so the model is not to blame.
             Halt::Model(error) if matches!(*error, ebbtide_comm::Error::Backlog { .. }) => {
-                Error::TooLarge(error.to_string())
+                Error::Backlog(error.to_string())
             }
             Halt::Model(error) => {
                 let place = error.place();

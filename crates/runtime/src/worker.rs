@@ -305,6 +305,20 @@ impl Worker {
         self.around.scheduler.is_finished()
     }
 
+    /// Tells the planner's nanoseconds for all that the plain ranks have run. Data may choose their
+    /// branches and end their loops, so no plan knows that.
+    pub fn work_meter(&self) -> impl Fn() -> u64 + use<> {
+        let around = Arc::downgrade(&self.around);
+        move || {
+            around
+                .upgrade()
+                .iter()
+                .flat_map(|it| &it.counters)
+                .map(|it| it.work.load(Relaxed))
+                .sum()
+        }
+    }
+
     pub fn progress(&self) -> Progress {
         let counters = || self.around.counters.iter();
         let steps = counters().map(|counters| counters.steps.each_ref().map(|n| n.load(Relaxed)));

@@ -32,6 +32,7 @@ fn failure(error: Error) -> Event {
     match error {
         Error::Link { peer, cause } => Event::LinkFailed(peer, cause),
         Error::Checkpoint { boundary, cause } => Event::BadCheckpoint(boundary, cause),
+        Error::Backlog(why) => Event::Backlog(why),
         Error::Machine(_) | Error::Full(_) => Event::Faulty(error.into()),
         error => Event::Failed(error.into()),
     }

@@ -96,12 +96,16 @@ pub enum Event {
     /// The link to this worker broke or stalled.
     LinkFailed(u32, String),
     BadCheckpoint(Boundary, String),
+    /// More messages wait than the ranks have room for.
+    Backlog(String),
     /// The worker has found its machine at fault, and its disk may be the cause.
     Faulty(Error),
     /// A bug, or a machine that has run out of something, such as threads.
     Panicked(String),
     /// The system has killed the worker. Whoever started it says this on its behalf.
     OutOfMemory,
+    /// The same, if something else has.
+    Killed,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -115,6 +119,8 @@ pub struct Pulse {
     pub phase: usize,
     /// What its ranks have needed of the disk for their rows and messages.
     pub disk_bytes: u64,
+    /// The planner's nanoseconds for all that its plain ranks have run.
+    pub work: u64,
 }
 
 /// A piece of a rank's part of a stored checkpoint. Those after its last are empty.

@@ -136,7 +136,7 @@ pub(super) fn run(
     ranks.exchange().disturb(Disturbance { delays, arrival_order: false });
     network.start(receiver.clone());
     let (finished, holder) = (&AtomicBool::new(false), saver.holder.clone());
-    let phase = saver.phase_finder();
+    let (phase, work) = (saver.phase_finder(), ranks.work_meter());
     // The saver never returns, so the network stays up for the workers that are not done.
     std::thread::scope(|scope| {
         scope.spawn(move || {
@@ -154,6 +154,7 @@ pub(super) fn run(
                 due: checkpoints.is_due(),
                 frozen_s: 0.0,
                 phase: phase(),
+                work: work(),
                 disk_bytes: disk.appended_bytes(),
             };
             ControlFlow::Continue(())

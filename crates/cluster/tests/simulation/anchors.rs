@@ -14,10 +14,13 @@ const ROOMY: [u64; 2] = [6000, 100];
 const CRAMPED: [u64; 2] = [3000, 50];
 const BRIEF: [u64; 2] = [400, 50];
 
-pub const DEAR: (&str, fn()) = ("dear anchors", || a_loss_adds_few_repeats(CRAMPED));
+pub const DEAR: [(&str, fn()); 2] = [
+    ("dear anchors", || a_loss_adds_few_repeats(CRAMPED)),
+    ("dear second loss", || so_does_another_as_the_first_machine_wakes(CRAMPED)),
+];
 pub const SCENES: [(&str, fn()); 6] = [
     ("anchors", || a_loss_adds_few_repeats(ROOMY)),
-    ("second loss", so_does_another_as_the_first_machine_wakes),
+    ("second loss", || so_does_another_as_the_first_machine_wakes(ROOMY)),
     ("damaged anchors", anchors_that_are_damaged_in_every_copy_cost_only_time),
     ("damaged halos", a_damaged_halo_is_never_used),
     ("old halos", blocks_resume_with_no_old_halos_to_clear),
@@ -30,8 +33,8 @@ fn a_loss_adds_few_repeats(size: [u64; 2]) {
     job.assert_few_repeats();
 }
 
-fn so_does_another_as_the_first_machine_wakes() {
-    let mut job = Reversal::new(ROOMY);
+fn so_does_another_as_the_first_machine_wakes(size: [u64; 2]) {
+    let mut job = Reversal::new(size);
     job.lose(Fault::Pause);
     job.storm.pass(chance::millis(0..2000));
     job.storm.relent();

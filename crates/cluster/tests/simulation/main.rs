@@ -76,7 +76,7 @@ fn one_seed() {
         let named = scenes::SCENES
             .into_iter()
             .chain(anchors::SCENES)
-            .chain([anchors::DEAR])
+            .chain(anchors::DEAR)
             .chain(blocks::SCENES)
             .chain(crowds::SCENES)
             .chain(elections::SCENES)
@@ -87,6 +87,7 @@ fn one_seed() {
             .chain([operators::SCATTERED])
             .chain(outliving::SCENES)
             .chain(outliving::UNDECIDABLE)
+            .chain([outliving::UNSALVAGED])
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
             .chain(room::SCENES)
             .chain(safety::SCENES)
@@ -131,7 +132,13 @@ fn anchors_stand_in_for_lost_snapshots() {
 #[test]
 #[should_panic = " repeats"]
 fn so_they_do_in_a_job_that_can_afford_few() {
-    assert_all_pass(anchors::DEAR.0, 0..3);
+    assert_all_pass(anchors::DEAR[0].0, 0..3);
+}
+
+#[test]
+#[should_panic = " repeats"]
+fn and_after_a_second_loss_in_such_a_job() {
+    assert_all_pass(anchors::DEAR[1].0, 0..1);
 }
 
 #[test]
@@ -169,6 +176,12 @@ fn no_loss_lasts_when_a_controllers_disk_goes_in_a_storm() {
 #[should_panic = "a removed result is served"]
 fn a_former_group_of_controllers_does_not_lead_while_it_is_cut_off() {
     assert_all_pass("two leaders", 0..1);
+}
+
+#[test]
+#[should_panic = "its owner is shut out"]
+fn voters_that_went_back_serve_users_once_every_member_has_answered() {
+    assert_all_pass(outliving::UNSALVAGED.0, 0..1);
 }
 
 fn seeds(default: &str) -> Range<u64> {

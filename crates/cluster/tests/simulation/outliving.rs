@@ -75,12 +75,15 @@ pub const SCENES: [(&str, fn()); 54] = [
         witnesses::a_claim_that_a_merger_takes_is_withheld_beside_other_owners,
     ),
     ("computed again", witnesses::a_removal_holds_though_an_old_disk_runs_the_job_again),
-    ("rewound removal", witnesses::voters_that_go_back_undo_no_removal),
+    ("rewound removal", || witnesses::voters_that_go_back_undo_no_removal(true)),
 ];
 
 /// Each ends in a wrong answer, since a node cannot tell it from a story in which that answer is due.
 pub const UNDECIDABLE: [(&str, fn()); 1] =
     [("two leaders", parting::a_former_group_of_controllers_does_not_lead_while_it_is_cut_off)];
+
+pub const UNSALVAGED: (&str, fn()) =
+    ("rewound, no salvage", || witnesses::voters_that_go_back_undo_no_removal(false));
 
 const SETTLING: Duration = Duration::from_secs(30);
 

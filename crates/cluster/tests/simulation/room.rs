@@ -1,9 +1,8 @@
 //! What a job has stored and no longer needs goes, and nothing else does.
 
-use crate::chance;
 use crate::faults::{Fault, Storm};
 use crate::keeping::{ask, fetch, is_result, started};
-use crate::safety::submit;
+use crate::safety::{drain, submit};
 use crate::storage::until;
 use crate::users::{Plan, User};
 use crate::world::TICK;
@@ -13,13 +12,22 @@ use ebbtide_protocol::{JobId, Stage};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 3] = [
+const PROMPTLY: Duration = Duration::from_secs(20);
+
+pub const SCENES: [(&str, fn()); 6] = [
     ("half saved", a_result_that_was_never_finished_goes),
+    ("half saved, one late", || is_kept_for(RESULT_AWAITED / 2, |storm, _| storm.relent())),
+    ("half saved, one drained", || {
+        is_kept_for(RESULT_AWAITED / 2, |storm, user| drain(storm, user, 3, false))
+    }),
+    ("half saved, one lost", || {
+        is_kept_for(RESULT_AWAITED - PROMPTLY, |storm, _| storm.pass(PROMPTLY))
+    }),
     ("forgotten receipt", one_that_the_ledger_has_forgotten_stays),
     ("own checkpoint", a_checkpoint_gives_way_to_its_jobs_result),
 ];
 
-fn a_result_that_was_never_finished_goes() {
+fn half_saved(fault: Option<Fault>) -> (Storm, User) {
     let (mut storm, mut user) = started(4, 3);
     user.machines.truncate(3);
     storm.world.network.shared().latency = Some(Duration::from_millis(100));
@@ -28,16 +36,24 @@ fn a_result_that_was_never_finished_goes() {
         storm.pass(TICK);
     }
     (0..4).for_each(|machine| storm.world.cut_power(machine));
-    let is_one_silent = chance::one_in(2);
-    if is_one_silent {
-        storm.hold(Fault::Crash(3));
-    }
+    fault.into_iter().for_each(|fault| storm.hold(fault));
     cancel(&mut storm, &user, job);
-    if is_one_silent {
-        storm.pass(RESULT_AWAITED / 2);
-        assert!(has_results(&user), "the silent machine may know that it was saved");
-    }
+    (storm, user)
+}
+
+fn a_result_that_was_never_finished_goes() {
+    let (mut storm, user) = half_saved(None);
     storm.pass_until("its deletion", |_| !has_results(&user));
+}
+
+/// The others' disks may be old ones, and the silent machine may know that it was saved.
+fn is_kept_for(wait: Duration, end_the_wait: fn(&mut Storm, &User)) {
+    let (mut storm, user) = half_saved(Some(Fault::Crash(3)));
+    storm.pass(wait);
+    assert!(has_results(&user), "it went too soon");
+    end_the_wait(&mut storm, &user);
+    storm.pass(PROMPTLY);
+    assert!(!has_results(&user), "it stays");
 }
 
 fn one_that_the_ledger_has_forgotten_stays() {

@@ -20,10 +20,12 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
-pub const SCENES: [(&str, fn()); 18] = [
+pub const SCENES: [(&str, fn()); 20] = [
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
     ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
+    ("killed workers", || a_sick_machine_is_left(Ailment::WorkersAreKilled)),
+    ("endless kills", kills_only_delay_a_job_and_its_own_crashes_end_it),
     ("failing workers", || a_sick_machine_is_left(Ailment::WorkersPanic)),
     ("flaky disk", a_disk_that_takes_no_input_is_left_at_once),
     ("all sick", a_job_waits_while_no_disk_works),
@@ -92,6 +94,20 @@ fn a_job_waits_while_no_disk_works() {
     assert_eq!(waiting.stage, Stage::Queued);
     scene.user.network.shared().workers.ailments.clear();
     scene.until("a checkpoint", move |status| has_gained(status, waiting.recoveries));
+}
+
+fn kills_only_delay_a_job_and_its_own_crashes_end_it() {
+    let mut scene = Scene::new(3, 3);
+    let network = scene.user.network.clone();
+    let afflict =
+        |it| network.shared().workers.ailments.extend((0..3).map(|machine| (machine, it)));
+    afflict(Ailment::WorkersAreKilled);
+    let killed = scene.until("many kills", |status| status.recoveries > 25);
+    network.shared().workers.ailments.clear();
+    scene.until("a checkpoint", move |status| has_gained(status, killed.recoveries - 1));
+    afflict(Ailment::WorkersDie);
+    let ended = until(&mut scene.storm, &scene.user, scene.job, |status| status.stage.is_final());
+    assert!(ended.note.is_some_and(|note| note.contains("gave up after 20")));
 }
 
 fn an_error_that_every_machine_gives_ends_the_job() {

@@ -117,19 +117,17 @@ pub fn a_straggler_is_left_soon_and_once() {
         let (mut since, mut kept_meanwhile) = (None, Vec::new());
         let run = lab.run(|lab, status| {
             since = since.or((status.progress.reversed_steps > 0).then(now));
-            // The 10 s are judged by whole steps, which now take 7.5 s each.
+            // Besides the 10 s, the window that had begun must end.
             if status.recoveries == 0
-                && since.is_some_and(|at| now() > at + Duration::from_secs(23))
+                && since.is_some_and(|at| now() > at + Duration::from_secs(15))
             {
                 kept_meanwhile.push(status.checkpoint);
+                kept_meanwhile.dedup();
             }
             let is_slow = since.is_some_and(|at| now() < at + Duration::from_secs(lasting_s));
             lab.storm.world.network.shared().workers.speeds[victim] =
                 if is_slow { 0.2 } else { 1.0 };
         });
-        // The last look may have fallen between the checkpoint and the move.
-        kept_meanwhile.pop();
-        kept_meanwhile.dedup();
         (run.moves, kept_meanwhile)
     });
     assert_eq!([brief.0, lasting.0], [0, 1]);

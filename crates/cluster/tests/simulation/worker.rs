@@ -13,7 +13,7 @@ use ebbtide_worker::{
     self as worker, Assignment, Event, Merge, Merging, Need, Order, Planning, Portion, Pulse,
     Resources, Room,
 };
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,6 +52,8 @@ pub struct Workers {
     pub speeds: Vec<f64>,
     /// Whether the ranks are busy, and come to no boundary.
     pub are_within_a_step: bool,
+    /// Between machines whose nodes still reach each other.
+    pub cuts: BTreeSet<(usize, usize)>,
     ports: u16,
     pub files: Vec<Vec<u8>>,
     pub caches: Vec<Arc<MemoryVolume>>,
@@ -65,6 +67,7 @@ pub enum Ailment {
     DeadDisk,
     HungDisk,
     WorkersDie,
+    WorkersAreKilled,
     WorkersPanic,
     /// It has room for the store, but none for snapshots.
     CrampedDisk,
@@ -337,7 +340,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         checkpoints: Arc::new(line.fetch(&assignment).await?),
     };
     let (ranks, mut saver) = worker::set_up_ranks(*assignment, resources).unwrap();
-    let phase = saver.phase_finder();
+    let (phase, work) = (saver.phase_finder(), ranks.work_meter());
     let (receiver, mut ranks) = (ranks.receiver(), Some(ranks));
     let (mut pulse, mut rested, mut events) = (Pulse::default(), 0, Vec::new());
     pulse.disk_bytes = network.shared().workers.disk_bytes;
@@ -356,6 +359,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
         let last_words = match ailment {
             None | Some(Ailment::CrampedDisk | Ailment::FlakyDisk) => None,
             Some(Ailment::WorkersDie) => return None,
+            Some(Ailment::WorkersAreKilled) => Some(Event::Killed),
             Some(Ailment::WorkersPanic) => Some(Event::Panicked("no threads are left".into())),
             Some(Ailment::DeadDisk) => use_disk(&network, machine).await.err().map(Event::Failed),
             // Its ranks are stuck, and its other threads are not.
@@ -399,7 +403,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             let speed = network.shared().workers.speeds.get(machine).copied();
             let worked_s = speed.map_or(0.0, |speed| done_s.max(0.0) * size / speed);
             owed_s += worked_s;
-            pulse.phase = phase();
+            (pulse.phase, pulse.work) = (phase(), work());
             pulse.progress = Progress { busy_s: before.busy_s + worked_s, ..now };
         }
         if let Some(finished) = ranks.take_if(|ranks| ranks.is_finished()) {
@@ -490,7 +494,9 @@ impl Peer {
 
     fn listen(&mut self, network: &Network, here: usize, me: u32) -> Result<Vec<u8>, &'static str> {
         let mut shared = network.shared();
-        let is_cut = shared.cuts.contains(&(self.machine, here));
+        let is_cut = [&shared.cuts, &shared.workers.cuts]
+            .iter()
+            .any(|it| it.contains(&(self.machine, here)));
         self.silent_turns += 1;
         match shared.workers.running.get_mut(&self.port).filter(|_| !is_cut) {
             Some(peer) if peer.turns != self.turns_seen => {

@@ -167,6 +167,14 @@ struct Surroundings {
 
 #[async_trait]
 impl Host for Surroundings {
+    async fn is_open(&self, address: &str) -> bool {
+        if self.network.shared().workers.cuts.contains(&(self.machine, machine_at(address))) {
+            return std::future::pending().await;
+        }
+        let port = address.rsplit(':').next().unwrap().parse().unwrap();
+        self.network.shared().workers.running.contains_key(&port)
+    }
+
     async fn call(&self, address: &str, _: Lane, request: Bytes) -> io::Result<Bytes> {
         *self.network.shared().calls.entry((self.machine, machine_at(address))).or_default() += 1;
         if self.network.shared().deaf == Some(machine_at(address)) {

@@ -13,14 +13,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 9] = [
+pub const SCENES: [(&str, fn()); 10] = [
     ("lost arc", a_zone_of_neighbours_on_the_ring_is_destroyed_under_load),
     ("lost zone", one_of_three_zones_is_destroyed_under_load),
     ("zoned storm", the_promises_hold_in_a_storm_over_zones),
     ("lone zone", a_result_is_saved_in_one_zone_only_if_no_other_is_up),
     ("full zone", a_zone_that_has_no_room_holds_up_no_result),
     ("new zones", a_store_that_had_no_zones_is_spread_over_them),
-    ("cut racks", a_cut_between_racks_costs_one_recovery),
+    ("cut racks", || {
+        a_cut_between_racks_costs_one_recovery(|storm, a, b| storm.hold(Fault::Cut(a, b)))
+    }),
+    ("walled racks", || a_cut_between_racks_costs_one_recovery(cut_workers_apart)),
     ("surplus", surplus_copies_go_only_while_there_is_a_leader),
     ("surplus page", the_controllers_keep_their_copies_of_a_page),
 ];
@@ -204,7 +207,11 @@ fn count(machines: &BTreeSet<usize>, zone_of: impl Fn(usize) -> usize) -> usize 
 }
 
 /// Both still reach the third, which has the controller.
-fn a_cut_between_racks_costs_one_recovery() {
+fn cut_workers_apart(storm: &mut Storm, one: usize, other: usize) {
+    storm.world.network.shared().workers.cuts.extend([(one, other), (other, one)]);
+}
+
+fn a_cut_between_racks_costs_one_recovery(cut: fn(&mut Storm, usize, usize)) {
     const MACHINES: usize = 24;
     let (mut storm, user) = zoned(MACHINES, 1, |machine| machine % 3);
     let mut work = crate::speeds::ring();
@@ -213,7 +220,7 @@ fn a_cut_between_racks_costs_one_recovery() {
     let job = storm.complete("a submission", async move { asker.submit(&work).await });
     until(&mut storm, &user, job, |status| status.checkpoint.is_some());
     let rack = |first| (first..MACHINES).step_by(3);
-    rack(1).for_each(|one| rack(2).for_each(|other| storm.hold(Fault::Cut(one, other))));
+    rack(1).for_each(|one| rack(2).for_each(|other| cut(&mut storm, one, other)));
     storm.pass(Duration::from_secs(11));
     let before = until(&mut storm, &user, job, |_| true);
     assert_eq!((before.recoveries, before.machines), (1, 2 * MACHINES / 3));

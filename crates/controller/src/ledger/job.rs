@@ -110,6 +110,9 @@ pub enum Cause {
     /// No node that was up `as_of` then has some part of its inputs, and others were down.
     #[strum(serialize = "holders_away")]
     InputsAway { as_of: Stamp },
+    /// A worker was killed or paused from outside, on this node if that is known. No job is to blame.
+    #[strum(serialize = "crash")]
+    Struck(Option<Boot>),
 }
 
 impl Job {
@@ -196,7 +199,9 @@ impl Job {
         let repeats = self.setbacks.iter().filter(|it| it.cause == setback.cause).count();
         match setback.cause {
             // Two crashes may be chance, and the machine still has the job's inputs and payloads.
-            Cause::CrashOn(boot) if repeats >= 2 => self.blames.push((boot, boot)),
+            Cause::CrashOn(boot) | Cause::Struck(Some(boot)) if repeats >= 2 => {
+                self.blames.push((boot, boot))
+            }
             Cause::CutOff(boot) | Cause::Unexplained(Some(boot)) => self.blames.push((boot, boot)),
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),

@@ -66,7 +66,7 @@ impl Round<'_> {
         })
     }
 
-    /// Takes running jobs away, the youngest first, until the job fits. Gives those, and its seats.
+    /// If need be it counts on the searches' memory, which they give up once their machines stand idle.
     fn clear_for(
         &self,
         user: &str,
@@ -74,8 +74,26 @@ impl Round<'_> {
         is_settled: impl Fn(&Epoch) -> bool,
         may_lose: impl Fn(&Share) -> bool,
     ) -> Option<(Vec<Victim<'_>>, Vec<Seat>)> {
-        let (mut shares, mut offers) = (self.shares.clone(), self.offers.clone());
-        let mut victims = Vec::new();
+        let among = |offers| self.clear_among(offers, user, job, &is_settled, &may_lose);
+        among(self.offers.clone()).or_else(|| {
+            let (mut offers, mut searches) =
+                (self.offers.clone(), self.ledger.epochs().filter(|it| it.is_search()).peekable());
+            searches.peek()?;
+            searches.for_each(|search| placement::give_back(&mut offers, &search.seats));
+            among(offers)
+        })
+    }
+
+    /// Takes running jobs away, the youngest first, until the job fits. Gives those, and its seats.
+    fn clear_among(
+        &self,
+        mut offers: Vec<Offer>,
+        user: &str,
+        job: &Job,
+        is_settled: impl Fn(&Epoch) -> bool,
+        may_lose: impl Fn(&Share) -> bool,
+    ) -> Option<(Vec<Victim<'_>>, Vec<Seat>)> {
+        let (mut shares, mut victims) = (self.shares.clone(), Vec::new());
         let mut running: Vec<_> = self.running().filter(|(_, epoch)| is_settled(epoch)).collect();
         running.sort_by_key(|(_, epoch)| Reverse(epoch.id));
         for (victim, epoch) in running {

@@ -3,7 +3,7 @@
 use super::Lead;
 use crate::epoch_error::EpochError;
 use ebbtide_controller::Allocation;
-use ebbtide_controller::ledger::{Cause, Seat};
+use ebbtide_controller::ledger::{Cause, Seat, Setback};
 use ebbtide_protocol::{Capacity, Error, Memory};
 use ebbtide_runtime::Error::Refused;
 use ebbtide_worker::{Compiled, Order, Room};
@@ -102,7 +102,14 @@ impl Lead {
 
     /// Rows or messages that have outgrown their memory get the largest machines, whole, before the job is refused.
     pub fn unless_cramped(&self, failure: EpochError) -> EpochError {
-        let EpochError::Fatal(refusal @ Error::Refused(_)) = &failure else { return failure };
+        // One machine gathers all the rows, but messages have the memory of them all.
+        let (refusal, needs_all) = match &failure {
+            EpochError::Fatal(refusal @ Error::Refused(_)) => (refusal.clone(), false),
+            EpochError::Setback(Setback { cause: Cause::Shortage { .. }, reason }) => {
+                (Error::Refused(reason.clone()), true)
+            }
+            _ => return failure,
+        };
         let Allocation { spec, seats, is_shrunk, causes, .. } = &self.allocation;
         let in_service = self.roomiest(|is_down, is_drained| !is_down && !is_drained);
         let largest = &in_service[..in_service.len().min(seats.len())];
@@ -112,14 +119,14 @@ impl Lead {
         // Drained machines were counted when it was accepted, so only a larger one is worth a wait.
         let [serving, up] = [&in_service, &self.roomiest(|is_down, _| !is_down)]
             .map(|machines| spec.memory_of(machines.iter().map(generous)));
-        let has_shrunk = spec
-            .accepted_with
-            .is_some_and(|it| !up.covers(it) || serving.first_bytes < it.first_bytes);
+        let has_shrunk = spec.accepted_with.is_some_and(|it| {
+            (needs_all && !up.covers(it)) || serving.first_bytes < it.first_bytes
+        });
         let tries = causes.iter().filter(|it| matches!(it, Cause::Shortage { .. })).count();
         if self.has_as_much_as(largest) && !has_shrunk && !(*is_shrunk && tries < 2) {
-            return failure;
+            return EpochError::Fatal(refusal);
         }
-        waiting_for(largest.iter().map(|whole| whole.memory_bytes).sum(), refusal)
+        waiting_for(largest.iter().map(|whole| whole.memory_bytes).sum(), &refusal)
     }
 }
 

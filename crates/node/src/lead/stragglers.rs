@@ -8,7 +8,7 @@ use crate::worker_group::{SeatStatus, slowest};
 use ebbtide_controller::MoveReason;
 use ebbtide_controller::ledger::Cause;
 use ebbtide_protocol::timeouts::{STEP_AWAITED, STRAGGLER_WINDOW};
-use ebbtide_worker::SLOWNESS;
+use ebbtide_worker::{Planned, SLOWNESS};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -27,6 +27,8 @@ const ENDING: Duration = Duration::from_secs(30);
 struct Effort {
     /// The planner's estimate for the phases that were under way.
     work: f64,
+    /// Its estimate for what the ranks really ran, which data may have chosen. Blocks all run the same.
+    ran: f64,
     threads: usize,
     busy_s: f64,
     /// The part of the job that its ranks did.
@@ -102,46 +104,29 @@ impl Lead {
 
     /// Returns only if it finds a straggler, or the leader asks it to move.
     async fn find_better_machines(&self, ready: &PreparedJob) -> Move {
-        let mut efforts = vec![Effort::default(); self.allocation.seats.len()];
-        for portion in &ready.planned.workers {
-            efforts[portion.seat].threads += portion.threads;
-        }
         let (mut verdict, mut windows, mut is_ending) = (Verdict::Stay, 0, true);
         let mut wished = None;
         let reason = || *self.worker_group.move_reason.lock().unwrap();
         loop {
             let before = self.seat_statuses.borrow().clone();
             let began = Instant::now();
-            while began.elapsed() < STRAGGLER_WINDOW
-                || is_within_a_step(&before, &self.seat_statuses.borrow())
-            {
+            let (after, straggler) = loop {
                 tokio::time::sleep(STRAGGLER_WINDOW / GLANCES).await;
                 if !is_ending && reason() == Some(MoveReason::Share) {
                     return MAKING_WAY;
                 }
-            }
-            let after = self.seat_statuses.borrow().clone();
-            for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(&after)) {
-                let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
-                effort.busy_s = frozen_s.max(after.busy_s - before.busy_s);
-                let [before, after] = [before, after].map(|it| it.progress.unwrap_or_default());
-                effort.done = after.fraction - before.fraction;
-                effort.repeats = after.recomputed_steps.saturating_sub(before.recomputed_steps);
-            }
-            let load = |&seat: &usize| efforts[seat].busy_s / efforts[seat].threads.max(1) as f64;
-            let busiest =
-                (0..efforts.len()).max_by(|a, b| load(a).total_cmp(&load(b))).unwrap_or(0);
-            let [first, last] = [&before, &after].map(|all| all[busiest].phase);
-            let work = ready.planned.work_in(first.min(last)..=first.max(last), efforts.len());
-            for (effort, &own) in efforts.iter_mut().zip(&work) {
-                effort.work = if own < NEGLIGIBLE * work[busiest] { 0.0 } else { own };
-            }
+                if began.elapsed() >= STRAGGLER_WINDOW {
+                    let after = self.seat_statuses.borrow().clone();
+                    if let Some(straggler) = judge(&ready.planned, &before, &after) {
+                        break (after, straggler);
+                    }
+                }
+            };
             let done = |all: &[SeatStatus]| {
                 slowest(all.iter().filter_map(|it| it.progress))
                     .map_or(0.0, |progress| progress.fraction)
             };
             is_ending = is_near_its_end(done(&before), done(&after), began.elapsed());
-            let straggler = straggler(&efforts);
             let latest = match straggler {
                 _ if is_ending => Verdict::Stay,
                 Some((seat, _)) => Verdict::Shun(seat),
@@ -190,12 +175,53 @@ fn steps(status: &SeatStatus) -> u64 {
     at.forward_steps + at.recomputed_steps + at.reversed_steps
 }
 
-/// A part of a step tells nothing, since the others may have done theirs. A frozen machine shows all the same.
-fn is_within_a_step(before: &[SeatStatus], after: &[SeatStatus]) -> bool {
-    let each = || before.iter().zip(after).filter(|(_, now)| !now.done);
-    each().any(|(then, now)| steps(now) == steps(then))
-        && each()
-            .all(|(then, now)| now.frozen_s - then.frozen_s < STRAGGLER_WINDOW.as_secs_f64() / 2.0)
+/// The window's [`straggler`], or `None` if it is too soon to tell.
+///
+/// A part of a step tells nothing, since the others may have done theirs. A frozen machine shows all
+/// the same. One that has run ahead may end no step for long, so most are enough to find a straggler.
+fn judge(
+    planned: &Planned,
+    before: &[SeatStatus],
+    after: &[SeatStatus],
+) -> Option<Option<(usize, f64)>> {
+    let each = || before.iter().zip(after).enumerate().filter(|(_, (_, now))| !now.done);
+    let is_frozen = each().any(|(_, (then, now))| {
+        now.frozen_s - then.frozen_s >= STRAGGLER_WINDOW.as_secs_f64() / 2.0
+    });
+    let within = each().filter(|(_, (then, now))| !is_frozen && steps(now) == steps(then));
+    let within_a_step = Vec::from_iter(within.map(|(seat, _)| seat));
+    if !within_a_step.is_empty() && 2 * within_a_step.len() >= each().count() {
+        return None;
+    }
+    let mut efforts = efforts(planned, before, after);
+    within_a_step.iter().for_each(|&seat| efforts[seat].work = 0.0);
+    let straggler = straggler(&efforts);
+    (straggler.is_some() || within_a_step.is_empty()).then_some(straggler)
+}
+
+fn efforts(planned: &Planned, before: &[SeatStatus], after: &[SeatStatus]) -> Vec<Effort> {
+    let mut efforts = vec![Effort::default(); before.len()];
+    for portion in &planned.workers {
+        efforts[portion.seat].threads += portion.threads;
+    }
+    for (effort, (before, after)) in efforts.iter_mut().zip(before.iter().zip(after)) {
+        let frozen_s = (after.frozen_s - before.frozen_s) * effort.threads as f64;
+        effort.busy_s = frozen_s.max(after.busy_s - before.busy_s);
+        effort.ran = after.work.saturating_sub(before.work) as f64;
+        let [before, after] = [before, after].map(|it| it.progress.unwrap_or_default());
+        effort.done = after.fraction - before.fraction;
+        effort.repeats = after.recomputed_steps.saturating_sub(before.recomputed_steps);
+    }
+    let load = |&seat: &usize| efforts[seat].busy_s / efforts[seat].threads.max(1) as f64;
+    let busiest = (0..efforts.len()).max_by(|a, b| load(a).total_cmp(&load(b))).unwrap_or(0);
+    let [first, last] = [before, after].map(|all| all[busiest].phase);
+    let work = planned.work_in(first.min(last)..=first.max(last), efforts.len());
+    let ran = efforts[busiest].ran;
+    for (effort, &own) in efforts.iter_mut().zip(&work) {
+        let is_idle = own < NEGLIGIBLE * work[busiest] || effort.ran < NEGLIGIBLE * ran;
+        effort.work = if is_idle { 0.0 } else { own };
+    }
+    efforts
 }
 
 /// The machine that holds the others up, and how many times as long as most it takes for the same
@@ -206,7 +232,8 @@ fn straggler(efforts: &[Effort]) -> Option<(usize, f64)> {
     paces.sort_by(|a, b| a.0.total_cmp(&b.0));
     let (worst, seat) = paces.pop()?;
     let &(usual, other) = paces.get(paces.len() / 2)?;
-    let (Effort { busy_s, threads, done, repeats, .. }, other) = (efforts[seat], efforts[other]);
+    let (Effort { busy_s, threads, done, repeats, ran, .. }, other) =
+        (efforts[seat], efforts[other]);
     // One that is catching up takes more steps than those who ran ahead, and now wait for it.
     let gain = match done > 0.0 || other.done > 0.0 {
         true => done / other.done.max(f64::MIN_POSITIVE),
@@ -214,7 +241,9 @@ fn straggler(efforts: &[Effort]) -> Option<(usize, f64)> {
     };
     let usual = usual * gain.max(1.0);
     let saturated = busy_s > 0.6 * threads as f64 * STRAGGLER_WINDOW.as_secs_f64();
-    (saturated && usual > 0.0 && worst > SLOWNESS * usual).then(|| (seat, worst / usual))
+    let has_more_to_do = busy_s * other.ran < SLOWNESS * other.busy_s * ran;
+    (saturated && !has_more_to_do && usual > 0.0 && worst > SLOWNESS * usual)
+        .then(|| (seat, worst / usual))
 }
 
 #[test]
@@ -230,6 +259,7 @@ mod tests {
     fn among(machines: &[(f64, f64)]) -> Option<usize> {
         let effort = |&(work, busy_s): &(f64, f64)| Effort {
             work,
+            ran: 0.0,
             threads: 1,
             busy_s,
             done: 0.1,
@@ -248,9 +278,19 @@ mod tests {
     }
 
     #[test]
+    fn work_that_data_has_chosen_counts() {
+        let is_found = |ran| {
+            let other =
+                Effort { work: 1.0, ran: 1.0, threads: 1, busy_s: 0.5, ..Effort::default() };
+            straggler(&[Effort { ran, busy_s: 5.0, ..other }, other, other]).is_some()
+        };
+        assert_eq!([1.0, 3.0, 4.0, 10.0].map(is_found), [true, true, false, false]);
+    }
+
+    #[test]
     fn a_machine_that_catches_up_is_judged_by_its_steps() {
         let is_found = |(done, repeats), (others_done, others_repeats)| {
-            let busy = Effort { work: 1.0, threads: 1, busy_s: 5.0, done, repeats };
+            let busy = Effort { work: 1.0, ran: 0.0, threads: 1, busy_s: 5.0, done, repeats };
             let other = Effort { busy_s: 0.5, done: others_done, repeats: others_repeats, ..busy };
             straggler(&[busy, other, other]).is_some()
         };

@@ -195,6 +195,8 @@ impl Lowering<'_> {
             _ => &inst.args[..],
         };
         self.emit(kind, args, &inst.outs, inst.site);
+        let emitted = self.code.instructions.last_mut().expect("it was just pushed");
+        emitted.work = crate::planning::work_of(inst, self.tables);
     }
 
     /// `run` is in reverse order.
@@ -388,7 +390,7 @@ impl Lowering<'_> {
             _ => made,
         });
         self.code.peak_bytes = self.code.peak_bytes.max(after);
-        self.code.instructions.push(Instruction { kind, args, outs, site });
+        self.code.instructions.push(Instruction { kind, args, outs, site, work: 0 });
     }
 
     fn push(&mut self, kind: Kind, site: Site) {

@@ -95,6 +95,8 @@ pub struct Instruction {
     pub args: Operands,
     pub outs: Operands,
     pub site: Site,
+    /// The planner's nanoseconds, if it stands for one of the program's instructions.
+    pub work: u32,
 }
 
 #[derive(Debug)]

@@ -82,21 +82,28 @@ fn elements(values: &[Value], tables: &Tables) -> f64 {
 }
 
 fn time(block: &Block, tables: &Tables, operation: f64) -> f64 {
-    let elements = |values: &[Value]| elements(values, tables);
     let mut total = 0.0;
-    visit_expected(block, 1.0, &mut |inst, times| {
-        let touched = match inst.op {
-            Op::Const(_) | Op::Reshape | Op::EmptyStack => return,
-            Op::Update { .. } | Op::Scatter { .. } | Op::Push => 2.0 * elements(&inst.args[1..]),
-            Op::Slice(_) | Op::Gather { .. } | Op::Row => 2.0 * elements(&inst.outs),
-            _ => elements(&inst.args) + elements(&inst.outs),
-        };
-        let fixed = if inst.op.communicates() { MESSAGE } else { INSTRUCTION };
-        let is_sum = matches!(inst.op, Op::StartSum { .. } | Op::AddMisfit);
-        let access = if is_sum { TERM } else { ACCESS };
-        total += times * (fixed + touched * access + operations(inst, tables) * operation);
-    });
+    visit_expected(block, 1.0, &mut |inst, times| total += times * once(inst, tables, operation));
     total
+}
+
+/// What a rank counts each time that it runs an instruction.
+pub fn work_of(inst: &Inst, tables: &Tables) -> u32 {
+    once(inst, tables, OPERATION) as u32
+}
+
+fn once(inst: &Inst, tables: &Tables, operation: f64) -> f64 {
+    let elements = |values: &[Value]| elements(values, tables);
+    let touched = match inst.op {
+        Op::Const(_) | Op::Reshape | Op::EmptyStack => return 0.0,
+        Op::Update { .. } | Op::Scatter { .. } | Op::Push => 2.0 * elements(&inst.args[1..]),
+        Op::Slice(_) | Op::Gather { .. } | Op::Row => 2.0 * elements(&inst.outs),
+        _ => elements(&inst.args) + elements(&inst.outs),
+    };
+    let fixed = if inst.op.communicates() { MESSAGE } else { INSTRUCTION };
+    let is_sum = matches!(inst.op, Op::StartSum { .. } | Op::AddMisfit);
+    let access = if is_sum { TERM } else { ACCESS };
+    fixed + touched * access + operations(inst, tables) * operation
 }
 
 /// The time of a traced block, supposing that its arithmetic is fused and stays in the cache.

@@ -41,6 +41,7 @@ use crate::code::Sizes;
 use account::Account;
 use compiled::PhaseSummary;
 use cost::StepCosts;
+pub(crate) use cost::work_of;
 use ebbtide_comm::{Allotment, Gather, Reserve};
 use ebbtide_ir::{AsClasses, Member, Rank, Sweeps};
 use ebbtide_schedule::{DiskLimits, Limits, Need, Phase, Pool, Refusal, Schedule, peak_bytes};

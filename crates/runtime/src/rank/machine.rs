@@ -75,6 +75,8 @@ pub struct Machine {
     /// For each watched instruction that is a kernel, the flag that the library keeps there.
     pub careful: Vec<bool>,
     pub times: Times,
+    /// That of all the instructions that it has run.
+    pub work: u64,
     /// An empty buffer for arrays on their way between slots.
     pub staged: Vec<Array>,
     /// If it runs a whole-grid program on a block.
@@ -153,7 +155,8 @@ impl Machine {
         stops_at: fn(&Message) -> bool,
     ) -> Poll<Result<(), Stop>> {
         self.heed_halt()?;
-        while let Some(Instruction { kind, args, outs, site }) = code.instructions.get(*next) {
+        while let Some(Instruction { kind, args, outs, site, work }) = code.instructions.get(*next)
+        {
             let (args, outs, site) = (&code[*args], &code[*outs], *site);
             code.look_ahead(*next);
             let slots = &mut self.slots;
@@ -306,6 +309,7 @@ impl Machine {
             }
             self.follow(kind, args, outs);
             self.slots.clear(args.iter().filter(|arg| arg.dies()).map(|arg| arg.slot()));
+            self.work += u64::from(*work);
             *next += 1;
         }
         Poll::Ready(Ok(()))

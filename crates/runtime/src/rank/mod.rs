@@ -76,6 +76,8 @@ pub struct Counters {
     /// The repeated steps that used no network.
     pub offline_steps: AtomicU64,
     pub busy_ns: AtomicU64,
+    /// As in its [`Machine`], unless it is a block.
+    pub work: AtomicU64,
     /// That of a block's other threads.
     pub helped_ns: AtomicU64,
 }
@@ -191,6 +193,7 @@ pub async fn run(
         staged: Vec::new(),
         block,
         fails_alone: false,
+        work: 0,
         lent_bytes: piece.lent_bytes as usize,
     };
     let layout = piece.sizes.frame.as_ref().map(|frame| match &around.plan.division {

@@ -284,6 +284,9 @@ impl Timeline {
                 self.counters().offline_steps.fetch_add(plan.stride, Relaxed);
             }
         }
+        if self.machine.block.is_none() {
+            self.counters().work.store(self.machine.work, Relaxed);
+        }
         self.machine.until(|endpoint| endpoint.end_step(stops)).await
     }
 

@@ -516,7 +516,7 @@ fn messages_that_are_never_received_stop_a_job_before_they_fill_the_disk() {
     }
     let failures =
         [Local::default(), apart(1), apart(2)].map(|local| match case.run(&job, &local) {
-            Err(Error::TooLarge(why)) => why,
+            Err(Error::Backlog(why)) => why,
             other => panic!("{other:?}"),
         });
     assert!(failures.iter().all(|failure| *failure == failures[0]), "{failures:?}");

@@ -69,7 +69,11 @@ pub fn a_leader_ends_the_lease_of_a_node_that_cannot_call_it() {
     }
     lab.restart_behind(onlooker, Fault::OneWayCut);
     if lab.user.controllers == 1 {
-        // Or the removal would wait for a second disk.
+        // No second disk takes the removal, so it is not acknowledged. It must hold all the same.
+        lab.fetch("user", job).unwrap();
+        let removal = Change::Remove { job, saved_by: None };
+        lab.once(async |node| node.change("user", removal, None).await).unwrap_err();
+        assert!(!lab.is_served(onlooker, "user", job), "a removed result is served");
         crate::safety::drain(&mut lab.storm, &lab.user, onlooker, false);
     }
     lab.remove(job);

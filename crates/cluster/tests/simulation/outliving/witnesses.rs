@@ -193,8 +193,8 @@ pub fn a_revocation_that_comes_back_spares_a_new_ledgers_grant() {
 }
 
 /// The removal is on the disks of the last voter, which is lost, and of a machine that is late.
-pub fn voters_that_go_back_undo_no_removal() {
-    let is_newcomer = chance::one_in(2);
+pub fn voters_that_go_back_undo_no_removal(is_salvaged: bool) {
+    let is_newcomer = is_salvaged && chance::one_in(2);
     let (storm, user) = Storm::new(5, if is_newcomer { 3 } else { 5 }, None);
     let mut lab = Lab { storm, user };
     if is_newcomer {
@@ -206,7 +206,10 @@ pub fn voters_that_go_back_undo_no_removal() {
     lab.storm.relent();
     (0..3).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
     lab.user.machines = vec![4];
-    lab.storm.world.machines[3].founders = Some([0, 1, 4].map(address).into());
+    if is_newcomer {
+        // All the first controllers are down, so it is told of the last.
+        lab.storm.world.machines[3].founders = Some([0, 1, 4].map(address).into());
+    }
     lab.remove(removed);
     let later = lab.save();
     lab.storm.world.machines[3].founders = None;
@@ -222,8 +225,10 @@ pub fn voters_that_go_back_undo_no_removal() {
         lab.storm.pass(Duration::from_millis(100));
     }
     lab.storm.pass(SETTLING);
-    assert_eq!(lab.salvage(0, "admin"), Ok(Vec::new()));
-    assert!(lab.is_served(0, "user", kept.0));
+    if is_salvaged {
+        assert_eq!(lab.salvage(0, "admin"), Ok(Vec::new()));
+    }
+    assert!(lab.is_served(0, "user", kept.0), "its owner is shut out");
     lab.assert_has("user", &later);
     lab.assert_withheld(removed);
 }
