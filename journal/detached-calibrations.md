@@ -28,6 +28,8 @@ A gradient that was under way runs on meanwhile.
 It also makes the gradients a cache. One that is gone is computed again with the same bits, so a quota can take them without a word, where refusing would have
 ended the search after hours, for good. The latest go first: a replay reads from the start, and would otherwise evict each just before it is needed.
 
+A search that is asked to make way [does have its state stored](bugs/search-started-over.md), once.
+
 A failure of the model is an answer too. It is not run again within one calibration, since it may hang on the plan.
 
 ## Memory

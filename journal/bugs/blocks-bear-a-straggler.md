@@ -23,7 +23,11 @@ took from 22 to 130 s.
 
 **Test.** The scene `a straggling block`, with 24 seeds. It replaces two scenes that asked for no move
 within 30 s of slowness, which was the weakened promise. It asks for none within 5 s, for exactly one if
-the slowness lasts, and for that at the first checkpoint after three slow steps, which take 23 s.
+the slowness lasts, and for that at the first checkpoint after 15 s.
+
+**A fourth cause.** That limit was for a while eased to 23 s, which an independent review noticed. Two of 24
+seeds took 27 s to their verdict, since a window waited for a far machine that had run ahead, and so ended no
+step. A window now also ends once most machines have ended a step, and show a straggler.
 
 **Cost.** A slowness of 10 s to 2 minutes again costs blocks a move. The machine stays without a block
 until the job next starts. Nothing was timed on real machines.

@@ -8,10 +8,8 @@
 gave it up to another.
 
 **Fix.** The user with the fewest goes first, and searches make way for one who has fewer or none. A
-user who is left with none rests as a job does. A search that has started over is spared until it
-has got further than before.
+user who is left with none rests as a job does.
 
 **Test.** `calibrations_take_turns`.
 
-**Cost.** A search that makes way reads its gradients again, and computes those that a quota has
-taken.
+**Cost.** A search that makes way [has its state stored](search-started-over.md).

@@ -13,5 +13,12 @@ machine with next to none of it is no measure for the others.
 
 **Test.** `test_a_loop_that_one_rank_runs_alone_costs_no_recovery`. The ratings have none of their own.
 
-**Cost.** A machine that really is slow is not left while it alone has work. Work that data deals out
-unevenly within one loop is unknown to the planner, and can still pass for slowness.
+**Cost.** A machine that really is slow is not left while it alone has work.
+
+**Work that data deals out.** A branch that only one rank took still got its machine dropped, since the
+planner supposes that each is taken half the time. Plain ranks now add up the planner's cost of every
+instruction that they run. A straggler must be slow by that count too, and ratings share the work out by it.
+Timing a fixed sum on the suspect was rejected, since it would miss slow memory or a slow disk. The tests are
+`test_nor_does_work_that_the_data_gives_to_one_rank` and `work_that_data_has_chosen_counts`. It costs an
+addition for each instruction, which was not timed. Data that makes the same instructions slower, as
+subnormal numbers do, is not counted.

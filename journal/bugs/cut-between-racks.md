@@ -17,5 +17,8 @@ other would take a million calls on a thousand machines.
 
 **Test.** The scene `cut racks`, and `a_job_forgets_no_machine_that_it_shuns`.
 
-**Cost.** A wide cut delays its one recovery by 1.2 s. The log has a new report. A firewall that stops only
-the workers' ports is still found pair by pair.
+**Cost.** A wide cut delays its one recovery by 1.2 s. The log has a new report.
+
+**Workers' ports.** A firewall that stopped only those was still found pair by pair, since the nodes
+answered. Both ends now also connect to one of the epoch's workers on each machine. The scene is
+`walled racks`, and no real firewall was tried. A spare has no worker, so it is found by the next epoch.

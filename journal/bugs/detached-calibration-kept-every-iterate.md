@@ -9,7 +9,7 @@ The manual says that the next job of a series replaces them.
 **Cause.** A saved job hands its line on only if no other job of the line is unfinished. The search
 itself has the program and series of its gradients, and so always was.
 
-**Fix.** A search does not count. Its gradients still inherit no turn and no machines, since a search
+**Fix.** A search does not count. Its gradients still inherit no turn, since a search
 that never ends would then keep its owner's other jobs waiting for good.
 
 **Test.** `test_every_accepted_job_is_saved_and_leaves_nothing_behind`.

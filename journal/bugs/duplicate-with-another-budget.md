@@ -16,3 +16,8 @@ either budget may be refused and a job has one set of settings.
 expected to fail.
 
 **Cost.** One more page is read in that case.
+
+**Why it stays.** Two rules were weighed, and neither was built. Joining any job that has passed its
+screening is unsound: one that passed in doubt, or asks for more machines than there are, is refused later,
+and the other user's with it. Keeping each owner's settings, to go on with after a refusal, still lets one
+user's settings keep another's job waiting for machines that it does not need. A second run only costs time.

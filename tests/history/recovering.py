@@ -129,6 +129,7 @@ def workers(lab):
         while not rules.has_failed(statuses[-1]) and len(statuses) <= rules.MOST_CRASHES + 1:
             hit(statuses[-1], number, for_memory)
             statuses.append(lab.resumed(statuses[-1]))
+        lab.ask("DELETE", f"jobs/{job}")
         return statuses[1:]
 
     before = at_work(lab)

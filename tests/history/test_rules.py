@@ -74,6 +74,7 @@ RECORDS = {
         {"after": FAILED},
     ),
     rules.the_20th_crash_fails_a_job: fails_after(20),
+    rules.kills_from_outside_fail_no_job: ({"statuses": [RESUMED] * 21}, *fails_after(20)),
     rules.the_3rd_memory_kill_fails_a_job: (
         *fails_after(3),
         {"statuses": [RESUMED, RESUMED, FAILED | {"note": "a worker died"}]},

@@ -259,15 +259,14 @@ impl Ledger {
             };
             let kin = || self.unfinished(user).filter(is_kin);
             if kin().all(|other| other.spec.search.is_some() && self.edition != Edition::First) {
-                // A search may never end, so each of its gradients queues anew.
+                // A search may never end, so its gradients pass none of their owner's jobs.
                 let is_searched = kin().next().is_some();
                 let predecessor = Predecessor {
                     turn: if is_searched { self.stamp } else { job.turn },
                     seats: epoch.seats.clone(),
                     started: epoch.id,
                     ended: self.stamp,
-                    is_awaited: !is_searched
-                        && (claim.series.is_some() || job.turn < job.submitted),
+                    is_awaited: is_searched || claim.series.is_some() || job.turn < job.submitted,
                     uploads: job.spec.uploads().map(|upload| upload.hash).collect(),
                 };
                 self.predecessors.insert(own, predecessor);

@@ -184,6 +184,28 @@ fn a_gradient_that_needs_its_searchs_memory_gets_a_turn_from_a_long_job() {
 }
 
 #[test]
+fn a_search_keeps_its_machine_between_gradients_but_not_from_its_owner() {
+    for (rival, wait) in [("heavy", 0), ("ada", 39)] {
+        let mut lab = Lab::new(1, 4);
+        let earlier = lab.submit("heavy", job(4, 2), 1200.0);
+        lab.finish(earlier, 310);
+        let search =
+            lab.submit("ada", Spec { search: calibration("ada").search, ..job(4, 4) }, 1.0);
+        lab.pass(2);
+        let asker = Asker { job: search, epoch: lab.ledger.jobs[&search].epoch().unwrap().id };
+        let gradient = || Spec { asked_by: Some(asker), ..job(4, 4) };
+        let first = lab.submit("ada", gradient(), 80.0);
+        lab.tick();
+        lab.submit(rival, Spec { series: Some("other".into()), ..job(4, 4) }, 160.0);
+        lab.finish(first, 30);
+        lab.tick();
+        let next = lab.submit("ada", gradient(), 80.0);
+        lab.finish(next, 100);
+        assert_eq!(lab.wait(next), wait, "{rival}");
+    }
+}
+
+#[test]
 fn a_calibration_that_has_been_interrupted_makes_way_too() {
     let mut lab = Lab::default();
     lab.apply(Command::Join(super::member(1, 4, 320 << 20))).unwrap();

@@ -1,0 +1,22 @@
+# Twenty kills from outside failed a job for good
+
+**Seen.** A job whose workers got SIGKILL or were paused 20 times with no new checkpoint failed. The brief
+lets such faults only delay it.
+
+**Found by.** The review that listed the known bugs.
+
+**Cause.** The limit is for a worker that crashes by itself, but every loss counted.
+
+**Fix.** The node tells SIGKILL and silence from other ends. They still make the job leave a machine, and
+never fail it. A job with no checkpoint and a client at hand is told as before, as it is of full disks.
+
+**Test.** The scenes `endless kills` and `killed workers`, and `workers` in `tests/history/recovering.py`.
+That now holds the limit of 20 with SIGABRT, and sends SIGKILL 21 times besides.
+
+**Cost.** A watchdog that kills every worker before its first checkpoint keeps a detached job trying, with
+a note that says so. The ledger has a new cause.
+
+**What stays.** Three kills for lack of memory still fail a job, which keeps its checkpoints. A machine that
+offers more than it has would otherwise be starved for ever. A linker that is killed twice running fails
+it too. A checkpoint is still given up after an upgrade, since no result may mix two engines' bits, and
+once its holders have been down for as long as computing it again takes, or for 30 minutes.

@@ -1,0 +1,26 @@
+# Turns that never came, beside a calibration
+
+**Seen.** There were three cases, each with the real ledger and scheduler and made-up jobs.
+
+- A gradient that needed a whole machine waited for the end of another user's long job.
+- A calibration that had been interrupted gave no turn until its next iterate, however far off.
+- A detached calibration lost its machines between gradients, though the manual says that it keeps them.
+
+**Found by.** An independent reading of the queue, which gave the first and last as leads.
+
+**Cause.** A search gives up its memory only on an idle machine, and the long job was asked to go only if
+that alone made room. A search that retraced was spared. Gradients inherited no machines, for fear that
+they would keep their owner's other jobs waiting.
+
+**Fix.** Jobs make way if there is room without the searches too. No search is spared, since
+[it keeps its state](search-started-over.md). The next gradient inherits the machines, but queues behind
+its owner's other jobs.
+
+**Wrong guess.** A third calibration does move the time at which a gradient was asked for. No turn reads
+that. It can only make a removal delete a gradient that a second calibration had used too.
+
+**Tests.** `a_gradient_that_needs_its_searchs_memory_gets_a_turn_from_a_long_job`,
+`a_calibration_that_has_been_interrupted_makes_way_too`,
+`a_search_keeps_its_machine_between_gradients_but_not_from_its_owner`.
+
+**Cost.** Machines stand idle between a detached calibration's gradients, for 30 s at most.
