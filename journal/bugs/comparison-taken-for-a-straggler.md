@@ -17,7 +17,7 @@ machine with next to none of it is no measure for the others.
 
 **Work that data deals out.** A branch that only one rank took still got its machine dropped, since the
 planner supposes that each is taken half the time. Plain ranks now add up the planner's cost of every
-instruction that they run. A straggler must be slow by that count too, and ratings share the work out by it.
+instruction that they run. A straggler must be slow by that count too.
 Timing a fixed sum on the suspect was rejected, since it would miss slow memory or a slow disk. The tests are
 `test_nor_does_work_that_the_data_gives_to_one_rank` and `work_that_data_has_chosen_counts`. It costs an
 addition for each instruction, which was not timed. Data that makes the same instructions slower, as
