@@ -21,4 +21,4 @@ Each cell has the wrong and the refused posteriors among 300, with a floor of 1e
 
 **Cost.** None in time.
 
-**Left open.** Past 1e16, the products have the same bits with and without the fainter reading. Only the residuals' own tangents could tell, and a value of zero gives no reason to refuse.
+Both refusals have since given way to [a test of each residual](a-faint-reading-was-taken-for-none.md).

@@ -3,7 +3,7 @@
 import subprocess
 import sys
 from fractions import Fraction
-from functools import reduce
+from functools import partial, reduce
 
 import numpy as np
 import pytest
@@ -197,14 +197,26 @@ def bars_beside(calibrate, weight, start):
     return calibrate(linear, given, iterations=0).posterior().std["x"]
 
 
-def test_a_bar_that_could_be_less_than_its_value_is_not_called_infinite(calibrate):
+@pytest.mark.parametrize("start", [0.0, 1.0])
+def test_a_reading_that_is_lost_in_anothers_rounding_is_not_taken_for_none(calibrate, start):
     with pytest.raises(eb.InputError, match="hide what bounds"):
-        bars_beside(calibrate, 1e20, 1.0)
+        bars_beside(calibrate, 1e20, start)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no product shows the other reading")
-def test_nor_is_that_of_a_zero_beside_a_reading_that_is_1e20_times_as_exact(calibrate):
-    assert_allclose(bars_beside(calibrate, 1e20, 0.0), 0.5)
+@pytest.mark.parametrize(("ranks", "terms"), [(1, 1), (3, 30)])
+def test_values_that_act_only_together_are_unbounded_by_any_gauges(calibrate, ranks, terms):
+    def model(comm, inputs):
+        x, cells = inputs["x"][...], np.arange(1.0, 7)[comm.rank :: comm.size]
+
+        def step(h, n):
+            for seen in range(terms):
+                eb.when(n % 3 == 2, partial(eb.add_residuals, h - seen))
+            return h - 0.01 * x[0] * x[1] * h * h + x[2]
+
+        eb.time_loop(step, cells, 9)
+
+    bars = calibrate(model, {"x": [0.7, 1.3, 0.1, 5]}, ranks=ranks, iterations=0).posterior().std
+    assert np.isinf(bars["x"]).values.tolist() == [True, True, False, True]
 
 
 @pytest.mark.parametrize(("seed", "tolerance"), [(2, 1e-12), (1, 1e-6), (0, 1e-6)])

@@ -24,6 +24,7 @@ mod search;
 mod smoothing;
 mod survey;
 mod terrain;
+mod unseen;
 mod variance;
 pub mod vector;
 

@@ -3,6 +3,7 @@
 //! The values are `L x` from their mean, where the prior makes `x` white noise. The readings narrow only
 //! the few directions in which `L' G L` has large eigenvalues, and all others keep their prior.
 
+use crate::unseen::{Tangents, are_unseen};
 use crate::variance::{Heed, Probing};
 use crate::vector::{Vector, blend, dot, each};
 use crate::{Controls, dense, modes};
@@ -13,8 +14,6 @@ use std::sync::Arc;
 const NEGLIGIBLE: f64 = 0.1;
 /// The rounding of a greater one would pass for what readings say, and narrow the error bars.
 const STIFFEST: f64 = 1e13;
-/// No direction is called free if errors could hide this part of its variables' own curvature.
-const DOUBTFUL: f64 = 1e-2;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum NeedsAllModes {
@@ -53,13 +52,13 @@ pub struct Posterior {
 }
 
 impl Posterior {
-    /// `multiply` gives the product of `G` with each of several changes of the `best` values. It is asked for
+    /// `multiply` gives the product of `G` with each of several changes of the best values. It is asked for
     /// a little over twice as many as there are `modes`.
     pub fn new<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
-        best: &[f64],
         modes: usize,
         heed: Heed<E>,
+        tangents: Tangents<E>,
         mut multiply: impl FnMut(Vec<Vector>) -> Result<Vec<Vector>, E>,
     ) -> Result<Self, E> {
         let size = controls.lower.len();
@@ -68,7 +67,7 @@ impl Posterior {
             Ok::<_, E>(products.par_iter().map(|slopes| pulled_back(&controls, slopes)).collect())
         };
         if modes >= size {
-            return Self::dense(controls.clone(), best, heed, |xs| {
+            return Self::dense(controls.clone(), heed, tangents, |xs| {
                 let parts = xs.chunks(modes::WIDEST).map(&mut whitened);
                 Ok(parts.collect::<Result<Vec<Vec<_>>, E>>()?.concat())
             });
@@ -97,8 +96,8 @@ impl Posterior {
     /// From the whole of `L' G L`.
     fn dense<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
-        best: &[f64],
         heed: Heed<E>,
+        tangents: Tangents<E>,
         mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
     ) -> Result<Self, E> {
         let size = controls.lower.len();
@@ -106,21 +105,23 @@ impl Posterior {
         let priors = controls.each.iter().flat_map(|c| vec![c.sigma.is_some(); c.start.len()]);
         let priors = Vec::from_iter(priors);
         let all = dense::directions(&matrix, &priors, heed, multiply)?;
-        let mut variances = [vec![0.0; size], vec![0.0; size]];
+        let (mut variances, mut ways) = ([vec![0.0; size], vec![0.0; size]], Vec::new());
         for direction in &all {
             let sums = variances[usize::from(direction.is_free)].iter_mut();
             let shape = departure(&controls, &direction.vector);
-            sums.zip(shape).for_each(|(sum, x)| *sum += (direction.spread * x).powi(2));
+            sums.zip(&shape).for_each(|(sum, x)| *sum += (direction.spread * x).powi(2));
+            ways.extend(direction.is_free.then_some(shape));
         }
         // The errors put a little of each free direction in every value, but far less than this.
         let [bounded, free] = variances;
         let unbounded = Vec::from_iter((0..size).filter(|&i| free[i] > bounded[i]));
-        let stands_out = (0..size).any(|i| DOUBTFUL * free[i].sqrt() > bounded[i].sqrt());
-        let is_in_doubt =
-            |x: &dense::Direction| x.is_free && (x.is_faint || x.doubt > DOUBTFUL || !stands_out);
-        // A bar that could be less than its value is far from infinite.
-        let may_be_bounded = |&i: &usize| priors[i] || free[i].sqrt() < best[i].abs();
-        if unbounded.iter().any(may_be_bounded) || all.iter().any(is_in_doubt) {
+        for way in &mut ways {
+            (0..size).filter(|&i| free[i] <= bounded[i]).for_each(|i| way[i] = 0.0);
+        }
+        if unbounded.len() < ways.len()
+            || unbounded.iter().any(|&i| priors[i])
+            || !ways.is_empty() && !are_unseen(&ways, tangents)?
+        {
             return Err(NeedsAllModes::TooInexact.into());
         }
         let kept = all.into_iter().filter(|direction| !direction.is_free);

@@ -3,6 +3,8 @@
 use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Linearization, Product, Result, Tensor, Tensors, Watch};
 use ebbtide_calibration::{Controls, Heed, NeedsAllModes, Posterior};
+use ebbtide_products::Worth;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 /// For each input in turn, which of its cells are free. A *vector* holds those cells, end to end.
@@ -13,7 +15,6 @@ pub struct GaussNewton {
     compared: Vec<Linearization>,
     uncompared: Vec<Linearization>,
     free: Free,
-    values: Vec<f64>,
 }
 
 impl GaussNewton {
@@ -27,7 +28,7 @@ impl GaussNewton {
         let moved = models.iter().map(|model| model.at(unpack(model, &free, values, |kept| kept)?));
         let compared: Vec<_> = moved.collect::<Result<_>>()?;
         let uncompared = compared.iter().map(Linearization::uncompared).collect::<Result<_>>()?;
-        Ok(Self { compared, uncompared, free, values: values.to_vec() })
+        Ok(Self { compared, uncompared, free })
     }
 
     /// It is not compared with other ranks, since it only steers a search.
@@ -55,14 +56,39 @@ impl GaussNewton {
         watch: Watch,
         heed: Heed<Error>,
     ) -> Result<Posterior> {
-        let mut compared = 1;
-        Posterior::new(controls, &self.values, modes, heed, |directions| {
+        let (mut compared, watch) = (1, RefCell::new(watch));
+        let tangents =
+            &mut |directions: Vec<_>| self.tangents(client, &directions, *watch.borrow_mut());
+        Posterior::new(controls, modes, heed, tangents, |directions| {
+            let watch = &mut **watch.borrow_mut();
             // Going first, it also compiles the kernels for all.
             let (first, rest) = directions.split_at(std::mem::take(&mut compared));
             let mut products = self.products(&self.compared, client, first, watch)?;
             products.extend(self.products(&self.uncompared, client, rest, watch)?);
             Ok(products)
         })
+    }
+
+    /// Those of all the events' residuals, end to end, for each direction.
+    fn tangents(
+        &self,
+        client: &Client,
+        directions: &[Vec<f64>],
+        watch: Watch,
+    ) -> Result<Option<Vec<Vec<f64>>>> {
+        let mut tangents = vec![Vec::new(); directions.len()];
+        for model in &self.uncompared {
+            let Some((model, names)) = model.with_residuals(Worth::Anything)? else {
+                return Ok(None);
+            };
+            let vectors = directions.iter().map(|x| unpack(&model, &self.free, x, |_| 0.0));
+            let (product, vectors) = (Product::Jvp(Some(names)), vectors.collect::<Result<_>>()?);
+            let outcomes = model.multiply_all(client, &product, vectors, watch)?;
+            for (all, outcome) in tangents.iter_mut().zip(outcomes) {
+                all.extend(outcome.outputs.values().flat_map(|x| x.elements.iter()));
+            }
+        }
+        Ok(Some(tangents))
     }
 
     fn products(

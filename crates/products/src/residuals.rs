@@ -10,10 +10,18 @@ use std::sync::Arc;
 const MOST_OUTPUTS: usize = 64;
 const MOST_ELEMENTS: f64 = (1 << 25) as f64;
 
+/// What it may cost to record them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Worth {
+    AProduct,
+    Anything,
+}
+
 /// A program whose misfit is half the sum of the squares of the outputs that are named. There is none if
 /// the job is compared, since other ranks hold other residuals, or if a term is made in another way.
 pub fn with_residuals_recorded(
     program: &ClassedProgram,
+    worth: Worth,
 ) -> Option<(ClassedProgram, Vec<Arc<str>>)> {
     program.reference.is_none().then_some(())?;
     let (mut job, mut found) = (Unfolded::new(program, "gauss-newton"), Found::default());
@@ -21,7 +29,9 @@ pub fn with_residuals_recorded(
     for RankProgram { tables, main } in &mut job.program.ranks {
         found.record(main, tables, 1.0)?;
     }
-    (!found.names.is_empty()).then(|| (job.fold(), found.names))
+    let is_cheap = found.names.len() <= MOST_OUTPUTS && found.elements <= MOST_ELEMENTS;
+    (!found.names.is_empty() && (is_cheap || worth == Worth::Anything))
+        .then(|| (job.fold(), found.names))
 }
 
 #[derive(Default)]
@@ -48,8 +58,7 @@ impl Found {
                 let output: Arc<str> = format!("residuals, part {}", self.names.len()).into();
                 self.names.push(output.clone());
                 self.elements += rows * w.tables[residuals].elements().max(1) as f64;
-                (self.names.len() <= MOST_OUTPUTS && self.elements <= MOST_ELEMENTS)
-                    .then_some(())?;
+                rows.is_finite().then_some(())?;
 
                 w.site = inst.site;
                 let (is_finite, shape) = (w.is_finite(residuals), w.shape(residuals));

@@ -1,0 +1,23 @@
+# A faint reading was taken for none
+
+**Found by** seeded trials against exact fractions.
+
+**How it showed.** With no prior, and weights 1e14 or more apart, a bounded value got an infinite error bar.
+
+**Cause.** The Gauss-Newton matrix adds the readings up, so a faint one is lost in the rounding of an exact one. Four thresholds tried to guess when.
+
+**Fix.** One rule replaces them. A direction is free only if each residual's own tangent along it cancels, to 1e-4 of its terms or to its own errors. The direction is first cut down to the values that are called unbounded. No weight or unit changes that test. Otherwise the posterior is refused. Scaling each row to one size was the first plan, but that depends on the columns' units.
+
+Each cell has the right, the wrong and the refused posteriors among 40, at values of zero.
+
+| Weights apart | Before | Now |
+|---|---|---|
+| 1 or 1e8 | 40, 0, 0 | 40, 0, 0 |
+| 1e12 | 38, 1, 1 | 39, 0, 1 |
+| 1e14 | 15, 1, 24 | 16, 0, 24 |
+| 1e17 | 7, 31, 2 | 2, 0, 38 |
+| 1e20 | 7, 33, 0 | 2, 0, 38 |
+
+**Tests.** `test_a_reading_that_is_lost_in_anothers_rounding_is_not_taken_for_none` and the one after it.
+
+**Cost.** Ten tangents, if any bar is infinite, and the client holds the residuals of five. Residuals that are added in an inner loop cannot be recorded, so such a model is refused an infinite bar.
