@@ -93,7 +93,6 @@ def test_solvers_within_solvers_are_traced_in_little_memory(tmp_path):
     assert int(subprocess.check_output([sys.executable, script])) < 600 << 10
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the weights of one array are added up")
 def test_a_prior_counts_once_in_one_sum_with_shares_of_the_same_array(forward):
     def model(comm, inputs):
         cells, prior = on_grid(comm, inputs)[1].size, np.log(inputs["k"][...])

@@ -269,10 +269,7 @@ impl<'a> Verdict<'a> {
             uses.into_iter().map(|x| Some((Counting::of(&x)?, x))).collect::<Option<Vec<_>>>()
         };
         let Some(uses) = settled(vec![group.to_vec()]).or_else(|| settled(uses(group))) else {
-            return self.object(group[0].refusal(
-                "the ranks add one value with weights that are not those of one rank, as in `total / comm.size`. \
-                 If it should count once, add it by itself, or on one rank only",
-            ));
+            return self.object(group[0].refusal(UNLIKE_WEIGHTS));
         };
         let is_extreme = matches!(group[0].term.combined, Reduction::Min | Reduction::Max);
         for (counting, entries) in uses {
@@ -369,6 +366,9 @@ fn gathered_by_hand(entries: &[Entry], subtotals: &FxHashSet<Type>) -> impl Iter
     }
     adders.into_iter().filter(|(_, ranks)| ranks.len() == 1).map(|(line, _)| line)
 }
+
+pub(super) const UNLIKE_WEIGHTS: &str = "the ranks add one value with weights that are not those of one rank, as in `total / comm.size`. \
+    If it should count once, add it by itself, or on one rank only";
 
 const SHARED: &str = "a value that the ranks hold alike is summed here with their own, and would count once for each rank. \
     If it should count once, add it by itself, or on one rank only";

@@ -87,6 +87,18 @@ impl JobEdits {
 
 /// `fewest` is the model on fewer ranks.
 pub(super) fn examine(job: &Trace, fewest: Option<&Trace>) -> Result<Findings, Error> {
+    let found = examine_sums(job, fewest, false)?;
+    // One sum may hold a value both as a share and as a copy, as `cells * s + s` does.
+    if found.objection.as_ref().is_some_and(|text| text.ends_with(ledger::UNLIKE_WEIGHTS))
+        && let apart @ Findings { objection: None, doubt: None, .. } =
+            examine_sums(job, fewest, true)?
+    {
+        return Ok(apart);
+    }
+    Ok(found)
+}
+
+fn examine_sums(job: &Trace, fewest: Option<&Trace>, sides_apart: bool) -> Result<Findings, Error> {
     let Trace { program, marks, .. } = job;
     let has_land = |mark: &Mark| matches!(mark, Mark::Field(Field { wet: Some(_), .. }));
     if program.ranks.len() == 1 && !marks[0].values().any(has_land) {
@@ -101,7 +113,7 @@ pub(super) fn examine(job: &Trace, fewest: Option<&Trace>) -> Result<Findings, E
     let (teamed, turns) = (teamed(&traces), turns(traces.iter().map(|x| x.0)));
     let calls = Vec::from_iter(views.iter().flat_map(|x| name_calls(&x.ranks, &x.marks)));
     let surveys: Vec<_> = (traces.par_iter().zip(calls))
-        .map(|((rank, marks), calls)| Survey::new(rank, marks, calls, &teamed, turns))
+        .map(|((rank, marks), calls)| Survey::new(rank, marks, calls, &teamed, turns, sides_apart))
         .collect();
     let (ranks, fewer) = surveys.split_at(program.ranks.len());
     check_linear(program, marks, |rank, value| Some(ranks[rank].recipes[value]?.hash))?;

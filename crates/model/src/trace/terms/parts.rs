@@ -205,7 +205,8 @@ impl Survey<'_> {
             }
             Op::StopGradient => vec![(args[0], 1.0, Some(0))],
             Op::Binary(f @ (Binary::Add | Binary::Sub)) if is_full(args[0]) && is_full(args[1]) => {
-                vec![plain(args[0]), (args[1], if *f == Binary::Add { 1.0 } else { -1.0 }, None)]
+                let side = self.sides_apart.then(|| self.line(inst.site));
+                vec![plain(args[0]), (args[1], if *f == Binary::Add { 1.0 } else { -1.0 }, side)]
             }
             Op::Binary(Binary::Mul) => {
                 let [x, by] = if self.number(args[0]).is_some() {

@@ -19,6 +19,8 @@ pub(super) struct Survey<'a> {
     pub calls: FxHashMap<Value, u64>,
     pub recipes: Facts<Option<Recipe>>,
     pub cells: Facts<Cells>,
+    /// Whether a value that is on both sides of a sum is two parts, and not one with both weights.
+    pub sides_apart: bool,
     /// By site, a hash of the line that holds between ranks.
     lines: Vec<u64>,
     /// The lines at which several teams each make a collective call.
@@ -32,12 +34,25 @@ impl<'a> Survey<'a> {
         calls: FxHashMap<Value, u64>,
         teamed: &'a FxHashSet<&'a str>,
         turns: usize,
+        sides_apart: bool,
     ) -> Self {
         let (RankProgram { tables, main }, sources) = (rank, Sources::new(rank));
         let recipes = solve(&Recipes { tables, calls: &calls, teamed }, rank, marks, turns);
         let cells = solve(&Placing { tables, sources: &sources }, rank, marks, turns);
         let lines = tables.sites.iter().map(hash).collect();
-        Self { program: rank, main, tables, marks, sources, calls, recipes, cells, lines, teamed }
+        Self {
+            program: rank,
+            main,
+            tables,
+            marks,
+            sources,
+            calls,
+            recipes,
+            cells,
+            sides_apart,
+            lines,
+            teamed,
+        }
     }
 
     pub fn line(&self, site: Site) -> u64 {
