@@ -251,7 +251,7 @@ def test_any_mean_has_a_gradient_within_five_forward_runs(cluster):
     assert cost_of_a_mean(cluster, 100.0) <= 5
 
 
-def channel(gradient, cells, ranks, *, is_masked=False):
+def channel(gradient, cells, ranks, *, precondition=lambda r, *_: r / 2):
     """The slopes for a channel's diffusivities, between two walls with values."""
     inside = np.pad(np.ones(cells - 2), 1)
     b = (1 - inside) * np.linspace(1, 2, cells)
@@ -266,8 +266,9 @@ def channel(gradient, cells, ranks, *, is_masked=False):
             beside = grid.at(padded, x=1) + grid.at(padded, x=-1)
             return np.where(inside > 0, (2 + 0.1 / k) * x - beside, x)
 
-        mask = inside if is_masked else 1
-        x = eb.conjugate_gradient(comm, apply, b, guess=b, precondition=lambda r: mask * r / 2)
+        x = eb.conjugate_gradient(
+            comm, apply, b, guess=b, precondition=lambda r: precondition(r, apply, inside), most=100
+        )
         eb.add_misfit(x**2)
 
     return gradient(model, given, wrt="k", ranks=ranks, interpret=True).gradient["k"]
@@ -275,10 +276,36 @@ def channel(gradient, cells, ranks, *, is_masked=False):
 
 @pytest.mark.parametrize("ranks", [1, 2])
 def test_a_preconditioner_may_leave_the_walls_out(gradient, ranks):
-    found = channel(gradient, 12, ranks, is_masked=True)
+    found = channel(gradient, 12, ranks, precondition=lambda r, apply, inside: inside * r / 2)
     np.testing.assert_allclose(found, channel(gradient, 12, 1), rtol=1e-9)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="all ranks probe with the same noise")
+def test_or_it_may_spread_them_inwards(gradient):
+    def sweeps(r, apply, inside):
+        return eb.for_loop(lambda z, n: z + 0.7 * (r - apply(z)) / (1 + inside), 0 * r, 4)
+
+    found = channel(gradient, 40, 1, precondition=sweeps)
+    np.testing.assert_allclose(found, channel(gradient, 40, 1), rtol=1e-8)
+
+
 def test_walls_are_found_with_one_cell_on_each_rank(gradient):
     np.testing.assert_allclose(channel(gradient, 5, 5), channel(gradient, 5, 1), rtol=1e-9)
+
+
+def test_a_dead_end_may_have_its_neighbours_place_in_another_tile(forward):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (7, 9))
+        wet = grid.read_padded(inputs["wet"])
+
+        def apply(x):
+            padded = grid.exchange(x)
+            flows = (grid.at(wet, x=i) * (x - grid.at(padded, x=i)) for i in (1, -1))
+            return grid.at(wet) * sum(flows)
+
+        b = apply(grid.read(inputs["level"]))
+        eb.add_misfit(eb.conjugate_gradient(comm, apply, b, singular=True) ** 2)
+
+    wet = np.zeros((7, 9))
+    wet[3, 3:5] = 1
+    given = {"wet": wet, "level": wet * np.arange(9)}
+    assert forward(model, given, ranks=2, interpret=True).misfit == pytest.approx(0.5)

@@ -201,8 +201,8 @@ impl ConjugateGradient {
         let walls = keeping_site(|| may_have_walls.then(|| Walls::new(comm, &as_given, &shape)));
         let apply = |x| walls.as_ref().map_or_else(|| as_given(x), |walls| walls.apply(x));
         let precondition = |residual| {
-            let descent = keeping_site(|| precondition(residual));
-            walls.as_ref().map_or(descent, |walls| walls.completed(descent, residual))
+            let given = |residual| keeping_site(|| precondition(residual));
+            walls.as_ref().map_or_else(|| given(residual), |walls| walls.descent(given, residual))
         };
         let probe = || Probe::new(comm, &apply, &shape, tolerance);
         let iterate = |b, guess, hint| self.iterate(comm, &apply, b, &precondition, guess, hint);
@@ -425,6 +425,8 @@ fn noise(comm: &Comm, shape: &[usize]) -> Traced {
 
 fn noise_from(first: usize, shape: &[usize]) -> Traced {
     let places = (zeros(&[shape.iter().product()]) + 1.0).cumsum(0);
+    // Cells on either side of a cut may have the same place, if their tiles differ in width.
+    let first = first as f64 + 1.0 / (1 + shape.last().unwrap_or(&0)) as f64;
     (1.0 + fraction(1e4 * (places + first).sin())).reshape(shape)
 }
 

@@ -36,13 +36,19 @@ impl<const NOISES: usize> Probe<NOISES> {
         shape: &[usize],
         tolerance: f64,
     ) -> Self {
-        Self::by(noise(comm, shape), apply, tolerance)
+        Self::by(shape, || noise(comm, shape), apply, tolerance)
     }
 
-    pub fn by(noise: Traced, apply: &dyn Fn(Traced) -> Traced, tolerance: f64) -> Self {
+    /// `noise` is asked for once the matrix has been applied.
+    pub fn by(
+        shape: &[usize],
+        noise: impl FnOnce() -> Traced,
+        apply: &dyn Fn(Traced) -> Traced,
+        tolerance: f64,
+    ) -> Self {
         let earlier = LOOSEST.take();
-        let (image, row_sums) = (apply(noise), apply(zeros(&noise.shape()) + 1.0));
-        let inner = LOOSEST.get();
+        let (row_sums, noise) = (apply(zeros(shape) + 1.0), noise());
+        let (image, inner) = (apply(noise), LOOSEST.get());
         note_solver(earlier);
         let error = if inner > 0.0 { 10.0 * inner.max(tolerance) } else { 0.0 };
         let is_joined = !(image - row_sums * noise).abs().le(1e-13 * image.abs());

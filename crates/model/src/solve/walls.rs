@@ -5,7 +5,7 @@
 
 use super::probe::Probe;
 use super::tally;
-use crate::trace::{Claim, Subject};
+use crate::trace::{self, Claim, Subject};
 use crate::{Comm, Traced, custom_as, insist, select};
 use ebbtide_ir::Role;
 
@@ -19,9 +19,16 @@ impl<'a> Walls<'a> {
     pub fn new(comm: &Comm, apply: &'a dyn Fn(Traced) -> Traced, shape: &[usize]) -> Self {
         // The reverse pass works this out again, where it would keep what a solver had found.
         let product = |x| apply(x).stop_gradient();
-        // With noise of its own, no rank would be seen to hold the same system as another.
+        // With noise of its own, no rank would be seen to hold the same system as another. But ranks
+        // whose matrix works on a grid do not, and a cell must differ from its neighbours.
+        let uses_of_grids = || trace::with(|recorder| recorder.origins.len());
+        let earlier = uses_of_grids();
+        let noise = || match uses_of_grids() > earlier {
+            true => super::noise(comm, shape),
+            false => super::noise_from(0, shape),
+        };
         let Probe { noise, image, row_sums, is_joined, joined: [(_, of_joined)], .. } =
-            Probe::by(super::noise_from(0, shape), &product, 0.0);
+            Probe::by(shape, noise, &product, 0.0);
         // A row of zeros has no equation.
         let is_fixed = !is_joined & !image.eq(0);
         let of_fixed = product(select(is_fixed, noise, 0.0));
@@ -51,11 +58,11 @@ impl<'a> Walls<'a> {
         select(is_wall, b, b - (self.apply)(values))
     }
 
-    /// A preconditioner may leave walls out, though their rows must be solved too.
-    pub fn completed(&self, descent: Traced, residual: Traced) -> Traced {
+    /// Walls are solved apart, since a preconditioner may leave them out or spread them inwards.
+    pub fn descent(&self, precondition: impl Fn(Traced) -> Traced, residual: Traced) -> Traced {
         let is_wall = self.diagonal.ne(0);
         let inverse = 1.0 / select(is_wall, self.diagonal, 1.0);
-        select(is_wall & descent.eq(0), inverse * residual, descent)
+        select(is_wall, inverse * residual, precondition(select(is_wall, 0.0, residual)))
     }
 
     /// The product with the symmetric matrix.
