@@ -27,3 +27,5 @@ An adjoint message is known by its forward one, so each term reuses the same ide
 are answered only once, so an update with one is refused. A floor for arrays that tend to zero could have come from the guess, but a poor guess would then loosen the answer. It is the argument `absolute`.
 
 **Tests.** `python/tests/test_fixed_point.py` holds it to closed forms and to complex steps, on one to five ranks.
+
+**A solution that repels** was looked at again. Only a guess that lies on it gets there, and any change of an input then fails the forward run too. Its adjoint needs a Krylov method in place of the series, but each reversal adds its share to the inputs at once, so no trial vector can be applied and taken back. `test_a_guess_may_lie_on_a_solution_that_repels` is expected to fail.

@@ -135,3 +135,5 @@ and an error bar of 0.75 for 0.0995. The search now starts again with twice the 
 A tangent of 0 came from behind an infinite diagonal of `tridiagonal`, and from a misfit that had overflowed. Both now fail, as the gradient does. `hvp` found [no curvature behind a kink](bugs/curvature-behind-a-kink.md).
 
 `allreduce` of an extreme had no tangent, since its rule passed for a model's own. Writing it without a rule would add a collective to every forward step, so the tangent transposes the rule instead.
+
+**Products that fail where the gradient works** were looked at again, and none was mended. The gradient proves a zero from the orders of a few operations behind it. A tangent meets the infinity first, so it would have to carry an order beside every value, and dropping its alarm would give 0 for the slope of `1 / (1 + K / x)`. A custom rule's tangent is the transpose of its rule, which need not be linear. `test_a_product_finds_a_zero_that_the_gradient_does` is expected to fail.

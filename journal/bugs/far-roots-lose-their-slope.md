@@ -18,6 +18,6 @@
 
 **Cost.** The ways from an unguarded root to a later square are reversed twice, and a state on them has two cotangents. That was not timed.
 
-**Left open.** Powers above 2 are not followed. Nor is a product of two values that a root has moved, which would take in a whole sea. A sum over ranks has no room for the third cotangent, so it fails only if all its terms are roots.
+[Solvers, sums and higher powers](roots-behind-solvers-and-sums.md) came later.
 
 **Cost, as `plan` estimates it.** The reverse pass of a model with twelve unguarded roots in each step went from 8.3 forward runs to 11.2, and it now has the careful adjoint from the start. With guarded roots it stays at 4.5, and the coastal model stays at 4.1. The test of second starts therefore guards its root, which changes none of its numbers.

@@ -16,3 +16,5 @@ a multiple of the subnormal difference, and has lost its digits before the rule 
 **Tests.** `python/tests/test_tails.py`.
 
 **Cost.** A kernel with a root that may have kinks now has no quick form in a job with a custom rule either.
+
+**Weighed later, and not built.** Seeding the whole adjoint with 2^100 would keep those digits. But each quotient would need a true division in place of the shared reciprocal, custom rules that clip would see the factor, and the lifts for faint cotangents and squares have no room for it. An infinity in the state would need its order carried forwards, as a second state in every snapshot.

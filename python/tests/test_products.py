@@ -581,3 +581,17 @@ def test_vectors_have_the_layout_of_the_users_file(linearize):
         close(north[1], x.shift(lat=1, fill_value=0))
     for weights in north, north.values, north.T.sortby("lat"):
         close(lin.vjp({"north": weights})["x"], x.where(x.lat > 7, 0))
+
+
+FLAT_AT_ZERO = {
+    "an infinite tangent": (lambda x: 1 / (1 + (0.5 / x) ** 3), lambda lin: lin.jvp({"x": 1})),
+    "a root that moves": (lambda u: u * u * np.sqrt(u * u), lambda lin: lin.hvp({"x": 1})),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="tangents carry no orders")
+@pytest.mark.parametrize("case", FLAT_AT_ZERO)
+def test_a_product_finds_a_zero_that_the_gradient_does(linearize, case):
+    function, product = FLAT_AT_ZERO[case]
+    (found,) = product(linearize(of(function), {"x": 0.0}, wrt="x", ranks=1)).values()
+    assert found == 0

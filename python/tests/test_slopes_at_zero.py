@@ -191,6 +191,20 @@ MIXED = {
     "two roots": lambda comm, h: carried(np.sqrt(h)) * carried(np.sqrt(2 * h)),
     "a cube root": lambda comm, h: carried(np.cbrt(h)) ** 2,
     "a cosine": lambda comm, h: np.cos(carried(np.sqrt(h))),
+    "a cube": lambda comm, h: carried(np.cbrt(h)) ** 3,
+    "a fifth power": lambda comm, h: carried(h**0.2) ** 5,
+    "a root of a root": lambda comm, h: carried(np.sqrt(np.sqrt(h))) ** 4,
+    "a drag": lambda comm, h: (c := carried(np.sqrt(h))) * np.sqrt(c * c),
+    "a drag on a sum": lambda comm, h: (u := carried(np.sqrt(h) + h)) * np.sqrt(u * u + h * h),
+    "a sum with other terms": lambda comm, h: comm.sum(np.sqrt(h) + h) ** 2,
+    "a root times a sum": lambda comm, h: carried(np.sqrt(h)) * carried(np.sqrt(h) + h),
+    "conjugate_gradient": lambda comm, h: (
+        eb.conjugate_gradient(comm, lambda x: 2 * x, np.sqrt(h)) ** 2
+    ),
+    "fixed_point": lambda comm, h: eb.fixed_point(comm, lambda x: x / 2 + np.sqrt(h), 0 * h) ** 2,
+    "linear_solve": lambda comm, h: (
+        eb.linear_solve(np.negative, np.sqrt(h), np.negative, np.negative) ** 2
+    ),
 }
 
 
@@ -221,9 +235,35 @@ def test_a_sea_at_rest_with_dry_cells_keeps_its_slope_of_zero(linearize, ranks):
     assert not slopes(linearize(model, np.array([[0.0, 1, 0, 2]]), ranks=ranks)).any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only squares are followed that far")
-def test_a_cube_root_of_zero_may_be_cubed_in_a_later_step(linearize):
-    assert slopes(linearize(of(lambda h: carried(np.cbrt(h)) ** 3), 0.0)) == 1
+FLAT = {
+    "a cube root to the fourth": lambda comm, h: carried(np.cbrt(h)) ** 4,
+    "a masked cube": lambda comm, h: (h > 0) * (c := carried(np.cbrt(h))) * c * c,
+    "a drag at rest": lambda comm, h: (u := carried(h + (h > 0) * np.sqrt(h))) * np.hypot(u, h),
+    "a masked total": lambda comm, h: comm.sum(h + (h > 0) * np.sqrt(h)) ** 2,
+    "still water in a solver": lambda comm, h: (
+        eb.conjugate_gradient(comm, lambda x: (1 + np.sqrt(h)) * x, h) ** 2
+    ),
+    "still water at a fixed point": lambda comm, h: (
+        eb.fixed_point(comm, lambda x: h - np.sqrt(h) * x, 0 * h) ** 2
+    ),
+    "land in a solver": lambda comm, h: (
+        (h > 0) * eb.conjugate_gradient(comm, lambda x: 2 * x, np.sqrt(h)) ** 2
+    ),
+}
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("form", FLAT)
+def test_a_far_root_that_is_outweighed_keeps_its_slope_of_zero(linearize, form, ranks):
+    def model(comm, inputs):
+        eb.add_misfit(FLAT[form](comm, eb.Grid(comm, (1, 2)).read(inputs["x"])))
+
+    assert not slopes(linearize(model, np.zeros((1, 2)), ranks=ranks)).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a product is not followed")
+def test_a_root_of_zero_may_be_squared_after_a_product(linearize):
+    assert slopes(linearize(of(lambda h: carried(np.sqrt(h) * (1 + np.sqrt(h))) ** 2), 0.0)) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the message has no room for it")
@@ -237,19 +277,33 @@ def test_a_root_in_a_halo_may_lie_on_a_tiny_level(linearize):
 
 
 SOLVED = {
-    "conjugate_gradient": lambda comm, s: eb.conjugate_gradient(comm, lambda x: 2 * x, 2 * s),
-    "fixed_point": lambda comm, s: eb.fixed_point(comm, lambda x: (x + s) / 2, eb.zeros(2)),
-    "linear_solve": lambda comm, s: eb.linear_solve(np.negative, -s, np.negative, np.negative),
+    "conjugate_gradient": lambda comm, apply, b: eb.conjugate_gradient(comm, apply, b),
+    "fixed_point": lambda comm, apply, b: eb.fixed_point(
+        comm, lambda x: x + (b - apply(x)) / 3, eb.zeros(b.shape)
+    ),
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no solver's rule passes a square on")
+@pytest.mark.parametrize("ranks", [1, 2])
 @pytest.mark.parametrize("solver", SOLVED)
-def test_a_root_of_zero_may_be_squared_after_a_solver(linearize, solver):
-    def model(comm, inputs):
-        eb.add_misfit(SOLVED[solver](comm, np.sqrt(inputs["x"][...])) ** 2)
+def test_a_solver_hides_no_root_of_zero_from_a_distant_gauge(linearize, solver, ranks):
+    source, gauge = np.eye(8)[[0, 7], None]
 
-    np.testing.assert_allclose(slopes(linearize(model, np.array([0.0, 4]))), 1)
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (1, 8))
+
+        def apply(x):
+            padded = grid.exchange(x)
+            return 3 * x - grid.at(padded, x=1) - grid.at(padded, x=-1)
+
+        inflow = source[grid.tile] * np.sqrt(grid.read(inputs["x"]))
+        eb.add_misfit(gauge[grid.tile] * SOLVED[solver](comm, apply, inflow) ** 2)
+
+    with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
+        slopes(linearize(model, 0 * source, ranks=ranks))
+    inverse = np.linalg.inv(3 * np.eye(8) - np.eye(8, k=1) - np.eye(8, k=-1))
+    found = slopes(linearize(model, source, ranks=ranks))
+    np.testing.assert_allclose(found, source * inverse[7, 0] ** 2, rtol=1e-6)
 
 
 LIMITERS = {

@@ -274,6 +274,11 @@ impl Context {
     pub fn adjoint(self) -> Self {
         Self(!self.0)
     }
+
+    /// Another, which all ranks derive alike from the same `salt`.
+    pub fn apart(self, salt: u64) -> Self {
+        Self((self.0 ^ salt << 56).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
+    }
 }
 
 /// What is known before the run about the messages that an instruction can touch. Ranks agree on

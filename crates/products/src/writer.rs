@@ -117,8 +117,7 @@ impl<'a> Writer<'a> {
                 continue;
             };
             let bound = self.tables.bounds.get(context).copied();
-            context.0 =
-                (context.0 ^ salt << 56).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+            *context = context.apart(salt);
             self.tables.bounds.extend(bound.map(|most| (*context, most)));
         }
     }

@@ -2,10 +2,11 @@
 
 use super::Flow;
 use crate::Hoisted;
+use crate::emit::Emitter;
 use crate::graph::{Graph, Node};
 use crate::reverse::is_followed;
 use crate::signs::Signs;
-use ebbtide_ir::{Binary::*, Inst, Op, Reduction, Unary::*};
+use ebbtide_ir::{Binary::*, Inst, Op, Reduction, Unary::*, Value};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,16 @@ pub struct FarRoots {
     pub mixed: Graph,
     /// The terms under a root whose block cannot see that they are squares.
     pub under: Graph,
+    /// What may have the slope of a root below the square root, and the lowest order of those.
+    low: Graph,
+    lowest: f64,
+}
+
+impl FarRoots {
+    /// The lowest power of ε with which a far value may move.
+    pub fn order(&self, x: Value) -> f64 {
+        if self.low.reached(x) { self.lowest } else { 0.5 }
+    }
 }
 
 struct Rank<'a> {
@@ -82,8 +93,36 @@ pub(super) fn find(ranks: &[Hoisted], flows: &[Flow], active: &[Graph]) -> Vec<F
         let back = rank.edges.iter().filter(|(_, to)| adds(to)).map(|&(from, to)| (to, from));
         rank.roots.iter().map(|root| (Node::Source, root.args[0].into())).chain(back).collect()
     });
-    let each = far.into_iter().zip(carriers).zip(mixed).zip(under);
-    each.map(|(((far, carriers), mixed), under)| FarRoots { far, carriers, mixed, under }).collect()
+    let low_roots = |r: usize| {
+        let is_root = |x| steep[r].reached(x) && !mixed[r].reached(x);
+        Vec::from_iter(ranks[r].roots.iter().filter_map(|root| {
+            let order = exponent(root, flows[r].e)? / if is_root(root.args[0]) { 2.0 } else { 1.0 };
+            (order < 0.5).then_some((root.outs[0], order))
+        }))
+    };
+    let lowest = (0..ranks.len()).flat_map(low_roots).fold(0.5, |least, root| root.1.min(least));
+    let low = search(&ranks, |r, _| {
+        low_roots(r).iter().map(|root| (Node::Source, root.0.into())).chain(ways(r)).collect()
+    });
+    let each = far.into_iter().zip(carriers).zip(mixed).zip(under).zip(low);
+    let gather = |((((far, carriers), mixed), under), low)| FarRoots {
+        far,
+        carriers,
+        mixed,
+        under,
+        low,
+        lowest,
+    };
+    each.map(gather).collect()
+}
+
+fn exponent(Inst { op, args, .. }: &Inst, e: &Emitter) -> Option<f64> {
+    match op {
+        Op::Unary(Sqrt) => Some(0.5),
+        Op::Unary(Cbrt) => Some(1.0 / 3.0),
+        Op::Binary(Pow) => e.literal(args[1]),
+        _ => None,
+    }
 }
 
 fn search(ranks: &[Rank], links: impl Fn(usize, &Rank) -> Vec<(Node, Node)> + Sync) -> Vec<Graph> {
@@ -107,12 +146,9 @@ impl<'a> Rank<'a> {
             }
         });
         let signs = Signs { e, definitions: &definitions, may_make_zero: &|_| false };
-        let is_root = |Inst { op, args, .. }: &&Inst| {
-            let is_low = match op {
-                Op::Binary(Pow) => e.literal(args[1]).is_some_and(|n| 0.0 < n && n <= 0.5),
-                _ => matches!(op, Op::Unary(Sqrt | Cbrt)),
-            };
-            is_low && !signs.is_positive(args[0]) && !e.is_square(args[0])
+        let is_root = |inst: &&Inst| {
+            let is_low = exponent(inst, e).is_some_and(|n| 0.0 < n && n <= 0.5);
+            is_low && !signs.is_positive(inst.args[0]) && !e.is_square(inst.args[0])
         };
         let is_active = |&(from, to): &(Node, Node)| active.reached(from) && active.reached(to);
         Self {
@@ -125,9 +161,7 @@ impl<'a> Rank<'a> {
     /// A product with what a root has moved is not followed. A wave's speed times its height would
     /// otherwise give a whole sea a second cotangent.
     fn stays_steep(&self, from: Node, to: Node, after_roots: &Graph) -> bool {
-        let Some(Inst { op, args, .. }) = self.makers.get(&to) else {
-            return !matches!(to, Node::Inst(_));
-        };
+        let Some(Inst { op, args, .. }) = self.makers.get(&to) else { return true };
         match op {
             Op::Binary(Mul | Div | Scale | Pow | Atan2) => {
                 !args.iter().all(|&x| after_roots.reached(x))

@@ -66,17 +66,45 @@ impl<'a> Reverser<'a> {
         changed.into_iter().zip(outs).for_each(|(target, out)| self.add_to(target, out.into()));
     }
 
+    pub fn repeat(&mut self, inst: &'a Inst, most: u64, body: &'a Block) {
+        let carried = self.carried(body, &inst.args[1..], &body.params[1..], &inst.outs);
+        let after = Vec::from_iter(carried.iter().map(|item| self.after_loop(item)));
+        let turns = self.kept.of(body.params[0]);
+        let reverse =
+            |this: &mut Self, after: &[Value]| this.turns(most, body, &carried, after, turns);
+        let mut before = reverse(self, &after);
+        if fixed_point(body).is_some() && self.activity.rule_carries_roots(inst) {
+            self.pass_squares_by_turns(&carried, &after, reverse);
+        }
+        let mut is_settled = self.e.constant(DType::Bool, 0.0);
+        if self.activity.trials.contains(&body.params[0]) {
+            (before, is_settled) = self.balanced(inst, &carried, [&after, &before]);
+        }
+        let settling = self.settling(inst, body, &carried, [&after, &before], is_settled);
+        let turns = self.e.binary(Binary::Max, turns, is_settled);
+        self.count_idle(body, turns, settling);
+        for (item, cotangent) in carried.iter().zip(before) {
+            self.add_to((item.first, item.lane), cotangent.into());
+        }
+    }
+
     /// Runs the turns backwards, each from the state that replay saved for it. The one turn
     /// at a fixed point is reversed until its signal has no cotangent.
-    pub fn repeat(&mut self, inst: &Inst, most: u64, body: &'a Block) {
-        let (index, state) = (body.params[0], &body.params[1..]);
-        let carried = self.carried(body, &inst.args[1..], state, &inst.outs);
-        let (turns, zero, one) = (self.kept.of(index), self.e.int(0), self.e.int(1));
+    pub fn turns(
+        &mut self,
+        most: u64,
+        body: &'a Block,
+        carried: &[Carried],
+        after: &[Value],
+        turns: Value,
+    ) -> Vec<Value> {
+        let (state, site) = (&body.params[1..], self.e.site);
+        let (zero, one) = (self.e.int(0), self.e.int(1));
         let fixed_point = fixed_point(body).and_then(|(signal, most)| {
             Some((carried.iter().position(|item| item.param == signal)?, most))
         });
         let mut args = vec![self.e.binary(Binary::Less, zero, turns)];
-        args.extend(carried.iter().map(|item| self.after_loop(item)));
+        args.extend(after);
 
         self.e.open(Runs::AnyNumber);
         let done = self.e.param(Type::scalar(DType::Int));
@@ -89,37 +117,37 @@ impl<'a> Reverser<'a> {
             let states = this.unstack(&this.histories.all(state), types, turn);
             this.primal.bind(&body.params, &[vec![turn], states].concat());
         });
-        results.extend(self.at_turn(body, turn, |this| this.turn(body, &carried)));
+        results.extend(&self.at_turn(body, turn, |this| this.turn(body, carried))[1]);
         if let Some((signal, _)) = fixed_point {
             results[0] = self.e.with_number(Binary::NotEqual, results[1 + signal], 0.0);
         }
         let most = fixed_point.map_or(most, |(_, most)| most);
         let op = Op::Repeat { most, body: self.e.close(results).into() };
 
-        self.e.site = inst.site;
-        let outs = self.e.push(op, args.clone(), None);
-        let settling = self.settling(inst, body, &carried, [&args[1..], &outs]);
-        self.count_idle(body, turns, settling);
-        carried
-            .iter()
-            .zip(outs)
-            .for_each(|(item, out)| self.add_to((item.first, item.lane), out.into()));
+        self.e.site = site;
+        self.e.push(op, args, None)
     }
 
     pub fn custom(&mut self, inst: &Inst, reverse: &Block) {
-        let mut given = [self.primal.all(&inst.args), self.primal.all(&inst.outs)].concat();
+        let mut given = Vec::new();
         for &out in &inst.outs {
             // Kernels choose the sign of a zero cotangent, and a rule could see it.
             let cotangent = self.take_plain(out).map(|g| self.e.with_number(Binary::Add, g, 0.0));
             given.push(cotangent.unwrap_or_else(|| self.e.full(self.e.tables[out].clone(), 0.0)));
         }
-        self.primal.bind(&reverse.params, &given);
-        let cotangents = self.e.inline(reverse, &mut self.primal, None);
-        for (&arg, cotangent) in inst.args.iter().zip(cotangents) {
-            if self.e.tables[arg].dtype == DType::Float {
-                self.add(arg, cotangent.into());
-            }
+        for (arg, cotangent) in self.by_rule(inst, reverse, &given) {
+            self.add(arg, cotangent.into());
         }
+        self.pass_squares_by_rule(inst, reverse, &given);
+    }
+
+    /// Each real argument with its cotangent, from those of the results.
+    pub fn by_rule(&mut self, inst: &Inst, rule: &Block, given: &[Value]) -> Vec<(Value, Value)> {
+        let [args, outs] = [&inst.args, &inst.outs].map(|values| self.primal.all(values));
+        self.primal.bind(&rule.params, &[&args, &outs, given].concat());
+        let cotangents = self.e.inline(rule, &mut self.primal, None);
+        let each = inst.args.iter().copied().zip(cotangents);
+        each.filter(|&(arg, _)| self.e.tables[arg].dtype == DType::Float).collect()
     }
 
     /// A loop's active state, then the active outer values that it reads.
@@ -146,12 +174,13 @@ impl<'a> Reverser<'a> {
         self.or_zeros(cotangent, item.param)
     }
 
-    /// Reverses one turn of a loop. The open block gains the cotangents after it as parameters, and
-    /// those before it are returned.
-    pub fn turn(&mut self, body: &'a Block, carried: &[Carried]) -> Vec<Value> {
+    /// Reverses one turn of a loop. The open block gains the cotangents after it as parameters.
+    /// Those and the ones before it are returned.
+    pub fn turn(&mut self, body: &'a Block, carried: &[Carried]) -> [Vec<Value>; 2] {
         let outer = std::mem::take(&mut self.cotangents);
-        for item in carried {
-            let after = self.e.param(self.e.floats(item.param));
+        let after =
+            Vec::from_iter(carried.iter().map(|item| self.e.param(self.e.floats(item.param))));
+        for (item, &after) in carried.iter().zip(&after) {
             self.add_to((item.result, item.lane), after.into());
         }
         self.block(body, &[]);
@@ -161,6 +190,6 @@ impl<'a> Reverser<'a> {
         };
         let before = carried.iter().map(take).collect();
         std::mem::replace(&mut self.cotangents, outer).finish();
-        before
+        [after, before]
     }
 }

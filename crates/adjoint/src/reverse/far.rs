@@ -5,10 +5,11 @@
 //! have been added up it becomes NaN, since the square of their sum has no slope.
 
 use super::Reverser;
+use super::control::Carried;
 use super::faint::Lane;
 use super::roots::may_be_root;
 use ebbtide_ir::elementwise::{Scaled, Writer};
-use ebbtide_ir::{Binary::*, Inst, Op, Unary::*, Value};
+use ebbtide_ir::{Binary::*, Block, DType, Inst, Op, Role, Unary::*, Value};
 
 /// A message has one number for each cell. Where it has no cotangent, it holds that of the square
 /// times this, about 1e250, and is known by being above `LEAST`. `MOST` stands for NaN.
@@ -57,6 +58,64 @@ impl Reverser<'_> {
         self.in_lane(Lane::Square, |this| this.rule(inst, Default::default()));
     }
 
+    /// A rule may add up any cells, so it only shows which of them lead to a square. A result that has
+    /// a `plain` cotangent leads to the root by that, so a solver mostly has nothing to do here.
+    pub fn pass_squares_by_rule(&mut self, inst: &Inst, rule: &Block, plain: &[Value]) {
+        if matches!(inst.op, Op::Custom { role: Role::Test | Role::Series, .. }) {
+            for (&x, &y) in inst.args.iter().zip(&inst.outs) {
+                let square = self.take_from((y, Lane::Square));
+                square.into_iter().for_each(|g| self.add_to((x, Lane::Square), g));
+            }
+        } else if self.activity.rule_carries_roots(inst) {
+            let mut seeds = plain.to_vec();
+            for (seed, &y) in seeds.iter_mut().zip(&inst.outs) {
+                if self.e.tables[y].dtype == DType::Float {
+                    let square = self.take_square(y);
+                    *seed = self.only_squared(*seed, square);
+                }
+            }
+            for (x, reach) in self.by_rule(inst, rule, &seeds) {
+                let marks = self.unknown(reach.into());
+                self.add_to((x, Lane::Square), marks);
+            }
+        }
+    }
+
+    /// A fixed point is reversed only while it has a plain cotangent, which may be too few turns to
+    /// take a square to a distant root. So it is reversed once more, with ones in that place.
+    pub fn pass_squares_by_turns(
+        &mut self,
+        carried: &[Carried],
+        after: &[Value],
+        reverse: impl Fn(&mut Self, &[Value]) -> Vec<Value>,
+    ) {
+        let each = || carried.iter().zip(after);
+        let seeds = Vec::from_iter(each().map(|(item, &own)| {
+            let is_square = |x: &Carried| (x.param, x.lane) == (item.param, Lane::Square);
+            match (item.lane, each().find(|(x, _)| is_square(x) && x.param != x.last)) {
+                (Lane::Plain, Some((_, &square))) => self.only_squared(own, square),
+                (Lane::Square, Some(_)) => self.unknown(own.into()).value,
+                _ => self.or_zeros(None, item.param),
+            }
+        }));
+        for (item, found) in carried.iter().zip(reverse(self, &seeds)) {
+            let marks = self.e.binary(Sub, found, found);
+            self.add_to((item.first, item.lane), marks.into());
+        }
+    }
+
+    /// One where a square's is the only cotangent.
+    fn only_squared(&mut self, plain: Value, square: Value) -> Value {
+        let is_squared = self.e.with_number(NotEqual, square, 0.0);
+        let is_hidden = self.e.with_number(Equal, plain, 0.0);
+        let cells = self.e.binary(And, is_squared, is_hidden);
+        self.e.cast(cells, DType::Float)
+    }
+
+    pub fn take_square(&mut self, x: Value) -> Value {
+        self.in_lane(Lane::Square, |this| this.take_or_zeros(x))
+    }
+
     /// NaN, where the term is not zero.
     pub fn unknown(&mut self, term: Scaled) -> Scaled {
         self.e.with_number(Scale, term.value, f64::NAN).into()
@@ -89,8 +148,7 @@ impl Reverser<'_> {
         if !self.activity.carries_roots(&inst.op, self.phase) {
             return cotangent;
         }
-        let (x, square) = (inst.outs[0], self.take_from((inst.outs[0], Lane::Square)));
-        let square = self.or_zeros(square, x);
+        let (x, square) = (inst.outs[0], self.take_square(inst.outs[0]));
         let (lifted, most) = (self.e.with_number(Mul, square, LIFT), self.e.float(MOST));
         let fits = self.is_below(lifted, MOST);
         let lifted = self.e.select(fits, lifted, most);
@@ -116,7 +174,7 @@ impl Reverser<'_> {
         self.e.select(cells, zero, received)
     }
 
-    /// A sum over ranks has no room for it. A total of roots that is zero fails the job at once.
+    /// A loose sum has no room for it. A total of roots that is zero fails the job at once.
     pub fn give_up_square(&mut self, total: Value) {
         if let Some(g) = self.take_from((total, Lane::Square))
             && !self.activity.roots.mixed.reached(total)

@@ -9,7 +9,7 @@ use super::Reverser;
 use super::faint::Lane;
 use super::infinities::{STEP, behind};
 use ebbtide_ir::elementwise::Writer;
-use ebbtide_ir::{Binary::*, Inst, Op, Unary::*, Value};
+use ebbtide_ir::{Binary, Binary::*, Inst, Op, Unary::*, Value};
 use std::collections::BTreeSet;
 
 /// How far behind a factor a root is looked for.
@@ -26,7 +26,10 @@ impl<'a> Reverser<'a> {
     /// Comes before the instruction's own rule.
     pub fn undo_roots(&mut self, inst: &Inst, is_local: IsLocal) {
         match (&inst.op, &inst.args[..]) {
-            (Op::Binary(Mul), &[a, b]) => self.undo_product(inst, [a, b], 2.0, is_local),
+            (Op::Binary(Mul), &[a, b]) => {
+                self.undo_product(inst, [a, b], 2.0, is_local);
+                self.undo_low_roots(inst.outs[0], is_local);
+            }
             (Op::Binary(Div), &[a, b]) => {
                 self.undo_product(inst, [a, b], 2.0, is_local);
                 self.undo_product(inst, [b, b], 2.0, is_local);
@@ -53,7 +56,7 @@ impl<'a> Reverser<'a> {
         let mut far = BTreeSet::from_iter(roots.concat());
         far.retain(|&x| is_shifted(x) || self.order_at_zero(x, ORDER_DEPTH) >= 1.0);
         let is_flat = matches!(inst.op, Op::Binary(Mul | Pow) | Op::Unary(Cos));
-        for &x in far.iter().filter(|_| is_flat && times <= 2.0) {
+        for &x in far.iter().filter(|&&x| is_flat && times * known.order(x) <= FIRST) {
             self.square_far_root(inst, x, (factors, &roots), is_local);
         }
         roots.iter_mut().for_each(|side| side.retain(|x| !far.contains(x)));
@@ -102,11 +105,11 @@ impl<'a> Reverser<'a> {
         (factors, roots): ([Value; 2], &[Vec<Value>; 2]),
         is_local: IsLocal,
     ) {
-        // A wave's speed times a height at rest is flat, though a root may have moved both.
+        // A wave's speed times a height at rest is flat, unless the height is steep too.
         let is_pure = |x: Value| !self.activity.roots.mixed.reached(x);
         let partners = roots.each_ref().map(|side| match side.contains(&x) {
             true => Some(x),
-            false => side.iter().copied().find(|&other| is_pure(other) && is_pure(x)),
+            false => side.iter().copied().find(|&other| is_pure(other)),
         });
         let [Some(a), Some(b)] = partners else { return };
         let Some(mut term) = self.take(inst.outs[0]) else { return };
@@ -120,13 +123,55 @@ impl<'a> Reverser<'a> {
             term = self.times(term, slope);
         }
         if inst.op == Op::Binary(Pow) {
-            let is_low = self.e.with_number(LessEqual, self.primal.of(inst.args[1]), 2.0);
+            let most = FIRST / self.activity.roots.order(x);
+            let is_low = self.e.with_number(LessEqual, self.primal.of(inst.args[1]), most);
             term.value = self.e.only_where(is_low, term.value);
         }
         if inst.op != Op::Binary(Mul) || roots.iter().any(|side| side[..] != [x]) {
             term = self.unknown(term);
         }
         self.add_to((x, Lane::Square), term);
+    }
+
+    /// Marks a far root that is a factor of `y` more than twice, if that may still leave a slope.
+    fn undo_low_roots(&mut self, y: Value, is_local: IsLocal) {
+        let (known, factors) = (&self.activity.roots, self.parts(y, Mul, DEPTH, is_local));
+        for &x in BTreeSet::from_iter(&factors) {
+            let times = factors.iter().filter(|&&other| other == x).count() as f64;
+            if times > 2.0
+                && times * known.order(x) <= FIRST
+                && known.far.reached(x)
+                && let Some(g) = self.take(y)
+            {
+                self.add(y, g);
+                let weights = factors.iter().filter(|&&other| other != x);
+                let term = weights.fold(g, |g, &weight| self.times(g, self.primal.of(weight)));
+                let marks = self.unknown(term);
+                self.add_to((x, Lane::Square), marks);
+            }
+        }
+    }
+
+    /// The terms of a sum, or the factors of a product.
+    fn parts(&self, x: Value, join: Binary, depth: usize, is_local: IsLocal) -> Vec<Value> {
+        match self.maker(x).filter(|inst| inst.op == Op::Binary(join) && depth > 0 && is_local(x)) {
+            Some(Inst { op, args, .. }) => args
+                .iter()
+                .flat_map(|&x| self.parts(x, join, behind(op, depth), is_local))
+                .collect(),
+            None => vec![x],
+        }
+    }
+
+    /// Those of a speed, which is as steep at rest as they are.
+    fn components(&self, x: Value, depth: usize, is_local: IsLocal) -> Option<Vec<Value>> {
+        let maker = |x, op| self.maker(x).filter(|inst| inst.op == op && depth > 0 && is_local(x));
+        let squares = self.parts(maker(x, Op::Unary(Sqrt))?.args[0], Add, depth, is_local);
+        let component = |square| {
+            let args = &maker(square, Op::Binary(Mul))?.args;
+            (args[0] == args[1]).then_some(args[0])
+        };
+        squares.into_iter().map(component).collect()
     }
 
     /// What may get such a slope, even from a block that reads only its root.
@@ -152,6 +197,14 @@ impl<'a> Reverser<'a> {
 
     /// The values that may have an infinite slope, of which `x` is a smooth function.
     fn roots_behind(&mut self, x: Value, depth: usize, is_local: IsLocal) -> Vec<Value> {
+        if let Some(components) = self.components(x, depth, is_local) {
+            let depth = depth.saturating_sub(STEP);
+            let each = components.into_iter().flat_map(|x| self.roots_behind(x, depth, is_local));
+            let roots = BTreeSet::from_iter(each);
+            if self.order_at_zero(x, ORDER_DEPTH) >= 1.0 {
+                return roots.into_iter().filter(|&x| self.activity.roots.far.reached(x)).collect();
+            }
+        }
         let Some(Inst { op, args, .. }) = self.smooth_maker(x, depth, is_local) else {
             let may_be_steep =
                 self.order_at_zero(x, ORDER_DEPTH) < 1.0 || self.activity.roots.far.reached(x);
@@ -171,6 +224,15 @@ impl<'a> Reverser<'a> {
     ) -> Option<Value> {
         if x == root {
             return Some(self.e.full(self.e.floats(x), 1.0));
+        } else if let Some(components) = self.components(x, depth, is_local) {
+            let (depth, mut marks) = (depth.saturating_sub(STEP), Vec::new());
+            for x in components {
+                let slope = self.slope_for(root, x, depth, is_local);
+                marks.extend(slope.map(|slope| self.unknown(slope.into()).value));
+            }
+            let marks = marks.into_iter().reduce(|a, b| self.e.binary(Add, a, b))?;
+            let is_at_rest = self.e.with_number(Equal, self.primal.of(x), 0.0);
+            return Some(self.e.only_where(is_at_rest, marks));
         }
         let (Inst { op, args, .. }, mut terms) =
             (self.smooth_maker(x, depth, is_local)?, Vec::new());
