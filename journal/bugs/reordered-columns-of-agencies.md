@@ -8,7 +8,7 @@
 
 **Fix.** Columns that say where and when count anywhere, and the level has every grade and symbol up to the next quantity. `agency_cd` may be any column.
 
-**What stays.** The Water Survey repeats `Grade` for each quantity, so only its place says whose it is. One that comes before the level needs `columns` or `good`, and one that is moved behind the discharge is the discharge's. A MEDS file whose two columns are swapped under its notes is refused.
+**What stays.** The Water Survey repeats `Grade` for each quantity, so only its place says whose it is. One that comes before the level needs `columns` or `good`, and one that is moved behind the discharge is the discharge's. Two behind the level are refused. A MEDS file whose two columns are swapped under its notes is refused.
 
 **Test.** `test_a_named_format`.
 

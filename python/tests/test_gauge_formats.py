@@ -137,6 +137,7 @@ def test_a_named_format(read, name):
         (USGS.replace("2_00060", "2_62620"), {}, "could both be `eta`"),
         (GESLA + GESLA.replace("Pier", "Quay"), {}, "both `Pier` and `Quay`"),
         (BODC.replace("5.016M", "5.016Q"), {}, "`5.016Q`.* not a number"),
+        (reordered(WATER_SURVEY, "0123457689"), {}, "two columns `Grade`"),
         (MEDS, {"position": (50, 1)}, "by its table"),
     ],
     ids=lambda value: value if isinstance(value, str) and "\n" not in value else "",

@@ -120,6 +120,10 @@ def _water_survey(table: Block, level: int) -> Block:
         if old.role is None and (old.unit or old.name.startswith("discharge")):
             break
         if old.name.startswith(("grade", "symbol")):
+            if any(other.name == old.name for other in headings[level:at]):
+                raise InputError(
+                    f"two columns `{old.text}` follow the level: put each after its own quantity"
+                )
             headings[at] = _flag(old, r"-1|0|50|R", r"-2|20|40|D|E", headings[level].name)
     return replace(table, headings=headings)
 
