@@ -59,3 +59,6 @@ A field's gradient can be rounding in every cell, as that for mixing is on a uni
 | The misfit, divided by the input | This was the bug: a small guess or a large constant lets a wrong gradient through. |
 | What rounding the other inputs does to the misfit | It has no unit and no constant, but a guess of 1e-30 still passes beside any other input. |
 | The gradient at a point nearby | It is sound, but takes a second run on one rank, and a restart to ask for it. |
+| The gradient's own terms | They take a second gradient in the run on one rank, and a fill value among them would excuse anything. |
+
+Making `allreduce(own.sum())` exact was weighed too. Always doing so changes the bits of such models, and `total - own` could then be negative on one rank. Doing so in a second start gives a gradient's job another misfit than the forward run's, and runs every wrong model twice. Neither covers a mean or a dot product.

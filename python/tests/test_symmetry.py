@@ -294,7 +294,7 @@ def test_walls_are_found_with_one_cell_on_each_rank(gradient):
 
 def test_a_dead_end_may_have_its_neighbours_place_in_another_tile(forward):
     def model(comm, inputs):
-        grid = eb.Grid(comm, (7, 9))
+        grid = eb.Grid(comm, (7, 23))
         wet = grid.read_padded(inputs["wet"])
 
         def apply(x):
@@ -305,7 +305,7 @@ def test_a_dead_end_may_have_its_neighbours_place_in_another_tile(forward):
         b = apply(grid.read(inputs["level"]))
         eb.add_misfit(eb.conjugate_gradient(comm, apply, b, singular=True) ** 2)
 
-    wet = np.zeros((7, 9))
-    wet[3, 3:5] = 1
-    given = {"wet": wet, "level": wet * np.arange(9)}
-    assert forward(model, given, ranks=2, interpret=True).misfit == pytest.approx(0.5)
+    wet = np.zeros((7, 23))
+    wet[6, 6:8] = 1
+    given = {"wet": wet, "level": wet * np.arange(23)}
+    assert forward(model, given, ranks=3, interpret=True).misfit == pytest.approx(0.5)

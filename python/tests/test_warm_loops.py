@@ -344,7 +344,7 @@ def test_a_turn_that_is_not_taken_fails_no_check(products):
     def guarded(comm, k):
         def turn(x):
             eb.check(x > 1, "only a large value may be cut")
-            return x / 2
+            return (x + 1) / 2
 
         return eb.while_loop(lambda x: ((x > 1) * abs(x - 1)).max() > 1e-9, turn, k, most=9)
 
