@@ -306,6 +306,6 @@ def test_a_dead_end_may_have_its_neighbours_place_in_another_tile(forward):
         eb.add_misfit(eb.conjugate_gradient(comm, apply, b, singular=True) ** 2)
 
     wet = np.zeros((7, 23))
-    wet[6, 6:8] = 1
+    wet[6, 5:8] = 1
     given = {"wet": wet, "level": wet * np.arange(23)}
-    assert forward(model, given, ranks=3, interpret=True).misfit == pytest.approx(0.5)
+    assert forward(model, given, ranks=3, interpret=True).misfit == pytest.approx(2)
