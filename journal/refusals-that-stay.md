@@ -4,7 +4,7 @@ Each of these could mean two things, so its message names what settles it, and t
 
 | Refused | The two meanings | Settled by |
 |---|---|---|
-| `v[0]` of a section that is stored as `(x, z)` | The surface, or the first column | `transpose`, or asserting `dims` |
+| `v[0]` of a section that is stored as `(x, z)`, which is also a known issue | The surface, or the first column | `transpose`, or asserting `dims` |
 | A section whose coordinate falls | Its faces and matrices turn with it, or do not. [Flipping was tried twice](bugs/sections-not-laid-out.md). | `sortby` |
 | A plain array as long as a flipped axis | `[1, 2, 3]` from a sorted copy is the array that the opposite slope gives from the file. | `sortby`, or named axes |
 | Zeros in Zarr 2 with a fill value of 0 | [Gaps or values](zeros-in-zarr-2.md) | `missing_value` |

@@ -24,11 +24,11 @@ Each pair has the same bytes, which a test in `test_valid_ranges.py` shows with 
 | Bytes `[50, 254]` at 0.25, saved in Zarr with `[0, 100]` | `[12.5, 63.5]` | Refused until `valid_range` is given |
 | Shorts `[150, 200]` at 0.01, with a range of shorts | `[1.5, 2.0]` | The same |
 
-So the first is a limit that the manual states, and `eb.open` is the way round it.
+So the first is a limit that the manual and the known issues state, and `eb.open` is the way round it.
 
 ## Narrowing the refusal
 
-Version 0.3.0 read the last two pairs, one of each wrongly. Floats with no fill value at all are read again, since xarray gives one to all that it saves, unless it is told not to: `test_floats_with_no_fill_value_may_bear_a_short_range`.
+Version 0.3.0 read the last two pairs, one of each wrongly. Reading floats with no fill value was tried, since xarray gives one to all that it saves. It was undone: a review saved a mean of flags with `_FillValue=None`, as is usual for a model's inputs, and ice of 1.52 was read.
 
 | Wider rule, judged on paper | Why not |
 |---|---|

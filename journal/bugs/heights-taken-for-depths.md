@@ -6,8 +6,8 @@
 
 **Cause.** A vertical coordinate counted down unless it had `positive = "up"`.
 
-**Fix.** With no `positive`, one whose names speak of a height, an altitude or an elevation, and of no depth, counts up. Its negative values are depths, and positive ones are refused as before. One that counts from the sea floor is refused.
+**Fix.** With no `positive`, one whose names speak of a height, an altitude or an elevation, and of no depth, is refused. Taking its negative values for depths was undone, since they may count from the ellipsoid. One that counts from the sea floor is refused.
 
 **Test.** `test_heights_are_no_depths`, `test_nor_is_a_distance_above_the_bed`.
 
-**Cost.** Depths under such a name need `positive = "down"`.
+**Cost.** A vertical with such a name needs `positive`.

@@ -6,7 +6,9 @@
 
 **Cause.** Only the last word of an observation's unit was read, and nothing of a map's.
 
-**Fix.** `files/hemispheres.py` answers for both. Observations are turned, unless they have negative values or their attributes disagree. A map is refused wherever its positions are used, since its axis has been laid out to rise, and so runs west.
+**Fix.** `files/hemispheres.py` answers for both. Observations are turned by `units` or `positive`, unless they have negative values or their attributes disagree. A map is refused wherever its positions are used, since its axis has been laid out to rise, and so runs west.
+
+**What failed.** At first a long name or a comment could turn them too, and a review found the `s` of `latitudes` taken for south. Free text now only refuses, and a side must be of its own axis.
 
 **Test.** `test_longitudes_that_count_west`, `test_longitudes_that_only_speak_of_the_west`, `test_a_position_may_not_count_both_ways`.
 

@@ -6,9 +6,9 @@
 
 **Cause.** All that followed the level was ignored, but for two columns.
 
-**Fix.** Columns that say where and when count anywhere, and the level has every grade and symbol up to the next quantity. `agency_cd` may be any column.
+**Fix.** Columns that say where and when count anywhere, and the level has the first grade and the first symbol before the next quantity. Taking all of them dropped good levels once the discharge's column was removed, as a review found. `agency_cd` may be any column.
 
-**What stays.** The Water Survey repeats `Grade` for each quantity, so only its place says whose it is. One that comes before the level needs `columns` or `good`, and one that is moved behind the discharge is the discharge's. Two behind the level are refused. A MEDS file whose two columns are swapped under its notes is refused.
+**What stays.** The Water Survey repeats `Grade` for each quantity, so only its place says whose it is. One that comes before the level needs `columns` or `good`, and one that is moved behind the discharge is the discharge's. A MEDS file whose two columns are swapped under its notes is refused.
 
 **Test.** `test_a_named_format`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Numbers were doubted only if the inputs were a dataset in memory.
 
-**Fix.** A file's own integers are doubted by its path too, since the word speaks only for the model's numbers. So are a script's numbers that could be rows or a spacing, if its globals hold that very file, opened by xarray and not sorted.
+**Fix.** A file's own integers are doubted by its path too, unless they state a time or a length, since the word speaks only for the model's numbers. So are a script's numbers that could be rows or a spacing, if its globals hold that very file, opened by xarray and not sorted.
 
 **Still open.** A number that was typed, or read by another library, or in a function that has returned. `row = 1` for 40 degrees north in the file's order, and `row = 1` for 10 degrees as the word declares, are one program on one file. Rows that a file stores as floats pass too.
 

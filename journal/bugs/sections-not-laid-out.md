@@ -15,8 +15,11 @@ faces, indices and outputs go with it, and right models
 **Transposed sections.** `v[0]` of a `(lat, depth)` may be meant as the surface or as the first
 column, so no layout is right for every model. The section stays as it is stored if the model asks for
 its `dims`, or cannot be traced with the layers first. Any other such model is refused.
-One that works cell by cell passes: it uses no position, and its program has no arrays but whole sections and their totals.
-Comparing two traces could not show that, since they differ in every shape, and to leave shapes out would pass `v[0]`.
+That includes one to which the order is no matter. Its two traces differ in every shape, so their gists differ too, and
+to leave shapes out of a gist would pass `v[0]`.
+
+**Tried, and undone.** A model passed if it used no position, and its program had no arrays but whole sections and totals.
+A review then got 316250 for 562222 from `nz, ny = v.shape`, since a shape leaves no mark in a program.
 
 **Test.** `python/tests/test_layouts.py`.
 

@@ -1,8 +1,6 @@
 """Layouts of which neither a file nor a model says enough. A guess would be silently wrong."""
 
 import json
-import math
-import re
 from collections.abc import Callable
 from typing import Any
 
@@ -11,7 +9,7 @@ from ebbtide.files import Dataset
 from ebbtide.files.labels import label_of_output
 from ebbtide.files.spacings import check_inputs_turn
 from ebbtide.tracing.looks import LAYERS_LAST, has_looked_at_axes
-from ebbtide.tracing.positions import AXES_RISE, POSITIONS, check_traced_positions
+from ebbtide.tracing.positions import AXES_RISE, check_traced_positions
 
 #: The note that lists the inputs which the model sees flipped or transposed.
 REARRANGED = "rearranged"
@@ -31,8 +29,6 @@ def check_sections(program: Any, dataset: Dataset, trace: Callable[[Dataset], An
     names = [name for name in _read_by(program, dataset) if dataset.has_layers_last(name)]
     if not names or any(has_looked_at_axes(program.notes, name) for name in names):
         return
-    if _works_cell_by_cell(program, dataset, names):
-        return
     try:
         trace(dataset.with_layers_first())
     except Exception:
@@ -43,22 +39,6 @@ def check_sections(program: Any, dataset: Dataset, trace: Callable[[Dataset], An
         "its layers first, where models usually have them. If it expects them there, use "
         f"`dataset.transpose`. If not, say so in it: `assert inputs[{names[0]!r}].dims == {order}`"
     )
-
-
-def _works_cell_by_cell(program: Any, dataset: Dataset, sections: list[str]) -> bool:
-    """Whether it tells no cell from another, and has no arrays but whole sections, which a total
-    flattens."""
-    used = json.loads(program.notes.get(POSITIONS, "{}"))
-    if AXES_RISE in program.notes or used is True or used.keys() & sections:
-        return False
-    label, *others = (dataset.labels()[name] for name in sections)
-    whole = {label.model_shape, (math.prod(label.shape),)}
-    strangers = {dataset.kind(x).shape for x in _read_by(program, dataset) if x not in sections}
-    if whole & strangers or any(other.order != label.order for other in others):
-        return False
-    texts = map(program.text, range(program.ranks))
-    shapes = (x for text in texts for x in {*re.findall(r"v\d+: \w+(\[[\d, ]+])", text)})
-    return all(tuple(json.loads(shape)) in whole | {(1,)} for shape in shapes)
 
 
 def check_traced_layout(program: Any, dataset: Dataset) -> None:

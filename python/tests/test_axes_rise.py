@@ -188,6 +188,12 @@ def test_a_files_own_row_numbers_are_doubted_by_its_path_too(tmp_path, number):
             eb.trace(model, given)
 
 
+@pytest.mark.parametrize("units", ["seconds", "hours", "m"])
+def test_a_time_or_a_length_in_a_file_is_no_row(tmp_path, units):
+    SOUTHWARDS.assign(dy=((), 3, {"units": units})).to_netcdf(tmp_path / "sea.nc")
+    eb.trace(slope, tmp_path / "sea.nc")
+
+
 SCRIPT = """
 import xarray as xr
 import ebbtide as eb

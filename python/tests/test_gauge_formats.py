@@ -104,6 +104,8 @@ FORMATS = {
     "water survey, id last": (reordered(WATER_SURVEY, "1234567890"), {}, {"station": "08XX001"}),
     "water survey, date last": (reordered(WATER_SURVEY, "0234567891"), {}, {"station": "08XX001"}),
     "water survey, grade third": (reordered(GRADED, "0125436789"), {}, {"station": "08XX001"}),
+    "water survey, no flow": (reordered(WATER_SURVEY, "012345789"), {}, {"station": "08XX001"}),
+    "water survey, flow": (WATER_SURVEY.replace("Discharge", "Flow"), {}, {"station": "08XX001"}),
     "water survey": (WATER_SURVEY, {}, {"station": "08XX001"}),
 }
 
@@ -137,7 +139,6 @@ def test_a_named_format(read, name):
         (USGS.replace("2_00060", "2_62620"), {}, "could both be `eta`"),
         (GESLA + GESLA.replace("Pier", "Quay"), {}, "both `Pier` and `Quay`"),
         (BODC.replace("5.016M", "5.016Q"), {}, "`5.016Q`.* not a number"),
-        (reordered(WATER_SURVEY, "0123457689"), {}, "two columns `Grade`"),
         (MEDS, {"position": (50, 1)}, "by its table"),
     ],
     ids=lambda value: value if isinstance(value, str) and "\n" not in value else "",

@@ -466,39 +466,14 @@ def test_bounds_shape_a_program_unless_their_coordinate_has_left_them(forward):
         forward(eb.trace(model, cases[0]), cases[1], interpret=True)
 
 
-def test_a_model_to_which_a_sections_order_is_no_matter_is_not_refused(gradient):
-    def model(comm, inputs):
-        v = eb.time_loop(lambda v, n: v * inputs["rate"][n] + v.mean(), inputs["v"][...], 2)
-        eb.add_misfit(v**2)
-
-    inputs = SECTION.assign(rate=("time", [2.0, 3]))
-    right, found = (
-        gradient(model, x, wrt="v", interpret=True).gradient["v"]
-        for x in (inputs, inputs.transpose())
-    )
-    xr.testing.assert_allclose(found.T, right)
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it runs with either order")
+def test_a_model_to_which_a_sections_order_is_no_matter_is_not_refused():
+    eb.trace(lambda comm, inputs: eb.add_misfit(inputs["v"] ** 2), SECTION.transpose())
 
 
-@pytest.mark.parametrize(
-    "term",
-    [
-        lambda i: i["v"].sum(0) ** 2,
-        lambda i: i["v"] * i["row"],
-        lambda i: i["v"] * i["plain"],
-        lambda i: i["v"] * np.eye(3)[[1, 2, 0]],
-        lambda i: i["v"][0, 1],
-        lambda i: np.asarray(i["v"])[0].sum(),
-        lambda i: i["v"].cumsum(0),
-        lambda i: i["v"] @ i["v"] ** 2,
-        lambda i: eb.shift(i["v"], 1, 0),
-        lambda i: eb.tridiagonal(0 * i["v"] + 1, i["v"] + 9, 0 * i["v"], i["v"]),
-    ],
-)
-def test_one_that_tells_the_axes_of_a_square_section_apart_is(term):
-    square = SECTION.isel(lat=slice(3)).transpose()
-    inputs = {"v": square.v, "row": np.arange(3.0), "plain": square.v.values}
-    with pytest.raises(eb.InputError, match="the section `v`"):
-        eb.trace(lambda _, i: eb.add_misfit(term(i)), inputs)
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may mean the first column")
+def test_the_surface_of_a_transposed_section_is_found(forward):
+    assert forward(surface, SECTION.transpose(), interpret=True).misfit == 6
 
 
 def test_a_program_with_gauges_takes_its_inputs_from_a_netcdf_copy(forward, tmp_path):

@@ -332,7 +332,11 @@ def sea_with(attrs):
     ],
 )
 def test_longitudes_that_count_west(attrs):
-    assert read(cast(lon=([70.0] * 3, attrs)), "column") == read(cast(), "column")
+    settled = attrs | {"units": "degrees_west"} if "positive" not in attrs else attrs
+    assert read(cast(lon=([70.0] * 3, settled)), "column") == read(cast(), "column")
+    if attrs != settled:
+        with pytest.raises(eb.InputError, match="`degrees_west`"):
+            read(cast(lon=([70.0] * 3, attrs)), "column")
     for points, sea in (cast(lon=([-70.0] * 3, attrs)), SEA), (cast(), sea_with(attrs)):
         with pytest.raises(eb.InputError, match="`degrees_east`"):
             read(points, "column", sea)
@@ -349,6 +353,10 @@ def test_longitudes_that_count_west(attrs):
         {"comment": "degrees east (negative west)"},
         {"comment": "west negative east positive"},
         {"long_name": "longitude of the west face"},
+        {"long_name": "longitudes"},
+        {"long_name": "Longitude (-W)"},
+        {"units": "deg east negative west"},
+        {"units": "degs"},
     ],
 )
 def test_longitudes_that_only_speak_of_the_west(attrs):
@@ -367,9 +375,10 @@ def test_a_position_may_not_count_both_ways():
 )
 def test_heights_are_no_depths(name, attrs):
     attrs = attrs | {"axis": "Z", "units": "m"}
-    with pytest.raises(eb.InputError, match="counts upward"):
-        read(cast(**{name: (DOWN, attrs)}), "depth")
-    for stated in (-DOWN, attrs), (DOWN, attrs | {"positive": "down"}):
+    for heights in DOWN, -DOWN:
+        with pytest.raises(eb.InputError, match="`positive`"):
+            read(cast(**{name: (heights, attrs)}), "depth")
+    for stated in (-DOWN, attrs | {"positive": "up"}), (DOWN, attrs | {"positive": "down"}):
         assert read(cast(**{name: stated}), "depth") == DOWN.tolist()
 
 
@@ -377,3 +386,8 @@ def test_heights_are_no_depths(name, attrs):
 def test_nor_is_a_distance_above_the_bed(name):
     with pytest.raises(eb.InputError, match="from the sea floor"):
         read(cast(**{name: (DOWN, {"axis": "Z", "long_name": "Distance above the bed"})}), "depth")
+
+
+@pytest.mark.parametrize("text", ["Depth from bottom pressure", "Bins above bottom-mounted ADCP"])
+def test_a_depth_may_speak_of_the_bottom(text):
+    assert read(cast(depth=(DOWN, {"long_name": text})), "depth") == DOWN.tolist()

@@ -216,6 +216,8 @@ def test_a_store_may_be_written_over_a_region_at_a_time(tmp_path, chunk, is_auto
     path = tmp_path / "a.zarr"
     first.to_zarr(path, consolidated=False, encoding={"v": {"chunks": (chunk, 3)}})
     opened = eb.open(path)
+    with pytest.raises(ValueError, match="size"):
+        opened.v[:3].to_zarr(path, consolidated=False, region={"t": slice(0, 2)})
     for start in 2, 0, 4:
         region = {"t": slice(start, start + 2)}
         (2 * opened.v[region]).to_zarr(

@@ -1,5 +1,6 @@
 """A program is shaped by all that its model looked at, and by nothing else."""
 
+import copy
 import subprocess
 
 import numpy as np
@@ -220,6 +221,23 @@ def test_but_not_as_a_mask(forward, term):
     floats, truths = ({"a": np.tri(2, dtype=kind)} for kind in (float, bool))
     found = forward(eb.trace(model, floats), truths, interpret=True).misfit
     assert found == forward(model, truths, interpret=True).misfit
+
+
+def test_the_coastal_programs_mask_may_have_any_type():
+    case = make_inputs(CASE)
+    floats, *others = (case | {"mask": case["mask"].astype(kind)} for kind in (float, int, bool))
+    program = eb.trace("coastal", floats)
+    for inputs in others:
+        eb.trace(program, inputs)
+
+
+def test_a_part_of_an_input_is_an_array_like_any_other(forward):
+    def model(comm, inputs):
+        h = inputs["h"][0]
+        assert type(h) is eb.Array
+        eb.add_misfit(copy.copy(h))
+
+    assert forward(model, PLAIN, interpret=True).misfit == 2
 
 
 def test_new_values_are_held_to_the_types_of_the_trace(cluster):

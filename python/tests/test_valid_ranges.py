@@ -7,7 +7,6 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-import zarr
 from numpy.testing import assert_allclose, assert_array_equal
 
 import ebbtide as eb
@@ -289,12 +288,13 @@ def test_a_store_with_a_whole_range_is_the_same_as_one_of_unpacked_flags(tmp_pat
     assert files(1 * xr.load_dataset(ice), "a.zarr") == files(plain, "b.zarr")
 
 
-def test_floats_with_no_fill_value_may_bear_a_short_range(tmp_path):
-    saved(tmp_path / "a.nc", [1.5, 2.0], {"valid_range": np.int16([0, 100])}, _FillValue=None)
-    how = {"dimension_names": ["n"], "attributes": {"valid_range": [0, 100]}}
-    zarr.create_group(tmp_path / "a.zarr").create_array("v", data=np.array([1.5, 2.0]), **how)
-    for path in tmp_path / "a.nc", tmp_path / "a.zarr":
-        assert_array_equal([Dataset(path)["v"], eb.open(path).v], [[1.5, 2]] * 2)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordinary data has the same bytes")
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_a_flag_that_has_left_no_sign_becomes_no_value(tmp_path, is_bare):
+    attrs = {"scale_factor": 0.01, "valid_range": [0.0, 1.0]}
+    scaled = xr.load_dataset(saved(tmp_path / "ice.nc", np.uint8([80, 254]), attrs)) / 4
+    scaled.to_netcdf(path := tmp_path / "scaled.nc")
+    assert np.nanmax(Dataset({"v": scaled.v.values} if is_bare else path)["v"]) <= 0.25
 
 
 def test_a_part_of_an_array_with_flags_is_still_its_files_own(tmp_path):

@@ -7,29 +7,37 @@ from typing import Any
 from ebbtide.errors import InputError
 
 ADVICE = "give it in `degrees_east` or `degrees_north`, with no attribute that says otherwise"
-SIDE, SIGN = r"(north|east|south|west)(?:wards?|ern)?", r"(positive|negative)"
-BETWEEN = r"[\s_:=-]+(?:(?:is|are|to|towards?|the|for|in|values|hemisphere|l\w+itudes?) )*"
-#: Such as `positive west`, or `west is negative`. In `degrees east`, the side belongs to the unit.
-RULE = rf"{SIGN}{BETWEEN}{SIDE}|(?<!degrees[ _])(?<!degree[ _]){SIDE}{BETWEEN}{SIGN}"
-#: A unit ends in its side, as `degrees_W` does.
-UNIT = r"(?:^|[\W_]|deg|degrees|degree(?!s$))(north|east|south|west|[nesw])$"
-#: Other texts may speak of a cell's west face, so there it counts only with no other words.
-AROUND = r"(?:[\W_]|decimal|deg(?:rees?)?+|l(?:at|ong)itude|in|positive)*"
-ALONE = rf"^{AROUND}(north|east|south|west|[nesw]){AROUND}$"
+#: The usual direction of each role, and its opposite.
+SIDES = {"y": ("north", "south"), "x": ("east", "west")}
 
 
-def counts_backwards(name: str, attrs: Mapping[Any, Any]) -> bool:
-    """Whether it counts south or west."""
-    said: dict[bool, str] = {}
-    for key in "units", "positive", "long_name", "description", "comment":
-        text = str(attrs.get(key, "")).lower()
-        rules = [(a or d, b or c) for a, b, c, d in re.findall(RULE, text)]
-        if not rules and (bare := re.search(UNIT if key == "units" else ALONE, text)):
-            rules.append(("positive", bare[1]))
-        said |= {(side[0] in "sw") == (sign == "positive"): key for sign, side in rules}
-    if len(said) > 1:
-        raise InputError(
-            f"the `{said[True]}` and the `{said[False]}` of `{name}` give it opposite signs: "
-            + ADVICE
-        )
-    return True in said
+def counts_backwards(role: str, name: str, attrs: Mapping[Any, Any]) -> bool:
+    """Whether it counts south or west. Only `units` and `positive` can settle that."""
+    usual, opposite = SIDES[role]
+    stated = [str(attrs.get(key, "")).lower() for key in ("units", "positive")]
+    sides = {side for side in SIDES[role] for text in stated if _ends_in(side, text)}
+    if sides == {usual, opposite}:
+        raise InputError(f"the `units` and the `positive` of `{name}` disagree: {ADVICE}")
+    if opposite in sides:
+        return True
+    for key in "units", "long_name", "description", "comment":
+        if _suggests(opposite, str(attrs.get(key, "")).lower()):
+            raise InputError(
+                f"the `{key}` of `{name}` suggests that it counts {opposite}: {ADVICE}. "
+                f"Observations may have the units `degrees_{opposite}` instead"
+            )
+    return False
+
+
+def _ends_in(side: str, text: str) -> bool:
+    """As `degrees_W` does, but not `-W` or `negative west`."""
+    ending = rf"(^|[\W_]|deg|degrees|degree(?!s$))({side}|{side[0]})$"
+    return bool(re.search(ending, text)) and not re.search(r"neg|(?<!\w)-", text)
+
+
+def _suggests(side: str, text: str) -> bool:
+    wordings = (
+        rf"positive[ _](is |to |towards? |the )*{side}|{side}(wards?)?[ _](is )?positive"
+        rf"|^{side} l\w+itude$|\(deg(rees)?[ _]({side}|{side[0]})\)"
+    )
+    return bool(re.search(wordings, text)) and "negative" not in text

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
 from ebbtide.files.dataset import Dataset
+from ebbtide.files.units import METRES, seconds_in
 
 #: From a coordinate's unit to a spacing's: itself, a degree in radians, kilometres and metres, and
 #: kilometres to and from metres.
@@ -54,7 +55,9 @@ def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
                 continue
             values = dataset.part(name)
             is_loose = not (label and (label.sides or label.is_timed))
-            is_loose &= not dataset.path or values.dtype.kind in "iu"
+            units = str(getattr(label, "units", None) or "").lower()
+            is_count = values.dtype.kind in "iu" and not (units in METRES or seconds_in(units))
+            is_loose &= not dataset.path or is_count
             if is_falling_step(values, dataset, dim) or (is_loose and may_be_of(values, length)):
                 raise InputError(
                     f"the input `{name}` may hold a spacing or a row number of `{dim}` as that is "

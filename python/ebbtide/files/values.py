@@ -289,13 +289,7 @@ def _check_not_computed(variable: Any) -> None:
         is_zarr = "chunks" in variable.encoding
         return bool(0 < abs(x).max(initial=0) < 2**16) if is_zarr else x.itemsize <= 2
 
-    # xarray gives a fill value to all the floats that it saves.
-    has_fill = any((variable.encoding | variable.attrs).get(key) is not None for key in FILLS)
-    if (
-        stored.kind == "f"
-        and has_fill
-        and any(x.dtype.kind in "iu" and is_short(x) for x in limits)
-    ):
+    if stored.kind == "f" and any(x.dtype.kind in "iu" and is_short(x) for x in limits):
         raise ValueError(
             f"it is stored as floats, and its valid range is that of packed integers, so {MIXED}"
         )

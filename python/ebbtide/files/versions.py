@@ -81,7 +81,12 @@ class Version:
         files = [file for file in self._chunks_of(name, part) if not self._has_changed(file)]
         for file in self._chunks_of(name, part):
             self._spent.setdefault(file, []).append(part)
-        yield
+        try:
+            yield
+        except Exception:
+            for file in (file for file in files if not self._has_changed(file)):
+                self._spent[file] = [x for x in self._spent[file] if x is not part]
+            raise
         self._chunks.update({file: _stamp(file) for file in files})
 
     def _has_changed(self, chunk: str) -> bool:

@@ -40,10 +40,10 @@ def latitudes_and_longitudes(dataset: Dataset, name: str) -> list[list[str]]:
         most = max(1, *fits.values())
         best = [other for other, axes in fits.items() if axes == most]
         found.append([other for other in best if other in _named_by(dataset, name)] or best)
-    for other in (names[0] for names in found if names and names[0] in labels):
         # Its axis has been laid out to rise, and so a model would see the map mirrored.
-        if counts_backwards(other, dataset.variables[other].attrs):
-            raise InputError(f"`{other}` counts south or west: {ADVICE}")
+        for other in labels.keys() & found[-1][:1]:
+            if counts_backwards(role, other, dataset.variables[other].attrs):
+                raise InputError(f"`{other}` counts south or west: {ADVICE}")
     return found
 
 

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 import pandas as pd
 
@@ -116,14 +116,10 @@ def _water_survey(table: Block, level: int) -> Block:
         for at, old in enumerate(table.headings)
     ]
     headings[level] = headings[level]._replace(role="eta")
-    for at, old in enumerate(table.headings[level + 1 :], level + 1):
-        if old.role is None and (old.unit or old.name.startswith("discharge")):
-            break
-        if old.name.startswith(("grade", "symbol")):
-            if any(other.name == old.name for other in headings[level:at]):
-                raise InputError(
-                    f"two columns `{old.text}` follow the level: put each after its own quantity"
-                )
+    after = [(at, h) for at, h in enumerate(table.headings) if at > level and h.role not in PLACING]
+    own = [*takewhile(lambda each: each[1].name.startswith(("grade", "symbol", "qa")), after)]
+    for kind in "grade", "symbol":
+        for at, old in [each for each in own if each[1].name.startswith(kind)][:1]:
             headings[at] = _flag(old, r"-1|0|50|R", r"-2|20|40|D|E", headings[level].name)
     return replace(table, headings=headings)
 

@@ -17,7 +17,9 @@ ADVICE = "give `depth`, the name of the variable with the points' depths, or `de
 FLOOR = r"(?i)(sea.?(floor|bed)|bottom).depth|depth (of|to) (the )?(sea.?(floor|bed)|bottom)|bathym"
 DEPTHS = r"z|dep|depth\w?|dep[sf]m|(ctd|obs\w*|sampl\w+|sensor|instrument|bottle|nominal)_?depth"
 HEIGHTS = r"(?i)(?<![a-z])(height|alt(itude)?|elev(ation)?)s?(?![a-z])"
-ABOVE_FLOOR = r"(?i)(above|from|off)[ _](the )?(sea.?)?(floor|bed|bottom)\b(?! (to|up))"
+ABOVE_FLOOR = (
+    r"(?i)(above|(height|distance) (from|off))[ _](the )?(sea.?)?(floor|bed|bottom)(?![-\w]| \w)"
+)
 PRESSURES = r"(ctd_?|sea_?|(sea_)?water_)?(prs|press?|pressure)(_adjusted)?|prd?m"
 
 
@@ -84,16 +86,24 @@ def _agree(one: Variable, other: Variable) -> bool:
 
 
 def metres_down(variable: Variable, latitudes: Any, missing: Any) -> Any:
-    if re.search(ABOVE_FLOOR, _names(variable)):
+    positive = variable.says("positive").lower()
+    names = f"{variable.name}, {variable.says('standard_name')}, {variable.says('long_name')}"
+    if positive != "down" and re.search(ABOVE_FLOOR, names):
         raise InputError(
             f"`{variable.name}` counts from the sea floor: convert it to depths below the surface"
+        )
+    if not positive and re.search(HEIGHTS, names) and not re.search("(?i)depth|below", names):
+        raise InputError(
+            f"`{variable.name}` may hold heights. If it counts from the surface, give it the "
+            'attribute `positive`, "up" or "down". If the points are not under water, give '
+            "`depth=False`"
         )
     unit = variable.units.lower() or "m"
     depths = without_marks(variable.numbers(), missing, least=999)
     if matches(DECIBARS, unit) and latitudes is not None:
         depths = _under_pressure(depths, latitudes)
     elif unit in METRES:
-        depths = depths * METRES[unit] * (-1 if _counts_up(variable) else 1)
+        depths = depths * METRES[unit] * (-1 if positive == "up" else 1)
     else:
         raise InputError(f"`{variable.name}` is in `{unit}`: convert it to metres")
     if not variable.units and not matches(DEPTHS, variable.word) and not _is_depth(variable):
@@ -105,16 +115,6 @@ def metres_down(variable: Variable, latitudes: Any, missing: Any) -> Any:
             "`depth=False`"
         )
     return depths.rename(variable.name)
-
-
-def _names(x: Variable) -> str:
-    return f"{x.name}, {x.says('standard_name')}, {x.says('long_name')}"
-
-
-def _counts_up(x: Variable) -> bool:
-    if stated := x.says("positive"):
-        return stated.lower() == "up"
-    return bool(re.search(HEIGHTS, names := _names(x))) and not re.search("(?i)depth|below", names)
 
 
 def _under_pressure(decibars: Any, latitudes: Any) -> Any:

@@ -107,20 +107,20 @@ class _Places:
         self.arrays = {"time": when.rename(time.name)}
         for key, each in ("y", y), ("x", x):
             numbers = without_stated(each.numbers(), missing)
-            self.arrays[key] = _degrees(each, numbers) if self.is_geographic else numbers
+            self.arrays[key] = _degrees(key, each, numbers) if self.is_geographic else numbers
         if vertical:
             latitudes = self.arrays["y"] if self.is_geographic else None
             self.arrays["depth"] = depths.metres_down(vertical, latitudes, missing)
 
 
-def _degrees(variable: Variable, angles: Any) -> Any:
+def _degrees(role: str, variable: Variable, angles: Any) -> Any:
     """North or east."""
     name, units = variable.name, variable.units
     if units.lower() in METRES or variable.says("standard_name").startswith("grid_"):
         raise InputError(f"`{name}` says that it is no true latitude or longitude: convert it")
     if matches(r"rad(ians?)?", units):
         return np.degrees(angles)
-    if not counts_backwards(name, variable.attrs | {"units": units}):
+    if not counts_backwards(role, name, variable.attrs | {"units": units}):
         return angles
     if (angles < 0).any():
         raise InputError(

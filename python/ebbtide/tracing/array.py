@@ -6,14 +6,14 @@ import operator
 from collections.abc import Callable, Iterator
 from functools import partial
 from types import MethodType
-from typing import Any, NoReturn, TypeVar
+from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 import numpy as np
 
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files.values import is_masked
-from ebbtide.tracing.cuts import note_cut
+from ebbtide.tracing.cuts import note_arithmetic, note_cut
 from ebbtide.tracing.looks import TRACING
 from ebbtide.tracing.positions import SYMMETRIC, note_index, note_plain, note_position
 
@@ -60,6 +60,11 @@ def _operator(ufunc: np.ufunc) -> Callable[["Operand", Any], "Array"]:
     """A method with no Python frame of its own, since operators are most of a trace's calls."""
     bind: Any = property(partial(MethodType, partial(_native.binary, ufunc.__name__)))
     return bind
+
+
+def _comparison(ufunc: np.ufunc) -> Callable[["Operand", Any], "Array"]:
+    name = ufunc.__name__
+    return lambda self, other: _native.binary(name, self._as_mask(), other)
 
 
 def _reflected(ufunc: np.ufunc) -> Callable[["Operand", Any], "Array"]:
@@ -145,9 +150,9 @@ class Operand:
     __or__, __ror__ = _operator(np.bitwise_or), _reflected(np.bitwise_or)
     __xor__, __rxor__ = _operator(np.bitwise_xor), _reflected(np.bitwise_xor)
     __imatmul__, __iand__, __ior__, __ixor__ = map(_in_place, "@&|^")
-    __lt__, __le__ = _operator(np.less), _operator(np.less_equal)
-    __gt__, __ge__ = _operator(np.greater), _operator(np.greater_equal)
-    __eq__, __ne__ = _operator(np.equal), _operator(np.not_equal)  # type: ignore[assignment]
+    __lt__, __le__ = _comparison(np.less), _comparison(np.less_equal)
+    __gt__, __ge__ = _comparison(np.greater), _comparison(np.greater_equal)
+    __eq__, __ne__ = _comparison(np.equal), _comparison(np.not_equal)  # type: ignore[assignment]
 
     def __divmod__(self, other: Any) -> tuple["Array", "Array"]:
         return self // other, self % other
@@ -179,7 +184,11 @@ class Operand:
     )
 
     def astype(self, dtype: Any) -> "Array":
-        return FUNCTIONS[np.astype](self, dtype)
+        return FUNCTIONS[np.astype](self._as_mask(), dtype)
+
+    def _as_mask(self) -> "Operand":
+        """For a use in which booleans give what floats do."""
+        return self
 
     def reshape(self, *shape: Any, order: str = "C") -> "Array":
         return _method(np.reshape)(self, shape[0] if len(shape) == 1 else shape, order=order)
@@ -240,17 +249,35 @@ def _misuse(function: Any, args: Any, options: Any) -> str | None:
 class Array(Operand):
     """An array of float64, int64 or bool that a model computes. NumPy's functions accept it."""
 
-    __slots__ = ("_handle",)
+    __slots__ = ("_handle", "_of_input")
+    _of_input: tuple[str, "Array"] | None
 
     def __init__(self, handle: Any) -> None:
-        self._handle = handle
+        self._handle, self._of_input = handle, None
+
+    def _noting_arithmetic(self, name: str) -> "Array":
+        """For a part of this input. It has no handle of its own, so each use has to ask for one."""
+        part = Array.__new__(Array)
+        part._of_input = name, self
+        return part
+
+    if not TYPE_CHECKING:  # A checker would accept any attribute.
+
+        def __getattr__(self, name: str) -> Any:
+            if name != "_handle" or not self._of_input:
+                return object.__getattribute__(self, name)
+            note_arithmetic(self._of_input[0])
+            return self._of_input[1]._handle
+
+    def _as_mask(self) -> "Array":
+        return self._of_input[1] if self._of_input else self
 
     def __repr__(self) -> str:
         return f"<traced {type_of(self)} {self.shape}>"
 
     @property
     def shape(self) -> tuple[int, ...]:
-        return self._handle.shape
+        return self._as_mask()._handle.shape
 
     @property
     def dtype(self) -> np.dtype[Any]:

@@ -8,55 +8,16 @@ from numpy.typing import NDArray
 
 from ebbtide import _native
 from ebbtide.tracing.array import Array, Operand, refuse, type_of
-from ebbtide.tracing.cuts import note_arithmetic, note_type
+from ebbtide.tracing.cuts import note_type
 from ebbtide.tracing.looks import TRACING, WatchedDataset
 from ebbtide.tracing.positions import ANY_AXIS, FIRST_AXIS, STEP, is_partial, note_input
 
 
-def _as_a_mask(name: str) -> Any:
-    return lambda self, *args, **options: getattr(self._unnoted(), name)(*args, **options)
-
-
-class Unchanged(Operand):
-    """An input's own values. Any use but these is noted, since booleans could then give another
-    result than floats do."""
-
-    __slots__ = ()
-
-    def _unnoted(self) -> Array:
-        raise NotImplementedError
-
-    __lt__, __le__, __gt__, __ge__ = map(_as_a_mask, ["__lt__", "__le__", "__gt__", "__ge__"])
-    __eq__, __ne__, astype = map(_as_a_mask, ["__eq__", "__ne__", "astype"])
-
-
-class Part(Unchanged, Array):
-    """Of an input of floats."""
-
-    __slots__ = ("_array", "_name")
-    __hash__ = Array.__hash__
-
-    def __init__(self, array: Array, name: str) -> None:
-        self._array, self._name = array, name
-
-    @property
-    def shape(self) -> tuple[int, ...]:
-        return self._array.shape
-
-    @property
-    def _handle(self) -> Any:
-        note_arithmetic(self._name)
-        return self._array._handle
-
-    def _unnoted(self) -> Array:
-        return self._array
-
-
 def part_of(input: "Input", array: Array) -> Array:
-    return Part(array, input.name) if type_of(array) == np.float64 else array
+    return array._noting_arithmetic(input.name) if type_of(array) == np.float64 else array
 
 
-class Input(Unchanged):
+class Input(Operand):
     """A global array. What a model takes from it decides how it is read:
 
     - Indexing it, or computing with it, reads it while the job runs, so it can have a gradient.
@@ -101,7 +62,7 @@ class Input(Unchanged):
             note_input(self.name, ANY_AXIS if isinstance(index, tuple) else first, "an index")
         return part_of(self, self._input.read(index))
 
-    def _unnoted(self) -> Array:
+    def _as_mask(self) -> Array:
         return native_input(self).read(...)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:

@@ -12,6 +12,7 @@ from ebbtide.tracing.array import (
     FUNCTIONS,
     Array,
     Axes,
+    Operand,
     asarray,
     implements,
     refuse,
@@ -19,7 +20,6 @@ from ebbtide.tracing.array import (
     type_of,
     zeros,
 )
-from ebbtide.tracing.inputs import Unchanged
 from ebbtide.tracing.numpy_shapes import (
     along,
     astype,
@@ -78,7 +78,7 @@ FUNCTIONS |= {
 def where(condition: Any, *choices: Any) -> Array:
     if len(choices) != 2:
         refuse("`np.where(condition)` has no fixed size. Use `np.where(condition, a, b)`")
-    condition = condition.astype(bool) if isinstance(condition, Unchanged) else condition
+    condition = condition._as_mask() if isinstance(condition, Operand) else condition
     return _native.select(condition, *choices)
 
 

@@ -319,7 +319,7 @@ class Table(Array):
     __slots__ = ("_copy", "sources")
 
     def __init__(self, copy: Array, sources: list[tuple[Any, bytes]]) -> None:
-        self._copy, self.sources = copy, sources
+        self._copy, self.sources, self._of_input = copy, sources, None
 
     @property
     def shape(self) -> tuple[int, ...]:
