@@ -139,3 +139,13 @@ def test_rows_that_outgrow_a_machine_await_no_other_of_its_size(machine, fate):
     job = eb.submit(program, {"k": 0.5}, forward=True, interpret=True, **ADMIN)
     eventually(lambda: job.status().stage == "failed", "its end")
     assert "Record fewer steps" in job.status().note
+
+
+def test_a_plan_counts_on_a_drained_machine_as_a_submission_does(machine):
+    machine(0, 100), machine(1, 1024)
+    (large,) = (it["address"] for it in await_up("cluster.json", 2) if not it["leader"])
+    ask("drain", large, **ADMIN)
+    program = eb.trace(bowl, {"k": 0.5}, ranks=2, compare=False)
+    options = {"wrt": "k", "interpret": True, "disk": 0, "max_recompute": 15} | ADMIN
+    eb.submit(program, {"k": 0.5}, **options).cancel()
+    eb.plan(program, {"k": 0.5}, **options)

@@ -22,3 +22,7 @@ Timing a fixed sum on the suspect was rejected, since it would miss slow memory 
 `test_nor_does_work_that_the_data_gives_to_one_rank` and `work_that_data_has_chosen_counts`. It costs an
 addition for each instruction, which was not timed. Data that makes the same instructions slower, as
 subnormal numbers do, is not counted.
+
+Ratings first went by that count alone, and 4 of 12 seeds of `drift` then moved late or never. They now go by
+the plan, kept within 1.5 times the count. The test is
+`a_machine_to_which_data_gives_more_work_is_not_rated_a_straggler`.

@@ -107,8 +107,13 @@ impl Client {
 
     /// The schedule that a gradient would follow on this cluster if it were idle, or the refusal.
     pub fn plan(&self, problem: &Problem, options: &Options) -> Result<Plan> {
-        let up = self.machines()?.into_iter().filter(|m| m.up && m.drain.is_none());
-        plan_on(up.map(|machine| machine.capacity), problem, options)
+        let up = self.machines()?.into_iter().filter(|machine| machine.up);
+        let (serving, drained): (Vec<_>, Vec<_>) = up.partition(|machine| machine.drain.is_none());
+        let with = |more: &[Machine]| {
+            plan_on(serving.iter().chain(more).map(|machine| machine.capacity), problem, options)
+        };
+        // A job that needs drained machines is accepted, and waits for them.
+        with(&[]).or_else(|refusal| if drained.is_empty() { Err(refusal) } else { with(&drained) })
     }
 
     pub fn machines(&self) -> Result<Vec<Machine>> {

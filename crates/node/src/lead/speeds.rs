@@ -7,7 +7,6 @@ use super::Lead;
 use crate::epoch_error::EpochError;
 use crate::worker_group::{SeatStatus, Task};
 use ebbtide_protocol::timeouts::{SPEED_INTERVAL, SPEED_KEPT, SPEEDS_AVERAGED, SPEEDS_WATCHED};
-use ebbtide_runtime::Progress;
 use ebbtide_worker::Planned;
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -19,6 +18,9 @@ use tokio::time::Instant;
 const LEAST_STEPS: u64 = 12;
 /// With less than this part of another's work, a machine mostly waits, and shows nothing of its speed.
 pub const NEGLIGIBLE: f64 = 0.02;
+/// Ranks run ahead of each other, so the count of their work corrects the plan only beyond this factor.
+/// Two machines' errors together are then less than the slowness for which one loses all its ranks.
+const COUNT_DOUBTED: f64 = 1.5;
 const READINGS_KEPT: usize = 2 * SPEEDS_WATCHED.1.div_duration_f64(SPEED_INTERVAL) as usize;
 
 /// How fast this node's cores were in its last job on several machines.
@@ -54,7 +56,14 @@ pub struct Timesheet {
     /// The time loop of which all the readings are.
     phase: usize,
     /// Of the seats that have ranks.
-    readings: VecDeque<(Instant, Vec<Progress>)>,
+    readings: VecDeque<(Instant, Vec<Reading>)>,
+}
+
+struct Reading {
+    steps: u64,
+    fraction: f64,
+    busy_s: f64,
+    work: u64,
 }
 
 /// What the machines did between two readings.
@@ -83,10 +92,9 @@ impl Timesheet {
             return;
         }
         let begun = |status: &SeatStatus| {
-            Some(Progress {
-                busy_s: status.busy_s,
-                ..status.progress.filter(|at| at.fraction > 0.0)?
-            })
+            let at = status.progress.filter(|at| at.fraction > 0.0)?;
+            let steps = at.forward_steps + at.reversed_steps;
+            Some(Reading { steps, fraction: at.fraction, busy_s: status.busy_s, work: status.work })
         };
         let working = statuses.iter().filter(|status| status.progress.is_some() || !status.done);
         let Some(now) = working.clone().map(begun).collect::<Option<Vec<_>>>() else { return };
@@ -135,14 +143,24 @@ impl Timesheet {
     fn stretch(&self, from: usize, to: usize, workloads: &[Workload]) -> Option<Stretch> {
         let ((start, before), (end, after)) = (self.readings.get(from)?, self.readings.get(to)?);
         let working = || (0..workloads.len()).filter(|&seat| workloads[seat].work > 0.0);
-        let speed = |(seat, (before, after)): (usize, (&Progress, &Progress))| {
-            let of_job = workloads[seat].work;
-            let work = self.work.get(self.phase).map_or(of_job, |all| all[seat]);
-            let speed = work * (after.fraction - before.fraction) / (after.busy_s - before.busy_s);
+        let each = || working().zip(before.iter().zip(after));
+        let planned = |(seat, (before, after)): (usize, (&Reading, &Reading))| {
+            let work = self.work.get(self.phase).map_or(workloads[seat].work, |all| all[seat]);
+            work * (after.fraction - before.fraction)
+        };
+        let ran = |(_, (before, after)): (_, (&Reading, &Reading))| {
+            after.work.saturating_sub(before.work) as f64
+        };
+        // Data may have dealt the work out otherwise than the plan supposed. Blocks count none.
+        let [all_planned, all_ran] = [each().map(planned).sum::<f64>(), each().map(ran).sum()];
+        let speed = |it @ (seat, (before, after)): (usize, (&Reading, &Reading))| {
+            let counted = if all_ran > 0.0 { all_planned * ran(it) / all_ran } else { planned(it) };
+            let work = planned(it).max(counted / COUNT_DOUBTED).min(counted * COUNT_DOUBTED);
+            let of_job = workloads[seat].work * (after.fraction - before.fraction);
+            let speed = work / (after.busy_s - before.busy_s);
             (work > NEGLIGIBLE * of_job && speed.is_normal() && speed > 0.0).then_some(speed)
         };
-        let shown: Vec<_> =
-            working().zip(before.iter().zip(after)).map(speed).collect::<Option<_>>()?;
+        let shown: Vec<_> = each().map(speed).collect::<Option<_>>()?;
         let scale = geometric_mean(&shown)
             / geometric_mean(&Vec::from_iter(working().map(|seat| self.rated[seat])));
         let mut speeds = Vec::from_iter(self.rated.iter().map(|rating| scale * rating));
@@ -161,9 +179,8 @@ impl Timesheet {
     }
 }
 
-fn are_apart(start: &[Progress], end: &[Progress], least_steps: u64) -> bool {
-    let steps = |at: &Progress| at.forward_steps + at.reversed_steps;
-    start.iter().zip(end).all(|(start, end)| steps(end) >= steps(start) + least_steps)
+fn are_apart(start: &[Reading], end: &[Reading], least_steps: u64) -> bool {
+    start.iter().zip(end).all(|(start, end)| end.steps >= start.steps + least_steps)
 }
 
 fn geometric_mean(all: &[f64]) -> f64 {
@@ -220,4 +237,26 @@ impl Lead {
         let rate = |seat: usize| Task::Rate((workloads[seat].work > 0.0).then_some(ratings[seat]));
         self.ask_all::<()>(rate).await.map(drop)
     }
+}
+
+#[test]
+fn a_machine_to_which_data_gives_more_work_is_not_rated_a_straggler() {
+    let slowness = |work| {
+        let reading = |part: u64, busy_s, work| Reading {
+            steps: 20 * part,
+            fraction: 0.1 * part as f64,
+            busy_s,
+            work,
+        };
+        let readings = [
+            [reading(0, 0.0, 0), reading(0, 0.0, 0)],
+            [reading(1, 1.0, 1), reading(1, 10.0, work)],
+        ];
+        let readings = readings.map(|both| (Instant::now(), both.into())).into();
+        let timesheet = Timesheet { rated: vec![1.0; 2], readings, ..Timesheet::default() };
+        let speeds =
+            timesheet.stretch(0, 1, &[Workload { work: 1.0, longest: 1.0 }; 2]).unwrap().speeds;
+        speeds[0] / speeds[1]
+    };
+    assert!(slowness(10) < ebbtide_worker::SLOWNESS && slowness(1) > 9.9);
 }

@@ -1,0 +1,14 @@
+# `plan` refused a job that `submit` took
+
+**Seen.** With machines drained, `plan --interpret` refused a budget with which the job was accepted, and later ran.
+
+**Found by.** An independent test of the manual's promises.
+
+**Cause.** A submission counts on drained machines that are up, and a plan did not. The interpreter has no
+part in it that I could find: with none drained, the two agreed on 11 budgets.
+
+**Fix.** A plan that the others cannot hold is made with the drained machines too.
+
+**Test.** `test_a_plan_counts_on_a_drained_machine_as_a_submission_does`.
+
+**Cost.** Such a plan compiles the job twice. A plan still leaves out machines that are down, which a job awaits.
