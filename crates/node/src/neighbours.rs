@@ -67,7 +67,7 @@ impl Node {
             let (ping, worker) = futures::join!(ping, OptionFuture::from(worker));
             ping.is_ok() && worker.is_none_or(|is_open| is_open == Ok(true))
         };
-        futures::future::join_all(Vec::from_iter(nodes.iter().map(|node| reaches(node)))).await
+        futures::future::join_all(Vec::from_iter(nodes.iter().map(&reaches))).await
     }
 
     pub(super) async fn until_large(&self) {
