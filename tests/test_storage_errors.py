@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from blake3 import blake3
+from by_hand import await_event, await_up, free_address, kill
 from harness import MODELS, ask, ebbtide, eventually, finish, start
 
 MODEL = f"{MODELS}:ring"
@@ -104,3 +105,18 @@ def test_inputs_that_cannot_be_read_are_uploaded_again(lone):
     with up("lone"):
         again = gradient(cluster="ada.json", fresh=True)
     assert (again["checksum"], again["reused"]) == (lone["checksum"], False)
+
+
+def test_a_node_that_is_stopped_while_its_log_is_locked_asks_for_its_disk_to_be_kept(node):
+    address = free_address()
+    ebbtide("init", "cluster.json", controllers=address)
+    first = node("lab", address, cluster="cluster.json")
+    await_up("cluster.json", 1)
+    kill(first)
+    with open("lab/raft.redb") as log:
+        fcntl.flock(log, fcntl.LOCK_SH)
+        second = node("lab", address, cluster="cluster.json")
+        await_event("lab", "is locked")
+        second.terminate()
+        second.wait()
+    assert "handover_cut_short" in Path("lab.log").read_text()

@@ -212,6 +212,7 @@ impl<'a> Process<'a> {
 
     fn run(&self) -> Result<()> {
         let mut lock = None;
+        signals::set_owes_handover(self.options.cluster.is_some());
         while !self.stop.is_cancelled() {
             lock.take_if(|hold: &mut Hold| hold.is_over());
             if lock.is_none() {
@@ -259,6 +260,7 @@ impl<'a> Process<'a> {
                 }
             }
         }
+        signals::tell_of_owed_handover();
         // The folder is taken until the last thread has ended.
         std::mem::forget(lock);
         Ok(())
@@ -304,6 +306,7 @@ impl<'a> Process<'a> {
             self.stop.cancelled().await;
             tracing::info!(event = "node_stopping");
             node.leave().await;
+            signals::set_owes_handover(false);
         };
         tokio::select! {
             error = node.run() => Ok(End::Failed(error)),
