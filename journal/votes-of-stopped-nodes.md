@@ -13,8 +13,7 @@ can acknowledge a removal or a revocation that the other ignores. So one side mu
 We took the third. Machines that are reclaimed mostly go together, while a stop in turn is how an
 operator shuts a cluster down. Those odds are a judgement, and were not measured.
 
-No wait is for good. An empty node at a voter's address shows that the voter leads nowhere, and
-`salvage --for-good` is the operator's word for it.
+No wait is for good. `salvage --for-good` is the operator's word that the missing voters lead nowhere.
 Then C makes itself the only voter, if its log ends with
 all the others leaving, or A and B cut their logs back to before the group shrank.
 
@@ -27,3 +26,7 @@ now an option of its own, and without it users wait for `salvage`.
 
 C now always needs that word. Beside two empty nodes it still served the operator a removed result,
 and led a second cluster, since A and B had given their votes to others before they were wiped.
+So do A and B, since C can give its vote to others [before it is wiped](bugs/an-empty-node-proved-too-much.md).
+An empty node is therefore no evidence by itself.
+
+Five controllers follow the same rule, with the last two in C's place. They [once did not](bugs/five-stopped-in-turn.md).

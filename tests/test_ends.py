@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from callers import Caller
-from harness import eventually
+from harness import ask, eventually
 
 import ebbtide as eb
 
@@ -139,6 +139,47 @@ def test_a_cancellation_stands_if_the_result_is_shared_or_removed(grant, held):
         assert [get(gus, f"jobs/{job}")] == get(gus, "listing")["jobs"] == [told]
         assert get(gus, "jobs") == [told]
     assert gus.run(gus.specify(x))["stage"] == "Saved"
+
+
+def remove(user, job):
+    assert user.ask("POST", "/v1/changes", {"Remove": {"job": job}})[0] == 200
+
+
+def test_a_restore_undoes_a_cancellation_only_for_an_owner(grant, held, cluster, tmp_path):
+    kim, lou, max_ = users = [grant(name) for name in ("kim", "lou", "max")]
+    x = np.arange(6.0)
+    job = kim.run(kim.specify(x))["job"]
+    ask("backup", tmp_path / "backup", cluster=cluster)
+    remove(kim, job)
+    specs = {user: user.specify(x) for user in users}
+
+    def cancel(user):
+        held(True)
+        assert user.submit(specs[user])[1]["job"] == job
+        told = user.ask("DELETE", f"/v1/jobs/{job}")[1]
+        held(False)
+        return told
+
+    cancel(kim)
+    remove(lou, lou.run(specs[lou])["job"])
+    told = cancel(max_)
+    ask("restore", tmp_path / "backup", cluster=cluster)
+    stages = [user.ask("GET", f"/v1/jobs/{job}")[1].get("stage") for user in (kim, max_)]
+    assert stages == ["Saved", told["stage"]]
+
+
+def test_a_result_is_found_again_once_its_twin_is_removed(grant, held):
+    ned, ola, x = grant("ned"), grant("ola"), np.arange(7.0)
+    specs = {ned: ned.specify(x), ola: ola.specify(x) | {"layout": {"threads": 1}}}
+    held(True)
+    jobs = {user: user.submit(spec)[1]["job"] for user, spec in specs.items()}
+    held(False)
+    assert jobs[ned] != jobs[ola]
+    eventually(lambda: all(get(u, f"jobs/{jobs[u]}")["stage"] == "Saved" for u in jobs), "both")
+    remove(ned, jobs[ned])
+    assert ola.submit(specs[ola])[1]["job"] == jobs[ola]
+    remove(ned, ned.run(specs[ned] | {"fresh": 1})["job"])
+    assert ola.submit(specs[ola])[1]["job"] == jobs[ola]
 
 
 def test_the_ledger_has_a_calibrations_own_curve(grant, tmp_path):

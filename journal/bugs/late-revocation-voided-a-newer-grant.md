@@ -15,5 +15,15 @@ too.
 
 **Cost.** None is known.
 
-**What is left.** After an old disk the ledger is the same one, and nothing orders a revocation and
-a grant that did not know of each other. The revocation wins, and the user needs another grant.
+## After an old disk
+
+The ledger is then the same one. A forgotten revocation and a later grant leave the same disks as a
+forgotten grant and a later revocation, so the revocation must win. Only clocks could tell them
+apart, and those must not decide.
+
+**Fix.** `grant` waits for the silent machines, as an unknown id does. The scene `early grant` shows it.
+
+**Cost.** After a start without some machine, `grant` waits for up to 5 minutes, or until that is drained.
+
+**What is left.** A machine that stays away for longer can still void such a grant. The alternative is
+that one dead machine stops all grants.

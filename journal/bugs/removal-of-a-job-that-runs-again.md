@@ -1,6 +1,4 @@
-# A removal does not hold while an old disk runs its job again
-
-This bug is open.
+# A removal did not hold while an old disk ran its job again
 
 **Seen.** A job was called saved. A power cut then gave one controller an old disk, while the only
 other that knew of the result stayed off. The job ran again. Its owner's removal was acknowledged
@@ -9,7 +7,19 @@ meanwhile, but the job went on to be saved, and was still listed as saved after 
 **Who found it.** The simulation's `late storm`, in 1 of 550 seeds. It has not been shown with real
 processes.
 
-**Cause.** Probably, a removal that finds its job unfinished holds only against what a merger brings,
-and not against the second run's result.
+**Cause.** A removal that found no result held only against results that a merger brought. It did not
+hold against an unfinished job, whether the ledger had that already or a merger brought it later.
 
-**Test.** None forces the order, and no fix has been tried.
+**Fix.** A removal of one's unfinished job is told to try again. If a merger brings an unfinished job
+whose result has been removed, the job runs, and its result is withheld.
+
+Cancelling the job would have been shorter in both cases. But nothing tells a second run from a first
+one, nor whether the removal came before the submission.
+
+**Test.** The scenes `removed in a rerun` and `removed before a rerun`.
+
+**Cost.** Over HTTP, such a removal gets 503 in place of a 200 that did nothing. The command refused it already.
+
+**What is left.** `saved_by` spares a result that is saved later, and so that of a second run too. The
+command sends the time that it has just read. So its removal can still miss, if the disks go back
+between those two requests. That was read in the code, and not tried.

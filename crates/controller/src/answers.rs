@@ -55,6 +55,8 @@ pub enum LeaderRequest {
     HasHad(String),
     /// Gives the list of revocations.
     Revoked,
+    /// Fails while a silent machine may bring a revocation that would void a new token.
+    MayGrant,
     /// Gives the jobs whose results were removed since the stamp, with the next stamp to ask with.
     Removed(Stamp),
     /// A request that a user has caused. It is refused if that user's token is void by then.
@@ -328,6 +330,9 @@ impl Controller {
             LeaderRequest::HasHad(address) => {
                 wire::encode(&self.ledger.borrow().has_returned(&address))
             }
+            // What came before a new ledger spares its tokens.
+            LeaderRequest::MayGrant if self.voters == 1 && self.log.is_new => wire::encode(&()),
+            LeaderRequest::MayGrant => wire::encode(&self.check_sure()?),
             LeaderRequest::Revoked => wire::encode(&self.revoked()),
             LeaderRequest::Removed(since) => {
                 let ledger = self.ledger.borrow();
@@ -559,6 +564,8 @@ impl Controller {
         let is_cancellation = matches!(command, Command::Cancel(..));
         let is_withdrawal = command.is_withdrawal();
         let is_drain = matches!(command, Command::Change(_, Change::Drain { .. }, _));
+        let submitter =
+            if let Command::Submit { user, .. } = &command { Some(user.clone()) } else { None };
         let removal = match &command {
             Command::Change(user, change @ Change::Remove { job, .. }, _) => {
                 self.check_sure().is_err().then(|| (user.clone(), *job, change.clone()))
@@ -577,8 +584,8 @@ impl Controller {
         if let Applied::Submitted(job) = applied {
             self.attend(job);
             self.all_transcribed().await?;
-            // Full disks keep nobody from a result that is saved.
-            if self.ledger.borrow().jobs.contains_key(&job) {
+            // Full disks keep no owner from a result that is saved.
+            if !submitter.is_some_and(|user| self.is_safely_owned(&user, job)) {
                 self.as_safe_as_inputs().await?;
             }
         } else if is_restore {

@@ -120,14 +120,13 @@ impl Controller {
         }
     }
 
-    /// After that search: the user's own result, if the submission would get another's in its place.
+    /// After that search: the user's own result, if the submission would get another in its place.
     pub(super) async fn search_for_owned(&self, user: &str, spec: &Spec) -> Option<JobId> {
-        if !self.ledger.borrow().names_anothers(user, spec) {
-            return None;
-        }
+        let named = self.ledger.borrow().named_unless_owned(user, spec)?;
         // It may have been filed. If its page cannot be read, the other's will do.
-        for name in [spec.identity(), spec.identity_with_settings()] {
-            _ = self.with_job(name.into(), |_, _| ()).await;
+        let names = [spec.identity(), spec.identity_with_settings()].map(JobId::from);
+        for name in names.into_iter().filter(|&name| name != named) {
+            _ = self.with_job(name, |_, _| ()).await;
         }
         let (id, result) = self.ledger.borrow().owned_result(user, spec)?;
         self.look_for(id, result).await.is_none().then_some(id)

@@ -329,7 +329,7 @@ impl Log {
         self.rewrite(fork, entries, image)
     }
 
-    /// The entry with which the group began to shrink to one voter, unless a snapshot has it.
+    /// The entry with which the group began to shrink to its present size, unless a snapshot has it.
     pub fn shrunk_at(&self) -> Option<u64> {
         let memory = self.memory();
         let changes =
@@ -337,8 +337,10 @@ impl Log {
                 EntryPayload::Membership(group) => Some((index, group.get_joint_config())),
                 _ => None,
             });
-        let mut since = changes.take_while(|(_, all)| all.last().is_some_and(|new| new.len() == 1));
-        let (index, _) = since.find(|(_, all)| all[0].len() > 1)?;
+        let size = memory.groups().next()?.get_joint_config().last()?.len();
+        let mut since =
+            changes.take_while(|(_, all)| all.last().is_some_and(|new| new.len() == size));
+        let (index, _) = since.find(|(_, all)| all[0].len() > size)?;
         let applied = memory.image.as_ref().and_then(Image::applied);
         applied.is_none_or(|applied| applied.index < index).then_some(index)
     }

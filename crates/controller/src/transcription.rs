@@ -193,9 +193,19 @@ impl Controller {
 
     /// Whether the job has been saved in this term, and only a lone controller's disk says so.
     pub(super) fn has_lone_receipt(&self, ledger: &Ledger, job: JobId) -> bool {
+        ledger.saved.get(&job).is_some_and(|receipt| self.is_lone(ledger, receipt.ended))
+    }
+
+    /// Whether the job is saved, and the user's share in that is not on one disk alone.
+    pub(super) fn is_safely_owned(&self, user: &str, job: JobId) -> bool {
+        let ledger = self.ledger.borrow();
+        let joined = ledger.saved.get(&job).map(|receipt| receipt.owners.get(user)?.joined);
+        joined.is_some_and(|joined| !joined.is_some_and(|stamp| self.is_lone(&ledger, stamp)))
+    }
+
+    fn is_lone(&self, ledger: &Ledger, stamp: Stamp) -> bool {
         let Transcription { began, written, .. } = *self.transcription.borrow();
-        ledger.saved.get(&job).is_some_and(|receipt| receipt.ended >= began.max(written + 1))
-            && self.needs_a_second_disk(ledger)
+        stamp >= began.max(written + 1) && self.needs_a_second_disk(ledger)
     }
 
     /// Returns once the store has the job's receipt, if it has one.

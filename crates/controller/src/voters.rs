@@ -1,8 +1,8 @@
 //! Keeping up the voters: one that is gone, or no longer writes its log, makes way for a spare. If
 //! those that are stopping would take the majority and too few nodes stay, the group shrinks for a time.
 //!
-//! Either the last node or those that stopped before it may lead without the others, but not both. So
-//! a cluster that is stopped node by node keeps its votes, and outlives the loss of any one machine.
+//! Either the last nodes or those that stopped before them may lead without the others, but not both.
+//! So a cluster that is stopped node by node keeps its votes, and outlives the loss of any minority.
 
 use super::ledger::{Ledger, Member, NodeId};
 use super::raft::{Raft, pause_as_leader};
@@ -100,7 +100,7 @@ impl SoftState {
             && 2 * heirs.intersection(current).count() <= current.len()
     }
 
-    /// Whether one node stays, and the others do not all stop together, and could come back as a majority.
+    /// Whether too few nodes stay, and the others do not all stop together, and could come back as a majority.
     fn goes_node_by_node(&self, ledger: &Ledger, current: &BTreeSet<NodeId>) -> bool {
         let heirs = self.heirs(ledger);
         let others = current.difference(&heirs).filter_map(|id| ledger.members.get(id));
@@ -109,7 +109,7 @@ impl SoftState {
             down_since.is_none() && self.is_leaving(boot) && self.detector.of(boot) < DOUBTFUL
         };
         self.must_relieve(ledger, current)
-            && heirs.len() == 1
+            && 2 * heirs.len() <= current.len()
             && 2 * others.len() > current.len()
             && !others.iter().all(is_stopping_now)
     }

@@ -60,6 +60,7 @@ impl Node {
     /// For the operator: what a user's next token is to say.
     pub async fn grant(&self, asker: &str, user: &str) -> Result<Bearer> {
         let (known, issuers) = (self.revocations_for(asker).await?, self.issuers().await?);
+        self.ask_leader::<()>(LeaderRequest::MayGrant).await?;
         for issuer in issuers.into_iter().filter(|&issuer| !known.covers(issuer)) {
             self.log_revocation(issuer.entry(), 0).await?;
         }

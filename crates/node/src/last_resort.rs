@@ -121,7 +121,9 @@ impl Node {
 
     pub(super) fn contact(&self) -> Contact {
         let is_idle = self.controller.as_ref().is_none_or(|it| it.is_idle(self.slack()));
-        let is_controller = self.known.borrow().record.controllers.contains(&self.me.address);
+        // An empty node cannot know where the vote of its address has gone.
+        let is_controller = self.any_log().is_none_or(|log| log.last().is_some())
+            && self.known.borrow().record.controllers.contains(&self.me.address);
         Contact {
             is_idle,
             is_controller,
@@ -180,7 +182,7 @@ impl Node {
         self.known.send_modify(|known| {
             (known.lease.survivors, known.lease.is_for_good) = (survivors, is_for_good)
         });
-        self.forget_a_lost_last_voter()
+        self.forget_lost_last_voters()
     }
 
     pub(super) fn is_salvaged(&self) -> bool {

@@ -74,8 +74,9 @@ impl Node {
                 sleep(LEADING_HOLD / 4 * self.slack()).await;
             }
         }
-        if vote.was_voter && (!self.is_voter() || self.record().controllers != controllers) {
-            // Idle nodes learn of the new controllers from the old, with their next heartbeat.
+        let has_passed = !self.is_voter() || self.record().controllers != controllers;
+        if vote.was_voter && (has_passed || self.known.borrow().view.group.is_kept) {
+            // Idle nodes learn either from the old controllers, with their next heartbeat.
             sleep(2 * IDLE_HOLD * self.slack()).await;
         }
     }

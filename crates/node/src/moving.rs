@@ -44,7 +44,7 @@ pub enum Move {
     Along(LedgerId, Places),
     /// The new ledger has a leader without it.
     LeftBehind,
-    /// The one voter that its group had shrunk to is lost, so it goes back to before this entry.
+    /// Most of the voters that its group had shrunk to are lost, so it goes back to before this entry.
     Back(u64),
     /// The voters that left it the whole log are lost, so it becomes the only one.
     Alone,

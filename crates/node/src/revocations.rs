@@ -113,10 +113,10 @@ impl Node {
 
     /// For a controller that is about to go on with a log whose end may be missing. That may have added
     /// members, so only `salvage` ends the wait.
-    pub(super) fn await_all_members(&self) -> Result<()> {
+    pub(super) fn await_members(&self, is_awaited: impl Fn(&str) -> bool) -> Result<()> {
         let (mut awaited, mut members) = (Revoked::default(), self.everyone());
         members.push("any machines that only lost controllers knew".into());
-        for node in members.iter().filter(|node| !self.is_given_up(node)) {
+        for node in members.iter().filter(|node| is_awaited(node)) {
             awaited.await_member(self.host.random(), node, true);
         }
         self.keep_revoked(awaited)

@@ -18,7 +18,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 54] = [
+pub const SCENES: [(&str, fn()); 59] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -65,6 +65,7 @@ pub const SCENES: [(&str, fn()); 54] = [
     ("one disk", witnesses::a_change_that_one_disk_has_is_not_acknowledged),
     ("one of two disks", witnesses::nor_is_it_in_a_cluster_of_two),
     ("lone receipt", witnesses::a_result_that_one_disk_lists_is_not_called_saved),
+    ("lone claim", witnesses::nor_is_a_second_owner_told_so),
     ("late revocation", witnesses::a_revocation_that_comes_back_spares_a_new_ledgers_grant),
     ("forgotten save", witnesses::a_result_that_was_forgotten_is_not_taken_for_half_saved),
     ("forgotten owner", witnesses::no_result_is_deleted_while_a_witness_may_know_an_owner),
@@ -75,6 +76,10 @@ pub const SCENES: [(&str, fn()); 54] = [
         witnesses::a_claim_that_a_merger_takes_is_withheld_beside_other_owners,
     ),
     ("computed again", witnesses::a_removal_holds_though_an_old_disk_runs_the_job_again),
+    ("removed in a rerun", witnesses::so_does_one_that_comes_during_the_second_run),
+    ("removed before a rerun", witnesses::and_one_that_comes_before_a_merger_brings_the_job),
+    ("early grant", witnesses::no_token_is_granted_that_a_silent_machine_would_void),
+    ("passed votes", witnesses::an_empty_node_does_not_show_that_its_vote_is_lost),
     ("rewound removal", || witnesses::voters_that_go_back_undo_no_removal(true)),
 ];
 

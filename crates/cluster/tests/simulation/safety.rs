@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 23] = [
+pub const SCENES: [(&str, fn()); 26] = [
     ("drains in haste", a_request_right_after_a_drain_or_its_end_is_served),
     ("drained input", an_input_that_only_drained_nodes_have_is_not_lost),
     ("full spares", an_input_with_no_room_for_a_spare_is_told_the_way_out),
@@ -30,6 +30,9 @@ pub const SCENES: [(&str, fn()); 23] = [
     ("node by node", a_cluster_that_is_stopped_node_by_node_comes_back_whole),
     ("one after another", the_last_controller_goes_on_once_those_that_left_are_lost),
     ("last voter", former_voters_go_on_once_the_last_is_lost),
+    ("five in turn", so_do_five_controllers_without_any_two),
+    ("last two", only_one_of_two_that_are_left_takes_the_votes),
+    ("last voters", so_they_do_once_the_last_two_of_five_are),
     ("drained stays", a_drained_node_is_not_left_with_the_votes),
     ("drained spares", nor_is_it_given_a_lost_controllers),
     ("drained while saving", a_drain_does_not_wait_for_a_job_that_waits_for_it),
@@ -238,16 +241,24 @@ fn the_controllers_shrink_to_those_that_stay_and_grow_back() {
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
 
-/// Stops all but so many, in the order of the user's machines. The last two keep the majority.
+/// Stops all but so many, in the order of the user's machines. The last of them keep the majority.
 fn stop_node_by_node(staying: usize) -> (Storm, User, Vec<(JobId, Arc<Work>)>) {
     let (count, controllers) = [(3, 3), (3, 3), (4, 3), (5, 3), (5, 5)][chance::below(5)];
+    stop_in_turn(count, controllers, staying)
+}
+
+fn stop_in_turn(
+    count: usize,
+    controllers: usize,
+    staying: usize,
+) -> (Storm, User, Vec<(JobId, Arc<Work>)>) {
     let (mut storm, mut user) = started(count, controllers);
     storm.world.network.shared().only_processes_die = true;
     let saved = save_some(&mut storm, &user);
     user.machines.rotate_left(chance::below(count));
     for (turn, &machine) in (1..=count - staying).zip(&user.machines) {
         let start = now();
-        assert_eq!(stop(&mut storm, [machine]).len(), usize::from(turn >= count - 1));
+        assert_eq!(stop(&mut storm, [machine]).len(), usize::from(turn >= count - controllers / 2));
         assert!(now() - start < seconds(15), "it took {:?}", now() - start);
     }
     (storm, user, saved)
@@ -266,6 +277,37 @@ fn a_cluster_that_is_stopped_node_by_node_comes_back_whole() {
     }
     storm.pass(seconds(60));
     assert_eq!(controllers_up(&mut storm, &user), controllers.min(count - usize::from(is_off)));
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn so_do_five_controllers_without_any_two() {
+    let count = 5 + chance::below(2);
+    let (mut storm, user, saved) = stop_in_turn(count, 5, 0);
+    let first = if chance::one_in(3) { chance::below(count - 1) } else { count - 2 };
+    storm.relent();
+    user.machines[first..first + 2].iter().for_each(|&lost| storm.hold(Fault::Crash(lost)));
+    storm.pass(seconds(60));
+    assert_eq!(controllers_up(&mut storm, &user), count - 2);
+    saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
+}
+
+fn only_one_of_two_that_are_left_takes_the_votes() {
+    let (mut storm, mut user, mut saved) = stop_in_turn(5, 5, 2);
+    let left = user.machines.split_off(3);
+    left.iter().filter(|_| chance::one_in(2)).for_each(|&it| storm.world.cut_power(it));
+    assert_has_no_leader(&mut storm, &user, left[0]);
+    salvage(&mut storm, &user, left[0], true);
+    let mut leaders = BTreeSet::new();
+    for machine in left {
+        user.machines = vec![machine];
+        let leading = machines(&mut storm, &user).into_iter().filter(|it| it.leader);
+        leaders.extend(leading.map(|it| it.address));
+    }
+    assert_eq!(leaders.len(), 1);
+    storm.pass(seconds(10));
+    let lost = machines(&mut storm, &user).into_iter().filter(|it| !it.up);
+    lost.for_each(|it| drain(&mut storm, &user, machine_at(&it.address), false));
+    saved.extend(save_some(&mut storm, &user));
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
 
@@ -292,26 +334,35 @@ fn the_last_controller_goes_on_once_those_that_left_are_lost() {
 }
 
 fn former_voters_go_on_once_the_last_is_lost() {
-    let (mut storm, mut user) = started(3, 3);
+    lose_the_last_voters(3);
+}
+
+fn so_they_do_once_the_last_two_of_five_are() {
+    lose_the_last_voters(5);
+}
+
+fn lose_the_last_voters(count: usize) {
+    let (mut storm, mut user) = started(count, count);
     let mut saved = save_some(&mut storm, &user);
-    user.machines.rotate_left(chance::below(3));
-    let last = user.machines.pop().unwrap();
+    user.machines.rotate_left(chance::below(count));
+    let last = user.machines.split_off(count - count / 2);
     assert_eq!(stop(&mut storm, user.machines.clone()), [0; 0]);
-    assert_eq!(stop(&mut storm, [last]), [last]);
+    assert_eq!(stop(&mut storm, last.clone()).len(), last.len());
     storm.relent();
-    storm.hold(Fault::Crash(last));
+    last.iter().for_each(|&machine| storm.hold(Fault::Crash(machine)));
     assert_has_no_leader(&mut storm, &user, user.machines[0]);
+    // Otherwise the operator is wrong, and the machines come back.
     if chance::one_in(2) {
-        // The operator is wrong, and the machine comes back.
-        salvage(&mut storm, &user, user.machines[0], true);
-        saved.extend(save_some(&mut storm, &user));
-    } else {
-        user.disks[last].state().contents = Default::default();
+        last.iter().for_each(|&machine| user.disks[machine].state().contents = Default::default());
+        storm.relent();
+        assert_has_no_leader(&mut storm, &user, user.machines[0]);
     }
+    salvage(&mut storm, &user, user.machines[0], true);
+    saved.extend(save_some(&mut storm, &user));
     storm.relent();
     storm.pass(seconds(60));
-    user.machines = vec![last];
-    assert_eq!(controllers_up(&mut storm, &user), 3);
+    user.machines = last;
+    assert_eq!(controllers_up(&mut storm, &user), count);
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
 
@@ -326,7 +377,7 @@ fn assert_has_no_leader(storm: &mut Storm, user: &User, machine: usize) {
     assert!(answer.unwrap().is_err(), "it has a leader");
 }
 
-fn salvage(storm: &mut Storm, user: &User, machine: usize, is_for_good: bool) {
+pub fn salvage(storm: &mut Storm, user: &User, machine: usize, is_for_good: bool) {
     let network = user.network.clone();
     let ask = async move |node: Arc<Node>| node.salvage("admin", Vec::new(), is_for_good).await;
     let answer =
@@ -478,7 +529,7 @@ pub fn drain_of(storm: &mut Storm, user: &User, machine: usize) -> Option<Drain>
     machines(storm, user).into_iter().find(|it| it.address == address(machine))?.drain
 }
 
-fn controllers_up(storm: &mut Storm, user: &User) -> usize {
+pub fn controllers_up(storm: &mut Storm, user: &User) -> usize {
     machines(storm, user).iter().filter(|machine| machine.up && machine.controller).count()
 }
 

@@ -99,10 +99,13 @@ impl Ledger {
         saved.or(twin.map(|(id, _)| id)).copied().unwrap_or_else(own_id)
     }
 
-    /// Whether the submission names a saved result that is only other users'.
-    pub fn names_anothers(&self, user: &str, spec: &Spec) -> bool {
-        let named = self.saved.get(&self.id_for(user, spec));
-        spec.fresh.is_none() && named.is_some_and(|receipt| !receipt.owners.contains_key(user))
+    /// The job that a submission names, if the user may have its result under another id.
+    pub fn named_unless_owned(&self, user: &str, spec: &Spec) -> Option<JobId> {
+        let id = self.id_for(user, spec);
+        let awaits = |job: &Job| job.is_live() && job.claimants().any(|owner| owner == user);
+        let is_own = self.saved.get(&id).is_some_and(|receipt| receipt.owners.contains_key(user))
+            || self.jobs.get(&id).is_some_and(awaits);
+        (spec.fresh.is_none() && !is_own).then_some(id)
     }
 
     /// The user's latest result of this job, of those in the ledger.
@@ -323,14 +326,7 @@ impl Ledger {
     /// A job that has failed runs again only for whoever asks again. For the others its end is final.
     pub(super) fn end_other_claims(&mut self, user: &str, spec: &Spec) {
         let id = self.id_for(user, spec);
-        if let Some(job) = self.jobs.get_mut(&id)
-            && let State::Failed(error) = &job.state
-        {
-            let failure = Some(error).filter(|&error| *error != Error::CANCELLED);
-            for (_, claim) in job.owners.iter_mut().filter(|(owner, _)| *owner != user) {
-                claim.end(job.started, job.changed, failure.cloned());
-            }
-        }
+        self.jobs.entry(id).and_modify(|job| job.end_failed_claims(|owner| owner != user));
     }
 
     /// Those with no checkpoint go first, since nothing is lost with them but a message.
@@ -366,6 +362,16 @@ impl Receipt {
 }
 
 impl Job {
+    /// If it has failed, makes that final for these owners.
+    pub(super) fn end_failed_claims(&mut self, is_meant: impl Fn(&str) -> bool) {
+        if let State::Failed(error) = &self.state {
+            let failure = Some(error).filter(|&error| *error != Error::CANCELLED);
+            for (_, claim) in self.owners.iter_mut().filter(|(owner, _)| is_meant(owner)) {
+                claim.end(self.started, self.changed, failure.cloned());
+            }
+        }
+    }
+
     pub(super) fn withdraw(&mut self, now: Stamp, is_leaving: impl Fn(&String, &Claim) -> bool) {
         for (owner, claim) in &mut self.owners {
             if is_leaving(owner, claim) {

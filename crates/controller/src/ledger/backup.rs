@@ -3,7 +3,7 @@
 //! Stamps and groups mean nothing to another ledger. So a backup has dates in place of stamps, and a
 //! result that comes back is given a new group. A restore takes no result away.
 
-use super::{Job, Ledger, Moment, Page, RESULT_SERIAL, Receipt, Rights, Stamp};
+use super::{Ledger, Moment, Page, RESULT_SERIAL, Receipt, Rights, Stamp};
 use crate::telemetry::seconds;
 use ebbtide_protocol::{Error, JobId, Result, Upload};
 use ebbtide_store::{Blob, Group, Hash};
@@ -122,9 +122,15 @@ impl Ledger {
             return Err(Error::Lost(format!("job {id} was removed while it was restored")));
         }
         receipt.restamp(|date| self.stamp_at(date));
-        let waiting = self.jobs.remove(&id).filter(Job::is_live).map(|job| job.owners);
-        let waiting = waiting.into_iter().flatten().filter(|(_, claim)| !claim.is_withdrawn);
-        receipt.owners.extend(waiting.map(|(user, claim)| (user, claim.fulfilled(now.stamp))));
+        if let Some(mut job) = self.jobs.remove(&id) {
+            job.end_failed_claims(|_| true);
+            for (user, claim) in job.owners {
+                match claim.is_withdrawn {
+                    true => receipt.former.insert(user, claim),
+                    false => receipt.owners.insert(user, claim.fulfilled(now.stamp)),
+                };
+            }
+        }
         receipt.owners.values_mut().for_each(|claim| claim.restore(now));
         if let Some(mut own) = self.unsave(id) {
             if own.result != result {

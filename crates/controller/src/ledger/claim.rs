@@ -48,6 +48,12 @@ pub struct Claim {
     pub search: Option<JobId>,
     /// The retention that it had before a restore brought a shorter one.
     pub(super) keep_s: Option<u64>,
+    /// Whether a ledger that did not know the unfinished job has removed its result.
+    #[serde(default)]
+    pub(super) is_disclaimed: bool,
+    /// When the user became an owner, if the result was saved by then.
+    #[serde(default)]
+    pub joined: Option<Stamp>,
 }
 
 impl Claim {
@@ -70,6 +76,8 @@ impl Claim {
             restored: None,
             search: None,
             keep_s: None,
+            is_disclaimed: false,
+            joined: None,
         }
     }
 
@@ -128,6 +136,7 @@ impl Claim {
 
     pub(super) fn restore(&mut self, now: Moment) {
         (self.era, self.restored, self.kept_from) = (now.era, Some(now.stamp), None);
+        self.joined = None;
     }
 
     pub(super) fn restamp(&mut self, new: impl Fn(Stamp) -> Stamp) {

@@ -203,6 +203,7 @@ impl Ledger {
                     false => self.record_predecessor(&job),
                 }
                 self.save(id, receipt);
+                self.withhold_disclaimed(id);
             }
             Report::Failed(error) => job.stop(State::Failed(error), now),
             Report::Interrupted(setback) => job.interrupt(setback, now),

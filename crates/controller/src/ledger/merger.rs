@@ -347,6 +347,8 @@ impl<'a> Merger<'a> {
             self.merged.jobs.insert(id, job);
             self.taken.insert(id);
         }
+        self.merged.mark_disclaimed(ours, theirs);
+        self.merged.mark_disclaimed(theirs, ours);
     }
 
     /// They are counted again, page by page.
@@ -408,7 +410,8 @@ impl<'a> Merger<'a> {
         let receipt = Receipt { dates: dates.or(receipt.dates), ..receipt.clone() };
         self.merged.results.buried.remove(&receipt.result.group.lease);
         let waiting = self.merged.jobs.remove(&id).filter(Job::is_live).map(|job| job.owners);
-        for (user, claim) in waiting.into_iter().flatten().filter(|(_, c)| !c.is_withdrawn) {
+        let waiting = waiting.into_iter().flatten();
+        for (user, claim) in waiting.filter(|(_, it)| !it.is_withdrawn && !it.is_disclaimed) {
             owners.entry(user).or_insert(claim);
         }
         Some(Receipt { owners, ..receipt })

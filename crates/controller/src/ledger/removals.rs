@@ -7,7 +7,8 @@
 //! A removal that finds nothing may concern a result that an old disk has forgotten. So it is kept as
 //! a *disclaimer*, which holds against what a merger brings.
 
-use super::{Claim, Edition, Ledger, Moment, Owners, Receipt, Stamp};
+use super::results::is_by;
+use super::{Claim, Edition, Job, Ledger, Moment, Owners, Receipt, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::timeouts::BURIALS_KEPT;
 use ebbtide_protocol::{Error, JobId, Result};
@@ -106,6 +107,30 @@ impl Ledger {
         }
     }
 
+    /// An unfinished job may be the second run of one that was called saved, and would bring its result back.
+    pub(super) fn check_finished(
+        &self,
+        user: &str,
+        id: JobId,
+        saved_by: Option<f64>,
+    ) -> Result<()> {
+        let is_meant = |job: &Job| {
+            self.may_bring_back(job, saved_by)
+                && job.claimants().any(|it| user == ADMIN || it == user)
+        };
+        if self.jobs.get(&id).is_some_and(is_meant)
+            && self.withheld_from(user, id).is_none()
+            && self.edition != Edition::First
+        {
+            return Err(Error::deferred(format_args!("job {id} has no result to remove yet")));
+        }
+        Ok(())
+    }
+
+    fn may_bring_back(&self, job: &Job, saved_by: Option<f64>) -> bool {
+        job.is_live() && is_by(self.calendar.date(job.submitted), saved_by)
+    }
+
     /// For a user's removal of a result that this ledger does not list as theirs.
     pub(super) fn disclaim(&mut self, user: &str, job: JobId, saved_by: Option<f64>) {
         if self.edition == Edition::First {
@@ -125,10 +150,41 @@ impl Ledger {
 
     /// Whether it has given up an owner's claim on a result of the `holder`, unknown to that ledger.
     pub(super) fn disclaims(&self, owner: &str, job: JobId, holder: &Self, of: &Receipt) -> bool {
-        let all = &self.results.removals.disclaimers;
-        let mut found = [owner, ADMIN].into_iter().filter_map(|user| all.get(user)?.get(&job));
-        found.any(|it| !holder.knows(it.moment) && holder.was_saved_by(of, it.saved_by))
+        self.disclaimers_beyond(holder, owner, job).any(|it| holder.was_saved_by(of, it.saved_by))
             || self.has_removed_the_same(owner, job, holder, of)
+    }
+
+    fn disclaimers_beyond(
+        &self,
+        other: &Self,
+        owner: &str,
+        job: JobId,
+    ) -> impl Iterator<Item = Disclaimer> {
+        let all = &self.results.removals.disclaimers;
+        let found = [owner, ADMIN].map(|user| all.get(user)?.get(&job).copied());
+        found.into_iter().flatten().filter(|it| !other.knows(it.moment))
+    }
+
+    /// For a merger: marks the claims on the `holder`'s unfinished jobs that the `other` has given up.
+    pub(super) fn mark_disclaimed(&mut self, holder: &Self, other: &Self) {
+        for (&id, job) in &mut self.jobs {
+            let Some(held) = holder.jobs.get(&id) else { continue };
+            for (owner, claim) in job.owners.iter_mut().filter(|(_, it)| !other.knows(it.moment()))
+            {
+                let mut found = other.disclaimers_beyond(holder, owner, id);
+                claim.is_disclaimed |= found.any(|it| holder.may_bring_back(held, it.saved_by));
+            }
+        }
+    }
+
+    /// For a job that has just been saved.
+    pub(super) fn withhold_disclaimed(&mut self, job: JobId) {
+        if self.saved[&job].owners.values().any(|claim| claim.is_disclaimed) {
+            let mut receipt = self.saved[&job].clone();
+            receipt.owners.retain(|_, claim| std::mem::take(&mut claim.is_disclaimed));
+            self.withhold(job, receipt, &self.clone(), true);
+            self.release(job, |_, _, claim| claim.is_disclaimed);
+        }
     }
 
     /// Whether both ledgers finished one job after they had parted, and this one then removed it.

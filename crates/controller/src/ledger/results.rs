@@ -115,6 +115,11 @@ impl Filing {
     }
 }
 
+pub(super) fn is_by(date: u64, seconds: Option<f64>) -> bool {
+    // A time in seconds is rounded.
+    seconds.is_none_or(|seconds| date as f64 <= 1e6 * seconds + 1.0)
+}
+
 impl Ledger {
     /// The page that must be searched before the job can be said not to exist.
     pub fn page_for(&self, job: JobId) -> Option<Blob> {
@@ -135,8 +140,7 @@ impl Ledger {
     }
 
     pub(super) fn was_saved_by(&self, receipt: &Receipt, seconds: Option<f64>) -> bool {
-        // A time in seconds is rounded.
-        seconds.is_none_or(|seconds| self.dates_of(receipt)[2] as f64 <= 1e6 * seconds + 1.0)
+        is_by(self.dates_of(receipt)[2], seconds)
     }
 
     /// The last to be saved of the listed jobs that a user sees, each with its last epoch.
@@ -197,6 +201,9 @@ impl Ledger {
 
     pub(super) fn save(&mut self, id: JobId, receipt: Receipt) {
         self.count(&receipt);
+        if let Some(left) = self.results.left.get_mut(&id) {
+            left.former.retain(|user, _| !receipt.owners.contains_key(user));
+        }
         self.results.erased.remove(&id);
         self.results.removals.recent.remove(&id);
         self.results.by_identity.insert(receipt.identity, id);
@@ -216,6 +223,7 @@ impl Ledger {
     pub(super) fn claim_result(&mut self, id: JobId, user: String, mut claim: Claim) -> Result<()> {
         let &Receipt { ref owners, result, .. } = &self.saved[&id];
         claim.keep_s = owners.get(&user).and_then(|former| self.reprieve_s(&user, former));
+        claim.joined = owners.get(&user).map_or(Some(self.stamp), |former| former.joined);
         if !owners.contains_key(&user) {
             if claim.search.is_none() || self.edition == Edition::First {
                 self.check_storage(&user, std::iter::empty(), result.len)?;
@@ -246,6 +254,7 @@ impl Ledger {
         if self.page_for(id) != searched {
             return Err(Error::unavailable("the archive changed while the result was removed"));
         }
+        self.check_finished(user, id, saved_by)?;
         self.release_withheld(|_, job, owner, _| job == id && (user == ADMIN || owner == user));
         let is_meant = |receipt: &&Receipt| {
             self.was_saved_by(receipt, saved_by) && self.may_see(user, &receipt.owners)

@@ -1,10 +1,11 @@
 //! Going on after voters that were stopped have been lost, with the majority that they held.
 //!
-//! A voter that is silent may be leading elsewhere. So it counts as lost only once an empty node answers
-//! at its address, or the operator has run `salvage --for-good`.
+//! A voter that is silent may be leading elsewhere, and one that has been wiped may first have passed
+//! its vote to machines that this log does not know. So all of this waits for `salvage --for-good`.
 
 use super::{Move, Whereabouts};
 use crate::{Node, RECORD_FILE, Request};
+use ebbtide_controller::ledger::NodeId;
 use ebbtide_controller::{ClusterRecord, Log, LogId, RaftStatus};
 use ebbtide_protocol::timeouts::SURVEY_PATIENCE;
 use ebbtide_protocol::{At, Result, stored};
@@ -13,7 +14,8 @@ use std::collections::BTreeSet;
 
 impl Node {
     pub(super) async fn do_without_lost_voters(&self, own: &Whereabouts) -> Option<Move> {
-        let (log, voters) = (self.any_log()?, own.voters.last()?);
+        let is_for_good = self.known.borrow().lease.is_for_good;
+        let (log, voters) = (self.any_log().filter(|_| is_for_good)?, own.voters.last()?);
         let (answers, mut lost) =
             (self.whereabouts_of(voters.values().collect()).await, Vec::new());
         for (&id, address) in voters {
@@ -35,31 +37,27 @@ impl Node {
         if kin().any(|it| it.has_leader || it.log.is_some_and(|(id, _)| lost.contains(&id))) {
             return None;
         }
-        if let Some(entry) = log.shrunk_at() {
-            // Too few to elect a leader are of more use as they are, since a restart ends a salvage.
-            if answers.is_empty() && 2 * kin().filter(|it| it.log.is_some()).count() <= self.voters
-            {
-                return None;
-            }
+        // Too few to elect a leader are of more use as they are, since a restart ends a salvage.
+        let can_elect = 2 * kin().filter(|it| it.log.is_some()).count() > self.voters;
+        if let Some(entry) = log.shrunk_at().filter(|_| can_elect) {
             // What the former voters have missed comes back from the transcript.
-            let reason = "the last controller has lost its log";
+            let reason = "the last controllers have lost their logs";
             tracing::warn!(event = "ledger_went_back", reason);
             return Some(Move::Back(entry));
         }
-        // Empty nodes are not enough, since the lost voters may have come back and moved their votes.
-        let is_for_good = self.known.borrow().lease.is_for_good;
-        let is_last = is_for_good
-            && !own.is_displaced
+        let mut left = voters.iter().filter(|(id, _)| !lost.contains(id));
+        let is_last = !own.is_displaced
+            && left.all(|(_, at)| answers.get(at).is_some_and(|it| standing(it) <= standing(own)))
             && !kin().any(|it| it.supersedes(own))
-            && blocking(|| was_left_by_all(log));
+            && blocking(|| was_left_by_most(log));
         is_last.then_some(Move::Alone)
     }
 
     /// Or the former voters would wait for the entries that this node has heard of.
-    pub(crate) fn forget_a_lost_last_voter(&self) -> Result<()> {
-        if self.voters > 1
-            && matches!(&self.record().controllers[..], [last] if self.is_given_up(last))
-        {
+    pub(crate) fn forget_lost_last_voters(&self) -> Result<()> {
+        let last = self.record().controllers;
+        let lost = last.iter().filter(|address| self.is_given_up(address));
+        if last.len() < self.voters && 2 * lost.count() > last.len() {
             self.inherit(|_| None)?;
             self.known.send_modify(|known| known.record.committed = None);
         }
@@ -67,10 +65,11 @@ impl Node {
     }
 
     pub(super) fn go_back(&self, log: &Log, entry: u64) -> Result<()> {
-        self.await_all_members()?;
+        // The last voters may have led for long, so a machine that turns up after all is worth hearing.
+        self.await_members(|_| true)?;
         log.rewind(entry).at("the controller's log")?;
         match self.record().committed {
-            // An empty node answers for the last voter.
+            // Empty nodes answer for the last voters.
             Some(_) => Ok(()),
             None => self.note_voters(log, None),
         }
@@ -80,7 +79,7 @@ impl Node {
         tracing::warn!(event = "going_on_alone");
         let controller = self.controller.as_ref().expect("its log is not displaced");
         // The others may have come back without it, before they were lost.
-        self.await_all_members()?;
+        self.await_members(|node| !self.is_given_up(node))?;
         controller.take_all_votes().at("the controller's log")?;
         self.note_voters(&controller.log, controller.log.last())
     }
@@ -96,14 +95,21 @@ impl Node {
     }
 }
 
-/// Whether the log ends with all other nodes stopping, so that it had all that they had agreed on.
-fn was_left_by_all(log: &Log) -> bool {
+/// Orders the voters that are left, alike for each of them. Only the last leader's log can still grow.
+fn standing(voter: &Whereabouts) -> Option<(LogId, bool, NodeId)> {
+    voter.log.map(|(id, last)| (last, last.leader_id.node_id == id, id))
+}
+
+/// Whether the log ends with all but a minority stopping, so that it had all that they had agreed on.
+fn was_left_by_most(log: &Log) -> bool {
     log.replay().is_ok_and(|ledger| {
         let leaving = &ledger.notices.leaving;
         let staying =
             ledger.up().filter(|it| !leaving.contains(&it.boot) && !ledger.is_drained(it));
+        let staying = Vec::from_iter(staying.map(|member| member.id));
         let voters = log.voters().pop().unwrap_or_default();
         ledger.up().any(|it| leaving.contains(&it.boot) && voters.contains_key(&it.id))
-            && staying.map(|member| member.id).eq([log.id()])
+            && staying.contains(&log.id())
+            && 2 * staying.len() < voters.len()
     })
 }

@@ -5,9 +5,9 @@ use crate::chance;
 use crate::disk::Contents;
 use crate::faults::{Fault, Storm};
 use crate::keeping::{ask, is_result, save};
-use crate::safety::{stop, submit};
+use crate::safety::{controllers_up, salvage, stop, submit};
 use crate::storage::until;
-use crate::users::{Plan, STEPS, User, work};
+use crate::users::{Plan, STEPS, User, send, work};
 use crate::world::address;
 use ebbtide_node::Node;
 use ebbtide_protocol::timeouts::RESULT_AWAITED;
@@ -26,6 +26,15 @@ impl Lab {
     {
         let network = self.user.network.clone();
         self.storm.complete("an answer", async move { network.visit(None, 0, ask).await }).unwrap()
+    }
+
+    fn submit_slow_job(&mut self) -> JobId {
+        let (user, work) = (self.user.clone(), work(Plan::Wait, 4 * STEPS));
+        self.storm.complete("a submission", async move { user.submit(&work).await })
+    }
+
+    fn finish(&mut self, job: JobId) {
+        until(&mut self.storm, &self.user, job, |it| it.stage == Stage::Saved);
     }
 
     fn refusal_of(&mut self, job: JobId) -> Error {
@@ -159,6 +168,31 @@ pub fn a_result_that_one_disk_lists_is_not_called_saved() {
     lab.assert_has("user", kept);
 }
 
+pub fn nor_is_a_second_owner_told_so() {
+    let mut lab = Lab::new(3, 1);
+    let work = Arc::new(work(Plan::Wait, STEPS).reusable());
+    let job = save(&mut lab.storm, &lab.user, &work).job;
+    let disks = lab.user.disks.clone();
+    let fill = |is_full| disks[1..].iter().for_each(|it| it.state().is_full_for_logs = is_full);
+    let submit = |lab: &mut Lab, name| {
+        let work = work.clone();
+        lab.once(async move |node| {
+            send(&node, name, work.uploads.clone()).await?;
+            node.submit(name, work.spec.clone(), false).await.map(drop)
+        })
+    };
+    fill(true);
+    for _ in 0..2 {
+        assert!(matches!(submit(&mut lab, "bob"), Err(Error::Full(_))));
+        assert_eq!(submit(&mut lab, "user"), Ok(()));
+    }
+    fill(false);
+    lab.storm.pass(SETTLING);
+    assert_eq!(submit(&mut lab, "bob"), Ok(()));
+    lab.boot_with(0, Contents::default());
+    lab.assert_has("bob", &(job, work));
+}
+
 pub fn a_revocation_that_comes_back_spares_a_new_ledgers_grant() {
     let mut lab = Lab::new(3, 1);
     let grant = |lab: &mut Lab| {
@@ -216,6 +250,8 @@ pub fn voters_that_go_back_undo_no_removal(is_salvaged: bool) {
     lab.storm.relent();
     lab.storm.hold(Fault::Crash(3));
     lab.boot_with(4, Contents::default());
+    lab.storm.pass(SETTLING);
+    salvage(&mut lab.storm, &lab.user, 0, true);
     lab.storm.pass(RESULT_AWAITED + 2 * SETTLING);
     assert!(lab.is_served(0, "admin", kept.0));
     assert!(!lab.is_served(0, "user", removed) && lab.refusal_of(later.0).is_transient());
@@ -319,14 +355,91 @@ pub fn a_claim_that_a_merger_takes_is_withheld_beside_other_owners() {
 
 pub fn a_removal_holds_though_an_old_disk_runs_the_job_again() {
     let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
-    let (user, work) = (lab.user.clone(), work(Plan::Wait, 4 * STEPS));
-    let job = lab.storm.complete("a submission", async move { user.submit(&work).await });
-    let finish =
-        |lab: &mut Lab| _ = until(&mut lab.storm, &lab.user, job, |it| it.stage == Stage::Saved);
+    let job = lab.submit_slow_job();
     let first = |lab: &mut Lab| {
-        finish(lab);
+        lab.finish(job);
         lab.remove(job);
     };
-    lab.live_twice(first, finish);
+    lab.live_twice(first, |lab| lab.finish(job));
     assert_eq!(lab.refusal_of(job), Error::withheld(job));
+}
+
+pub fn so_does_one_that_comes_during_the_second_run() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let job = lab.submit_slow_job();
+    let second = |lab: &mut Lab| {
+        until(&mut lab.storm, &lab.user, job, |it| it.stage == Stage::Running);
+        lab.remove(job);
+        lab.storm.pass(chance::millis(0..100_000));
+    };
+    lab.live_twice(|lab| lab.finish(job), second);
+    lab.storm.pass(SETTLING);
+    lab.assert_lacks("user", job);
+}
+
+/// One disk is from before the job, one from while it ran, and the one that saw its end is late.
+pub fn and_one_that_comes_before_a_merger_brings_the_job() {
+    let mut lab = Lab::new(4, 1);
+    lab.storm.pass(Duration::from_secs(5));
+    let before = [0, 1].map(|machine| lab.disk(machine));
+    lab.storm.hold(Fault::Crash(1));
+    lab.user.machines = vec![0];
+    lab.storm.pass(SETTLING);
+    let job = lab.submit_slow_job();
+    until(&mut lab.storm, &lab.user, job, |it| it.stage == Stage::Running);
+    let meanwhile = lab.disk(2);
+    lab.finish(job);
+    lab.storm.relent();
+    (2..4).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    (0..).zip(before.into_iter().chain([meanwhile])).for_each(|(at, it)| lab.boot_with(at, it));
+    lab.remove(job);
+    lab.storm.relent();
+    lab.storm.hold(Fault::Crash(3));
+    lab.storm.pass(chance::millis(5000..100_000));
+    lab.storm.relent();
+    lab.storm.pass(3 * SETTLING);
+    lab.assert_withheld(job);
+    lab.change(Change::Reinstate { job });
+    assert_eq!(lab.fetch("user", job), Ok(()));
+}
+
+pub fn no_token_is_granted_that_a_silent_machine_would_void() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let grant = async |node: Arc<Node>| node.grant("admin", "eve").await;
+    ask(&mut lab.storm, &lab.user, grant).unwrap();
+    let mut asked = None;
+    let second = |lab: &mut Lab| {
+        let user = lab.user.clone();
+        asked = Some(lab.storm.world.outside.spawn(async move { user.ask(grant).await }));
+        lab.storm.pass(SETTLING);
+    };
+    lab.live_twice(|lab| lab.operate(Change::Void { user: "eve".into() }), second);
+    let bearer = lab.storm.complete("a grant", asked.unwrap()).unwrap().unwrap();
+    let check = move |node: Arc<Node>| async move { node.has_revoked(&bearer).await };
+    assert_eq!(ask(&mut lab.storm, &lab.user, check), Ok(false), "a later grant is void");
+}
+
+/// The last voter has shared its vote with two machines that the former ones do not know.
+pub fn an_empty_node_does_not_show_that_its_vote_is_lost() {
+    let (storm, user) = Storm::new(5, 3, None);
+    let mut lab = Lab { storm, user };
+    (3..5).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.user.machines = vec![2];
+    lab.storm.pass(SETTLING);
+    let job = lab.save().0;
+    assert_eq!(stop(&mut lab.storm, 0..2), [0; 0]);
+    lab.storm.relent();
+    (0..2).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
+    lab.storm.pass(2 * SETTLING);
+    assert_eq!(controllers_up(&mut lab.storm, &lab.user), 3);
+    lab.remove(job);
+    lab.storm.relent();
+    (0..3).for_each(|a| (3..5).for_each(|b| lab.storm.hold(Fault::Cut(a, b))));
+    lab.boot_with(2, Contents::default());
+    lab.storm.pass(2 * SETTLING);
+    assert!(!lab.is_served(0, "admin", job), "a removed result is served");
+    lab.storm.relent();
+    lab.storm.pass(2 * SETTLING);
+    lab.user.machines = vec![0];
+    lab.assert_lacks("user", job);
 }
