@@ -1,4 +1,4 @@
-# A turn on trial tells whether a loop's slopes have settled
+# A turn on trial, which was built and undone
 
 A `while_loop` stops when its value has settled, and its slopes may not have. No look at the start can tell: a tide from rest loses nothing, and a lake in balance loses all, yet both take no turn.
 
@@ -8,23 +8,20 @@ A `while_loop` stops when its value has settled, and its slopes may not have. No
 | Mark the residual with NaN | Marks neither cancel nor fade, so `sin(pi)` and a forgotten start fail. |
 | Take all `most` turns in such a call | A steady run would seem to hang. |
 | Trace every such loop as a `fixed_point` | It changes forward runs and proofs, and its series never ends for a fixer of mass. |
-| Reverse the first turn again, if the call has hardly moved | It was built first. It missed a cold start that solves a uniform field in one turn, and cells that a turn leaves alone. |
-| **Take one more turn at the answer, and drop its result** | It costs a turn, and must not be able to fail. |
+| Take one more turn at the answer, and drop its result | It was built, in a5dd9e9b. See below. |
 
-If that turn moves the state by under 1e-6, and the real turns have left over 1e-3 of the cotangent on the start, it is reversed until the cotangents stop changing. Then the real turns are reversed again. The ranks decide together, by sums over the group of the loop's own test. A test of single cells against the same tolerance is opened in that turn, and checks are excused.
+A loop with a tolerance of 1e-6 or less took that turn. If it moved the state by under 1e-6, and the real turns had left over 1e-3 of the cotangent on the start, it was reversed until the cotangents stopped changing. That gave the right gradient for the tide, for implicit steps in balance, for cells that are left alone and for a uniform field, on plain ranks and on blocks. By `plan`, the reverse of Jacobi's method went from 0.7 forward runs to 2.3.
 
-A tangent takes the same turn, and fails if that moves the tangents by 1e-3 of their sum over all calls. It does not go on, since `hvp` would then need the slopes of those turns too.
+An independent review then found loops that pass those tests and are no solvers. Version 0.3.0 had all of them right.
 
-## Limits
+| Loop | Gradient | True | Why |
+|---|---|---|---|
+| A spin-up that carries a tracer at rest | -3.152 | -1.087 | The test never reads the tracer. |
+| Convective adjustment near a density of 1027 | 0.795 | -0.737 | The turn opened the test of each cell, and mixed stable layers. |
+| Ten turns on a field of 1025, ended by their count | 0.927 | 0.281 | Any step is small beside such an offset. |
 
-No turn is tried if the tolerance is above 1e-6, since that may be a limit which the model means to have. Nor is one if the body holds a loop, a solver, a record or a computed index, uses the turn's number, carries a residual and a direction as conjugate gradients do, or shares its messages' context with other code. Such loops, and those whose reversal does not settle within `most` turns, are still judged by [the older rules](bugs/a-cold-call-excused-a-warm-one.md), which could therefore not be deleted.
+The first could be excluded by a rule, but each rule only narrowed a guess at what the loop means. So all was undone. A loop has the derivative of the turns that it took, or fails by name.
 
-## Cost
+**Not tried.** The same turn could serve only to fail a job, and never change a slope. For a gradient, that needs its effect carried back to the inputs as a second cotangent, or the tide would still fail.
 
-Each call takes one more turn in a job with derivatives, and its reverse one more sum over the ranks. The reversed turn is written three times. A call that starts in balance costs a cold solve in reverse. These are `plan`'s figures for 30 steps on 24 x 28 cells. Nothing was timed.
-
-| Loop | Reverse pass, in forward runs | Memory of a rank |
-|---|---|---|
-| Jacobi's method between walls | from 0.7 to 2.3 | from 5.3 to 9.5 MiB |
-| A fixer of mass | from 2.8 to 5.9 | from 0.38 to 0.63 MiB |
-| Conjugate gradients by hand, before they were left out | from 4.7 to 10.3 | from 19 to 52 MiB |
+**Tests.** `test_a_passenger_at_rest_has_the_slope_of_the_turns_taken` and the two after it.

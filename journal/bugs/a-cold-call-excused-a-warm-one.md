@@ -14,4 +14,4 @@ A loop that tests no magnitude is watched if its test has a parameter, its guess
 
 **Cost.** A few more sums for each call. That was not timed.
 
-An implicit step that begins in balance was [mended later](slopes-settled-later-than-values.md).
+**Left open.** An implicit step that begins in balance cannot be told from one that nothing has forced yet, whose slope is right. The same goes for an answer of zero. Only reversing a turn that was never taken could tell.

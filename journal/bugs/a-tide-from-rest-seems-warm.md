@@ -6,6 +6,8 @@
 
 **Cause.** The first call starts at its answer and takes no turn. Its forcing has no slope yet, so nothing is lost, but only reversing a turn that was never taken could show that.
 
-**Fix.** That turn is now [taken on trial](../a-turn-on-trial.md), which also gives the cost. Undoing the rule was rejected, since the same start under a forcing that has a slope would again give a wrong gradient in silence.
+**Fix.** There is none yet. Undoing the rule was rejected, since the same start under a forcing that has a slope would again give a wrong gradient in silence.
 
-**Test.** `test_a_tide_may_start_from_a_resting_level`.
+**Test.** `test_a_tide_may_start_from_a_resting_level` is expected to fail.
+
+Taking that turn [was tried, and undone](../a-turn-on-trial.md).

@@ -38,21 +38,12 @@ def lakes(gradient, solve, start, ranks=2):
     return result, [float(result.gradient[name][0, 0]) for name in given]
 
 
-def test_a_loop_that_starts_at_its_answer_has_the_slopes_of_its_equation(gradient):
-    with warnings.catch_warnings(action="error"):
-        assert lakes(gradient, by_a_loop, 2.0)[1] == pytest.approx([2, -0.5, 0], abs=1e-12)
+LOOP = rf"the loop at \S*test_fixed_point\.py:{by_a_loop.__code__.co_firstlineno + 1}"
 
 
-def loosely(comm, residual, improve, start):
-    return eb.while_loop(
-        lambda h: 1e15 * comm.sum(residual(h) ** 2) > 1e-5, improve, start, most=20
-    )
-
-
-def test_one_with_a_loose_tolerance_is_named(gradient):
-    loop = rf"the loop at \S*test_fixed_point\.py:{loosely.__code__.co_firstlineno + 1}"
-    with pytest.raises(eb.RunError, match=f"{loop} starts so near its answer.*`fixed_point`"):
-        lakes(gradient, loosely, 2.0)
+def test_a_loop_that_starts_at_its_answer_is_named(gradient):
+    with pytest.raises(eb.RunError, match=f"{LOOP} starts so near its answer.*`fixed_point`"):
+        lakes(gradient, by_a_loop, 2.0)
 
 
 def test_so_is_one_that_tests_no_size(gradient):
@@ -75,7 +66,7 @@ def test_an_idle_loop_that_is_far_from_its_limit_only_warns(gradient):
 
 def test_a_loop_that_comes_to_rest_counts_kinks_with_no_warning(gradient):
     with warnings.catch_warnings(action="error"):
-        result, found = lakes(gradient, loosely, 1.0, ranks=1)
+        result, found = lakes(gradient, by_a_loop, 1.0, ranks=1)
     assert found == pytest.approx([2, -0.5, 0], abs=1e-8)
     assert 0 < result.kinks < 60 and "took no turn at times" in repr(result)
 
@@ -281,12 +272,3 @@ def test_an_update_may_not_make_a_non_blocking_sum(gradient):
 
     with pytest.raises(eb.Error, match="starts a sum"):
         gradient(model, {"q": np.ones(2)}, wrt="q", ranks=2, interpret=True)
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its adjoint's series grows")
-def test_a_guess_may_lie_on_a_solution_that_repels(gradient):
-    def model(comm, inputs):
-        eb.add_misfit(eb.fixed_point(comm, lambda x: 2 * x - inputs["q"][...], eb.ones(2)))
-
-    result = gradient(model, {"q": np.ones(2)}, wrt="q", ranks=1, interpret=True)
-    np.testing.assert_allclose(result.gradient["q"], 1)

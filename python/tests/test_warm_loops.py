@@ -1,4 +1,4 @@
-"""A loop that starts near its answer has the right derivative, or fails. Others keep theirs."""
+"""A loop that starts near its answer fails a derivative. Other loops keep theirs."""
 
 import numpy as np
 import pytest
@@ -26,13 +26,6 @@ def products(cluster):
         )
 
     return run
-
-
-def only_the_gradient(products, slope):
-    assert products[0]() == pytest.approx(slope)
-    for product in products[1:]:
-        with pytest.raises(eb.RunError, match=ROUGH):
-            product()
 
 
 def relaxed(k):
@@ -68,18 +61,19 @@ LOOPS = {
 
 @pytest.mark.parametrize("ranks", [1, 2])
 @pytest.mark.parametrize("loop", LOOPS)
-def test_only_a_cold_start_has_tangents(products, loop, ranks):
+def test_only_a_cold_start_has_derivatives(products, loop, ranks):
     def level(start):
         return products(lambda comm, k: LOOPS[loop](comm, k, start * eb.ones(k.shape)), ranks)
 
     assert [product() for product in level(1.0)] == pytest.approx([-4, -4, 16], rel=1e-5)
-    only_the_gradient(level(2 + 1e-8), -4)
-    only_the_gradient(level(2.0), -4)
+    for product in *level(2 + 1e-8), *level(2.0):
+        with pytest.raises(eb.RunError, match=ROUGH):
+            product()
 
 
-def heron(k, start, tolerance=1e-10):
+def heron(k, start):
     return eb.while_loop(
-        lambda x: abs(x * x - k).max() > tolerance, lambda x: (x + k / x) / 2, start, most=20
+        lambda x: abs(x * x - k).max() > 1e-10, lambda x: (x + k / x) / 2, start, most=20
     )
 
 
@@ -117,10 +111,6 @@ RIGHT = {
     "steps up to a time": substeps(lambda t: t < 1),
     "steps that nearly reach one": substeps(lambda t: abs(1 - t) > 1e-12),
     "a clock that starts late": substeps(lambda t: abs(86401 - t) > 1e-6, 86400.0),
-    "one that just meets its tolerance": (
-        lambda comm, k: heron(k, 0.5**0.5 + 5e-7 + 0 * k),
-        0.5**0.5,
-    ),
     "a start that brings its slope": (after_a_cold_call, -4),
     "nothing to adjust": damped(lambda x: (x < 0).any()),
     "nothing to clip": damped(lambda x: np.linalg.norm(np.minimum(x - 1, 0)) > 1e-9),
@@ -183,9 +173,11 @@ UNEXCUSED = {
 
 
 @pytest.mark.parametrize("ranks", [1, 2])
-@pytest.mark.parametrize(("case", "slope"), list(zip(UNEXCUSED, [-8, -8, -12, -12], strict=True)))
-def test_a_warm_call_is_not_excused_by_a_cold_one(products, case, slope, ranks):
-    only_the_gradient(products(UNEXCUSED[case], ranks), slope)
+@pytest.mark.parametrize("case", UNEXCUSED)
+def test_a_warm_call_is_not_excused_by_a_cold_one(products, case, ranks):
+    for product in products(UNEXCUSED[case], ranks):
+        with pytest.raises(eb.RunError, match=ROUGH):
+            product()
 
 
 def test_a_warm_start_that_the_misfit_has_forgotten_does_no_harm(products):
@@ -214,6 +206,7 @@ def test_a_loop_that_tests_no_magnitude_needs_a_cold_start_too(products, test):
             product()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is like a sea not yet forced")
 def test_implicit_steps_may_begin_in_balance(products):
     def levels(comm, k):
         def step(old, n):
@@ -227,7 +220,7 @@ def test_implicit_steps_may_begin_in_balance(products):
 
         return eb.time_loop(step, 2 * eb.ones(k.shape), 2)
 
-    only_the_gradient(products(levels), -8 / 3)
+    assert products(levels)[0]() == pytest.approx(-8 / 3)
 
 
 def test_a_relative_residual_hides_no_warm_start(products):
@@ -251,6 +244,7 @@ def test_a_relative_residual_hides_no_warm_start(products):
             product()
 
 
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it is like a guess that loses a slope")
 def test_a_tide_may_start_from_a_resting_level(products):
     def levels(comm, k):
         def step(total, n):
@@ -259,47 +253,10 @@ def test_a_tide_may_start_from_a_resting_level(products):
         return eb.time_loop(step, eb.zeros(k.shape), 10)
 
     tide = np.sin(0.3 * np.arange(10))
-    slope, bend = sum(tide / 2 * (1 + tide / 2) ** -0.5), sum(tide**2 / 4 * (1 + tide / 2) ** -1.5)
-    assert [product() for product in products(levels)] == pytest.approx([slope, slope, -bend])
+    assert products(levels)[0]() == pytest.approx((tide / 2 / np.sqrt(1 + tide / 2)).sum())
 
 
-def beside(grid, h):
-    padded = grid.exchange(h)
-    return sum(grid.at(padded, x=i) + grid.at(padded, y=i) for i in (1, -1))
-
-
-NORMS = {
-    "a sum": lambda comm, r: comm.sum(abs(r)),
-    "the greatest": lambda comm, r: comm.allreduce(abs(r).max(), eb.MAX),
-}
-
-
-@pytest.mark.parametrize(("ranks", "plain_ranks"), [(1, True), (4, True), (4, False)])
-@pytest.mark.parametrize(("norm", "level"), [("a sum", 0.0), ("the greatest", 3.0)])
-def test_a_sea_at_rest_spreads_the_slopes_of_its_start(gradient, ranks, plain_ranks, norm, level):
-    weight = np.random.default_rng(0).normal(size=(6, 8))
-
-    def model(comm, inputs):
-        grid = eb.Grid(comm, weight.shape, periodic=True)
-
-        def step(old, n):
-            def update(h):
-                return (old + (n > 1) * weight[grid.tile] + beside(grid, h) / 8) / 1.5
-
-            def is_far(h):
-                return NORMS[norm](comm, update(h) - h) > 1e-11
-
-            return eb.while_loop(is_far, update, old, most=50)
-
-        eb.add_misfit(weight[grid.tile] * eb.time_loop(step, grid.read(inputs["h"]), 3))
-
-    given = {"h": np.full(weight.shape, level)}
-    found = gradient(model, given, wrt="h", ranks=ranks, plain_ranks=plain_ranks).gradient["h"]
-    waves = np.add.outer(*(np.cos(2 * np.pi * np.fft.fftfreq(n)) for n in weight.shape))
-    wanted = np.fft.ifft2(np.fft.fft2(weight) / (1.5 - waves / 4) ** 3).real
-    np.testing.assert_allclose(found, wanted, atol=1e-9)
-
-
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cells that move excuse them")
 def test_cells_that_a_turn_leaves_alone_have_their_slopes(products):
     def roots(comm, k):
         def is_off(x):
@@ -310,9 +267,12 @@ def test_cells_that_a_turn_leaves_alone_have_their_slopes(products):
 
         return eb.while_loop(lambda x: is_off(x).any(), turn, np.array([[1.0, 3]]), most=20)
 
-    only_the_gradient(products(roots), 1)
+    assert products(roots)[0]() == pytest.approx(1)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it has moved, so it counts as settled"
+)
 def test_a_cold_start_may_settle_its_value_in_one_turn(products):
     def mixed(comm, k):
         def residual(x):
@@ -324,55 +284,57 @@ def test_a_cold_start_may_settle_its_value_in_one_turn(products):
         x = eb.while_loop(is_far, lambda x: x + residual(x), eb.zeros(k.shape), most=99)
         return 2 * x[0, 0]
 
-    only_the_gradient(products(lambda comm, k: mixed(comm, k * [1, 0] + [0, 0.5])), 5 / 6)
+    assert products(lambda comm, k: mixed(comm, k * [1, 0] + [0, 0.5]))[0]() == pytest.approx(5 / 6)
 
 
-def test_walls_may_be_all_that_a_steady_run_remembers(products):
-    def levels(comm, k):
-        def update(h):
-            return np.where([True, False], h, (h + h[:, ::-1] + k) / 3)
-
-        def step(h, n):
-            return eb.while_loop(lambda h: abs(update(h) - h).max() > 1e-12, update, h, most=99)
-
-        return 2 * eb.time_loop(step, eb.ones(k.shape), 40)
-
-    assert [product() for product in products(levels)] == pytest.approx([0.5, 0.5, 0])
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="only a further turn could show it")
+def test_one_turn_that_just_meets_its_tolerance_may_settle_a_tangent(products):
+    tangent = products(lambda comm, k: heron(k, 0.5**0.5 + 5e-7 + 0 * k))[1]
+    assert tangent() == pytest.approx(0.5**0.5)
 
 
-def test_a_turn_that_is_not_taken_fails_no_check(products):
-    def guarded(comm, k):
-        def turn(x):
-            eb.check(x > 1, "only a large value may be cut")
-            return (x + 1) / 2
+def test_a_passenger_at_rest_has_the_slope_of_the_turns_taken(products):
+    def tracer(comm, k):
+        def turn(state):
+            u, c = state
+            return (u + k) / 2, (1 - u / 5) * c + k - 0.5
 
-        return eb.while_loop(lambda x: ((x > 1) * abs(x - 1)).max() > 1e-9, turn, k, most=9)
+        rest = eb.zeros(k.shape)
+        return eb.while_loop(lambda s: abs(s[0] - k).max() > 1e-8, turn, (rest, rest), most=999)[1]
 
-    with pytest.raises(eb.RunError, match=ROUGH):
-        products(guarded)[0]()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a turn that may fail is not tried")
-def test_implicit_steps_with_an_inner_solver_may_begin_in_balance(products):
-    def levels(comm, k):
-        def step(old, n):
-            def residual(h):
-                return old + 1 + n - (1 + k) * h
-
-            def turn(h):
-                return h + eb.conjugate_gradient(comm, lambda x: (1 + k) * x, residual(h))
-
-            return eb.while_loop(lambda h: abs(residual(h)).max() > 1e-9, turn, old, most=9)
-
-        return eb.time_loop(step, 2 * eb.ones(k.shape), 2)
-
-    assert products(levels)[0]() == pytest.approx(-8 / 3)
+    slope = 0.0
+    for n in range(26):
+        slope = (1 - (1 - 0.5**n) / 10) * slope + 1
+    assert [product() for product in products(tracer)[:2]] == pytest.approx([slope, slope])
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="that tolerance may be a limit")
-def test_a_tide_may_start_from_rest_with_a_loose_tolerance(products):
-    def levels(comm, k):
-        rest = eb.ones(k.shape)
-        return eb.time_loop(lambda total, n: total + heron(1 + 6 * k * n, rest, 1e-5), rest, 2)
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="it moves little, so it seems warm")
+def test_convection_leaves_stable_layers_alone(products):
+    def column(comm, k):
+        def excess(rho):
+            return (rho[:-1] > rho[1:]) * abs(rho[:-1] - rho[1:])
 
-    assert products(levels)[0]() == pytest.approx(1.5, 1e-4)
+        def turn(rho):
+            flux = np.where(excess(rho) > 1e-8, (rho[:-1] - rho[1:]) / 4, 0)
+            return rho - np.pad(flux, (0, 1)) + np.pad(flux, (1, 0))
+
+        start = 1027 + 1e-3 * (np.array([1, 1, 2]) + k.mean() * np.array([1, 0, 0]))
+        return 2e3 * eb.while_loop(lambda rho: excess(rho).max() > 1e-8, turn, start, most=999)[0]
+
+    assert products(column)[0]() == pytest.approx(0.5, 1e-4)
+
+
+def test_a_loop_that_its_count_ends_has_the_slope_of_those_turns(products):
+    def level(comm, k):
+        def residual(h):
+            return 1025 + 1e-3 * k - h
+
+        def goes_on(state):
+            return (state[1] < 9) & (abs(residual(state[0])).max() > 1e-12)
+
+        def turn(state):
+            return state[0] + residual(state[0]) / 2, state[1] + 1
+
+        return 1e3 * eb.while_loop(goes_on, turn, (1023.97 * eb.ones(k.shape), 0), most=999)[0]
+
+    assert products(level)[0]() == pytest.approx(1 - 0.5**9)

@@ -15,9 +15,9 @@ pub use channels::Channels;
 pub use closures::check_rules;
 pub use poles::{is_logarithm, pole};
 
+use crate::Hoisted;
 use crate::emit::Emitter;
 use crate::graph::{Graph, Node, Shared};
-use crate::{Hoisted, Iteration, Starts, Trials};
 use closures::Closures;
 use ebbtide_ir::{
     Block, Context, DType, Inst, Op, Tables, Unary, Value, array_ops, control_ops, impure_ops,
@@ -36,8 +36,6 @@ pub struct Activity<'a> {
     after_quotients: Graph,
     after_powers: Graph,
     pub roots: roots::FarRoots,
-    pub starts: Starts,
-    pub trials: Trials,
     channels: &'a Channels,
     /// Whether any rank has a custom rule, which may do anything with a cotangent.
     pub has_rules: bool,
@@ -65,7 +63,7 @@ impl<'a> Activity<'a> {
         let each = active.into_iter().zip(after_poles).zip(after_logarithms).zip(roots);
         let mut activities =
             Vec::from_iter(each.map(|(((active, after_poles), after_logarithms), roots)| {
-                let (carriers, after_quotients, after_powers, starts, trials) = Default::default();
+                let (carriers, after_quotients, after_powers) = Default::default();
                 Self {
                     active,
                     after_poles,
@@ -74,8 +72,6 @@ impl<'a> Activity<'a> {
                     after_quotients,
                     after_powers,
                     roots,
-                    starts,
-                    trials,
                     channels,
                     has_rules,
                     plain_phases,
@@ -86,14 +82,6 @@ impl<'a> Activity<'a> {
         for (own, found) in activities.iter_mut().zip(found) {
             ((own.carriers, own.after_quotients), own.after_powers) = found;
         }
-        activities.par_iter_mut().zip(ranks).for_each(|(own, rank)| {
-            own.starts = crate::starts(&rank.main, &rank.emitter.tables, |x| own.value(x));
-        });
-        let trials = crate::trials(&Vec::from_iter(ranks.iter().map(|x| &x.main)), |rank, body| {
-            let (e, own) = (&ranks[rank].emitter, &activities[rank]);
-            Iteration::of(body, &e.tables, &own.starts, |x| e.literal(x), |x| own.value(x))
-        });
-        activities.iter_mut().zip(trials).for_each(|(own, trials)| own.trials = trials);
         activities
     }
 

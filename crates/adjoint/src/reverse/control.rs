@@ -66,22 +66,17 @@ impl<'a> Reverser<'a> {
         changed.into_iter().zip(outs).for_each(|(target, out)| self.add_to(target, out.into()));
     }
 
-    pub fn repeat(&mut self, inst: &'a Inst, most: u64, body: &'a Block) {
+    pub fn repeat(&mut self, inst: &Inst, most: u64, body: &'a Block) {
         let carried = self.carried(body, &inst.args[1..], &body.params[1..], &inst.outs);
         let after = Vec::from_iter(carried.iter().map(|item| self.after_loop(item)));
         let turns = self.kept.of(body.params[0]);
         let reverse =
             |this: &mut Self, after: &[Value]| this.turns(most, body, &carried, after, turns);
-        let mut before = reverse(self, &after);
+        let before = reverse(self, &after);
         if fixed_point(body).is_some() && self.activity.rule_carries_roots(inst) {
             self.pass_squares_by_turns(&carried, &after, reverse);
         }
-        let mut is_settled = self.e.constant(DType::Bool, 0.0);
-        if self.activity.trials.contains(&body.params[0]) {
-            (before, is_settled) = self.balanced(inst, &carried, [&after, &before]);
-        }
-        let settling = self.settling(inst, body, &carried, [&after, &before], is_settled);
-        let turns = self.e.binary(Binary::Max, turns, is_settled);
+        let settling = self.settling(inst, body, &carried, [&after, &before]);
         self.count_idle(body, turns, settling);
         for (item, cotangent) in carried.iter().zip(before) {
             self.add_to((item.first, item.lane), cotangent.into());
@@ -90,7 +85,7 @@ impl<'a> Reverser<'a> {
 
     /// Runs the turns backwards, each from the state that replay saved for it. The one turn
     /// at a fixed point is reversed until its signal has no cotangent.
-    pub fn turns(
+    fn turns(
         &mut self,
         most: u64,
         body: &'a Block,
@@ -117,7 +112,7 @@ impl<'a> Reverser<'a> {
             let states = this.unstack(&this.histories.all(state), types, turn);
             this.primal.bind(&body.params, &[vec![turn], states].concat());
         });
-        results.extend(&self.at_turn(body, turn, |this| this.turn(body, carried))[1]);
+        results.extend(self.at_turn(body, turn, |this| this.turn(body, carried)));
         if let Some((signal, _)) = fixed_point {
             results[0] = self.e.with_number(Binary::NotEqual, results[1 + signal], 0.0);
         }
@@ -174,13 +169,12 @@ impl<'a> Reverser<'a> {
         self.or_zeros(cotangent, item.param)
     }
 
-    /// Reverses one turn of a loop. The open block gains the cotangents after it as parameters.
-    /// Those and the ones before it are returned.
-    pub fn turn(&mut self, body: &'a Block, carried: &[Carried]) -> [Vec<Value>; 2] {
+    /// Reverses one turn of a loop. The open block gains the cotangents after it as parameters, and
+    /// those before it are returned.
+    pub fn turn(&mut self, body: &'a Block, carried: &[Carried]) -> Vec<Value> {
         let outer = std::mem::take(&mut self.cotangents);
-        let after =
-            Vec::from_iter(carried.iter().map(|item| self.e.param(self.e.floats(item.param))));
-        for (item, &after) in carried.iter().zip(&after) {
+        for item in carried {
+            let after = self.e.param(self.e.floats(item.param));
             self.add_to((item.result, item.lane), after.into());
         }
         self.block(body, &[]);
@@ -190,6 +184,6 @@ impl<'a> Reverser<'a> {
         };
         let before = carried.iter().map(take).collect();
         std::mem::replace(&mut self.cotangents, outer).finish();
-        [after, before]
+        before
     }
 }

@@ -127,32 +127,14 @@ impl Reverser<'_> {
             let op = match &inst.op {
                 Op::When { then, otherwise } => self.keeping_when([then, otherwise], names),
                 &Op::Repeat { most, ref body } if self.activity.inst(inst, self.phase) => {
-                    let has_trial = self.activity.trials.contains(&body.params[0]);
-                    args.push(if has_trial {
-                        self.e.cast(args[0], DType::Int)
-                    } else {
-                        self.e.int(0)
-                    });
                     self.e.open_like(body, Runs::AnyNumber, names, None);
-                    let (index, one) = (names.of(body.params[0]), self.e.int(1));
-                    let known = self.e.param(Type::scalar(DType::Int));
-                    self.is_on_trial =
-                        has_trial.then(|| self.e.binary(Binary::Equal, index, known));
                     let inner = self.keeping(body, names);
-                    self.is_on_trial = None;
+                    let (index, one) = (names.of(body.params[0]), self.e.int(1));
+                    self.e.param(Type::scalar(DType::Int));
                     let mut results = names.all(&body.results);
                     results.push(self.e.binary(Binary::Add, index, one));
-                    if has_trial {
-                        let params = [names.all(&body.params), vec![known]].concat();
-                        self.add_trial(most, &params, &mut results, &mut args);
-                    }
+                    args.push(self.e.int(0));
                     self.close_stacking(most, index, &inner, results, &mut args)
-                }
-                Op::Check { .. } if let Some(is_excused) = self.is_on_trial => {
-                    self.e.site = inst.site;
-                    args[0] = self.e.binary(Binary::Or, args[0], is_excused);
-                    self.e.push(inst.op.clone(), args, None);
-                    continue;
                 }
                 _ => {
                     self.e.copy(inst, names, None);
@@ -170,27 +152,6 @@ impl Reverser<'_> {
             kept.extend(&outs[inst.outs.len()..]);
         }
         kept
-    }
-
-    /// Has a loop take one more turn on [trial](super::trials), if it has room, and drop its result.
-    /// The state ends with the count of turns, which now includes the next real one.
-    fn add_trial(
-        &mut self,
-        most: u64,
-        params: &[Value],
-        results: &mut [Value],
-        args: &mut [Value],
-    ) {
-        let (e, count) = (&mut *self.e, params.len() - 1);
-        let (is_real, most) =
-            (e.binary(Binary::Less, params[0], params[count]), e.int(most as i64));
-        let has_room = e.binary(Binary::Less, results[count], most);
-        let [goes_on, tries] = [results[0], has_room].map(|x| e.binary(Binary::And, is_real, x));
-        results[0] = e.binary(Binary::Or, goes_on, tries);
-        (1..count).for_each(|i| results[i] = e.select(is_real, results[i], params[i]));
-        let more = e.cast(goes_on, DType::Int);
-        results[count] = e.binary(Binary::Add, params[count], more);
-        args[0] = e.constant(DType::Bool, 1.0);
     }
 
     /// Each branch gives zeros for what the other keeps. They are fixed, and so cost nothing.

@@ -5,7 +5,6 @@
 //! only the forward values that the rules used, and [`delay`] moves each to its first use.
 
 mod alarms;
-mod balance;
 mod control;
 mod cotangents;
 mod delay;
@@ -27,7 +26,6 @@ mod rules;
 mod squares;
 pub mod starts;
 mod survey;
-pub mod trials;
 pub mod warm;
 
 pub use alarms::{Care, NEEDS_CARE};
@@ -58,6 +56,7 @@ pub struct RankReverser<'a> {
     doubts: Doubts,
     later: Vec<Later>,
     steady: Steady,
+    starts: starts::Starts,
 }
 
 impl<'a> RankReverser<'a> {
@@ -68,7 +67,8 @@ impl<'a> RankReverser<'a> {
     ) -> Self {
         let (running, doubts, later) = Default::default();
         let steady = survey::steady(&rank.main, activity);
-        Self { activity, loose, running, doubts, later, steady }
+        let starts = starts::starts(&rank.main, &rank.emitter.tables, |x| activity.value(x));
+        Self { activity, loose, running, doubts, later, steady, starts }
     }
 
     /// Ends the rank. A cotangent that no phase has taken would be missing from the gradient.
@@ -137,6 +137,7 @@ struct Reverser<'a> {
     doubts: &'a mut Doubts,
     later: &'a [Later],
     steady: &'a Steady,
+    starts: &'a starts::Starts,
     phase: usize,
     state: &'a [Value],
     definitions: FxHashMap<Value, &'a Inst>,
@@ -154,10 +155,6 @@ struct Reverser<'a> {
     recoveries: Recoveries,
     /// The values that replay has defined.
     replayed: FxHashSet<Value>,
-    /// Whether the turn that the forward step is taking is only a [trial](trials), if it may be.
-    is_on_trial: Option<Value>,
-    /// The [gates](warm::Iteration::gates) of the turn on trial that is being replayed.
-    open_gates: Vec<(Value, bool)>,
     /// Those of the block being transposed.
     cotangents: Cotangents,
     /// For the request of a sum that is not loose, that of its adjoint.
@@ -180,6 +177,7 @@ impl<'a> Reverser<'a> {
             doubts: &mut rank.doubts,
             later: &rank.later,
             steady: &rank.steady,
+            starts: &rank.starts,
             phase,
             state: &body.params,
             definitions,
@@ -190,8 +188,6 @@ impl<'a> Reverser<'a> {
             stacks: FxHashSet::default(),
             recoveries: Recoveries::default(),
             replayed: FxHashSet::default(),
-            is_on_trial: None,
-            open_gates: Vec::new(),
             cotangents: Cotangents::default(),
             adjoint_sums: FxHashMap::default(),
             results: Names::default(),
@@ -219,7 +215,7 @@ impl<'a> Reverser<'a> {
         let start = self.e.close(adjoint_state);
 
         self.open_step(body, runs, kept);
-        let [_, results] = self.turn(body, &carried);
+        let results = self.turn(body, &carried);
         let targets = carried.iter().map(|&Carried { first, lane, .. }| (first, lane)).collect();
         (start, self.e.close(results), targets)
     }

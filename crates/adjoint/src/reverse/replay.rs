@@ -38,9 +38,6 @@ impl Reverser<'_> {
                 self.primal.all(&forward.results)
             }
             Op::StopGradient => args,
-            _ if let Some(&(x, truth)) = self.open_gates.iter().find(|x| inst.outs == [x.0]) => {
-                vec![self.e.full(self.e.tables[x].clone(), truth.into())]
-            }
             _ if inst.outs.is_empty() => return,
             _ => {
                 self.e.copy(inst, &mut self.primal, None);

@@ -6,8 +6,8 @@
 //! the job also fails if the calls that start from one lose a part of the line's slopes.
 
 use super::Reverser;
-use super::balance::places;
 use super::control::Carried;
+use super::faint::Lane;
 use super::idle::needs;
 use super::starts::{Guess, Start, Starts, sides};
 use crate::emit::Emitter;
@@ -20,9 +20,7 @@ use rustc_hash::FxHashMap;
 /// A start is warm if it is off by less than this part. No tolerance is larger.
 const WARM: f64 = 1e-3;
 /// The sides of an equation start alike if they differ by this part of them, or of the unknown.
-pub const ALIKE: f64 = 1e-6;
-/// A tolerance above this may be a limit that the model means to have, and not stand for zero.
-const EXACT: f64 = 1e-6;
+const ALIKE: f64 = 1e-6;
 /// A residual that starts within this many tolerances leaves over 3% of its slope unsettled.
 const NEAR: f64 = 30.0;
 /// How many operations back a test is followed.
@@ -39,10 +37,6 @@ pub struct Iteration {
     pub tolerance: Value,
     /// Whether the size follows from the new state alone. Otherwise the first test saw some other number.
     pub tests_result: bool,
-    /// Whether it may end exactly in balance, as far as it is known before the run.
-    pub may_be_exact: bool,
-    /// The tests by which a turn leaves settled cells alone, each with what it gives for the others.
-    pub gates: Vec<(Value, bool)>,
     /// The elements of the first unknown, if the tolerance is there after the loop but is no literal.
     against: Option<usize>,
     /// Whether it tests no size. It may then be no iteration at all, unless its sides start alike.
@@ -64,33 +58,6 @@ pub trait Measures: Writer {
         let is_finite = self.with_number(Less, size, f64::INFINITY);
         let size = self.only_where(is_finite, size);
         self.total(size)
-    }
-
-    /// Unlike a size, it is not finite if they differ in being so.
-    fn distance(&mut self, a: Value, b: Value) -> Value {
-        let [is_a, is_b] = [a, b].map(|x| self.binary(Equal, x, x));
-        let (is_number, gap) = (self.binary(Or, is_a, is_b), self.binary(Sub, a, b));
-        let gap = self.unary(Abs, gap);
-        let gap = self.only_where(is_number, gap);
-        self.total(gap)
-    }
-
-    /// Whether the first of each pair is finite, and at most this part of the second.
-    fn are_within(&mut self, pairs: &[[Value; 2]], part: f64) -> Value {
-        let zero = self.float(0.0);
-        let excess = pairs.iter().fold(zero, |most, &[x, whole]| {
-            let allowed = self.with_number(Mul, whole, part);
-            let excess = self.binary(Sub, x, allowed);
-            self.binary(Max, most, excess)
-        });
-        self.binary(Equal, excess, zero)
-    }
-
-    fn is_exact(&mut self, tolerance: Value) -> Value {
-        let (is_small, zero) = (self.with_number(LessEqual, tolerance, EXACT), self.float(0.0));
-        let loose = self.select(is_small, zero, tolerance);
-        let loose = self.total(loose);
-        self.binary(Equal, loose, zero)
     }
 
     /// Whether `x` is more than this part of `whole`.
@@ -171,24 +138,12 @@ impl Iteration {
         let pair =
             sides(body.results[0], &test.makers, tables).filter(|_| tests_result && is_alone);
         let residual = pair.and_then(|pair| pair.iter().position(|&x| x == size));
-        // Conjugate gradients carry their residual and a direction, which no turn leaves in balance.
-        let is_krylov = unknowns.len() > 2 && behind.iter().all(is_plain);
-        let is_tolerance =
-            |x| x == tolerance || literal(x).is_some() && literal(x) == literal(tolerance);
-        let gate = |inst: &Inst| {
-            let truth = matches!(inst.op, Op::Binary(Less | LessEqual)).then(|| inst.outs[0])?;
-            let [_, limit] = test.comparison(truth, 1).filter(|pair| is_tolerance(pair[1]))?;
-            let is_used = |&slot: &usize| needs(body, body.results[1 + slot]).contains(&truth);
-            unknowns.iter().any(is_used).then_some((truth, inst.args[0] == limit))
-        };
         Some(Self {
-            gates: body.insts.iter().filter_map(gate).collect(),
             unknowns,
             tested,
             size,
             tolerance,
             tests_result,
-            may_be_exact: !is_signed && !is_krylov && literal(tolerance).is_none_or(|x| x <= EXACT),
             against,
             is_signed,
             start,
@@ -385,11 +340,6 @@ impl Measures for Emitter {
 }
 
 impl Reverser<'_> {
-    pub fn iteration(&self, body: &Block) -> Option<Iteration> {
-        let (literal, is_active) = (|x| self.e.literal(x), |x| self.activity.value(x));
-        Iteration::of(body, &self.e.tables, &self.activity.starts, literal, is_active)
-    }
-
     /// What a loop that has been reversed has found, from its cotangents after and before its turns.
     /// Those are the arguments of [`Settling::new`].
     pub fn settling(
@@ -398,16 +348,18 @@ impl Reverser<'_> {
         body: &Block,
         carried: &[Carried],
         [after, before]: [&[Value]; 2],
-        is_settled: Value,
     ) -> Option<[Value; 3]> {
-        let mut iteration = self.iteration(body)?;
+        let (literal, is_active) = (|x| self.e.literal(x), |x| self.activity.value(x));
+        let mut iteration = Iteration::of(body, &self.e.tables, self.starts, literal, is_active)?;
         iteration.tolerance = self.primal.of(iteration.tolerance);
         let Start { guesses, sides } = &mut iteration.start;
         let indices = guesses.iter_mut().flatten().flat_map(|x| x.carried_by.iter_mut().flatten());
         indices.chain(sides.iter_mut().flatten()).for_each(|x| *x = self.primal.of(*x));
-        let places = iteration.unknowns.iter().zip(places(&iteration, body, carried));
-        let places = FxHashMap::from_iter(places);
-        let place = |slot: usize| places[&slot];
+        let place = |slot: usize| {
+            let is_own =
+                |item: &Carried| (item.param, item.lane) == (body.params[1 + slot], Lane::Plain);
+            carried.iter().position(is_own).expect("it is active")
+        };
         let mut ends = [&inst.args[1..], &inst.outs].map(|ends| self.primal.all(ends));
         let (e, activity) = (&mut *self.e, self.activity);
         let zero = e.float(0.0);
@@ -428,7 +380,6 @@ impl Reverser<'_> {
                 Settling::ROUGH * if activity.value(inst.args[1 + slot]) { 1.0 } else { 0.01 };
             let (is_used, is_left) =
                 (is_used(e, slot), e.exceeds(before[place(slot)], part, after[place(slot)]));
-            let is_left = e.binary(Less, is_settled, is_left);
             e.binary(And, is_used, is_left)
         };
         let is_idle = e.is_first(Some(self.kept.of(body.params[0])));

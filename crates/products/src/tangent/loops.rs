@@ -1,35 +1,16 @@
 //! The tangent of a loop is that of the turns that it takes, which may be too few for it to settle.
 
-use super::solvers::TRYING;
-use super::{Activity, Forward, Purpose, picked};
+use super::{Forward, Purpose, picked};
 use crate::Error;
-use crate::unfolded::retain;
 use crate::writer::Writer;
-use ebbtide_adjoint::{ALIKE, Iteration, Measures, Starts, Trials, tests_state};
+use ebbtide_adjoint::{Iteration, Measures, tests_state};
 use ebbtide_ir::elementwise::Writer as _;
 use ebbtide_ir::{Binary::*, *};
-use rustc_hash::FxHashMap;
 
 /// A turn that ends this far below its tolerance has settled the tangent too, as Newton's does.
 const OVERSHOT: f64 = 1e-4;
 /// A tangent that still moves is taken to lack this part.
 const LOST: f64 = 0.1;
-
-pub fn trials(ranks: &[RankProgram], starts: &[Starts], activity: &Activity) -> Vec<Trials> {
-    let mut literals = FxHashMap::default();
-    for (rank, own) in ranks.iter().enumerate().filter(|&(rank, _)| !starts[rank].is_empty()) {
-        own.main.visit(&mut |inst| match &inst.op {
-            Op::Const(x) if x.len() == 1 => _ = literals.insert((rank, inst.outs[0]), x[0]),
-            _ => {}
-        });
-    }
-    ebbtide_adjoint::trials(&Vec::from_iter(ranks.iter().map(|own| &own.main)), |rank, body| {
-        let literal = |x| literals.get(&(rank, x)).copied();
-        Iteration::of(body, &ranks[rank].tables, &starts[rank], literal, |x| {
-            activity.value(rank, x)
-        })
-    })
-}
 
 impl Forward<'_> {
     pub fn looped(&mut self, inst: &Inst, old: &Block) -> Result<(), Error> {
@@ -52,19 +33,17 @@ impl Forward<'_> {
 
         let literal = |value| self.literals.get(&value).copied();
         let iteration =
-            Iteration::of(old, self.w.tables, self.starts, literal, |value| self.is_active(value));
+            Iteration::of(old, self.w.tables, &self.starts, literal, |value| self.is_active(value));
         let [no, yes] = [0.0, 1.0].map(|x| self.w.full(&Type::scalar(DType::Bool), x));
         let mut outs = inst.outs.clone();
-        let (none, trial) =
-            (self.w.float(0.0), self.trials.contains(&old.params[0]).then(|| body.clone()));
         let watched = iteration.map(|iteration| {
             self.watch_tangents(&iteration, old, &mut body);
-            (iteration, [yes, none].map(|x| self.w.like(x)))
+            (iteration, self.w.like(yes))
         });
         outs.extend(slots.iter().map(|&slot| self.new_tangent(inst.outs[slot])));
-        if let Some((_, noted)) = watched {
-            args.extend([yes, none]);
-            outs.extend(noted);
+        if let Some((_, still_moves)) = watched {
+            args.push(yes);
+            outs.push(still_moves);
         }
         self.w.define(&outs, Op::Repeat { most, body: body.into() }, &args);
 
@@ -72,13 +51,7 @@ impl Forward<'_> {
         let tells = matches!(self.purpose, Purpose::Jacobian(_))
             && tests_state(old, |value| self.is_active(value));
         let is_idle = if tells { self.w.unary(Unary::Not, inst.args[0]) } else { no };
-        let finding = watched.map(|(iteration, [mut still_moves, _])| {
-            let tried = trial.map(|turn| self.try_turn(&iteration, &slots, turn, &outs));
-            if let Some([_, is_settled, _]) = tried {
-                // Of two truths, `a < b` is "not a, but b".
-                let is_settled = self.w.binary(And, is_settled, inst.args[0]);
-                still_moves = self.w.binary(Less, is_settled, still_moves);
-            }
+        let finding = watched.map(|(iteration, still_moves)| {
             let [firsts, lasts] = [&inst.args[1..], &inst.outs[..]]
                 .map(|ends| Vec::from_iter(ends.iter().map(|&x| self.within_grid(x))));
             let call = ([&firsts[..], &lasts], inst.args[0]);
@@ -94,13 +67,7 @@ impl Forward<'_> {
             let (part, endless) =
                 (self.w.with_number(Mul, size, LOST), self.w.float(f64::INFINITY));
             let lost = self.w.select(inst.args[0], part, endless);
-            let lost = self.w.only_where(is_lost, lost);
-            let lost = tried.map_or(lost, |[is_balanced, _, change]| {
-                let of_turns = self.w.only_where(inst.args[0], lost);
-                let measured = self.w.binary(Max, of_turns, change);
-                self.w.select(is_balanced, measured, lost)
-            });
-            [finding, lost, size]
+            [finding, self.w.only_where(is_lost, lost), size]
         });
         if tells || finding.is_some() {
             self.w.push(
@@ -110,40 +77,6 @@ impl Forward<'_> {
             );
         }
         Ok(())
-    }
-
-    /// Whether a call has ended in balance, whether its tangents have too, and how far one more turn
-    /// would move those. In `outs` they follow the state, one for each of the `slots`.
-    fn try_turn(
-        &mut self,
-        iteration: &Iteration,
-        slots: &[usize],
-        mut turn: Block,
-        outs: &[Value],
-    ) -> [Value; 3] {
-        let (ends, &[_, turns]) = outs.split_last_chunk().expect("it is watched");
-        retain(&mut turn, &|inst| !matches!(inst.op, Op::CountKinks | Op::Check { .. }));
-        for inst in &mut turn.insts {
-            if let Some(&(_, truth)) = iteration.gates.iter().find(|x| inst.outs == [x.0]) {
-                (inst.op, inst.args) = (Op::Const([truth.into()].into()), Vec::new());
-            }
-        }
-        turn.results[0] = iteration.tolerance;
-        let start = [&[self.w.int(0.0)], ends].concat();
-        let next = self.w.inline(&turn, &start, TRYING);
-        let (mut pairs, mut moves, mut lost) = (Vec::new(), Vec::new(), self.w.float(0.0));
-        for (i, slot) in slots.iter().enumerate().filter(|x| iteration.unknowns.contains(x.1)) {
-            let [[first, second], [before, after]] = [1 + slot, start.len() - slots.len() + i]
-                .map(|at| [start[at], next[at]].map(|x| self.within_grid(x)));
-            let w = &mut self.w;
-            pairs.push([w.distance(first, second), w.size(first)]);
-            let change = w.binary(Sub, after, before);
-            let change = w.size(change);
-            moves.push([w.binary(Mul, change, turns), w.size(after)]);
-            lost = w.binary(Add, lost, change);
-        }
-        let (is_still, is_exact) = (self.w.are_within(&pairs, ALIKE), self.w.is_exact(next[0]));
-        [self.w.binary(And, is_still, is_exact), self.w.are_within(&moves, Settling::ROUGH), lost]
     }
 
     /// A block's fields have a margin, whose numbers mean nothing.
@@ -159,18 +92,17 @@ impl Forward<'_> {
         self.w.only_where(near, x)
     }
 
-    /// Adds to the state whether the latest turn has still moved the tangents, and the count of turns.
+    /// Adds to the state whether the latest turn has still moved the tangents.
     fn watch_tangents(&mut self, iteration: &Iteration, old: &Block, body: &mut Block) {
         std::mem::swap(&mut self.w.insts, &mut body.insts);
         let mut moves = self.w.full(&Type::scalar(DType::Bool), 0.0);
-        let earlier = self.w.cast(old.params[0], DType::Float);
-        let turns = self.w.with_number(Add, earlier, 1.0);
         for &slot in &iteration.unknowns {
             let [before, after] = [old.params[1 + slot], old.results[1 + slot]];
             let [before, after] = [before, after].map(|x| self.tangent_or_zeros(x));
             let ([before, after], w) = ([before, after].map(|x| self.within_grid(x)), &mut self.w);
             // Each turn of many moves it little, however much is left.
-            let change = w.binary(Sub, after, before);
+            let earlier = w.cast(old.params[0], DType::Float);
+            let (turns, change) = (w.with_number(Add, earlier, 1.0), w.binary(Sub, after, before));
             let change = w.binary(Mul, change, turns);
             let is_large = w.exceeds(change, Settling::ROUGH, after);
             moves = w.binary(Or, moves, is_large);
@@ -184,8 +116,8 @@ impl Forward<'_> {
             moves = self.w.binary(And, moves, is_any_near);
         }
         std::mem::swap(&mut self.w.insts, &mut body.insts);
-        body.params.extend([moves, turns].map(|x| self.w.like(x)));
-        body.results.extend([moves, turns]);
+        body.params.push(self.w.like(moves));
+        body.results.push(moves);
     }
 }
 

@@ -68,14 +68,11 @@ pub fn tangent(
     for ranks in job.divisions() {
         let activity = &Activity::new(ranks, along, *purpose == Purpose::Hessian)?;
         let minds_kinks = *purpose == Purpose::Hessian && kinks::may_occur(ranks, activity);
-        let starts = Vec::from_iter(ranks.iter().enumerate().map(|(rank, own)| {
-            ebbtide_adjoint::starts(&own.main, &own.tables, |x| activity.value(rank, x))
-        }));
-        let trials = loops::trials(ranks, &starts, activity);
         let verdicts =
             ranks.par_iter_mut().enumerate().map(|(rank, RankProgram { tables, main })| {
                 activity.widen(&mut tables.bounds);
                 let (tangents, leanings, sides, literals, squares, solvers) = Default::default();
+                let starts = ebbtide_adjoint::starts(main, tables, |x| activity.value(rank, x));
                 let w = Writer::new(tables);
                 *main = Forward {
                     w,
@@ -91,8 +88,7 @@ pub fn tangent(
                     literals,
                     squares,
                     solvers,
-                    starts: &starts[rank],
-                    trials: &trials[rank],
+                    starts,
                 }
                 .block(main)?;
                 ebbtide_adjoint::prune(main);
@@ -123,8 +119,7 @@ struct Forward<'a> {
     /// Those of roots, found without taking the root.
     squares: FxHashMap<Value, Value>,
     solvers: solvers::Open,
-    starts: &'a ebbtide_adjoint::Starts,
-    trials: &'a ebbtide_adjoint::Trials,
+    starts: ebbtide_adjoint::Starts,
 }
 
 impl Forward<'_> {

@@ -13,7 +13,6 @@ use rustc_hash::FxHashMap;
 const SOLVING: u64 = 1;
 const RESTATING: u64 = 2;
 const JUDGING: u64 = 3;
-pub const TRYING: u64 = 4;
 
 /// The linear solves that have begun.
 #[derive(Default)]
