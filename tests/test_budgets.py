@@ -87,7 +87,6 @@ def test_a_plan_warns_if_the_reverse_pass_may_exceed_five_forward_runs():
     assert len(seen) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_more_memory_gives_blocks_no_more_repeats(inputs):
     model, repeats = eb.trace("coastal", inputs, ranks=4), []
     for kib in range(2432, 3584, 256):
@@ -95,7 +94,8 @@ def test_more_memory_gives_blocks_no_more_repeats(inputs):
     assert max(repeats / np.minimum.accumulate(repeats)) < 1.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_plan_advises_more_memory_only_if_it_would_take_it(inputs):
     some, more = (eb.plan("coastal", inputs, ranks=4, memory=size) for size in ("64MiB", "1GiB"))
     assert "more memory" not in str(some) or more.reverse_estimate < some.reverse_estimate
+    little = eb.plan("coastal", inputs, ranks=4, memory="2500KiB", max_recompute=10)
+    assert "more memory would shorten it" in str(little)

@@ -198,7 +198,6 @@ def test_idle_threads_help_only_as_far_as_the_budget_gives_them_memory(machines)
     assert max(sizes) <= budget + allowed(threads=8)
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="loading takes more than is charged")
 @pytest.mark.parametrize("tables", [1, 16])
 def test_constants_keep_within_the_budget_while_they_are_loaded(machines, tables):
     def model(comm, inputs):
@@ -264,14 +263,28 @@ def test_ten_times_the_jobs_take_no_more_of_a_node(machines):
     assert many <= few + 7 * MIB
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="no budget covers compiling")
-def test_a_constant_table_is_compiled_within_the_nodes_memory(machines):
-    def model(comm, inputs):
-        table = eb.asarray(np.random.default_rng(0).random(7 * MIB))
-        eb.add_misfit(eb.time_loop(lambda u, n: u + table[n], inputs["x"][...], 9))
+def looks_up_a_table(comm, inputs):
+    table = eb.asarray(np.random.default_rng(0).random(4 * MIB))
+    eb.add_misfit(eb.time_loop(lambda u, n: u + table[n], inputs["x"][...], 9))
 
-    (node,) = machines(1, memory="96MiB")
-    with suppress(eb.Refused):
-        eb.forward(model, {"x": np.ones(9)}, ranks=1, interpret=True, cluster="cluster.json")
-    if most_resident(node) > 96 * MIB:
-        raise MemoryError(f"the node alone held {most_resident(node) // MIB} MiB")
+
+def test_a_program_that_no_machine_has_room_to_compile_is_refused(machines):
+    (node,) = machines(1, memory="112MiB")
+    inputs = {"x": np.ones(9)}
+    traced = eb.trace(looks_up_a_table, inputs, ranks=1)
+    for run in eb.forward, partial(eb.plan, wrt="x"):
+        with pytest.raises(eb.Refused, match="Give its large constants as inputs"):
+            run(traced, inputs, interpret=True, cluster="cluster.json")
+    assert most_resident(node) <= 112 * MIB
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="no budget covers compiling")
+def test_a_small_node_compiles_within_its_memory(machines, node):
+    (small,) = machines(1, memory="64MiB")
+    node("large", free_address(), cluster="cluster.json", memory="2GiB")
+    await_up("cluster.json", 2)
+    options = {"wrt": "x", "ranks": 1, "interpret": True, "cluster": "cluster.json"}
+    job = eb.submit(looks_up_a_table, {"x": np.ones(9)}, **options)
+    eventually(lambda: job.status().stage == "saved", "the result")
+    if most_resident(small) > 64 * MIB:
+        raise MemoryError(f"the node alone held {most_resident(small) // MIB} MiB")

@@ -7,8 +7,25 @@
 **Cause.** The worker holds the table as it was sent, inflated and decoded, all at once. By the sizes, a gradient's program also has it twice. The buffer for inflating clears all its spare room, which can double that copy.
 
 **What was tried.** A long constant now travels as bytes, and the plan has room for three copies of each. That was taken for a fix, since a test sampled only 72 MiB. But the sampling had missed the peak. With a table of 64 MiB and a budget of 384, the worker still holds 570 MiB.
-Inflating through a writer, which clears nothing, brought that to 436 MiB in a trial. Sending equal constants once has not been tried.
+Inflating through a writer, which clears nothing, brought that to 436 MiB in a trial.
 
-The node, and the process that compiles the job, also hold several copies before there is a plan.
+**Fix.** Equal constants travel once, and a worker lets go of each form before it makes the next but one. It inflates through a writer. The same worker now holds 258 MiB of its 384.
+A block is also charged for loading the whole of each constant field, which was found by reading.
 
-**Tests.** `test_constants_keep_within_the_budget_while_they_are_loaded` now reads the system's own peak. It is expected to fail, as is `test_a_constant_table_is_compiled_within_the_nodes_memory`.
+**Compiling** comes before any plan. For a table of 56 MiB, these are the peaks in MiB.
+
+| | The node | Its compiling process | All processes at once |
+|---|---|---|---|
+| A gradient, before | 340 | 469 | 526 |
+| A gradient, now | 183 | 348 | 374 |
+| A forward run, now | 183 | 290 | 317 |
+
+So a job is refused, by `plan` too, if five times its stored program is more than the largest machine has.
+
+**Cost.** Such a job ran before, if its node had more memory than it had offered. Long constants are hashed once when they are packed.
+
+**What is left.** Nothing reserves that memory, and the node that takes a submission compiles it however small it is. To have another node do it would not be enough, since
+the first still holds three copies as it passes the program and the compiled job on. Those would have to travel by way of the store, in chunks. That was not built.
+
+**Tests.** `test_constants_keep_within_the_budget_while_they_are_loaded` reads the system's own peak, and `test_a_program_that_no_machine_has_room_to_compile_is_refused` has the refusal.
+`test_a_small_node_compiles_within_its_memory` is expected to fail.

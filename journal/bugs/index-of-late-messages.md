@@ -13,4 +13,7 @@
 | Stop the job | It fails jobs that have the memory and the disk. |
 | Put the index on disk too | The only one that keeps every limit. Snapshots share pages by counted references, which would have to go to disk as well, under the code that matches messages. A mistake there is a wrong gradient. |
 
+**What is done.** The index now counts in a result's `peak_rank_bytes`, shared among a worker's ranks, and the result warns if that passes `--memory`.
+`an_index_of_late_messages_that_passes_the_budget_is_reported` in `runtime` has that. It costs two counts for each page.
+
 **Test.** `the_index_of_a_queue_on_disk_keeps_within_its_room` in `comm` is expected to fail.

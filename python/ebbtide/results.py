@@ -55,7 +55,7 @@ class Result(Summarised):
         #: Whether it is proved to be the answer of one rank, or was compared, or neither.
         self.rank_check: str = self.provenance["rank_check"]
         warn_if_unchecked("this result", outcome)
-        for warning in outcome.loop_warnings():
+        for warning in outcome.warnings():
             warnings.warn(warning, stacklevel=4)
 
     def __repr__(self) -> str:

@@ -8,7 +8,7 @@ use ebbtide_calibration::Request;
 use ebbtide_client::{Memo, Submission};
 use ebbtide_protocol::{CALIBRATION, Capacity, Saved, Vectors};
 use ebbtide_runtime::{CompiledJob, Goal, Machines};
-use ebbtide_worker::Room;
+use ebbtide_worker::{Room, check_room_to_compile};
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -342,6 +342,9 @@ fn plan_on(
     if seats.is_empty() {
         return Err(crate::Error::Refused("there is no machine to plan for".into()));
     }
+    let program_bytes = ebbtide_protocol::sealed::PROGRAM.encode(&problem.program).len() as u64;
+    let largest = seats.iter().map(|seat| seat.memory_bytes).max();
+    check_room_to_compile(program_bytes, largest.unwrap_or(u64::MAX))?;
     let job = CompiledJob::new(&problem.program, &planning.goal, planning.compiled)?;
     Ok(Room::new(&planning, &layout, ranks, &seats).fit(&job.summary)?.plan)
 }

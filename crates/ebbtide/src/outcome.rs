@@ -6,7 +6,7 @@ use ebbtide_ir::{RankCheck, Standing};
 use ebbtide_persist::schema;
 use ebbtide_protocol::sealed::Format;
 use ebbtide_protocol::{Origin, Saved, Unloaded};
-use ebbtide_runtime::Idleness;
+use ebbtide_runtime::{Excess, Idleness};
 use ebbtide_schedule::Size;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -151,6 +151,16 @@ impl Outcome {
             )
         };
         self.idle_loops().filter(|&(_, text)| text == Idleness::ALWAYS).map(warning).collect()
+    }
+
+    /// Those, and one for each of its limits that the job passed.
+    pub fn warnings(&self) -> Vec<String> {
+        let passed = self.origin.notes.iter().filter_map(|(name, why)| {
+            let option = name.strip_prefix(Excess::NOTE)?;
+            let warning = format!("the job that made this result passed `{option}`, since {why}");
+            Some(crate::printable_line(&warning).to_string())
+        });
+        self.loop_warnings().into_iter().chain(passed).collect()
     }
 
     /// All but the arrays.

@@ -1,9 +1,9 @@
-//! Sweeps on their way to a worker. A mask has a number for each cell of the grid, in every block of
-//! code that uses it. Here it is a list of runs, and it is written out only once on arrival.
-//! Any other long constant travels as bytes, which are decoded with no further copy.
+//! Sweeps on their way to a worker. A long constant is in every block of code that uses it, but
+//! travels once, and is written out once on arrival. A mask travels as a list of runs.
 
 use crate::classes::each_mut;
-use crate::{Array, Op, Sweeps, Threshold};
+use crate::{Op, Sweeps, Threshold};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -16,48 +16,52 @@ type Runs = Vec<(u64, usize)>;
 #[derive(Serialize, Deserialize)]
 pub struct PackedSweeps {
     rest: Sweeps,
-    distinct: Vec<Runs>,
-    /// For each constant in turn, what has been taken out of it.
-    taken: Vec<Taken>,
+    distinct: Vec<Constant>,
+    /// For each constant in turn, which of those has been taken out of it.
+    taken: Vec<Option<usize>>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Taken {
-    Nothing,
-    /// One of the distinct lists.
-    Runs(usize),
-    Numbers(Array),
+enum Constant {
+    Runs(Runs),
+    Numbers(Arc<[f64]>),
 }
 
 impl PackedSweeps {
+    /// A constant is held as it was inflated, and twice while it is decoded.
+    pub const LOADING_COPIES: usize = 3;
+
+    /// The most that a worker holds of a constant while it unpacks it.
+    pub fn loading_bytes(numbers: &[f64]) -> usize {
+        size_of_val(numbers) * runs_of(numbers).map_or(Self::LOADING_COPIES, |_| 1)
+    }
+
     pub fn new(sweeps: &Sweeps) -> Self {
-        let (mut rest, mut distinct, mut taken) = (sweeps.clone(), Vec::new(), Vec::new());
+        let (mut rest, mut long) = (sweeps.clone(), Vec::new());
         each_constant(&mut rest, |numbers| {
-            taken.push(match runs_of(numbers) {
-                Some(runs) => {
-                    *numbers = Arc::default();
-                    Taken::Runs(distinct.iter().position(|known| *known == runs).unwrap_or_else(
-                        || {
-                            distinct.push(runs);
-                            distinct.len() - 1
-                        },
-                    ))
-                }
-                None if numbers.len() < LEAST_LEN.get() => Taken::Nothing,
-                None => Taken::Numbers(std::mem::take(numbers)[..].into()),
-            });
+            long.push((numbers.len() >= LEAST_LEN.get()).then(|| std::mem::take(numbers)));
         });
+        let (mut distinct, mut places) = (Vec::new(), FxHashMap::<&[u8], _>::default());
+        let taken = Vec::from_iter(long.iter().map(|numbers| {
+            let numbers = numbers.as_ref()?;
+            Some(*places.entry(bytemuck::cast_slice(numbers)).or_insert_with(|| {
+                let whole = || Constant::Numbers(numbers.clone());
+                distinct.push(runs_of(numbers).map_or_else(whole, Constant::Runs));
+                distinct.len() - 1
+            }))
+        }));
         Self { rest, distinct, taken }
     }
 
     pub fn unpack(mut self) -> Sweeps {
-        let distinct = Vec::from_iter(self.distinct.iter().map(written_out));
+        let distinct = Vec::from_iter(self.distinct.into_iter().map(|constant| match constant {
+            Constant::Runs(runs) => written_out(&runs),
+            Constant::Numbers(numbers) => numbers,
+        }));
         let mut taken = self.taken.into_iter();
         each_constant(&mut self.rest, |numbers| {
-            match taken.next().expect("each constant is listed") {
-                Taken::Nothing => {}
-                Taken::Runs(which) => *numbers = distinct[which].clone(),
-                Taken::Numbers(all) => *numbers = all[..].into(),
+            if let Some(which) = taken.next().expect("each constant is listed") {
+                *numbers = distinct[which].clone();
             }
         });
         self.rest

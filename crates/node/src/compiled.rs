@@ -10,7 +10,7 @@ use ebbtide_controller::ledger::DURABLE_COPIES;
 use ebbtide_protocol::timeouts::COMPILED_SILENCE;
 use ebbtide_protocol::{Spec, Vectors, wire};
 use ebbtide_store::{Blob, Copies, Hash, RESERVE_BYTES, blocking};
-use ebbtide_worker::{Compilation, Compiled};
+use ebbtide_worker::{Compilation, Compiled, check_room_to_compile};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinHandle;
@@ -33,7 +33,12 @@ impl Entries<'_> {
         if let Some(compiled) = self.pull(None).await {
             return Ok((compiled, None));
         }
-        let Spec { ranks, options, .. } = self.spec;
+        let Spec { ranks, options, accepted_with, .. } = self.spec;
+        let members = self.node.known.borrow().roster.members.clone();
+        let machines = members.iter().map(|member| member.capacity.memory_bytes);
+        // A job that was accepted does not fail because its machine has gone.
+        let largest = machines.chain(accepted_with.map(|it| it.first_bytes)).max();
+        check_room_to_compile(self.program.len, largest.unwrap_or(u64::MAX))?;
         tracing::info!(event = "preparing", program = %self.program.hash);
         let (store, membership) = (self.node.epochs_store(), self.node.membership());
         let program =

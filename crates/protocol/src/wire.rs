@@ -42,10 +42,13 @@ pub fn deflate(value: &impl Serialize) -> Bytes {
     packed.into()
 }
 
-pub fn inflate<T: DeserializeOwned>(packed: &[u8]) -> Result<T> {
-    let mut plain = Vec::new();
-    let read = io::copy(&mut flate2::bufread::DeflateDecoder::new(packed), &mut plain);
-    read.map_err(|why| Error::Rejected(format!("unreadable data: {why}")))?;
+/// Bytes that it is given to own are let go before the value is decoded.
+pub fn inflate<T: DeserializeOwned>(packed: impl AsRef<[u8]>) -> Result<T> {
+    // A reader would have all the spare room of the buffer cleared, which can double its memory.
+    let mut writer = flate2::write::DeflateDecoder::new(Vec::new());
+    let plain = io::Write::write_all(&mut writer, packed.as_ref()).and_then(|()| writer.finish());
+    let plain = plain.map_err(|why| Error::Rejected(format!("unreadable data: {why}")))?;
+    drop(packed);
     decode(&plain)
 }
 

@@ -361,8 +361,8 @@ impl Outcome {
         self.0.kinks
     }
 
-    fn loop_warnings(&self) -> Vec<String> {
-        self.0.loop_warnings()
+    fn warnings(&self) -> Vec<String> {
+        self.0.warnings()
     }
 
     /// As JSON.

@@ -81,6 +81,7 @@ impl Merger {
         let mut written = BTreeMap::<_, RoaringTreemap>::new();
         for ShareIndex { share, rows } in indices {
             outcome.statistics.include(&share.statistics);
+            outcome.excesses.extend(&share.excesses);
             ranks.extend(share.contributions);
             rows.into_iter().for_each(|(name, rows)| *written.entry(name).or_default() |= rows);
         }

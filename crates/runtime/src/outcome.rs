@@ -2,9 +2,9 @@
 
 use crate::origin::{Origin, Symptom};
 use crate::rank::Contribution;
-use crate::{ModelFailure, Tensor, WorkerProfile};
+use crate::{Excess, ModelFailure, Tensor, WorkerProfile};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What one worker's ranks produced, or that the model failed.
@@ -14,6 +14,7 @@ pub struct Share {
     pub(crate) failure: Option<ModelFailure>,
     pub(crate) symptoms: Vec<Symptom>,
     pub(crate) origins: Vec<Origin>,
+    pub(crate) excesses: BTreeSet<Excess>,
     pub statistics: Statistics,
 }
 
@@ -28,6 +29,9 @@ pub struct Outcome<A = Tensor> {
     /// By source line, the reversed loops that test their state. A saved result has notes instead.
     #[serde(skip)]
     pub loops: BTreeMap<Arc<str>, Idleness>,
+    /// The limits that the run passed. A saved result has notes for these too.
+    #[serde(skip)]
+    pub excesses: BTreeSet<Excess>,
     pub statistics: Statistics,
     /// What the comparison with the job's reference showed, if that is less than its program's
     /// note promises. A saved result has it in place of that note.
@@ -129,10 +133,11 @@ impl<A> Outcome<A> {
 
     /// Changes them in that order.
     pub fn map<B>(self, mut change: impl FnMut(A) -> B) -> Outcome<B> {
-        let Self { misfit, gradients, outputs, kinks, loops, statistics, rank_check } = self;
+        let Self { misfit, gradients, outputs, kinks, loops, excesses, statistics, rank_check } =
+            self;
         let [gradients, outputs] = [gradients, outputs]
             .map(|all| all.into_iter().map(|(name, array)| (name, change(array))).collect());
-        Outcome { misfit, gradients, outputs, kinks, loops, statistics, rank_check }
+        Outcome { misfit, gradients, outputs, kinks, loops, excesses, statistics, rank_check }
     }
 
     /// All of [`Outcome::checksum`] but the gradients.

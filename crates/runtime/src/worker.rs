@@ -5,7 +5,7 @@ use crate::planning::account::RECORD_BYTES;
 use crate::profile::{self, Place, Recorder, WorkerProfile};
 use crate::rank::{self, Counters, Ending, Links, Shelf, Surroundings};
 use crate::scheduler::{Scheduler, Seat};
-use crate::{Checkpoints, Error, Graph, Inputs, Load, Piece, Plan, Resume, Share};
+use crate::{Checkpoints, Error, Excess, Graph, Inputs, Load, Piece, Plan, Resume, Share};
 use ebbtide_comm::{
     self as comm, Allotment, Disk, Exchange, Keeper, Keeping, Receiver, RecordLimits, Transport,
     Volume,
@@ -75,6 +75,8 @@ pub struct Worker {
     tasks: Vec<Mutex<Task>>,
     /// What the snapshots of the first pass will take.
     stored_bytes: usize,
+    /// What those on disk leave of the user's cap.
+    disk_left: Option<u64>,
     started: Instant,
     /// Filled in when the run ends.
     profile: Option<WorkerProfile>,
@@ -136,7 +138,7 @@ impl Worker {
             }
             transport => (None, transport, placement),
         };
-        let disk_bytes = plan.disk_bytes.map(|each| each.saturating_mul(pieces.len() as u64));
+        let disk_bytes = plan.disk_cap(pieces.len());
         let snapshots = snapshots.filter(|_| plan.disk_snapshots > 0);
         let shelves =
             snapshots.map(|volume| Arc::new(Allotment::for_snapshots(volume, disk_bytes)));
@@ -149,6 +151,7 @@ impl Worker {
         });
         let keeper = (plan.keeps_payloads && placement.iter().any(|other| *other != worker))
             .then(|| Keeper::new(keeping(plan, &pieces, payloads, disk_bytes), scheduler.clone()));
+        let disk_left = beside_shelves(disk_bytes, plan, &pieces);
         let stored = pieces.iter().map(|piece| plan.stored_bytes(&piece.snapshot_bytes));
         // A block's engine has memory of its own.
         let stored_bytes =
@@ -218,6 +221,7 @@ impl Worker {
         Ok(Self {
             tasks,
             stored_bytes,
+            disk_left,
             around,
             exchange,
             keeper,
@@ -369,6 +373,19 @@ impl Worker {
         }
         (statistics.steps, statistics.recomputed_steps) =
             (progress.forward_steps, progress.recomputed_steps);
+        let plan = &self.around.plan;
+        if self.around.resume.get().is_none() {
+            share.excesses.extend(Excess::of_repeats(plan, statistics));
+        }
+        if let Some([late, index]) = self.exchange.unplanned_bytes() {
+            statistics.peak_rank_bytes += index / self.around.counters.len() as u64;
+            let is_over = statistics.peak_rank_bytes > plan.budget_bytes.max(plan.rank_bytes);
+            share.excesses.extend((plan.has_budget && is_over).then_some(Excess::Memory));
+            let taken = late + self.keeper.map_or(0, |keeper| keeper.disk_bytes());
+            share
+                .excesses
+                .extend(self.disk_left.filter(|&left| taken > left).and(Some(Excess::Disk)));
+        }
         if let Some(mut profile) = self.profile {
             (profile.turned_s, profile.ended_s) = (statistics.forward_s, total_s);
             profile.started = profile::wall_clock_at(self.started);
@@ -425,13 +442,17 @@ impl Task {
     }
 }
 
+fn beside_shelves(disk_bytes: Option<u64>, plan: &Plan, pieces: &[Piece]) -> Option<u64> {
+    let shelved = pieces.iter().map(|piece| plan.shelf_bytes(piece.snapshot_bytes.iter().copied()));
+    disk_bytes.map(|all| all.saturating_sub(shelved.sum()))
+}
+
 fn keeping(
     plan: &Plan,
     pieces: &[Piece],
     volume: Option<Arc<dyn Volume>>,
     disk_bytes: Option<u64>,
 ) -> Keeping {
-    let shelved = pieces.iter().map(|piece| plan.shelf_bytes(piece.snapshot_bytes.iter().copied()));
     let fingerprints: Vec<_> = pieces.iter().map(|piece| piece.fingerprint).collect();
     Keeping {
         steps: plan.reversed_steps(),
@@ -439,7 +460,7 @@ fn keeping(
         ranks: pieces.iter().map(|piece| piece.rank).collect(),
         memory_bytes: pieces.iter().map(|piece| piece.keeping_bytes).sum(),
         volume,
-        disk_bytes: disk_bytes.map(|all| all.saturating_sub(shelved.sum())),
+        disk_bytes: beside_shelves(disk_bytes, plan, pieces),
         identity: blake3::hash(fingerprints.as_flattened()).into(),
     }
 }

@@ -4,12 +4,29 @@ use super::Room;
 use ebbtide_comm::Allotment;
 use ebbtide_protocol::{Capacity, Error, Layout, Memory, Result};
 use ebbtide_runtime::Error::Refused;
-use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Summary};
+use ebbtide_runtime::{MachineShare, Machines, Options, PlannedJob, Size, Summary};
 
 /// So small a difference in speed is noise, or what is left of an old rating.
 const ALIKE: f64 = 1.1;
 /// A machine that is so many times as slow as most is left, which costs at most a factor of two.
 pub const SLOWNESS: f64 = 3.0;
+
+/// Compiling comes before any plan, so this goes by the size of the stored program alone.
+pub fn check_room_to_compile(program_bytes: u64, machine_bytes: u64) -> Result<()> {
+    /// A node and its worker hold at least so many together.
+    const COPIES: u64 = 5;
+    /// What any worker may take outside the budget.
+    const BUFFER_BYTES: u64 = 24 << 20;
+    let needed = COPIES * program_bytes;
+    if needed.saturating_sub(BUFFER_BYTES) <= machine_bytes {
+        return Ok(());
+    }
+    let [program, needed, most] = [program_bytes, needed, machine_bytes].map(Size);
+    Err(Error::Refused(format!(
+        "compiling a program of {program} takes {needed} of memory or more, and no machine has \
+         more than {most}. Give its large constants as inputs"
+    )))
+}
 
 impl Room {
     /// What a job has of these parts of machines.

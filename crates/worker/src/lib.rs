@@ -13,7 +13,7 @@ mod search;
 mod shared_count;
 
 pub use dealing::deal;
-pub use fitting::{SLOWNESS, usual_speed};
+pub use fitting::{SLOWNESS, check_room_to_compile, usual_speed};
 pub use holder::Holder;
 pub use input_file::{open_input, paginate, place_of};
 pub use merging::Merge;

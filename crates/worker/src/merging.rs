@@ -51,6 +51,8 @@ impl Merge {
             let name = format!("{}{site}", ebbtide_runtime::Idleness::NOTE);
             origin.notes.extend(idleness.text().map(|text| (name.into(), text.into())));
         }
+        let excesses = outcome.excesses.iter().map(|excess| excess.note());
+        origin.notes.extend(excesses.map(|(name, why)| (name.into(), why.into())));
         outcome.statistics.forward_s += earlier.forward_s;
         outcome.statistics.reverse_s += earlier.reverse_s;
         profile.iter_mut().for_each(|profile| profile.merged = ebbtide_runtime::wall_clock());

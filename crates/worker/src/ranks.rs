@@ -51,8 +51,8 @@ pub fn set_up_ranks(assignment: Assignment, resources: Resources) -> Result<(Wor
     let plan: Plan = wire::decode(&config.plan)?;
     let pieces = portion.pieces.into_par_iter().map(|(_, piece)| wire::decode(&piece));
     let mut pieces = pieces.collect::<Result<Vec<_>>>()?;
-    let unpack = |class: &[u8]| wire::inflate(class).map(ebbtide_ir::PackedSweeps::unpack);
-    let classes = portion.classes.into_par_iter().map(|(n, class)| Ok((n, unpack(&class)?)));
+    let unpack = |class| wire::inflate(class).map(ebbtide_ir::PackedSweeps::unpack);
+    let classes = portion.classes.into_par_iter().map(|(n, class)| Ok((n, unpack(class)?)));
     Piece::join(&mut pieces, classes.collect::<Result<Vec<_>>>()?);
     let setup = Setup {
         placement: config.placement.into_iter().map(comm::Worker).collect(),

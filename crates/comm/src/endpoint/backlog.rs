@@ -5,10 +5,11 @@ use super::matcher::Receive;
 use super::open::OpenSum;
 use crate::message::Message;
 use crate::queue::{Annex, Queue, Sought};
-use crate::{Error, Misuse, Pass};
+use crate::{Error, Exchange, Misuse, Pass, Place};
 use ebbtide_ir::Array;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 /// The bytes of memory for a rank's messages. What does not fit waits on disk.
@@ -109,6 +110,11 @@ impl Endpoint {
         self.exchange.annex.is_crowded()
     }
 
+    /// What its worker's late messages have taken of the disk, if no plan foresaw them.
+    pub fn unplanned_disk_bytes(&self) -> u64 {
+        self.exchange.unplanned_bytes().map_or(0, |[on_disk, _]| on_disk)
+    }
+
     /// For the end of a step.
     pub(super) fn tidy_backlog(&mut self) {
         let Self { matcher, repeated, cotangents, sums, reserve, exchange, .. } = self;
@@ -136,7 +142,7 @@ impl Endpoint {
     /// Stops a rank that leaves too much open at the end of a turn. Only the messages of turns that
     /// are a window old count, since those are sure to have arrived whatever the timing.
     pub(super) fn mind_leaks(&mut self) -> Poll<()> {
-        let Reserve { most_open, most_waiting, .. } = self.reserve;
+        let Reserve { forward, reverse, most_open, most_waiting, .. } = self.reserve;
         let old_turns = (self.turn + 1).saturating_sub(self.exchange.config.window.into());
         let most_bytes = self.matcher.messages.most_bytes();
         if self.step.pass == Pass::First {
@@ -156,17 +162,38 @@ impl Endpoint {
                 return self.misuse(Misuse::Abandoned(most_open), oldest.expect("one is open").1);
             }
         }
-        let waiting = &self.matcher.messages;
-        let old = || waiting.find(Sought::default()).filter(|seen| seen.header.turn < old_turns);
-        if most_bytes > most_waiting
-            && old().map(|seen| Message::bytes_with(seen.len)).sum::<usize>() > most_waiting
-            && let Some(oldest) = old().min_by_key(|seen| seen.header.stamp)
-        {
-            let (sent, destination) = (oldest.header.origin(), self.rank);
+        let destination = self.rank;
+        if let Some(sent) = oldest_beyond(&self.matcher.messages, most_waiting, old_turns) {
             return self.stop(Error::Backlog { sent, destination, limit: most_waiting }.into());
+        }
+        let annex = &self.exchange.annex;
+        let is_late = |queue, room| oldest_beyond(queue, room, old_turns).is_some();
+        if annex.taken_bytes() > 0
+            && !annex.is_unplanned.load(Relaxed)
+            && (is_late(&self.matcher.messages, forward)
+                || !self.is_interrupted && is_late(&self.cotangents, reverse))
+        {
+            annex.is_unplanned.store(true, Relaxed);
         }
         Poll::Ready(())
     }
+}
+
+impl Exchange {
+    /// What late messages have taken of the disk, and of memory for their index. Timing alone can
+    /// send a planned job's messages to disk for a moment, and those count as none.
+    pub fn unplanned_bytes(&self) -> Option<[u64; 2]> {
+        let annex = &self.annex;
+        annex.is_unplanned.load(Relaxed).then(|| [annex.taken_bytes(), annex.peak_index_bytes()])
+    }
+}
+
+/// Where the oldest message was sent, if those of the first `turns` take more than `room`.
+fn oldest_beyond(queue: &Queue, room: usize, turns: u64) -> Option<Place> {
+    let old = || queue.find(Sought::default()).filter(|seen| seen.header.turn < turns);
+    let is_beyond = queue.most_bytes() > room
+        && old().map(|seen| Message::bytes_with(seen.len)).sum::<usize>() > room;
+    Some(is_beyond.then(old)?.min_by_key(|seen| seen.header.stamp)?.header.origin())
 }
 
 /// What open requests take, without their messages.

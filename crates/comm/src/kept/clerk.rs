@@ -13,7 +13,7 @@ const EXPECTED_STEPS: usize = 256;
 const DISK_CHECK_EVERY: Duration = Duration::from_millis(200);
 
 pub(super) struct Clerk {
-    log: Option<Log>,
+    pub log: Option<Log>,
     /// The block that is being written.
     block: Option<usize>,
     repeats: Option<Flatten<Repeats>>,

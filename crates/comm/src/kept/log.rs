@@ -57,6 +57,10 @@ pub(super) struct Log {
 }
 
 impl Log {
+    pub fn disk_bytes(&self) -> u64 {
+        self.disk.end.load(Relaxed)
+    }
+
     /// Whatever the volume holds under another identity or version is dropped.
     pub fn open(volume: Arc<dyn Volume>, identity: [u8; 32], most_bytes: Option<u64>) -> Self {
         let tail = |end: u64| Tail {

@@ -175,6 +175,11 @@ impl Keeper {
         bytes as f64 / self.keeping.memory_bytes as f64
     }
 
+    /// What its payloads take of the disk.
+    pub fn disk_bytes(&self) -> u64 {
+        lock(&self.clerk).log.as_ref().map_or(0, log::Log::disk_bytes)
+    }
+
     pub(crate) fn wants(&self, step: u64) -> bool {
         self.keeping.block(step).is_some_and(|block| self.wanted[block].load(Relaxed))
     }

@@ -4,7 +4,7 @@ use crate::{Disk, Fault, lock};
 use ebbtide_persist::damaged;
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use twox_hash::XxHash3_64;
 
@@ -15,6 +15,10 @@ pub(crate) struct Annex {
     /// What it has taken of the disk, and how much of that is in use.
     taken_bytes: AtomicU64,
     used_bytes: AtomicU64,
+    /// The stretches that are in use, and the most that have been.
+    extents: [AtomicU64; 2],
+    /// Whether some rank has had more messages waiting than was planned, whatever the timing.
+    pub is_unplanned: AtomicBool,
     failure: OnceLock<Fault>,
 }
 
@@ -27,12 +31,17 @@ pub(super) struct Extent {
 
 impl Annex {
     pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
-        let (holes, taken_bytes, used_bytes, failure) = Default::default();
-        Arc::new(Self { disk, holes, taken_bytes, used_bytes, failure })
+        let (holes, taken_bytes, used_bytes, extents, is_unplanned, failure) = Default::default();
+        Arc::new(Self { disk, holes, taken_bytes, used_bytes, extents, is_unplanned, failure })
     }
 
     pub fn taken_bytes(&self) -> u64 {
         self.taken_bytes.load(Relaxed)
+    }
+
+    /// The most memory that the index of its pages has taken. Each has two stretches.
+    pub fn peak_index_bytes(&self) -> u64 {
+        self.extents[1].load(Relaxed) / 2 * super::INDEX_BYTES as u64
     }
 
     /// Whether it uses more than it leaves.
@@ -58,6 +67,7 @@ impl Annex {
             None => self.append(bytes)?,
         };
         self.used_bytes.fetch_add(len as u64, Relaxed);
+        self.extents[1].fetch_max(self.extents[0].fetch_add(1, Relaxed) + 1, Relaxed);
         Ok(Extent { offset, len })
     }
 
@@ -87,6 +97,7 @@ impl Annex {
 
     pub(super) fn free(&self, Extent { offset, len }: Extent) {
         self.used_bytes.fetch_sub(len as u64, Relaxed);
+        self.extents[0].fetch_sub(1, Relaxed);
         if len > 0 {
             let (mut holes, end) = (lock(&self.holes), offset + len as u64);
             let end = holes.remove(&end).unwrap_or(end);

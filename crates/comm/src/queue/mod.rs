@@ -19,6 +19,9 @@ use pages::Pages;
 use std::io;
 use std::sync::Arc;
 
+/// What stays in memory of each page on disk.
+const INDEX_BYTES: usize = size_of::<Page>() + size_of::<pages::Entry>();
+
 /// A copy shares the payloads and the pages.
 #[derive(Clone, Default)]
 pub(crate) struct Queue {
@@ -300,7 +303,7 @@ mod tests {
             queue.push(message(step, 1));
             queue.keep_within(room, &annex);
         }
-        let index = queue.pages.iter().count() * (size_of::<Page>() + size_of::<pages::Entry>());
+        let index = queue.pages.iter().count() * INDEX_BYTES;
         assert!(index <= room, "its index outgrows its room");
     }
 

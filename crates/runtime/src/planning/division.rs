@@ -64,10 +64,43 @@ impl Divided {
 /// Blocks may have more threads than ranks, if each has this many columns of the grid.
 const COLUMNS_A_THREAD: Threshold = Threshold(4096);
 
+/// A limit on repeats is lowered by this factor at a time.
+const FEWER_REPEATS: f64 = 1.2;
+/// How often a refusal's sum is tried. A machine with no memory at all never grows.
+const MOST_GROWTHS: usize = 8;
+
 impl Summary {
+    /// Whole rows make blocks unequal, and other memory gives other cuts. So the sum that a refusal
+    /// names is raised until the machines would do, if they grew to it alike.
+    pub(super) fn plan_blocks(
+        &self,
+        options: &Options,
+        ranks: u32,
+        machines: &Machines,
+    ) -> Result<PlannedJob, Error> {
+        let mut refusal = match self.plan_on_enough(options, ranks, machines) {
+            Err(Error::Refused(it)) if it.of_machines && machines.shares.len() > 1 => it,
+            planned => return planned,
+        };
+        for _ in 0..MOST_GROWTHS {
+            let growth = refusal.least_bytes as f64 / refusal.given_bytes.max(1) as f64;
+            let (mut grown, machine_bytes) = (machines.clone(), Some(refusal.least_bytes));
+            grown.shares.iter_mut().for_each(|it| it.bytes = (it.bytes as f64 * growth) as u64);
+            match self.plan_on_enough(&Options { machine_bytes, ..options.clone() }, ranks, &grown)
+            {
+                Err(Error::Refused(again)) if again.of_machines && refusal.given_bytes > 0 => {
+                    let more = refusal.least_bytes.saturating_add(refusal.least_bytes / 100);
+                    refusal.least_bytes = again.least_bytes.max(more);
+                }
+                _ => break,
+            }
+        }
+        Err(refusal.into())
+    }
+
     /// Prefers blocks that end together, then blocks that fit the machines' memory, and then fewer,
     /// whose halos take less of the budget.
-    pub(super) fn plan_blocks(
+    fn plan_on_enough(
         &self,
         options: &Options,
         ranks: u32,
@@ -78,7 +111,7 @@ impl Summary {
         let blocks = ranks_per_block.map(|each| most.div_ceil(each));
         let cells = self.sizes.frame.as_ref().map_or(0, |frame| frame.cells());
         let most_threads = most.max(cells / COLUMNS_A_THREAD.get());
-        let on = |machines: &[MachineShare]| {
+        let within = |options: &Options, machines: &[MachineShare]| {
             let by = |rooms: &[MachineShare], weight: fn(&MachineShare) -> f64| {
                 let seats = seats(rooms, weight, blocks, most_threads);
                 let plan = |divided: Divided| self.plan_within(options, ranks, &divided, machines);
@@ -100,6 +133,7 @@ impl Summary {
                 planned => planned,
             }
         };
+        let on = |machines| with_few_repeats(options, |options| within(options, machines));
         let mut count = shares.len().min(most);
         let mut planned = on(&shares[..count]);
         while lacks_budget(&planned) && blocks.is_none() && count > 1 {
@@ -183,6 +217,25 @@ impl Summary {
             }
         }
     }
+}
+
+/// Queues and wide halos take a budget's room from the snapshots as soon as the limit on repeats
+/// lets them. So a limit above the default is used only as far as that gains time.
+fn with_few_repeats(
+    options: &Options,
+    plan: impl Fn(&Options) -> Result<PlannedJob, Error>,
+) -> Result<PlannedJob, Error> {
+    let (mut job, usual) = (plan(options)?, Options::default().max_recompute);
+    while options.rank_bytes.is_some()
+        && job.plan.repeats_a_step() > usual
+        && let max_recompute = usual.max(job.plan.repeats_a_step() / FEWER_REPEATS)
+        && let Ok(fewer) = plan(&Options { max_recompute, ..options.clone() })
+        && fewer.plan.reverse_estimate < job.plan.reverse_estimate
+    {
+        job = fewer;
+    }
+    job.plan.max_recompute = options.max_recompute;
+    Ok(job)
 }
 
 /// A given number of `blocks` are alike, so that they take the same budget on any machines.

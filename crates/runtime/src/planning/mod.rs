@@ -54,6 +54,10 @@ use windows::affords;
 const OFFLINE_WORTH: f64 = 1.5;
 /// The messages that all the ranks together may leave waiting, beyond their budgets.
 const WAITING_BYTES: u64 = 4 << 30;
+/// More than any machines have.
+const AMPLE_BYTES: u64 = 1 << 56;
+/// More memory is advised only if it would leave at most this part of the repeats.
+const WORTH_ADVICE: f64 = 0.9;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Goal {
@@ -294,6 +298,18 @@ impl Summary {
         let mut plan = Plan::new(self, phases, windows, keeps_payloads, options, &graph);
         let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
         plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum());
+        // Fresh memory takes time too, so a plan may leave some that it has.
+        let ample = Options { rank_bytes: Some(AMPLE_BYTES), ..options.clone() };
+        plan.wants_memory = plan.may_miss_aim()
+            && self::schedules(
+                &outlines,
+                &needs,
+                &ample,
+                AMPLE_BYTES,
+                disk(shelving(windows)),
+                None,
+            )
+            .is_ok_and(|roomy| repeats(&roomy) < WORTH_ADVICE * repeats(&schedules));
         // Helping threads and a backlog may take the rest of a rank's budget, but not fill the machines.
         let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
         let spare = |(rank, load): (usize, &Load)| {

@@ -39,8 +39,11 @@ pub struct Plan {
     pub recomputed_steps: u64,
     /// The reverse pass with its recomputation, in forward runs, by a static cost model.
     pub reverse_estimate: f64,
+    /// Whether that may be too long, and a plan with more memory would repeat fewer steps.
+    pub wants_memory: bool,
     /// Each rank's budget, or with none given what the fullest rank takes.
     pub budget_bytes: u64,
+    pub has_budget: bool,
     /// What the fullest rank will hold at most.
     pub rank_bytes: u64,
     /// What all the ranks together will hold at most.
@@ -56,6 +59,7 @@ pub struct Plan {
     pub keeps_payloads: bool,
     /// As in [`Options`].
     pub disk_bytes: Option<u64>,
+    pub max_recompute: f64,
     pub inputs: BTreeMap<Arc<str>, Type>,
     pub outputs: BTreeMap<Arc<str>, Output>,
 }
@@ -135,7 +139,9 @@ impl Plan {
             disk_snapshot_bytes: 0,
             recomputed_steps: loops().map(|phase| phase.schedule.repeats() * phase.stride).sum(),
             reverse_estimate: (again + reverse) / first,
+            wants_memory: false,
             budget_bytes: options.rank_bytes.unwrap_or(rank_bytes),
+            has_budget: options.rank_bytes.is_some(),
             rank_bytes,
             total_bytes: bytes().sum(),
             result: summary.result.clone(),
@@ -144,6 +150,7 @@ impl Plan {
             sums_lag: summary.sums_lag,
             keeps_payloads,
             disk_bytes: options.disk_bytes,
+            max_recompute: options.max_recompute,
             inputs: summary.inputs.clone(),
             outputs: summary.outputs.clone(),
             phases,
@@ -153,6 +160,19 @@ impl Plan {
     /// How many [`Piece`](super::Piece)s the job has. A block is one.
     pub fn pieces(&self) -> u32 {
         self.block.map_or(self.ranks, |block| block.count)
+    }
+
+    /// What a worker with so many ranks may keep on disk.
+    pub(crate) fn disk_cap(&self, ranks: usize) -> Option<u64> {
+        self.disk_bytes.map(|each| each.saturating_mul(ranks as u64))
+    }
+
+    pub(super) fn repeats_a_step(&self) -> f64 {
+        self.recomputed_steps as f64 / self.steps.max(1) as f64
+    }
+
+    pub(super) fn may_miss_aim(&self) -> bool {
+        self.reverse_estimate * ESTIMATE_ERROR > REVERSE_AIM
     }
 
     /// The reverse pass reads them back, which is half of what the disk costs.
@@ -291,7 +311,7 @@ impl fmt::Display for Plan {
         if self.wrt.is_empty() {
             return Ok(());
         }
-        let each = recomputed_steps as f64 / steps.max(1) as f64;
+        let each = self.repeats_a_step();
         let names = self.wrt.iter().map(|name| ebbtide_ir::adjoint_output(name).unwrap_or(name));
         writeln!(f, "\ngradient    {}", Vec::from_iter(names).join(", "))?;
         writeln!(f, "snapshots   {}", self.snapshots)?;
@@ -306,10 +326,10 @@ impl fmt::Display for Plan {
             writeln!(f, "payloads    those that cross machines are kept, in at most {room}")?;
         }
         write!(f, "reverse     about {reverse_estimate:.1} forward runs")?;
-        if reverse_estimate * ESTIMATE_ERROR > REVERSE_AIM {
+        if self.may_miss_aim() {
             let verb = if reverse_estimate > REVERSE_AIM { "which is" } else { "and perhaps" };
             write!(f, ", {verb} more than {REVERSE_AIM}")?;
-            if recomputed_steps > 0 {
+            if self.wants_memory {
                 write!(f, "; more memory would shorten it")?;
             }
         }

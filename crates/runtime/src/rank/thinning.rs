@@ -5,7 +5,7 @@
 
 use super::Stop;
 use super::timeline::Timeline;
-use crate::PhasePlan;
+use crate::{Excess, PhasePlan};
 use ebbtide_comm::Crowding;
 use ebbtide_ir::Array;
 
@@ -25,6 +25,14 @@ fn most_snapshots(plans: &[PhasePlan]) -> u64 {
 }
 
 impl Timeline {
+    /// For each step. To thin the job instead would only pass its limit on repeats.
+    pub fn keep_to_disk_cap(&self) -> Result<(), Stop> {
+        let around = &self.machine.around;
+        let cap = around.plan.disk_cap(around.counters.len());
+        let passed = cap.filter(|&cap| self.machine.link.0.unplanned_disk_bytes() > cap);
+        passed.map_or(Ok(()), |cap| Err(Stop::Fault(Excess::refusal(cap).into())))
+    }
+
     /// For each step of the first pass.
     pub fn shed_if_crowded(&mut self) {
         if !self.has_shed

@@ -114,6 +114,7 @@ impl Timeline {
         let resumed = resumed.and_then(|(values, _)| values);
         let mut values = resumed.unwrap_or_else(|| self.enter(phase, plan));
         for n in self.trail().steps..plan.steps {
+            self.keep_to_disk_cap()?;
             let boundary = Boundary::forward(plan.offset + n);
             if self.is_wanted(boundary).await? {
                 // No checkpoint is complete past an unfinished check.
@@ -210,6 +211,7 @@ impl Timeline {
         self.dismiss_witness(plan.offset, steps, &next)?;
         for n in (0..steps).rev() {
             let saved = (end == Some(n + 1)).then_some(&next[..]);
+            self.keep_to_disk_cap()?;
             let boundary = Boundary::reverse(plan.offset + n);
             if self.is_wanted(boundary).await? {
                 for (n, state) in (0..=n).rev().zip(&recomputation.ready) {

@@ -4,7 +4,7 @@ use crate::{Case, bits};
 use ebbtide_comm::Disk;
 use ebbtide_comm::testing::SmallDisk;
 use ebbtide_model::*;
-use ebbtide_runtime::{Error, Goal, Local, Options, Outcome, Plan, PlannedJob, prepare};
+use ebbtide_runtime::{Error, Excess, Goal, Local, Options, Outcome, Plan, PlannedJob, prepare};
 
 const LEN: usize = 10_000;
 /// Further than any window reaches.
@@ -318,8 +318,7 @@ fn a_rank_that_fills_its_budget_does_not_keep_room_from_one_that_is_late() {
     within(&lopsided, budget, &Local::default());
 }
 
-#[test]
-fn snapshots_on_disk_have_room_for_a_delay_that_data_decides() {
+fn large_state_with_late_messages() -> Case {
     let mut case = case(|comm, x| {
         let late = select(x.gt(0.0), 4, 0);
         let step = |u: Traced, n: Traced| {
@@ -330,6 +329,12 @@ fn snapshots_on_disk_have_room_for_a_delay_that_data_decides() {
     });
     case.options.free_disk_bytes = Some(1 << 40);
     case.options.max_recompute = 2.0;
+    case
+}
+
+#[test]
+fn snapshots_on_disk_have_room_for_a_delay_that_data_decides() {
+    let case = large_state_with_late_messages();
     let budget = case.with_snapshots(10).plan.rank_bytes;
     let (_, plan) = within(&case, budget, &Local::default());
     assert!(plan.disk_snapshots > 0, "{plan}");
@@ -392,15 +397,66 @@ fn a_job_whose_late_messages_fill_the_disk_is_told_so() {
     assert!(why.contains("late messages need 1.") && why.contains("MiB or more"), "{why}");
 }
 
-/// A known limit.
+#[test]
+fn late_messages_that_pass_the_cap_on_the_disk_stop_the_job() {
+    const MESSAGE_BYTES: u64 = 8 * LEN as u64;
+    let case = late_until(600);
+    let mut job = case.with_snapshots(100);
+    for (messages, seed) in [(0, 1), (0, 2), (40, 3)] {
+        job.plan.disk_bytes = Some(messages * MESSAGE_BYTES);
+        let disk = SmallDisk::new(u64::MAX, u64::MAX);
+        let ending = case.run(&job, &Local { disk: Some(disk.clone()), ..apart(seed) });
+        assert!(matches!(ending, Err(Error::TooLarge(why)) if why.contains("Raise `--disk`")));
+        // It finds out within the steps that are under way.
+        assert!(u64::MAX - disk.free_bytes() <= 2 * (messages + 16) * MESSAGE_BYTES);
+    }
+    job.plan.disk_bytes = Some(2000 * MESSAGE_BYTES);
+    assert!(case.run(&job, &apart(1)).unwrap().excesses.is_empty());
+}
+
+#[test]
+fn planned_messages_that_timing_sends_to_disk_stop_no_job() {
+    let mut case = case(|comm, x| {
+        time_loop(STEPS, x, |x, n| {
+            send(comm, x, (n + LATE).lt(STEPS));
+            mix(x, post(comm, n.ge(LATE)))
+        })
+    });
+    case.options.disk_bytes = Some(0);
+    let mut job = case.with_snapshots(3);
+    job.pieces.iter_mut().for_each(|piece| piece.reserve.in_flight = 0);
+    for seed in 0..20 {
+        assert!(case.run(&job, &apart(seed)).unwrap().excesses.is_empty());
+    }
+}
+
+#[test]
+fn an_index_of_late_messages_that_passes_the_budget_is_reported() {
+    let case = case(|comm, x| {
+        let late = select(x.gt(0.0), 4000, 0);
+        let peer = |is_due: Traced| select(is_due, 1 - comm.rank(), NOBODY);
+        time_loop(8000, x, |x, n| {
+            comm.send(full(&[4100], x), peer((n + late).lt(8000)), 0);
+            mix(x, comm.irecv(&zeros(&[4100]).ty(), peer(n.ge(late)), 0))
+        })
+    });
+    let forward = |rank_bytes| Options { goal: Goal::Forward, rank_bytes, ..case.options.clone() };
+    let least = prepare(&case.program, &forward(None)).unwrap().plan.rank_bytes;
+    let job = prepare(&case.program, &forward(Some(least))).unwrap();
+    let outcome = case.run(&job, &Local::default()).unwrap();
+    assert!(outcome.statistics.peak_rank_bytes > least, "{:?} of {least}", outcome.statistics);
+    assert_eq!(outcome.excesses, [Excess::Memory].into());
+}
+
+/// A known limit: the plan gives snapshots all of the cap.
 #[test]
 #[should_panic(expected = "it passed the cap")]
-fn late_messages_keep_to_the_cap_on_the_disk() {
-    let mut case = late_by_its_data();
-    case.options.disk_bytes = Some(0);
-    let (job, disk) = (case.with_snapshots(3), SmallDisk::new(u64::MAX, u64::MAX));
-    _ = case.run(&job, &Local { disk: Some(disk.clone()), ..Local::default() });
-    assert!(disk.free_bytes() == u64::MAX, "it passed the cap");
+fn late_messages_and_snapshots_keep_to_the_cap_together() {
+    let case = large_state_with_late_messages();
+    let mut job = case.with_snapshots(1);
+    job.plan.disk_bytes = Some(job.plan.disk_snapshot_bytes / 2);
+    let outcome = case.run(&job, &Local::default()).unwrap();
+    assert!(!outcome.excesses.contains(&Excess::Disk), "it passed the cap");
 }
 
 /// Its messages are four steps late until step `end`, and it trades a field on time in every step.
@@ -419,7 +475,11 @@ fn late_until(end: u64) -> Case {
 fn repeats_on_a_disk_of(messages: u64, case: &Case, job: &PlannedJob) -> u64 {
     let bytes = messages * 8 * LEN as u64;
     let local = Local { disk: Some(SmallDisk::new(bytes, bytes)), ..Local::default() };
-    case.run(job, &local).unwrap().statistics.recomputed_steps
+    let outcome = case.run(job, &local).unwrap();
+    let repeats = outcome.statistics.recomputed_steps;
+    let has_passed = repeats as f64 > job.plan.max_recompute * job.plan.steps as f64;
+    assert_eq!(outcome.excesses.contains(&Excess::Repeats), has_passed);
+    repeats
 }
 
 #[test]

@@ -183,22 +183,15 @@ fn blocks_follow_speed_as_far_as_memory_and_the_budget_allow() {
         panic!("too little")
     };
     assert_eq!(case.divided(&machines, Some(least.least_bytes)).unwrap().pieces.len(), 1);
-    fit_two_machines_with(54);
 }
 
 /// Whole rows and pages keep so small a grid from falling into equal halves.
 #[test]
-#[should_panic = "Refused"]
 fn two_machines_may_each_have_half_of_what_a_refusal_names() {
-    fit_two_machines_with(51);
-}
-
-/// Each has this much of the job's least memory.
-fn fit_two_machines_with(percent: u64) {
     let (case, mut machines) = (block(8, 30), machines(&[1.0, 3.0]));
     machines.shares.iter_mut().for_each(|machine| machine.bytes = 1000);
     let Err(Error::Refused(least)) = case.divided(&machines, None) else { panic!("too little") };
-    let each = least.least_bytes * percent / 100;
+    let each = least.least_bytes.div_ceil(2);
     machines.shares.iter_mut().for_each(|machine| machine.bytes = each);
     let job = case.divided(&machines, None).unwrap();
     assert!(least.of_machines && 2 * cells(&job)[1] < 3 * cells(&job)[0]);

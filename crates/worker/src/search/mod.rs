@@ -62,6 +62,7 @@ pub(super) fn run(
         kinks: 0,
         loops: BTreeMap::new(),
         statistics: Default::default(),
+        excesses: Default::default(),
         rank_check: None,
     };
     let (machines, profile, reused, unloaded) = (1, None, false, None);

@@ -19,7 +19,7 @@ pub fn print(json: bool, text: impl Display, object: Value) -> Result<()> {
 }
 
 pub fn print_outcome(json: bool, outcome: &Outcome) -> Result<()> {
-    outcome.loop_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    outcome.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
     if outcome.falls_short() {
         eprintln!("warning: this result is {}", outcome.rank_check());
     }
