@@ -10,7 +10,7 @@ A `while_loop` stops when its value has settled, and its slopes may not have. No
 | Trace every such loop as a `fixed_point` | It changes forward runs and proofs, and its series never ends for a fixer of mass. |
 | Take one more turn at the answer, and drop its result | It was built, in a5dd9e9b. See below. |
 
-A loop with a tolerance of 1e-6 or less took that turn. If it moved the state by under 1e-6, and the real turns had left over 1e-3 of the cotangent on the start, it was reversed until the cotangents stopped changing. That gave the right gradient for the tide, for implicit steps in balance, for cells that are left alone and for a uniform field, on plain ranks and on blocks. By `plan`, the reverse of Jacobi's method went from 0.7 forward runs to 2.3.
+A loop with a tolerance of 1e-6 or less took that turn. If it moved the state by under 1e-6, and the real turns had left over 1e-3 of the cotangent on the start, it was reversed until the cotangents stopped changing. That gave the right gradient for the tide, for implicit steps in balance, for cells that are left alone and for a uniform field, on plain ranks and on blocks. By `plan`, the reverse of Jacobi's method went from 0.7 forward runs to 2.3. With warm starts on 128 x 128 cells, a gradient took 25 s in place of 0.8 s.
 
 An independent review then found loops that pass those tests and are no solvers. Version 0.3.0 had all of them right.
 

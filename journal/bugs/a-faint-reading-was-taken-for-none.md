@@ -6,7 +6,7 @@
 
 **Cause.** The Gauss-Newton matrix adds the readings up, so a faint one is lost in the rounding of an exact one. Four thresholds tried to guess when.
 
-**Fix.** One rule replaces them. A direction is free only if each residual's own tangent along it cancels, to 1e-4 of its terms or to its own errors. The direction is first cut down to the values that are called unbounded. No weight or unit changes that test. Otherwise the posterior is refused. Scaling each row to one size was the first plan, but that depends on the columns' units.
+**Fix.** One rule replaces them wherever the residuals can be recorded. A direction is free only if each residual's own tangent along it cancels, to 1e-4 of its terms or to its own errors. The direction is first cut down to the values that are called unbounded. No weight or unit changes that test. Otherwise the posterior is refused. Scaling each row to one size was the first plan, but that depends on the columns' units.
 
 Each cell has the right, the wrong and the refused posteriors among 40, at values of zero.
 
@@ -18,6 +18,10 @@ Each cell has the right, the wrong and the refused posteriors among 40, at value
 | 1e17 | 7, 31, 2 | 2, 0, 38 |
 | 1e20 | 7, 33, 0 | 2, 0, 38 |
 
-**Tests.** `test_a_reading_that_is_lost_in_anothers_rounding_is_not_taken_for_none` and the one after it.
+**Tests.** `test_a_reading_that_is_lost_in_anothers_rounding_is_not_taken_for_none`.
 
-**Cost.** Ten tangents, if any bar is infinite, and the client holds the residuals of five. Residuals that are added in an inner loop cannot be recorded, so such a model is refused an infinite bar.
+**Cost.** Ten tangents, if any bar is infinite, and the client holds the residuals of five.
+
+**Wrong guess.** At first a model whose residuals cannot be recorded was refused any infinite bar, as that seemed to take an inner loop. An independent review found the plainest grid with one land cell refused. `test_nothing_bounds_a_cell_on_land` shows it.
+
+**Left open.** Such models are still judged by the four thresholds. `test_nor_is_a_faint_reading_in_an_inner_loop` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** "a clock that starts late" in `test_other_loops_keep_their_slopes`.
 
 **Cost.** None.
+
+**Left open.** `hvp` can still fail by name. `test_a_clock_that_starts_late_has_a_curvature` is expected to fail.

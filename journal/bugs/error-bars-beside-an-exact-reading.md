@@ -21,4 +21,4 @@ Each cell has the wrong and the refused posteriors among 300, with a floor of 1e
 
 **Cost.** None in time.
 
-Both refusals have since given way to [a test of each residual](a-faint-reading-was-taken-for-none.md).
+Both refusals have since given way to [a test of each residual](a-faint-reading-was-taken-for-none.md), where those can be recorded.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the core.
 
-**How it shows.** Newton's method gives a slope of 0 in the cells that it leaves alone. A cold start on a uniform salinity gives `[1, 0, 0, 0]` for `[0.475, 0.207, 0.111, 0.207]`. Version 0.3.0 does the same.
+**How it shows.** Newton's method gives a slope of 0 in the cells that it leaves alone. A cold start on a uniform salinity gives `[1, 0, 0, 0]` for `[0.475, 0.207, 0.111, 0.207]`. A review added two from rest: Jacobi's method that tests inside `when` gives 14.09 for 12.99, and state that is derived from the unknown gives 0 for -3.53. Version 0.3.0 does the same.
 
 **Cause.** Both are the derivatives of the turns taken. A call is judged by how far its whole state has moved.
 

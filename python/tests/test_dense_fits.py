@@ -203,6 +203,26 @@ def test_a_reading_that_is_lost_in_anothers_rounding_is_not_taken_for_none(calib
         bars_beside(calibrate, 1e20, start)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its residuals cannot be recorded")
+def test_nor_is_a_faint_reading_in_an_inner_loop(calibrate):
+    def model(comm, inputs):
+        eb.for_loop(lambda state, n: linear(comm, inputs), None, 1)
+
+    given = {"x": [0.0, 0.0], "matrix": [[1e20, 1e20], [1, -1]], "seen": [0.0, 0.0]}
+    assert_allclose(calibrate(model, given, iterations=0).posterior().std["x"], 0.5)
+
+
+@pytest.mark.parametrize("plain_ranks", [False, True])
+def test_nothing_bounds_a_cell_on_land(calibrate, plain_ranks):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (2, 2))
+        eb.add_residuals(grid.read(inputs["wet"]) * (grid.read(inputs["x"]) - 2))
+
+    given = {"x": np.ones((2, 2)), "wet": np.array([[0.0, 1], [1, 1]])}
+    best = calibrate(model, given, ranks=2, plain_ranks=plain_ranks, iterations=0)
+    assert_allclose(best.posterior().std["x"], [[np.inf, 1], [1, 1]])
+
+
 @pytest.mark.parametrize(("ranks", "terms"), [(1, 1), (3, 30)])
 def test_values_that_act_only_together_are_unbounded_by_any_gauges(calibrate, ranks, terms):
     def model(comm, inputs):

@@ -338,3 +338,37 @@ def test_a_loop_that_its_count_ends_has_the_slope_of_those_turns(products):
         return 1e3 * eb.while_loop(goes_on, turn, (1023.97 * eb.ones(k.shape), 0), most=999)[0]
 
     assert products(level)[0]() == pytest.approx(1 - 0.5**9)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no turn has derived it")
+@pytest.mark.parametrize("is_in_branch", [False, True])
+def test_a_loop_at_rest_may_derive_a_flux(products, is_in_branch):
+    def fluxes(comm, k):
+        def step(total, n):
+            def is_far(state):
+                far = abs(state[0] - (k - 0.5 + n)).max() > 1e-10
+                return eb.when(n >= 0, lambda: far, lambda: True) if is_in_branch else far
+
+            def turn(state):
+                h = (state[0] + k - 0.5 + n) / 2
+                return h, 3 * h
+
+            rest = eb.zeros(k.shape)
+            return total + eb.while_loop(is_far, turn, (rest, rest), most=99)[1]
+
+        return eb.time_loop(step, eb.zeros(k.shape), 2)
+
+    assert products(fluxes)[0]() == pytest.approx(6)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its tangent is not known for a clock")
+def test_a_clock_that_starts_late_has_a_curvature(products):
+    def decay(comm, k):
+        def turn(state):
+            dt = np.minimum(0.2 / k.max(), 86401 - state[1])
+            return state[0] - 1e-6 * dt * k * k, state[1] + dt
+
+        start = 35 + k, 86400.0
+        return eb.while_loop(lambda state: abs(86401 - state[1]) > 1e-6, turn, start, most=9)[0]
+
+    assert products(decay)[2]() == pytest.approx(-2e-6)

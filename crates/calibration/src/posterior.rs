@@ -14,6 +14,8 @@ use std::sync::Arc;
 const NEGLIGIBLE: f64 = 0.1;
 /// The rounding of a greater one would pass for what readings say, and narrow the error bars.
 const STIFFEST: f64 = 1e13;
+/// No direction is called free if errors could hide this part of its variables' own curvature.
+const DOUBTFUL: f64 = 1e-2;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum NeedsAllModes {
@@ -52,10 +54,11 @@ pub struct Posterior {
 }
 
 impl Posterior {
-    /// `multiply` gives the product of `G` with each of several changes of the best values. It is asked for
+    /// `multiply` gives the product of `G` with each of several changes of the `best` values. It is asked for
     /// a little over twice as many as there are `modes`.
     pub fn new<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
+        best: &[f64],
         modes: usize,
         heed: Heed<E>,
         tangents: Tangents<E>,
@@ -67,7 +70,7 @@ impl Posterior {
             Ok::<_, E>(products.par_iter().map(|slopes| pulled_back(&controls, slopes)).collect())
         };
         if modes >= size {
-            return Self::dense(controls.clone(), heed, tangents, |xs| {
+            return Self::dense(controls.clone(), best, heed, tangents, |xs| {
                 let parts = xs.chunks(modes::WIDEST).map(&mut whitened);
                 Ok(parts.collect::<Result<Vec<Vec<_>>, E>>()?.concat())
             });
@@ -96,6 +99,7 @@ impl Posterior {
     /// From the whole of `L' G L`.
     fn dense<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
+        best: &[f64],
         heed: Heed<E>,
         tangents: Tangents<E>,
         mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
@@ -118,9 +122,16 @@ impl Posterior {
         for way in &mut ways {
             (0..size).filter(|&i| free[i] <= bounded[i]).for_each(|i| way[i] = 0.0);
         }
+        // Without the residuals' own tangents, only the matrix can give reasons for doubt.
+        let stands_out = (0..size).any(|i| DOUBTFUL * free[i].sqrt() > bounded[i].sqrt());
+        let is_in_doubt =
+            |x: &dense::Direction| x.is_free && (x.is_faint || x.doubt > DOUBTFUL || !stands_out);
+        // A bar that could be less than its value is far from infinite.
+        let may_be_bounded = |&i: &usize| free[i].sqrt() < best[i].abs();
+        let seem_free = !unbounded.iter().any(may_be_bounded) && !all.iter().any(is_in_doubt);
         if unbounded.len() < ways.len()
             || unbounded.iter().any(|&i| priors[i])
-            || !ways.is_empty() && !are_unseen(&ways, tangents)?
+            || !ways.is_empty() && !are_unseen(&ways, tangents)?.unwrap_or(seem_free)
         {
             return Err(NeedsAllModes::TooInexact.into());
         }

@@ -16,7 +16,7 @@ const SPLITS: usize = 2;
 /// Gives the tangents of all the residuals for each change of the values, if the model can.
 pub type Tangents<'a, E> = &'a mut dyn FnMut(Vec<Vector>) -> Result<Option<Vec<Vector>>, E>;
 
-pub fn are_unseen<E>(directions: &[Vector], tangents: Tangents<E>) -> Result<bool, E> {
+pub fn are_unseen<E>(directions: &[Vector], tangents: Tangents<E>) -> Result<Option<bool>, E> {
     let size = directions[0].len();
     let mut noises = (0..).map(|draw| each(size, |i| 2.0 * uneven(draw * size + i) - 1.0));
     for _ in 0..BLENDS {
@@ -27,7 +27,7 @@ pub fn are_unseen<E>(directions: &[Vector], tangents: Tangents<E>) -> Result<boo
             let part = each(size, |i| shares[i] * whole[i]);
             changes.extend([each(size, |i| whole[i] - part[i]), part]);
         }
-        let Some(found) = tangents(changes)? else { return Ok(false) };
+        let Some(found) = tangents(changes)? else { return Ok(None) };
         let is_blind = |(row, &tangent): (usize, &f64)| {
             let allowed = found[1..].chunks(2).map(|parts| {
                 let [a, b] = [parts[0][row], parts[1][row]];
@@ -36,8 +36,8 @@ pub fn are_unseen<E>(directions: &[Vector], tangents: Tangents<E>) -> Result<boo
             tangent.abs() <= allowed.sum()
         };
         if !found[0].iter().enumerate().all(is_blind) {
-            return Ok(false);
+            return Ok(Some(false));
         }
     }
-    Ok(true)
+    Ok(Some(true))
 }
