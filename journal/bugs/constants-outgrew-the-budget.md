@@ -10,7 +10,9 @@
 Inflating through a writer, which clears nothing, brought that to 436 MiB in a trial.
 
 **Fix.** Equal constants travel once, and a worker lets go of each form before it makes the next but one. It inflates through a writer. The same worker now holds 258 MiB of its 384.
-A block is also charged for loading the whole of each constant field, which was found by reading.
+
+**Undone.** By reading, every block also loads the whole of each constant field, such as a mask, and is not charged for it. That has not been measured. A charge was built, and a review showed
+that it refused ordinary coasts: 64 blocks of a grid of 1024 x 1024 needed 16.2 MiB each, where 0.3.0 took 3.7. The right fix is to send each block only its part.
 
 **Compiling** comes before any plan. For a table of 56 MiB, these are the peaks in MiB.
 

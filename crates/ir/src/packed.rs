@@ -28,14 +28,6 @@ enum Constant {
 }
 
 impl PackedSweeps {
-    /// A constant is held as it was inflated, and twice while it is decoded.
-    pub const LOADING_COPIES: usize = 3;
-
-    /// The most that a worker holds of a constant while it unpacks it.
-    pub fn loading_bytes(numbers: &[f64]) -> usize {
-        size_of_val(numbers) * runs_of(numbers).map_or(Self::LOADING_COPIES, |_| 1)
-    }
-
     pub fn new(sweeps: &Sweeps) -> Self {
         let (mut rest, mut long) = (sweeps.clone(), Vec::new());
         each_constant(&mut rest, |numbers| {

@@ -6,7 +6,7 @@ use super::{Plan, Windows};
 use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{INDEX_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES, log_bytes, rows_in_page};
 use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
-use ebbtide_ir::{Array, Block, Group, Inst, Op, PackedSweeps, Sweeps, Tables, Type, Value};
+use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Type, Value};
 use ebbtide_kernels::OWN_SCRATCH;
 use ebbtide_schedule::{Need, Schedule};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ pub const RECORD_BYTES: usize = 32 << 10;
 const TASK_BYTES: f64 = 8192.0;
 /// An instruction as it is traced or as it is lowered, with its arguments and its value's type.
 const INSTRUCTION_BYTES: f64 = 320.0;
+/// A constant is held as it was inflated, and twice while it is decoded.
+const LOADING_COPIES: f64 = 3.0;
 /// A message's header and its place in a queue, or one total of a sum.
 const ENVELOPE_BYTES: f64 = 192.0;
 /// A backlog is held by the rank itself, and by a durable checkpoint while that is written.
@@ -95,7 +97,7 @@ impl Account {
             whole_step: 0.0,
             backlog,
             lagging_sums: 0.0,
-            loading: loading(&code),
+            loading: code.slots.iter().map(|x| LOADING_COPIES * size_of_val(&**x) as f64).sum(),
             lends: sizes.frame.is_some()
                 || (code.watched.iter())
                     .any(|inst| matches!(&inst.op, Op::Fused(call) if call.scratch > OWN_SCRATCH)),
@@ -326,13 +328,6 @@ impl Account {
     fn lasting_copies(&self) -> f64 {
         LIVE_COPIES + self.phases.iter().filter(|phase| phase.snapshot > 0.0).count() as f64
     }
-}
-
-/// Every block is sent the whole of a constant field, however little of it is its own.
-fn loading(code: &RankCode) -> f64 {
-    let dense = code.slots.iter().map(|x| PackedSweeps::LOADING_COPIES * size_of_val(&**x));
-    let fields = code.field_slots.iter().map(|(_, numbers)| PackedSweeps::loading_bytes(numbers));
-    dense.chain(fields).sum::<usize>() as f64
 }
 
 /// The program with its constants, and the rows of gradients and outputs that are in memory. A
