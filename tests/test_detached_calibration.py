@@ -3,6 +3,7 @@
 import pickle
 import random
 import re
+import shutil
 import signal
 import time
 from contextlib import suppress
@@ -409,10 +410,8 @@ def tight(node):
     address, lives = free_address(), count()
     assert ebbtide("init", "admin.json", controllers=address).returncode == 0
 
-    def start(storage):
-        only = node(
-            f"only{next(lives)}", address, dir="only", memory="512MiB", cluster="admin.json"
-        )
+    def start(storage, memory="512MiB"):
+        only = node(f"only{next(lives)}", address, dir="only", memory=memory, cluster="admin.json")
         await_up("admin.json", 1)
         ask("limit", "admin", storage=storage, cluster="admin.json")
         return only
@@ -458,3 +457,23 @@ def test_nor_does_a_stop_and_the_bits_are_the_same(tight, desk, method):
         only = tight("30kB")
     assert_same(job.result(progress=False), eb.calibrate(model, storms, dir=desk.store, **options))
     assert job.status().recoveries and usage("admin.json")["results"] < saved_once() / 2
+
+
+def test_its_state_is_awaited_from_a_node_that_starts_late(tight, node):
+    tight("150kB", memory="60MiB")  # Too little for a search.
+    admin = {"cluster": "admin.json"}
+    late = partial(node, "late", free_address(), memory="1GiB", **admin)
+    first = late()
+    await_up("admin.json", 2)
+    job = Job(eb.submit_calibration(stiff, CHAIN, **KEYWORDS, **ENDLESS, **admin).id, **admin)
+    goes_on(job, by=12)
+    first.terminate()
+    first.wait()
+    assert list(Path().glob("late/store/*-2/*"))
+    for copy in Path().glob("only/store/*-2"):
+        shutil.rmtree(copy)
+    node("other", free_address(), memory="1GiB", **admin)
+    job.until(lambda it: saved_once() and "nodes that are down" in (it["note"] or ""), "its wait")
+    late()
+    goes_on(job)
+    saved_once()

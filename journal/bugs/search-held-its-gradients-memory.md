@@ -12,12 +12,16 @@
 that alone made room. A search that retraced was spared. Gradients inherited no machines, for fear that
 they would keep their owner's other jobs waiting.
 
-**Fix.** Jobs make way if there is room without the searches too. No search is spared, since
+**Fix.** Jobs make way for a gradient that has room once its own search has gone too. No search is spared, since
 [it keeps its state](search-started-over.md). The next gradient inherits the machines, but queues behind
 its owner's other jobs.
 
 **Wrong guess.** A third calibration does move the time at which a gradient was asked for. No turn reads
 that. It can only make a removal delete a gradient that a second calibration had used too.
+
+**What is left.** The fix first counted on every search's memory. A review then saw a job ousted for nothing,
+since a search whose gradients run elsewhere never goes. A third user's job that needs its memory still waits
+for the calibration's end, as it always did. That would need the search to be kept off the machine.
 
 **Tests.** `a_gradient_that_needs_its_searchs_memory_gets_a_turn_from_a_long_job`,
 `a_calibration_that_has_been_interrupted_makes_way_too`,

@@ -9,13 +9,15 @@ gradient. So did one whose node was stopped.
 
 **Fix.** The leader asks a search to make way, as it does any job. The search then has its state stored as
 the job's one checkpoint, with what the first events or runs have answered to its open question. A drain
-or SIGTERM does the same. A state that cannot be read, or is another build's, only means retracing.
+or SIGTERM does the same. Its holders are awaited as a checkpoint's are, since a review saw it dropped when
+they started 8 s late. A state that is lost, or is another build's, only means retracing.
 
 Sparing such searches would have kept the other user waiting for good. Storing the state after each gradient
 would cost the main job 0.7 GB every time.
 
 **Tests.** `test_a_turn_repeats_no_gradient_under_a_quota`, and
-`test_nor_does_a_stop_and_the_bits_are_the_same` for two events and both methods.
+`test_nor_does_a_stop_and_the_bits_are_the_same` for two events and both methods, and
+`test_its_state_is_awaited_from_a_node_that_starts_late`.
 
 **Cost.** Each turn writes the state twice, outside the quota. A search that comes to no gradient holds a
 drain up for 20 s. After a crash it still retraces from its last state, and after a cancellation from the

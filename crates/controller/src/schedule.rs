@@ -339,10 +339,15 @@ impl SoftState {
         let is_settled =
             |epoch: &Epoch| self.running.get(&epoch.id).is_some_and(|at| now - at >= SETTLED);
         if !searches.is_empty()
-            && let starts =
+            && let mut starts =
                 self.turns.start(now, ledger, searches, &mut offers, has_waited, is_settled)
             && !starts.is_empty()
         {
+            for start in &mut starts {
+                if let Command::Begin { job, impatient: is_impatient, .. } = start {
+                    *is_impatient = impatient.contains(job);
+                }
+            }
             return starts;
         }
         // A new leader has yet to hear from the nodes, and would squeeze jobs onto the first. That

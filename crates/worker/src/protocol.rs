@@ -56,8 +56,6 @@ pub enum Order {
     Search(Box<Calibration>),
     /// The answer to an [`Errand::Read`].
     Part(Bytes),
-    /// In its place, if a search's state is out of reach.
-    Missing,
     /// The answer to an [`Errand::Run`].
     Ran(Ran),
     /// In its place. Answered by the [`Event::Elements`] of the search's state, then [`Errand::Keep`].

@@ -66,7 +66,7 @@ impl Round<'_> {
         })
     }
 
-    /// If need be it counts on the searches' memory, which they give up once their machines stand idle.
+    /// If need be a gradient counts on its search's memory, which that gives up once its machine is idle.
     fn clear_for(
         &self,
         user: &str,
@@ -76,10 +76,9 @@ impl Round<'_> {
     ) -> Option<(Vec<Victim<'_>>, Vec<Seat>)> {
         let among = |offers| self.clear_among(offers, user, job, &is_settled, &may_lose);
         among(self.offers.clone()).or_else(|| {
-            let (mut offers, mut searches) =
-                (self.offers.clone(), self.ledger.epochs().filter(|it| it.is_search()).peekable());
-            searches.peek()?;
-            searches.for_each(|search| placement::give_back(&mut offers, &search.seats));
+            let search = self.ledger.jobs.get(&job.spec.asked_by?.job)?.epoch()?;
+            let mut offers = self.offers.clone();
+            placement::give_back(&mut offers, &search.seats);
             among(offers)
         })
     }

@@ -183,6 +183,34 @@ fn a_gradient_that_needs_its_searchs_memory_gets_a_turn_from_a_long_job() {
     lab.finish(gradient, 120);
 }
 
+/// A search and a long job share the large machine, and the gradients run on the small one. Gives that
+/// job, and one that has asked for all of the large machine.
+fn beside_a_search_that_never_waits() -> (Lab, [JobId; 2]) {
+    let mut lab = Lab::new(1, 4);
+    lab.submit("ada", calibration("ada"), 1.0);
+    let long = lab.submit("bob", job(2, 8), 1e9);
+    lab.pass(300);
+    lab.add_machine(2, 1);
+    let mut whole = job(4, 16);
+    whole.layout.machines = Some(1);
+    let whole = lab.submit("cy", whole, 40.0);
+    lab.pass(600);
+    (lab, [long, whole])
+}
+
+#[test]
+fn no_job_makes_way_for_one_that_a_search_would_still_keep_out() {
+    let (lab, [long, whole]) = beside_a_search_that_never_waits();
+    assert!(lab.runs[&long].moves == 0 || lab.runs[&whole].ended.is_some());
+}
+
+#[test]
+#[should_panic = "it has had no turn"]
+fn a_search_makes_way_for_another_users_job_that_needs_its_memory() {
+    let (lab, [_, whole]) = beside_a_search_that_never_waits();
+    assert!(lab.runs[&whole].ended.is_some(), "it has had no turn");
+}
+
 #[test]
 fn a_search_keeps_its_machine_between_gradients_but_not_from_its_owner() {
     for (rival, wait) in [("heavy", 0), ("ada", 39)] {
@@ -216,6 +244,18 @@ fn a_calibration_that_has_been_interrupted_makes_way_too() {
     let his = lab.submit("bob", calibration("bob"), 1.0);
     lab.pass(30);
     assert_eq!(lab.wait(his), 2);
+}
+
+#[test]
+#[should_panic = "it has failed"]
+fn kills_for_lack_of_memory_only_delay_a_job() {
+    let mut lab = Lab::new(1, 4);
+    let long = lab.submit("ada", job(4, 4), 1e9);
+    for _ in 0..3 {
+        lab.pass(5);
+        lab.interrupt(long, Cause::OutOfMemory(Some(1)));
+    }
+    assert!(lab.ledger.jobs[&long].is_live(), "it has failed");
 }
 
 #[test]

@@ -87,10 +87,7 @@ impl Lead {
         let misfit = loop {
             let answer = match self.unless_overdue(worker.answer()).await? {
                 Event::Errand(Errand::Read(blob, chunks)) => {
-                    match self.unless_overdue(self.read(blob, chunks).map(Ok)).await? {
-                        Err(_) if state == Some(blob) => Order::Missing,
-                        part => Order::Part(part?),
-                    }
+                    Order::Part(self.unless_overdue(self.read(blob, chunks)).await?)
                 }
                 // A gradient may take hours, and a worker that dies meanwhile can catch up in them.
                 Event::Errand(Errand::Run(spec, new)) => tokio::select! {
@@ -131,14 +128,26 @@ impl Lead {
 
     async fn read(&self, blob: Blob, chunks: Range<u64>) -> Result<Bytes, EpochError> {
         let (membership, mut all) = (self.node.membership(), BTreeMap::new());
-        let take = |index, chunk| Ok::<_, Error>(_ = all.insert(index, chunk));
+        let take = |index, chunk| Ok::<_, ebbtide_store::Error>(_ = all.insert(index, chunk));
         match self.node.epochs_store().read_chunks(blob, &Vec::from_iter(chunks), take).await {
             Ok(()) => Ok(Vec::from_iter(all.into_values()).concat().into()),
-            Err(error) if self.allocation.blobs.contains(&blob) => Err(membership.on_input(error)),
+            Err(error) if self.allocation.blobs.contains(&blob) => {
+                Err(membership.on_input(error.into()))
+            }
+            Err(error)
+                if let Some(state) =
+                    self.allocation.resume.iter().find(|it| it.manifest == blob) =>
+            {
+                Err(membership.on_checkpoint(
+                    state.reached.boundary,
+                    error,
+                    self.allocation.impatient,
+                ))
+            }
             // If it is gone for good, the next epoch has it computed again.
             Err(error) => Err(EpochError::setback(
                 membership.unanswered(),
-                format_args!("cannot read a gradient: {error}"),
+                format_args!("cannot read a gradient: {}", Error::from(error)),
             )),
         }
     }
