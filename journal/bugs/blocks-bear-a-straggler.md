@@ -31,3 +31,8 @@ step. A window now also ends once most machines have ended a step, and show a st
 
 **Cost.** A slowness of 10 s to 2 minutes again costs blocks a move. The machine stays without a block
 until the job next starts. Nothing was timed on real machines.
+
+**Speeds that a move forgot.** With the new windows, seed 0 of `gale` took another course, and passed its
+3,000 s with 22 of 800 steps left. After a move to more machines it had spent 270 s on measuring their speeds
+again. Such a move now rates the machines first. That changes every seed's course too, so that the seed now
+passes proves little, and the scene's slowest draws may not fit its limit at all.

@@ -61,10 +61,18 @@ impl Lead {
     pub async fn find_move(&self, ready: &PreparedJob) -> Move {
         let leaver = |all: &Vec<SeatStatus>| all.iter().position(|seat_status| seat_status.leaving);
         let mut seat_statuses = self.seat_statuses.subscribe();
+        let better = async {
+            let better = self.find_better_machines(ready).await;
+            if let Move::Asked(Cause::Moved, _) = better {
+                // Or the next epoch would deal evenly, and have to measure the speeds all over again.
+                _ = self.rate_at_end(&ready.planned).await;
+            }
+            better
+        };
         let seat = tokio::select! {
             biased;
             Ok(all) = seat_statuses.wait_for(|all| leaver(all).is_some()) => leaver(&all),
-            better = self.find_better_machines(ready) => return better,
+            better = better => return better,
             () = self.find_better_deal(ready) => return REDEALING,
         };
         let address = &self.allocation.seats[seat.unwrap_or(0)].address;
