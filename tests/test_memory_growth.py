@@ -1,5 +1,6 @@
 """Resident memory, measured from outside, does not grow with the steps, the outputs or the jobs."""
 
+import mmap
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +29,16 @@ def resident(process):
         status = Path(f"/proc/{process.pid}/status").read_text()
         return int(re.search(r"RssAnon:\s*(\d+)", status)[1]) << 10
     return 0
+
+
+def heap_and_threads(process):
+    """Resident bytes without the stacks, each of which lies above a guard of one page."""
+    smaps, heap, is_stack = Path(f"/proc/{process.pid}/smaps").read_text(), 0, False
+    mapping = r"^\w+-\w+ (\S+) .*?^Size: *(\d+).*?^Anonymous: *(\d+)"
+    for rights, size, anonymous in re.findall(mapping, smaps, re.M | re.S):
+        heap += 0 if is_stack else int(anonymous) << 10
+        is_stack = rights == "---p" and int(size) << 10 == mmap.PAGESIZE
+    return heap, len(list(Path(f"/proc/{process.pid}/task").iterdir()))
 
 
 def most_resident(process):
@@ -253,14 +264,16 @@ def test_ten_times_the_jobs_take_no_more_of_a_node(machines):
         options = {"wrt": "x", "interpret": True, "cluster": "cluster.json", "progress": False}
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda x: eb.gradient(traced, {"x": np.full(4, x)}, **options), numbers))
-        return resident(node)
+        return heap_and_threads(node)
 
     (node,) = machines(1, threads=4)
     assert ebbtide("limit", listed=20, cluster="cluster.json").returncode == 0
     traced = eb.trace(model, {"x": np.ones(4)}, ranks=1)
-    few = after(np.arange(50.0))
-    many = after(np.arange(50.0, 500.0))
+    few, _ = after(np.arange(50.0))
+    many, threads = after(np.arange(50.0, 500.0))
     assert many <= few + 7 * MIB
+    # The machine's load decides how many threads wait for the disk at once.
+    assert threads < 100
 
 
 def looks_up_a_table(comm, inputs):
