@@ -13,3 +13,9 @@
 **Test.** `test_longitudes_that_count_west`, `test_longitudes_that_only_speak_of_the_west`, `test_a_position_may_not_count_both_ways`.
 
 **Cost.** A map that counts west must be converted, even beside a table that silently does the same. Only English is understood.
+
+**A second review** found that `degrees N/S` was mirrored, since only the last word of a unit was read. So was `degs`. Now a
+unit counts backwards only if it is nothing but degrees and that side. `test_times_and_angles_are_those_stated` has these cases.
+
+**What is left.** Words such as `Longitude (W)` or `metres off bottom` in a name are passed over. Wider patterns were tried first, and mirrored or
+refused ordinary files. `test_a_direction_in_other_words_is_not_passed_over` is expected to fail.

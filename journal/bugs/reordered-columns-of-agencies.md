@@ -13,3 +13,6 @@
 **Test.** `test_a_named_format`.
 
 **Cost.** None.
+
+**A second review** found that a column of comments before the grade hid it, so that an unusable reading was kept. Now the
+level has the first grade and symbol behind it, unless the discharge comes before them. The format `water survey, with a comment` tests that.

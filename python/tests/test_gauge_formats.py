@@ -86,6 +86,7 @@ def reordered(table, order, separator=","):
     return "\n".join(separator.join(row[int(at)] for at in order) for row in rows)
 
 
+COMMENTED = reordered(WATER_SURVEY, "0124345").replace("Symbol / Symbole", "Comment", 1)
 PIER = {"station": "Pier", "lat": 50.0, "lon": -1.0}
 TIMES = [pd.Timestamp("2021-06-01 00:00Z"), pd.Timestamp("2021-06-01 01:00Z")]
 FORMATS = {
@@ -106,6 +107,7 @@ FORMATS = {
     "water survey, grade third": (reordered(GRADED, "0125436789"), {}, {"station": "08XX001"}),
     "water survey, no flow": (reordered(WATER_SURVEY, "012345789"), {}, {"station": "08XX001"}),
     "water survey, flow": (WATER_SURVEY.replace("Discharge", "Flow"), {}, {"station": "08XX001"}),
+    "water survey, with a comment": (COMMENTED, {}, {"station": "08XX001"}),
     "water survey": (WATER_SURVEY, {}, {"station": "08XX001"}),
 }
 

@@ -127,6 +127,9 @@ PLAIN = {"lat": 30.0, "lon": -70.0, "salt": SALT}
         cast(time=[0, 60, 120], sst_dtime=([90, 89, 88], {"units": "minutes"})),
         cast(lat=(np.radians([30] * 3), {"units": "radians"})),
         cast(lon=([70] * 3, {"units": "degrees_west"}), lat=([30] * 3, {"units": "degrees"})),
+        cast(lat=([30] * 3, {"units": "degrees N/S"})),
+        cast(lat=([30] * 3, {"units": "degrees north-south"})),
+        cast(lat=([30] * 3, {"units": "degs"})),
         table(lon=None, **{"Lon (\N{DEGREE SIGN}W)": [70] * 3}),
         table(time=None, **{"Time (h)": [1.5] * 3}),
         table(time=None, **{"Time (UTC+1)": ["2024-03-01 02:30"] * 3}),
@@ -391,3 +394,16 @@ def test_nor_is_a_distance_above_the_bed(name):
 @pytest.mark.parametrize("text", ["Depth from bottom pressure", "Bins above bottom-mounted ADCP"])
 def test_a_depth_may_speak_of_the_bottom(text):
     assert read(cast(depth=(DOWN, {"long_name": text})), "depth") == DOWN.tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such words are not read")
+@pytest.mark.parametrize(
+    "stated",
+    [
+        {"lon": ([70.0] * 3, {"long_name": "Longitude (W)"})},
+        {"z": ([5.0] * 3, {"axis": "Z", "units": "m", "long_name": "metres off bottom"})},
+    ],
+)
+def test_a_direction_in_other_words_is_not_passed_over(stated):
+    with pytest.raises(eb.InputError):
+        read(cast(**stated), "column")

@@ -117,7 +117,7 @@ def _water_survey(table: Block, level: int) -> Block:
     ]
     headings[level] = headings[level]._replace(role="eta")
     after = [(at, h) for at, h in enumerate(table.headings) if at > level and h.role not in PLACING]
-    own = [*takewhile(lambda each: each[1].name.startswith(("grade", "symbol", "qa")), after)]
+    own = [*takewhile(lambda each: not re.match("discharge|flow|d.?bit", each[1].name), after)]
     for kind in "grade", "symbol":
         for at, old in [each for each in own if each[1].name.startswith(kind)][:1]:
             headings[at] = _flag(old, r"-1|0|50|R", r"-2|20|40|D|E", headings[level].name)
