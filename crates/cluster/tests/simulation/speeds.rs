@@ -113,6 +113,7 @@ fn a_moment_of_slowness_moves_nothing() {
 /// It slows down just after the turn, when a move is dearest.
 pub fn a_straggler_is_left_soon_and_once() {
     let (mut lab, victim) = (Lab::new(), chance::below(MACHINES));
+    lab.awaits_moves = true;
     let [brief, lasting] = [5, 3000].map(|lasting_s| {
         let (mut since, mut kept_meanwhile) = (None, Vec::new());
         let run = lab.run(|lab, status| {
@@ -170,6 +171,8 @@ fn nor_do_faults_among_machines_that_crawl() {
 struct Lab {
     storm: Storm,
     user: User,
+    /// Whether a look awaits the commits that follow a move's checkpoint.
+    awaits_moves: bool,
 }
 
 #[derive(Debug)]
@@ -182,7 +185,7 @@ struct Run {
 impl Lab {
     fn new() -> Self {
         let (storm, user) = Storm::new(MACHINES, 3, None);
-        let mut lab = Self { storm, user };
+        let mut lab = Self { storm, user, awaits_moves: false };
         lab.slow_down(None);
         lab.storm.pass(Duration::from_secs(10));
         lab
@@ -212,9 +215,14 @@ impl Lab {
             (now(), self.storm.complete("a submission", async move { user.submit(&work).await }));
         let mut repeats = 0;
         let status = loop {
-            let user = self.user.clone();
+            let (user, awaits_moves) = (self.user.clone(), self.awaits_moves);
             let status = self.storm.complete("a status", async move {
-                user.status(job, Duration::from_secs(2)).await
+                let mut status = user.status(job, Duration::from_secs(2)).await;
+                if awaits_moves {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    status.recoveries = user.status(job, Duration::ZERO).await.recoveries;
+                }
+                status
             });
             if status.stage.is_final() {
                 break status;
