@@ -11,3 +11,5 @@
 **Test.** `test_a_prior_counts_once_in_one_sum_with_shares_of_the_same_array`.
 
 **Cost.** Such a model's terms are examined twice while it is traced.
+
+**What is left.** A review found that `(cells + 1) * s` still fails its comparison, as in 0.3.0. No fix was tried.

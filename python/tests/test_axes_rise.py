@@ -337,3 +337,10 @@ def test_other_outputs_run_as_their_file_does_even_in_as_many_steps(forward, mak
 
     found = forward(model, SOUTHWARDS, interpret=True).outputs["out"][5]
     assert_array_equal(found, make(SOUTHWARDS.h.values))
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it could be a row number")
+def test_a_small_count_in_a_flipped_file_is_not_doubted(tmp_path):
+    SOUTHWARDS.assign(power=2).to_netcdf(path := tmp_path / "sea.nc")
+    model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][...] ** int(inputs["power"])))
+    eb.trace(model, path)

@@ -100,3 +100,12 @@ def test_a_prior_counts_once_in_one_sum_with_shares_of_the_same_array(forward):
 
     result = forward(model, INPUTS, ranks=4, interpret=True)
     assert result.misfit == pytest.approx(145 * np.log(INPUTS["k"]), rel=1e-14)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the prior is no term of its own")
+def test_a_prior_counts_once_in_one_product_with_its_shares(forward):
+    def model(comm, inputs):
+        eb.add_misfit((on_grid(comm, inputs)[1].size + 1) * np.log(inputs["k"][...]))
+
+    result = forward(model, INPUTS, ranks=4, interpret=True)
+    assert result.misfit == pytest.approx(145 * np.log(INPUTS["k"]), rel=1e-14)
