@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from blake3 import blake3
-from by_hand import Machines, await_up, free_address, kill
+from by_hand import Machines, await_event, await_up, free_address, kill
 from callers import Caller, answer_on, name_of
 from harness import ask, ebbtide, eventually, nodes
 
@@ -425,8 +425,11 @@ def test_voters_that_go_back_wait_for_the_member_that_knows_of_a_revocation(node
     machines.stop(3, 4)
     machines.wipe(4)
     machines.start(4, 0, 1, 2)
+    for number in 4, 0, 1, 2:
+        await_event(f"node{number}", "node_listening")
+    ask("salvage", for_good=True, cluster="cluster.json")
     await_up("cluster.json", 4)
-    assert any("has lost its log" in Path(f"node{n}.log").read_text() for n in range(3))
+    assert any("have lost their logs" in Path(f"node{n}.log").read_text() for n in range(3))
     ada = Caller(Path("ada.json"))
     assert ada.ask("GET", "/v1/jobs")[0] == 503
     machines.start(3)
