@@ -15,7 +15,7 @@
 **Cost.** A map that counts west must be converted, even beside a table that silently does the same. Only English is understood.
 
 **A second review** found that `degrees N/S` was mirrored, since only the last word of a unit was read. So was `degs`. Now a
-unit counts backwards only if it is nothing but degrees and that side. `test_times_and_angles_are_those_stated` has these cases.
+unit that names both sides settles nothing. A first fix took only exact units, and a third review found that it read `deg-W` as east. `test_times_and_angles_are_those_stated` has these cases.
 
 **What is left.** Words such as `Longitude (W)` or `metres off bottom` in a name are passed over. Wider patterns were tried first, and mirrored or
 refused ordinary files. `test_a_direction_in_other_words_is_not_passed_over` is expected to fail.

@@ -15,7 +15,8 @@ def counts_backwards(role: str, name: str, attrs: Mapping[Any, Any]) -> bool:
     """Whether it counts south or west. Only `units` and `positive` can settle that."""
     usual, opposite = SIDES[role]
     stated = [str(attrs.get(key, "")).lower() for key in ("units", "positive")]
-    sides = {side for side in SIDES[role] for text in stated if _is_just(side, text)}
+    stated = [text for text in stated if not all(_names(side, text) for side in SIDES[role])]
+    sides = {side for side in SIDES[role] for text in stated if _ends_in(side, text)}
     if sides == {usual, opposite}:
         raise InputError(f"the `units` and the `positive` of `{name}` disagree: {ADVICE}")
     if opposite in sides:
@@ -29,10 +30,14 @@ def counts_backwards(role: str, name: str, attrs: Mapping[Any, Any]) -> bool:
     return False
 
 
-def _is_just(side: str, text: str) -> bool:
-    """As `degrees_W` is, but not `degrees E/W` or `negative west`."""
-    unit = r"(decimal[ _])?(deg(ree)?+s?+|\N{DEGREE SIGN})[ _.]*"
-    return bool(re.fullmatch(rf"({unit})?({side}(wards?)?|{side[0]})", text.strip()))
+def _names(side: str, text: str) -> bool:
+    return bool({side, side[0]} & set(re.findall("[a-z]+", text)))
+
+
+def _ends_in(side: str, text: str) -> bool:
+    """As `degrees_W` does, but not `-W` or `negative west`."""
+    ending = rf"(^|[\W_]|deg(ree)?+s?+)({side}|{side[0]})$"
+    return bool(re.search(ending, text)) and not re.search(r"neg|(?<!\w)-", text)
 
 
 def _suggests(side: str, text: str) -> bool:
