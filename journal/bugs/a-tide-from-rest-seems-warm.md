@@ -11,3 +11,5 @@
 **Test.** `test_a_tide_may_start_from_a_resting_level` is expected to fail.
 
 Taking that turn [was tried, and undone](../a-turn-on-trial.md).
+
+**Cost.** No fix is in place, so none has been paid.

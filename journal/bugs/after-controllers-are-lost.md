@@ -18,3 +18,5 @@ An independent review of [the rule for five controllers](five-stopped-in-turn.md
 |---|---|
 | One of five controllers had crashed, two more stopped together, and the last two had no leader, in 2 of 2 runs. Nor have they in 0.3.0. | That rule takes a crash for a stop in turn. Before it, the group would have shrunk to three. |
 | After voters had gone back, a second `salvage` succeeded as soon as there was a leader, but users still waited, in 3 of 3 runs. | Each voter logs its awaited members one by one, and `salvage` clears only those that its node has seen. |
+
+**Cost.** No fix is in place, so none has been paid.

@@ -20,3 +20,5 @@ result of which the node has a chunk, and so 300 MB for a million.
 **Why it stays.** A drain ends only once every result has been counted since it began, and those records
 say which have been. A cursor over the disk could replace them, but that is a new design of repair.
 None has been tried.
+
+**Cost.** No fix is in place, so none has been paid.

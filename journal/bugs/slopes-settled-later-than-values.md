@@ -9,3 +9,5 @@
 **Fix.** There is none. [A turn on trial](../a-turn-on-trial.md) mended both, but made other gradients wrong.
 
 **Tests.** `test_cells_that_a_turn_leaves_alone_have_their_slopes` and the one after it are expected to fail.
+
+**Cost.** No fix is in place, so none has been paid.

@@ -10,3 +10,5 @@ state in one process, which ranks on several machines never do, and even here ta
 So the job is refused before it starts, with the word that settles it.
 
 **Test.** `test_machines_that_fit_the_jobs_own_ranks_have_room_to_compare` is expected to fail.
+
+**Cost.** No fix is in place, so none has been paid.

@@ -199,7 +199,7 @@ impl Controller {
     /// Whether the job is saved, and the user's share in that is not on one disk alone.
     pub(super) fn is_safely_owned(&self, user: &str, job: JobId) -> bool {
         let ledger = self.ledger.borrow();
-        let joined = ledger.saved.get(&job).map(|receipt| receipt.owners.get(user)?.joined);
+        let joined = ledger.saved.get(&job).map(|receipt| receipt.owners.get(user)?.rare.joined);
         joined.is_some_and(|joined| !joined.is_some_and(|stamp| self.is_lone(&ledger, stamp)))
     }
 

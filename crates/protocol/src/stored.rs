@@ -17,6 +17,7 @@ pub static SCHEMA: Schema = schema!(
     "History.fork",
     "History.descent",
     "Job.outgrown",
+    "Claim.keep_s",
     "Receipt.machines",
     "Receipt.resumed_from",
     "Outgrowth.is_reverse",

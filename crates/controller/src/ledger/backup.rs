@@ -69,7 +69,7 @@ impl Ledger {
     pub(super) fn mend(&mut self, job: JobId) {
         let Some(mut receipt) = self.saved.get(&job).cloned() else { return };
         for (user, claim) in &mut receipt.owners {
-            claim.keep_s = self.reprieve_s(user, claim);
+            claim.rare.keep_s = self.reprieve_s(user, claim);
             claim.restore(self.now());
         }
         self.saved.insert(job, Receipt { touched: self.stamp, ..receipt });
@@ -83,7 +83,7 @@ impl Ledger {
         all.retain(|_, receipt| {
             receipt.owners.retain(|user, claim| !self.has_lapsed(user, claim));
             for (user, claim) in &mut receipt.owners {
-                claim.keep_s = self.reprieve_s(user, claim);
+                claim.rare.keep_s = self.reprieve_s(user, claim);
             }
             receipt.dates = Some(self.dates_of(receipt));
             receipt.restamp(|stamp| self.calendar.date(stamp));

@@ -46,14 +46,35 @@ pub struct Claim {
     restored: Option<Stamp>,
     /// The calibration that it goes with, unless the user has asked for it too.
     pub search: Option<JobId>,
+    #[serde(default)]
+    pub rare: Rare,
+}
+
+/// What few claims have. The others spend one byte of the ledger on it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredRare", into = "StoredRare")]
+pub struct Rare {
     /// The retention that it had before a restore brought a shorter one.
     pub(super) keep_s: Option<u64>,
     /// Whether a ledger that did not know the unfinished job has removed its result.
-    #[serde(default)]
     pub(super) is_disclaimed: bool,
     /// When the user became an owner, if the result was saved by then.
-    #[serde(default)]
     pub joined: Option<Stamp>,
+}
+
+type StoredRare = Option<(Option<u64>, bool, Option<Stamp>)>;
+
+impl From<StoredRare> for Rare {
+    fn from(stored: StoredRare) -> Self {
+        let (keep_s, is_disclaimed, joined) = stored.unwrap_or_default();
+        Self { keep_s, is_disclaimed, joined }
+    }
+}
+
+impl From<Rare> for StoredRare {
+    fn from(rare: Rare) -> Self {
+        (rare != Rare::default()).then_some((rare.keep_s, rare.is_disclaimed, rare.joined))
+    }
 }
 
 impl Claim {
@@ -75,9 +96,7 @@ impl Claim {
             grant: None,
             restored: None,
             search: None,
-            keep_s: None,
-            is_disclaimed: false,
-            joined: None,
+            rare: Rare::default(),
         }
     }
 
@@ -136,7 +155,7 @@ impl Claim {
 
     pub(super) fn restore(&mut self, now: Moment) {
         (self.era, self.restored, self.kept_from) = (now.era, Some(now.stamp), None);
-        self.joined = None;
+        self.rare.joined = None;
     }
 
     pub(super) fn restamp(&mut self, new: impl Fn(Stamp) -> Stamp) {

@@ -411,7 +411,7 @@ impl<'a> Merger<'a> {
         self.merged.results.buried.remove(&receipt.result.group.lease);
         let waiting = self.merged.jobs.remove(&id).filter(Job::is_live).map(|job| job.owners);
         let waiting = waiting.into_iter().flatten();
-        for (user, claim) in waiting.filter(|(_, it)| !it.is_withdrawn && !it.is_disclaimed) {
+        for (user, claim) in waiting.filter(|(_, it)| !it.is_withdrawn && !it.rare.is_disclaimed) {
             owners.entry(user).or_insert(claim);
         }
         Some(Receipt { owners, ..receipt })

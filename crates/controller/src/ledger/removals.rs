@@ -172,18 +172,19 @@ impl Ledger {
             for (owner, claim) in job.owners.iter_mut().filter(|(_, it)| !other.knows(it.moment()))
             {
                 let mut found = other.disclaimers_beyond(holder, owner, id);
-                claim.is_disclaimed |= found.any(|it| holder.may_bring_back(held, it.saved_by));
+                claim.rare.is_disclaimed |=
+                    found.any(|it| holder.may_bring_back(held, it.saved_by));
             }
         }
     }
 
     /// For a job that has just been saved.
     pub(super) fn withhold_disclaimed(&mut self, job: JobId) {
-        if self.saved[&job].owners.values().any(|claim| claim.is_disclaimed) {
+        if self.saved[&job].owners.values().any(|claim| claim.rare.is_disclaimed) {
             let mut receipt = self.saved[&job].clone();
-            receipt.owners.retain(|_, claim| std::mem::take(&mut claim.is_disclaimed));
+            receipt.owners.retain(|_, claim| std::mem::take(&mut claim.rare.is_disclaimed));
             self.withhold(job, receipt, &self.clone(), true);
-            self.release(job, |_, _, claim| claim.is_disclaimed);
+            self.release(job, |_, _, claim| claim.rare.is_disclaimed);
         }
     }
 
@@ -222,7 +223,7 @@ impl Ledger {
     ) {
         receipt.dates = Some(former.dates_of(&receipt));
         for (user, claim) in &mut receipt.owners {
-            (claim.keep_s, claim.kept_from) =
+            (claim.rare.keep_s, claim.kept_from) =
                 (Some(former.keep_s(user, claim)), Some(self.results.lived));
         }
         let lease = receipt.result.group.lease;
@@ -279,7 +280,8 @@ impl Ledger {
         let lived = self.results.lived;
         self.release_withheld(|ledger, job, owner, claim| {
             let age = lived.saturating_sub(claim.kept_from.unwrap_or(lived));
-            Some(age.as_secs()) >= claim.keep_s || ledger.standing_claims(job).contains_key(owner)
+            Some(age.as_secs()) >= claim.rare.keep_s
+                || ledger.standing_claims(job).contains_key(owner)
         });
         let are_all_up = self.up().count() == self.members.len();
         let Removals { recent, disclaimers, .. } = &mut self.results.removals;

@@ -222,8 +222,8 @@ impl Ledger {
 
     pub(super) fn claim_result(&mut self, id: JobId, user: String, mut claim: Claim) -> Result<()> {
         let &Receipt { ref owners, result, .. } = &self.saved[&id];
-        claim.keep_s = owners.get(&user).and_then(|former| self.reprieve_s(&user, former));
-        claim.joined = owners.get(&user).map_or(Some(self.stamp), |former| former.joined);
+        claim.rare.keep_s = owners.get(&user).and_then(|former| self.reprieve_s(&user, former));
+        claim.rare.joined = owners.get(&user).map_or(Some(self.stamp), |former| former.rare.joined);
         if !owners.contains_key(&user) {
             if claim.search.is_none() || self.edition == Edition::First {
                 self.check_storage(&user, std::iter::empty(), result.len)?;

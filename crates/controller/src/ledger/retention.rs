@@ -48,7 +48,7 @@ impl Ledger {
     pub(super) fn reprieve_s(&self, user: &str, claim: &Claim) -> Option<u64> {
         let (account, since) = (self.accounts.get(user)?, claim.moment().stamp);
         let all = account.reprieves.iter().filter(|it| since < it.before).map(|it| it.keep_s);
-        all.chain(claim.keep_s.filter(|_| since > account.retention_set)).max()
+        all.chain(claim.rare.keep_s.filter(|_| since > account.retention_set)).max()
     }
 
     /// Changes the limits in a way that makes no result lapse.
