@@ -1,5 +1,7 @@
 """Invented readings in the layouts of the agencies."""
 
+import re
+
 import pandas as pd
 import pytest
 
@@ -164,3 +166,30 @@ def test_noaa_in_a_data_frame(read, tmp_path):
     expected = read(NOAA, units="ft", zone="UTC", station="Bay")
     table = eb.read_gauges(pd.read_csv(tmp_path / "table"), units="ft", zone="UTC", station="Bay")
     pd.testing.assert_frame_equal(table, expected)
+
+
+@pytest.mark.parametrize("other", ["Streamflow (cms)", "Q (m3/s)", "Water temperature (C)", "Q"])
+def test_a_level_takes_no_flag_of_the_next_quantity(read, other):
+    table = WATER_SURVEY.replace("Discharge / Débit (cms)", other).replace("9.9", "2.37")
+    assert [*read(reordered(table, "012356789")).eta] == [1.524, 3.048]
+    assert [*read(reordered(table, "012456789")).eta] == [1.524, 2.37, 3.048]
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        reordered(WATER_SURVEY, "0124563789"),
+        reordered(WATER_SURVEY, "0124567893"),
+        reordered(WATER_SURVEY, "0126345789"),
+        reordered(WATER_SURVEY, "0127345689"),
+        reordered(WATER_SURVEY, "01235789"),
+        reordered(WATER_SURVEY, "0126345").replace("Discharge / Débit (cms)", "Above the quay"),
+    ],
+    ids=["grade behind", "grade last", "flow between", "two grades", "no flow", "own column"],
+)
+def test_a_flag_that_may_be_either_quantitys_is_refused(read, table):
+    table = table.replace("9.9", "2.37")
+    with pytest.raises(eb.InputError, match="may mark a bad reading"):
+        read(table)
+    assert [*read(table, columns={"Grade": "ignore"}, good=["E"]).eta] == [1.524, 2.37, 3.048]
+    assert len(read(re.sub(r",(-2|20|E)\b", ",", table))) == 3

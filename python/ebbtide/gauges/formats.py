@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import pairwise, takewhile
+from itertools import pairwise
 
 import pandas as pd
 
@@ -116,12 +116,33 @@ def _water_survey(table: Block, level: int) -> Block:
         for at, old in enumerate(table.headings)
     ]
     headings[level] = headings[level]._replace(role="eta")
-    after = [(at, h) for at, h in enumerate(table.headings) if at > level and h.role not in PLACING]
-    own = [*takewhile(lambda each: not re.match("discharge|flow|d.?bit", each[1].name), after)]
-    for kind in "grade", "symbol":
-        for at, old in [each for each in own if each[1].name.startswith(kind)][:1]:
-            headings[at] = _flag(old, r"-1|0|50|R", r"-2|20|40|D|E", headings[level].name)
+    for at, is_sure in _grades_of(level, table.headings):
+        bad = "-2|20|40|D|E" if is_sure else ""
+        headings[at] = _flag(table.headings[at], "-1|0|50|R", bad, headings[level].name)
     return replace(table, headings=headings)
+
+
+def _grades_of(level: int, headings: list[Heading]) -> Iterator[tuple[int, bool]]:
+    """The grades and symbols that may be the level's, and whether each surely is. Only its place
+    shows whose one is, and a quantity has at most one of each kind."""
+    runs: dict[int, list[tuple[int, str]]] = {}
+    for at, heading in enumerate(headings[level:], level):
+        if flag := re.match("grade|symbol|qa|approv", heading.name):
+            runs[max(runs)].append((at, flag[0]))
+        elif heading.role not in {*PLACING, "remark"}:
+            runs[at] = []
+    own = [kind for _, kind in runs[level]]
+    if own == 2 * own[: len(own) // 2]:  # The discharge's column is gone.
+        del runs[level][len(own) // 2 :]
+    for start, run in runs.items():
+        kinds = [kind for _, kind in run]
+        is_single = len({*kinds}) == len(kinds)
+        # Behind a column that somebody has added, the level's own run may go on.
+        is_other = re.match("discharge|flow|d.?bit", headings[start].name) or {*kinds} & {*own}
+        for at, kind in run:
+            is_stray = kind not in own and not (is_single and is_other)
+            if kind in ("grade", "symbol") and (start == level or is_stray):
+                yield at, start == level and is_single
 
 
 def _usgs(sheet: Sheet) -> Iterator[Block]:
