@@ -17,5 +17,15 @@
 **A second review** found that `degrees N/S` was mirrored, since only the last word of a unit was read. So was `degs`. Now a
 unit that names both sides settles nothing. A first fix took only exact units, and a third review found that it read `deg-W` as east. `test_times_and_angles_are_those_stated` has these cases.
 
-**What is left.** Words such as `Longitude (W)` or `metres off bottom` in a name are passed over. Wider patterns were tried first, and mirrored or
-refused ordinary files. `test_a_direction_in_other_words_is_not_passed_over` is expected to fail.
+**A fourth review**, by an independent test of the core, found that `positive = "westward"` was passed over again, and `degrees, minus for west` mirrored. Radians
+that count west were never turned, and `radians_east` were taken for degrees. Each fix had matched a unit's ending. Now a unit is split into words, and turns
+only if the side is all that is left once plain words such as `degrees` are gone. A unit with any other word and only that side is refused.
+
+**Loose words**, such as `Longitude (W)` or `metres off bottom`, were passed over, since wider patterns had mirrored or refused ordinary files. They now only refuse, and only
+where nothing else settles the matter: no unit names the side and all values lie from 0 to 180, or the vertical has no `positive` and is called no depth.
+The cost is that such a latitude with the comment `South of Bermuda` needs `degrees_north`. The tests are `test_a_direction_in_any_spelling` and
+`test_a_direction_in_other_words_is_not_passed_over`.
+
+**What is left.** No list of words is complete, and the only rule without one would refuse every `lon` that has a comment and no CF unit.
+Loose words do not overrule `degrees_east` or the name `depth`, since `1 m off the bottom` is an ordinary comment on a right depth. Nor do they count on a map, where
+`longitude of the west face` is usual. `test_a_direction_in_another_language_is_not_passed_over` is expected to fail.

@@ -133,6 +133,7 @@ PLAIN = {"lat": 30.0, "lon": -70.0, "salt": SALT}
         cast(lon=([70] * 3, {"units": "decimal degrees, west"})),
         cast(lon=([70] * 3, {"units": "deg-W"})),
         table(lon=None, **{"Lon (\N{DEGREE SIGN}W)": [70] * 3}),
+        table(lon=None, **{"Lon (\N{MASCULINE ORDINAL INDICATOR}W)": [70] * 3}),
         table(time=None, **{"Time (h)": [1.5] * 3}),
         table(time=None, **{"Time (UTC+1)": ["2024-03-01 02:30"] * 3}),
         table(time=None, **{"Time (UTC+1)": LOCAL.tz_localize(None)}),
@@ -337,7 +338,7 @@ def sea_with(attrs):
     ],
 )
 def test_longitudes_that_count_west(attrs):
-    settled = attrs | {"units": "degrees_west"} if "positive" not in attrs else attrs
+    settled = attrs if "units" in attrs else attrs | {"units": "degrees_west"}
     assert read(cast(lon=([70.0] * 3, settled)), "column") == read(cast(), "column")
     if attrs != settled:
         with pytest.raises(eb.InputError, match="`degrees_west`"):
@@ -398,14 +399,60 @@ def test_a_depth_may_speak_of_the_bottom(text):
     assert read(cast(depth=(DOWN, {"long_name": text})), "depth") == DOWN.tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such words are not read")
+@pytest.mark.parametrize(
+    "stated",
+    [
+        {"lon": ([70.0] * 3, {"units": "degrees", "positive": "westward"})},
+        {"lon": ([70.0] * 3, {"units": "degrees (W) "})},
+        {"lon": ([70.0] * 3, {"units": "\N{MASCULINE ORDINAL INDICATOR}W"})},
+        {"lon": ([70.0] * 3, {"units": "degrees west of Greenwich"})},
+        {"lon": (np.radians([70] * 3), {"units": "radians", "positive": "west"})},
+        {"lon": (np.radians([290] * 3), {"units": "radians_east"})},
+        {"lon": ([-70.0] * 3, {"units": "degrees, minus for west"})},
+        {"lon": ([-70.0] * 3, {"long_name": "Longitude (W)"})},
+        {"lat": ([30.0] * 3, {"units": "degrees <0 south"})},
+        {"lat": ([30.0] * 3, {"units": "degree(s)", "long_name": "Ship's latitude"})},
+        {"lat": ([30.0] * 3, {"units": "degreesN", "comment": "South of Bermuda"})},
+        {"lat": ([30.0] * 3, {"comment": "Sampled every 10 s"})},
+    ],
+)
+def test_a_direction_in_any_spelling(stated):
+    for part in "row", "column":
+        assert read(cast(**stated), part) == pytest.approx(read(cast(), part), nan_ok=True)
+
+
 @pytest.mark.parametrize(
     "stated",
     [
         {"lon": ([70.0] * 3, {"long_name": "Longitude (W)"})},
+        {"lon": ([70.0] * 3, {"units": "degrees", "comment": "Counted westward"})},
+        {"lon": ([70.0] * 3, {"units": "degrees, east negative, west positive"})},
+        {"lon": ([290.0] * 3, {"units": "geodetic degrees west"})},
+        {"lat": ([30.0] * 3, {"long_name": "Latitude [S]"})},
         {"z": ([5.0] * 3, {"axis": "Z", "units": "m", "long_name": "metres off bottom"})},
+        {"z": ([5.0] * 3, {"axis": "Z", "units": "m", "comment": "The seabed is at 0"})},
+        {"depth": ([5.0] * 3, {"long_name": "metres off bottom"})},
     ],
 )
 def test_a_direction_in_other_words_is_not_passed_over(stated):
+    with pytest.raises(eb.InputError, match=r"`degrees_east`|`positive`"):
+        read(cast(**stated), "column")
+
+
+def test_a_depth_that_says_so_may_be_near_the_floor():
+    near = {"axis": "Z", "units": "m", "comment": "The sensor was 1 m off the bottom"}
+    for stated in {"depth": (DOWN, near)}, {"z": (DOWN, near | {"positive": "down"})}:
+        assert read(cast(**stated), "depth") == DOWN.tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only English is read")
+@pytest.mark.parametrize(
+    "stated",
+    [
+        {"lon": ([70.0] * 3, {"long_name": "Longitud oeste"})},
+        {"z": ([5.0] * 3, {"axis": "Z", "units": "m", "long_name": "Abstand vom Boden"})},
+    ],
+)
+def test_a_direction_in_another_language_is_not_passed_over(stated):
     with pytest.raises(eb.InputError):
         read(cast(**stated), "column")

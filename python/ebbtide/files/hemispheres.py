@@ -9,20 +9,29 @@ from ebbtide.errors import InputError
 ADVICE = "give it in `degrees_east` or `degrees_north`, with no attribute that says otherwise"
 #: The usual direction of each role, and its opposite.
 SIDES = {"y": ("north", "south"), "x": ("east", "west")}
+#: Words that leave the meaning of a side as it is.
+PLAIN = (
+    r"deg(ree)?s?|dec(imal)?|dd|arc|rad(ians?)?|lat(itude)?|lon(gitude)?|greenwich|equator"
+    r"|\+|is|to|towards?|the|of|in"
+)
 
 
-def counts_backwards(role: str, name: str, attrs: Mapping[Any, Any]) -> bool:
-    """Whether it counts south or west. Only `units` and `positive` can settle that."""
+def counts_backwards(
+    role: str, name: str, attrs: Mapping[Any, Any], *, is_unsigned: bool = False
+) -> bool:
+    """Whether it counts south or west. Only `units` and `positive` can settle that. If it
+    `is_unsigned`, its values would suit either side, so any other mention of one is a doubt."""
     usual, opposite = SIDES[role]
-    stated = [str(attrs.get(key, "")).lower() for key in ("units", "positive")]
-    stated = [text for text in stated if not all(_names(side, text) for side in SIDES[role])]
-    sides = {side for side in SIDES[role] for text in stated if _ends_in(side, text)}
-    if sides == {usual, opposite}:
+    stated = [_words(role, attrs.get(key, "")) for key in ("units", "positive")]
+    telling = [{x for x in words if not re.fullmatch(PLAIN, x)} for words in stated]
+    if {usual} in telling and {opposite} in telling:
         raise InputError(f"the `units` and the `positive` of `{name}` disagree: {ADVICE}")
-    if opposite in sides:
+    if {opposite} in telling:
         return True
-    for key in "units", "long_name", "description", "comment":
-        if _suggests(opposite, str(attrs.get(key, "")).lower()):
+    for key in "units", "positive", "long_name", "description", "comment":
+        text = str(attrs.get(key, ""))
+        is_open = {usual} not in telling and (is_unsigned or key in ("units", "positive"))
+        if _suggests(opposite, text.lower()) or (is_open and _leans_back(role, text)):
             raise InputError(
                 f"the `{key}` of `{name}` suggests that it counts {opposite}: {ADVICE}. "
                 f"Observations may have the units `degrees_{opposite}` instead"
@@ -30,14 +39,23 @@ def counts_backwards(role: str, name: str, attrs: Mapping[Any, Any]) -> bool:
     return False
 
 
-def _names(side: str, text: str) -> bool:
-    return bool({side, side[0]} & set(re.findall("[a-z]+", text)))
+def _words(role: str, text: Any) -> list[str]:
+    """With one spelling for each side, and `+` or `-` for each sign."""
+    spellings = {rf"{side}(wards?)?|{side[0]}": side for side in SIDES[role]}
+    spellings |= {r"pos(itive)?|plus|>": "+", r"neg(ative)?|minus|<": "-"}
+    # Such an `s` is a plural, a possessive or some seconds, and such an `o` is a degree.
+    text = re.sub(r"(?<=\w)('s|\(s\))|\d ?s\b|\bo(?=[NSEW]$)", "", str(text)).lower()
+    found = re.findall(r"dec(?=deg)|deg(?:ree)?s?(?!outh)|[a-z]+|[<>+]|(?<!\w)-(?! )", text)
+    return [next((to for old, to in spellings.items() if re.fullmatch(old, x)), x) for x in found]
 
 
-def _ends_in(side: str, text: str) -> bool:
-    """As `degrees_W` does, but not `-W` or `negative west`."""
-    ending = rf"(^|[\W_]|deg(ree)?+s?+)({side}|{side[0]})$"
-    return bool(re.search(ending, text)) and not re.search(r"neg|(?<!\w)-", text)
+def _leans_back(role: str, text: str) -> bool:
+    """Sides and signs go in pairs, as in `east negative, west positive`."""
+    words, opposite = _words(role, text), SIDES[role][1]
+    sides, signs = ([x for x in words if x in kind] for kind in (SIDES[role], ("+", "-")))
+    if sides and len(sides) == len(signs):
+        return (sides[0] == opposite) == (signs[0] == "+")
+    return {*sides} == {opposite} and "-" not in signs
 
 
 def _suggests(side: str, text: str) -> bool:

@@ -18,8 +18,9 @@ FLOOR = r"(?i)(sea.?(floor|bed)|bottom).depth|depth (of|to) (the )?(sea.?(floor|
 DEPTHS = r"z|dep|depth\w?|dep[sf]m|(ctd|obs\w*|sampl\w+|sensor|instrument|bottle|nominal)_?depth"
 HEIGHTS = r"(?i)(?<![a-z])(height|alt(itude)?|elev(ation)?)s?(?![a-z])"
 ABOVE_FLOOR = (
-    r"(?i)(above|(height|distance) (from|off))[ _](the )?(sea.?)?(floor|bed|bottom)(?![-\w]| \w)"
+    r"(?i)(above|off|(height|distance) from)[ _](the )?(sea.?)?(floor|bed|bottom)(?![-\w]| \w)"
 )
+ANY_FLOOR = r"(?i)(?<![a-z])((sea)?(floor|bed)|bottom|[hm]ab)(?![a-z])"
 PRESSURES = r"(ctd_?|sea_?|(sea_)?water_)?(prs|press?|pressure)(_adjusted)?|prd?m"
 
 
@@ -88,9 +89,14 @@ def _agree(one: Variable, other: Variable) -> bool:
 def metres_down(variable: Variable, latitudes: Any, missing: Any) -> Any:
     positive = variable.says("positive").lower()
     names = f"{variable.name}, {variable.says('standard_name')}, {variable.says('long_name')}"
-    if positive != "down" and re.search(ABOVE_FLOOR, names):
+    texts = " ".join([names, *map(variable.says, ("description", "comment"))])
+    is_open = not (positive or "depth" in names.lower() or matches(DECIBARS, variable.units))
+    if (positive != "down" and re.search(ABOVE_FLOOR, names)) or (
+        is_open and re.search(ANY_FLOOR, texts)
+    ):
         raise InputError(
-            f"`{variable.name}` counts from the sea floor: convert it to depths below the surface"
+            f"`{variable.name}` may count from the sea floor. If so, convert it to depths below "
+            'the surface. If it holds such depths, give it the attribute `positive`, "down"'
         )
     if not positive and re.search(HEIGHTS, names) and not re.search("(?i)depth|below", names):
         raise InputError(

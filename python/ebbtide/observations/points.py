@@ -118,9 +118,10 @@ def _degrees(role: str, variable: Variable, angles: Any) -> Any:
     name, units = variable.name, variable.units
     if units.lower() in METRES or variable.says("standard_name").startswith("grid_"):
         raise InputError(f"`{name}` says that it is no true latitude or longitude: convert it")
-    if matches(r"rad(ians?)?", units):
-        return np.degrees(angles)
-    if not counts_backwards(role, name, variable.attrs | {"units": units}):
+    if matches(r"rad(ians?)?([\W_].*)?", units):
+        angles = np.degrees(angles)
+    is_unsigned = not ((angles < 0) | (angles > 180)).any()
+    if not counts_backwards(role, name, variable.attrs | {"units": units}, is_unsigned=is_unsigned):
         return angles
     if (angles < 0).any():
         raise InputError(
