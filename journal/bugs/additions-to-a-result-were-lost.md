@@ -10,4 +10,6 @@
 
 **Test.** `test_what_was_added_to_a_result_is_spared`, `test_a_result_that_lists_nothing_is_held_against_the_new_one`, `test_the_command_spares_what_was_added_to_a_result`.
 
-**Cost.** One more attribute. An earlier release's result with other arrays must be removed by hand once, and the command learns that only after the job, whose result stays on the cluster. A change to an array's values or to its own attributes is not noticed.
+**Cost.** One more attribute. An earlier release's result with other arrays must be removed by hand
+once, and the command learns that only after the job, whose result stays on the cluster. A change to
+an array's values is not noticed. Its own attributes [came later](notes-on-an-array-were-lost.md).

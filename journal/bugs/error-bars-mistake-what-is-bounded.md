@@ -17,8 +17,8 @@ held against fractions, 2,494 were right to 3%, five were refused, and one had t
 should be infinite. That one had a reading 1e9 times as exact as the others, and errors of 1e-12 in
 its products.
 
-**Left.** Of 600 problems with a reading 1e10 to 1e14 times as exact as the others, 28 were wrong and
-89 refused. `test_a_reading_counts_beside_one_that_is_1e14_times_as_exact` is expected to fail.
+**Left at first.** Of 600 problems with a reading 1e10 to 1e14 times as exact as the others, 28 were
+wrong and 89 refused. [A later fix](error-bars-beside-an-exact-reading.md) took that up.
 
 **Cost.** One more product for each soft direction.
 

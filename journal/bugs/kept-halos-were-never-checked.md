@@ -2,6 +2,8 @@
 
 **Found by** a developer who switched the halos' checksum off, and explained by an independent reading of the tests.
 
+**How it showed.** The simulation passed with that checksum off.
+
 **Cause.** The scene flipped the lowest bit of each number, which rounding erased, and took any one recovery for the right one. The storm on blocks
 gave its jobs so much memory that they repeated no step, and so read no kept halo.
 

@@ -1,7 +1,7 @@
 # Twenty kills from outside failed a job for good
 
-**Seen.** A job whose workers got SIGKILL or were paused 20 times with no new checkpoint failed. The brief
-lets such faults only delay it.
+**Seen.** A job whose workers got SIGKILL or were paused 20 times with no new checkpoint failed.
+Such faults may only delay it.
 
 **Found by.** The review that listed the known bugs.
 

@@ -9,8 +9,8 @@ this.
 too.
 
 **Fix.** It shrinks to one only if the others stop together, or are drained. Otherwise they keep
-their votes, and say so. Whichever side is left without the votes goes on once empty nodes answer
-for the other, or after `salvage`. [The choice](../votes-of-stopped-nodes.md) has its own entry.
+their votes, and say so. Whichever side is left without the votes goes on after
+`salvage --for-good`. [The choice](../votes-of-stopped-nodes.md) has its own entry.
 
 **Test.** The scenes `node by node`, `one after another` and `last voter`.
 

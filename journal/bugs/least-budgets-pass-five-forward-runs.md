@@ -2,6 +2,8 @@
 
 **Found by** the review that listed the known bugs. Both are open.
 
+**Cost.** No fix is in place, so none has been paid.
+
 ## The least budget
 
 The planner limits only the repeats, whatever the adjoint costs. A default limit that follows the estimate was tried by giving it as `max_recompute`. This is small WENO for

@@ -1,6 +1,6 @@
 # A node's memory grows with the results on its disk
 
-This is open.
+This is open, and has no test. Who first saw it is not on record.
 
 **Seen.** With few jobs listed, a node still grew with each job.
 

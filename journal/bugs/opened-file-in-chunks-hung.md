@@ -10,4 +10,5 @@
 
 **Test.** `test_an_opened_file_may_be_computed_by_other_threads`.
 
-**Cost.** Not measured. A graph whose tasks themselves call `eb.open` must be computed before it is given.
+**Cost.** Not measured. A graph whose tasks themselves call `eb.open` still hung, until [the first
+lock went](graph-that-opens-a-file-hung.md).

@@ -12,4 +12,6 @@
 
 **Test.** `test_unread_inputs_may_be_saved_over_their_own_file`.
 
-**Cost.** `type(opened) is xarray.Dataset` is false. A dataset that xarray builds anew from such arrays has no guard, and `test_so_may_a_new_dataset_of_them` is expected to fail.
+**Cost.** `type(opened) is xarray.Dataset` was false, and a dataset that xarray built anew from such
+arrays had no guard. [Wrapped writers](../saving-over-unread-files.md) have since replaced the
+subclasses.

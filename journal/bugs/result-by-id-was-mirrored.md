@@ -10,4 +10,6 @@
 
 **Test.** `test_a_result_is_not_fetched_mirrored`, `test_a_result_of_flipped_inputs_is_not_fetched_mirrored`.
 
-**Cost.** One option. A flipped file and its sorted copy are now two jobs. Results of earlier releases have no such note. `result.npz` over HTTP is still in the model's layout, and `test_nor_is_it_over_http` is expected to fail.
+**Cost.** One option. A flipped file and its sorted copy are now two jobs. Results of earlier
+releases have no such note. `result.npz` over HTTP was [mended
+later](download-in-the-models-layout.md).

@@ -6,7 +6,9 @@
 
 **Cause.** These were looked at while tracing, but not noted.
 
-**Fix.** They and a series's first date are questions that each job asks again. Levels are also checked in the run. The command with an `.npz` has no Python, and still misses a falling latitude that the trace did not have.
+**Fix.** They and a series's first date are questions that each job asks again. Levels are also
+checked in the run. The command with an `.npz` has no Python, and [got these checks
+later](npz-skipped-a-models-checks.md).
 
 **Test.** `test_the_coastal_program_makes_its_models_checks` and `test_a_mesh_keeps_its_numbering` in python/tests/test_saved_programs.py.
 

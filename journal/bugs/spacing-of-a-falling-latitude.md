@@ -10,6 +10,8 @@
 
 **Wrong guess.** Refusing every flipped dataset in memory is simpler, but also refuses a model that takes nothing from outside.
 
-**Test.** `test_nor_a_number_that_may_be_from_a_dataset_at_hand`. A number among the inputs, or beside a file that is given by its path, is still taken on the model's word, so `test_a_spacing_among_the_inputs_turns_with_its_axis` is expected to fail.
+**Test.** `test_nor_a_number_that_may_be_from_a_dataset_at_hand`. A number among the inputs, or
+beside a file that is given by its path, was left to [a later
+fix](spacings-in-arrays-and-inputs.md).
 
 **Cost.** A harmless constant from outside the model needs the dataset sorted as well.

@@ -14,4 +14,6 @@ very message. How the first run was started is not on record.
 **Fix.** The tests restore the signal's usual action, and this one checks that its client was
 interrupted. The product is unchanged, since a command should keep ignoring what it was told to.
 
+**Test.** `test_the_embedded_cluster_resumes_only_the_same_job`, run with SIGINT ignored.
+
 **Cost.** There is none.

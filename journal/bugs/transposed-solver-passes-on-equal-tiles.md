@@ -12,4 +12,7 @@
 
 **Cost.** One scan in each adjoint solve.
 
-**Left open.** The transposed residual is held against the whole right side, so it may be large in unknowns whose cotangents are a millionth of the others. A measure for each unknown needs the transpose itself, which the tracer does not have.
+**Left at first.** The transposed residual was held against the whole right side, so it could be
+large in unknowns whose cotangents are a millionth of the others. A measure for each unknown needs
+the transpose itself, which the tracer does not have. [A later
+fix](faint-cotangents-were-not-solved.md) tries the solver on those unknowns alone.

@@ -20,9 +20,11 @@ own log, and the leavers stay until it has been told.
 
 Stopping a cluster node by node also leaves all to one voter, so that one lost disk would have ended
 it. If an empty node answers at that address, the former voters therefore cut their logs back to
-before the change, and go on as old disks do.
+before the change, and went on as old disks do. That [now needs
+`salvage --for-good`](an-empty-node-proved-too-much.md).
 
 **Test.** The scenes `few voters`, `node by node` and `shrunk and cut`.
 
-**Cost.** Such a stop takes about 6 s. A cluster that is stopped node by node has a leader again only
-once a node is back at the last one's address. The cluster's format changed.
+**Cost.** Such a stop takes about 6 s. A cluster that was stopped node by node had a leader again
+only once a node was back at the last one's address, until [such a stop kept its
+votes](last-node-held-the-only-vote.md). The cluster's format changed.
