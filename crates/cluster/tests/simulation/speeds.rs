@@ -7,7 +7,7 @@ use crate::world::{now, tell};
 use crate::{blocks, chance};
 use ebbtide_model::{Arrays, Index, add_own_misfit, input, time_loop, trace};
 use ebbtide_protocol::timeouts::SPEED_KEPT;
-use ebbtide_protocol::{Stage, Status};
+use ebbtide_protocol::{JobId, Stage, Status};
 use ebbtide_runtime::{Goal, Options, Progress};
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,19 +113,20 @@ fn a_moment_of_slowness_moves_nothing() {
 /// It slows down just after the turn, when a move is dearest.
 pub fn a_straggler_is_left_soon_and_once() {
     let (mut lab, victim) = (Lab::new(), chance::below(MACHINES));
-    lab.awaits_moves = true;
     let [brief, lasting] = [5, 3000].map(|lasting_s| {
         let (mut since, mut kept_meanwhile) = (None, Vec::new());
         let run = lab.run(|lab, status| {
             since = since.or((status.progress.reversed_steps > 0).then(now));
+            let is_slow = since.is_some_and(|at| now() < at + Duration::from_secs(lasting_s));
             // Besides the 10 s, the window that had begun must end.
-            if status.recoveries == 0
+            if is_slow
+                && status.recoveries == 0
                 && since.is_some_and(|at| now() > at + Duration::from_secs(15))
+                && kept_meanwhile.last() != Some(&status.checkpoint)
+                && (kept_meanwhile.is_empty() || !lab.is_moving(status.job))
             {
                 kept_meanwhile.push(status.checkpoint);
-                kept_meanwhile.dedup();
             }
-            let is_slow = since.is_some_and(|at| now() < at + Duration::from_secs(lasting_s));
             lab.storm.world.network.shared().workers.speeds[victim] =
                 if is_slow { 0.2 } else { 1.0 };
         });
@@ -171,8 +172,6 @@ fn nor_do_faults_among_machines_that_crawl() {
 struct Lab {
     storm: Storm,
     user: User,
-    /// Whether a look awaits the commits that follow a move's checkpoint.
-    awaits_moves: bool,
 }
 
 #[derive(Debug)]
@@ -185,7 +184,7 @@ struct Run {
 impl Lab {
     fn new() -> Self {
         let (storm, user) = Storm::new(MACHINES, 3, None);
-        let mut lab = Self { storm, user, awaits_moves: false };
+        let mut lab = Self { storm, user };
         lab.slow_down(None);
         lab.storm.pass(Duration::from_secs(10));
         lab
@@ -195,6 +194,15 @@ impl Lab {
     fn slow_down(&mut self, victim: Option<usize>) {
         let speed = |machine| if Some(machine) == victim { 0.5 } else { 1.0 };
         self.storm.world.network.shared().workers.speeds = (0..MACHINES).map(speed).collect();
+    }
+
+    /// A look can fall between the commit of a checkpoint and that of the move which began with it.
+    fn is_moving(&mut self, job: JobId) -> bool {
+        tell(format_args!("a second checkpoint shows, and no move yet"));
+        self.storm.pass(Duration::from_millis(100));
+        let user = self.user.clone();
+        let look = async move { user.status(job, Duration::ZERO).await };
+        self.storm.complete("a status", look).recoveries > 0
     }
 
     /// Draws new speeds, and brings faults a while later.
@@ -215,14 +223,9 @@ impl Lab {
             (now(), self.storm.complete("a submission", async move { user.submit(&work).await }));
         let mut repeats = 0;
         let status = loop {
-            let (user, awaits_moves) = (self.user.clone(), self.awaits_moves);
+            let user = self.user.clone();
             let status = self.storm.complete("a status", async move {
-                let mut status = user.status(job, Duration::from_secs(2)).await;
-                if awaits_moves {
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                    status.recoveries = user.status(job, Duration::ZERO).await.recoveries;
-                }
-                status
+                user.status(job, Duration::from_secs(2)).await
             });
             if status.stage.is_final() {
                 break status;
