@@ -29,7 +29,7 @@ from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.cuts import check_cuts
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import check_looks
-from ebbtide.tracing.passes import Passes
+from ebbtide.tracing.passes import Passes, as_bytes
 
 
 class TracedModel(Summarised):
@@ -141,7 +141,7 @@ def traced(
 
 
 def _are_same(*models: TracedModel) -> bool:
-    return len({_native.Problem(model._program, {}).to_bytes() for model in models}) == 1
+    return len({as_bytes(model._program) for model in models}) == 1
 
 
 def _traced(

@@ -308,6 +308,48 @@ def test_a_solution_may_be_asked_for_its_type_at_full_speed(traced):
     assert debuggers == {gettrace()}
 
 
+@pytest.mark.parametrize("has_another_change", [False, True])
+@pytest.mark.parametrize(
+    "copied",
+    [lambda a, b: halved(eb, a, 1000), lambda a, b: eb.when(a["t"] > 0, lambda: a, lambda: b)],
+)
+def test_a_change_behind_a_test_of_type_is_not_missed(traced, copied, has_another_change):
+    def case(eb, x):
+        start, other = levels(x)
+        if type(result := copied(start, other)) is dict:
+            result["t"] = 2 * result["t"]
+        if has_another_change:
+            result["depth"] = result["depth"] + 1
+        eb.add_misfit(start["t"] + has_another_change * result["t"])
+
+    with pytest.raises(eb.TraceError, match="`isinstance`"):
+        traced(case)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no trace sees the change")
+def test_a_change_that_is_taken_back_behind_a_test_of_type_is_not_missed(traced):
+    def case(eb, x):
+        result = halved(eb, start := levels(x)[1], 1000)
+        result = result if type(result) is dict else {"t": 0.0}
+        old, result["t"] = result["t"], 5.0
+        eb.add_misfit(start["t"])
+        result["t"] = old
+
+    with pytest.raises(eb.TraceError):
+        traced(case)
+
+
+def test_a_model_that_changes_a_solution_may_draw_numbers(traced):
+    draws = random.Random(0)
+
+    def case(eb, x):
+        solution = halved(eb, levels(x)[1], 2)
+        solution["t"] = solution["t"] + 1e-9 * draws.random()
+        eb.add_misfit(solution["t"])
+
+    assert traced(case) == pytest.approx(1.5)
+
+
 def test_a_flag_for_the_first_step_is_refused_beside_a_solver(traced):
     scheme = {"is_first": True}
 

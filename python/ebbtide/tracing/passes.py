@@ -55,7 +55,7 @@ class Passes:
         if large.has_changed():
             program = self._trace(orders := OpenOrders())
         if self._has_copied:
-            self._check_copies()
+            self._check_copies(program)
         orders.check(self._trace)
         return program
 
@@ -85,12 +85,12 @@ class Passes:
             is_named=self._is_named,
         )
 
-    def _check_copies(self) -> None:
+    def _check_copies(self, program: Any) -> None:
         """A change may be taken back before anything looks, so every copy is checked. The careful
         trace's failure may be due to its own classes, and then counts only if there is a change."""
-        has_parted = self._has_parted
+        has_parted, self._has_parted = self._has_parted, False
         try:
-            self._trace(OpenOrders(), is_careful=True)
+            careful = self._trace(OpenOrders(), is_careful=True)
         except Exception as error:
             self._has_parted = has_parted
             if not has_parted:
@@ -100,11 +100,26 @@ class Passes:
                 return
             if isinstance(error, TraceError):
                 raise
-            raise TraceError(
-                f"`{self._name}` changes a list, dict or dataclass that a loop or a branch has "
-                f"copied, and fails with {error!r} when it is traced again to check that. Use "
-                "`isinstance` in place of `type`, or build a new one in place of the change"
-            ) from error
+            raise self._unchecked(f"fails with {error!r}") from error
+        if has_parted and self._has_strayed(careful, program):
+            raise self._unchecked("does other work")
+
+    def _unchecked(self, outcome: str) -> TraceError:
+        return TraceError(
+            f"`{self._name}` changes a list, dict or dataclass that a loop or a branch has "
+            f"copied, and {outcome} when it is traced again to check that. Use "
+            "`isinstance` in place of `type`, or build a new one in place of the change"
+        )
+
+    def _has_strayed(self, careful: Any, program: Any) -> bool:
+        """A test of `type` can lead the careful trace round a change. A model that draws random
+        numbers differs in every trace, so that shows nothing."""
+        own = self._has_parted, as_bytes(careful)
+        if own == (usual := (True, as_bytes(program))):
+            return False
+        self._has_parted = False
+        again = self._trace(OpenOrders())
+        return (self._has_parted, as_bytes(again)) == usual
 
     def _trace(
         self,
@@ -168,6 +183,10 @@ class Passes:
                 f"`{getattr(self._model, '__name__', 'the model')}` returned a value, but a model "
                 "returns nothing: it calls `eb.add_misfit(x)` and `eb.record(name, x)`"
             )
+
+
+def as_bytes(program: Any) -> bytes:
+    return _native.Problem(program, {}).to_bytes()
 
 
 def _was_expected(error: TraceError) -> bool:

@@ -1,0 +1,19 @@
+# A change behind a test of `type` was missed
+
+**Seen.** `if type(result) is dict: result["t"] = 2 * result["t"]`, on the result of a loop or a `when`, did not reach the dict's other name, and was not refused. The misfit was 3 for 6. Version 0.3.0 does the same.
+
+**Found by** an attempt to trace [models that ask for a type](solvers-results-could-not-be-changed.md) faster.
+
+**Cause.** The careful trace hands out subclasses. The test then failed with no error, so that trace never made the change, and passed.
+
+**Fix.** If the first trace has seen a change, the careful one must see one too, and give the same program. If it does not, and a third, plain trace repeats the first, the model is refused.
+In the tests that have loops, branches or solvers, all 224 careful traces of models with no `type` and no random numbers gave the first one's bytes.
+
+**Wrong guess.** A model that asks for `type` was thought to fail in the careful trace, and so to be watched.
+
+**Test.** `test_a_change_behind_a_test_of_type_is_not_missed`, `test_a_model_that_changes_a_solution_may_draw_numbers`.
+
+**Cost.** A model that changes a copy in place and goes by its `type` needs `isinstance`, even if no other name is read. One that draws random numbers is traced once more.
+
+**What is left.** Behind such a test, a change that is taken back before anything looks leaves no sign in either trace. Only watching every instruction of every model would show it.
+A model that draws other numbers in each trace is not compared. `test_a_change_that_is_taken_back_behind_a_test_of_type_is_not_missed` is expected to fail.
