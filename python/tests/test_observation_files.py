@@ -456,3 +456,8 @@ def test_a_depth_that_says_so_may_be_near_the_floor():
 def test_a_direction_in_another_language_is_not_passed_over(stated):
     with pytest.raises(eb.InputError):
         read(cast(**stated), "column")
+
+
+def test_an_unclear_date_names_a_remedy_that_observations_have():
+    with pytest.raises(eb.InputError, match=r"month first: convert it with `pandas.to_datetime`"):
+        read(table(time=["01/03/2024 06:30"] * 3), "time")

@@ -88,7 +88,9 @@ def seconds(variable: Variable, start: Any, missing: Any) -> Any:
         else:
             exact = _in_utc(variable, variable.as_given())
     except (ValueError, InputError) as error:
-        raise InputError(f"`{variable.name}` cannot be read: {error}") from error
+        # Only gauge tables have that option.
+        why = re.sub("give `day_first`.*", "convert it with `pandas.to_datetime`", str(error))
+        raise InputError(f"`{variable.name}` cannot be read: {why}") from error
     if exact.dtype.kind == "M":
         if start is None:
             raise InputError(
