@@ -13,3 +13,7 @@
 **Cost.** One option. A flipped file and its sorted copy are now two jobs. Results of earlier
 releases have no such note. `result.npz` over HTTP was [mended
 later](download-in-the-models-layout.md).
+
+**What is left.** An independent test of upgrades fetched a result of 0.3.0, and got `[3, 2, 1]` for the file's `[1, 2, 3]`. Such a job holds its inputs as the model saw them,
+just as that of the sorted file does. So the only fix would refuse every earlier result that is fetched by its id, though those must open as before.
+`test_an_earlier_releases_result_is_not_fetched_mirrored` is expected to fail.

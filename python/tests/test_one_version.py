@@ -177,6 +177,16 @@ def test_a_result_is_not_fetched_mirrored(run):
     assert bare.provenance["program_checksum"] == checksum
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing stored shows a flip")
+def test_an_earlier_releases_result_is_not_fetched_mirrored(run, monkeypatch):
+    # Earlier releases' programs differ in that they lack this note.
+    monkeypatch.setattr("ebbtide.program.with_layout_noted", lambda program, *_, **__: program)
+    id = eb.submit(history, {"k": SEA.isel(lat=BACK)}, wrt="k", **run).id
+    result = eb.Job(id, cluster=run["cluster"]).result(False)
+    with pytest.raises(eb.InputError):
+        result.to_dataset()
+
+
 def test_a_calibration_is_fetched_with_its_events(run):
     events = [{"k": SEA.isel(lat=BACK), "wind": wind} for wind in (1.0, 2.0)]
     job = eb.submit_calibration(surge, events, wrt="k", iterations=1, **run)
