@@ -12,7 +12,7 @@ Each of these could mean two things, so its message names what settles it, and t
 | An output that any program opens while the model is traced | A viewer, or the model reading through a child process or a server. So the opener's id would not tell. A second trace would miss a library that has cached the file. | Another name, or removing it |
 | Reading the original of a state from `stop_gradient` that is changed in place | The test's model gives 3 if that is a copy, and 4 if it is not. | Making the copy in the model |
 
-Two others have one meaning in plain Python, which the job's numbers decide, so they stay among the known issues. No new rule was built for either.
+Two others have one meaning in plain Python, which the job's numbers decide, so they stay among the known issues. A rule for each was built, and undone, as their files tell.
 
 - A dict whose order a branch decides would need the rest of the model in both branches, and [a time loop cannot be in one](bugs/order-that-the-job-decides.md).
-- A solution that is changed beside its start could be traced as if the solver took a turn, and checked in the job. Tracing that way first would avoid [what undid the earlier attempt](bugs/solvers-results-could-not-be-changed.md). But every model with such a loop would be traced once more, and a refusal at once would become a failure in whichever step starts at its answer.
+- A solution that is changed beside its start could be traced as if the solver took a turn, and checked in the job. But every model with such a loop is then [traced once more](bugs/solvers-results-could-not-be-changed.md), and a refusal at once becomes a failure in whichever step starts at its answer.

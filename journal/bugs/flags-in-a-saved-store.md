@@ -35,3 +35,6 @@ Version 0.3.0 read the last two pairs, one of each wrongly. Reading floats with 
 | Read values that fill much of their range | Ice that is packed as 0 to 250 and saved in percent fills 40% with its flags. A salinity under `[0, 100]` fills 35%. |
 | Read floats whose fill value is not NaN | Users often save with a `_FillValue` of -9999. |
 | Undo the rule for Zarr | A flag that is silently fitted is worse than a refusal that names its option. |
+
+A reader sees only bytes, so a rule that reads one file of a pair reads the other. `test_a_store_with_a_whole_range_needs_no_word` and
+`test_a_flag_that_has_left_no_sign_becomes_no_value` are expected to fail for that reason.

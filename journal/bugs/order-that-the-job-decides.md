@@ -27,3 +27,7 @@ may round otherwise than in plain Python.
 **Test.** `test_key_orders.py`. The random models of `test_state_aliases.py` have such branches again.
 
 **Cost.** One more trace for each open place. Other models pay nothing.
+
+**Tried, and undone.** `when` gave a subclass of `dict`, whose `values()` chose each place's array by the condition. The first value was then right, and
+`test_a_dict_has_the_order_of_the_branch_that_ran` passed. But a key is a plain string, so `items()`, iteration and copies stayed refused. Two right models were newly refused:
+`zip(d, d.values())`, and a step that returns such a dict. And one that asks `type(d) is dict` got 8 for 16. So the refusal stays.

@@ -18,3 +18,18 @@
 **Test.** `test_a_files_own_row_numbers_are_doubted_by_its_path_too`, `test_so_are_those_of_a_script_that_has_opened_the_file`. `test_a_row_number_beside_a_path_turns_with_its_axis` is still expected to fail.
 
 **Cost.** A small count, such as `nz`, in a flipped file or in a script that holds it, needs the file sorted. The coastal model is not affected.
+
+## Rows that are stored as floats
+
+Two rules were built, and run on a flipped file of 100 rows, whose other inputs state no unit.
+
+| Floats are doubted | Of three ways to use them as rows, refused | Of four right inputs, refused |
+|---|---|---|
+| If they are whole, and below the axis's length | All | All: `dt = 60.0`, `rate = 1.0`, depths `[5.0, 10.0]` and `steps = 20.0` |
+| If the model also takes `int()` of the input | One. Both forms of `.astype(int)` pass. | `steps = 20.0` |
+
+Neither was kept. The first refuses ordinary files, and the second misses lists of rows, and takes away the easiest way to store a count.
+`test_a_row_that_is_stored_as_a_float_turns_with_its_axis` is expected to fail.
+
+A count of integers cannot be told from a row either. `int()` gives a plain number, so `h[int(a)]` and `time_loop(step, h, int(a))` ask the same of the input, and nothing follows the number from there.
+Only a model that works cell by cell can have no row, and that is accepted already if it leaves out `eb.axes_rise()`.

@@ -25,3 +25,8 @@ A review then got 316250 for 562222 from `nz, ny = v.shape`, since a shape leave
 
 **Cost.** A model that was written for a falling channel must drop that coordinate, or sort it.
 One that reads a `T(x, z)` is traced twice, and may need a line that asserts its `dims`.
+
+**Tried again, and undone.** The same rule was run with a mark for each `shape` and `len` that the model reads. Of 13 small models, that took the wrong answers from six to three:
+`np.shape(v)[0]`, `np.size(v, 0)` and the text of `v` still told the order. The first two could be marked as well. But `v * np.ones(v.shape)` was then refused again, and so would be any model
+that takes its grid's size from its input. So the rule serves hardly any real model, and each way that it misses is a wrong answer.
+No rule can find the surface in `v[0]`, since the model that means the first column is the same program on the same file.

@@ -230,6 +230,13 @@ def test_a_row_number_beside_a_path_turns_with_its_axis(forward, tmp_path):
     assert forward(model, path, interpret=True).misfit == SOUTHWARDS.h[at, 0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a time step looks the same")
+def test_a_row_that_is_stored_as_a_float_turns_with_its_axis(forward, tmp_path):
+    SOUTHWARDS.assign(at=float(at := row(SOUTHWARDS))).to_netcdf(path := tmp_path / "sea.nc")
+    model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][int(inputs["at"]), 0]))
+    assert forward(model, path, interpret=True).misfit == SOUTHWARDS.h[at, 0]
+
+
 def test_arrays_from_the_inputs_and_those_of_other_lengths_pass(forward, tmp_path):
     layers, even = np.array([1.0, 2, 3]), np.ones((6, 6))
 

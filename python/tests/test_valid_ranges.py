@@ -288,6 +288,24 @@ def test_a_store_with_a_whole_range_is_the_same_as_one_of_unpacked_flags(tmp_pat
     assert files(1 * xr.load_dataset(ice), "a.zarr") == files(plain, "b.zarr")
 
 
+@pytest.fixture
+def percentages(tmp_path):
+    plain = xr.Dataset({"v": ("n", [12.5, 63.5], {"valid_range": [0, 100]})})
+    plain.to_zarr(path := tmp_path / "a.zarr", consolidated=False)
+    return path
+
+
+def test_a_store_with_a_whole_range_names_the_word_that_reads_it(percentages):
+    with pytest.raises(eb.InputError, match=ASKS_FOR_THE_WORD):
+        Dataset(percentages)["v"]
+    assert_array_equal(Dataset(eb.open(percentages, valid_range="apply"))["v"], [12.5, 63.5])
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="unpacked flags have the same bytes")
+def test_a_store_with_a_whole_range_needs_no_word(percentages):
+    assert_array_equal(Dataset(percentages)["v"], [12.5, 63.5])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordinary data has the same bytes")
 @pytest.mark.parametrize("is_bare", [False, True])
 def test_a_flag_that_has_left_no_sign_becomes_no_value(tmp_path, is_bare):
