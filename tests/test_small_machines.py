@@ -1,6 +1,7 @@
 """A refusal comes at submission. A later lack of memory only makes a job wait."""
 
 import re
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -149,3 +150,25 @@ def test_a_plan_counts_on_a_drained_machine_as_a_submission_does(machine):
     options = {"wrt": "k", "interpret": True, "disk": 0, "max_recompute": 15} | ADMIN
     eb.submit(program, {"k": 0.5}, **options).cancel()
     eb.plan(program, {"k": 0.5}, **options)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_plan_counts_on_a_machine_that_is_down_if_a_submission_does(machine, node, is_shared):
+    def start(n, mib):
+        if is_shared:
+            return node(f"n{n}", free_address(), dir="shared", memory=f"{mib}MiB")
+        return machine(n, mib)
+
+    place = "shared" if is_shared else "cluster.json"
+    start(0, 100)
+    await_up(place, 1)
+    large = start(1, 1024)
+    await_up(place, 2)
+    kill(large)
+    await_up(place, 1)
+    program = eb.trace(bowl, {"k": 0.5}, ranks=2, compare=False)
+    options = {"wrt": "k", "interpret": True, "disk": 0, "max_recompute": 15, "cluster": place}
+    for request in eb.submit, eb.plan:
+        # The nodes of a shared folder's earlier allocation never come back.
+        with pytest.raises(eb.Refused) if is_shared else nullcontext():
+            request(program, {"k": 0.5}, **options)

@@ -9,6 +9,11 @@ part in it that I could find: with none drained, the two agreed on 11 budgets.
 
 **Fix.** A plan that the others cannot hold is made with the drained machines too.
 
-**Test.** `test_a_plan_counts_on_a_drained_machine_as_a_submission_does`.
+A later review found the same with a machine that was down. Those count too, unless the client has come by
+way of a shared folder, whose earlier nodes never return.
 
-**Cost.** Such a plan compiles the job twice. A plan still leaves out machines that are down, which a job awaits.
+**Tests.** `test_a_plan_counts_on_a_drained_machine_as_a_submission_does` and
+`test_a_plan_counts_on_a_machine_that_is_down_if_a_submission_does`.
+
+**Cost.** Such a plan compiles the job twice. A granted file does not show that its cluster shares a folder,
+so with one, `plan` can count on an earlier allocation's machines. The submission is then refused at once.

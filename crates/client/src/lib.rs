@@ -20,6 +20,7 @@ pub use stream::{Stream, Version};
 pub use submission::{EncodedJob, Given, Submission};
 
 use ebbtide_protocol::credentials::Credentials;
+use ebbtide_protocol::local::Folder;
 use ebbtide_protocol::timeouts::{CLIENT_PATIENCE, FOLLOWING_PATIENCE, WATCH_INTERVAL};
 use ebbtide_protocol::{
     At, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Verified, random,
@@ -119,6 +120,11 @@ impl Client {
 
     pub fn machines(&self) -> Result<Vec<Machine>> {
         self.runtime.block_on(self.link.get("/v1/machines", CLIENT_PATIENCE))
+    }
+
+    /// The nodes of a shared folder's earlier allocations will not come back.
+    pub fn awaits_absent_machines(&self) -> bool {
+        !Folder::is_shared(&self.link.file)
     }
 
     pub fn users(&self) -> Result<ebbtide_protocol::Users> {

@@ -107,13 +107,14 @@ impl Client {
 
     /// The schedule that a gradient would follow on this cluster if it were idle, or the refusal.
     pub fn plan(&self, problem: &Problem, options: &Options) -> Result<Plan> {
-        let up = self.machines()?.into_iter().filter(|machine| machine.up);
-        let (serving, drained): (Vec<_>, Vec<_>) = up.partition(|machine| machine.drain.is_none());
+        let awaits = self.0.awaits_absent_machines();
+        let all = self.machines()?.into_iter().filter(|it| it.up || (awaits && it.drain.is_none()));
+        let (serving, awaited): (Vec<_>, Vec<_>) = all.partition(|it| it.up && it.drain.is_none());
         let with = |more: &[Machine]| {
             plan_on(serving.iter().chain(more).map(|machine| machine.capacity), problem, options)
         };
-        // A job that needs drained machines is accepted, and waits for them.
-        with(&[]).or_else(|refusal| if drained.is_empty() { Err(refusal) } else { with(&drained) })
+        // A job that needs drained or absent machines is accepted, and waits for them.
+        with(&[]).or_else(|refusal| if awaited.is_empty() { Err(refusal) } else { with(&awaited) })
     }
 
     pub fn machines(&self) -> Result<Vec<Machine>> {

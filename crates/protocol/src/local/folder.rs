@@ -66,6 +66,12 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Whether a client's `path` is a folder that nodes share, or the cluster's file in one.
+    pub fn is_shared(path: &Path) -> bool {
+        let folder = if path.is_dir() { Some(path) } else { path.parent() };
+        folder.is_some_and(|folder| Self(folder.into()).has_had_a_node())
+    }
+
     /// Any one sign will do, since the others may be lost or damaged.
     pub(super) fn has_had_a_node(&self) -> bool {
         let is_sealed = |name| fs::read(self.0.join(name)).is_ok_and(|all| verified(&all).is_ok());
