@@ -25,8 +25,13 @@ def first_builds(tmp_path, monkeypatch):
     return install
 
 
-@pytest.mark.parametrize(("count", "death"), [(3, "kill -9 $$"), (1, "exit 1")])
-def test_a_job_outlives_its_compiler_or_linker(empty_desk, first_builds, count, death):
+@pytest.mark.parametrize(
+    ("count", "death"),
+    [(3, "kill -9 $$"), (1, "exit 1"), (6, 'set -- "$@" -Clinker="$(dirname "$0")/doomed"')],
+)
+def test_a_job_outlives_its_compiler_or_linker(empty_desk, first_builds, tmp_path, count, death):
+    (tmp_path / "doomed").write_text("#!/bin/sh\nkill -9 $$\n")
+    (tmp_path / "doomed").chmod(0o755)
     tally, inputs = first_builds(count, death), empty_desk.save(coastal())
     compiled = empty_desk.forward(inputs, ranks=1)
     assert compiled.bits() == empty_desk.forward(inputs, ranks=1, interpret=True).bits()

@@ -7,8 +7,11 @@
 **Fix.** Death by a signal is the machine's fault, and costs a recovery. A killed linker looks like an ordinary failure, so any failure is
 tried once more before it is believed.
 
+A later review found that a linker which was killed at every try still counted as an error, of which three fail a job. Six real kills showed it.
+Both rustc and `cc` name the signal, so a linker's SIGKILL now counts as rustc's own death does.
+
 **Test.** `test_a_job_outlives_its_compiler_or_linker` in `tests/test_compiling.py`.
 
-**Cost.** A build that really cannot succeed takes twice as long to say so. A linker that is killed twice running still fails the job.
+**Cost.** A build that really cannot succeed takes twice as long to say so. A compiler or linker that dies in each of 20 attempts still fails the job, as a worker that crashes does.
 
 **Found by.** The review of 282d52d that listed the known bugs.

@@ -17,6 +17,6 @@ That now holds the limit of 20 with SIGABRT, and sends SIGKILL 21 times besides.
 a note that says so. The ledger has a new cause.
 
 **What stays.** Three kills for lack of memory still fail a job, which keeps its checkpoints. A machine that
-offers more than it has would otherwise be starved for ever. A linker that is killed twice running fails
-it too. A checkpoint is still given up after an upgrade, since no result may mix two engines' bits, and
+offers more than it has would otherwise be starved for ever.
+A checkpoint is still given up after an upgrade, since no result may mix two engines' bits, and
 once its holders have been down for as long as computing it again takes, or for 30 minutes.

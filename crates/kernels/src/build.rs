@@ -145,7 +145,7 @@ fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
     let _building = builders(cache).and_then(|lock| lock.lock_shared().map(|()| lock));
     let work = tempfile::Builder::new().prefix(WORK).tempdir_in(cache).map_err(failed)?;
     std::fs::write(work.path().join("kernels.rs"), text).map_err(failed)?;
-    // A linker that was killed looks like any other failure, so only a repeated one is believed.
+    // A passing fault can look like any other failure, so only a repeated one is believed.
     run_compiler(work.path(), isa, cache).or_else(|_| run_compiler(work.path(), isa, cache))?;
     let object = std::fs::read(work.path().join("kernels.so")).map_err(failed)?;
     let staged = work.path().join("entry");
@@ -157,6 +157,8 @@ fn compile(text: String, isa: Isa, cache: &Path) -> Result<Vec<u8>, Error> {
 }
 
 fn run_compiler(work: &Path, isa: Isa, cache: &Path) -> Result<(), Error> {
+    /// In the words of rustc, and of a `cc` that stands between them.
+    const KILLED_LINKER: [&str; 2] = ["failed: signal: 9 ", "terminated with signal 9 "];
     let failed = |source| Error::Io { path: cache.into(), source };
     // Each unit costs as much as a small kernel, so there are only enough to keep the cores busy.
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -168,15 +170,18 @@ fn run_compiler(work: &Path, isa: Isa, cache: &Path) -> Result<(), Error> {
         .args(["kernels.rs", "-o", "kernels.so"])
         .output()
         .map_err(failed)?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
     match output.status.code() {
         Some(0) => Ok(()),
         None => Err(failed(io::Error::other(format!("rustc ended with {}", output.status)))),
+        Some(_) if KILLED_LINKER.iter().any(|words| complaint.contains(words)) => {
+            Err(failed(io::Error::other("the linker died of SIGKILL")))
+        }
         Some(_) => {
             // A full disk is the machine's fault, which rustc and its linker report in many ways.
             let mut room = tempfile::tempfile_in(work).map_err(failed)?;
             room.write_all(&vec![0; COMPILER_ROOM_BYTES]).map_err(failed)?;
-            let complaint = String::from_utf8_lossy(&output.stderr).chars().take(4000).collect();
-            Err(Error::Compile(complaint))
+            Err(Error::Compile(complaint.chars().take(4000).collect()))
         }
     }
 }
