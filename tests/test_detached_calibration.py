@@ -385,6 +385,32 @@ def test_those_that_a_longer_one_has_used_stay_for_that(grant):
     assert usage(hal)["results"] == 0
 
 
+def test_so_they_do_after_a_third_has_come_and_gone(grant):
+    ivy = grant("ivy")
+    submit = partial(eb.submit_calibration, stiff, CHAIN | {"limit": 94.0}, cluster=ivy, **KEYWORDS)
+    (first := submit(iterations=3)).wait(progress=False)
+    (second := submit(iterations=5)).wait(progress=False)
+    had = usage(ivy)["results"]
+    (third := submit(iterations=7)).wait(progress=False)
+    third.remove()
+    assert usage(ivy)["results"] == had
+    first.remove()
+    assert usage(ivy)["results"] == had - 1
+    second.remove()
+    assert usage(ivy)["results"] == 0
+
+
+def test_a_gradient_that_its_owner_has_since_asked_for_stays(grant):
+    place, inputs = {"cluster": grant("jo"), "wrt": "x"}, CHAIN | {"limit": 93.0}
+    submit = partial(eb.submit_calibration, stiff, inputs, **place)
+    (first := submit(iterations=1)).wait(progress=False)
+    own = eb.submit(stiff, inputs, **place)
+    (second := submit(iterations=2)).wait(progress=False)
+    assert own.status().times["ended"] < first.status().times["ended"]
+    first.remove(), second.remove()
+    assert usage(place["cluster"])["results"] == 1 and own.result().misfit > 0
+
+
 def test_archived_gradients_give_way_and_go_too(node):
     address, admin = free_address(), {"cluster": "admin.json"}
     assert ebbtide("init", "admin.json", controllers=address).returncode == 0

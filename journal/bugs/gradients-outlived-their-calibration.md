@@ -22,3 +22,12 @@ MB.
 
 An independent review then found that removing a short calibration took the gradients of a longer
 one. They now pass to a calibration of their series that was running when they were last asked for.
+
+A review of that rule suspected that the last asking was not enough, and three calibrations showed it. Once
+the third had come and gone, removing the first took the five gradients that the second had used too. They now
+pass to any listed calibration that ran between their first asking in its series and their last. So one that
+never used a gradient can keep it until it is removed itself. An archived calibration inherits nothing, which costs
+only their recomputation. `test_so_they_do_after_a_third_has_come_and_gone` has this.
+
+A gradient that its owner had submitted herself was never at risk, as
+`test_a_gradient_that_its_owner_has_since_asked_for_stays` shows.

@@ -161,8 +161,11 @@ impl Ledger {
         let others = self.searches_besides(search);
         let heir = |owner: &str, claim: &Claim| {
             let has_asked = |(_, owners, span): &&(JobId, &Owners, RangeInclusive<Stamp>)| {
-                span.contains(&claim.asked)
-                    && owners.get(owner).is_some_and(|it| it.series == claim.series)
+                let Some(Claim { series, .. }) = owners.get(owner) else { return false };
+                // Only the first and the last asking are known, so any between them may have been.
+                let first = series.as_deref().and_then(|series| claim.entry_into(series));
+                let first = first.or((*series == claim.series).then_some(claim.asked));
+                first.is_some_and(|first| first <= *span.end() && *span.start() <= claim.asked)
             };
             others.iter().find(has_asked).map(|it| it.0).filter(|_| self.edition != Edition::First)
         };
