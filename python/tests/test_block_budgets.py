@@ -82,3 +82,12 @@ def test_many_blocks_hold_no_tracers_whole():
         for axes in ([2, 10], [20])
     )
     assert tracers <= 1.1 * layers
+
+
+@pytest.mark.parametrize(("ranks_per_process", "most"), [(1, 2), (1, 100), (4, 100)])
+def test_several_blocks_take_the_budget_that_their_refusal_names(ranks_per_process, most):
+    model, inputs = plate(4, 256, 256)
+    traced = eb.trace(model, inputs, ranks=16)
+    options = {"ranks_per_process": ranks_per_process, "max_recompute": most, "disk": 0}
+    assert traced.blocks == "yes"
+    eb.plan(traced, inputs, memory=least_budget(traced, inputs, **options), **options)

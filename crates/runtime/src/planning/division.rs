@@ -78,8 +78,12 @@ impl Summary {
         ranks: u32,
         machines: &Machines,
     ) -> Result<PlannedJob, Error> {
+        let may_be_several = machines.shares.len() > 1 || machines.ranks_per_block.is_some();
         let mut refusal = match self.plan_on_enough(options, ranks, machines) {
             Err(Error::Refused(it)) if it.of_machines && machines.shares.len() > 1 => it,
+            Err(Error::Refused(it)) if !it.of_machines && may_be_several => {
+                return Err(self.with_enough_budget(it, options, ranks, machines).into());
+            }
             planned => return planned,
         };
         for _ in 0..MOST_GROWTHS {
@@ -96,6 +100,30 @@ impl Summary {
             }
         }
         Err(refusal.into())
+    }
+
+    /// Blocks' own fullest moments come to light only in a budget that fits their common schedule. So
+    /// the one that a refusal names is tried, and raised until it does.
+    fn with_enough_budget(
+        &self,
+        mut refusal: Refusal,
+        options: &Options,
+        ranks: u32,
+        machines: &Machines,
+    ) -> Refusal {
+        for _ in 0..MOST_GROWTHS {
+            let named = Options { rank_bytes: Some(refusal.least_bytes), ..options.clone() };
+            match self.plan_on_enough(&named, ranks, machines) {
+                Err(Error::Refused(again)) if !again.of_machines => {
+                    let more = refusal.least_bytes.saturating_add(refusal.least_bytes / 100);
+                    refusal.least_bytes = again.least_bytes.max(more);
+                    refusal.least_at_all_bytes =
+                        again.least_at_all_bytes.max(refusal.least_at_all_bytes);
+                }
+                _ => break,
+            }
+        }
+        refusal
     }
 
     /// Prefers blocks that end together, then blocks that fit the machines' memory, and then fewer,
