@@ -10,11 +10,16 @@ Such faults may only delay it.
 **Fix.** The node tells SIGKILL and silence from other ends. They still make the job leave a machine, and
 never fail it. A job with no checkpoint and a client at hand is told as before, as it is of full disks.
 
-**Test.** The scenes `endless kills` and `killed workers`, and `workers` in `tests/history/recovering.py`.
+**Test.** The scenes `endless kills`, `attended kills` and `killed workers`, and `workers` in `tests/history/recovering.py`.
 That now holds the limit of 20 with SIGABRT, and sends SIGKILL 21 times besides.
 
 **Cost.** A watchdog that kills every worker before its first checkpoint keeps a detached job trying, with
 a note that says so. The ledger has a new cause.
+
+**A lead that did not stand.** A review asked whether a worker that hangs by itself would now restart a detached job
+for ever. Its pulses come from a thread that runs no model and takes no lock across a step, and a panic is reported
+before it parks. So a model cannot cause silence: a real job in an endless `while_loop` had no recovery in 30 s, which
+is five times the limit.
 
 **What stays.** Three kills for lack of memory still fail a job, which keeps its checkpoints. A machine that
 offers more than it has would otherwise be starved for ever.

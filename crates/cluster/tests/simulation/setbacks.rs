@@ -20,12 +20,13 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const SHEDDING: &str = "shedding";
 
-pub const SCENES: [(&str, fn()); 20] = [
+pub const SCENES: [(&str, fn()); 21] = [
     ("dead disk", || a_sick_machine_is_left(Ailment::DeadDisk)),
     ("hung disk", || a_sick_machine_is_left(Ailment::HungDisk)),
     ("dying workers", || a_sick_machine_is_left(Ailment::WorkersDie)),
     ("killed workers", || a_sick_machine_is_left(Ailment::WorkersAreKilled)),
     ("endless kills", kills_only_delay_a_job_and_its_own_crashes_end_it),
+    ("attended kills", kills_end_only_a_job_with_a_client_and_nothing_to_lose),
     ("failing workers", || a_sick_machine_is_left(Ailment::WorkersPanic)),
     ("flaky disk", a_disk_that_takes_no_input_is_left_at_once),
     ("all sick", a_job_waits_while_no_disk_works),
@@ -108,6 +109,23 @@ fn kills_only_delay_a_job_and_its_own_crashes_end_it() {
     afflict(Ailment::WorkersDie);
     let ended = until(&mut scene.storm, &scene.user, scene.job, |status| status.stage.is_final());
     assert!(ended.note.is_some_and(|note| note.contains("gave up after 20")));
+}
+
+fn kills_end_only_a_job_with_a_client_and_nothing_to_lose() {
+    let (mut storm, user) = Storm::new(3, 3, None);
+    storm.pass(Duration::from_secs(10));
+    let ailments = (0..3).map(|machine| (machine, Ailment::WorkersAreKilled));
+    user.network.shared().workers.ailments.extend(ailments);
+    let mut attended = work(Plan::Wait, STEPS);
+    attended.spec.detached = false;
+    let (job, _) = submit(&mut storm, &user, attended);
+    let ended = until(&mut storm, &user, job, |status| status.stage.is_final());
+    assert!(ended.note.is_some_and(|note| note.contains("gave up after 20 attempts")));
+    let detached = submit(&mut storm, &user, work(Plan::Wait, STEPS));
+    let killed = until(&mut storm, &user, detached.0, |status| status.recoveries > 25);
+    assert!(killed.checkpoint.is_none());
+    user.network.shared().workers.ailments.clear();
+    assert_is_saved(&mut storm, &user, detached);
 }
 
 fn an_error_that_every_machine_gives_ends_the_job() {
