@@ -15,7 +15,7 @@ import cases
 import numpy as np
 import pytest
 import xarray as xr
-from by_hand import await_up, free_address
+from by_hand import await_up, free_address, kill
 from callers import Caller, name_of
 from faults import Cluster, Job, send
 from harness import ask, ebbtide, eventually, workers
@@ -445,9 +445,13 @@ def tight(node):
     return start
 
 
-def saved_once():
+def saves():
     logs = "".join(map(Path.read_text, Path().glob("only*.log")))
-    jobs = re.findall(r'"event":"saved","job":"(\w+)"', logs)
+    return re.findall(r'"event":"saved","job":"(\w+)"', logs)
+
+
+def saved_once():
+    jobs = saves()
     assert len(jobs) == len(set(jobs)), "gradients were computed twice"
     return len(jobs)
 
@@ -483,6 +487,24 @@ def test_nor_does_a_stop_and_the_bits_are_the_same(tight, desk, method):
         only = tight("30kB")
     assert_same(job.result(progress=False), eb.calibrate(model, storms, dir=desk.store, **options))
     assert job.status().recoveries and usage("admin.json")["results"] < saved_once() / 2
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="only a search that pauses has a state")
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_nor_does_a_crash_or_a_cancellation(tight, is_killed):
+    only, admin = tight("150kB"), {"cluster": "admin.json"}
+    submit = partial(eb.submit_calibration, stiff, CHAIN, **KEYWORDS, **ENDLESS, **admin)
+    goes_on(job := Job(submit().id, **admin), by=12)
+    if is_killed:
+        kill(only)
+        tight("150kB")
+    else:
+        ask("cancel", job.id, **admin)
+        submit()
+    due = len(saves()) + 12
+    eventually(lambda: len(saves()) > due, "more gradients")
+    if len(jobs := saves()) > len(set(jobs)):
+        raise RuntimeError("gradients were computed twice")
 
 
 def test_its_state_is_awaited_from_a_node_that_starts_late(tight, node):

@@ -301,3 +301,50 @@ def test_a_small_node_compiles_within_its_memory(machines, node):
     eventually(lambda: job.status().stage == "saved", "the result")
     if most_resident(small) > 64 * MIB:
         raise MemoryError(f"the node alone held {most_resident(small) // MIB} MiB")
+
+
+def peak_of_workers(model, inputs, **options):
+    """Once a job that would go on for long has taken a step."""
+    eventually(lambda: not any(map(runs_ranks, workers(Path.cwd()))), "earlier workers to end")
+    job = eb.submit(model, inputs, forward=True, cluster="cluster.json", **options)
+    eventually(lambda: job.status().forward_steps, "a step")
+    peak = max(map(most_resident, filter(runs_ranks, workers(Path.cwd()))))
+    job.cancel()
+    return peak
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="no budget covers a worker's buffers")
+def test_a_worker_keeps_to_its_budget_with_no_allowance(machines):
+    def model(comm, inputs):
+        x = inputs["x"]
+        eb.add_misfit(eb.time_loop(lambda u, n: np.sin(u) + x[n % 400], x[0], 10**7))
+
+    machines(1)
+    inputs, budget = {"x": np.random.default_rng(0).random((400, 2**13))}, MIB // 2
+    if (peak := peak_of_workers(model, inputs, ranks=1, memory=budget, interpret=True)) > budget:
+        raise MemoryError(f"it held {peak / MIB:.1f} MiB of {budget / MIB:.1f}")
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="constants travel with the program")
+def test_a_block_loads_only_its_part_of_a_mask(machines):
+    def peak(wet):
+        def model(comm, inputs):
+            grid = eb.Grid(comm, coast.shape, wet=wet)
+
+            def step(c, n):
+                c = c + 0.1 * laplacian(grid, grid.exchange(c))
+                for _ in range(8):
+                    c = c + 0.01 * np.tanh(c)
+                return c
+
+            eb.add_misfit(grid.sum(eb.time_loop(step, grid.read(inputs["c"]), 10**6)))
+
+        inputs = {"c": np.ones(coast.shape)}
+        traced = eb.trace(model, inputs, ranks=16)
+        assert traced.blocks == "yes"
+        return peak_of_workers(traced, inputs, ranks_per_process=1)
+
+    machines(1)
+    coast = np.add.outer(np.arange(2048), np.arange(2048)) < 3500
+    if (more := peak(coast) - peak(None)) > 8 * coast.size / 2:
+        raise MemoryError(f"a sixteenth of the mask took {more // MIB} MiB")

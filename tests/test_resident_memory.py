@@ -122,8 +122,7 @@ def test_one_worker_may_take_the_room_for_rows_that_the_others_leave(node):
     eb.gradient(model, {"x": np.zeros(2**14), "writer": 3.0}, **options, **FRUGAL)
 
 
-@pytest.mark.parametrize("rows", [330, 3000])
-def test_rows_that_data_decides_may_take_the_machine_and_no_more(node, rows):
+def submit_rows(node, rows):
     def model(comm, inputs):
         def step(u, n):
             eb.record("frames", u)
@@ -134,7 +133,12 @@ def test_rows_that_data_decides_may_take_the_machine_and_no_more(node, rows):
     node("desk", "127.0.0.1:0", memory="256MiB")
     await_up("desk", 1)
     options = {"ranks": 1, "memory": "16MiB", "cluster": "desk"}
-    job = eb.submit(model, {"x": np.zeros(2**14)}, **options, **FRUGAL)
+    return eb.submit(model, {"x": np.zeros(2**14)}, **options, **FRUGAL)
+
+
+@pytest.mark.parametrize("rows", [330, 3000])
+def test_rows_that_data_decides_may_take_the_machine_and_no_more(node, rows):
+    job = submit_rows(node, rows)
     if rows == 330:
         # They fit only once the job has the part of the machine that is kept for small jobs.
         job.wait(progress=False)
@@ -142,6 +146,15 @@ def test_rows_that_data_decides_may_take_the_machine_and_no_more(node, rows):
     else:
         with pytest.raises(eb.Refused, match="of memory can save"):
             job.wait(progress=False)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="only a run can count them")
+def test_rows_that_outgrow_the_machine_are_refused_first_or_saved(node):
+    try:
+        job = submit_rows(node, 3000)
+    except eb.Refused:
+        return
+    job.wait(progress=False)
 
 
 def test_a_delay_that_an_input_decides_runs_within_its_budget(cluster):

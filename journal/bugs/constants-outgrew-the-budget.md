@@ -11,9 +11,6 @@ Inflating through a writer, which clears nothing, brought that to 436 MiB in a t
 
 **Fix.** Equal constants travel once, and a worker lets go of each form before it makes the next but one. It inflates through a writer. The same worker now holds 258 MiB of its 384.
 
-**Undone.** By reading, every block also loads the whole of each constant field, such as a mask, and is not charged for it. That has not been measured. A charge was built, and a review showed
-that it refused ordinary coasts: 64 blocks of a grid of 1024 x 1024 needed 16.2 MiB each, where 0.3.0 took 3.7. The right fix is to send each block only its part.
-
 **Compiling** comes before any plan. For a table of 56 MiB, these are the peaks in MiB.
 
 | | The node | Its compiling process | All processes at once |
@@ -31,3 +28,17 @@ the first still holds three copies as it passes the program and the compiled job
 
 **Tests.** `test_constants_keep_within_the_budget_while_they_are_loaded` reads the system's own peak, and `test_a_program_that_no_machine_has_room_to_compile_is_refused` has the refusal.
 `test_a_small_node_compiles_within_its_memory` is expected to fail.
+
+## Masks on blocks
+
+Every block also loads the whole of each constant field, such as a mask, and is not charged for the whole. On a grid of 2048 x 2048, whose mask takes 32 MiB, each of 16 blocks of a gradient held
+41 MiB with no mask and 72 to 77 with one. Its least budget rose from 53 to 64 MiB. That is still within the allowance, which more blocks or a larger grid would pass.
+
+A charge was built, and a review showed that it refused ordinary coasts: 64 blocks of a grid of 1024 x 1024 needed 16.2 MiB each, where 0.3.0 took 3.7. To drop the whole once a block has cut out
+its part would leave the peak. The right fix is to send each block only its part, but all blocks now share one compiled program, whatever their borders. That was not built.
+`test_a_block_loads_only_its_part_of_a_mask` is expected to fail.
+
+## The allowances
+
+A worker's code, stacks and buffers do not shrink with the budget, so to charge them would only refuse every budget below their size. A worker with a budget of 0.5 MiB held 5.7.
+`test_a_worker_keeps_to_its_budget_with_no_allowance` is expected to fail.

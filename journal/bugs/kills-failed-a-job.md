@@ -23,5 +23,10 @@ is five times the limit.
 
 **What stays.** Three kills for lack of memory still fail a job, which keeps its checkpoints. A machine that
 offers more than it has would otherwise be starved for ever.
+
+## Checkpoints that are given up
+
 A checkpoint is still given up after an upgrade, since no result may mix two engines' bits, and
 once its holders have been down for as long as computing it again takes, or for 30 minutes.
+`test_a_running_job_keeps_its_checkpoint` has the upgrade, and is expected to fail. To wait for holders without end would
+let a machine that never returns hold up a job that can be computed again.

@@ -18,10 +18,11 @@ The planner limits only the repeats, whatever the adjoint costs. A default limit
 
 So the estimate alone narrowly misses the limit, and with its margin takes 25 times the memory. It would also refuse budgets of ordinary models, since the coastal model's estimate is 5.1 on blocks
 and 5.6 on plain ranks in its least budget, and over 4 in 1 GiB. The default was left as it is. `plan` warns of this, but a run does not.
-`heavy_models_pass_five_forward_runs` is expected to fail.
+The script `tests/known/heavy_models_pass_five_forward_runs.py` shows it, and `test_a_known_issue` expects that to fail.
 
 ## The second start
 
 The careful adjoint takes over five forward runs by itself, so keeping the first pass would not help. Only a mixture of the two adjoints would, and none has been built.
 The simplest is to make the stretch after the last loop careful, with an alarm wherever a NaN or a faint cotangent leaves it. That is unsound if a message enters it from the loop,
-since only the careful adjoint packs faint cotangents into messages, and it would not help a huge value within a loop. `second_start_costs_many_forward_runs` is expected to fail.
+since only the careful adjoint packs faint cotangents into messages, and it would not help a huge value within a loop.
+The script `tests/known/second_start_costs_many_forward_runs.py` shows it, and `test_a_known_issue` expects that to fail too. Both depend on the load, so only `make test-known` runs them.

@@ -21,4 +21,7 @@ result of which the node has a chunk, and so 300 MB for a million.
 say which have been. A cursor over the disk could replace them, but that is a new design of repair.
 None has been tried.
 
+**Test.** `upkeep_takes_no_memory_for_each_result` in `crates/store/tests/store.rs` counts the heap, and is expected to fail.
+`test_ten_times_the_jobs_take_no_more_of_a_node` holds a node's growth with few jobs listed.
+
 **Cost.** No fix is in place, so none has been paid.

@@ -22,3 +22,9 @@ had one rank of eight record, and named a size that it had not reached.
 A node's workers now add to one count, in a file in memory that each of them maps. `test_the_workers_of_a_machine_share_its_room_for_rows_that_data_decides` and
 `test_one_worker_may_take_the_room_for_rows_that_the_others_leave` hold it from both sides. It costs a node one descriptor for each job.
 The fixed limit of 2.8 GiB on a worker's parts is deleted, since on that count it would have stopped jobs that the held memory can save.
+
+## What is left
+
+Such a job is stopped after it has started, and not refused first. No refusal can do that. One loop with `until` records 330 rows or 3,000 by a number that it compares with its state, and only the
+first fits the machine. To tell them apart is to run them, and the same holds for a delay that data decides. So the larger one would have to be saved, by a merge that holds no more as the
+rows grow and is planned with no bound on them. That was not built. `test_rows_that_outgrow_the_machine_are_refused_first_or_saved` is expected to fail.

@@ -20,5 +20,12 @@ would cost the main job 0.7 GB every time.
 `test_its_state_is_awaited_from_a_node_that_starts_late`.
 
 **Cost.** Each turn writes the state twice, outside the quota. A search that comes to no gradient holds a
-drain up for 20 s. After a crash it still retraces from its last state, and after a cancellation from the
-start, and computes what the quota has taken.
+drain up for 20 s.
+
+## What is left
+
+After a crash it still retraces from its last state, and after a cancellation from the start, and computes what
+the quota has taken. `test_nor_does_a_crash_or_a_cancellation` shows both on a real node, and is expected to fail.
+That costs only time. A search hands over its state only as it ends, so to store one on the way needs a new
+exchange with its worker, and a rule for how often. A cancellation ends the epoch in the ledger before the search
+hears of it, so it would need a second phase. Neither was built.

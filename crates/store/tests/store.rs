@@ -3,6 +3,8 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_store::*;
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Barrier, Mutex};
@@ -719,4 +721,40 @@ async fn a_second_copy_needs_room_on_a_second_disk() {
         *nodes.free.lock().unwrap() = free.into();
         assert_eq!(nodes.store(0).is_crowded_out(result, 2, &[other]).await, expected);
     }
+}
+
+/// Counts the bytes that each thread holds.
+struct Counting;
+
+thread_local!(static HELD: Cell<isize> = const { Cell::new(0) });
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+// SAFETY: the system's allocator does all the work.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        HELD.set(HELD.get() + layout.size() as isize);
+        // SAFETY: the caller's promises are passed on.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        HELD.set(HELD.get() - layout.size() as isize);
+        // SAFETY: as above.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[tokio::test]
+#[should_panic = "bytes for each result"]
+async fn upkeep_takes_no_memory_for_each_result() {
+    const RESULTS: u64 = 10_000;
+    let nodes = Nodes::new(1);
+    let result = |lease| (Group { lease, serial: 1 }, Fate::Lasting { copies: 1 });
+    let (mut upkeep, fates) = (nodes.upkeep(0), Vec::from_iter((0..RESULTS).map(result)));
+    let before = HELD.get();
+    upkeep.tend(&fates).await.unwrap();
+    let each = (HELD.get() - before) / RESULTS as isize;
+    assert!(each < 8, "it holds {each} bytes for each result");
 }
