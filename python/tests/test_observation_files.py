@@ -458,6 +458,7 @@ def test_a_direction_in_another_language_is_not_passed_over(stated):
         read(cast(**stated), "column")
 
 
-def test_an_unclear_date_names_a_remedy_that_observations_have():
-    with pytest.raises(eb.InputError, match=r"month first: convert it with `pandas.to_datetime`"):
-        read(table(time=["01/03/2024 06:30"] * 3), "time")
+@pytest.mark.parametrize("time", ["01/03/2024 06:30", "2024-03-01 06:30 CST"])
+def test_an_unclear_date_names_a_remedy_that_observations_have(time):
+    with pytest.raises(eb.InputError, match=r": convert it with `pandas.to_datetime`"):
+        read(table(time=[time] * 3), "time")

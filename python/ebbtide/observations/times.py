@@ -88,8 +88,9 @@ def seconds(variable: Variable, start: Any, missing: Any) -> Any:
         else:
             exact = _in_utc(variable, variable.as_given())
     except (ValueError, InputError) as error:
-        # Only gauge tables have that option.
-        why = re.sub("give `day_first`.*", "convert it with `pandas.to_datetime`", str(error))
+        # Only gauge tables have these options.
+        remedy = "convert it with `pandas.to_datetime`, to dates in UTC"
+        why = re.sub("give `(day_first|zone)`.*", remedy, str(error))
         raise InputError(f"`{variable.name}` cannot be read: {why}") from error
     if exact.dtype.kind == "M":
         if start is None:
