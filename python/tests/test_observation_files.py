@@ -462,3 +462,24 @@ def test_a_direction_in_another_language_is_not_passed_over(stated):
 def test_an_unclear_date_names_a_remedy_that_observations_have(time):
     with pytest.raises(eb.InputError, match=r": convert it with `pandas.to_datetime`"):
         read(table(time=[time] * 3), "time")
+
+
+@pytest.mark.parametrize("name", ["salt_flg", "QV:SEADATANET", "QV:ODV:salt"])
+def test_flags_under_the_names_of_archives(name):
+    points = table(**{name: [1, 4, 1]})
+    assert read(points, "observed_salt", good=[1]) == [30, 36]
+    with pytest.raises(eb.InputError, match="give `good`"):
+        read(points, "observed_salt")
+    levels = pandas.DataFrame({"time (s)": [0, 60, 120], "salt": SALT, name: [1, 4, 1]})
+    assert eb.read_gauges(levels, good=[1]).salt.tolist() == [30, 36]
+
+
+def test_a_flag_that_goes_by_its_place_is_not_taken_for_every_quantity():
+    with pytest.raises(eb.InputError, match="`NAME_qc`"):
+        read(table(**{"QV:WOCE": [2, 4, 2], "heat": DOWN}), "observed_heat", good=[2])
+
+
+def test_good_must_find_a_flag():
+    with pytest.raises(eb.InputError, match="`NAME_qc`"):
+        read(table(saltf=[2, 0, 2]), "observed_salt", good=[2])
+    assert read(table(qv=DOWN), "observed_qv") == DOWN.tolist()

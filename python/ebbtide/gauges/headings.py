@@ -37,7 +37,7 @@ TIME_ROLES = {"time", "date", "year", "month", "day", "hour", "minute", "second"
 COMPANIONS = {
     "sigma": r"sigma|(standard|std)_?err(or)?|uncertainty",
     "flag": r"q[acf]|^q$|cd$|qa_?qc|qartod|[a-z]*flags?|qual(ity|ifiers?)?|status"
-    r"|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
+    r"|flg|^qv(?=_[a-z])|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
     "remark": r"remarks?|comments?|notes?",
 }
 #: In the heading of a standard error, these show that it may not be in the readings' unit.

@@ -16,10 +16,14 @@ from ebbtide.gauges.words import BAD, GOOD
 from ebbtide.observations.variables import Variable
 
 NAMED = (
-    r"(^|_)(q[acf]|qartod|quality|status)(\d|_|$)|flag(s|ged)?(\d|_|$)|(qc|(^|_)(valid|good|bad))$"
+    r"(^|_)(q[acf]|qartod|quality|status|flg)(\d|_|$)|flag(s|ged)?(\d|_|$)"
+    r"|(qc|(^|_)(valid|good|bad))$"
 )
+#: Ocean Data View begins the heading of each flag so, and puts that behind its column.
+BY_PLACE = "QV:"
+RENAME = "name each flag `NAME_qc`, after its variable"
 #: What follows a variable's whole name in that of its flag.
-NEXT = r"_?(q[acf]|qartod|quality|status|flag|valid|good|bad)|$"
+NEXT = r"_?(q[acf]|qartod|quality|status|fla?g|valid|good|bad)|$"
 #: These name another version of a variable.
 REDONE = r"_(adj(usted)?|corr(ected)?|cal(ibrated)?|raw)_"
 #: The names of variables that number the points, or groups of them.
@@ -30,7 +34,8 @@ GROUPS = (
 
 
 def is_flag(x: Variable, variables: list[Variable]) -> bool:
-    if re.search(NAMED, x.word) or x.says("standard_name").endswith("_flag"):
+    is_named = re.search(NAMED, x.word) or x.name.startswith(BY_PLACE)
+    if is_named or x.says("standard_name").endswith("_flag"):
         return True
     if "flag_values" not in x.attrs:
         return bool(x.attrs.keys() & {"flag_masks", "flag_meanings"})
@@ -65,6 +70,8 @@ def subjects(
             and re.search(REDONE, flag.word)
         ):
             named += [x for x in unflagged if not _identifies(x)]
+        if not named and values[1:] and flag.name.startswith(BY_PLACE):
+            raise InputError(f"it is unclear what `{flag.name}` is about: {RENAME}")
         is_whole = not named or any(x in places or _identifies(x) for x in named)
         found[flag] = [x for x in values if is_whole or x in named]
     return found
@@ -90,6 +97,8 @@ def chosen(flags: list[Variable], good: Any) -> dict[str, set[str]]:
         return {}
     if isinstance(good, Mapping):
         return {name: _codes(x) for name, x in good.items()}
+    if not flags:
+        raise InputError(f"`good` is given, but no flag of the readings is found: {RENAME}")
     codes, stated = _codes(good), [*map(_plain_verdicts, flags)]
     # The list may overrule only what all of them say, or it could be meant for just the others.
     overruled = {(k, is_good) for x in stated for k, is_good in x if is_good != (k in codes)}

@@ -1,0 +1,15 @@
+# `good` was ignored if no flag was found
+
+**Seen.** Casts with flags named `QV:SEADATANET`, `salt_flg` or `saltf` were fitted with their bad readings, though `good=[1]` was given. Gauge tables passed over the first two as well.
+
+**Found by** an independent test of the core.
+
+**Cause.** Those names counted as quantities, and a list for `good` was not required to apply to anything.
+
+**Fix.** Observations refuse a `good` that finds no flag. Both readers know `flg`, and Ocean Data View's `QV:`. That one is about the column before it, so among several observed quantities it must be renamed.
+
+**Test.** `test_flags_under_the_names_of_archives`, `test_a_flag_that_goes_by_its_place_is_not_taken_for_every_quantity`, `test_good_must_find_a_flag`.
+
+**Cost.** A script that gives `good` to every set must leave it out for one with no flags.
+
+**What stays.** With no `good`, or beside a known flag, `saltf` or `salt_qv` is a quantity, as the manual says of any other name. `tempf` and `qv` are usual names of quantities. Gauge tables still take a `good` that finds no flag, as they did in 0.3.0, since one call may read many tables.
