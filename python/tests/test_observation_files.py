@@ -483,3 +483,8 @@ def test_good_must_find_a_flag():
     with pytest.raises(eb.InputError, match="`NAME_qc`"):
         read(table(saltf=[2, 0, 2]), "observed_salt", good=[2])
     assert read(table(qv=DOWN), "observed_qv") == DOWN.tolist()
+
+
+@pytest.mark.parametrize("kind", [np.float32, np.float64])
+def test_sea_birds_mark_is_a_gap(kind):
+    assert read(table(salt=kind([30, -9.99e-29, 36])), "observed_salt") == [30, 36]

@@ -9,6 +9,9 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.gauges.gaps import HUGE, SENTINELS
 
+#: Sea-Bird's programs write this for a bad reading. It would pass for 0.
+SEA_BIRD = -9.99e-29
+
 
 def without_stated(array: Any, missing: Any) -> Any:
     """A mark may once have been stored in single precision."""
@@ -31,6 +34,7 @@ def without_marks(array: Any, missing: Any, *, least: float = 99) -> Any:
     in no order, so unlike a gauge's record they show no leap."""
     if _stated_for(array, missing) is not None:
         return without_stated(array, missing)
+    array = without_stated(array, SEA_BIRD)
     others = array.values[np.isfinite(array.values)]
     marks: list[float] = []
     for end in np.min, np.max:
