@@ -97,6 +97,17 @@ def test_an_output_about_the_ranks_themselves_needs_no_word(forward):
     assert result.rank_check == f"{COMPARED}, but for the outputs `owners`, `peaks`"
 
 
+@pytest.mark.parametrize("ranks", [2, 3])
+def test_a_switch_on_the_first_rank_is_not_taken_for_its_number(forward, ranks):
+    def model(comm, inputs):
+        eb.add_misfit(t := heated(comm, inputs))
+        edge = 0.0 if comm.rank == 0 else 1.0
+        eb.record("level", t.at[0].set(edge), shape=24, at=share(comm))
+
+    with pytest.raises(eb.RunError, match=r"`level` changes with the rank count.*own=True"):
+        forward(model, INPUTS, ranks=ranks, interpret=True)
+
+
 @pytest.mark.parametrize("constant", [0.0, 1e20])
 @pytest.mark.parametrize("guess", [0.0, 1e-30])
 @pytest.mark.parametrize("unit", [1e-15, 1.0, 1e15])

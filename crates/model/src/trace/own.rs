@@ -89,6 +89,10 @@ pub(super) fn own_outputs(job: &Trace, fewest: Option<&Trace>) -> BTreeSet<Arc<s
 
 /// Whether `comm.rank` goes into an output as it is, on every rank, as into a map of who owns what.
 pub(super) fn holds_rank_numbers(trace: &Trace, name: &str) -> bool {
+    // On two ranks, any switch between the first rank and the rest looks the same.
+    if trace.marks.len() <= 2 {
+        return false;
+    }
     let (mut calls, mut places) = (FxHashSet::default(), FxHashMap::<_, usize>::default());
     // The first pass finds the collectives that bring it together.
     for is_counted in [false, true] {
