@@ -135,7 +135,16 @@ pub fn trace<'a>(
             Op::Const(_) => shade(&real).1,
             Op::Unary(_) => values[&inst.args[0]].1.clone(),
             Op::Binary(_) => {
-                evaluate(&Inst { op: Op::Binary(ebbtide_ir::Binary::Add), ..inst.clone() }, true)?
+                let mut sum = Inst { op: Op::Binary(ebbtide_ir::Binary::Add), ..inst.clone() };
+                let mut shadow = evaluate(&sum, true)?;
+                // A sum keeps either number. The interpreter would name the earlier birth.
+                sum.args.reverse();
+                for (one, &other) in shadow.make_mut().iter_mut().zip(&*evaluate(&sum, true)?) {
+                    if number(other).is_some_and(|n| n > 0 && Some(n) < number(*one)) {
+                        *one = other;
+                    }
+                }
+                shadow
             }
             _ => evaluate(inst, true)?,
         };

@@ -190,7 +190,6 @@ fn an_infinite_slope_is_blamed_though_the_last_steps_drop_it() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn of_two_operations_on_one_line_both_ways_name_the_same() {
     let x = Vec::from_iter((0..8 * 24).map(|cell| f64::from(cell != 77)));
     failure(Case::new(1, &[("x", &SHAPE, &x)], |_| add_misfit(input("x").read().log().exp())));
