@@ -69,6 +69,8 @@ A measurement can now only raise the guess. So checkpoints are 16 times their du
 - The rest was first the measured cost times the lesser of the last two durations. In the simulation those differ tenfold, so one seed spent twice its share, and others varied from 3 to 7 s. A median of nine mended that.
 - I took a simulated checkpoint to cost under three steps. It costs about six, since blocks drain their queue and wait for their sums. So the scene with 50 snapshots could not afford its anchors, and repeated a step
   1.35 to 1.40 times, where 1.56 were planned and the scene allowed 1.25. That is 4,060 to 4,194 repeats for a limit of 3,750. It stays as an expected failure, beside one with 100 snapshots that passes. So does its variant with a second loss, at 4,179.
+- Later, anchors were given 3% of a job's time in place of 1%. On two seeds, that scene's repeats fell from 4,338 and 4,025 to 2,925, which is within its limit. But every job that is short of anchors would pay for it,
+  with a cost that the measurement understates, and a job with dearer checkpoints would have the same bug. It was undone.
 - The simulation found two bugs before they landed. The fixed part was sent only with the last manifest, which can be an anchor made among repeats. And a boundary was rounded to a sweep's end that lay before the proposal.
 
 ## What is left

@@ -40,3 +40,6 @@ With any limit on repeats, 4 x 32 x 64 now needs 3.46 MiB, 128 x 128 needs 1.99,
 
 A grid whose state has under 256 KiB of padding stays on blocks, however little of it is cells. So 20 x 16 x 16 needs 1.11 MiB, where the release needed 0.87.
 A limit on repeats near 0 needs a disk that the release did not.
+
+A later trial dropped those 256 KiB. Then 20 x 16 x 16 and 16 x 16 ran on plain ranks, in their budgets. But 32 x 32 still needed 298 KiB on a block and 276 on plain ranks,
+so the gap only moved, and the smallest grids lost the same bits on any rank count. It was undone.

@@ -17,7 +17,11 @@ expected to fail.
 
 **Cost.** One more page is read in that case.
 
-**Why it stays.** Two rules were weighed, and neither was built. Joining any job that has passed its
+**Why it stays.** Joining any job that has passed its
 screening is unsound: one that passed in doubt, or asks for more machines than there are, is refused later,
 and the other user's with it. Keeping each owner's settings, to go on with after a refusal, still lets one
 user's settings keep another's job waiting for machines that it does not need. A second run only costs time.
+
+The first rule was then built, for jobs that name no number of machines, and the expected failure passed. On a real
+cluster whose large machine was drained, Bob's `max_recompute=0` then kept Ada's job waiting for that machine. Without
+the rule hers was saved at once. To keep her settings instead would pass over his limits. It was undone.

@@ -4,13 +4,13 @@
 
 **Found by** a tester of clusters, when it was [hundreds of times larger](late-messages-filled-the-disk.md). Filling the pages and sharing their lists was the attempt, and made it small but not bounded.
 
-**Why it is open.** The plan cannot charge for it, since data decides the delay. These were weighed on paper, and none was built.
+**Why it is open.** The plan cannot charge for it, since data decides the delay. These were weighed, and the third was tried.
 
 | Option | Outcome |
 |---|---|
 | Take it from the room that a queue has in memory | A model whose program shows no lateness has none, and that is the case in which messages go to disk. |
 | Give up snapshots to pay for it | It keeps the budget by passing `--max-recompute`, for a few kilobytes at first. |
-| Stop the job | It fails jobs that have the memory and the disk. |
+| Stop the job | It fails jobs that have the memory and the disk. In a trial that made the warning a failure, the job of the test below lost its right gradient, and had passed its budget all the same. |
 | Put the index on disk too | The only one that keeps every limit. Snapshots share pages by counted references, which would have to go to disk as well, under the code that matches messages. A mistake there is a wrong gradient. |
 
 **What is done.** The index now counts in a result's `peak_rank_bytes`, shared among a worker's ranks, and the result warns if that passes `--memory`.

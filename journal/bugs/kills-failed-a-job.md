@@ -30,3 +30,6 @@ A checkpoint is still given up after an upgrade, since no result may mix two eng
 once its holders have been down for as long as computing it again takes, or for 30 minutes.
 `test_a_running_job_keeps_its_checkpoint` has the upgrade, and is expected to fail. To wait for holders without end would
 let a machine that never returns hold up a job that can be computed again.
+
+A trial let this build resume from a checkpoint of 0.3.0. The job went on for over 2,000 steps, and then a worker panicked on an index,
+since what a rank saves has changed. Another change could as well give a wrong number, so it was undone.

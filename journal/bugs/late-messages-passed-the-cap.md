@@ -33,7 +33,7 @@ by name once a worker's late messages alone pass it. It is not thinned for the c
 Two jobs with one program and one plan may differ only in a number that the state turns into a delay. One needs no disk, and the other more than there is. So no refusal can come first,
 and the second must pass its budget, its cap or its limit on repeats, or stop. It repeats more while that helps.
 
-Its result now warns if that passed `--max-recompute`. To stop it was weighed, but another job may have filled the disk, and that must cost only time. A run that has resumed gives no
+Its result now warns if that passed `--max-recompute`. To stop it was tried, which only took the right gradient from the job of the expected failure. Another job may have filled the disk, and that must cost only time. A run that has resumed gives no
 such warning, since it has to make its snapshots again in any case.
 
 The plan may give all of the cap to snapshots and payloads, so with late messages a job can take twice the cap. To stop there is the first case above, which no larger cap would mend.

@@ -22,7 +22,8 @@ The script `tests/known/heavy_models_pass_five_forward_runs.py` shows it, and `t
 
 ## The second start
 
-The careful adjoint takes over five forward runs by itself, so keeping the first pass would not help. Only a mixture of the two adjoints would, and none has been built.
+The careful adjoint takes over five forward runs by itself, so neither keeping the first pass nor always being careful would help. On one thread, as the least of six runs, small WENO's
+plain adjoint took 3.5 forward runs, and its careful one 6.1. Only a mixture of the two adjoints would, and none has been built.
 The simplest is to make the stretch after the last loop careful, with an alarm wherever a NaN or a faint cotangent leaves it. That is unsound if a message enters it from the loop,
 since only the careful adjoint packs faint cotangents into messages, and it would not help a huge value within a loop.
 The script `tests/known/second_start_costs_many_forward_runs.py` shows it, and `test_a_known_issue` expects that to fail too. Both depend on the load, so only `make test-known` runs them.
