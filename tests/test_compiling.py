@@ -46,3 +46,20 @@ def test_a_cancelled_build_is_cleared_away(empty_desk, first_builds):
     eventually(lambda: ebbtide("down", dir=empty_desk.store).returncode == 0, "the node's end")
     empty_desk.forward(inputs, ranks=1, interpret=True)
     assert not [path for path in (empty_desk.store / "kernels").iterdir() if path.is_dir()]
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a killed one passes for none")
+def test_a_job_outlives_kills_of_the_search_for_a_compiler(empty_desk, tmp_path, monkeypatch):
+    script, tally = tmp_path / "rustc", tmp_path / "questions"
+    script.write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] && echo >> {tally} && [ $(wc -l < {tally}) -le 12 ] '
+        f'&& kill -9 $$\nexec {shutil.which("rustc")} "$@"\n'
+    )
+    script.chmod(0o755)
+    monkeypatch.setenv("RUSTC", str(script))
+    job = ask("submit", "coastal", empty_desk.save(coastal()), ranks=1, dir=empty_desk.store)["job"]
+    done = ebbtide("wait", job, dir=empty_desk.store)
+    assert tally.exists()
+    if done.returncode:
+        assert "SIGKILL" in done.stderr
+        raise RuntimeError(done.stderr)

@@ -1,6 +1,7 @@
 """A refusal comes at submission. A later lack of memory only makes a job wait."""
 
 import re
+import shutil
 from contextlib import nullcontext
 
 import numpy as np
@@ -152,15 +153,23 @@ def test_a_plan_counts_on_a_drained_machine_as_a_submission_does(machine):
     eb.plan(program, {"k": 0.5}, **options)
 
 
-@pytest.mark.parametrize("is_shared", [False, True])
-def test_a_plan_counts_on_a_machine_that_is_down_if_a_submission_does(machine, node, is_shared):
+UNTOLD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a path tells")
+
+
+@pytest.mark.parametrize(
+    "place", ["cluster.json", "shared", pytest.param("copy.json", marks=UNTOLD)]
+)
+def test_a_plan_counts_on_a_machine_that_is_down_if_a_submission_does(machine, node, place):
     def start(n, mib):
         if is_shared:
             return node(f"n{n}", free_address(), dir="shared", memory=f"{mib}MiB")
         return machine(n, mib)
 
-    place = "shared" if is_shared else "cluster.json"
+    is_shared = place != "cluster.json"
     start(0, 100)
+    if place == "copy.json":
+        await_up("shared", 1)
+        shutil.copy("shared/cluster.json", place)
     await_up(place, 1)
     large = start(1, 1024)
     await_up(place, 2)

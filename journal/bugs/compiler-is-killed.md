@@ -15,3 +15,6 @@ Both rustc and `cc` name the signal, so a linker's SIGKILL now counts as rustc's
 **Cost.** A build that really cannot succeed takes twice as long to say so. A compiler or linker that dies in each of 20 attempts still fails the job, as a worker that crashes does.
 
 **Found by.** The review of 282d52d that listed the known bugs.
+
+**What stays.** An independent review found that eight kills of `rustc --version` running pass for a missing compiler, and that six of `collect2`
+pass for an error. No fix was tried. `test_a_job_outlives_kills_of_the_search_for_a_compiler` is expected to fail.

@@ -14,3 +14,7 @@ change. All 24 now take their figure, and 1, 2, 4 and 8% more.
 **Test.** `test_several_blocks_take_the_budget_that_their_refusal_names`.
 
 **Cost.** Such a refusal plans the job again, up to eight times. That was not timed.
+
+**What stays.** An independent review found that only the figure that the job "needs" is mended. The least for any repeats was
+still refused in 7 of 17 plans, where it had been in 11, and so was an advised `max_recompute`. Each would need its own trials,
+which were not built. `test_and_the_least_that_it_names_for_any_repeats` is expected to fail.

@@ -17,3 +17,6 @@ way of a shared folder, whose earlier nodes never return.
 
 **Cost.** Such a plan compiles the job twice. A granted file does not show that its cluster shares a folder,
 so with one, `plan` can count on an earlier allocation's machines. The submission is then refused at once.
+An independent review showed that, and the same with a copy of the folder's file. A cluster's file that lies in a node's
+own folder is taken for a shared one. Only the cluster can tell, and its list of machines would have to say. The test's case with a
+copy is expected to fail.

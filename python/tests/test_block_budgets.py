@@ -91,3 +91,13 @@ def test_several_blocks_take_the_budget_that_their_refusal_names(ranks_per_proce
     options = {"ranks_per_process": ranks_per_process, "max_recompute": most, "disk": 0}
     assert traced.blocks == "yes"
     eb.plan(traced, inputs, memory=least_budget(traced, inputs, **options), **options)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.Refused, reason="only the first figure is tried")
+def test_and_the_least_that_it_names_for_any_repeats():
+    model, inputs = plate(4, 256, 256)
+    traced, options = eb.trace(model, inputs, ranks=16), {"ranks_per_process": 1, "disk": 0}
+    with pytest.raises(eb.Refused) as refusal:
+        eb.plan(traced, inputs, memory=1, **options)
+    (least,) = re.findall(r"less than ([\d.]+\w+)", str(refusal.value))
+    eb.plan(traced, inputs, memory=least, max_recompute=1e9, **options)
