@@ -198,6 +198,9 @@ MIXED = {
     "a drag on a sum": lambda comm, h: (u := carried(np.sqrt(h) + h)) * np.sqrt(u * u + h * h),
     "a sum with other terms": lambda comm, h: comm.sum(np.sqrt(h) + h) ** 2,
     "a root times a sum": lambda comm, h: carried(np.sqrt(h)) * carried(np.sqrt(h) + h),
+    "a root times a level": lambda comm, h: carried((c := np.sqrt(h)) * (1 + c)) ** 2,
+    "a root over a level": lambda comm, h: carried((c := np.sqrt(h)) / (1 + c)) ** 2,
+    "a root that decays": lambda comm, h: carried(np.exp(-(c := np.sqrt(h))) * c) ** 2,
     "conjugate_gradient": lambda comm, h: (
         eb.conjugate_gradient(comm, lambda x: 2 * x, np.sqrt(h)) ** 2
     ),
@@ -239,6 +242,8 @@ FLAT = {
     "a cube root to the fourth": lambda comm, h: carried(np.cbrt(h)) ** 4,
     "a masked cube": lambda comm, h: (h > 0) * (c := carried(np.cbrt(h))) * c * c,
     "a drag at rest": lambda comm, h: (u := carried(h + (h > 0) * np.sqrt(h))) * np.hypot(u, h),
+    "two waves": lambda comm, h: (carried((1 - (c := np.sqrt(h))) * (1 + c)) - 1) ** 2,
+    "a level that is dry": lambda comm, h: carried((c := np.sqrt(h)) * (h + c * c)) ** 2,
     "a masked total": lambda comm, h: comm.sum(h + (h > 0) * np.sqrt(h)) ** 2,
     "still water in a solver": lambda comm, h: (
         eb.conjugate_gradient(comm, lambda x: (1 + np.sqrt(h)) * x, h) ** 2
@@ -263,7 +268,8 @@ def test_a_far_root_that_is_outweighed_keeps_its_slope_of_zero(linearize, form, 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a product is not followed")
 def test_a_root_of_zero_may_be_squared_after_a_product(linearize):
-    assert slopes(linearize(of(lambda h: carried(np.sqrt(h) * (1 + np.sqrt(h))) ** 2), 0.0)) == 1
+    model = of(lambda h: carried(np.sqrt(h) * carried(1 + np.sqrt(h))) ** 2)
+    assert slopes(linearize(model, 0.0)) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the message has no room for it")

@@ -159,16 +159,29 @@ impl<'a> Rank<'a> {
     }
 
     /// A product with what a root has moved is not followed. A wave's speed times its height would
-    /// otherwise give a whole sea a second cotangent.
+    /// otherwise give a whole sea a second cotangent. But a factor with a level only weighs the other.
     fn stays_steep(&self, from: Node, to: Node, after_roots: &Graph) -> bool {
         let Some(Inst { op, args, .. }) = self.makers.get(&to) else { return true };
+        let is_weighed = |[x, by]: [Value; 2]| {
+            from == x.into() && self.has_level(by, after_roots) && !self.has_level(x, after_roots)
+        };
         match op {
+            Op::Binary(Mul | Div) if is_weighed([args[0], args[1]]) => true,
+            Op::Binary(Mul) if is_weighed([args[1], args[0]]) => true,
             Op::Binary(Mul | Div | Scale | Pow | Atan2) => {
                 !args.iter().all(|&x| after_roots.reached(x))
             }
             Op::Tridiagonal { .. } => from == args[3].into(),
             _ => true,
         }
+    }
+
+    /// Whether it has a part that no root has moved, as `1 + c` and `exp(c)` do.
+    fn has_level(&self, x: Value, after_roots: &Graph) -> bool {
+        self.makers.get(&x.into()).is_some_and(|Inst { op, args, .. }| match op {
+            Op::Binary(Add | Sub) => !args.iter().all(|&x| after_roots.reached(x)),
+            _ => matches!(op, Op::Unary(Exp | Cos)),
+        })
     }
 }
 

@@ -1,0 +1,17 @@
+# A root of zero lost its slope in `c * (1 + c)`
+
+**Found by** the fix for [roots behind solvers and sums](roots-behind-solvers-and-sums.md).
+
+**How it showed.** With `c = sqrt(h)` at 0, the square of `c * (1 + c)` had a slope of 0 after the state. A weir's `sqrt(h) * (1 + a * h)` hid its slope in the same way, where a bare `sqrt(h)` failed by name.
+
+**Cause.** No product of two values that a root has moved was followed.
+
+**Fix.** A factor with a level, which is a term that no root has moved or an `exp` or a `cos`, only weighs the other factor. Such a product or quotient is followed, and the job fails by the root's line. The mark is multiplied by the level, so it reaches the root only where the product's slope is really infinite. Two factors that both have a level, as in a Riemann solver, are left alone.
+
+**Evidence.** Eight schemes with dry cells ran on the old and the new build, from three starts, with four misfits, on one and three ranks. Only two changed: a weir and a saturating uptake with an unguarded root of zero. Their gradients of 0 became failures. That includes a misfit of a conserved total, whose 0 was right.
+
+**Cost.** Those failures, and a second cotangent behind such products. That was not timed.
+
+**Tests.** The three cases with a level or a decay in `test_other_far_roots_hide_no_slope`.
+
+**Left open.** The level must be in sight. `test_a_root_of_zero_may_be_squared_after_a_product` takes it from the state, and is expected to fail.
