@@ -19,4 +19,4 @@
 
 **Cost.** Where an unguarded root leads to a solver or a sum, its rule is written and run twice. The second right side is zero unless a residual is. That was not timed.
 
-**Left open.** A product of two values that a root has moved is followed only [if one has a level](a-root-times-a-level.md). Following all was built and tried. It catches `c * (1 + c)`, but marks cannot cancel, so it also failed the right slopes of `(1 - c) * (1 + c)`, as in a Riemann solver, and of `c` times a carried `c * c`. For a Rusanov scheme, `plan` went from 10.1 forward runs to 12.9. A tiny level in a halo would need a second adjoint message for one ticket.
+**Left open.** A product of two values that a root has moved is followed only [if one has a level](a-root-times-a-level.md). Following all was built and tried. It catches `c * (1 + c)`, but marks cannot cancel, so it also failed the right slopes of `(1 - c) * (1 + c)`, as in a Riemann solver, and of `c` times a carried `c * c`. For a Rusanov scheme, `plan` went from 10.1 forward runs to 12.9.

@@ -272,14 +272,16 @@ def test_a_root_of_zero_may_be_squared_after_a_product(linearize):
     assert slopes(linearize(model, 0.0)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the message has no room for it")
-def test_a_root_in_a_halo_may_lie_on_a_tiny_level(linearize):
+@pytest.mark.parametrize("level", [1e-40, 1e40])
+def test_an_extreme_level_in_a_halo_hides_no_root(linearize, level):
     def model(comm, inputs):
         grid = eb.Grid(comm, (1, 4), periodic=True)
-        speed = grid.exchange(np.sqrt(grid.read(inputs["x"])) + 1e-40)
-        eb.add_misfit((grid.at(speed, x=1) - 1e-40) ** 2)
+        speed = grid.exchange(np.sqrt(np.maximum(grid.read(inputs["x"]), 0)) + level)
+        eb.add_misfit((grid.at(speed, x=1) - level) ** 2)
 
-    np.testing.assert_allclose(slopes(linearize(model, np.zeros((1, 4)), ranks=2)), 1)
+    with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
+        slopes(linearize(model, np.zeros((1, 4)), ranks=2))
+    assert not slopes(linearize(model, -np.ones((1, 4)), ranks=2)).any()
 
 
 SOLVED = {

@@ -12,10 +12,11 @@ use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary::*, Block, DType, Inst, Op, Role, Unary::*, Value};
 
 /// A message has one number for each cell. Where it has no cotangent, it holds that of the square
-/// times this, about 1e250, and is known by being above `LEAST`. `MOST` stands for NaN.
+/// times this, about 1e250, and is known by being above `LEAST`. `MOST` stands for NaN, and is known
+/// by its digits beside any value.
 const LIFT: f64 = f64::from_bits((1023 + 830) << 52);
 const LEAST: f64 = 1e150;
-const MOST: f64 = 1e300;
+const MOST: f64 = std::f64::consts::SQRT_2 * 1.2345e300;
 /// A value that is not zero, nor within this factor of 1, may need such numbers for its own cotangent.
 const ORDINARY: f64 = 1e30;
 
@@ -150,7 +151,10 @@ impl Reverser<'_> {
         }
         let (x, square) = (inst.outs[0], self.take_square(inst.outs[0]));
         let (lifted, most) = (self.e.with_number(Mul, square, LIFT), self.e.float(MOST));
-        let fits = self.is_below(lifted, MOST);
+        let (fits, has_room) = (self.is_below(lifted, MOST), self.has_room(x));
+        let is_none = self.is_below(lifted, LEAST);
+        let may_stay = self.e.binary(Or, has_room, is_none);
+        let fits = self.e.binary(And, fits, may_stay);
         let lifted = self.e.select(fits, lifted, most);
         let [is_sent, would_mislead] = [lifted, cotangent].map(|g| self.holds_square(g, x));
         let is_free = self.e.with_number(Equal, cotangent, 0.0);
@@ -190,12 +194,17 @@ impl Reverser<'_> {
         let (is_small, is_finite) = (self.is_below(message, LEAST), self.is_finite(message));
         // Of two truths, `a < b` is "not a, but b".
         let is_lifted = self.e.binary(Less, is_small, is_finite);
+        let (has_room, is_mark) = (self.has_room(x), self.e.with_number(Equal, message, MOST));
+        let is_lifted = self.e.binary(And, has_room, is_lifted);
+        self.e.binary(Or, is_lifted, is_mark)
+    }
+
+    fn has_room(&mut self, x: Value) -> Value {
         let is_zero = self.e.with_number(Equal, self.primal.of(x), 0.0);
         let [is_tiny, is_bounded] =
             [1.0 / ORDINARY, ORDINARY].map(|limit| self.is_below(self.primal.of(x), limit));
         let is_ordinary = self.e.binary(Less, is_tiny, is_bounded);
-        let has_room = self.e.binary(Or, is_zero, is_ordinary);
-        self.e.binary(And, has_room, is_lifted)
+        self.e.binary(Or, is_zero, is_ordinary)
     }
 
     fn is_below(&mut self, x: Value, limit: f64) -> Value {
