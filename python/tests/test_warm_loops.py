@@ -372,3 +372,29 @@ def test_a_clock_that_starts_late_has_a_curvature(products):
         return eb.while_loop(lambda state: abs(86401 - state[1]) > 1e-6, turn, start, most=9)[0]
 
     assert products(decay)[2]() == pytest.approx(-2e-6)
+
+
+def test_substeps_from_rest_may_count_the_time_down(products):
+    def filled(comm, k):
+        def turn(state):
+            c, left = state
+            dt = np.minimum(0.15 / k.max(), left)
+            return c + dt * (k - 0.5) * (1 + k), left - dt
+
+        return eb.while_loop(lambda state: abs(state[1]) > 1e-9, turn, (0 * k, 1.0), most=9)[0]
+
+    assert [product() for product in products(filled)] == pytest.approx([1.5, 1.5, 2])
+
+
+def test_a_step_that_is_limited_by_its_unknown_makes_no_clock(products):
+    def level(comm, k):
+        def turn(state):
+            h = state[0] - np.minimum(0.2 * (k * state[0] - 1), state[0])
+            return h, abs(h - state[0]).max()
+
+        start = (2 + 1e-8) * eb.ones(k.shape), 1.0
+        return eb.while_loop(lambda state: state[1] > 1e-10, turn, start, most=400)[0]
+
+    for product in products(level):
+        with pytest.raises(eb.RunError, match=ROUGH):
+            product()

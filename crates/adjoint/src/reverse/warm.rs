@@ -281,8 +281,12 @@ impl Test<'_> {
         let is_rest = |x, time| args(x, &[Op::Binary(Sub)]).contains(&time);
         let is_cut =
             |step| args(step, &[Op::Binary(Min), Op::Select]).iter().any(|x| is_rest(x, now));
-        args(&size, &[Op::Unary(Abs)]).iter().any(|x| is_rest(x, next))
-            && args(&next, &[Op::Binary(Add)]).iter().any(is_cut)
+        let counts_down = args(&size, &[Op::Unary(Abs)]) == [next]
+            && matches!(args(&next, &[Op::Binary(Sub)]), [left, step]
+                if *left == now && args(step, &[Op::Binary(Min)]).contains(&now));
+        counts_down
+            || args(&size, &[Op::Unary(Abs)]).iter().any(|x| is_rest(x, next))
+                && args(&next, &[Op::Binary(Add)]).iter().any(is_cut)
     }
 
     /// What passes a limit, as `minimum(c, 0)` does, has no slope while it is zero.
