@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left open.** `hvp` can still fail by name. `test_a_clock_that_starts_late_has_a_curvature` is expected to fail.
+**`hvp` still failed.** Its tangent writes `abs` and `minimum` anew to break their ties, so the reverse pass saw no clock, and took a test of a tangent's size for the tolerance. The tangent now hides the test of a loop that the gradient knows for a clock. Such a loop that takes no turn then counts no kink in `hvp`. The test is `test_a_clock_that_starts_late_has_a_curvature`.

@@ -361,7 +361,6 @@ def test_a_loop_at_rest_may_derive_a_flux(products, is_in_branch):
     assert products(fluxes)[0]() == pytest.approx(6)
 
 
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its tangent is not known for a clock")
 def test_a_clock_that_starts_late_has_a_curvature(products):
     def decay(comm, k):
         def turn(state):

@@ -68,6 +68,12 @@ pub trait Measures: Writer {
     }
 }
 
+/// Whether a loop takes substeps up to an end, and so is no iteration.
+pub fn takes_substeps(body: &Block, literal: impl Fn(Value) -> Option<f64>) -> bool {
+    let test = Test::new(body, &literal);
+    test.comparison(body.results[0], DEPTH).is_some_and(|[size, _]| test.reads_clock(size, body))
+}
+
 impl Iteration {
     pub fn of(
         body: &Block,
@@ -76,8 +82,7 @@ impl Iteration {
         literal: impl Fn(Value) -> Option<f64>,
         is_active: impl Fn(Value) -> bool,
     ) -> Option<Self> {
-        let made = body.insts.iter().flat_map(|inst| inst.outs.iter().map(move |&out| (out, inst)));
-        let test = Test { makers: made.collect(), literal: &literal };
+        let test = Test::new(body, &literal);
         let start = starts.get(&body.params[0])?.clone();
         let sized = test.comparison(body.results[0], DEPTH);
         let signed = || start.sides.and(sides(body.results[0], &test.makers, tables));
@@ -109,7 +114,7 @@ impl Iteration {
                 behind.extend(inst.uses());
             }
         }
-        if state.iter().zip(&body.results[1..]).any(|(&x, &next)| test.is_clock(size, x, next)) {
+        if test.reads_clock(size, body) {
             return None;
         }
         // An equation has a parameter. Without one, the loop only puts its state in order.
@@ -254,7 +259,17 @@ struct Test<'a> {
     literal: &'a dyn Fn(Value) -> Option<f64>,
 }
 
-impl Test<'_> {
+impl<'a> Test<'a> {
+    fn new(body: &'a Block, literal: &'a dyn Fn(Value) -> Option<f64>) -> Self {
+        let made = body.insts.iter().flat_map(|inst| inst.outs.iter().map(move |&out| (out, inst)));
+        Self { makers: made.collect(), literal }
+    }
+
+    fn reads_clock(&self, size: Value, body: &Block) -> bool {
+        let mut state = body.params.iter().zip(&body.results).skip(1);
+        state.any(|(&x, &next)| self.is_clock(size, x, next))
+    }
+
     /// The size and the tolerance whose comparison a truth is made of.
     fn comparison(&self, truth: Value, depth: usize) -> Option<[Value; 2]> {
         let (Inst { op, args, .. }, depth) = (self.makers.get(&truth)?, depth.checked_sub(1)?);
