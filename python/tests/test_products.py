@@ -270,6 +270,18 @@ def test_every_solver_has_every_product(linearize, invert, ranks):
     close(lin.hvp({"k": v})["k"], 12 / k**4 * v, 1e-8)
 
 
+@pytest.mark.parametrize(
+    "memory",
+    ["6GiB", pytest.param("1GiB", marks=pytest.mark.xfail(strict=True, raises=eb.Refused))],
+)
+def test_nested_solvers_fit_in_little_memory(linearize, memory):
+    def model(comm, inputs):
+        eb.add_misfit(eb.time_loop(lambda x, n: x + nested(comm, inputs["k"][...]), eb.zeros(1), 2))
+
+    lin = linearize(model, {"k": [1.0]}, wrt="k", ranks=1, memory=memory, fresh=True)
+    close(lin.hvp({"k": 1})["k"], 4)
+
+
 def test_a_loop_that_starts_at_its_answer_is_named(linearize):
     def root(k):
         return eb.while_loop(lambda x: x * x > k, lambda x: (x + k / x) / 2, 2.0, most=9)

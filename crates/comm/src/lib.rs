@@ -27,7 +27,8 @@ pub use compression::packed;
 pub use direct::Direct;
 pub use ebbtide_ir::MOST_TOTALS;
 pub use endpoint::{
-    Crowding, Endpoint, Expected, Found, Gather, Open, Outgoing, Overflow, Received, Reserve, Step,
+    Crowding, Endpoint, Expected, Found, Gather, MOST_A_STEP, Open, Outgoing, Overflow, Received,
+    Reserve, Step,
 };
 pub use error::*;
 pub use exchange::{Config, Exchange, Host, Receiver, Transport, Worker};

@@ -14,7 +14,7 @@ use std::task::{Poll, ready};
 
 /// A request is a whole number below 2^53, made of its step, its ordinal and two flags. A repeated
 /// step makes the same ones, as it must: they can be part of the state.
-pub(super) const MOST_A_STEP: u32 = 1 << 25;
+pub const MOST_A_STEP: u32 = 1 << 25;
 pub(super) const SUM: i64 = 1;
 pub(super) const REVERSED: i64 = 2;
 

@@ -11,7 +11,7 @@ mod stored;
 mod sums;
 
 pub use backlog::{Crowding, Reserve};
-pub use calls::{Expected, Found, Outgoing, Received};
+pub use calls::{Expected, Found, MOST_A_STEP, Outgoing, Received};
 pub use gather::Gather;
 pub use open::Open;
 pub use stored::Overflow;

@@ -5,7 +5,7 @@ use super::bounds::Bounded;
 use super::{Plan, Windows};
 use crate::code::{Pass, RankCode, Sizes};
 use crate::rank::{INDEX_BYTES, PAGE_ELEMENTS, SNAPSHOT_BYTES, log_bytes, rows_in_page};
-use ebbtide_comm::{EVENT_BYTES, Keeping, Reserve};
+use ebbtide_comm::{EVENT_BYTES, Keeping, MOST_A_STEP, Reserve};
 use ebbtide_ir::{Array, Block, Group, Inst, Op, Sweeps, Tables, Type, Value};
 use ebbtide_kernels::OWN_SCRATCH;
 use ebbtide_schedule::{Need, Schedule};
@@ -146,8 +146,7 @@ impl Account {
                 account.constant += kept;
                 checkpoint = checkpoint.max(fixed(&lowered.pass) + state + adjoint);
                 blocks.extend([&reverse.again, &reverse.start, &reverse.step]);
-                events = events
-                    .max(worst(&phase.first, false, &|inst| f64::from(inst.op.communicates())));
+                events = events.max(most_events(&phase.first));
             }
             let full = |inst: &Inst| arriving(inst, tables, sizes);
             let arriving = |block| bounded.arriving(block, true, ENVELOPE_BYTES, &full);
@@ -407,6 +406,15 @@ fn link_copies(sweeps: &Sweeps, sizes: &Sizes) -> f64 {
         }
     }
     longest.iter().map(|&bytes| (bytes as f64 - BUFFERED_BYTES).max(0.0)).sum()
+}
+
+/// A bound on what the record notes of one step. The bounds of nested solvers multiply, but a step
+/// fails at its limit of sums.
+fn most_events(step: &Block) -> f64 {
+    let count = |counts: fn(&Op) -> bool| worst(step, false, &|inst| f64::from(counts(&inst.op)));
+    let others =
+        count(|op| op.communicates() && !matches!(op, Op::StartSum { .. } | Op::FinishSum { .. }));
+    count(Op::communicates).min(others + f64::from(MOST_A_STEP))
 }
 
 /// What an instruction takes out of the rank's mail.
