@@ -272,3 +272,12 @@ def test_an_update_may_not_make_a_non_blocking_sum(gradient):
 
     with pytest.raises(eb.Error, match="starts a sum"):
         gradient(model, {"q": np.ones(2)}, wrt="q", ranks=2, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its adjoint's series grows")
+def test_a_guess_may_lie_on_a_solution_that_repels(gradient):
+    def model(comm, inputs):
+        eb.add_misfit(eb.fixed_point(comm, lambda x: 2 * x - inputs["q"][...], eb.ones(2)))
+
+    result = gradient(model, {"q": np.ones(2)}, wrt="q", ranks=1, interpret=True)
+    np.testing.assert_allclose(result.gradient["q"], 1)
