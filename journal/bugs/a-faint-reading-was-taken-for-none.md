@@ -24,4 +24,6 @@ Each cell has the right, the wrong and the refused posteriors among 40, at value
 
 **Wrong guess.** At first a model whose residuals cannot be recorded was refused any infinite bar, as that seemed to take an inner loop. An independent review found the plainest grid with one land cell refused. `test_nothing_bounds_a_cell_on_land` shows it.
 
-**Left open.** Such models are still judged by the four thresholds. `test_nor_is_a_faint_reading_in_an_inner_loop` is expected to fail.
+**Blocks, shared terms and inner loops** were at first left to the four thresholds, and gave an infinite bar for 0.5 from a weight of 1e17 on. Their residuals are now recorded too, behind the copy, the mask or the total that hid them. Of an inner loop only the last turn remains. So a reading that sees a direction refuses the posterior, and the thresholds still judge if some were left out. Among 11 weights up to 1e25, the 7 wrong bars in each of four forms became refusals, and the truly free directions stayed infinite. Such models now pay for the ten tangents too. The tests are `test_nor_is_a_faint_reading_that_no_product_records` and `test_such_readings_may_leave_a_direction_free`.
+
+**Left open.** A faint reading is missed if it is only in an earlier turn, or in fields on blocks that hold over 2^25 numbers in all. Recording every turn would take an array as long as the loop's bound. `test_nor_is_a_faint_reading_in_an_early_turn` is expected to fail.

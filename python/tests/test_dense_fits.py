@@ -203,13 +203,46 @@ def test_a_reading_that_is_lost_in_anothers_rounding_is_not_taken_for_none(calib
         bars_beside(calibrate, 1e20, start)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its residuals cannot be recorded")
-def test_nor_is_a_faint_reading_in_an_inner_loop(calibrate):
-    def model(comm, inputs):
-        eb.for_loop(lambda state, n: linear(comm, inputs), None, 1)
+def on_blocks(comm, inputs):
+    grid, x = eb.Grid(comm, (1, 2)), inputs["x"][...]
+    for row in inputs["matrix"][...]:
+        eb.add_residuals(grid.read(inputs["cells"]) * (row @ x))
 
-    given = {"x": [0.0, 0.0], "matrix": [[1e20, 1e20], [1, -1]], "seen": [0.0, 0.0]}
-    assert_allclose(calibrate(model, given, iterations=0).posterior().std["x"], 0.5)
+
+def shared(comm, inputs):
+    eb.add_residuals(inputs["matrix"][...] @ inputs["x"][...], shared=comm)
+
+
+def in_a_loop(comm, inputs):
+    eb.for_loop(lambda state, n: linear(comm, inputs), None, 1)
+
+
+def row_by_row(comm, inputs):
+    def add(state, n):
+        eb.add_residuals(inputs["matrix"][...][n] @ inputs["x"][...])
+
+    eb.for_loop(add, None, 2)
+
+
+def bars_of(calibrate, model, matrix):
+    given = {"x": [0.0, 0.0], "matrix": matrix, "seen": [0.0, 0.0], "cells": [[1.0, 0.0]]}
+    return calibrate(model, given, ranks=2, iterations=0, interpret=False).posterior().std["x"]
+
+
+@pytest.mark.parametrize("model", [on_blocks, shared, in_a_loop, row_by_row])
+def test_nor_is_a_faint_reading_that_no_product_records(calibrate, model):
+    with pytest.raises(eb.InputError, match="hide what bounds"):
+        bars_of(calibrate, model, [[1e20, 1e20], [1, -1]])
+
+
+@pytest.mark.parametrize("model", [on_blocks, shared, in_a_loop, row_by_row])
+def test_such_readings_may_leave_a_direction_free(calibrate, model):
+    assert np.isinf(bars_of(calibrate, model, [[1.0, 1.0], [0, 0]])).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last turn is recorded")
+def test_nor_is_a_faint_reading_in_an_early_turn(calibrate):
+    assert_allclose(bars_of(calibrate, row_by_row, [[1, -1], [1e20, 1e20]]), 0.5)
 
 
 @pytest.mark.parametrize("plain_ranks", [False, True])

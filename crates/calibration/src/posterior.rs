@@ -122,7 +122,7 @@ impl Posterior {
         for way in &mut ways {
             (0..size).filter(|&i| free[i] <= bounded[i]).for_each(|i| way[i] = 0.0);
         }
-        // Without the residuals' own tangents, only the matrix can give reasons for doubt.
+        // For residuals that have no tangents of their own, only the matrix can give reasons for doubt.
         let stands_out = (0..size).any(|i| DOUBTFUL * free[i].sqrt() > bounded[i].sqrt());
         let is_in_doubt =
             |x: &dense::Direction| x.is_free && (x.is_faint || x.doubt > DOUBTFUL || !stands_out);

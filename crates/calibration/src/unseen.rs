@@ -13,12 +13,14 @@ const MARGIN: f64 = 10.0;
 const BLENDS: usize = 2;
 const SPLITS: usize = 2;
 
-/// Gives the tangents of all the residuals for each change of the values, if the model can.
-pub type Tangents<'a, E> = &'a mut dyn FnMut(Vec<Vector>) -> Result<Option<Vec<Vector>>, E>;
+/// Gives the tangents of the residuals for each change of the values, and whether none is left out.
+pub type Tangents<'a, E> = &'a mut dyn FnMut(Vec<Vector>) -> Result<(Vec<Vector>, bool), E>;
 
+/// `None` if only residuals that are left out could see them.
 pub fn are_unseen<E>(directions: &[Vector], tangents: Tangents<E>) -> Result<Option<bool>, E> {
     let size = directions[0].len();
     let mut noises = (0..).map(|draw| each(size, |i| 2.0 * uneven(draw * size + i) - 1.0));
+    let mut is_sure = true;
     for _ in 0..BLENDS {
         let weights = noises.next().expect("they never end");
         let whole = blend(vec![0.0; size], &weights[..directions.len()], directions);
@@ -27,17 +29,19 @@ pub fn are_unseen<E>(directions: &[Vector], tangents: Tangents<E>) -> Result<Opt
             let part = each(size, |i| shares[i] * whole[i]);
             changes.extend([each(size, |i| whole[i] - part[i]), part]);
         }
-        let Some(found) = tangents(changes)? else { return Ok(None) };
+        let (found, are_all) = tangents(changes)?;
+        is_sure &= are_all;
         let is_blind = |(row, &tangent): (usize, &f64)| {
             let allowed = found[1..].chunks(2).map(|parts| {
                 let [a, b] = [parts[0][row], parts[1][row]];
                 CANCELLED * a.abs().min(b.abs()) + MARGIN * (a + b - tangent).abs()
             });
-            tangent.abs() <= allowed.sum()
+            // A gap is a residual that was never added.
+            tangent.is_nan() || tangent.abs() <= allowed.sum()
         };
         if !found[0].iter().enumerate().all(is_blind) {
             return Ok(Some(false));
         }
     }
-    Ok(Some(true))
+    Ok(is_sure.then_some(true))
 }

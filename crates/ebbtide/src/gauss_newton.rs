@@ -3,7 +3,6 @@
 use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Linearization, Product, Result, Tensor, Tensors, Watch};
 use ebbtide_calibration::{Controls, Heed, NeedsAllModes, Posterior};
-use ebbtide_products::Worth;
 use std::cell::RefCell;
 use std::sync::Arc;
 
@@ -70,18 +69,20 @@ impl GaussNewton {
         })
     }
 
-    /// Those of all the events' residuals, end to end, for each direction.
+    /// Those of all the events' residuals, end to end, for each direction, and whether none is left out.
     fn tangents(
         &self,
         client: &Client,
         directions: &[Vec<f64>],
         watch: Watch,
-    ) -> Result<Option<Vec<Vec<f64>>>> {
-        let mut tangents = vec![Vec::new(); directions.len()];
+    ) -> Result<(Vec<Vec<f64>>, bool)> {
+        let (mut tangents, mut are_all) = (vec![Vec::new(); directions.len()], true);
         for model in &self.uncompared {
-            let Some((model, names)) = model.with_residuals(Worth::Anything)? else {
-                return Ok(None);
-            };
+            let (model, names, has_all) = model.with_residuals_shown()?;
+            are_all &= has_all;
+            if names.is_empty() {
+                continue;
+            }
             let vectors = directions.iter().map(|x| unpack(&model, &self.free, x, |_| 0.0));
             let (product, vectors) = (Product::Jvp(Some(names)), vectors.collect::<Result<_>>()?);
             let outcomes = model.multiply_all(client, &product, vectors, watch)?;
@@ -89,7 +90,7 @@ impl GaussNewton {
                 all.extend(outcome.outputs.values().flat_map(|x| x.elements.iter()));
             }
         }
-        Ok(Some(tangents))
+        Ok((tangents, are_all))
     }
 
     fn products(

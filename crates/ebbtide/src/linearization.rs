@@ -3,7 +3,7 @@
 use crate::side_by_side::side_by_side;
 use crate::{Client, Error, Options, Outcome, Problem, Result, Tensor, Tensors, Watch};
 use ebbtide_ir::{DType, ShapeText, Type};
-use ebbtide_products::{Purpose, Weighted, Worth, direction_of, tangent, weighted, weights_of};
+use ebbtide_products::{Purpose, Weighted, direction_of, tangent, weighted, weights_of};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -127,12 +127,18 @@ impl Linearization {
         if let Some(known) = self.residuals.get() {
             return Ok(known);
         }
-        self.with_residuals(Worth::AProduct).map(|found| self.residuals.get_or_init(|| found))
+        let found = match ebbtide_products::with_residuals_recorded(&self.problem.program) {
+            Some((program, names)) => Some((self.with(program)?.into(), names)),
+            None => None,
+        };
+        Ok(self.residuals.get_or_init(|| found))
     }
 
-    pub(crate) fn with_residuals(&self, worth: Worth) -> Result<Option<(Box<Self>, Names)>> {
-        let found = ebbtide_products::with_residuals_recorded(&self.problem.program, worth);
-        found.map(|(program, names)| Ok((self.with(program)?.into(), names))).transpose()
+    /// With the names of its residuals, and whether those are all.
+    pub(crate) fn with_residuals_shown(&self) -> Result<(Self, Names, bool)> {
+        let (program, names, are_all) =
+            ebbtide_products::with_residuals_shown(&self.problem.program);
+        Ok((self.with(program)?, names, are_all))
     }
 
     /// The same point, with a program that is compared with nothing.

@@ -15,7 +15,7 @@ mod writer;
 pub use beginnings::beginnings;
 pub use ebbtide_adjoint::check_input;
 pub use offset::with_term;
-pub use residuals::{Worth, with_residuals_recorded};
+pub use residuals::{with_residuals_recorded, with_residuals_shown};
 pub use tangent::{Purpose, direction_of, tangent};
 pub use weights::{Arrays, Weighted, weighted, weights_of};
 

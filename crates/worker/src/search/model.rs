@@ -134,9 +134,7 @@ impl<'a> Model<'a> {
         let (program, direction) = (self.program.uncompared(), self.unpack(direction, |_| 0.0));
         let along = Vec::from_iter(direction.keys().cloned());
         let direction = direction.into_iter().map(|(name, x)| (direction_of(&name), x)).collect();
-        let Some((program, residuals)) =
-            ebbtide_products::with_residuals_recorded(&program, ebbtide_products::Worth::AProduct)
-        else {
+        let Some((program, residuals)) = ebbtide_products::with_residuals_recorded(&program) else {
             let product = tangent(&program, &along, &Purpose::GaussNewton);
             return Ok(run(&product.map_err(Error::rejected)?, true, direction)?.gradients);
         };
