@@ -265,13 +265,25 @@ def test_a_mistake_is_refused(slope, message):
         scalar(slope, update, 1, 1.0, **options)
 
 
-def test_an_update_may_not_make_a_non_blocking_sum(gradient):
+def with_a_sum(overlaps):
     def model(comm, inputs):
         q = inputs["q"][comm.rank :: comm.size]
+        request = comm.isum(q) if overlaps else None
         eb.add_misfit(eb.fixed_point(comm, lambda x: q + comm.isum(x).wait() / 9, q))
+        if overlaps:
+            eb.add_misfit(0 * request.wait())
 
+    return model
+
+
+def test_an_update_may_make_a_non_blocking_sum(gradient):
+    result = gradient(with_a_sum(False), {"q": np.ones(2)}, wrt="q", ranks=2, interpret=True)
+    np.testing.assert_allclose(result.gradient["q"], 9 / 7, rtol=1e-9)
+
+
+def test_but_not_while_another_is_open(gradient):
     with pytest.raises(eb.Error, match="starts a sum"):
-        gradient(model, {"q": np.ones(2)}, wrt="q", ranks=2, interpret=True)
+        gradient(with_a_sum(True), {"q": np.ones(2)}, wrt="q", ranks=2, interpret=True)
 
 
 @pytest.mark.xfail(strict=True, raises=eb.RunError, reason="its adjoint's series grows")

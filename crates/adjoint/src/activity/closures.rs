@@ -6,9 +6,10 @@
 use super::calls::Calls;
 use super::{Channels, Flow, active, contexts};
 use crate::graph::{Node, Shared};
-use crate::{Error, hoist};
-use ebbtide_ir::{Block, Channel, ClassedProgram, Inst, Op};
+use crate::{Error, hoist, loose::loose_sums};
+use ebbtide_ir::{Block, Channel, ClassedProgram, Context, Inst, Op};
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
 /// Refuses a gradient that would pass through a custom function by a way that its rule does not
@@ -16,7 +17,8 @@ use std::sync::Arc;
 pub fn check_rules(program: &ClassedProgram, wrt: &[&str]) -> Result<(), Error> {
     let ranks: Vec<_> = program.classes.par_iter().map(hoist).collect();
     let (channels, calls) = (Channels::new(&ranks, &program.counts()), Calls::new(program, &ranks));
-    let flow = |rank| Flow::new(rank, &channels, wrt, Some(Closures::new(&calls)));
+    let loose = ranks.par_iter().flat_map_iter(|rank| loose_sums(&rank.main)).collect();
+    let flow = |rank| Flow::new(rank, &channels, wrt, Some(Closures::new(&calls, &loose)));
     let flows: Vec<_> = ranks.par_iter().map(flow).collect();
     for (flow, active) in flows.iter().zip(active(&flows)) {
         let mut gaps = flow.closures.iter().flat_map(|closures| &closures.gaps);
@@ -29,6 +31,8 @@ pub fn check_rules(program: &ClassedProgram, wrt: &[&str]) -> Result<(), Error> 
 
 pub(super) struct Closures<'a> {
     calls: &'a Calls,
+    /// Only these sums can be finished outside the function that starts them.
+    loose: &'a FxHashSet<Context>,
     /// The rule and the line of the outermost function that the walk is in.
     within: Option<(Node, Arc<str>)>,
     /// The ways that no rule covers.
@@ -36,8 +40,8 @@ pub(super) struct Closures<'a> {
 }
 
 impl<'a> Closures<'a> {
-    fn new(calls: &'a Calls) -> Self {
-        Self { calls, within: None, gaps: Vec::new() }
+    fn new(calls: &'a Calls, loose: &'a FxHashSet<Context>) -> Self {
+        Self { calls, loose, within: None, gaps: Vec::new() }
     }
 }
 
@@ -59,7 +63,7 @@ impl Flow<'_> {
     /// Links an instruction that means something else inside a function. Returns whether it did.
     pub(super) fn inner_inst(&mut self, inst: &Inst) -> bool {
         let Inst { op, args, outs, .. } = inst;
-        let Some(Closures { calls, within, .. }) = &self.closures else { return false };
+        let Some(Closures { calls, loose, within, .. }) = &self.closures else { return false };
         let Some((rule, site)) = within.clone() else {
             if let Op::FinishSum { context } = *op {
                 self.feed(Shared::LeftOpen(context), outs);
@@ -76,8 +80,9 @@ impl Flow<'_> {
             Op::Send(channel) => self.link(args[0], messages(channel)),
             Op::Wait(channel) => self.feed(messages(channel), outs),
             Op::StartSum { context, .. } => {
+                let is_loose = loose.contains(&context);
                 self.link(args[0], Shared::InnerSum(context));
-                if self.e.tables[args[0]].dtype == ebbtide_ir::DType::Float {
+                if is_loose && self.e.tables[args[0]].dtype == ebbtide_ir::DType::Float {
                     let gap = self.gap(Error::SumLeftOpen { site });
                     self.link(args[0], gap);
                     self.link(rule, gap);
