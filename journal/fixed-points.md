@@ -24,7 +24,7 @@ The test of convergence is a custom rule in the library. It tells the engine to 
 An adjoint message is known by its forward one, so each term reuses the same identities. The rule's sum ends each term, which keeps two terms' messages apart.
 
 **Limits.** The series needs an update that shrinks errors, so a solution that repels fails in reverse even if the guess was on it. Newton's step as the update mends that. Sums that go by the record
-are answered only once, so an update with one is refused. A floor for arrays that tend to zero could have come from the guess, but a poor guess would then loosen the answer. It is the argument `absolute`.
+are answered only once, so an update with one is refused. A sum that is simply waited for [is not among them](bugs/a-waited-sum-seemed-open.md). A floor for arrays that tend to zero could have come from the guess, but a poor guess would then loosen the answer. It is the argument `absolute`.
 
 **Tests.** `python/tests/test_fixed_point.py` holds it to closed forms and to complex steps, on one to five ranks.
 

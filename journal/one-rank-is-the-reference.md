@@ -52,13 +52,13 @@ Each output of a compared job is now written three times and not twice. The time
 
 ## A gradient that is only rounding
 
-A field's gradient can be rounding in every cell, as that for mixing is on a uniform start. Its terms cancel inside the adjoint, where no run shows them, so the job fails and names `comm.sum`. Three rules were weighed, and none was built.
+A field's gradient can be rounding in every cell, as that for mixing is on a uniform start. Its terms cancel inside the adjoint, where no run shows them, so the job fails and names `comm.sum`. Four rules were weighed, and none was built into the engine.
 
 | Allow a gap of 1e-12 of | Why not |
 |---|---|
 | The misfit, divided by the input | This was the bug: a small guess or a large constant lets a wrong gradient through. |
 | What rounding the other inputs does to the misfit | It has no unit and no constant, but a guess of 1e-30 still passes beside any other input. |
-| The gradient at a point nearby | It is sound, but takes a second run on one rank, and a restart to ask for it. |
+| The gradient at a point nearby | It takes a second run on one rank, and a restart to ask for it. Nor is it sound. In a trial with noise of 1e-6 on the inputs the right model passed, but so did one that takes a tied extreme in stages, whose gradient at the given point is 71% off. |
 | The gradient's own terms | They take a second gradient in the run on one rank, and a fill value among them would excuse anything. |
 
 Making `allreduce(own.sum())` exact was weighed too. Always doing so changes the bits of such models, and `total - own` could then be negative on one rank. Doing so in a second start gives a gradient's job another misfit than the forward run's, and runs every wrong model twice. Neither covers a mean or a dot product.

@@ -136,4 +136,4 @@ A tangent of 0 came from behind an infinite diagonal of `tridiagonal`, and from 
 
 `allreduce` of an extreme had no tangent, since its rule passed for a model's own. Writing it without a rule would add a collective to every forward step, so the tangent transposes the rule instead.
 
-**Products that fail where the gradient works** were looked at again, and none was mended. The gradient proves a zero from the orders of a few operations behind it. A tangent meets the infinity first, so it would have to carry an order beside every value, and dropping its alarm would give 0 for the slope of `1 / (1 + K / x)`. A custom rule's tangent is the transpose of its rule, which need not be linear. `test_a_product_finds_a_zero_that_the_gradient_does` is expected to fail.
+**Products that fail where the gradient works** were looked at again, and none was mended. The gradient proves a zero from the orders of a few operations behind it. A tangent meets the infinity first, so it would have to carry an order beside every value, and dropping its alarm, which was built and run, gave the flat case its 0 but also 0 for the slope 2 of `1 / (1 + 0.5 / x)`. A custom rule's tangent is the transpose of its rule, which need not be linear. `test_a_product_finds_a_zero_that_the_gradient_does` is expected to fail.

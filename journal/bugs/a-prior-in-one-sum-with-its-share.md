@@ -12,4 +12,4 @@
 
 **Cost.** Such a model's terms are examined twice while it is traced.
 
-**What is left.** A review found that `(cells + 1) * s` still fails its comparison, as in 0.3.0. No fix was tried.
+**What is left.** A review found that `(cells + 1) * s` still fails its comparison, as in 0.3.0. Giving the first rank the weight of the run on one rank, and the others none, was built and run. It mended that term. But it also took `k * comm.size`, which is refused as a mistake, and would put the weight of one rank in place of any other that the model wrote. So it was undone. `test_a_prior_counts_once_in_one_product_with_its_shares` is expected to fail.

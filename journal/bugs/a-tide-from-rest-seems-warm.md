@@ -13,3 +13,5 @@
 Taking that turn [was tried, and undone](../a-turn-on-trial.md).
 
 **Cost.** No fix is in place, so none has been paid.
+
+**Convection was tried too.** A magnitude times a comparison, as in `(d > 0) * abs(d)`, was taken for a clipped value, which is no residual. That passed `test_convection_leaves_stable_layers_alone`. But a warm solver with that test then gave a slope of -3.21 for -4, where it had failed by name. So it was undone.

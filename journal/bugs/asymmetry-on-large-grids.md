@@ -35,4 +35,4 @@ A mistake that should be refused gives so small a gap about once in 10,000 times
 | A stiffness of 100 | 7 | 172 | 73 |
 
 **Left open.** Noise takes more iterations than a smooth field does, so a stiff matrix can still take over five forward runs. That is a known issue. A cap on those iterations would leave the long waves
-untested, and they are what shows the mistake.
+untested, and they are what shows the mistake. Leaving out the test of level solutions was run: the cost then met the limit, but `test_a_faint_lack_of_symmetry_is_found_though_both_solutions_are_level` got a gradient in place of its failure. So the test stays.

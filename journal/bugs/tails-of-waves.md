@@ -18,3 +18,10 @@ a multiple of the subnormal difference, and has lost its digits before the rule 
 **Cost.** A kernel with a root that may have kinks now has no quick form in a job with a custom rule either.
 
 **Weighed later, and not built.** Seeding the whole adjoint with 2^100 would keep those digits. But each quotient would need a true division in place of the shared reciprocal, custom rules that clip would see the factor, and the lifts for faint cotangents and squares have no room for it. An infinity in the state would need its order carried forwards, as a second state in every snapshot.
+
+**Built last, and undone.** Each of these gave its test the right slope, and another model a wrong one with no failure.
+
+| Change | Wrong slope |
+|---|---|
+| `log` divides its cotangent, in place of multiplying by a reciprocal. | That of `0.3 * c * log(c)` was off by 4e-7 of itself at 1e-320, and by 2e-4 at 2e-323. |
+| A cotangent is lifted only at divisors above 1e140, so that a loop has room to grow it. | That of `w / (1 + 0.5 / x)` was 0 for 2e-70 at `x = 1e-130`, and 1.2% off for `w = 1e-45` at 1e-139. |

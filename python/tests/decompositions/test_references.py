@@ -318,3 +318,12 @@ def test_the_gradient_for_a_field_that_has_no_effect_passes(gradient):
         eb.add_misfit(1.0)
 
     gradient(model, {"x": np.full(240, 35.1), "k": np.ones(240)}, wrt="k", ranks=4, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a misfit's zero has no allowance")
+def test_a_misfit_may_be_only_the_square_of_rounding(forward):
+    def model(comm, inputs):
+        total = comm.allreduce(inputs["x"][share(comm)].sum())
+        eb.add_misfit((total - inputs["x"][...].sum()) ** 2)
+
+    forward(model, {"x": np.array([1.0] + 23 * [2.0**-53])}, ranks=4, interpret=True)
