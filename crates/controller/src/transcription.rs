@@ -1,6 +1,8 @@
 //! The leader's writing of its own transcript, and its taking in of those that it does not know.
 
-use super::ledger::{Command, DURABLE_COPIES, Era, Ledger, Merger, Moment, Page, Shelved, Stamp};
+use super::ledger::{
+    Claim, Command, DURABLE_COPIES, Era, Ledger, Merger, Moment, Page, Shelved, Stamp,
+};
 use super::raft::Proposal;
 use super::transcript::{Piece, newest_first, replay};
 use super::{Controller, LogId, Raft};
@@ -196,11 +198,16 @@ impl Controller {
         ledger.saved.get(&job).is_some_and(|receipt| self.is_lone(ledger, receipt.ended))
     }
 
-    /// Whether the job is saved, and the user's share in that is not on one disk alone.
+    /// Whether the job is saved, and neither the user's share in that nor the start of its retention
+    /// is on one disk alone.
     pub(super) fn is_safely_owned(&self, user: &str, job: JobId) -> bool {
         let ledger = self.ledger.borrow();
-        let joined = ledger.saved.get(&job).map(|receipt| receipt.owners.get(user)?.rare.joined);
-        joined.is_some_and(|joined| !joined.is_some_and(|stamp| self.is_lone(&ledger, stamp)))
+        let since = |claim: &Claim| match ledger.terms(user).keep_s {
+            Some(_) => Some(claim.asked()),
+            None => claim.rare.joined,
+        };
+        let since = ledger.saved.get(&job).map(|receipt| receipt.owners.get(user).and_then(since));
+        since.is_some_and(|since| !since.is_some_and(|stamp| self.is_lone(&ledger, stamp)))
     }
 
     fn is_lone(&self, ledger: &Ledger, stamp: Stamp) -> bool {

@@ -18,7 +18,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 59] = [
+pub const SCENES: [(&str, fn()); 60] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -66,6 +66,7 @@ pub const SCENES: [(&str, fn()); 59] = [
     ("one of two disks", witnesses::nor_is_it_in_a_cluster_of_two),
     ("lone receipt", witnesses::a_result_that_one_disk_lists_is_not_called_saved),
     ("lone claim", witnesses::nor_is_a_second_owner_told_so),
+    ("lone renewal", witnesses::nor_is_a_retention_renewed),
     ("late revocation", witnesses::a_revocation_that_comes_back_spares_a_new_ledgers_grant),
     ("forgotten save", witnesses::a_result_that_was_forgotten_is_not_taken_for_half_saved),
     ("forgotten owner", witnesses::no_result_is_deleted_while_a_witness_may_know_an_owner),

@@ -7,7 +7,7 @@ use crate::faults::{Fault, Storm};
 use crate::keeping::{ask, is_result, save};
 use crate::safety::{controllers_up, salvage, stop, submit};
 use crate::storage::until;
-use crate::users::{Plan, STEPS, User, send, work};
+use crate::users::{Plan, STEPS, User, Work, send, work};
 use crate::world::address;
 use ebbtide_node::Node;
 use ebbtide_protocol::timeouts::RESULT_AWAITED;
@@ -31,6 +31,18 @@ impl Lab {
     fn submit_slow_job(&mut self) -> JobId {
         let (user, work) = (self.user.clone(), work(Plan::Wait, 4 * STEPS));
         self.storm.complete("a submission", async move { user.submit(&work).await })
+    }
+
+    fn submit_once(&mut self, name: &'static str, work: &Arc<Work>) -> Result<()> {
+        let work = work.clone();
+        self.once(async move |node| {
+            send(&node, name, work.uploads.clone()).await?;
+            node.submit(name, work.spec.clone(), false).await.map(drop)
+        })
+    }
+
+    fn fill_other_logs(&self, is_full: bool) {
+        self.user.disks[1..].iter().for_each(|it| it.state().is_full_for_logs = is_full);
     }
 
     fn finish(&mut self, job: JobId) {
@@ -172,25 +184,34 @@ pub fn nor_is_a_second_owner_told_so() {
     let mut lab = Lab::new(3, 1);
     let work = Arc::new(work(Plan::Wait, STEPS).reusable());
     let job = save(&mut lab.storm, &lab.user, &work).job;
-    let disks = lab.user.disks.clone();
-    let fill = |is_full| disks[1..].iter().for_each(|it| it.state().is_full_for_logs = is_full);
-    let submit = |lab: &mut Lab, name| {
-        let work = work.clone();
-        lab.once(async move |node| {
-            send(&node, name, work.uploads.clone()).await?;
-            node.submit(name, work.spec.clone(), false).await.map(drop)
-        })
-    };
-    fill(true);
+    lab.fill_other_logs(true);
     for _ in 0..2 {
-        assert!(matches!(submit(&mut lab, "bob"), Err(Error::Full(_))));
-        assert_eq!(submit(&mut lab, "user"), Ok(()));
+        assert!(matches!(lab.submit_once("bob", &work), Err(Error::Full(_))));
+        assert_eq!(lab.submit_once("user", &work), Ok(()));
     }
-    fill(false);
+    lab.fill_other_logs(false);
     lab.storm.pass(SETTLING);
-    assert_eq!(submit(&mut lab, "bob"), Ok(()));
+    assert_eq!(lab.submit_once("bob", &work), Ok(()));
     lab.boot_with(0, Contents::default());
     lab.assert_has("bob", &(job, work));
+}
+
+pub fn nor_is_a_retention_renewed() {
+    let mut lab = Lab::new(3, 1);
+    let allowance = Allowance { keep_s: Some(300), ..Allowance::default() };
+    lab.operate(Change::Allow { user: None, allowance, reset: true });
+    let work = Arc::new(work(Plan::Wait, STEPS).reusable());
+    let kept = (save(&mut lab.storm, &lab.user, &work).job, work.clone());
+    lab.storm.pass(6 * SETTLING);
+    lab.fill_other_logs(true);
+    assert!(matches!(lab.submit_once("user", &work), Err(Error::Full(_))), "it is acknowledged");
+    lab.assert_has("user", &kept);
+    lab.fill_other_logs(false);
+    lab.storm.pass(SETTLING);
+    assert_eq!(lab.submit_once("user", &work), Ok(()));
+    lab.boot_with(0, Contents::default());
+    lab.storm.pass(8 * SETTLING);
+    lab.assert_has("user", &kept);
 }
 
 pub fn a_revocation_that_comes_back_spares_a_new_ledgers_grant() {
