@@ -2,13 +2,18 @@
 
 import json
 import shutil
+import signal
+import socket
+import threading
 from pathlib import Path
 
+import numpy as np
 import pytest
 from by_hand import Machines, await_event, await_up, free_address, save
-from callers import name_of
+from callers import Caller, name_of
 from faults import flip_a_bit
-from harness import ask, ebbtide, eventually
+from harness import PATIENCE_S, ask, ebbtide, eventually, finish, start
+from relay import place, pour
 from test_returns import ADMIN, life_of
 
 
@@ -105,3 +110,54 @@ def test_a_removal_in_a_snapshot_of_a_shared_folder_leaves_the_original(node):
     # From another machine, a lock may not be seen.
     Path("real/node.lock").unlink()
     assert fetch(job, "real").returncode == 0
+
+
+def paused_before_its_second_request(*arguments, cluster):
+    """A command calls anew for each request, at the address that its file then has."""
+    keys, file, address = json.loads(Path(cluster).read_text()), Path("paused.json"), free_address()
+    file.write_text(json.dumps(keys | {"addresses": [address]}))
+    with socket.create_server(place(address)) as listener:
+        listener.settimeout(PATIENCE_S)
+        command = start(*arguments, cluster=file)
+        with (
+            listener.accept()[0] as near,
+            socket.create_connection(place(keys["addresses"][0])) as far,
+        ):
+            back = threading.Thread(target=pour, args=(far, near, np.inf))
+            back.start()
+            pour(near, far, np.inf)
+            back.join()
+        with listener.accept()[0]:
+            command.send_signal(signal.SIGSTOP)
+    file.write_text(json.dumps(keys))
+    return command
+
+
+def test_a_removal_holds_though_the_disk_goes_back_and_the_job_runs_again(node):
+    machines = Machines(node, 1, controllers=1)
+    ada, operator = Caller(Path("ada.json")), Caller(Path("cluster.json"))
+
+    def drain(undo):
+        change = {"Drain": {"address": machines.addresses[0], "undo": undo}}
+        assert operator.ask("POST", "/v1/changes", change)[0] == 200
+
+    def run():
+        drain(undo=True)
+        return eventually(lambda: ada.ask("GET", f"/v1/jobs/{job}")[1]["times"]["ended"], "its end")
+
+    drain(undo=False)
+    job = ada.submit(ada.specify(np.arange(4.0)))[1]["job"]
+    machines.copy(0)
+    first = run()
+    removal = paused_before_its_second_request("remove", job, cluster="ada.json")
+    try:
+        machines.stop(0)
+        machines.put_back(0)
+        machines.start(0)
+        await_up("cluster.json", 1)
+        assert run() > first
+        assert fetch(job).returncode == 0
+    finally:
+        removal.send_signal(signal.SIGCONT)
+    assert finish(removal).returncode == 0
+    assert "no job" in fetch(job, "ada.json").stderr

@@ -155,7 +155,7 @@ impl Client {
 
     /// Gives up a saved result, which is deleted once it has no owner.
     pub fn remove(&self, job: JobId) -> Result<()> {
-        use ebbtide_protocol::Error;
+        use ebbtide_protocol::{Error, Status};
         let status = match self.0.status(job) {
             Ok(status) => status,
             Err(error) if error.is_transient() => return Err(error.into()),
@@ -174,7 +174,18 @@ impl Client {
         if !status.was_saved && !has_left_gradients {
             return Err(crate::Error::Input(format!("job {job} has no result to remove")));
         }
-        self.change(&crate::Change::Remove { job, saved_by: status.times.ended })
+        let remove = |saved_by| self.change(&crate::Change::Remove { job, saved_by });
+        remove(status.times.ended)?;
+        // If the disks have gone back meanwhile, that same submission has been saved again since.
+        match self.0.status(job) {
+            Ok(Status { was_saved: true, times, .. })
+                if times.submitted == status.times.submitted
+                    && times.ended > status.times.ended =>
+            {
+                remove(times.ended)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Serves the cluster's web page on loopback for ever, and tells `announce` the link to it.
