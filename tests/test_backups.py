@@ -412,6 +412,16 @@ def test_a_restored_revocation_spares_the_new_clusters_files_and_jobs():
     assert not ada.is_admitted()
 
 
+def test_the_first_file_works_after_a_restore_though_it_came_after_the_backup():
+    old = up("old", 1)
+    old.ask("backup", "backup")
+    ada = user("ada", old)
+    new = reinstalled(old, 1)
+    assert not ada.is_admitted()
+    new.ask("restore", "backup")
+    assert ada.is_admitted()
+
+
 def test_each_limit_and_share_comes_from_the_later_backup():
     old = up("old", 1)
     ada = user("ada", old)

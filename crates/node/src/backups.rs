@@ -21,6 +21,9 @@ impl Node {
         let mut ledger: Ledger = self.ask_leader(LeaderRequest::Ledger).await?;
         // A ledger that has just been lost may have yet to get these back.
         ledger.notices.revoked.add(&self.revocations.all());
+        // It may grant its first file only after the backup.
+        let [issuer, _] = self.issuers().await?;
+        ledger.notices.revoked.raise(issuer.entry(), 0);
         Ok(ledger)
     }
 
