@@ -4,14 +4,15 @@
 //! Any one member may be the only one to know of a revocation. So a ledger that replaces a lost one
 //! honours no earlier token until each has given its copy, or the operator has given up on it.
 
-use super::Node;
-use ebbtide_controller::ledger::Command;
+use super::{Node, Request};
+use ebbtide_controller::ledger::{Command, Notices};
 use ebbtide_persist::Verdict;
 use ebbtide_protocol::credentials::ADMIN;
-use ebbtide_protocol::timeouts::REVOCATION_RETRY;
+use ebbtide_protocol::timeouts::{REVOCATION_RETRY, SURVEY_PATIENCE};
 use ebbtide_protocol::tokens::{HEARD, Issuer, Revoked};
 use ebbtide_protocol::{At, Change, Error, Result, stored};
 use ebbtide_store::{Disk, blocking};
+use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use tokio::time::sleep;
@@ -125,9 +126,7 @@ impl Node {
     /// The entries and addresses of the former members that have yet to give their copies.
     fn awaited(&self) -> Vec<(String, String)> {
         let told = &self.known.borrow().roster.notices;
-        let mut awaited = self.revocations.with(|own| own.awaited(&told.revoked));
-        awaited.retain(|(_, address)| !told.drained.contains_key(address));
-        awaited
+        self.revocations.with(|own| still_awaited(own, told))
     }
 
     pub(super) fn check_former_members(&self, issuer: Issuer) -> Result<()> {
@@ -144,7 +143,13 @@ impl Node {
 
     /// On the operator's word. Tells whether there were any.
     pub(super) async fn give_up_on_former_members(&self) -> Result<bool> {
-        let awaited = self.awaited();
+        // Each controller that has gone back has entries of its own, which it may have yet to log.
+        let asks = self.possible_voters().into_iter().map(async |controller| {
+            self.calls.call::<Revoked>(&controller, Request::Revoked, SURVEY_PATIENCE).await
+        });
+        let mut all = self.revocations.all();
+        join_all(Vec::from_iter(asks)).await.iter().flatten().for_each(|list| all.add(list));
+        let awaited = still_awaited(&all, &self.known.borrow().roster.notices);
         for (name, _) in &awaited {
             self.log_revocation(name.clone(), HEARD).await?;
         }
@@ -155,4 +160,10 @@ impl Node {
         let command = Command::Change(ADMIN.into(), Change::Revoke { user, until }, None);
         self.commit(command).await
     }
+}
+
+fn still_awaited(list: &Revoked, told: &Notices) -> Vec<(String, String)> {
+    let mut awaited = list.awaited(&told.revoked);
+    awaited.retain(|(_, address)| !told.drained.contains_key(address));
+    awaited
 }

@@ -18,7 +18,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 60] = [
+pub const SCENES: [(&str, fn()); 61] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -81,6 +81,7 @@ pub const SCENES: [(&str, fn()); 60] = [
     ("removed before a rerun", witnesses::and_one_that_comes_before_a_merger_brings_the_job),
     ("early grant", witnesses::no_token_is_granted_that_a_silent_machine_would_void),
     ("passed votes", witnesses::an_empty_node_does_not_show_that_its_vote_is_lost),
+    ("second salvage", witnesses::a_second_salvage_may_come_at_once),
     ("rewound removal", || witnesses::voters_that_go_back_undo_no_removal(true)),
 ];
 

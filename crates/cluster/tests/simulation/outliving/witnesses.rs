@@ -290,6 +290,22 @@ pub fn voters_that_go_back_undo_no_removal(is_salvaged: bool) {
     lab.assert_withheld(removed);
 }
 
+pub fn a_second_salvage_may_come_at_once() {
+    let count = [3, 5][chance::below(2)];
+    let mut lab = Lab::new(count, count);
+    let job = lab.save().0;
+    assert_eq!(stop(&mut lab.storm, 0..count - 1), [0; 0]);
+    lab.storm.relent();
+    lab.storm.hold(Fault::Crash(count - 1));
+    lab.user.machines = vec![0];
+    lab.storm.pass(SETTLING);
+    salvage(&mut lab.storm, &lab.user, 0, true);
+    assert!(controllers_up(&mut lab.storm, &lab.user) > 0);
+    assert_eq!(lab.salvage(0, "admin"), Ok(Vec::new()));
+    lab.storm.pass(SETTLING);
+    assert!((0..count - 1).all(|it| lab.is_served(it, "user", job)), "its owner is shut out");
+}
+
 /// The old disks are from while the job ran, and their ledger does not run it again.
 pub fn a_result_that_was_forgotten_is_not_taken_for_half_saved() {
     let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
