@@ -13,7 +13,7 @@ use super::{Bulletin, Controller, MoveReason, Raft};
 use crate::metrics::METRICS;
 use bytes::Bytes;
 use ebbtide_protocol::timeouts::{
-    ARCHIVE_INTERVAL, HINT_KEPT, LEADER_PATIENCE, ROSTER_CALM, TURN_PATIENCE,
+    ARCHIVE_INTERVAL, DOUBTFUL, HINT_KEPT, LEADER_PATIENCE, ROSTER_CALM, TICK, TURN_PATIENCE,
 };
 use ebbtide_protocol::tokens::{Bearer, Revoked};
 use ebbtide_protocol::{
@@ -25,7 +25,7 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How many of the saved jobs a listing shows.
 const SAVED_LISTED: usize = 100;
@@ -410,6 +410,7 @@ impl Controller {
                 wire::encode(&Vec::from_iter(jobs.map(told)))
             }
             LeaderRequest::Machines => {
+                self.await_voters(self.raft()?).await;
                 let group = GroupState::of(self.raft()?, self.voters, None);
                 let voters = settled_voters(self.raft()?);
                 let ledger = self.ledger.borrow();
@@ -471,6 +472,19 @@ impl Controller {
                 wire::encode(&Users { removing: self.is_removing(&ledger), ..ledger.users(&user) })
             }
         })
+    }
+
+    /// Until a new leader has heard a voter, its ledger may list one that has since lost its log.
+    async fn await_voters(&self, raft: &Raft) {
+        let is_any_awaited = || {
+            let others = BTreeSet::from_iter(raft.voter_ids().filter(|&id| id != self.log.id()));
+            let (ledger, soft_state) = (self.ledger.borrow(), self.soft_state.lock().unwrap());
+            ledger.up().any(|it| others.contains(&it.id) && soft_state.detector.is_awaited(it.boot))
+        };
+        let start = Instant::now();
+        while is_any_awaited() && start.elapsed() < TICK * DOUBTFUL as u32 {
+            sleep(TICK / 4).await;
+        }
     }
 
     /// Users are turned away before their callers give up, or all the work would be for nobody.

@@ -18,7 +18,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 61] = [
+pub const SCENES: [(&str, fn()); 62] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -56,6 +56,7 @@ pub const SCENES: [(&str, fn()); 61] = [
     ("operator apart", a_removal_holds_for_the_operator_on_a_node_that_is_cut_off),
     ("walled restart", leases::a_removal_holds_after_a_restart_behind_a_firewall),
     ("two votes", second_losses::no_machine_has_two_votes),
+    ("wiped in turn", second_losses::a_wiped_leader_is_listed_as_a_controller_only_with_a_vote),
     ("merged and lost", second_losses::a_merger_is_on_another_disk_when_the_old_transcripts_go),
     ("merged on one disk", second_losses::they_stay_while_no_other_disk_takes_it),
     ("unheard", witnesses::nothing_is_denied_or_deleted_while_a_witness_is_minutes_late),

@@ -73,6 +73,21 @@ pub fn no_machine_has_two_votes() {
     lab.assert_has("user", &kept);
 }
 
+pub fn a_wiped_leader_is_listed_as_a_controller_only_with_a_vote() {
+    let mut lab = Lab::new(3, 3);
+    let kept = lab.save();
+    let first = machine_at(&lab.machines().iter().find(|it| it.leader).unwrap().address);
+    lab.boot_with(first, Contents::default());
+    lab.user.machines.retain(|&it| it != first);
+    let deadline = now() + SETTLING;
+    while !lab.machines().iter().all(|it| it.up && it.controller) {
+        assert!(now() < deadline, "the empty node gets no vote");
+    }
+    lab.boot_with(lab.user.machines[chance::below(2)], Contents::default());
+    lab.limit("other", 1);
+    lab.assert_has("user", &kept);
+}
+
 pub fn a_merger_is_on_another_disk_when_the_old_transcripts_go() {
     let (mut lab, kept) = Lab::before_a_merger();
     let old = lab.pieces_elsewhere();
