@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from by_hand import await_event, await_up, free_address, kill
+from by_hand import Machines, await_event, await_up, free_address, kill
 from faults import Cluster
 from harness import MODELS, ask, ebbtide, eventually
 from relay import relay
@@ -147,3 +147,24 @@ def test_a_client_takes_the_word_of_a_leader_over_that_of_a_node_with_none(node)
     ask("remove", removed["job"], cluster="direct.json")
     assert not is_served(removed, cluster="both.json")
     assert is_served(kept, cluster="both.json")
+
+
+def test_the_last_node_takes_jobs_and_grants_files_once_it_is_salvaged_for_good(node):
+    machines, admin = Machines(node, 3, controllers=3), {"cluster": "cluster.json"}
+    machines.running[0].terminate()
+    machines.running[0].wait()
+    await_up("cluster.json", 2)
+    machines.running[1].terminate()
+    machines.running[1].wait()
+    told = ask("salvage", for_good=True, **admin)
+    assert ebbtide("grant", "bob", out="bob.json", **admin).returncode == 0
+    assert sorted(told["drained"]) == sorted(machines.addresses[:2])
+    assert is_served(gradient(0, cluster="bob.json"), cluster="bob.json")
+
+
+def test_a_salvage_for_good_fails_if_it_brings_no_leader(node):
+    machines = Machines(node, 3, controllers=3)
+    machines.stop(0, 1)
+    done = ebbtide("salvage", for_good=True, cluster="cluster.json")
+    assert done.returncode == 1
+    assert "takes no jobs" in done.stderr

@@ -21,9 +21,11 @@ pub use submission::{EncodedJob, Given, Submission};
 
 use ebbtide_protocol::credentials::Credentials;
 use ebbtide_protocol::local::Folder;
-use ebbtide_protocol::timeouts::{CLIENT_PATIENCE, FOLLOWING_PATIENCE, WATCH_INTERVAL};
+use ebbtide_protocol::timeouts::{
+    CLIENT_PATIENCE, FOLLOWING_PATIENCE, SALVAGE_PATIENCE, WATCH_INTERVAL,
+};
 use ebbtide_protocol::{
-    At, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Verified, random,
+    At, Change, Error, JobId, Laps, Machine, Result, Saved, Stage, Status, Verified, random,
 };
 use embedded::Embedded;
 use hyper::Method;
@@ -131,7 +133,7 @@ impl Client {
         self.runtime.block_on(self.link.get("/v1/users", CLIENT_PATIENCE))
     }
 
-    pub fn change(&self, change: &ebbtide_protocol::Change) -> Result<()> {
+    pub fn change(&self, change: &Change) -> Result<()> {
         let path = format!("/v1/changes?request={}", random());
         self.runtime.block_on(self.link.send(Method::POST, &path, change, CLIENT_PATIENCE))
     }
@@ -141,6 +143,23 @@ impl Client {
         let nodes = self.credentials()?.addresses.join(",");
         let path = format!("/v1/salvage?nodes={nodes}&for_good={for_good}");
         self.runtime.block_on(self.link.send(Method::POST, &path, &(), CLIENT_PATIENCE))
+    }
+
+    /// After a salvage for good: waits for a leader, and drains the machines that are not among the
+    /// survivors, so that nothing waits for them. Gives those.
+    pub fn drain_all_but(&self, survivors: &[String]) -> Result<Vec<String>> {
+        let listing = self.link.get::<Vec<Machine>>("/v1/machines", SALVAGE_PATIENCE);
+        let machines = self.runtime.block_on(listing).map_err(|error| {
+            Error::Unavailable(format!(
+                "the nodes that are left serve results, but have elected no leader so far, so the \
+                 cluster takes no jobs. Start another controller, or restore a backup ({error})"
+            ))
+        })?;
+        let lost = machines.into_iter().map(|it| it.address).filter(|it| !survivors.contains(it));
+        let drain = |address: String| {
+            self.change(&Change::Drain { address: address.clone(), undo: false }).map(|()| address)
+        };
+        lost.map(drain).collect()
     }
 
     /// Returns once the job is saved or has failed.

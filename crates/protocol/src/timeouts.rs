@@ -324,6 +324,8 @@ pub const ANSWER_PATIENCE: Duration = secs(20);
 pub const CLIENT_PATIENCE: Duration = secs(10);
 /// and, once it has that client's job, for its machines to boot again.
 pub const FOLLOWING_PATIENCE: Duration = mins(30);
+/// For a leader after `salvage --for-good`, since the last controllers start again and then elect one.
+pub const SALVAGE_PATIENCE: Duration = secs(30);
 /// For the next bytes of a request's body, and for a client to take the next of an answer.
 pub const TRANSFER_PATIENCE: Duration = secs(60);
 /// How long a user's request waits, twice, for a busy leader, before its client must try again.

@@ -63,7 +63,7 @@ pub enum Command {
     },
     /// Once most controllers are lost, have the nodes that are left give users their results
     Salvage {
-        /// The other controllers will never start with their disks again
+        /// The other controllers will never start with their disks again, so go on and drain them
         #[arg(long)]
         for_good: bool,
         #[command(flatten)]
@@ -115,17 +115,7 @@ pub fn dispatch(command: Command) -> Result<()> {
             connect(&asking)?.revoke(&user)?;
             print(asking.json, &done, json!({ "done": done }))
         }
-        Command::Salvage { for_good, asking } => {
-            let needed = || Error::Input("`salvage` needs --cluster".into());
-            let cluster = asking.cluster.as_ref().ok_or_else(needed)?;
-            let nodes = ebbtide_client::Client::connect(cluster)?.salvage(for_good)?;
-            let done = "these serve results until they have a leader, or start again";
-            let done = match nodes.is_empty() {
-                true => "the cluster no longer waits for its former members".into(),
-                false => format!("{done}: {}", nodes.join(", ")),
-            };
-            print(asking.json, done, json!({ "nodes": nodes }))
-        }
+        Command::Salvage { for_good, asking } => salvage(for_good, &asking),
         Command::Share { user, cancel, undo, asking } => {
             let (access, may) = match (undo, cancel) {
                 (true, _) => (None, "is no longer invited to"),
@@ -165,6 +155,23 @@ pub fn grant(cluster: &Path, user: &str, out: &Path) -> Result<()> {
 fn change(change: &Change, done: &str, asking: &Asking) -> Result<()> {
     connect(asking)?.change(change)?;
     print(asking.json, done, json!({ "done": done }))
+}
+
+fn salvage(for_good: bool, asking: &Asking) -> Result<()> {
+    let needed = || Error::Input("`salvage` needs --cluster".into());
+    let client = ebbtide_client::Client::connect(asking.cluster.as_ref().ok_or_else(needed)?)?;
+    let (nodes, mut drained) = (client.salvage(for_good)?, Vec::new());
+    let done = if nodes.is_empty() {
+        "the cluster no longer waits for its former members".into()
+    } else if for_good {
+        drained = client.drain_all_but(&nodes)?;
+        let lost = drained.iter().map(|it| format!("\n{it} is drained, until `drain --undo`"));
+        format!("the cluster has a leader again{}", String::from_iter(lost))
+    } else {
+        let done = "these serve results until they have a leader, or start again";
+        format!("{done}: {}", nodes.join(", "))
+    };
+    print(asking.json, done, json!({ "nodes": nodes, "drained": drained }))
 }
 
 fn drain(address: String, undo: bool, asking: &Asking) -> Result<()> {
