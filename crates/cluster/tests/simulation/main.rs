@@ -91,6 +91,7 @@ fn one_seed() {
             .chain([(RECKLESS, reckless::simulate as fn()), (LATE, reckless::with_late_witnesses)])
             .chain(room::SCENES)
             .chain(safety::SCENES)
+            .chain(safety::FORGONE)
             .chain(sizes::SCENES)
             .chain(speeds::SCENES)
             .chain(setbacks::SCENES)
@@ -182,6 +183,36 @@ fn a_former_group_of_controllers_does_not_lead_while_it_is_cut_off() {
 #[should_panic = "its owner is shut out"]
 fn voters_that_went_back_serve_users_once_every_member_has_answered() {
     assert_all_pass(outliving::UNSALVAGED.0, 0..1);
+}
+
+#[test]
+#[should_panic = "a removed result is served"]
+fn a_removal_holds_while_its_only_witness_is_away() {
+    assert_all_pass("unheard removal", 0..1);
+}
+
+#[test]
+#[should_panic = "a later grant is void"]
+fn a_grant_outlives_a_revocation_that_is_long_overdue() {
+    assert_all_pass("unheard revocation", 0..1);
+}
+
+#[test]
+#[should_panic = "stop them"]
+fn an_input_is_taken_though_the_drained_disks_are_full() {
+    assert_all_pass("only full spares", 0..1);
+}
+
+#[test]
+#[should_panic = "the last two have no leader"]
+fn two_of_five_go_on_if_two_stop_beside_one_that_has_crashed() {
+    assert_all_pass("two beside a crash", 0..1);
+}
+
+#[test]
+#[should_panic = "the last has no leader"]
+fn the_last_controller_goes_on_though_it_has_missed_a_stop() {
+    assert_all_pass("unlogged stop", 0..1);
 }
 
 fn seeds(default: &str) -> Range<u64> {

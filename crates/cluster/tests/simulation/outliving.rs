@@ -87,8 +87,11 @@ pub const SCENES: [(&str, fn()); 62] = [
 ];
 
 /// Each ends in a wrong answer, since a node cannot tell it from a story in which that answer is due.
-pub const UNDECIDABLE: [(&str, fn()); 1] =
-    [("two leaders", parting::a_former_group_of_controllers_does_not_lead_while_it_is_cut_off)];
+pub const UNDECIDABLE: [(&str, fn()); 3] = [
+    ("two leaders", parting::a_former_group_of_controllers_does_not_lead_while_it_is_cut_off),
+    ("unheard removal", witnesses::a_removal_holds_while_its_only_witness_is_away),
+    ("unheard revocation", witnesses::a_grant_outlives_a_revocation_that_is_long_overdue),
+];
 
 pub const UNSALVAGED: (&str, fn()) =
     ("rewound, no salvage", || witnesses::voters_that_go_back_undo_no_removal(false));

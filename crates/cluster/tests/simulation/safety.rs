@@ -44,6 +44,13 @@ pub const SCENES: [(&str, fn()); 26] = [
     ("sick leader", a_leader_whose_disk_hangs_lets_another_lead),
 ];
 
+/// Each asks for what would cost more in another story.
+pub const FORGONE: [(&str, fn()); 3] = [
+    ("unlogged stop", the_last_controller_goes_on_though_it_has_missed_a_stop),
+    ("only full spares", an_input_is_taken_though_the_drained_disks_are_full),
+    ("two beside a crash", two_of_five_go_on_if_two_stop_beside_one_that_has_crashed),
+];
+
 fn an_input_has_two_copies_beside_drained_nodes() {
     let (mut storm, user) = started(3, 3);
     (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
@@ -108,13 +115,22 @@ fn an_input_that_only_drained_nodes_have_is_not_lost() {
     assert_eq!(others.into_iter().filter(has_it).count(), 2);
 }
 
-fn an_input_with_no_room_for_a_spare_is_told_the_way_out() {
+fn beside_full_spares() -> (Storm, User, Arc<Work>) {
     let (mut storm, mut user) = started(3, [1, 3][chance::below(2)]);
     user.machines.truncate(1);
     (1..3).for_each(|machine| drain(&mut storm, &user, machine, false));
     storm.pass(seconds(5));
     user.disks[1..].iter().for_each(|disk| disk.state().is_brimming = true);
-    let work = Arc::new(work(Plan::Wait, STEPS));
+    (storm, user, Arc::new(work(Plan::Wait, STEPS)))
+}
+
+fn an_input_is_taken_though_the_drained_disks_are_full() {
+    let (mut storm, user, work) = beside_full_spares();
+    upload_once(&mut storm, &user, &work).unwrap();
+}
+
+fn an_input_with_no_room_for_a_spare_is_told_the_way_out() {
+    let (mut storm, user, work) = beside_full_spares();
     let refusal = upload_once(&mut storm, &user, &work).unwrap_err();
     assert!(matches!(&refusal, Error::Full(why) if why.contains("stop them")), "{refusal}");
     assert_eq!(stop(&mut storm, 1..3), [0; 0]);
@@ -291,6 +307,15 @@ fn so_do_five_controllers_without_any_two() {
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
 
+fn two_of_five_go_on_if_two_stop_beside_one_that_has_crashed() {
+    let (mut storm, user) = started(5, 5);
+    storm.hold(Fault::Crash(0));
+    storm.pass(seconds(20));
+    stop(&mut storm, 1..3);
+    storm.pass(seconds(30));
+    assert!(has_leader(&mut storm, &user, 3), "the last two have no leader");
+}
+
 fn only_one_of_two_that_are_left_takes_the_votes() {
     let (mut storm, mut user, mut saved) = stop_in_turn(5, 5, 2);
     let left = user.machines.split_off(3);
@@ -333,6 +358,19 @@ fn the_last_controller_goes_on_once_those_that_left_are_lost() {
     saved.iter().for_each(|(job, work)| fetch(&mut storm, &user, *job, work));
 }
 
+fn the_last_controller_goes_on_though_it_has_missed_a_stop() {
+    let (mut storm, user) = started(3, 3);
+    stop(&mut storm, [0]);
+    storm.pass(seconds(10));
+    storm.hold(Fault::Isolate(2));
+    assert_eq!(stop(&mut storm, [1]), [1]);
+    storm.relent();
+    (0..2).for_each(|machine| storm.hold(Fault::Crash(machine)));
+    salvage(&mut storm, &user, 2, true);
+    storm.pass(seconds(60));
+    assert!(has_leader(&mut storm, &user, 2), "the last has no leader");
+}
+
 fn former_voters_go_on_once_the_last_is_lost() {
     lose_the_last_voters(3);
 }
@@ -371,10 +409,14 @@ fn assert_has_no_leader(storm: &mut Storm, user: &User, machine: usize) {
     storm.pass(seconds(10));
     salvage(storm, user, machine, false);
     storm.pass(seconds(60));
+    assert!(!has_leader(storm, user, machine), "it has a leader");
+}
+
+fn has_leader(storm: &mut Storm, user: &User, machine: usize) -> bool {
     let (network, ask) = (user.network.clone(), async |node: Arc<Node>| node.machines().await);
     let answer =
         storm.complete("an answer", async move { network.visit(None, machine, ask).await });
-    assert!(answer.unwrap().is_err(), "it has a leader");
+    answer.unwrap().is_ok()
 }
 
 pub fn salvage(storm: &mut Storm, user: &User, machine: usize, is_for_good: bool) {

@@ -441,6 +441,10 @@ pub fn and_one_that_comes_before_a_merger_brings_the_job() {
 }
 
 pub fn no_token_is_granted_that_a_silent_machine_would_void() {
+    grant_beside_a_silent_witness(SETTLING);
+}
+
+fn grant_beside_a_silent_witness(silence: Duration) {
     let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
     let grant = async |node: Arc<Node>| node.grant("admin", "eve").await;
     ask(&mut lab.storm, &lab.user, grant).unwrap();
@@ -448,7 +452,7 @@ pub fn no_token_is_granted_that_a_silent_machine_would_void() {
     let second = |lab: &mut Lab| {
         let user = lab.user.clone();
         asked = Some(lab.storm.world.outside.spawn(async move { user.ask(grant).await }));
-        lab.storm.pass(SETTLING);
+        lab.storm.pass(silence);
     };
     lab.live_twice(|lab| lab.operate(Change::Void { user: "eve".into() }), second);
     let bearer = lab.storm.complete("a grant", asked.unwrap()).unwrap().unwrap();
@@ -479,4 +483,20 @@ pub fn an_empty_node_does_not_show_that_its_vote_is_lost() {
     lab.storm.pass(2 * SETTLING);
     lab.user.machines = vec![0];
     lab.assert_lacks("user", job);
+}
+
+pub fn a_removal_holds_while_its_only_witness_is_away() {
+    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
+    let job = lab.save().0;
+    let second = |lab: &mut Lab| {
+        for pause in [SETTLING, RESULT_AWAITED] {
+            lab.storm.pass(pause);
+            assert!(!lab.is_served(0, "user", job), "a removed result is served");
+        }
+    };
+    lab.live_twice(|lab| lab.remove(job), second);
+}
+
+pub fn a_grant_outlives_a_revocation_that_is_long_overdue() {
+    grant_beside_a_silent_witness(RESULT_AWAITED + SETTLING);
 }
