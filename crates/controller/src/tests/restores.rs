@@ -68,6 +68,22 @@ fn a_ledger_of_the_first_releases_takes_the_rights_that_it_has_not_set() {
 }
 
 #[test]
+fn a_retention_that_a_release_has_reset_does_not_come_back_with_an_earlier_backup() {
+    let backups = [(5, retention(HOUR_S)), (6, Allowance::default())].map(|(era, allowance)| {
+        let mut lab = Lab::new(1, 8);
+        lab.allow("bob", allowance);
+        lab.ledger.rights().or_as_of(Moment { era, stamp: era })
+    });
+    for (order, expected) in [([0, 0], Some(HOUR_S)), ([0, 1], None), ([1, 0], None)] {
+        let mut ledger = new_cluster(1);
+        for at in order {
+            commit(&mut ledger, 1, 1, Command::MergeRights(backups[at].clone(), Vec::new()));
+        }
+        assert_eq!(ledger.terms("bob").keep_s, expected);
+    }
+}
+
+#[test]
 fn restored_rights_keep_their_order_through_a_merger() {
     let (mut first, mut ours) = (new_cluster(5), new_cluster(1));
     let [open, closed, reopened] = [Some(Access::Read), None, Some(Access::Read)].map(|access| {
