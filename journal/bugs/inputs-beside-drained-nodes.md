@@ -19,3 +19,7 @@ Neither was timed.
 **If the drained nodes are full,** the upload is refused. That is meant: with one copy the job would
 not outlive a disk, and its result could not be saved before the operator acts anyway. The refusal
 now names the ways out, which the scene `full spares` checks.
+
+**Tried.** One copy was made to do if the spare could not be written. The job was then accepted, and
+failed as `lost` once that copy was gone, in 8 of 8 seeds. That was undone, so
+`an_input_is_taken_though_the_drained_disks_are_full` is expected to fail.

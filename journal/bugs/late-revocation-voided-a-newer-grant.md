@@ -25,5 +25,9 @@ apart, and those must not decide.
 
 **Cost.** After a start without some machine, `grant` waits for up to 5 minutes, or until that is drained.
 
-**What is left.** A machine that stays away for longer can still void such a grant. The alternative is
-that one dead machine stops all grants.
+**What is left.** A machine that stays away for longer can still void such a grant, as
+`a_grant_outlives_a_revocation_that_is_long_overdue` shows. That test is expected to fail.
+
+**Tried.** `grant` was made to wait for as long as a machine is down and not drained. The test then
+passed, but beside one dead machine no file was granted at all, in 8 of 8 seeds. That was undone, since
+a void file is refused by name, and another grant mends it.

@@ -20,6 +20,4 @@ one, nor whether the removal came before the submission.
 
 **Cost.** Over HTTP, such a removal gets 503 in place of a 200 that did nothing. The command refused it already.
 
-**What is left.** `saved_by` spares a result that is saved later, and so that of a second run too. The
-command sends the time that it has just read. So its removal can still miss, if the disks go back
-between those two requests. That was read in the code, and not tried.
+A removal could also miss if the disks went back [while it was under way](removal-missed-a-second-run.md).

@@ -15,5 +15,4 @@ from a result. But a new owner's claim is a change like any other.
 
 **Cost.** Such a submission reports a full disk.
 
-**What is left.** An owner who submits again is still answered at once, so the new start of that result's
-retention can be lost with the controller's disk. That was read in the code, and not tried.
+The same held of [a renewed retention](renewed-retention-was-forgotten.md).
