@@ -61,7 +61,7 @@ An independent review named four scenes of the simulation.
 
 | Scene | Now | Why |
 |---|---|---|
-| `a straggling block` | Its old form, with 15 s. Only where that form would fail, it looks again after 0.1 s for the move. | Two of 24 seeds failed it, and [the lead was fixed](bugs/blocks-bear-a-straggler.md). Later a look fell between a checkpoint's commit and that of a move which began in the same instant. A first repair waited at every look, which changed each seed's course, and a review turned it down. Of seeds 0 to 47, none now needs the second look. |
+| `a straggling block` | Its old form, with 15 s. Only where that form would fail, it looks once more for the move, 0.6 s later. | Two of 24 seeds failed it, and [the lead was fixed](bugs/blocks-bear-a-straggler.md). Later a look fell between a checkpoint's commit and that of a move which began in the same instant. A first repair waited at every look, which changed each seed's course, and a review turned it down. Of seeds 0 to 47, none needed the second look on one build and two on the next. An independent review found that in both the move began in the checkpoint's instant. |
 | `half saved` | Its old form with no machine silent. With one, the chunks must stay for 280 s, and be gone by 320 s, or within 20 s of its return or its drain. | The old form had them deleted within 180 s. But old disks look like a power cut, and the silent machine may know that the result was saved, as in `forgotten save`. No result may go merely because the ledger does not know it. |
 | `one way` | Its old form with three controllers, except that a node with no leader must now refuse to serve until `salvage`. With one, the removal must fail, and the cut-off node must refuse the result all the same, before it is drained. | The old form had a removal acknowledged that only one disk held, which `one of two disks` forbids. |
 | `rewound removal` | Its old form is `rewound, no salvage`, which is expected to fail. The form with `salvage` stays, and only its newcomer is told of the last controller. | Users wait for `salvage`, since [a member that nobody lists](bugs/rewound-voters-let-a-revoked-user-in.md) may know of a revocation. |

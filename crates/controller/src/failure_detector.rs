@@ -195,27 +195,29 @@ impl FailureDetector {
         lost.into_iter().map(Command::Down).collect()
     }
 
-    /// A working node that seems gone, if all such have spares. In a large cluster some are always late.
-    fn replace(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Option<Boot> {
+    /// The working nodes that seem gone, if all have spares. Those that are lost together fall silent
+    /// in turn, so none goes while another is in doubt. In a large cluster some are always late.
+    fn replace(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Vec<Boot> {
         let staying = || ledger.up().filter(|member| !leaving.contains(&member.boot));
-        let gone = Vec::from_iter(staying().filter(|member| self.is_unanswering(member)));
-        if gone.is_empty() || self.slack() > 1 || self.now < self.wary_until {
-            return None;
+        let late = Vec::from_iter(staying().filter(|member| self.is_late(member)));
+        if late.is_empty() || self.slack() > 1 || self.now < self.wary_until {
+            return Vec::new();
         }
         let seated = BTreeSet::from_iter(ledger.epochs().flat_map(|e| &e.seats).map(|s| s.boot));
-        let gone = Vec::from_iter(gone.into_iter().filter(|m| seated.contains(&m.boot)));
-        let cores = gone.iter().map(|member| member.capacity.cores).max()?;
+        let late = Vec::from_iter(late.into_iter().filter(|m| seated.contains(&m.boot)));
+        let cores = late.iter().map(|member| member.capacity.cores).max().unwrap_or(0);
         let is_spare = |member: &&Member| {
             let is_prompt = self.has_heard(member.boot) && !self.is_late(member);
             let is_free = !seated.contains(&member.boot) && !ledger.is_drained(member);
             is_prompt && is_free && member.capacity.cores >= cores
         };
-        let boot = gone[0].boot;
-        let has_spares = staying().filter(is_spare).count() >= gone.len();
-        (has_spares && self.may_give_up_on(gone[0])).then(|| {
-            self.replaced.insert(boot);
-            boot
-        })
+        let are_gone = late.iter().all(|m| self.is_unanswering(m) && self.may_give_up_on(m));
+        if !are_gone || staying().filter(is_spare).count() < late.len() {
+            return Vec::new();
+        }
+        let gone = Vec::from_iter(late.iter().map(|member| member.boot));
+        self.replaced.extend(&gone);
+        gone
     }
 
     fn is_unanswering(&self, member: &Member) -> bool {

@@ -16,7 +16,7 @@ use std::time::Duration;
 /// Too costly for many seeds.
 pub const CROWD: &str = "crowd";
 
-pub const SCENES: [(&str, fn()); 18] = [
+pub const SCENES: [(&str, fn()); 19] = [
     ("pause", a_machine_that_was_paused_is_used_again),
     ("cut", a_link_that_was_cut_is_tried_again),
     ("death", a_dead_process_is_noticed_at_once),
@@ -24,6 +24,7 @@ pub const SCENES: [(&str, fn()); 18] = [
     ("fewer", a_new_lead_on_fewer_machines_compiles_nothing),
     ("silence", a_short_silence_costs_nothing),
     ("replacement", a_spare_takes_over_soon_unless_that_has_proved_hasty),
+    ("two spares", machines_that_are_lost_together_cost_one_recovery_beside_spares),
     ("memory", a_worker_that_lacks_memory_moves_and_is_not_tried_for_long),
     ("growth", no_work_is_given_up_for_more_machines),
     ("drain", drained_machines_can_be_destroyed),
@@ -144,6 +145,18 @@ fn a_spare_takes_over_soon_unless_that_has_proved_hasty() {
     }
     (0..4).for_each(|_| blink(&mut scene, 2500..2900));
     assert_eq!(scene.status().recoveries, 2, "one false alarm is enough");
+}
+
+fn machines_that_are_lost_together_cost_one_recovery_beside_spares() {
+    let mut scene = Scene::new(8, 1);
+    let leader = scene.leader();
+    scene.user.machines = vec![leader];
+    let seated = scene.status().nodes.into_iter().map(|node| machine_at(&node));
+    for machine in seated.filter(|&machine| machine != leader).take(2) {
+        scene.storm.hold(Fault::Pause(machine));
+    }
+    scene.storm.pass(Duration::from_secs(10));
+    assert_eq!(scene.until("the next epoch", |status| runs_on(status, 3)).recoveries, 1);
 }
 
 fn a_worker_that_lacks_memory_moves_and_is_not_tried_for_long() {
