@@ -6,7 +6,8 @@ use ebbtide_controller::Turnstile;
 use ebbtide_node::{Lane, Node};
 use ebbtide_protocol::credentials::{CONTROL_PROTOCOL, Credentials, NODE_PROTOCOL, RAFT_PROTOCOL};
 use ebbtide_protocol::timeouts::{
-    ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, REPLY_TURN, TRANSFER_PATIENCE, UNACKNOWLEDGED,
+    ACCEPT_RETRY, HANDSHAKE_PATIENCE, IDLE_LIMIT, LINK_STALL, REPLY_TURN, TRANSFER_PATIENCE,
+    UNACKNOWLEDGED,
 };
 use ebbtide_protocol::tls::{Connection, dial, limit_unacknowledged, tuned};
 use ebbtide_protocol::wire::{read_frame, write_frame};
@@ -87,6 +88,8 @@ impl Pool {
             let began = Instant::now();
             let call = async {
                 let connection = dial(&self.tls, address).await?;
+                // A link may lose large packets only, and so pass every heartbeat and report.
+                limit_unacknowledged(connection.get_ref().0.get_ref(), LINK_STALL)?;
                 self.exchange(address, connection, request).await
             };
             match call.await {

@@ -240,7 +240,7 @@ pub const COPIES_DROPPED: Duration = secs(1);
 pub const PULSE_INTERVAL: Duration = ms(200);
 /// A worker that sends nothing for this many seconds of its node's own life has hung.
 pub const WORKER_SILENCE: Duration = secs(6);
-/// A link between workers that is silent for this long has been cut.
+/// A link that is silent between workers for this long, or takes none of a bulk request, has been cut.
 pub const LINK_STALL: Duration = secs(8);
 /// For a worker whose socket has closed to end, and so show how.
 pub const DEATH_AWAITED: Duration = secs(5);
