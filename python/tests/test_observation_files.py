@@ -414,6 +414,11 @@ def test_a_depth_may_speak_of_the_bottom(text):
         {"lat": ([30.0] * 3, {"units": "degree(s)", "long_name": "Ship's latitude"})},
         {"lat": ([30.0] * 3, {"units": "degreesN", "comment": "South of Bermuda"})},
         {"lat": ([30.0] * 3, {"comment": "Sampled every 10 s"})},
+        {"lat": ([30.0] * 3, {"units": "degrees, - is south"})},
+        {"lat": ([30.0] * 3, {"units": "deg, S-"})},
+        {"lat": ([30.0] * 3, {"units": "degr\N{LATIN SMALL LETTER E WITH ACUTE}s"})},
+        {"lon": ([-70.0] * 3, {"units": "degrees_east (-180:180)"})},
+        {"lon": ([70.0] * 3, {"units": "DecimalDegreesWest"})},
     ],
 )
 def test_a_direction_in_any_spelling(stated):
@@ -429,6 +434,7 @@ def test_a_direction_in_any_spelling(stated):
         {"lon": ([70.0] * 3, {"units": "degrees, east negative, west positive"})},
         {"lon": ([290.0] * 3, {"units": "geodetic degrees west"})},
         {"lat": ([30.0] * 3, {"long_name": "Latitude [S]"})},
+        {"lon": ([70.0] * 3, {"units": "degrees, - west"})},
         {"z": ([5.0] * 3, {"axis": "Z", "units": "m", "long_name": "metres off bottom"})},
         {"z": ([5.0] * 3, {"axis": "Z", "units": "m", "comment": "The seabed is at 0"})},
         {"depth": ([5.0] * 3, {"long_name": "metres off bottom"})},

@@ -44,8 +44,11 @@ def _words(role: str, text: Any) -> list[str]:
     spellings = {rf"{side}(wards?)?|{side[0]}": side for side in SIDES[role]}
     spellings |= {r"pos(itive)?|plus|>": "+", r"neg(ative)?|minus|<": "-"}
     # Such an `s` is a plural, a possessive or some seconds, and such an `o` is a degree.
-    text = re.sub(r"(?<=\w)('s|\(s\))|\d ?s\b|\bo(?=[NSEW]$)", "", str(text)).lower()
-    found = re.findall(r"dec(?=deg)|deg(?:ree)?s?(?!outh)|[a-z]+|[<>+]|(?<!\w)-(?! )", text)
+    text = re.sub(r"(?<=\w)(['\u2019]s|\(s\))|\d ?s\b|\bo(?=[NSEW]$)|\xba", " ", str(text))
+    text = re.sub(r"(?<=[a-z])S$", " S", re.sub(r"[\u2212\u2013]", "-", text)).lower()
+    # A dash before a number or a blank may be no side's sign, so it stays as an unknown word.
+    signs = r"[<>+]|-(?= ?(?:=|is\b|for\b))|(?<=[a-z])-(?! ?\w)|(?<!\w)-[ \d]?"
+    found = re.findall(rf"[a-z]+?(?=deg)|deg(?:ree)?s?(?!outh)|[^\W\d_]+|{signs}", text)
     return [next((to for old, to in spellings.items() if re.fullmatch(old, x)), x) for x in found]
 
 
