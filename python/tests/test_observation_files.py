@@ -485,6 +485,12 @@ def test_a_flag_that_goes_by_its_place_is_not_taken_for_every_quantity():
         read(table(**{"QV:WOCE": [2, 4, 2], "heat": DOWN}), "observed_heat", good=[2])
 
 
+@pytest.mark.parametrize("more", [{"heat": DOWN, "QV:ODV": [1, 4, 1]}, {"Qv_m3s": DOWN}])
+def test_nor_does_a_gauge_take_another_columns_flag(more):
+    levels = pandas.DataFrame({"time (s)": [0, 60, 120], "salt": SALT} | more)
+    assert eb.read_gauges(levels, good=[1]).salt.tolist() == SALT
+
+
 def test_good_must_find_a_flag():
     with pytest.raises(eb.InputError, match="`NAME_qc`"):
         read(table(saltf=[2, 0, 2]), "observed_salt", good=[2])

@@ -11,7 +11,7 @@ from ebbtide.errors import InputError
 from ebbtide.gauges.digits import decimal_mark, numbers
 from ebbtide.gauges.doubts import doubts_of_the_vertical
 from ebbtide.gauges.formats import by_headings, named_format
-from ebbtide.gauges.headings import COMPANIONS, TIME_ROLES, Heading, listed, renamed, slug
+from ebbtide.gauges.headings import BY_PLACE, COMPANIONS, TIME_ROLES, Heading, listed, renamed, slug
 from ebbtide.gauges.layout import Block, any_layout, block
 from ebbtide.gauges.positions import degrees
 from ebbtide.gauges.quantities import check_are_levels
@@ -211,7 +211,8 @@ class Columns:
             return max(named, key=lambda h: (h.name == companion.subject, len(h.name)))
         kind = re.sub(r"_\d+$", "", companion.name)  # pandas numbers the headings that repeat.
         twins = [i for i, h in enumerate(self.headings) if re.fullmatch(rf"{kind}(_\d+)?", h.name)]
-        if not any(h in others for h in self.headings[twins[0] : twins[-1]]):
+        is_placed = companion.text.startswith(BY_PLACE) and not kind.endswith("_sample")
+        if not (is_placed or any(h in others for h in self.headings[twins[0] : twins[-1]])):
             return None
         at = next(i for i in twins if self.headings[i] is companion)
         return next((h for h in reversed(self.headings[:at]) if h in others), None)

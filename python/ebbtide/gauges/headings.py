@@ -37,9 +37,11 @@ TIME_ROLES = {"time", "date", "year", "month", "day", "hour", "minute", "second"
 COMPANIONS = {
     "sigma": r"sigma|(standard|std)_?err(or)?|uncertainty",
     "flag": r"q[acf]|^q$|cd$|qa_?qc|qartod|[a-z]*flags?|qual(ity|ifiers?)?|status"
-    r"|flg|^qv(?=_[a-z])|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
+    r"|flg|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
     "remark": r"remarks?|comments?|notes?",
 }
+#: Ocean Data View begins the heading of each flag so, and puts that behind its column.
+BY_PLACE = "QV:"
 #: In the heading of a standard error, these show that it may not be in the readings' unit.
 NO_PLAIN_ERROR = r"(^|_)(per_?cent\w*|pct|rel|relative|fractional|variance|squared?|sigma_?2)(_|$)"
 AFTER_NAME = r"[(\[]|, | in (?=\w)"
@@ -68,6 +70,8 @@ class Heading(NamedTuple):
         name, *rest = re.split(AFTER_NAME, text, maxsplit=1)
         name, unit = slug(name), "".join(rest).strip(")] ")
         unit = unit if unit.strip("-") else "%" * ("%" in text)
+        if text.startswith(BY_PLACE):
+            return Heading(text, name, unit, "flag", subject=name.removeprefix("qv_"))
         stem, _, suffix = name.rpartition("_")
         spellings = [(name, unit), *([(stem, suffix)] if suffix in SUFFIXES else [])]
         timed = re.match(r"(date_?time|time_?stamp|time|date)(_(?!zone)|utc|gmt)", name)

@@ -11,7 +11,7 @@ from ebbtide.errors import InputError
 from ebbtide.files.roles import THINGS, matches
 from ebbtide.files.values import flags_of
 from ebbtide.gauges.flags import code_of
-from ebbtide.gauges.headings import listed, slug
+from ebbtide.gauges.headings import BY_PLACE, listed, slug
 from ebbtide.gauges.words import BAD, GOOD
 from ebbtide.observations.variables import Variable
 
@@ -19,8 +19,6 @@ NAMED = (
     r"(^|_)(q[acf]|qartod|quality|status|flg)(\d|_|$)|flag(s|ged)?(\d|_|$)"
     r"|(qc|(^|_)(valid|good|bad))$"
 )
-#: Ocean Data View begins the heading of each flag so, and puts that behind its column.
-BY_PLACE = "QV:"
 RENAME = "name each flag `NAME_qc`, after its variable"
 #: What follows a variable's whole name in that of its flag.
 NEXT = r"_?(q[acf]|qartod|quality|status|fla?g|valid|good|bad)|$"
