@@ -339,6 +339,18 @@ def test_a_change_that_is_taken_back_behind_a_test_of_type_is_not_missed(traced)
         traced(case)
 
 
+def test_a_solution_may_be_changed_by_its_slots(traced):
+    state = dataclasses.make_dataclass("State", ["t"], slots=True)
+
+    def case(eb, x):
+        solution = eb.while_loop(lambda s: s.t > 2, lambda s: state(s.t / 2), state(x[1]), most=9)
+        for name in solution.__slots__:
+            setattr(solution, name, 3 * getattr(solution, name))
+        eb.add_misfit(solution.t)
+
+    assert traced(case) == plain(case)
+
+
 def test_a_model_that_changes_a_solution_may_draw_numbers(traced):
     draws = random.Random(0)
 

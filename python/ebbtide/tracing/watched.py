@@ -49,6 +49,8 @@ def _readers(kind: Any) -> dict[str, Callable[..., Any]]:
         if name == "__dict__" and _is_linked(x):
             for stale in (now for key, now in _seen(x).items() if now is not get(x, key)):
                 stale.refuse()
+        if name == "__slots__":  # The subclass has an empty one.
+            return getattr(kind, name)
         return get(x, name) if name.startswith("__") else read(x, name, get(x, name))
 
     def of_values(name: str) -> Callable[..., Any]:
