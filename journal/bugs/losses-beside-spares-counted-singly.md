@@ -10,8 +10,8 @@ on the other silent ones.
 
 **Fix.** It gives up on all the working machines that are late at once, and only when none of them answers.
 
-**Wrong guesses.** The first scene cut the power of machines that came back at once, and the second lost all three
-copies of the checkpoint. Both failed with the fix too, for those reasons.
+**Wrong guesses.** The first scene cut the power of machines that came back at once, and the second also counted
+the restarts that follow when both holders of the checkpoint are among the lost. Both failed with the fix too, for those reasons.
 
 **Test.** The scene `two spares`. It failed in 24 of 24 seeds without the fix.
 
