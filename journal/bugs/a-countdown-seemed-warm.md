@@ -1,4 +1,4 @@
-# Substeps that count the time down were failed as a warm iteration
+# Substeps that count the time down are failed as a warm iteration
 
 **Found by** an independent review of the fix for warm starts. Version 0.3.0 was right.
 
@@ -6,10 +6,8 @@
 
 **Cause.** Only a clock that [counts up](a-late-clock-seemed-warm.md) was known.
 
-**Fix.** Just that form is a clock too. Its last step lands on zero, so it solves no equation.
+**No fix.** Just that form was taken for a clock too, in the belief that a last step which lands on zero solves no equation. An independent review found three loops that had failed by name and then gave wrong slopes. A pond that drains by `minimum(rate * pond, pond)` gave 1.345 for 2, and pseudo-time with a budget gave -3.26 for -4. So it was undone.
 
-**Wrong guess.** Taking any step that is limited by its own state for a clock would also excuse a solver that keeps its unknown positive. `test_a_step_that_is_limited_by_its_unknown_makes_no_clock` guards that.
+**Cost.** Such substeps need `stop_gradient` in their test.
 
-**Cost.** None.
-
-**Test.** `test_substeps_from_rest_may_count_the_time_down`.
+**Test.** `test_substeps_from_rest_may_count_the_time_down` is expected to fail. `test_a_drain_that_is_limited_by_what_is_left_makes_no_clock` and `test_a_step_that_is_limited_by_its_unknown_makes_no_clock` guard against the wrong fixes.

@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**`hvp` still failed.** Its tangent writes `abs` and `minimum` anew to break their ties, so the reverse pass saw no clock, and took a test of a tangent's size for the tolerance. The tangent now hides the test of a loop that the gradient knows for a clock. Such a loop that takes no turn then counts no kink in `hvp`. The test is `test_a_clock_that_starts_late_has_a_curvature`.
+**Left open.** `hvp` can still fail by name. Its tangent writes `abs` and `minimum` anew to break their ties, so the reverse pass sees no clock. `test_a_clock_that_starts_late_has_a_curvature` is expected to fail.
+
+**Tried and undone.** The tangent hid the test of a loop that the gradient knows for a clock, and that test passed. An independent review then got 0 for 16, with no warning, from an iteration that [passes for a clock](a-limited-step-passes-for-a-clock.md) and starts at its answer. That had failed by name.

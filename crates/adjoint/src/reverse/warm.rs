@@ -68,12 +68,6 @@ pub trait Measures: Writer {
     }
 }
 
-/// Whether a loop takes substeps up to an end, and so is no iteration.
-pub fn takes_substeps(body: &Block, literal: impl Fn(Value) -> Option<f64>) -> bool {
-    let test = Test::new(body, &literal);
-    test.comparison(body.results[0], DEPTH).is_some_and(|[size, _]| test.reads_clock(size, body))
-}
-
 impl Iteration {
     pub fn of(
         body: &Block,
@@ -82,7 +76,8 @@ impl Iteration {
         literal: impl Fn(Value) -> Option<f64>,
         is_active: impl Fn(Value) -> bool,
     ) -> Option<Self> {
-        let test = Test::new(body, &literal);
+        let made = body.insts.iter().flat_map(|inst| inst.outs.iter().map(move |&out| (out, inst)));
+        let test = Test { makers: made.collect(), literal: &literal };
         let start = starts.get(&body.params[0])?.clone();
         let sized = test.comparison(body.results[0], DEPTH);
         let signed = || start.sides.and(sides(body.results[0], &test.makers, tables));
@@ -114,7 +109,7 @@ impl Iteration {
                 behind.extend(inst.uses());
             }
         }
-        if test.reads_clock(size, body) {
+        if state.iter().zip(&body.results[1..]).any(|(&x, &next)| test.is_clock(size, x, next)) {
             return None;
         }
         // An equation has a parameter. Without one, the loop only puts its state in order.
@@ -259,17 +254,7 @@ struct Test<'a> {
     literal: &'a dyn Fn(Value) -> Option<f64>,
 }
 
-impl<'a> Test<'a> {
-    fn new(body: &'a Block, literal: &'a dyn Fn(Value) -> Option<f64>) -> Self {
-        let made = body.insts.iter().flat_map(|inst| inst.outs.iter().map(move |&out| (out, inst)));
-        Self { makers: made.collect(), literal }
-    }
-
-    fn reads_clock(&self, size: Value, body: &Block) -> bool {
-        let mut state = body.params.iter().zip(&body.results).skip(1);
-        state.any(|(&x, &next)| self.is_clock(size, x, next))
-    }
-
+impl Test<'_> {
     /// The size and the tolerance whose comparison a truth is made of.
     fn comparison(&self, truth: Value, depth: usize) -> Option<[Value; 2]> {
         let (Inst { op, args, .. }, depth) = (self.makers.get(&truth)?, depth.checked_sub(1)?);
@@ -296,12 +281,8 @@ impl<'a> Test<'a> {
         let is_rest = |x, time| args(x, &[Op::Binary(Sub)]).contains(&time);
         let is_cut =
             |step| args(step, &[Op::Binary(Min), Op::Select]).iter().any(|x| is_rest(x, now));
-        let counts_down = args(&size, &[Op::Unary(Abs)]) == [next]
-            && matches!(args(&next, &[Op::Binary(Sub)]), [left, step]
-                if *left == now && args(step, &[Op::Binary(Min)]).contains(&now));
-        counts_down
-            || args(&size, &[Op::Unary(Abs)]).iter().any(|x| is_rest(x, next))
-                && args(&next, &[Op::Binary(Add)]).iter().any(is_cut)
+        args(&size, &[Op::Unary(Abs)]).iter().any(|x| is_rest(x, next))
+            && args(&next, &[Op::Binary(Add)]).iter().any(is_cut)
     }
 
     /// What passes a limit, as `minimum(c, 0)` does, has no slope while it is zero.

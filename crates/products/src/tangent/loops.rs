@@ -3,7 +3,7 @@
 use super::{Forward, Purpose, picked};
 use crate::Error;
 use crate::writer::Writer;
-use ebbtide_adjoint::{Iteration, Measures, takes_substeps, tests_state};
+use ebbtide_adjoint::{Iteration, Measures, tests_state};
 use ebbtide_ir::elementwise::Writer as _;
 use ebbtide_ir::{Binary::*, *};
 
@@ -34,13 +34,6 @@ impl Forward<'_> {
         let literal = |value| self.literals.get(&value).copied();
         let iteration =
             Iteration::of(old, self.w.tables, &self.starts, literal, |value| self.is_active(value));
-        if *self.purpose == Purpose::Hessian && takes_substeps(old, literal) {
-            // Its kinks have been written anew, so the reverse pass would not know it for a clock.
-            let (args, hidden) = (vec![body.results[0]], self.w.like(body.results[0]));
-            let (outs, site) = (vec![hidden], self.w.site);
-            body.insts.push(Inst { op: Op::StopGradient, args, outs, site });
-            body.results[0] = hidden;
-        }
         let [no, yes] = [0.0, 1.0].map(|x| self.w.full(&Type::scalar(DType::Bool), x));
         let mut outs = inst.outs.clone();
         let watched = iteration.map(|iteration| {
