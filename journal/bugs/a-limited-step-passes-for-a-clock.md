@@ -1,13 +1,15 @@
-# An iteration with a limited step passes for a clock
+# An iteration with a limited step passed for a clock
 
 **Found by** an independent review of the rule for clocks. Version 0.3.0 checks no warm start at all.
 
-**How it showed.** `h += minimum(g(h) - h, 0.1)` while `abs(g(h) - h) > tol`, from a start near its answer, gave a slope of -3.61 for -4 with no failure. So did pseudo-time with a budget of time that is tested first. Cold starts are right.
+**How it showed.** `h += minimum(g(h) - h, 0.1)` while `abs(g(h) - h) > tol`, from a start near its answer, gave a slope of -3.61 for -4 with no failure. So did pseudo-time that counts up to a budget of time. Cold starts are right.
 
 **Cause.** A loop that adds `minimum(end - t, dt)` to `t` until `abs(end - t)` is small is [taken for a clock](a-late-clock-seemed-warm.md), and is not watched for a warm start. Here `end` depends on `t`.
 
-**No fix.** None was tried. Asking that `end` be the same in every turn should mend the first form, but not the second.
+**Fix.** An end that depends on the clock makes an equation, so such a loop is watched, and a warm start fails by name.
 
-**Cost.** None has been paid.
+**Left open.** Pseudo-time that counts up to a budget still gives -3.26 for -4. Passing over the clock's test in favour of the residual's was built and run, and changed nothing. By the code, the residual rests on the clock through its step, and a loop in which anything tested has grown counts as cold. It was undone.
 
-**Test.** `test_an_iteration_with_a_limited_step_is_no_clock` is expected to fail.
+**Cost.** Substeps from rest whose end is computed from their own clock can now fail as a warm start.
+
+**Test.** `test_an_iteration_with_a_limited_step_is_no_clock`. `test_nor_is_an_iteration_with_a_budget_of_time` is expected to fail.

@@ -13,6 +13,6 @@ on the other silent ones.
 **Wrong guesses.** The first scene cut the power of machines that came back at once, and the second also counted
 the restarts that follow when both holders of the checkpoint are among the lost. Both failed with the fix too, for those reasons.
 
-**Test.** The scene `two spares`. It failed in 24 of 24 seeds without the fix.
+**Test.** The scene `two spares`. Without the fix, all 17 of 24 seeds that kept their checkpoint counted two recoveries.
 
 **Cost.** While another working machine is late but answers, a spare takes over after the usual 4 s, and not 2 s.

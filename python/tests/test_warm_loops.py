@@ -417,7 +417,6 @@ def test_a_drain_that_is_limited_by_what_is_left_makes_no_clock(products):
         products(soil)[0]()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its step has the form of a clock's")
 def test_an_iteration_with_a_limited_step_is_no_clock(products):
     def level(comm, k):
         def g(h):
@@ -428,6 +427,24 @@ def test_an_iteration_with_a_limited_step_is_no_clock(products):
 
         start = (2 - 1e-8) * eb.ones(k.shape)
         return eb.while_loop(lambda h: (abs(g(h) - h) > 1e-10).any(), turn, start, most=900)
+
+    with pytest.raises(eb.RunError, match=ROUGH):
+        products(level)[0]()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first test is a clock's")
+def test_nor_is_an_iteration_with_a_budget_of_time(products):
+    def level(comm, k):
+        def turn(state):
+            h, t = state
+            dt = np.minimum(0.2, 500 - t)
+            return h + dt * (1 - k * h), t + dt
+
+        def goes_on(state):
+            return (abs(500 - state[1]) > 1e-9) & (abs(1 - k * state[0]).max() > 1e-9)
+
+        start = (2 + 1e-8) * eb.ones(k.shape), 0.0
+        return eb.while_loop(goes_on, turn, start, most=3000)[0]
 
     try:
         slope = products(level)[0]()

@@ -109,7 +109,8 @@ impl Iteration {
                 behind.extend(inst.uses());
             }
         }
-        if state.iter().zip(&body.results[1..]).any(|(&x, &next)| test.is_clock(size, x, next)) {
+        let is_clock = |(&x, &next)| test.is_clock(body, size, x, next);
+        if state.iter().zip(&body.results[1..]).any(is_clock) {
             return None;
         }
         // An equation has a parameter. Without one, the loop only puts its state in order.
@@ -274,11 +275,15 @@ impl Test<'_> {
     }
 
     /// Whether `size` is what a clock lacks of an end, on which its last step is cut to land.
-    fn is_clock(&self, size: Value, now: Value, next: Value) -> bool {
+    fn is_clock(&self, body: &Block, size: Value, now: Value, next: Value) -> bool {
         let args = |x: &Value, ops: &[Op]| {
             self.makers.get(x).filter(|inst| ops.contains(&inst.op)).map_or(&[][..], |x| &x.args)
         };
-        let is_rest = |x, time| args(x, &[Op::Binary(Sub)]).contains(&time);
+        // An end that moves with the clock makes an equation.
+        let is_rest = |x, time| match *args(x, &[Op::Binary(Sub)]) {
+            [end, t] | [t, end] if t == time => !needs(body, end).contains(&now),
+            _ => false,
+        };
         let is_cut =
             |step| args(step, &[Op::Binary(Min), Op::Select]).iter().any(|x| is_rest(x, now));
         args(&size, &[Op::Unary(Abs)]).iter().any(|x| is_rest(x, next))
