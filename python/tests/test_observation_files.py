@@ -500,3 +500,18 @@ def test_good_must_find_a_flag():
 @pytest.mark.parametrize("kind", [np.float32, np.float64])
 def test_sea_birds_mark_is_a_gap(kind):
     assert read(table(salt=kind([30, -9.99e-29, 36])), "observed_salt") == [30, 36]
+    assert read(table(salt=kind([30, -9.99e-29, 999])), "observed_salt", missing=999) == [30]
+
+
+def test_and_is_no_place_on_the_equator():
+    points = table(lat=[30, -9.99e-29, 30])
+    with pytest.raises(eb.InputError, match="have a value, but no"):
+        read(points, "observed_salt")
+    assert read(points.assign(salt=[30, -9.99e-29, 36]), "observed_salt") == [30, 36]
+
+
+@pytest.mark.parametrize("kind", [np.float32, np.float64, str])
+def test_nor_a_gauges_reading(kind):
+    salt = np.array([0, -9.99e-29, -1e-28], kind)
+    levels = eb.read_gauges(pandas.DataFrame({"time (s)": [0, 60, 120], "salt": salt}))
+    assert levels.salt.tolist() == salt[::2].astype(float).tolist()

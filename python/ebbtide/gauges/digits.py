@@ -1,9 +1,11 @@
 """Numbers as tables spell them."""
 
 import re
+from typing import Any
 
 import numpy as np
 import pandas as pd
+from numpy.typing import NDArray
 
 from ebbtide.gauges.sheet import is_gap, refuse
 
@@ -65,4 +67,9 @@ def numbers(column: "pd.Series", decimal: str) -> "pd.Series":
         values = text.str.replace(",", ".").fillna("nan").astype(object).astype(float)
     if np.isinf(values).any():
         refuse(column, np.isinf(values), "is infinite")
-    return values
+    return values.mask(is_sea_birds_mark(values))
+
+
+def is_sea_birds_mark(values: Any) -> NDArray[np.bool_]:
+    """Its programs write this for a bad reading. It would pass for 0, and nothing measures it."""
+    return np.isclose(np.asarray(values, float), -9.99e-29, rtol=1e-7, atol=0)

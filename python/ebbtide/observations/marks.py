@@ -7,10 +7,8 @@ from typing import Any
 import numpy as np
 
 from ebbtide.errors import InputError
+from ebbtide.gauges.digits import is_sea_birds_mark
 from ebbtide.gauges.gaps import HUGE, SENTINELS
-
-#: Sea-Bird's programs write this for a bad reading. It would pass for 0.
-SEA_BIRD = -9.99e-29
 
 
 def without_stated(array: Any, missing: Any) -> Any:
@@ -20,7 +18,7 @@ def without_stated(array: Any, missing: Any) -> Any:
         marks = np.array([] if missing is None else missing, float).ravel()
     except (TypeError, ValueError) as error:
         raise InputError(f"`missing` is {missing!r}, but must be a number or a list") from error
-    is_gap = np.isin(array, [*marks, *marks.astype(np.float32)])
+    is_gap = np.isin(array, [*marks, *marks.astype(np.float32)]) | is_sea_birds_mark(array)
     return array.copy(data=np.where(is_gap, np.nan, array)) if is_gap.any() else array
 
 
@@ -32,9 +30,9 @@ def without_marks(array: Any, missing: Any, *, least: float = 99) -> Any:
     """A usual mark is a value if others come near it, or if it is positive and below `least`. It is
     a gap if it is huge, or far below them all. Between the two only `missing` can tell. Points are
     in no order, so unlike a gauge's record they show no leap."""
+    array = without_stated(array, missing)
     if _stated_for(array, missing) is not None:
-        return without_stated(array, missing)
-    array = without_stated(array, SEA_BIRD)
+        return array
     others = array.values[np.isfinite(array.values)]
     marks: list[float] = []
     for end in np.min, np.max:
