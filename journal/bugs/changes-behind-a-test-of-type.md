@@ -17,3 +17,9 @@ In the tests that have loops, branches or solvers, all 224 careful traces of mod
 
 **What is left.** Behind such a test, a change that is taken back before anything looks leaves no sign in either trace. Only watching every instruction of every model would show it.
 A model that draws other numbers in each trace is not compared. `test_a_change_that_is_taken_back_behind_a_test_of_type_is_not_missed` is expected to fail.
+
+**An independent review of the readers** found that the fix refused a model that changes a dataclass by the names in its `__slots__`, since the careful trace's subclass showed an empty one.
+That is mended by showing the class's own, and the test is `test_a_solution_may_be_changed_by_its_slots`.
+
+It also found a refusal that stays. If a model draws one of two values, the first and third traces can agree by chance while the careful one differs, which is just what a test of `type` looks like.
+That refused 5 of 40 seeds. `test_and_may_toss_a_coin` is expected to fail.

@@ -13,3 +13,7 @@
 **Cost.** A script that gives `good` to every set must leave it out for one with no flags.
 
 **What stays.** With no `good`, or beside a known flag, `saltf` or `salt_qv` is a quantity, as the manual says of any other name. `tempf` and `qv` are usual names of quantities. Gauge tables still take a `good` that finds no flag, as they did in 0.3.0, since one call may read many tables.
+An independent review of the readers confirmed the first, and `test_a_flag_under_an_unknown_name_is_not_passed_over` is expected to fail.
+
+**That review** also found that the fix broke gauge tables. A lone `QV:ODV` behind another quantity dropped good levels, and a quantity such as `Qv_m3s` was taken for a flag.
+Both are mended: only a heading that begins with `QV:` is such a flag, and it is about the column that it names, or else the one before it. The test is `test_nor_does_a_gauge_take_another_columns_flag`.

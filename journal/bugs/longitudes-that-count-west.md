@@ -26,6 +26,13 @@ where nothing else settles the matter: no unit names the side and all values lie
 The cost is that such a latitude with the comment `South of Bermuda` needs `degrees_north`. The tests are `test_a_direction_in_any_spelling` and
 `test_a_direction_in_other_words_is_not_passed_over`.
 
+**A fifth**, an independent review of the readers, found that the split into words mirrored `degrees, - is south` and `deg, S-`, and passed over `DecimalDegreesWest` and `degS`.
+It also refused `degrees_east (-180:180)`, and `degrés`, whose last letter became a word. This is mended: a side's minus is told from a range's, and accented words stay whole.
+Of 620 generated spellings of units, the first fix read 120 wrongly. The mended one reads none wrongly, and refuses 60.
+
+That review's right files that are still refused have the unit `WGS84 degrees W`, which 0.3.0 read as east, or the long names `Latitude, South China Sea` with plain `degrees`, and
+`Sensor depth (1 m off the bottom)`, which it read rightly. Their words may mean a direction. `test_a_place_may_have_other_words_beside_a_direction` is expected to fail.
+
 **What is left.** No list of words is complete, and the only rule without one would refuse every `lon` that has a comment and no CF unit.
 Loose words do not overrule `degrees_east` or the name `depth`, since `1 m off the bottom` is an ordinary comment on a right depth. Nor do they count on a map, where
 `longitude of the west face` is usual. `test_a_direction_in_another_language_is_not_passed_over` is expected to fail.

@@ -30,3 +30,8 @@ follows the discharge or repeats one of the level's headings. Any other grade or
 The last 15 lack the discharge's column but keep its flags, and have the very headings of a table in which those are the level's.
 The cost is that a column of one's own between the level and a bad grade is refused, unless it is headed as a comment.
 The tests are `test_a_level_takes_no_flag_of_the_next_quantity` and `test_a_flag_that_may_be_either_quantitys_is_refused`.
+
+**Still open**, as an independent review of the readers found. A table of the level, the discharge and then only the level's `Grade` keeps its bad reading, which 0.3.0 dropped.
+It has the headings of a table whose grade is the discharge's, just as the 15 above have those of a right one. `test_a_flag_that_has_left_its_quantity_is_not_taken_for_the_others` is expected to fail for both.
+A bad grade is also refused once `dropna` has taken the empty columns and left `QA/QC` twice, which 0.3.0 read rightly, and behind a column of one's own, where 0.3.0 kept the bad reading.
+`test_a_level_keeps_its_grade_in_a_table_that_was_tidied` is expected to fail for those. No further fix was tried.

@@ -17,3 +17,6 @@ not finite, and changes no number.
 
 **What stays.** Origins that meet in a reduction were not examined. A block still names no origin, and says to use
 `--plain-ranks`. A mistake in the first step may still be blamed on land, as the manual says.
+
+A review of the fix found that the two still differ if the earliest value does no harm: the interpreter blames a NaN that `where` masks, or an infinity that `exp` absorbs, where kernels rightly name a later `sqrt`.
+`test_the_interpreter_blames_no_value_that_did_no_harm` is expected to fail, as is `test_a_submitted_job_on_blocks_names_where_its_nan_began`.

@@ -1,6 +1,7 @@
 """Invented readings in the layouts of the agencies."""
 
 import re
+from contextlib import suppress
 
 import pandas as pd
 import pytest
@@ -193,3 +194,21 @@ def test_a_flag_that_may_be_either_quantitys_is_refused(read, table):
         read(table)
     assert [*read(table, columns={"Grade": "ignore"}, good=["E"]).eta] == [1.524, 2.37, 3.048]
     assert len(read(re.sub(r",(-2|20|E)\b", ",", table))) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a right table has these headings")
+@pytest.mark.parametrize(
+    ("order", "levels"),
+    [("01263", [1.524, 3.048]), ("012789", [1.524, 2.37, 3.048])],
+    ids=["level's grade", "discharge's flags"],
+)
+def test_a_flag_that_has_left_its_quantity_is_not_taken_for_the_others(read, order, levels):
+    with suppress(eb.InputError):  # A refusal would do.
+        assert [*read(reordered(WATER_SURVEY.replace("9.9", "2.37"), order)).eta] == levels
+
+
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may be another quantity's")
+@pytest.mark.parametrize("order", ["012359", "0126345"], ids=["no empty columns", "own column"])
+def test_a_level_keeps_its_grade_in_a_table_that_was_tidied(read, order):
+    table = reordered(WATER_SURVEY, order).replace("Discharge / Débit (cms)", "Anomaly")
+    assert [*read(table).eta] == [1.524, 3.048]

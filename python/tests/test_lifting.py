@@ -144,6 +144,28 @@ def test_a_failure_on_blocks_names_where_its_nan_began(gradient):
         gradient(eb.trace(logarithms, PLATE, ranks=2), PLATE, wrt="start", interpret=True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block keeps no origins")
+def test_a_submitted_job_on_blocks_names_where_its_nan_began(cluster):
+    job = eb.submit(logarithms, PLATE, wrt="start", ranks=2, interpret=True, cluster=cluster)
+    with pytest.raises(eb.RunError, match="began when `log`"):
+        job.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earliest is blamed")
+@pytest.mark.parametrize(
+    "harmless",
+    [lambda x: np.where(x > 5, np.log(x - 1), 0), lambda x: np.exp(-1 / x)],
+    ids=["masked", "absorbed"],
+)
+def test_the_interpreter_blames_no_value_that_did_no_harm(gradient, harmless):
+    def model(comm, inputs):
+        x = inputs["x"][...]
+        eb.add_misfit(np.sum(harmless(x) + np.sqrt(x - 1)))
+
+    with pytest.raises(eb.RunError, match="began when `sqrt`"):
+        gradient(model, {"x": np.array([2.0, 0, 2])}, wrt="x", interpret=True)
+
+
 @pytest.mark.parametrize("ranks_per_process", [None, 1])
 def test_a_test_of_the_courant_number_runs_on_blocks(gradient, ranks_per_process):
     def model(comm, inputs):

@@ -464,6 +464,21 @@ def test_a_direction_in_another_language_is_not_passed_over(stated):
         read(cast(**stated), "column")
 
 
+@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="the words may mean a direction")
+@pytest.mark.parametrize(
+    "stated",
+    [
+        {"lon": ([70.0] * 3, {"units": "WGS84 degrees W"})},
+        {"lat": ([30.0] * 3, {"units": "degrees", "long_name": "Latitude, South China Sea"})},
+        {"depth": (DOWN, {"long_name": "Sensor depth (1 m off the bottom)"})},
+    ],
+)
+def test_a_place_may_have_other_words_beside_a_direction(stated):
+    plain = {"depth": DOWN}
+    for part in "row", "column", "depth":
+        assert read(cast(**plain | stated), part) == pytest.approx(read(cast(**plain), part))
+
+
 @pytest.mark.parametrize("time", ["01/03/2024 06:30", "2024-03-01 06:30 CST"])
 def test_an_unclear_date_names_a_remedy_that_observations_have(time):
     with pytest.raises(eb.InputError, match=r": convert it with `pandas.to_datetime`"):
@@ -489,6 +504,13 @@ def test_a_flag_that_goes_by_its_place_is_not_taken_for_every_quantity():
 def test_nor_does_a_gauge_take_another_columns_flag(more):
     levels = pandas.DataFrame({"time (s)": [0, 60, 120], "salt": SALT} | more)
     assert eb.read_gauges(levels, good=[1]).salt.tolist() == SALT
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="quantities have such names")
+@pytest.mark.parametrize("name", ["saltf", "salt_qv"])
+def test_a_flag_under_an_unknown_name_is_not_passed_over(name):
+    with pytest.raises(eb.InputError):
+        read(table(**{name: [1, 4, 1]}), "observed_salt")
 
 
 def test_good_must_find_a_flag():

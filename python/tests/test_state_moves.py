@@ -4,6 +4,7 @@ Python gives, or are refused."""
 import dataclasses
 import enum
 import functools
+import itertools
 import random
 from sys import gettrace
 from types import SimpleNamespace
@@ -357,6 +358,18 @@ def test_a_model_that_changes_a_solution_may_draw_numbers(traced):
     def case(eb, x):
         solution = halved(eb, levels(x)[1], 2)
         solution["t"] = solution["t"] + 1e-9 * draws.random()
+        eb.add_misfit(solution["t"])
+
+    assert traced(case) == pytest.approx(1.5)
+
+
+@pytest.mark.xfail(strict=True, raises=eb.TraceError, reason="only the careful trace differs")
+def test_and_may_toss_a_coin(traced):
+    tosses = itertools.cycle([1, -1])
+
+    def case(eb, x):
+        solution = halved(eb, levels(x)[1], 2)
+        solution["t"] = solution["t"] + 1e-9 * next(tosses)
         eb.add_misfit(solution["t"])
 
     assert traced(case) == pytest.approx(1.5)
