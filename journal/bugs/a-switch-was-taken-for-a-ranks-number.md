@@ -13,4 +13,5 @@ only constants, and on two ranks those of the switch are the ranks' numbers.
 
 **Test.** `test_a_switch_on_the_first_rank_is_not_taken_for_its_number`.
 
-**Cost.** A real map of owners needs `own=True` on two ranks, which the failure names.
+**Cost.** A real map of owners needs `own=True` on two ranks, which the failure names. Only `eb.record`
+takes that word, and not the methods of grids and meshes.
