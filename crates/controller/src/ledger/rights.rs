@@ -63,11 +63,7 @@ impl Rights {
     pub fn or_as_of(mut self, moment: Moment) -> Self {
         if self.lineage.is_empty() {
             let guests = self.accounts.keys().cloned().map(Subject::Guests);
-            // A retention that it lacks may have been reset.
-            let users = self.accounts.keys().cloned().map(Some).chain([None]);
-            let retentions = users.map(|user| Subject::Limit(user, Limit::Retention));
-            let all = self.set().into_iter().chain(guests).chain(retentions);
-            self.decided = all.map(|it| (it, moment)).collect();
+            self.decided = self.set().into_iter().chain(guests).map(|it| (it, moment)).collect();
             self.lineage.insert(moment.era, moment.stamp);
         }
         self
