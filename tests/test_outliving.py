@@ -156,9 +156,14 @@ def test_the_last_node_takes_jobs_and_grants_files_once_it_is_salvaged_for_good(
     await_up("cluster.json", 2)
     machines.running[1].terminate()
     machines.running[1].wait()
-    told = ask("salvage", for_good=True, **admin)
+    told = ebbtide("salvage", for_good=True, **admin)
+    assert told.returncode == 0
+    assert "`drain` each machine that is lost for good" in told.stdout
+    listed = ask("machines", **admin)["machines"]
+    assert [each["drain"] for each in listed] == [None] * 3
+    for lost in machines.addresses[:2]:
+        ask("drain", lost, **admin)
     assert ebbtide("grant", "bob", out="bob.json", **admin).returncode == 0
-    assert sorted(told["drained"]) == sorted(machines.addresses[:2])
     assert is_served(gradient(0, cluster="bob.json"), cluster="bob.json")
 
 

@@ -145,21 +145,15 @@ impl Client {
         self.runtime.block_on(self.link.send(Method::POST, &path, &(), CLIENT_PATIENCE))
     }
 
-    /// After a salvage for good: waits for a leader, and drains the machines that are not among the
-    /// survivors, so that nothing waits for them. Gives those.
-    pub fn drain_all_but(&self, survivors: &[String]) -> Result<Vec<String>> {
+    /// After a salvage for good, the last controllers start again and elect one.
+    pub fn await_leader(&self) -> Result<()> {
         let listing = self.link.get::<Vec<Machine>>("/v1/machines", SALVAGE_PATIENCE);
-        let machines = self.runtime.block_on(listing).map_err(|error| {
+        self.runtime.block_on(listing).map(drop).map_err(|error| {
             Error::Unavailable(format!(
                 "the nodes that are left serve results, but have elected no leader so far, so the \
                  cluster takes no jobs. Start another controller, or restore a backup ({error})"
             ))
-        })?;
-        let lost = machines.into_iter().map(|it| it.address).filter(|it| !survivors.contains(it));
-        let drain = |address: String| {
-            self.change(&Change::Drain { address: address.clone(), undo: false }).map(|()| address)
-        };
-        lost.map(drain).collect()
+        })
     }
 
     /// Returns once the job is saved or has failed.

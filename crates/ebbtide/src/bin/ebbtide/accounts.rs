@@ -63,7 +63,8 @@ pub enum Command {
     },
     /// Once most controllers are lost, have the nodes that are left give users their results
     Salvage {
-        /// The other controllers will never start with their disks again, so go on and drain them
+        /// The other controllers will never start with their disks again. Afterwards, `drain` each
+        /// machine that is lost for good
         #[arg(long)]
         for_good: bool,
         #[command(flatten)]
@@ -160,18 +161,19 @@ fn change(change: &Change, done: &str, asking: &Asking) -> Result<()> {
 fn salvage(for_good: bool, asking: &Asking) -> Result<()> {
     let needed = || Error::Input("`salvage` needs --cluster".into());
     let client = ebbtide_client::Client::connect(asking.cluster.as_ref().ok_or_else(needed)?)?;
-    let (nodes, mut drained) = (client.salvage(for_good)?, Vec::new());
+    let nodes = client.salvage(for_good)?;
     let done = if nodes.is_empty() {
         "the cluster no longer waits for its former members".into()
     } else if for_good {
-        drained = client.drain_all_but(&nodes)?;
-        let lost = drained.iter().map(|it| format!("\n{it} is drained, until `drain --undo`"));
-        format!("the cluster has a leader again{}", String::from_iter(lost))
+        client.await_leader()?;
+        "the cluster has a leader again. Now `drain` each machine that is lost for good, or jobs and \
+         `grant` may wait for it"
+            .into()
     } else {
         let done = "these serve results until they have a leader, or start again";
         format!("{done}: {}", nodes.join(", "))
     };
-    print(asking.json, done, json!({ "nodes": nodes, "drained": drained }))
+    print(asking.json, done, json!({ "nodes": nodes }))
 }
 
 fn drain(address: String, undo: bool, asking: &Asking) -> Result<()> {
