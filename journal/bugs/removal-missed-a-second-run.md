@@ -18,3 +18,8 @@ time over HTTP, and would have lost results that the manual says are spared.
 
 **Cost.** One more request for each removal. If the cluster is lost just then, the command tries for
 10 s and then succeeds without that check, since its removal has been acknowledged.
+
+The same happens to a result with a second owner, in the 5 minutes after a start without some machine.
+Its id is then unknown to the one who removed it, and gets 503. An independent review timed such a
+removal at 11.9 s, where it had taken under 0.1 s. Asking only once would end that wait. But a cluster
+whose disks have just gone back may answer 503 too, and the check would then miss the case that it is for.
