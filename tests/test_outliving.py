@@ -3,17 +3,20 @@
 import fcntl
 import json
 import os
+import select
 import shutil
+import socket
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 import pytest
 from by_hand import Machines, await_event, await_up, free_address, kill
 from faults import Cluster
-from harness import MODELS, ask, ebbtide, eventually
-from relay import relay
+from harness import MODELS, PATIENCE_S, ask, ebbtide, eventually
+from relay import place, relay
 
 import ebbtide as eb
 
@@ -173,3 +176,26 @@ def test_a_salvage_for_good_fails_if_it_brings_no_leader(node):
     done = ebbtide("salvage", for_good=True, cluster="cluster.json")
     assert done.returncode == 1
     assert "takes no jobs" in done.stderr
+
+
+class UnnamedError(Exception):
+    """A node's log leaves out a controller that it cannot reach."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnnamedError, reason="only a founder logs whom it awaits")
+def test_a_node_that_cannot_join_names_the_controllers_that_it_misses(node):
+    retired = [free_address() for _ in range(3)]
+    assert ebbtide("init", "cluster.json", controllers=",".join(retired)).returncode == 0
+    with ExitStack() as stack:
+        # These hang up at once, and count, so that the log is read only after it has tried each.
+        calls = {stack.enter_context(socket.create_server(place(each))): 0 for each in retired}
+        node("new", free_address(), cluster="cluster.json")
+        while min(calls.values()) < 5:
+            called = select.select(list(calls), [], [], PATIENCE_S)[0]
+            assert called, "it has stopped calling"
+            for listener in called:
+                listener.accept()[0].close()
+                calls[listener] += 1
+    log = Path("new.log").read_text()
+    if not all(each in log for each in retired):
+        raise UnnamedError(log)
