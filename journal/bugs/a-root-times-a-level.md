@@ -10,8 +10,11 @@
 
 **Evidence.** Eight schemes with dry cells ran on the old and the new build, from three starts, with four misfits, on one and three ranks. Only two changed: a weir and a saturating uptake with an unguarded root of zero. Their gradients of 0 became failures. That includes a misfit of a conserved total, whose 0 was right.
 
-**Cost.** Those failures, and a second cotangent behind such products. That was not timed.
+**The review's 900 random expressions** at a root of zero gave none that became wrong. 194 went from wrong to a failure, 2 from wrong to right, and 20 from right to a failure. 31 stay wrong.
+
+**Cost.** Those failures, and a second cotangent behind such products. An independent review found a guarded weir planned at 6.5 forward runs, where it had been 4.5. Its reverse pass took 0.43 s against 0.26 s, as medians of five on a busy machine. `test_a_weir_is_planned_within_five_forward_runs` is expected to fail.
 
 **Tests.** The three cases with a level or a decay in `test_other_far_roots_hide_no_slope`.
 
 **Left open.** The level must be in sight. `test_a_root_of_zero_may_be_squared_after_a_product` takes it from the state, and is expected to fail.
+A sum such as `h + c` also passes for a level, which `test_a_root_of_zero_may_be_added_to_a_zero_before_a_product` shows.

@@ -272,6 +272,28 @@ def test_a_root_of_zero_may_be_squared_after_a_product(linearize):
     assert slopes(linearize(model, 0.0)) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both factors seem to have a level")
+def test_a_root_of_zero_may_be_added_to_a_zero_before_a_product(linearize):
+    model = of(lambda h: carried((h + np.sqrt(h)) * (1 + np.sqrt(h))) ** 2)
+    assert slopes(linearize(model, 0.0)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its root has a second cotangent")
+def test_a_weir_is_planned_within_five_forward_runs(cluster):
+    def weir(comm, inputs):
+        grid = eb.Grid(comm, (256, 256))
+        k = grid.read(inputs["k"])
+
+        def step(h, n):
+            q = k * np.sqrt(np.maximum(h - 0.3, 0)) / (1 + h)
+            return h - 0.1 * (q - grid.at(grid.exchange(q), x=-1))
+
+        eb.add_misfit(eb.time_loop(step, k, 400) ** 2)
+
+    plan = eb.plan(weir, {"k": np.ones((256, 256))}, wrt="k", ranks=1, cluster=cluster)
+    assert plan.reverse_estimate <= 5
+
+
 @pytest.mark.parametrize("level", [1e-40, 1e40])
 def test_an_extreme_level_in_a_halo_hides_no_root(linearize, level):
     def model(comm, inputs):
