@@ -16,4 +16,6 @@
 An independent review of the readers confirmed the first, and `test_a_flag_under_an_unknown_name_is_not_passed_over` is expected to fail.
 
 **That review** also found that the fix broke gauge tables. A lone `QV:ODV` behind another quantity dropped good levels, and a quantity such as `Qv_m3s` was taken for a flag.
-Both are mended: only a heading that begins with `QV:` is such a flag, and it is about the column that it names, or else the one before it. The test is `test_nor_does_a_gauge_take_another_columns_flag`.
+Both are mended: a heading that begins with `QV:` is about the column that it names, or else the one before it. The test is `test_nor_does_a_gauge_take_another_columns_flag`.
+
+**A second review** found that this mend passed over `qv_salt` and `QV.ODV`, and gave a flag to the `STANDARD_DEV` before it. Those are mended too, so a quantity that is called `qv_air` is taken for a flag, and refused. The test is `test_but_it_keeps_its_own_however_that_is_headed`.

@@ -513,6 +513,16 @@ def test_a_flag_under_an_unknown_name_is_not_passed_over(name):
         read(table(**{name: [1, 4, 1]}), "observed_salt")
 
 
+@pytest.mark.parametrize(
+    "more", [["qv_salt"], ["QV_SEADATANET"], ["QV.ODV"], ["STANDARD_DEV", "QV:ODV"]], ids=" ".join
+)
+def test_but_it_keeps_its_own_however_that_is_headed(more):
+    *spreads, flag = more
+    columns = dict.fromkeys(spreads, 0.1) | {flag: [1, 4, 1]}
+    levels = pandas.DataFrame({"time (s)": [0, 60, 120], "salt": SALT} | columns)
+    assert eb.read_gauges(levels, good=[1]).salt.tolist() == SALT[::2]
+
+
 def test_good_must_find_a_flag():
     with pytest.raises(eb.InputError, match="`NAME_qc`"):
         read(table(saltf=[2, 0, 2]), "observed_salt", good=[2])

@@ -215,6 +215,8 @@ class Columns:
         if not (is_placed or any(h in others for h in self.headings[twins[0] : twins[-1]])):
             return None
         at = next(i for i in twins if self.headings[i] is companion)
+        # Ocean Data View puts a column's spread between it and its flag.
+        others = [h for h in others if not re.fullmatch("standard_dev|error", h.name)]
         return next((h for h in reversed(self.headings[:at]) if h in others), None)
 
     def datum(self, rows: "pd.Series", stations: "pd.Series", given: object) -> str:

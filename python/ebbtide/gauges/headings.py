@@ -37,7 +37,7 @@ TIME_ROLES = {"time", "date", "year", "month", "day", "hour", "minute", "second"
 COMPANIONS = {
     "sigma": r"sigma|(standard|std)_?err(or)?|uncertainty",
     "flag": r"q[acf]|^q$|cd$|qa_?qc|qartod|[a-z]*flags?|qual(ity|ifiers?)?|status"
-    r"|flg|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
+    r"|flg|^qv(?=_[a-z]+(_|$))|grade|(is_)?(valid|good|bad)|use|usable|suspect|rejected|flagged",
     "remark": r"remarks?|comments?|notes?",
 }
 #: Ocean Data View begins the heading of each flag so, and puts that behind its column.
