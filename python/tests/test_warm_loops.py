@@ -432,6 +432,21 @@ def test_an_iteration_with_a_limited_step_is_no_clock(products):
         products(level)[0]()
 
 
+def test_a_clock_may_land_on_each_record_on_its_way_to_the_end(products):
+    def salt(comm, k):
+        def turn(state):
+            c, t = state
+            record = 3600 * (np.floor(t / 3600 + 1e-6) + 1)
+            dt = np.minimum(500 / k.max(), record - t)
+            return c + dt * 1e-9 * k * (34 - c), t + dt
+
+        start = 35 + 0 * k, 3600 * 480_000.0
+        end = start[1] + 7200
+        return eb.while_loop(lambda state: abs(end - state[1]) > 1e-4, turn, start, most=9)[0]
+
+    assert products(salt)[0]() == pytest.approx(-7.2e-6, rel=1e-4)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first test is a clock's")
 def test_nor_is_an_iteration_with_a_budget_of_time(products):
     def level(comm, k):

@@ -279,14 +279,13 @@ impl Test<'_> {
         let args = |x: &Value, ops: &[Op]| {
             self.makers.get(x).filter(|inst| ops.contains(&inst.op)).map_or(&[][..], |x| &x.args)
         };
-        // An end that moves with the clock makes an equation.
-        let is_rest = |x, time| match *args(x, &[Op::Binary(Sub)]) {
-            [end, t] | [t, end] if t == time => !needs(body, end).contains(&now),
-            _ => false,
-        };
+        let is_rest = |x, time| args(x, &[Op::Binary(Sub)]).contains(&time);
         let is_cut =
             |step| args(step, &[Op::Binary(Min), Op::Select]).iter().any(|x| is_rest(x, now));
-        args(&size, &[Op::Unary(Abs)]).iter().any(|x| is_rest(x, next))
+        // An end that moves with the clock makes an equation.
+        let is_fixed = |&end: &Value| end == next || !needs(body, end).contains(&now);
+        let is_lack = |x| is_rest(x, next) && args(x, &[Op::Binary(Sub)]).iter().all(is_fixed);
+        args(&size, &[Op::Unary(Abs)]).iter().any(is_lack)
             && args(&next, &[Op::Binary(Add)]).iter().any(is_cut)
     }
 
