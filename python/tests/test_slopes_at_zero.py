@@ -294,6 +294,22 @@ def test_a_weir_is_planned_within_five_forward_runs(cluster):
     assert plan.reverse_estimate <= 5
 
 
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the slope is seen, but not found")
+def test_a_root_of_zero_has_its_slope_after_a_level(linearize):
+    model = of(lambda h: carried(np.sqrt(h) * (1 + np.sqrt(h))) ** 2)
+    assert slopes(linearize(model, 0.0)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a message has no room for its slope")
+def test_a_root_in_a_halo_may_lie_on_a_tiny_level(linearize):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, (1, 4), periodic=True)
+        speed = grid.exchange(np.sqrt(grid.read(inputs["x"])) + 1e-40)
+        eb.add_misfit((grid.at(speed, x=1) - 1e-40) ** 2)
+
+    np.testing.assert_allclose(slopes(linearize(model, np.zeros((1, 4)), ranks=2)), 1)
+
+
 @pytest.mark.parametrize("level", [1e-40, 1e40])
 def test_an_extreme_level_in_a_halo_hides_no_root(linearize, level):
     def model(comm, inputs):
