@@ -8,10 +8,10 @@
 
 **Fix.** An end that depends on the clock makes an equation, so such a loop is watched, and a warm start fails by name.
 
-**Wrong guess.** The first fix asked the same of the step's own end. A review found that it failed right substeps which land on each forcing record. `test_a_clock_may_land_on_each_record_on_its_way_to_the_end` guards those.
+**Wrong guess.** The first fix asked the same of the step's own end. A review found that it failed right substeps which land on each forcing record. `test_a_clock_may_land_on_each_record_on_its_way_to_the_end` guards those. In return, an iteration whose test names a fixed target still passes, and gives 0.90 for 1.
 
 **Left open.** Pseudo-time that counts up to a budget still gives -3.26 for -4. Passing over the clock's test in favour of the residual's was built and run, and changed nothing. By the code, the residual rests on the clock through its step, and a loop in which anything tested has grown counts as cold. It was undone.
 
 **Cost.** Substeps from rest whose end is computed from their own clock can now fail as a warm start.
 
-**Test.** `test_an_iteration_with_a_limited_step_is_no_clock`. `test_nor_is_an_iteration_with_a_budget_of_time` is expected to fail.
+**Test.** `test_an_iteration_with_a_limited_step_is_no_clock`. `test_nor_is_an_iteration_with_a_budget_of_time` and `test_nor_is_an_iteration_towards_a_fixed_target` are expected to fail.

@@ -467,3 +467,20 @@ def test_nor_is_an_iteration_with_a_budget_of_time(products):
         assert re.search(ROUGH, str(error))
     else:
         assert slope == pytest.approx(-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the form of a clock")
+def test_nor_is_an_iteration_towards_a_fixed_target(products):
+    def level(comm, k):
+        def turn(h):
+            return h + np.minimum((h + 0.1 * (target - h)) - h, 0.1)
+
+        target, start = 1.5 + k, (2 - 1e-9) * eb.ones(k.shape)
+        return eb.while_loop(lambda h: (abs(target - h) > 1e-10).any(), turn, start, most=900)
+
+    try:
+        slope = products(level)[0]()
+    except eb.RunError as error:
+        assert re.search(ROUGH, str(error))
+    else:
+        assert slope == pytest.approx(1)
