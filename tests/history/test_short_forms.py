@@ -8,7 +8,9 @@ import pytest
 
 
 @pytest.mark.parametrize("line", ["storm.py --faults 3", "keeping.py --only refusals lone_disk"])
-def test_no_promise_is_broken(tmp_path, line):
+def test_no_promise_is_broken(tmp_path, monkeypatch, line):
+    # The unbroken runs would otherwise use whatever store this machine's user has.
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     script, *options = line.split()
     command = [sys.executable, Path(__file__).with_name(script), tmp_path / "run", *options]
     done = subprocess.run(command, capture_output=True, text=True, timeout=900)
