@@ -10,6 +10,6 @@
 
 **Test.** `python/tests/test_warm_loops.py`.
 
-**Cost.** A few sums for each call, and in a tangent for each turn. That was not timed.
+**Cost.** A few sums for each call, and in a tangent for each turn. That is dear beside light turns. A reverse pass with two or three such turns in each step took 8.5, 9.4 and 6.5 forward runs, in turn with 3.9, 4.1 and 4.0 in 0.3.0, on a shared machine. With the test hidden it took 3.0 and 3.5. `plan` leaves those sums out. No cheaper watch was tried, and `a_watched_loop_passes_five_forward_runs` is expected to fail.
 
 [Warm calls beside cold ones](a-cold-call-excused-a-warm-one.md) came later.
