@@ -24,3 +24,15 @@ All six had the same checksum, and were within 9e-15 of the serial model in JAX.
 The whole main job ran in the same way at ef3ca1f9, an earlier commit of 0.4.0. It was proved, ran on blocks, had the
 checksum of 0.3.0, and was within 8.5e-13 of the known answer. Its reverse pass took 431, 410 and 379 s, against
 425, 381 and 347 s. That is 4.4 to 4.8 of its forward sweeps, against 3.6 to 4.1.
+
+At eae1211d the whole main job ran three times by itself, with the same error, proof and plan.
+
+| The whole main job | First | Second | Third |
+|---|---|---|---|
+| Wait, s | 638 | 534 | 505 |
+| Reverse pass, s | 506 | 434 | 412 |
+| A plain forward run's pass, s | 94.6 | 88.4 | 85.5 |
+| Reverse, in forward runs | **5.35** | 4.91 | 4.83 |
+| Time that its processors waited for the host, s | 68 | 14 | 11 |
+
+So it has almost no room under the limit of 5, and the most disturbed run passed that.
