@@ -20,6 +20,5 @@ narrowed a small job was saved, and with both the finder's job was under way aft
 **Cost.** A large request to a node that is paused, or to a link that loses all its packets, for 8 s now fails
 where it would have waited. The tests need `nft`.
 
-**Review.** All of 24 saves, backups, restores and drains succeeded beside pauses, cuts and lossy links. With a fifth
-of the packets lost, a save sometimes took over 70 s, with this fix and without it. One on each build still stood 40 s
-after the link had healed, and was not watched to its end. TCP's own pauses on a reply's socket are the suspect.
+**Review.** All of 24 saves, backups, restores and drains succeeded beside pauses, cuts and lossy links. It also found
+[a save that stalls](a-save-stalled-beside-a-lossy-link.md), with this fix and without it.
