@@ -6,8 +6,10 @@
 
 **Cause.** Only a clock that [counts up](a-late-clock-seemed-warm.md) was known.
 
-**No fix.** Just that form was taken for a clock too, in the belief that a last step which lands on zero solves no equation. An independent review found three loops that had failed by name and then gave wrong slopes. A pond that drains by `minimum(rate * pond, pond)` gave 1.345 for 2, and pseudo-time with a budget gave -3.26 for -4. So it was undone.
+**Fix.** There is none.
 
-**Cost.** Such substeps need `stop_gradient` in their test.
+**Wrong guess.** Just that form was taken for a clock too, in the belief that a last step which lands on zero solves no equation. An independent review found three loops that had failed by name and then gave wrong slopes. A pond that drains by `minimum(rate * pond, pond)` gave 1.345 for 2, and pseudo-time with a budget gave -3.26 for -4. So it was undone.
+
+**Cost.** With no fix, none has been paid. Such substeps need `stop_gradient` in their test.
 
 **Test.** `test_substeps_from_rest_may_count_the_time_down` is expected to fail. `test_a_drain_that_is_limited_by_what_is_left_makes_no_clock` and `test_a_step_that_is_limited_by_its_unknown_makes_no_clock` guard against the wrong fixes.

@@ -11,4 +11,6 @@ That an earlier test leaves a job running on the shared cluster: a look after ea
 
 **Fix.** None. The test is unchanged.
 
+**Test.** That test, in `python/tests/test_idle_threads.py`, is the only one. It is not expected to fail, since the failure has not repeated.
+
 **Cost.** Nothing was changed, so there is none.

@@ -1,6 +1,8 @@
 # A node's memory grows with the results on its disk
 
-This is open, and has no test. Who first saw it is not on record.
+This is open.
+
+**Found by.** That is not on record.
 
 **Seen.** With few jobs listed, a node still grew with each job.
 
@@ -17,9 +19,11 @@ This is open, and has no test. Who first saw it is not on record.
 Only repair's record of the results lasts. Counting two records a job, it takes about 0.3 KiB for each
 result of which the node has a chunk, and so 300 MB for a million.
 
-**Why it stays.** A drain ends only once every result has been counted since it began, and those records
+**Fix.** There is none. A drain ends only once every result has been counted since it began, and those records
 say which have been. A cursor over the disk could replace them, but that is a new design of repair.
 None has been tried.
+
+**Wrong guesses.** None is on record.
 
 **Test.** `upkeep_takes_no_memory_for_each_result` in `crates/store/tests/store.rs` counts the heap, and is expected to fail.
 `test_ten_times_the_jobs_take_no_more_of_a_node` holds a node's growth with few jobs listed.

@@ -9,9 +9,13 @@ joined once the file listed the present controllers.
 **Who found it.** An independent test of operators' tools.
 
 **Cause.** An empty node knows only the addresses in its file, and nothing answers there. It cannot know
-the new ones, so [the manual](../../docs/queue.md#adding-and-draining-machines) has the operator list
+the new ones, so [the manual](../../docs/cluster.md#real-machines) has the operator list
 them. But it tries for ever in silence, since only a node that may found a cluster logs whom it awaits.
 
-**What is left.** Its log should name the controllers that it cannot reach. No fix has been tried.
+**Fix.** There is none, and none has been tried. Its log should name the controllers that it cannot reach.
+
+**Cost.** With no fix, none has been paid.
+
+**Wrong guesses.** None is on record.
 
 **Test.** `test_a_node_that_cannot_join_names_the_controllers_that_it_misses`, which is expected to fail.

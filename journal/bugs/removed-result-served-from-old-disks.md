@@ -17,4 +17,10 @@ then refused at first, and served once the 5 minutes were over, in 8 of 8 seeds.
 results waited too, so the scene `one of each` failed in 8 of 8. That was undone. A wait with no limit
 would let one dead machine keep all results from their owners.
 
+**Fix.** There is none.
+
+**Cost.** With no fix, none has been paid.
+
+**Wrong guesses.** None is on record besides that trial.
+
 **Test.** `a_removal_holds_while_its_only_witness_is_away`, which is expected to fail.

@@ -12,7 +12,11 @@ had taken 0.4 s for a write. With links that took up to 0.25 s, the simulation d
 its stop. In the sixth, the last node had no vote yet. The last log then looks like that of a controller that was cut off, while the others went on.
 Such a log may lack results, removals and revocations, so it is not given the votes.
 
-**Why it stays.** Without that check, `--for-good` would make any stale controller the leader. No code
+**Fix.** There is none. Without that check, `--for-good` would make any stale controller the leader. No code
 was tried for this. The command now says that there is no leader, and results are still served.
+
+**Cost.** With no fix, none has been paid.
+
+**Wrong guesses.** None is on record.
 
 **Test.** `the_last_controller_goes_on_though_it_has_missed_a_stop`, which is expected to fail.

@@ -15,4 +15,10 @@ and they then had no leader in 8 of 8, where they have one today. That was undon
 a stop would not help, since a crashed machine can come back too, and
 [only one side may lead](../votes-of-stopped-nodes.md).
 
+**Fix.** There is none.
+
+**Cost.** With no fix, none has been paid.
+
+**Wrong guesses.** None is on record besides that trial.
+
 **Test.** `two_of_five_go_on_if_two_stop_beside_one_that_has_crashed`, which is expected to fail.
