@@ -3,7 +3,7 @@
 //! Stamps and groups mean nothing to another ledger. So a backup has dates in place of stamps, and a
 //! result that comes back is given a new group. A restore takes no result away.
 
-use super::{Ledger, Moment, Page, RESULT_SERIAL, Receipt, Rights, Stamp};
+use super::{Claim, Edition, Ledger, Moment, Owners, Page, RESULT_SERIAL, Receipt, Rights, Stamp};
 use crate::telemetry::seconds;
 use ebbtide_protocol::{Error, JobId, Result, Upload};
 use ebbtide_store::{Blob, Group, Hash};
@@ -126,23 +126,33 @@ impl Ledger {
             job.end_failed_claims(|_| true);
             for (user, claim) in job.owners {
                 match claim.is_withdrawn {
-                    true => receipt.former.insert(user, claim),
-                    false => receipt.owners.insert(user, claim.fulfilled(now.stamp)),
-                };
+                    true => _ = receipt.former.insert(user, claim),
+                    false => self.add_own(&mut receipt.owners, user, claim.fulfilled(now.stamp)),
+                }
             }
         }
         receipt.owners.values_mut().for_each(|claim| claim.restore(now));
-        if let Some(mut own) = self.unsave(id) {
+        if let Some(own) = self.unsave(id) {
             if own.result != result {
                 self.bury(own.result.group.lease);
             }
-            receipt.owners.append(&mut own.owners);
+            for (user, claim) in own.owners {
+                self.add_own(&mut receipt.owners, user, claim);
+            }
             receipt = Receipt { result, owners: receipt.owners, ..own };
         }
         receipt.former.retain(|user, _| !receipt.owners.contains_key(user));
         receipt.withdrawn.retain(|user| !receipt.owners.contains_key(user));
         self.save(id, Receipt { touched: now.stamp, ..receipt });
         Ok(())
+    }
+
+    /// Puts one of this ledger's claims among a backup's.
+    fn add_own(&self, owners: &mut Owners, user: String, mut claim: Claim) {
+        if let Some(restored) = owners.get(&user).filter(|_| self.edition != Edition::First) {
+            claim.absorb(restored);
+        }
+        owners.insert(user, claim);
     }
 
     pub(super) fn stamp_at(&self, date: u64) -> Stamp {

@@ -127,6 +127,17 @@ impl Claim {
         claim
     }
 
+    /// Stands for the same user's claim in another ledger too. So it is in the series of both, and
+    /// goes with a calibration only if both do.
+    pub(super) fn absorb(&mut self, other: &Self) {
+        self.search.take_if(|_| other.search.is_none());
+        let is_new = |name: &&String| self.all_series().all(|own| own != *name);
+        let mut new = Vec::from_iter(other.all_series().filter(is_new).cloned());
+        super::job::keep_last(&mut new, EARLIER_SERIES.saturating_sub(self.earlier_series.len()));
+        self.entered.extend(new.iter().filter_map(|it| Some((it.clone(), other.entry_into(it)?))));
+        self.earlier_series.splice(..0, new);
+    }
+
     pub(super) fn end(&mut self, started: Option<Stamp>, at: Stamp, failure: Option<Error>) {
         if !self.is_withdrawn {
             (self.is_withdrawn, self.withdrawn_at) = (true, Some(at));

@@ -397,7 +397,7 @@ impl<'a> Merger<'a> {
                 }
                 let mut claim = claim.clone();
                 claim.kept_from = claim.kept_from.filter(|_| is_dated);
-                owners.entry(user.clone()).or_insert(claim);
+                owners.entry(user.clone()).and_modify(|it| it.absorb(&claim)).or_insert(claim);
                 if !self.merged.results.buried.contains_key(&receipt.result.group.lease) {
                     first.get_or_insert((ledger, receipt));
                 }
@@ -412,7 +412,7 @@ impl<'a> Merger<'a> {
         let waiting = self.merged.jobs.remove(&id).filter(Job::is_live).map(|job| job.owners);
         let waiting = waiting.into_iter().flatten();
         for (user, claim) in waiting.filter(|(_, it)| !it.is_withdrawn && !it.rare.is_disclaimed) {
-            owners.entry(user).or_insert(claim);
+            owners.entry(user).and_modify(|it| it.absorb(&claim)).or_insert(claim);
         }
         Some(Receipt { owners, ..receipt })
     }

@@ -167,7 +167,7 @@ fn a_long_job_makes_way_whatever_machines_either_has_asked_for() {
     }
 }
 
-fn calibration(user: &str) -> Spec {
+pub(super) fn calibration(user: &str) -> Spec {
     let search = Search { settings: Upload::of(b""), others: Vec::new(), owner: user.into() };
     Spec { search: Some(search), ..job(1, 1) }
 }

@@ -1,6 +1,7 @@
 //! What a restore makes of limits, shares and retention.
 
-use super::lab::Lab;
+use super::fairness::calibration;
+use super::lab::{Lab, job};
 use super::mergers::{HOUR_S, await_result, commit, idle_for_two_hours, save, take_in};
 use crate::ledger::*;
 use ebbtide_protocol::*;
@@ -52,6 +53,49 @@ fn a_restored_retention_takes_no_result_that_was_there_until_the_operator_sets_i
         idle_for_two_hours(&mut ledger);
         assert!(ledger.saved.is_empty());
     }
+}
+
+/// Ada's calibration, and a gradient in a series that it has asked for, or else she herself.
+fn with_a_gradient(series: &str, is_her_own: bool) -> (Lab, JobId, JobId) {
+    let mut lab = Lab::new(1, 8);
+    let search = lab.submit("ada", calibration("ada"), 1.0);
+    lab.pass(5);
+    let asker = Asker { job: search, epoch: lab.ledger.jobs[&search].epoch().unwrap().id };
+    let (series, asked_by) = (Some(series.into()), (!is_her_own).then_some(asker));
+    let gradient = lab.submit("ada", Spec { series, asked_by, ..job(1, 1) }, 1.0);
+    (lab, search, gradient)
+}
+
+#[test]
+fn a_restored_result_does_not_go_with_a_calibration_that_has_computed_it_too() {
+    for (is_her_own, is_saved) in [(true, true), (true, false), (false, true)] {
+        let (mut backup, _, gradient) = with_a_gradient("thesis", is_her_own);
+        backup.finish(gradient, 10);
+        let (mut lab, search, again) = with_a_gradient("fit", false);
+        assert_eq!(again, gradient);
+        if is_saved {
+            lab.finish(gradient, 10);
+        }
+        for _ in 0..2 {
+            restore(&mut lab.ledger, 1, &backup.ledger);
+        }
+        let series =
+            Vec::from_iter(lab.ledger.saved[&gradient].owners["ada"].all_series().cloned());
+        lab.apply(Command::Cancel("ada".into(), search, None)).unwrap();
+        lab.change("ada", Change::Remove { job: search, saved_by: None }).unwrap();
+        assert_eq!(lab.ledger.saved.contains_key(&gradient), is_her_own);
+        assert_eq!(series, ["thesis", "fit"]);
+    }
+}
+
+#[test]
+fn nor_does_a_result_that_a_merger_brings() {
+    let (mut ours, mut theirs) = (new_cluster(1), new_cluster(1));
+    let (search, gradient) = (save(&mut ours, Some(2), 2), save(&mut ours, Some(2), 1));
+    assert_eq!(save(&mut theirs, Some(3), 1), gradient);
+    ours.saved.get_mut(&gradient).unwrap().owners.get_mut("ada").unwrap().search = Some(search);
+    take_in(&mut ours, &theirs);
+    assert_eq!(ours.saved[&gradient].owners["ada"].search, None);
 }
 
 #[test]
