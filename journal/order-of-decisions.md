@@ -17,6 +17,7 @@ decided on the cluster itself always stays.
 | The backup's eras count as the ledger's own | A merger would take the backup's unfinished jobs, and results that were never restored, for removed. |
 
 A release's backup has one moment for everything, so two of them are ordered only within one era.
+A retention that one of them lacks [is lifted](bugs/reset-retention-came-back.md).
 
 ## Tokens
 

@@ -1,6 +1,4 @@
-# A retention that was reset comes back with an earlier backup
-
-This is open.
+# A retention that was reset came back with an earlier backup
 
 **Seen.** Under 0.3.0, a user's retention was set, backed up, reset and backed up again. A new cluster
 that was given both backups, in either order, had the retention.
@@ -8,15 +6,42 @@ that was given both backups, in either order, had the retention.
 **Who found it.** An independent test of operators' tools.
 
 **Cause.** Such a backup does not say when anything was decided, so its limits date from its own moment.
-Only those with a value get that date, so any value wins against a reset. The retention can then delete
-results that were meant to stay. One that was lifted by `--retention none` has a value, and stays lifted.
+Only those with a value got that date, so any value won against a reset. The retention could then delete
+results that were meant to stay.
 
-**Tried.** Each retention was given the date, with or without a value. If the backups could not be
-ordered, the longer one held. That mended this case, but an independent review showed that it lost a
-result. A backup from before any limit was set looks the same as one after a reset. Restored beside a
-later one, in either order, it erased every retention, among them a user's own of a year. The operator
-set the default of 15 s again, and that user's result was deleted. So the fix was undone. If a restart
-lies between two such backups, nothing in them tells which story is true.
+**Fix.** Each retention gets the date, with or without a value. If two backups cannot be ordered, and only
+one has the retention, it becomes `none`, as if the operator had set that. This outlasts what either would
+have kept, whatever the default becomes, and no further backup shortens it.
 
-**Test.** `a_retention_that_a_release_has_reset_does_not_come_back_with_an_earlier_backup`, which is
-expected to fail. `a_releases_backup_from_before_a_retention_does_not_erase_it` holds the other story.
+**Cost.** A backup from before a retention looks the same as one after its reset, if a restart lies between
+it and the other. So a retention that was set between two such backups is lifted, and the operator must set
+it again. That also holds for a reset and a retention from two clusters that did not know each other's.
+
+**Wrong guesses.** Each rule was run on all stories of two or three backups, with three defaults and four
+retentions of a user's own, in every order. A story is *short* if the user then has less than the last backup
+gave, at once or after that backup's default is set again. It is *lifted* if the user should have a
+retention, and has none.
+
+| The rule | Short, of 288 with two | Lifted | Short, of 31,104 with three |
+|---|---|---|---|
+| Any value wins, as before | 40 | 0 | 4,219 |
+| The longer holds, and a missing one is the merged default | 8 | 46 | 1,637 |
+| The same, but it is the shorter of the two defaults | 8 | 28 | 1,433 |
+| The fix | 0 | 94 | 243 |
+
+The second was the first fix. An independent review showed that it erased a user's own year, so that the default
+of 15 s took that user's result once it was set again. The third keeps that year, but also where it had been reset.
+
+Giving every unordered choice of a retention a new moment left no story short. But by the code, the backup of an upgraded
+cluster could then no longer undo one that 0.3.0 had reset, so it was not taken. Stamps would order most backups, but
+not those of two clusters, or of one that went back to old disks. That was not built.
+
+**Test.** `a_retention_that_a_release_has_reset_does_not_come_back_with_an_earlier_backup`,
+`a_releases_backup_from_before_a_retention_costs_no_result` and `no_two_backups_of_a_release_keep_less_than_the_later`.
+
+## What is left
+
+A retention remembers one moment. Of three backups, the first can win as the longer against the last, which it cannot be
+ordered with. The second then follows the first, and its retention holds even if that is the shortest.
+`nor_do_three_backups_keep_less_than_the_last` is expected to fail. So is
+`a_releases_backup_from_before_a_retention_does_not_erase_it`, which shows the cost.

@@ -63,7 +63,11 @@ impl Rights {
     pub fn or_as_of(mut self, moment: Moment) -> Self {
         if self.lineage.is_empty() {
             let guests = self.accounts.keys().cloned().map(Subject::Guests);
-            self.decided = self.set().into_iter().chain(guests).map(|it| (it, moment)).collect();
+            // A retention that it lacks may have been reset.
+            let users = self.accounts.keys().cloned().map(Some).chain([None]);
+            let retentions = users.map(|user| Subject::Limit(user, Limit::Retention));
+            let all = self.set().into_iter().chain(guests).chain(retentions);
+            self.decided = all.map(|it| (it, moment)).collect();
             self.lineage.insert(moment.era, moment.stamp);
         }
         self
@@ -173,6 +177,16 @@ impl Ledger {
         let newer = ours.newer(theirs, &subject);
         let is_theirs = match &subject {
             _ if matches!(newer, Newer::Ours | Newer::Neither) => return,
+            // Either may be the later, and the default may yet change. Only no retention outlasts
+            // both. It counts as set here, so that no further backup shortens it.
+            Subject::Limit(user, Limit::Retention)
+                if newer == Newer::Both
+                    && ours.allowance(user).keep_s.xor(theirs.allowance(user).keep_s).is_some() =>
+            {
+                let endless = Allowance { keep_s: Some(u64::MAX), ..Allowance::default() };
+                self.take_limit(user, Limit::Retention, endless, Newer::Theirs);
+                return self.note_change(self.now(), Some(subject));
+            }
             Subject::Limit(user, limit) => {
                 self.take_limit(user, *limit, theirs.allowance(user), newer)
             }

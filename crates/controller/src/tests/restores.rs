@@ -111,32 +111,85 @@ fn a_ledger_of_the_first_releases_takes_the_rights_that_it_has_not_set() {
     assert!(lab.ledger.allows("ada", "bob", Access::Read));
 }
 
-/// Bob's retention in a new cluster that is given a release's backups, each with an era of its own.
-fn retention_after(backups: [(u64, Allowance); 2]) -> Option<u64> {
+/// The default retention, and Ada's own.
+type Retentions = [Option<u64>; 2];
+
+/// A new cluster that is given a release's backups, each with its era and stamp.
+fn restored_from(backups: &[(Era, Stamp, Retentions)]) -> Ledger {
     let mut ledger = new_cluster(1);
-    for (era, allowance) in backups {
-        let mut lab = Lab::new(1, 8);
-        lab.allow("bob", allowance);
-        let rights = lab.ledger.rights().or_as_of(Moment { era, stamp: era });
+    for &(era, stamp, retentions) in backups {
+        let mut old = Lab::new(1, 8);
+        for (user, keep_s) in [None, Some("ada")].into_iter().zip(retentions) {
+            let allowance = Allowance { keep_s, ..Allowance::default() };
+            let change = Change::Allow { user: user.map(Into::into), allowance, reset: false };
+            old.change("admin", change).unwrap();
+        }
+        let rights = old.ledger.rights().or_as_of(Moment { era, stamp });
         commit(&mut ledger, 1, 1, Command::MergeRights(rights, Vec::new()));
     }
-    ledger.terms("bob").keep_s
+    ledger
+}
+
+/// The same for two with a restart between them, in each order.
+fn restored_in_both_orders(earlier: Retentions, later: Retentions) -> [Ledger; 2] {
+    let (earlier, later) = ((5, 5, earlier), (6, 6, later));
+    [[earlier, later], [later, earlier]].map(|backups| restored_from(&backups))
 }
 
 #[test]
-fn a_releases_backup_from_before_a_retention_does_not_erase_it() {
-    let (earlier, later) = (|| (5, Allowance::default()), || (6, retention(HOUR_S)));
-    assert_eq!(retention_after([earlier(), later()]), Some(HOUR_S));
-    assert_eq!(retention_after([later(), earlier()]), Some(HOUR_S));
-}
-
-#[test]
-#[should_panic = "the retention came back"]
-fn a_retention_that_a_release_has_reset_does_not_come_back_with_an_earlier_backup() {
-    let (earlier, later) = (|| (5, retention(HOUR_S)), || (6, Allowance::default()));
-    for backups in [[earlier(), later()], [later(), earlier()]] {
-        assert_eq!(retention_after(backups), None, "the retention came back");
+fn a_releases_backup_from_before_a_retention_costs_no_result() {
+    for mut ledger in restored_in_both_orders([None, None], [Some(15), Some(24 * HOUR_S)]) {
+        let job = save(&mut ledger, Some(1), 1);
+        allow(&mut ledger, 1, None, retention(15));
+        idle_for_two_hours(&mut ledger);
+        assert!(ledger.saved.contains_key(&job));
     }
+}
+
+#[test]
+fn a_retention_that_a_release_has_reset_does_not_come_back_with_an_earlier_backup() {
+    for ledger in restored_in_both_orders([None, Some(HOUR_S)], [None, None]) {
+        assert_eq!(ledger.terms("ada").keep_s, None, "the retention came back");
+    }
+}
+
+fn all_retentions() -> Vec<Retentions> {
+    let with = |default| [None, Some(5), Some(20), Some(40)].map(|own| [default, own]);
+    [None, Some(10), Some(30)].map(with).concat()
+}
+
+#[test]
+fn no_two_backups_of_a_release_keep_less_than_the_later() {
+    for later @ [default, own] in all_retentions() {
+        assert_eq!(restored_from(&[(5, 5, later)]).terms("ada").keep_s, own.or(default));
+        for earlier in all_retentions() {
+            for mut ledger in restored_in_both_orders(earlier, later) {
+                for _ in 0..2 {
+                    let [kept, meant] = [ledger.terms("ada").keep_s, own.or(default)]
+                        .map(|keep_s| keep_s.unwrap_or(u64::MAX));
+                    assert!(kept >= meant, "{earlier:?}, and then {later:?}");
+                    allow(&mut ledger, 1, None, retention(default.unwrap_or(u64::MAX)));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic = "the retention was lifted"]
+fn a_releases_backup_from_before_a_retention_does_not_erase_it() {
+    for ledger in restored_in_both_orders([None, None], [None, Some(HOUR_S)]) {
+        assert_eq!(ledger.terms("ada").keep_s, Some(HOUR_S), "the retention was lifted");
+    }
+}
+
+#[test]
+#[should_panic = "the retention is too short"]
+fn nor_do_three_backups_keep_less_than_the_last() {
+    let [first, second, last] = [(5, 5, 40), (5, 6, 20), (6, 7, 30)]
+        .map(|(era, stamp, keep_s)| (era, stamp, [None, Some(keep_s)]));
+    let kept = restored_from(&[last, first, second]).terms("ada").keep_s;
+    assert!(kept.is_none_or(|keep_s| keep_s >= 30), "the retention is too short");
 }
 
 #[test]
