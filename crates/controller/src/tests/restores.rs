@@ -193,6 +193,19 @@ fn nor_do_three_backups_keep_less_than_the_last() {
 }
 
 #[test]
+#[should_panic = "the other's retention took it"]
+fn a_second_clusters_results_do_not_get_the_retention_of_the_first() {
+    let (mut first, mut second, mut ours) = (new_cluster(5), new_cluster(6), new_cluster(1));
+    allow(&mut first, 5, None, retention(HOUR_S));
+    let job = save(&mut second, Some(6), 1);
+    restore(&mut ours, 1, &first);
+    restore(&mut ours, 1, &second);
+    assert!(ours.saved.contains_key(&job));
+    idle_for_two_hours(&mut ours);
+    assert!(ours.saved.contains_key(&job), "the other's retention took it");
+}
+
+#[test]
 #[should_panic = "the removed result came back"]
 fn a_machine_of_the_lost_cluster_undoes_no_removal_after_a_restore() {
     let (mut lost, mut ours) = (new_cluster(5), new_cluster(1));
