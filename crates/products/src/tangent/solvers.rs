@@ -116,8 +116,10 @@ impl Forward<'_> {
         let Residual { mut solver, unknown, start } =
             self.solvers.residuals.remove(&inst.args[0]).ok_or(Error::CustomRule(site.clone()))?;
         let insts = self.w.insts[start..self.w.insts.len() - 1].to_vec();
+        // The result must be made by these instructions, and a mark is added after them.
+        let results = vec![self.tangent_or_zeros(inst.args[1])];
+        let residual = Block { params: vec![inst.args[0], unknown], insts, results };
         let right = self.outgoing(inst.args[1]);
-        let residual = Block { params: vec![inst.args[0], unknown], insts, results: vec![right] };
 
         let steps = solver.op.blocks_mut().next().expect("it is a function");
         let mut first = steps.insts.remove(0);
