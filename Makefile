@@ -9,7 +9,12 @@ PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 DEVELOP := PIP_QUIET=1 VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --release
 export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
-.PHONY: install demo test test-rust test-python test-oldest test-large test-known quick lint lint-rust lint-python bench dist clean
+.PHONY: install demo quick lint lint-rust lint-python bench dist clean
+.PHONY: test test-build test-load test-faults test-command test-rust test-python test-oldest test-large test-known
+
+# Each process of pytest would get a thread for each core from NumPy, and those spin while they wait.
+test-%: export OPENBLAS_NUM_THREADS := 2
+test-%: export OMP_NUM_THREADS := 2
 
 # Two installations into one environment must not run at once.
 install: $(BIN)/maturin | $(if $(filter-out install demo,$(MAKECMDGOALS)),.venv/tools)
@@ -20,14 +25,37 @@ install: $(BIN)/maturin | $(if $(filter-out install demo,$(MAKECMDGOALS)),.venv/
 demo: install
 	$(BIN)/ebbtide demo
 
-# `make -j test` runs the parts side by side.
-test: test-rust test-python
+test: test-load test-faults test-build test-command test-rust test-python
 
-test-rust: install
+# `make -j test` runs the parts side by side, in three rounds. A job on a cluster waits for a free
+# core at every step, so beside tests that only compute it would pass its test's limit on time.
+ifneq ($(filter test,$(MAKECMDGOALS)),)
+test-command: | test-load test-faults test-build
+test-rust test-python test-oldest test-large: | test-command
+endif
+
+# These follow jobs of thousands of steps through their faults.
+FAULT_TESTS := $(patsubst %,tests/test_%.py,block_faults damaged_snapshots faults observation_faults \
+	product_commands second_starts slurm)
+test-faults: .venv/tools install
+	$(PYTEST) $(FAULT_TESTS) -k "not heavy_load"
+
+# It takes as long as all of those together, so it starts with them.
+test-load: .venv/tools install
+	$(BIN)/pytest --numprocesses 2 $(FAULT_TESTS) -k heavy_load
+
+test-command: .venv/tools install
+	$(PYTEST) tests $(FAULT_TESTS:%=--ignore %)
+
+# Only on cores that no test wants.
+test-build: install
+	chrt --idle 0 cargo test $(WORKSPACE) --no-run
+
+test-rust: test-build
 	cargo test $(WORKSPACE) --no-fail-fast
 
 test-python: .venv/tools install
-	$(PYTEST)
+	$(PYTEST) python/tests
 
 # The tests of users' files, with the least versions that pyproject.toml allows ahead of .venv's.
 FILE_TESTS := axes_rise changing_files dates gauge_* grids_of_files layouts opening real_files \
