@@ -379,3 +379,30 @@ def test_ranks_that_give_different_cells_are_not_proved(gradient):
 
     with pytest.raises(eb.Error, match="rank"):
         gradient(model, {"f": np.arange(252.0).reshape(SHAPE)}, wrt="f", ranks=2, interpret=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is compared instead")
+def test_the_number_of_points_does_not_cost_a_model_its_proof(gradient):
+    def model(comm, inputs):
+        grid = eb.Grid(comm, inputs["mask"].shape, wet=inputs["mask"])
+        observations = eb.Observations(grid, inputs, "casts", dt=600, steps=12)
+
+        def step(salt, n):
+            def compare(points):
+                modelled = points.interpolate(salt, new, depths=[5, 15], wet=True)
+                eb.add_residuals(points.residuals("salt", modelled, sigma=0.5))
+
+            new = 0.99 * salt
+            observations.when_due(n, compare)
+            return new
+
+        eb.time_loop(step, grid.read(inputs["salt"]), 12)
+
+    rng = np.random.default_rng(0)
+    maps = {"mask": np.ones((8, 9)), "salt": rng.random((2, 8, 9))}
+    maps |= {"lat": np.linspace(50, 51, 8), "lon": np.linspace(0, 1, 9)}
+    y, x, t, z, seen = (rng.uniform(0, top, 80) for top in (1, 1, 12, 20, 1))
+    points = {"time": 600 * t, "lat": 50 + y, "lon": x, "depth": z, "salt": seen}
+    inputs = eb.with_observations(maps, "casts", points)
+    result = gradient(model, inputs, wrt="salt", ranks=3, interpret=True)
+    assert result.rank_check == "proved to be that of one rank"

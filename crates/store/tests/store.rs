@@ -758,3 +758,55 @@ async fn upkeep_takes_no_memory_for_each_result() {
     let each = (HELD.get() - before) / RESULTS as isize;
     assert!(each < 8, "it holds {each} bytes for each result");
 }
+
+/// Node 0's link, which all the chunks that it is sending share equally.
+struct SlowLink {
+    nodes: Arc<Nodes>,
+    bytes_a_second: usize,
+    sending: Arc<()>,
+}
+
+#[async_trait]
+impl Peers for SlowLink {
+    fn nodes(&self) -> BTreeMap<String, bool> {
+        self.nodes.nodes()
+    }
+
+    async fn ask(&self, node: &str, request: Request) -> Result<Reply> {
+        /// As long as a node waits for another's shelf.
+        const PATIENCE_S: usize = 30;
+        if let Request::Put(_, sealed) = &request
+            && node != "0"
+        {
+            let (_share, mut left) =
+                (self.sending.clone(), postcard::to_stdvec(sealed).unwrap().len());
+            for _ in 0..10 * PATIENCE_S {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                let sharers = Arc::strong_count(&self.sending) - 1;
+                left = left.saturating_sub(self.bytes_a_second / 10 / sharers);
+                if left == 0 {
+                    return self.nodes.ask(node, request).await;
+                }
+            }
+            return Err(Error::Unavailable(format!("node {node} does not answer")));
+        }
+        self.nodes.ask(node, request).await
+    }
+}
+
+/// Saves 20 MiB on five nodes.
+async fn save_at(megabits: usize) -> Result<()> {
+    let (nodes, bytes) = (Nodes::new(5), content(20 << 20));
+    let link = SlowLink { nodes, bytes_a_second: megabits * 125_000, sending: Arc::default() };
+    let blob = Blob { group: GROUP, hash: Hash::of(&bytes), len: bytes.len() as u64, home: None };
+    let (store, copies) = (Store::new(Arc::new(link), "0".into()), Copies { required: 2, ..THREE });
+    store.save(blob, Hash::of(b"name"), |part| Ok(bytes.slice(part)), copies).await
+}
+
+/// The link could carry two copies of everything in 34 s, and a chunk in under 2 s.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the slow link saves nothing"]
+async fn a_result_is_saved_over_a_steady_slow_link() {
+    save_at(100).await.unwrap();
+    save_at(10).await.expect("the slow link saves nothing");
+}
