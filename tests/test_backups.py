@@ -441,6 +441,23 @@ def test_each_limit_and_share_comes_from_the_later_backup():
         assert usage["shared_with"] == {}
 
 
+def test_a_result_does_not_get_the_retention_of_another_clusters_backup():
+    old, other = up("old", 1), up("new", 1)
+    kept = save(operator(old), 0)
+    old.ask("backup", "backup")
+    other.ask("limit", retention="1s")
+    other.ask("backup", "other")
+    other.down()
+    shutil.rmtree(other.folder)
+    new = reinstalled(old, 1)
+    for folder in "other", "backup":
+        new.ask("restore", folder)
+    admin = operator(new)
+    younger = admin.submit(admin.specify(np.arange(5.0)))[1]["job"]
+    eventually(lambda: admin.ask("GET", f"/v1/jobs/{younger}")[0] == 400, "a younger result to go")
+    assert result(admin, kept) in files()
+
+
 def test_the_age_of_a_lost_result_counts_from_its_restore():
     old = up("old", 1)
     admin = operator(old)

@@ -24,8 +24,7 @@ pub fn back_up(client: &Client, path: &Path, watch: Watch) -> Result<Report> {
 impl Transfer<'_> {
     async fn back_up(&self, path: &Path) -> Result<()> {
         let date_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let ledger = self.ask(Method::GET, "/v1/backup/ledger", "");
-        let ledger: Ledger = stored::unseal(&ledger.await?).at("the cluster's ledger")?;
+        let ledger = self.ledger().await?;
         let credentials = self.client.credentials()?;
         let (keys, folder) = (credentials.fingerprint()?, Folder::to_write(path)?);
         let (earlier, damage) = folder.catalogue()?;
@@ -87,6 +86,11 @@ impl Transfer<'_> {
         let catalogue = Catalogue { receipts, losses, ..intent };
         self.report.borrow_mut().unlisted = folder.finish(&catalogue, &credentials, &outdated)?;
         Ok(())
+    }
+
+    pub(crate) async fn ledger(&self) -> Result<Ledger> {
+        let ledger = self.ask(Method::GET, "/v1/backup/ledger", "").await?;
+        stored::unseal(&ledger).at("the cluster's ledger")
     }
 
     /// Pages that are replaced meanwhile are kept for an hour. The earlier backup stands in for

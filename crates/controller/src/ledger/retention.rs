@@ -1,9 +1,10 @@
 //! Which claims have lapsed: by a retention, or since their owner has cleared out the old ones.
 //!
 //! Only the operator may shorten the life of a result. So when a restore brings a shorter retention,
-//! the results that are there get a *reprieve*, until the operator sets one.
+//! the results that are there get a *reprieve*, until the operator sets one. So do those that later
+//! restores bring.
 
-use super::{Claim, Edition, Ledger, Stamp};
+use super::{Claim, Edition, Ledger, Page, Rights, Stamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -60,6 +61,17 @@ impl Ledger {
             if self.retention_s(&user) < keep_s {
                 let reprieve = Reprieve { before: self.stamp, keep_s };
                 self.account(&user).reprieves.push(reprieve);
+            }
+        }
+    }
+
+    /// Lets a backup's claims keep its retention, where another backup has brought a shorter one.
+    pub fn reprieve(&self, receipts: &mut Page, theirs: &Rights) {
+        let ours = self.rights();
+        for (user, claim) in receipts.values_mut().flat_map(|receipt| &mut receipt.owners) {
+            let keep_s = theirs.retention_s(user);
+            if self.retention_s(user) < keep_s && !self.has_decided_retention(&ours, user) {
+                claim.rare.keep_s = claim.rare.keep_s.max(Some(keep_s));
             }
         }
     }

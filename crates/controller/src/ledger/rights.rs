@@ -92,6 +92,11 @@ impl Rights {
         user.as_ref().map_or(self.allowance, own)
     }
 
+    /// The longest stands for none.
+    pub fn retention_s(&self, user: &str) -> u64 {
+        self.allowance(&Some(user.into())).or(self.allowance).keep_s.unwrap_or(u64::MAX)
+    }
+
     fn decision(&self, subject: &Subject) -> Option<(&Subject, &Moment)> {
         match (self.decided.get_key_value(subject), subject) {
             (None, Subject::Guest(user, _)) => self.decision(&Subject::Guests(user.clone())),
@@ -171,6 +176,13 @@ impl Ledger {
         ours.decision(subject).is_some_and(|(noted, _)| {
             self.moment_of(noted).stamp > 0 && !self.history.origins.contains_key(noted)
         })
+    }
+
+    /// Whether the retention that a user has was chosen on this cluster.
+    pub(super) fn has_decided_retention(&self, ours: &Rights, user: &str) -> bool {
+        let is_decided = |user| self.has_decided(ours, &Subject::Limit(user, Limit::Retention));
+        let user = Some(user.to_owned());
+        (ours.allowance(&user).keep_s.is_none() && is_decided(None)) || is_decided(user)
     }
 
     fn restore_one(&mut self, subject: Subject, ours: &Rights, theirs: &Rights) {

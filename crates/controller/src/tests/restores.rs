@@ -17,7 +17,9 @@ fn new_cluster(era: Era) -> Ledger {
 
 fn restore(ledger: &mut Ledger, era: Era, backup: &Ledger) {
     commit(ledger, era, 1, Command::MergeRights(backup.rights(), Vec::new()));
-    for (job, receipt) in backup.receipts(Page::new()) {
+    let mut receipts = backup.receipts(Page::new());
+    ledger.reprieve(&mut receipts, &backup.rights());
+    for (job, receipt) in receipts {
         let place = await_result(ledger, job, receipt.result);
         let (receipt, request) = (receipt.with_result(place).into(), ledger.stamp);
         commit(ledger, era, 1, Command::Restore { job, receipt, searched: None, request });
@@ -193,7 +195,6 @@ fn nor_do_three_backups_keep_less_than_the_last() {
 }
 
 #[test]
-#[should_panic = "the other's retention took it"]
 fn a_second_clusters_results_do_not_get_the_retention_of_the_first() {
     let (mut first, mut second, mut ours) = (new_cluster(5), new_cluster(6), new_cluster(1));
     allow(&mut first, 5, None, retention(HOUR_S));
@@ -201,6 +202,44 @@ fn a_second_clusters_results_do_not_get_the_retention_of_the_first() {
     restore(&mut ours, 1, &first);
     restore(&mut ours, 1, &second);
     assert!(ours.saved.contains_key(&job));
+    idle_for_two_hours(&mut ours);
+    assert!(ours.saved.contains_key(&job), "the other's retention took it");
+    allow(&mut ours, 1, None, retention(HOUR_S));
+    idle_for_two_hours(&mut ours);
+    assert!(ours.saved.is_empty());
+}
+
+#[test]
+fn a_restored_result_gets_the_retention_that_the_operator_has_chosen() {
+    // Whose retention another backup brings, whose the operator sets, and whether that is Ada's.
+    let (ada, bob) = (Some("ada"), Some("bob"));
+    for (brought, set, is_hers) in [
+        (None, None, true),
+        (None, ada, true),
+        (ada, ada, true),
+        (ada, None, false),
+        (None, bob, false),
+    ] {
+        let (mut first, mut second, mut ours) = (new_cluster(5), new_cluster(6), new_cluster(1));
+        allow(&mut first, 5, brought, retention(HOUR_S));
+        let job = save(&mut second, Some(6), 1);
+        restore(&mut ours, 1, &first);
+        allow(&mut ours, 1, set, retention(HOUR_S));
+        restore(&mut ours, 1, &second);
+        idle_for_two_hours(&mut ours);
+        assert_eq!(ours.saved.contains_key(&job), !is_hers, "{brought:?}, {set:?}");
+    }
+}
+
+#[test]
+#[should_panic = "the other's retention took it"]
+fn nor_does_a_result_that_both_backups_have_get_the_shorter_retention() {
+    let (mut first, mut second, mut ours) = (new_cluster(5), new_cluster(6), new_cluster(1));
+    allow(&mut first, 5, None, retention(HOUR_S));
+    let job = save(&mut first, Some(5), 1);
+    assert_eq!(save(&mut second, Some(6), 1), job);
+    restore(&mut ours, 1, &first);
+    restore(&mut ours, 1, &second);
     idle_for_two_hours(&mut ours);
     assert!(ours.saved.contains_key(&job), "the other's retention took it");
 }
