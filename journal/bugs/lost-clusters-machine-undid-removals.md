@@ -12,13 +12,26 @@ disk emptied nothing came back.
 **Cause.** The machine's copy of the old ledger is merged in. The new ledger does not know the moments of its claims, so
 they are news. A removal that has found its result leaves nothing that holds against news.
 
-**Fix.** There is none, and no code was tried. Each removal of a restored result could leave a disclaimer. But those
-expire while all members are up, which that machine is not one of, and `remove --older-than` names no results. If the new
-ledger counted the backup's history as known, a merger would [take results that were never restored for
-removed](../order-of-decisions.md#limits-and-shares).
+**Fix.** There is none. Three rules were built, and each was run on twelve stories of two ledgers. In eight a claim was
+removed and should stay away, and today it comes back in all of them. In four it should be served, and today it is.
+
+| The rule | Comes back, of 8 | Wrongly taken, of 4 |
+|---|---|---|
+| A restored claim that goes leaves a disclaimer. | 2 | 2, both deleted |
+| The same, but the disclaimer has the moment of the restore. | 3 | 1, deleted |
+| A merger drops a claim from the backup's history if the ledger knows its job as removed. | 2 | 1, withheld |
+
+The last two also passed the case that showed the bug, on real nodes. None was kept, since each takes a result that
+somebody was promised, and none mends a share.
+
+A disclaimer cannot tell the removed claim from one that its owner renewed after a return to an old disk. It also expires
+after a week, and a claim that was renewed after the restore leaves none. The third rule misses the removal by one of two
+owners. It also takes a result that was never restored, if another user has computed and removed the same job. If the new
+ledger counted all of the backup's history as known, a merger would [take every such result for
+removed](../order-of-decisions.md#limits-and-shares). A fix needs a lasting record of the claims that each restore brought.
 
 **Cost.** With no fix, none has been paid.
 
-**Wrong guesses.** None is on record.
+**Wrong guesses.** It seemed that no disclaimer could cover `remove --older-than`. One that is left where a claim goes does.
 
 **Test.** `a_machine_of_the_lost_cluster_undoes_no_removal_after_a_restore`, which is expected to fail.
