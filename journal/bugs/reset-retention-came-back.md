@@ -45,3 +45,9 @@ A retention remembers one moment. Of three backups, the first can win as the lon
 ordered with. The second then follows the first, and its retention holds even if that is the shortest.
 `nor_do_three_backups_keep_less_than_the_last` is expected to fail. So is
 `a_releases_backup_from_before_a_retention_does_not_erase_it`, which shows the cost.
+
+An independent review found two more cases, and no code was tried for either. A cluster was replaced from its backup
+under 0.3.0, a user's retention was reset, and the cluster was upgraded. Restoring that backup again brought the retention
+back, and a result was deleted, in 3 of 3 runs. The release did not note which limit it had reset, and its restore left no
+lineage. No test shows this. And a lifted retention counts as set here, so even a backup that knows both others cannot
+replace it.
