@@ -20,10 +20,24 @@ node for each second without an answer, and leaves those stand-ins and the third
 bound. They share the link until a needed copy takes longer than `SHELF_PATIENCE`. The save then fails, and `Store::save`
 starts again at the first chunk.
 
-**Fix.** There is none.
+**Fix.** There is none. These changes were tried on the test's model of a link, with five nodes, and then undone. The times
+are those of one call of `save`, on the model's clock.
+
+| Change | 200 MiB at 100 Mbit/s | 60 MiB at 20 Mbit/s | 20 MiB at 10 Mbit/s | 20 MiB at 5 Mbit/s |
+|---|---|---|---|---|
+| None | 66 s | 100 s | Fails | Fails |
+| At most eight copies are left in flight, and others are dropped | 61 s | 98 s | Fails | Fails |
+| The wait for each further stand-in doubles, as for reads | 66 s | 100 s | Fails | Fails |
+| No stand-in is asked while all nodes answer a hail | 41 s | 58 s | 54 s | Fails |
+
+The last helps, but it cures only some speeds, and a node that answers hails with a hung disk would hold a write up for the
+whole of its patience. Every write goes this way, and none of the changes was run on real nodes. A cure probably needs
+fewer chunks at once on a slow link, a patience that counts from the last byte sent, and a save that keeps its progress.
+The model has no TCP, and was not run with 600 MiB.
 
 **Cost.** With no fix, none has been paid.
 
-**Wrong guesses.** None is on record.
+**Wrong guesses.** A bound on the copies that are left in flight seemed enough. But at 10 Mbit/s the first eight chunks,
+with their stand-ins, already take longer than the patience.
 
 **Test.** `a_result_is_saved_over_a_steady_slow_link` runs the real store over a model of a shared link, on a paused clock.
