@@ -210,6 +210,21 @@ def test_the_floor_of_a_narrow_valley_is_followed(calibrate, model, start):
     assert_allclose(best.fields["x"][0], 5, rtol=0.02)
 
 
+def test_so_is_a_floor_that_curves_downwards(calibrate):
+    def decay(x):
+        return x[0] * np.exp(-x[1] * np.linspace(0, 25, 40) * 3600) + x[2]
+
+    truth = [5, 5e-5, 30]
+    seen = decay(truth) + 0.02 * np.random.default_rng(0).normal(size=20_868)[-40:]
+
+    def model(comm, inputs):
+        eb.add_residuals((decay(inputs["x"][...]) - seen) / 0.02)
+
+    best = calibrate(model, {"x": np.array([1, 1e-6, 0])}, iterations=200)
+    assert_allclose(best.fields["x"], truth, rtol=0.02)
+    assert best.converged, best.reason
+
+
 LEVEL_STARTS = {
     "stress": lambda x, y: (x[:2] * abs(x[:2]) - np.array([4, -9])) ** 2,
     "square": lambda x, y: (x[:2] ** 2 - 4) ** 2,

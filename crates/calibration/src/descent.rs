@@ -42,6 +42,10 @@ pub enum Stage {
 }
 
 impl Stage {
+    fn is_end(&self) -> bool {
+        matches!(self, Self::Ended(_))
+    }
+
     fn surveying(if_least: Self, if_not: Self, seems_least: bool) -> Self {
         Self::Surveying { if_least: if_least.into(), if_not: if_not.into(), seems_least }
     }
@@ -153,19 +157,21 @@ impl Descent {
                     )
                 }
             },
-            Stage::Surveying { if_least, if_not, seems_least } => match survey(&probes)? {
-                Survey::Least => (**if_least).clone(),
-                Survey::Fair if *seems_least => (**if_least).clone(),
-                Survey::Fair | Survey::Rough => (**if_not).clone(),
-                Survey::Lower(..) if self.iterations == limits.iterations => {
-                    Stage::Ended(Ok(End::Iterations))
+            Stage::Surveying { if_least, if_not, seems_least } => {
+                match survey(&probes, if_least.is_end())? {
+                    Survey::Least => (**if_least).clone(),
+                    Survey::Fair if *seems_least => (**if_least).clone(),
+                    Survey::Fair | Survey::Rough => (**if_not).clone(),
+                    Survey::Lower(..) if self.iterations == limits.iterations => {
+                        Stage::Ended(Ok(End::Iterations))
+                    }
+                    Survey::Lower(lower, units) => {
+                        (self.units, self.reach) = (units, f64::INFINITY);
+                        self.first = self.steepness(terrain, &best);
+                        self.leave_a_level(terrain, lower, limits)
+                    }
                 }
-                Survey::Lower(lower, units) => {
-                    (self.units, self.reach) = (units, f64::INFINITY);
-                    self.first = self.steepness(terrain, &best);
-                    self.leave_a_level(terrain, lower, limits)
-                }
-            },
+            }
             Stage::Confirming(next) if limits.is_compared => match confirm(terrain, &best.z)? {
                 Ok(same) => {
                     self.best = same;

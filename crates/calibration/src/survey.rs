@@ -22,6 +22,9 @@ const REDUNDANT: f64 = 1e-8;
 pub const ABSURD: f64 = 1e3;
 /// Among many, no unit is more than this many times the least that has a strong pull.
 const WIDEST: f64 = 1e4;
+/// A floor that curves downwards is followed if a step along it takes this part off the cost. For
+/// less, cells that the readings hardly feel would chase their noise.
+const CLEAR: f64 = 1e-3;
 
 pub enum Survey {
     /// The usual units are fair, so the usual probes were right.
@@ -33,7 +36,8 @@ pub enum Survey {
     Rough,
 }
 
-pub fn survey(probes: &Probes) -> Asking<Survey> {
+/// Only a survey that `may_end` the search tries a floor that curves downwards.
+pub fn survey(probes: &Probes, may_end: bool) -> Asking<Survey> {
     let Probes { terrain, point, part, .. } = *probes;
     let (controls, count) = (terrain.controls, point.z.len());
     let values = controls.values(&point.z);
@@ -49,7 +53,7 @@ pub fn survey(probes: &Probes) -> Asking<Survey> {
     let is_absurd = |i: usize, change: f64| {
         start[i] > 0.0 && change * steps[i] > ABSURD * sizes[i] && change < felt
     };
-    let (Newton { newton, units, is_explained }, least) = match count <= FEW {
+    let (Newton { newton, falling, units, is_explained }, least) = match count <= FEW {
         true => (newton_of_few(probes, &steps, &short, is_absurd)?, ROUNDING / PROBE),
         false => (newton_of_many(probes, &steps, &short)?, felt),
     };
@@ -67,6 +71,15 @@ pub fn survey(probes: &Probes) -> Asking<Survey> {
         {
             return Ok(Survey::Lower(lower, normalised(&units)));
         }
+    }
+    if let Some(step) = falling.filter(|_| may_end)
+        && (0..count).any(|i| step[i].abs() > felt * steps[i])
+        && let Some(lower) =
+            line::search(terrain, point, &step, terrain.leeway(point, &step) * most(&step))?
+        && lower.is_below(point)
+        && point.cost() - lower.cost() > CLEAR * point.cost().abs()
+    {
+        return Ok(Survey::Lower(lower, normalised(&units)));
     }
     let downhill = normalised(&each(count, |i| -short[i] * point.gradient[i]));
     if !is_finite(&downhill) {
@@ -89,6 +102,8 @@ pub fn survey(probes: &Probes) -> Asking<Survey> {
 
 struct Newton {
     newton: Vector,
+    /// A step along a valley whose floor curves downwards, which Newton's leaves out.
+    falling: Option<Vector>,
     /// To go on in.
     units: Vector,
     /// Whether the cost was seen to curve upwards in every direction.
@@ -118,8 +133,16 @@ fn newton_of_few(
     let own = each(size, |k| rows[k][k].abs());
     let mut pulls = each(size, |k| -point.gradient[order[k]] * steps[order[k]]);
     let (mut kept, mut errors) = (Vec::new(), times(REDUNDANT, &own));
+    let mut falling = None;
     for k in 0..size {
-        if rows[k][k] > errors[k] && !is_absurd(order[k], (pulls[k] / rows[k][k]).abs()) {
+        let is_sane = !is_absurd(order[k], (pulls[k] / rows[k][k]).abs());
+        if rows[k][k] < -errors[k] && is_sane && falling.is_none() {
+            let (mut way, mut step) = (vec![0.0; size], vec![0.0; count]);
+            way[k] = -pulls[k] / rows[k][k];
+            kept.iter().rev().for_each(|&j: &usize| way[j] = -dot(&rows[j], &way) / rows[j][j]);
+            order.iter().zip(way).for_each(|(&i, far)| step[i] = far * steps[i]);
+            falling = Some(step);
+        } else if rows[k][k] > errors[k] && is_sane {
             kept.push(k);
             let pivot = rows[k].clone();
             for later in k + 1..size {
@@ -141,7 +164,7 @@ fn newton_of_few(
     }
     let widest = most(&each(needed.len(), |k| units[order[needed[k]]]));
     let units = terrain.controls.widest(each(count, |i| units[i].min(widest)));
-    Ok(Newton { newton, units, is_explained: kept.len() == size })
+    Ok(Newton { newton, falling, units, is_explained: kept.len() == size })
 }
 
 /// Cells that are felt far less than some that are still pulled on wait for a later survey.
@@ -156,7 +179,7 @@ fn newton_of_many(probes: &Probes, steps: &[f64], short: &[f64]) -> Asking<Newto
         newton = each(count, |i| short[i] * step[i]);
         Ok(false)
     })?;
-    Ok(Newton { newton, units, is_explained: false })
+    Ok(Newton { newton, falling: None, units, is_explained: false })
 }
 
 /// A variable that has no room for its step goes the other way.
