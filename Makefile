@@ -10,7 +10,7 @@ DEVELOP := PIP_QUIET=1 VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --rele
 export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
 .PHONY: install demo quick lint lint-rust lint-python bench dist clean
-.PHONY: test test-build test-load test-faults test-command test-rust test-python test-oldest test-large test-known
+.PHONY: test test-build test-longest test-faults test-command test-rust test-python test-oldest test-large test-known
 
 # Each process of pytest would get a thread for each core from NumPy, and those spin while they wait.
 test-%: export OPENBLAS_NUM_THREADS := 2
@@ -25,31 +25,32 @@ install: $(BIN)/maturin | $(if $(filter-out install demo,$(MAKECMDGOALS)),.venv/
 demo: install
 	$(BIN)/ebbtide demo
 
-test: test-load test-faults test-build test-command test-rust test-python
+test: test-longest test-faults test-command test-rust test-python
 
-# `make -j test` runs the parts side by side, in three rounds. A job on a cluster waits for a free
-# core at every step, so beside tests that only compute it would pass its test's limit on time.
+# `make -j test` builds everything, and then runs three rounds. A job on a cluster waits for a free
+# core at every step, so beside work that only computes it would pass its test's limit on time.
 ifneq ($(filter test,$(MAKECMDGOALS)),)
-test-command: | test-load test-faults test-build
+test-longest test-faults: | test-build
+test-command: | test-longest test-faults
 test-rust test-python test-oldest test-large: | test-command
 endif
 
-# These follow jobs of thousands of steps through their faults.
+# These follow jobs of thousands of steps through their faults. The longest start at once.
 FAULT_TESTS := $(patsubst %,tests/test_%.py,block_faults damaged_snapshots faults observation_faults \
 	product_commands second_starts slurm)
-test-faults: .venv/tools install
-	$(PYTEST) $(FAULT_TESTS) -k "not heavy_load"
+LONGEST := heavy_load or loses_workers_and_machines or goes_silent_as_the_first_wakes
 
-# It takes as long as all of those together, so it starts with them.
-test-load: .venv/tools install
-	$(BIN)/pytest --numprocesses 2 $(FAULT_TESTS) -k heavy_load
+test-longest: .venv/tools install
+	$(BIN)/pytest --numprocesses 4 --dist worksteal tests -k "$(LONGEST)"
+
+test-faults: .venv/tools install
+	$(PYTEST) --maxprocesses 12 $(FAULT_TESTS) -k "not ($(LONGEST))"
 
 test-command: .venv/tools install
-	$(PYTEST) tests $(FAULT_TESTS:%=--ignore %)
+	$(PYTEST) tests $(FAULT_TESTS:%=--ignore %) -k "not ($(LONGEST))"
 
-# Only on cores that no test wants.
 test-build: install
-	chrt --idle 0 cargo test $(WORKSPACE) --no-run
+	cargo test $(WORKSPACE) --no-run
 
 test-rust: test-build
 	cargo test $(WORKSPACE) --no-fail-fast
