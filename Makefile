@@ -27,15 +27,16 @@ demo: install
 
 test: test-longest test-faults test-command test-rust test-python
 
-# `make -j test` builds everything, and then runs three rounds. A job on a cluster waits for a free
+# `make -j test` builds everything, and then runs four rounds. A job on a cluster waits for a free
 # core at every step, so beside work that only computes it would pass its test's limit on time.
 ifneq ($(filter test,$(MAKECMDGOALS)),)
-test-longest test-faults: | test-build
-test-command: | test-longest test-faults
+test-longest: | test-build
+test-faults: | test-longest
+test-command: | test-faults
 test-rust test-python test-oldest test-large: | test-command
 endif
 
-# These follow jobs of thousands of steps through their faults. The longest start at once.
+# These follow jobs of thousands of steps through their faults. Each keeps several cores busy.
 FAULT_TESTS := $(patsubst %,tests/test_%.py,block_faults damaged_snapshots faults observation_faults \
 	product_commands second_starts slurm)
 LONGEST := heavy_load or loses_workers_and_machines or goes_silent_as_the_first_wakes
@@ -44,7 +45,7 @@ test-longest: .venv/tools install
 	$(BIN)/pytest --numprocesses 4 --dist worksteal tests -k "$(LONGEST)"
 
 test-faults: .venv/tools install
-	$(PYTEST) --maxprocesses 12 $(FAULT_TESTS) -k "not ($(LONGEST))"
+	$(PYTEST) --maxprocesses 6 $(FAULT_TESTS) -k "not ($(LONGEST))"
 
 test-command: .venv/tools install
 	$(PYTEST) tests $(FAULT_TESTS:%=--ignore %) -k "not ($(LONGEST))"

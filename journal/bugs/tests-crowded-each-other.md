@@ -17,13 +17,14 @@ At a load average near 250, three of four runs of that test passed the limit, ea
 being compiled or its job was advancing. Two of those runs also shared their core with a second copy of the test. Five other tests of clusters
 failed at that load. The needless recovery did not repeat in the test of heavy load, so its cause is inferred. It did show in `test_512_processes_give_the_bits_of_one`.
 
-**Fix.** The Makefile gives OpenBLAS and OpenMP two threads. It builds everything first, and then runs the tests in three rounds: long jobs with faults, the other
-tests of the command, and then the rest. No test's limit, workload or seed changed, and neither did the product.
+**Fix.** The Makefile gives OpenBLAS and OpenMP two threads. It builds everything first, and then runs the tests in four rounds: the four longest fault tests, the other long jobs with faults on six
+processes, the other tests of the command, and then the rest. No test's limit, workload or seed changed, and neither did the product.
 
 **Wrong guesses.** An earlier look blamed the host, which did take up to half of the processors in one run. Nice values were
-considered in place of rounds, and dropped, since the tests that would starve have limits too.
+considered in place of rounds, and dropped, since the tests that would starve have limits too. It was also wrong that the fault tests could all share one round. Sixteen at once made a load of 120, while the host took 31%,
+and two failed. Heavy load passed its limit while its job advanced, and a job got to its second start before the recovery that its test looks for.
 
 **Cost.** The rounds do not overlap, so CI passes its aim of 30 minutes. A first form, which built Rust's tests beside the first round, passed in 2,749 s. Other builds ran beside that,
-and the host took up to 36% of the processors. Its longest waits were 176 and 157 s, of the 240 allowed, so the builds and those tests were then moved apart. A failure in one round also skips the later ones.
+and the host took up to 36% of the processors. Its longest waits were 176 and 157 s, of the 240 allowed, so the builds and those tests were then moved apart. The present form has not been timed whole. A failure in one round also skips the later ones.
 
 **Test.** `.ci/run`.
