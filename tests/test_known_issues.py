@@ -1,4 +1,4 @@
-"""Each script in `known` shows one of the README's known issues on the real system.
+"""Each script in `known` shows one of the known issues on the real system.
 
 It prints a line for each case, and exits with 1 while any has a fault. Ids such as D1 are rows of
 `journal/promises-of-0.3.0.md`. A fix replaces its script by a quick test.
@@ -55,6 +55,6 @@ def test_a_known_issue(script, tmp_path):
         raise Stands(said)
 
 
-def test_the_readme_names_each():
-    readme = (ROOT / "README.md").read_text()
-    assert [script.stem for script in FOLDER.glob("*.py") if f"`{script.stem}`" not in readme] == []
+def test_the_manual_names_each():
+    listed = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
+    assert [script.stem for script in FOLDER.glob("*.py") if f"`{script.stem}`" not in listed] == []
