@@ -41,19 +41,6 @@ def lakes(gradient, solve, start, ranks=2):
 LOOP = rf"the loop at \S*test_fixed_point\.py:{by_a_loop.__code__.co_firstlineno + 1}"
 
 
-def test_a_loop_that_starts_at_its_answer_is_named(gradient):
-    with pytest.raises(eb.RunError, match=f"{LOOP} starts so near its answer.*`fixed_point`"):
-        lakes(gradient, by_a_loop, 2.0)
-
-
-def test_so_is_one_that_tests_no_size(gradient):
-    def by_a_sign(comm, residual, improve, start):
-        return eb.while_loop(lambda h: comm.sum(residual(h)) > 0, improve, start, most=20)
-
-    with pytest.raises(eb.RunError, match=r"point\.py:\d+ starts so near.*`fixed_point`"):
-        lakes(gradient, by_a_sign, 2.0)
-
-
 def test_an_idle_loop_that_is_far_from_its_limit_only_warns(gradient):
     def by_a_sign(comm, residual, improve, start):
         return eb.while_loop(lambda h: comm.sum(residual(h)) > 1, improve, start, most=20)

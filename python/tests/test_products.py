@@ -288,8 +288,6 @@ def test_a_loop_that_starts_at_its_answer_is_named(linearize):
 
     with pytest.warns(UserWarning, match="never took a turn"):
         assert linearize(of(root), {"x": 5.0}, wrt="x").jvp({"x": 1}).result.kinks == 1
-    with pytest.raises(eb.RunError, match="starts so near its answer"):
-        linearize(of(root), {"x": 4.0}, wrt="x").jvp({"x": 1})
 
 
 def test_a_free_level_has_no_tangent_unless_it_is_declared(linearize):

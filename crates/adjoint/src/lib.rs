@@ -21,8 +21,6 @@ pub use lower::{lag, makes_choices, renumber};
 pub use prune::{prune, prune_repeats};
 pub use reverse::Care;
 pub use reverse::idle::tests_state;
-pub use reverse::starts::{Starts, starts};
-pub use reverse::warm::{Iteration, Measures};
 
 use activity::{Activity, Channels};
 use ebbtide_ir::{ABSENT, ClassedProgram, Context, DType, Inst, Op, RankProgram, Sweeps, Type};

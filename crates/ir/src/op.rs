@@ -77,8 +77,8 @@ pub enum Op {
     /// `(condition) -> ()`: fails the job unless every element is true.
     Check { message: Arc<str> },
     /// `(points) -> ()`: counts the elements that are not zero as kinks, where a convention decided.
-    /// `(is_idle, turns) -> ()` does so for a loop that took no turn, and notes its line. Three more
-    /// arguments are a finding of [`Settling`](crate::Settling).
+    /// `(is_idle, turns) -> ()` does so for a loop that took no turn, and notes its line. Saved
+    /// programs may give it three more arguments, which mean nothing.
     CountKinks,
 
     /// `(payload, destination, tag, count) -> ticket`: sends the first `count` elements. It never

@@ -99,9 +99,6 @@ impl Merger {
                 outcome.loops.entry(site.clone()).or_default().merge(*idleness);
             }
         }
-        if let Some(failure) = outcome.loops.iter().find_map(|(site, found)| found.failure(site)) {
-            return Err(Error::Model(failure));
-        }
         outcome.misfit = misfit.round();
         outcome.statistics.steps = outcome.statistics.steps.saturating_sub(reference.steps);
         if !outcome.misfit.is_finite() {

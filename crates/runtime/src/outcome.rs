@@ -44,8 +44,6 @@ pub struct Outcome<A = Tensor> {
 pub struct Idleness {
     was_idle: bool,
     has_turned: bool,
-    #[serde(default)]
-    settling: ebbtide_ir::Settling,
 }
 
 impl Idleness {
@@ -53,27 +51,13 @@ impl Idleness {
     pub const NOTE: &str = "idle loop at ";
     pub const ALWAYS: &str = "never took a turn";
 
-    pub(crate) fn note(&mut self, turns: f64, settling: [f64; 3]) {
-        let settling = ebbtide_ir::Settling::new(settling);
-        self.merge(Self { was_idle: turns == 0.0, has_turned: turns > 0.0, settling });
+    pub(crate) fn note(&mut self, turns: f64) {
+        self.merge(Self { was_idle: turns == 0.0, has_turned: turns > 0.0 });
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
         self.was_idle |= other.was_idle;
         self.has_turned |= other.has_turned;
-        self.settling.merge(other.settling);
-    }
-
-    /// Why the job has no right derivative, if this is all that the loop at `site` has done.
-    pub(crate) fn failure(self, site: &str) -> Option<crate::ModelFailure> {
-        self.settling.stayed_rough().then(|| {
-            let message = format!(
-                "the loop at {site} starts so near its answer that its turns do not settle its \
-                 slopes. Use `fixed_point`, whose slopes are right from any start. If the derivative \
-                 of just those turns is meant, pass the state through `stop_gradient` in the loop's test"
-            );
-crate::ModelFailure { message, rank: ebbtide_ir::Rank(0), step: None, site: Some(site.into()) }
-        })
     }
 
     /// What a result's note says of it, if it made a kink.

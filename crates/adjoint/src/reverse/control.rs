@@ -76,8 +76,7 @@ impl<'a> Reverser<'a> {
         if fixed_point(body).is_some() && self.activity.rule_carries_roots(inst) {
             self.pass_squares_by_turns(&carried, &after, reverse);
         }
-        let settling = self.settling(inst, body, &carried, [&after, &before]);
-        self.count_idle(body, turns, settling);
+        self.count_idle(body, turns);
         for (item, cotangent) in carried.iter().zip(before) {
             self.add_to((item.first, item.lane), cotangent.into());
         }

@@ -9,15 +9,11 @@ use ebbtide_ir::{Binary, Block, Inst, Op, Value};
 use rustc_hash::FxHashSet;
 
 impl Reverser<'_> {
-    pub fn count_idle(&mut self, body: &Block, turns: Value, settling: Option<[Value; 3]>) {
+    pub fn count_idle(&mut self, body: &Block, turns: Value) {
         if tests_state(body, |value| self.activity.value(value)) {
             let zero = self.e.int(0);
             let is_idle = self.e.binary(Binary::Equal, turns, zero);
-            self.e.push(
-                Op::CountKinks,
-                [&[is_idle, turns], settling.as_slice().as_flattened()].concat(),
-                None,
-            );
+            self.e.push(Op::CountKinks, vec![is_idle, turns], None);
         }
     }
 }
@@ -31,7 +27,7 @@ pub fn tests_state(body: &Block, is_active: impl Fn(Value) -> bool) -> bool {
 }
 
 /// All that a value of a loop's body rests on, in any turn, but for what `stop_gradient` hides.
-pub fn needs(body: &Block, value: Value) -> FxHashSet<Value> {
+fn needs(body: &Block, value: Value) -> FxHashSet<Value> {
     let mut needed = FxHashSet::from_iter([value]);
     loop {
         let count = needed.len();

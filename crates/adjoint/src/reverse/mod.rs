@@ -24,9 +24,7 @@ mod rest;
 mod roots;
 mod rules;
 mod squares;
-pub mod starts;
 mod survey;
-pub mod warm;
 
 pub use alarms::{Care, NEEDS_CARE};
 pub use limits::check_limits;
@@ -56,7 +54,6 @@ pub struct RankReverser<'a> {
     doubts: Doubts,
     later: Vec<Later>,
     steady: Steady,
-    starts: starts::Starts,
 }
 
 impl<'a> RankReverser<'a> {
@@ -67,8 +64,7 @@ impl<'a> RankReverser<'a> {
     ) -> Self {
         let (running, doubts, later) = Default::default();
         let steady = survey::steady(&rank.main, activity);
-        let starts = starts::starts(&rank.main, &rank.emitter.tables, |x| activity.value(x));
-        Self { activity, loose, running, doubts, later, steady, starts }
+        Self { activity, loose, running, doubts, later, steady }
     }
 
     /// Ends the rank. A cotangent that no phase has taken would be missing from the gradient.
@@ -137,7 +133,6 @@ struct Reverser<'a> {
     doubts: &'a mut Doubts,
     later: &'a [Later],
     steady: &'a Steady,
-    starts: &'a starts::Starts,
     phase: usize,
     state: &'a [Value],
     definitions: FxHashMap<Value, &'a Inst>,
@@ -177,7 +172,6 @@ impl<'a> Reverser<'a> {
             doubts: &mut rank.doubts,
             later: &rank.later,
             steady: &rank.steady,
-            starts: &rank.starts,
             phase,
             state: &body.params,
             definitions,

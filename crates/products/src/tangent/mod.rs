@@ -64,7 +64,6 @@ pub fn tangent(
     for Reference { tolerance, .. } in job.program.reference.iter_mut() {
         tolerance.misfit = tolerance.gradient;
     }
-    let frame = if let Blocks::Whole(whole) = &program.blocks { Some(&whole.frame) } else { None };
     for ranks in job.divisions() {
         let activity = &Activity::new(ranks, along, *purpose == Purpose::Hessian)?;
         let minds_kinks = *purpose == Purpose::Hessian && kinks::may_occur(ranks, activity);
@@ -72,14 +71,12 @@ pub fn tangent(
             ranks.par_iter_mut().enumerate().map(|(rank, RankProgram { tables, main })| {
                 activity.widen(&mut tables.bounds);
                 let (tangents, leanings, sides, literals, squares, solvers) = Default::default();
-                let starts = ebbtide_adjoint::starts(main, tables, |x| activity.value(rank, x));
                 let w = Writer::new(tables);
                 *main = Forward {
                     w,
                     rank,
                     activity,
                     purpose,
-                    frame,
                     minds_kinks,
                     roots: roots::unguarded(main),
                     tangents,
@@ -88,7 +85,6 @@ pub fn tangent(
                     literals,
                     squares,
                     solvers,
-                    starts,
                 }
                 .block(main)?;
                 ebbtide_adjoint::prune(main);
@@ -105,7 +101,6 @@ struct Forward<'a> {
     rank: usize,
     activity: &'a Activity,
     purpose: &'a Purpose,
-    frame: Option<&'a Frame>,
     minds_kinks: bool,
     /// Each has its value's shape. One that is absent is zero, or is of no use.
     tangents: FxHashMap<Value, Value>,
@@ -119,7 +114,6 @@ struct Forward<'a> {
     /// Those of roots, found without taking the root.
     squares: FxHashMap<Value, Value>,
     solvers: solvers::Open,
-    starts: ebbtide_adjoint::Starts,
 }
 
 impl Forward<'_> {

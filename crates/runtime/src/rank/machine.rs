@@ -297,13 +297,7 @@ impl Machine {
                     self.ledger.kinks +=
                         slots[args[0]].iter().filter(|&&x| x != 0.0).count() as u64;
                     if let Some(&turns) = args.get(1) {
-                        let settling =
-                            [2, 3, 4].map(|at| args.get(at).map_or(0.0, |&x| slots[x][0]));
-                        self.ledger
-                            .loops
-                            .entry(site.line)
-                            .or_default()
-                            .note(slots[turns][0], settling);
+                        self.ledger.loops.entry(site.line).or_default().note(slots[turns][0]);
                     }
                 }
             }
