@@ -243,6 +243,11 @@ impl Block {
         &self.layout.held
     }
 
+    /// As [`Layout::own_columns`].
+    pub fn own_columns(&self) -> Arc<[std::ops::Range<i32>]> {
+        self.layout.own_columns()
+    }
+
     /// With one number for each layer.
     pub fn fill(&mut self, profile: Array) -> Field {
         let layers = profile.len();

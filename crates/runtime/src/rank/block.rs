@@ -15,26 +15,21 @@ pub use links::Links;
 pub use shards::{read_shards, write_shard};
 pub use stored::{read, write};
 
+use super::engine::{Engine, Failure, Fields};
 use super::{Counters, Stop, Surroundings};
 use crate::Piece;
 use crate::code::{FieldWork, part_in};
 use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, Tuning};
-use ebbtide_comm::Pass;
-use ebbtide_ir::{Array, BlockError, Frame, Rank, selection_runs};
+use ebbtide_comm::{Pass, Step};
+use ebbtide_ir::{Array, Frame, Rank, selection_runs};
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use witnesses::Witnesses;
 
-#[derive(Debug, thiserror::Error)]
-pub enum Failure {
-    #[error(transparent)]
-    Model(#[from] BlockError),
-    #[error(transparent)]
-    Engine(#[from] Fault),
-}
-
 pub struct OnBlock {
-    pub engine: Block,
+    engine: Block,
     /// Its cells of the frame.
     own: Area,
     /// As in [`BlockPlan`](crate::BlockPlan).
@@ -74,36 +69,10 @@ impl OnBlock {
         }
     }
 
-    pub fn name_state(&mut self, step: u64, state: &[Array]) {
-        self.engine.name_state(step, state.iter().filter_map(Array::held));
-    }
-
-    pub fn begin_step(&mut self, pass: Pass, counters: &Counters) -> Result<(), Fault> {
-        self.note_time(counters);
-        self.engine.begin_step(pass == Pass::Reverse)?;
-        self.age_backlog(pass == Pass::Reverse)
-    }
-
-    /// Waits for all work, and gives the kinks since the last call.
-    pub fn finish(&mut self, counters: &Counters) -> Result<u64, Stop> {
-        let kinks = self.engine.take_kinks()?;
-        self.compare_witnesses(u64::MIN)?;
-        self.engine.finish()?;
-        self.note_time(counters);
-        Ok(kinks)
-    }
-
     fn note_time(&mut self, counters: &Counters) {
         crate::profile::follow(&mut self.engine);
         counters.offline_steps.store(self.engine.offline_steps(), Relaxed);
         counters.helped_ns.store(self.engine.busy().as_nanos() as u64, Relaxed);
-    }
-
-    /// Fields and other arrays have memory of their own, and the plan lets each pass over a phase
-    /// have what the last one freed of either.
-    pub fn begin_pass(&mut self, phase: usize, is_reverse: bool) {
-        self.engine.set_room(self.field_rooms[phase][usize::from(is_reverse)] as usize);
-        ebbtide_ir::tidy_pool();
     }
 
     /// Copies only this block's part of a constant.
@@ -115,31 +84,20 @@ impl OnBlock {
         selection_runs(&shape, &picks, |far, near, len| {
             cells[near..][..len].copy_from_slice(&numbers[far..][..len]);
         });
-        let field = self.engine.import_area(part, area, shape[0]);
-        self.keep_up();
-        Array::holding(field)
+        self.import(part, area, shape[0])
     }
 
     /// Replaces a dense array of the frame by a field.
-    fn import(&mut self, array: &mut Array) {
+    fn import_whole(&mut self, array: &mut Array) {
         *array = Array::holding(self.engine.import(std::mem::take(array)));
     }
 
     /// Follows whatever has queued work.
-    pub fn keep_up(&mut self) {
+    fn keep_up(&mut self) {
         if self.is_eager {
             // A fault lasts, so the next wait gives it.
             _ = self.engine.drain();
         }
-    }
-
-    /// The arguments are settled, if the work [`waits`](crate::code::Kind::waits).
-    pub fn perform<'a>(
-        &mut self,
-        work: &FieldWork,
-        args: impl Iterator<Item = &'a Array>,
-    ) -> Result<Vec<Array>, Failure> {
-        self.queue(work, args).inspect(|_| self.keep_up())
     }
 
     fn queue<'a>(
@@ -205,11 +163,115 @@ impl OnBlock {
                 export(engine, &mut args, *cells)?;
                 let mut made = work.eval(args)?;
                 let fields = made.iter_mut().zip(makes_fields).filter(|(_, is_field)| **is_field);
-                fields.for_each(|(array, _)| self.import(array));
+                fields.for_each(|(array, _)| self.import_whole(array));
                 return Ok(made);
             }
         };
         Ok(vec![made])
+    }
+}
+
+impl Engine for OnBlock {
+    fn fields(&mut self) -> Option<&mut dyn Fields> {
+        Some(self)
+    }
+
+    /// Fields and other arrays have memory of their own, and the plan lets each pass over a phase
+    /// have what the last one freed of either.
+    fn begin_pass(&mut self, phase: usize, is_reverse: bool) {
+        self.engine.set_room(self.field_rooms[phase][usize::from(is_reverse)] as usize);
+        ebbtide_ir::tidy_pool();
+    }
+
+    fn name_state(&mut self, step: Step, state: &[Array]) {
+        if step.in_loop.is_some() {
+            self.engine.name_state(step.number, state.iter().filter_map(Array::held));
+        }
+    }
+
+    fn begin_step(&mut self, step: Step, counters: &Counters) -> Result<(), Fault> {
+        self.note_time(counters);
+        self.engine.begin_step(step.pass == Pass::Reverse)?;
+        self.age_backlog(step.pass == Pass::Reverse)
+    }
+
+    fn settle(&mut self, array: &mut Array) -> Result<(), Fault> {
+        self.await_numbers(array)
+    }
+
+    fn store(&mut self, array: &mut Array) -> Result<(), Fault> {
+        self.await_numbers(array)?;
+        if let Some(field) = array.held::<Field>() {
+            *array = Array::holding(self.engine.store(field)?);
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, counters: &Counters) -> Result<u64, Stop> {
+        let kinks = self.engine.take_kinks()?;
+        self.compare_witnesses(u64::MIN)?;
+        self.engine.finish()?;
+        self.note_time(counters);
+        Ok(kinks)
+    }
+
+    fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {
+        self.take_witness(state, values)
+    }
+
+    fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) -> Result<(), Stop> {
+        self.queue_comparison(offset, n, values);
+        Ok(())
+    }
+
+    fn dismiss_witness(&mut self, state: u64) -> Result<(), Stop> {
+        self.forget_witness(state)
+    }
+}
+
+impl Fields for OnBlock {
+    fn held(&self) -> &Area {
+        self.engine.held()
+    }
+
+    fn own(&self) -> &Area {
+        &self.own
+    }
+
+    fn own_columns(&self) -> Arc<[Range<i32>]> {
+        self.engine.own_columns()
+    }
+
+    fn make_room(&mut self) {
+        self.engine.make_room();
+    }
+
+    fn perform(
+        &mut self,
+        work: &FieldWork,
+        args: &mut dyn Iterator<Item = &Array>,
+    ) -> Result<Vec<Array>, Failure> {
+        self.queue(work, args).inspect(|_| self.keep_up())
+    }
+
+    fn import(&mut self, part: Array, area: Area, layers: usize) -> Array {
+        let field = self.engine.import_area(part, area, layers);
+        self.keep_up();
+        Array::holding(field)
+    }
+
+    fn restore(&mut self, own: Array, layers: usize) -> Result<Array, Fault> {
+        self.engine.restore(own, layers).map(Array::holding)
+    }
+
+    fn reload(
+        &mut self,
+        layers: usize,
+        fill: &mut dyn FnMut(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Array> {
+        let mut filled = Ok(());
+        let field = self.engine.reload(layers, |bytes| filled = fill(bytes));
+        filled.and(field.map(Array::holding).map_err(|_| io::ErrorKind::Interrupted.into()))
     }
 }
 

@@ -12,7 +12,6 @@ use ebbtide_ir::Array;
 use ebbtide_persist::{Verdict, damaged};
 use std::future::poll_fn;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
@@ -20,8 +19,6 @@ use std::task::Poll;
 #[derive(Default)]
 pub struct Durable {
     pub fingerprint: [u8; 32],
-    /// As in [`Saved`].
-    pub columns: Arc<[Range<i32>]>,
     /// How many slots, from the first, hold fixed values.
     pub fixed: usize,
     pub last: Option<Boundary>,
@@ -51,7 +48,7 @@ impl Timeline {
         adjoint: &[Array],
     ) -> Result<(), Stop> {
         self.check_used_snapshots()?;
-        self.settle_block()?;
+        self.finish_work()?;
         let phase = |trail: &Trail| (trail.kept.clone(), trail.snapshots[0].crossing.clone());
         let tally = Tally {
             steps: self.trails.iter().map(|trail| trail.steps).collect(),
@@ -61,7 +58,7 @@ impl Timeline {
         let Durable { fingerprint, fixed, .. } = self.durable;
         let mut saved = Saved {
             fingerprint,
-            columns: self.durable.columns.clone(),
+            columns: self.machine.engine.fields().map(|it| it.own_columns()).unwrap_or_default(),
             fixed: self.machine.slots.0[..fixed].into(),
             values: values.map(Vec::from),
             crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),
@@ -70,9 +67,7 @@ impl Timeline {
             phases: self.trails.iter().map(phase).collect(),
             record: self.machine.link.0.save_record(),
         };
-        if let Some(block) = &mut self.machine.block {
-            saved.arrays_mut().try_for_each(|array| block.store(array))?;
-        }
+        saved.arrays_mut().try_for_each(|array| self.machine.engine.store(array))?;
         let Durable { last, incomplete, lent, .. } = &mut self.durable;
         (*last, *incomplete, *lent) = (Some(boundary), Some(saved.into()), None);
         if self.machine.around.plan.block.is_some_and(|block| block.waits_for_writes()) {
@@ -170,7 +165,7 @@ impl Timeline {
         let resume = around.resume.get().expect("only a resumed job reads checkpoints");
         let own = std::slice::from_ref(&self.machine.rank);
         let writers = resume.writers.get(&at).map_or(own, Vec::as_slice);
-        let (fingerprint, block) = (self.durable.fingerprint, self.machine.block.as_deref_mut());
+        let (fingerprint, block) = (self.durable.fingerprint, self.machine.engine.fields());
         Reader::open(&*resume.source, (at, writers, part), fingerprint, block, only_state)
     }
 }

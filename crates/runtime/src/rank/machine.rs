@@ -1,6 +1,6 @@
 //! Runs lowered blocks. It can pause at any message, and go on from there.
 
-use super::block::{Failure, OnBlock};
+use super::engine::{Engine, Failure, Fields};
 use super::ledger::Ledger;
 use super::link::{Link, unmetered};
 use super::watch::Watch;
@@ -79,8 +79,9 @@ pub struct Machine {
     pub work: u64,
     /// An empty buffer for arrays on their way between slots.
     pub staged: Vec<Array>,
-    /// If it runs a whole-grid program on a block.
-    pub block: Option<Box<OnBlock>>,
+    pub engine: Box<dyn Engine>,
+    /// Whether that has fields. A plain rank's instructions are too quick to ask it each time.
+    pub is_lazy: bool,
     /// Whether it has met a failure that other blocks may not, and so can ask them for nothing more.
     pub fails_alone: bool,
     /// As in [`Piece`](crate::Piece).
@@ -160,10 +161,10 @@ impl Machine {
             let (args, outs, site) = (&code[*args], &code[*outs], *site);
             code.look_ahead(*next);
             let slots = &mut self.slots;
-            if let Some(block) = &mut self.block {
-                block.engine.make_room();
+            if self.is_lazy {
+                fields(&mut *self.engine).make_room();
                 if kind.waits() {
-                    args.iter().try_for_each(|arg| block.settle(&mut slots.0[arg.slot()]))?;
+                    args.iter().try_for_each(|arg| self.engine.settle(&mut slots.0[arg.slot()]))?;
                 }
             }
             match kind {
@@ -213,21 +214,18 @@ impl Machine {
                 Kind::Fields(work)
                     if let FieldWork::Read { input, selection, corner, layers } = &**work =>
                 {
-                    let block = self.block.as_ref().expect("only a block has fields");
-                    let (picks, area) = part_in(block.engine.held(), selection, *corner);
+                    let (picks, area) =
+                        part_in(fields(&mut *self.engine).held(), selection, *corner);
                     // All the blocks lack a record alike, but each has its own elements.
                     let record = self.record(input, args.first().copied(), site)?;
                     let part = self.read(input, &picks, layers * area.cells(), record, site);
                     let part = self.alone(part)?;
-                    let block = self.block.as_mut().expect("only a block has fields");
-                    let field = block.engine.import_area(part, area, *layers);
-                    block.keep_up();
-                    self.slots.put(outs[0], Array::holding(field));
+                    let field = fields(&mut *self.engine).import(part, area, *layers);
+                    self.slots.put(outs[0], field);
                 }
                 Kind::Fields(work) => {
-                    let block = self.block.as_mut().expect("only a block has fields");
-                    let given = args.iter().map(|&arg| &slots[arg]);
-                    match block.perform(work, given) {
+                    let given = &mut args.iter().map(|&arg| &slots[arg]);
+                    match fields(&mut *self.engine).perform(work, given) {
                         Ok(mut made) => slots.put_all(outs, &mut made),
                         Err(Failure::Model(it)) => {
                             return Poll::Ready(Err(self.failure(it.error, it.site)));
@@ -465,6 +463,10 @@ impl Machine {
             Pass::Reverse => Boundary::reverse(self.step.number),
         }
     }
+}
+
+fn fields(engine: &mut dyn Engine) -> &mut dyn Fields {
+    engine.fields().expect("only an engine with fields is given such work")
 }
 
 fn unreadable(input: &str, error: impl Display) -> Stop {

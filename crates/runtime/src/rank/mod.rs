@@ -1,9 +1,10 @@
-//! One rank as a resumable task: `timeline` walks the plan, `machine` runs each block, and
-//! `ledger` keeps what the rank adds to the result.
+//! One rank as a resumable task: `timeline` walks the plan, `machine` runs each block on an
+//! `engine`, and `ledger` keeps what the rank adds to the result.
 
 mod block;
 mod checksum;
 mod durable;
+mod engine;
 mod ledger;
 mod link;
 mod machine;
@@ -30,10 +31,10 @@ use crate::scheduler::Scheduler;
 use crate::{Checkpoints, Error, Inputs, Piece, Plan, Resume, SharedCount};
 use block::OnBlock;
 use durable::Durable;
-use ebbtide_blocks::Layout;
 use ebbtide_comm::{Disk, Endpoint, Pass, Step};
 use ebbtide_ir::{ExactSum, Rank};
 use ebbtide_kernels::Library;
+use engine::{Engine, Plain};
 use ledger::Ledger;
 use link::{Link, unmetered};
 use machine::{Machine, Slots};
@@ -171,11 +172,14 @@ pub async fn run(
     let sweeps = piece.member.sweeps(&piece.sweeps);
     let RankCode { phases, mut slots, field_slots, targets, watched, fixed } =
         RankCode::new(&sweeps, &piece.sizes);
-    let block = piece.sizes.frame.as_ref().map(|frame| {
-        let mut block = OnBlock::new(frame, &piece, &around);
-        field_slots.into_iter().for_each(|(slot, x)| slots[slot] = block.constant(frame, &x));
-        Box::new(block)
-    });
+    let mut engine: Box<dyn Engine> = match &piece.sizes.frame {
+        Some(frame) => {
+            let mut block = OnBlock::new(frame, &piece, &around);
+            field_slots.into_iter().for_each(|(slot, x)| slots[slot] = block.constant(frame, &x));
+            Box::new(block)
+        }
+        None => Box::new(Plain::new(piece.rank)),
+    };
     drop((sweeps.phases, piece.sweeps, piece.member));
     let machine = Machine {
         around: around.clone(),
@@ -191,17 +195,13 @@ pub async fn run(
         watched,
         times: Times::default(),
         staged: Vec::new(),
-        block,
+        is_lazy: engine.fields().is_some(),
+        engine,
         fails_alone: false,
         work: 0,
         lent_bytes: piece.lent_bytes as usize,
     };
-    let layout = piece.sizes.frame.as_ref().map(|frame| match &around.plan.division {
-        Some(division) => Layout::of(frame, division, piece.rank.0 as usize),
-        None => Layout::new(frame),
-    });
-    let columns = layout.map(|layout| layout.own_columns()).unwrap_or_default();
-    let durable = Durable { fingerprint: piece.fingerprint, columns, fixed, ..Durable::default() };
+    let durable = Durable { fingerprint: piece.fingerprint, fixed, ..Durable::default() };
     let mut timeline = Timeline {
         machine,
         task,
@@ -215,13 +215,14 @@ pub async fn run(
     let mut ended = timeline.sweep(&phases, &around.plan.phases).await;
     // A damaged state could pass for a failure of the model, which is never retried.
     if matches!(ended, Ok(()) | Err(Stop::Model(_))) && !timeline.machine.fails_alone {
-        ended = timeline.settle_block().and(ended);
+        ended = timeline.finish_work().and(ended);
     }
     let (mut machine, first_pass_bytes) = (timeline.machine, timeline.first_pass_bytes);
     if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {
         _ = reply.send(machine.link.with(|endpoint| endpoint.describe_record()));
     }
-    machine.block = None;
+    // A block's threads and fields go now, though the rank may have long to wait.
+    machine.engine = Box::new(Plain::new(machine.rank));
     let (mut contribution, mut symptom) = (None, None);
     if !machine.keeps_results() {
         machine.ledger = Ledger::default();

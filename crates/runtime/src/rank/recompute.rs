@@ -174,7 +174,7 @@ impl Timeline {
         }
         let mut values = work.advanced.take().unwrap_or_else(|| top.values[..work.states].into());
         let step = plan.step(from, Pass::Repeat);
-        self.name_state(step, &values);
+        self.machine.engine.name_state(step, &values);
         self.begin(step).await?;
         self.machine.call(&work.code.again, &mut values).await?;
         self.end(plan, None).await?;

@@ -6,7 +6,8 @@
 //! adjoint state, a [`Tally`], what each phase kept and what crossed its start, the record of
 //! messages and the ledger's rows on disk follow.
 
-use super::block::{self, OnBlock};
+use super::block;
+use super::engine::Fields;
 use super::ledger::Ledger;
 use super::link::{Crossing, Link};
 use crate::{BUILD, Boundary, CheckpointSource, Part};
@@ -97,7 +98,7 @@ impl<'a> Reader<'a> {
         source: &'a dyn CheckpointSource,
         (boundary, writers, part): (Boundary, &[Rank], Part),
         fingerprint: [u8; 32],
-        block: Option<&mut OnBlock>,
+        block: Option<&mut dyn Fields>,
         only_state: bool,
     ) -> io::Result<Self> {
         let open = |&rank| {

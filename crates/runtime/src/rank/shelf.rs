@@ -5,7 +5,6 @@
 //! elements. Late messages that are on disk already stay where they are.
 
 use super::Stop;
-use super::checksum::checksum;
 use super::machine::Machine;
 use super::timeline::{Snapshot, Timeline};
 use crate::{PhasePlan, Piece, Plan};
@@ -119,28 +118,26 @@ impl Timeline {
         let disk = self.trail().cursor.disk();
         let mut stored = disk.position(n).map(|position| (position, values.to_vec()));
         // All blocks must end their sweeps alike, whether or not they have a disk.
-        if let (Some(block), Some((_, values))) = (&mut self.machine.block, &mut stored) {
-            let stored = values.iter_mut().try_for_each(|array| block.store(array));
+        if let Some((_, values)) = &mut stored {
+            let stored = values.iter_mut().try_for_each(|array| self.machine.engine.store(array));
             stored.map_err(|_| io::ErrorKind::Interrupted)?;
         }
         if self.shelf.allotment.is_none() {
             return Ok(());
         }
         self.write_if_complete()?;
-        // A block has witnesses of its own, for the snapshots in its memory.
-        let is_plain = self.machine.block.is_none();
-        let witness = || is_plain.then(|| checksum(values));
+        let witness = |machine: &Machine| machine.engine.lasting_witness(values);
         let shelf = &mut self.shelf;
         if let Some((position, values)) = stored {
             let snapshot = Snapshot::new(values, self.machine.link.snapshot(true));
-            let witnesses = [shelf.witness.take(), witness()];
+            let witnesses = [shelf.witness.take(), witness(&self.machine)];
             shelf.waiting = Some((position, snapshot, witnesses));
         }
         if disk.position(n + 1).is_some() {
-            shelf.witness = witness();
+            shelf.witness = witness(&self.machine);
         }
         // No message crosses a block's state, and its next sweep writes halos into those fields.
-        if is_plain { Ok(()) } else { self.write_if_complete() }
+        if self.machine.is_lazy { self.write_if_complete() } else { Ok(()) }
     }
 
     /// Ends the first pass's sweep. A loop that has stopped early may still owe the disk a state.
@@ -217,11 +214,11 @@ impl Timeline {
         if let Some(next) = position.checked_sub(1).map(|next| shelf.slot(phase, next)) {
             volume.expect(next.start, next.end - next.start);
         }
-        let trail = &mut self.trails[phase];
-        trail.snapshots.push(snapshot);
-        for (state, witness) in (n - 1..).zip(witnesses) {
+        self.trails[phase].snapshots.push(snapshot);
+        let offset = self.machine.around.plan.phases[phase].offset;
+        for (state, witness) in (offset + n - 1..).zip(witnesses) {
             if let Some(witness) = witness {
-                trail.witnesses.entry(state).or_insert(witness);
+                self.machine.engine.recall_witness(state, witness);
             }
         }
         Ok(())
@@ -263,7 +260,7 @@ fn write(
 fn read(
     volume: &dyn Volume,
     slot: &Range<u64>,
-    Machine { link, block, .. }: &mut Machine,
+    Machine { link, engine, .. }: &mut Machine,
 ) -> io::Result<(Snapshot, Witnesses)> {
     let mut offset = slot.start;
     let mut fill = |bytes: &mut [u8]| {
@@ -284,7 +281,7 @@ fn read(
     let mut take =
         |bytes: &mut [u8]| fill(bytes).map(|()| sum = XxHash3_64::oneshot_with_seed(sum, bytes));
     let array = |extent| match extent {
-        Extent::Layers(layers) => block.as_mut().expect("it wrote one").reload(layers, &mut take),
+        Extent::Layers(layers) => engine.fields().expect("it wrote one").reload(layers, &mut take),
         Extent::Elements(len) => {
             let mut array = Array::scratch(len);
             take(bytemuck::cast_slice_mut(array.make_mut())).map(|()| array)

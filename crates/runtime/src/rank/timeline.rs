@@ -11,7 +11,7 @@ use crate::{Boundary, PhasePlan};
 use ebbtide_comm::{Endpoint, Pass, Step};
 use ebbtide_ir::{Array, Site};
 use ebbtide_schedule::Cursor;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -42,9 +42,6 @@ pub struct Trail {
     pub cursor: Cursor,
     /// The first has no values until the reversal: those are fixed.
     pub snapshots: Vec<Snapshot>,
-    /// The checksum of each stored state. The first pass also takes that of the state before, which
-    /// is the last that the stretch before it recomputes.
-    pub witnesses: BTreeMap<u64, u64>,
     pub shelved: Shelved,
 }
 
@@ -55,7 +52,6 @@ impl Trail {
             kept: Vec::new(),
             cursor: Cursor::new(plan.schedule),
             snapshots: vec![Snapshot::new(Vec::new(), crossing)],
-            witnesses: BTreeMap::new(),
             shelved: Shelved::default(),
         }
     }
@@ -83,7 +79,7 @@ impl Timeline {
         let mut resumed = from.map(|from| self.resume(from, plans)).transpose()?;
         if !from.is_some_and(Boundary::is_reverse) {
             for p in self.trails.len().saturating_sub(1)..phases.len() {
-                self.machine.block.iter_mut().for_each(|block| block.begin_pass(p, false));
+                self.machine.engine.begin_pass(p, false);
                 self.flood(&phases[p], &plans[p], resumed.take()).await?;
             }
             self.machine.until(Endpoint::finish_pass).await?;
@@ -95,7 +91,7 @@ impl Timeline {
         self.fit_snapshots_to_disks(plans).await?;
         for p in (0..self.trails.len()).rev() {
             if let Some(reverse) = &phases[p].reverse {
-                self.machine.block.iter_mut().for_each(|block| block.begin_pass(p, true));
+                self.machine.engine.begin_pass(p, true);
                 self.ebb(&phases[p], reverse, &plans[p], resumed.take()).await?;
             }
             self.trails.pop();
@@ -136,7 +132,7 @@ impl Timeline {
             values.truncate(states);
 
             let step = plan.step(n, Pass::First);
-            self.name_state(step, &values);
+            self.machine.engine.name_state(step, &values);
             self.begin(step).await?;
             // The window has just ensured that the oldest step's sums are complete.
             self.catch_up(phase, self.machine.around.plan.windows.lag as usize - 1).await?;
@@ -148,7 +144,7 @@ impl Timeline {
                 }
                 return Err(stop);
             }
-            self.machine.block.iter_mut().try_for_each(|block| block.settle(&mut values[0]))?;
+            self.machine.engine.settle(&mut values[0])?;
             let stops = values.remove(0)[0] == 0.0 && plan.is_loop;
             // What waits for a sum, such as a gauge's gap, is no part of the state.
             self.machine.watch.end_step(&values[..made]);
@@ -238,7 +234,7 @@ impl Timeline {
         }
         self.conclude(&code.pass, adjoint);
         // A damaged state must show before the first block alone finds fault with a gradient.
-        self.settle_block()
+        self.finish_work()
     }
 
     /// Gives a phase's last state and its first adjoint state.
@@ -257,20 +253,12 @@ impl Timeline {
         Ok((Some(next), adjoint))
     }
 
-    /// Lets a block find the halos that it has kept for a loop's step.
-    pub fn name_state(&mut self, step: Step, state: &[Array]) {
-        let block = self.machine.block.as_mut().filter(|_| step.in_loop.is_some());
-        block.into_iter().for_each(|block| block.name_state(step.number, state));
-    }
-
     pub async fn begin(&mut self, step: Step) -> Result<(), Stop> {
         self.machine.step = step;
         crate::profile::begin_step(step);
         self.machine.around.scheduler.offer_pause(self.task).await;
         self.machine.until(|endpoint| endpoint.begin_step(step)).await?;
-        if let Some(block) = &mut self.machine.block {
-            block.begin_step(step.pass, &self.machine.around.counters[self.task])?;
-        }
+        self.machine.engine.begin_step(step, &self.machine.around.counters[self.task])?;
         self.tend_saves();
         Ok(())
     }
@@ -286,9 +274,8 @@ impl Timeline {
                 self.counters().offline_steps.fetch_add(plan.stride, Relaxed);
             }
         }
-        if self.machine.block.is_none() {
-            self.counters().work.store(self.machine.work, Relaxed);
-        }
+        let Machine { engine, around, work, .. } = &mut self.machine;
+        engine.end_step(*work, &around.counters[self.task]);
         self.machine.until(|endpoint| endpoint.end_step(stops)).await
     }
 
@@ -304,12 +291,10 @@ impl Timeline {
         Ok(())
     }
 
-    /// Waits for all that a block has queued, and takes in what that shows.
-    pub fn settle_block(&mut self) -> Result<(), Stop> {
-        let Machine { block: Some(block), ledger, around, .. } = &mut self.machine else {
-            return Ok(());
-        };
-        ledger.kinks += block.finish(&around.counters[self.task])?;
+    /// Waits for all that the engine has queued, and takes in what that shows.
+    pub fn finish_work(&mut self) -> Result<(), Stop> {
+        let Machine { engine, ledger, around, .. } = &mut self.machine;
+        ledger.kinks += engine.finish(&around.counters[self.task])?;
         Ok(())
     }
 

@@ -4,7 +4,6 @@
 //! reversed, and before any checkpoint that follows steps which were repeated from it.
 
 use super::Stop;
-use super::checksum::checksum;
 use super::timeline::Timeline;
 use crate::PhasePlan;
 use ebbtide_ir::Array;
@@ -12,11 +11,7 @@ use ebbtide_ir::Array;
 impl Timeline {
     /// For state `n` of a phase. It keeps the witness that it has.
     pub fn witness(&mut self, plan: &PhasePlan, n: u64, state: &[Array]) -> Result<(), Stop> {
-        match &mut self.machine.block {
-            Some(block) => block.witness(plan.offset + n, state)?,
-            None => _ = self.trail().witnesses.entry(n).or_insert_with(|| checksum(state)),
-        }
-        Ok(())
+        Ok(self.machine.engine.witness(plan.offset + n, state)?)
     }
 
     /// The same for the newest snapshot.
@@ -26,19 +21,13 @@ impl Timeline {
     }
 
     pub fn check_witness(&mut self, offset: u64, n: u64, state: &[Array]) -> Result<(), Stop> {
-        if let Some(block) = &mut self.machine.block {
-            block.check_witness(offset, n, state);
-        } else if self.trail().witnesses.get(&n).is_some_and(|&first| first != checksum(state)) {
-            return Err(Stop::drifted(format_args!("rank {}", self.machine.rank.0), n));
-        }
-        Ok(())
+        self.machine.engine.check_witness(offset, n, state)
     }
 
     /// The same for a state whose step has been reversed.
     pub fn dismiss_witness(&mut self, offset: u64, n: u64, state: &[Array]) -> Result<(), Stop> {
         self.check_witness(offset, n, state)?;
-        self.trail().witnesses.remove(&n);
-        self.machine.block.iter_mut().try_for_each(|block| block.dismiss_witness(offset + n))
+        self.machine.engine.dismiss_witness(offset + n)
     }
 
     /// Comes before a checkpoint.

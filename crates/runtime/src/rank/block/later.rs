@@ -31,7 +31,7 @@ pub fn is_unsettled(array: &Array) -> bool {
 
 impl OnBlock {
     /// Replaces what is pending or put off by its numbers.
-    pub fn settle(&mut self, array: &mut Array) -> Result<(), Fault> {
+    pub(super) fn await_numbers(&mut self, array: &mut Array) -> Result<(), Fault> {
         if let Some(pending) = array.held::<Pending>() {
             *array = self.engine.wait(pending)?;
         } else if let Some(state) = array.clone().held::<Later>() {
@@ -39,7 +39,7 @@ impl OnBlock {
             *array = match std::mem::replace(&mut *state, State::Done(Array::default())) {
                 State::Done(known) => known,
                 State::Due(work, mut args) => {
-                    args.iter_mut().try_for_each(|arg| self.settle(arg))?;
+                    args.iter_mut().try_for_each(|arg| self.await_numbers(arg))?;
                     work.eval(args).expect("it cannot fail").remove(0)
                 }
             };
@@ -59,7 +59,7 @@ impl OnBlock {
             self.backlog.work.push_back((self.backlog.steps, made.clone()));
             self.catch_up(usize::MAX)?;
         } else {
-            self.settle(&mut made)?;
+            self.await_numbers(&mut made)?;
         }
         Ok(made)
     }
@@ -76,7 +76,7 @@ impl OnBlock {
             && let Some((_, mut due)) =
                 work.pop_front_if(|(at, _)| is_full || *steps - *at > behind)
         {
-            self.settle(&mut due)?;
+            self.await_numbers(&mut due)?;
         }
         Ok(())
     }

@@ -4,7 +4,8 @@
 //! field follows as the lengths of its bands, and then their bytes. So any other division reads the
 //! shards that meet it from start to end, and passes over the bands that it does not need.
 
-use super::{OnBlock, bands};
+use super::bands;
+use crate::rank::engine::Fields;
 use crate::rank::saved::Reader;
 use ebbtide_blocks::{Area, Stored};
 use ebbtide_comm::items::{put, take};
@@ -51,7 +52,7 @@ pub fn write_shard<'a>(
 /// Gives the fields in the order in which they were written.
 pub fn read_shards(
     readers: &mut [Reader],
-    mut block: Option<&mut OnBlock>,
+    mut block: Option<&mut dyn Fields>,
     only_state: bool,
 ) -> io::Result<VecDeque<Array>> {
     let shards =
@@ -64,7 +65,7 @@ pub fn read_shards(
             continue;
         }
         let block = block.as_deref_mut().ok_or_else(|| damaged("it has a block's fields"))?;
-        let own = &block.own;
+        let own = block.own();
         if shards.iter().map(|shard| shard.area.meet(own).cells()).sum::<usize>() != own.cells() {
             return Err(damaged("its shards do not cover the block"));
         }
@@ -72,8 +73,7 @@ pub fn read_shards(
         for (shard, reader) in shards.iter().zip(&mut *readers) {
             shard.fill(reader, own, dense.make_mut())?;
         }
-        let field = block.engine.restore(dense, layers).map_err(io::Error::other)?;
-        fields.push_back(Array::holding(field));
+        fields.push_back(block.restore(dense, layers).map_err(io::Error::other)?);
     }
     Ok(fields)
 }

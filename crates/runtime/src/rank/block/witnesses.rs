@@ -34,7 +34,7 @@ struct Comparison {
 }
 
 impl OnBlock {
-    pub fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {
+    pub(super) fn take_witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {
         if !self.witnesses.first.contains_key(&state) {
             let sums = self.sums(values);
             self.witnesses.first.insert(state, sums);
@@ -52,14 +52,14 @@ impl OnBlock {
     }
 
     /// For state `n` of the phase that starts at `offset`. A fault shows some steps later.
-    pub fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) {
+    pub(super) fn queue_comparison(&mut self, offset: u64, n: u64, values: &[Array]) {
         if let Some(first) = self.witnesses.first.get(&(offset + n)).cloned() {
             let sums = [first, self.sums(values)];
             self.witnesses.due.push_back(Comparison { state: offset + n, in_loop: n, sums });
         }
     }
 
-    pub fn dismiss_witness(&mut self, state: u64) -> Result<(), Stop> {
+    pub(super) fn forget_witness(&mut self, state: u64) -> Result<(), Stop> {
         self.witnesses.first.remove(&state);
         self.compare_witnesses(state + self.engine.steps_ahead(true) as u64)
     }
@@ -92,7 +92,7 @@ impl OnBlock {
             Sum::OfField(pending) => self.engine.wait(pending).map(|sum| sum[0].to_bits()),
             Sum::OfUnsettled(array) => {
                 let mut array = array.clone();
-                self.settle(&mut array).map(|()| checksum(&[array]))
+                self.await_numbers(&mut array).map(|()| checksum(&[array]))
             }
         }
     }

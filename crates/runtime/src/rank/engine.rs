@@ -1,0 +1,156 @@
+//! The boundary between a rank's walk through its program and whatever holds its arrays.
+//!
+//! The timeline and the machine are the same for plain ranks and for blocks. All that differs is an
+//! [`Engine`]. One that is lazy may give handles in place of numbers, and only queue their work.
+
+use super::checksum::checksum;
+use super::{Counters, Stop};
+use crate::code::FieldWork;
+use ebbtide_blocks::{Area, Fault};
+use ebbtide_comm::Step;
+use ebbtide_ir::{Array, BlockError, Rank};
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Model(#[from] BlockError),
+    #[error(transparent)]
+    Engine(#[from] Fault),
+}
+
+/// States are numbered over the whole run. A method with a body has nothing to do where every array
+/// is its numbers.
+pub trait Engine: Send + Sync {
+    /// `None` if it has no fields, and so is never lazy.
+    fn fields(&mut self) -> Option<&mut dyn Fields> {
+        None
+    }
+
+    fn begin_pass(&mut self, _phase: usize, _is_reverse: bool) {}
+
+    /// Comes before a forward step begins. A step always has the same state.
+    fn name_state(&mut self, _step: Step, _state: &[Array]) {}
+
+    fn begin_step(&mut self, _step: Step, _counters: &Counters) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// `work` is that of all the instructions so far.
+    fn end_step(&mut self, _work: u64, _counters: &Counters) {}
+
+    /// Replaces a handle to numbers by those numbers.
+    fn settle(&mut self, _array: &mut Array) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Makes an array fit to be written, on any thread.
+    fn store(&mut self, _array: &mut Array) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Waits for all work, and for all that could still show a fault. Gives the kinks since the last call.
+    fn finish(&mut self, _counters: &Counters) -> Result<u64, Stop> {
+        Ok(0)
+    }
+
+    /// Takes a state's checksum, unless it has one.
+    fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault>;
+
+    /// For state `n` of the phase that starts at `offset`. A lazy engine may find the fault later.
+    fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) -> Result<(), Stop>;
+
+    /// The state's step has been reversed.
+    fn dismiss_witness(&mut self, state: u64) -> Result<(), Stop>;
+
+    /// A witness that can go to disk with its state, if the engine has such.
+    fn lasting_witness(&self, _values: &[Array]) -> Option<u64> {
+        None
+    }
+
+    /// Takes one of those back.
+    fn recall_witness(&mut self, _state: u64, _witness: u64) {}
+}
+
+/// The work on a grid's fields, of which an engine holds a part.
+pub trait Fields {
+    /// The only cells that it needs of an input.
+    fn held(&self) -> &Area;
+
+    /// The cells that it saves and restores.
+    fn own(&self) -> &Area;
+
+    /// For each of its own rows, the columns that a checkpoint must have.
+    fn own_columns(&self) -> Arc<[Range<i32>]>;
+
+    /// Comes before each instruction, which may take memory that fields have had.
+    fn make_room(&mut self);
+
+    /// The arguments are settled, if the work [`waits`](crate::code::Kind::waits).
+    fn perform(
+        &mut self,
+        work: &FieldWork,
+        args: &mut dyn Iterator<Item = &Array>,
+    ) -> Result<Vec<Array>, Failure>;
+
+    /// From `[layers, rows, columns]` of an area, with zeros elsewhere.
+    fn import(&mut self, part: Array, area: Area, layers: usize) -> Array;
+
+    /// From `[layers, rows, columns]` of its own cells.
+    fn restore(&mut self, own: Array, layers: usize) -> Result<Array, Fault>;
+
+    /// From the [`bytes`](ebbtide_blocks::Stored::bytes) that `fill` gives.
+    fn reload(
+        &mut self,
+        layers: usize,
+        fill: &mut dyn FnMut(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Array>;
+}
+
+/// The engine of a plain rank, whose machine does all work at once.
+pub struct Plain {
+    rank: Rank,
+    /// The first pass also takes that of the state before each snapshot, which is the last that the
+    /// stretch before it recomputes.
+    witnesses: BTreeMap<u64, u64>,
+}
+
+impl Plain {
+    pub fn new(rank: Rank) -> Self {
+        Self { rank, witnesses: BTreeMap::new() }
+    }
+}
+
+impl Engine for Plain {
+    fn end_step(&mut self, work: u64, counters: &Counters) {
+        counters.work.store(work, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {
+        self.witnesses.entry(state).or_insert_with(|| checksum(values));
+        Ok(())
+    }
+
+    fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) -> Result<(), Stop> {
+        match self.witnesses.get(&(offset + n)).is_some_and(|&first| first != checksum(values)) {
+            true => Err(Stop::drifted(format_args!("rank {}", self.rank.0), n)),
+            false => Ok(()),
+        }
+    }
+
+    fn dismiss_witness(&mut self, state: u64) -> Result<(), Stop> {
+        self.witnesses.remove(&state);
+        Ok(())
+    }
+
+    fn lasting_witness(&self, values: &[Array]) -> Option<u64> {
+        Some(checksum(values))
+    }
+
+    fn recall_witness(&mut self, state: u64, witness: u64) {
+        self.witnesses.entry(state).or_insert(witness);
+    }
+}
