@@ -1,0 +1,72 @@
+# Lanes
+
+## The problem
+
+The main job took 312 s on one machine of 32 cores, and 266 and 479 s on two sets of 32 machines. Threads there waited for two thirds of their time. Each tile waited for its neighbours in the sweep
+before, whatever the data, and repeats and the adjoint took turns. Real cores stall for milliseconds, and a loaded link's worst round trips take 60 ms.
+
+A hand-written prototype took 101 and 128 s on the first set. It lost a factor of 1.4 without rows that cross as they are made, 1.4 without repeats beside the adjoint, 1.4 without packing, and 1.3
+without its log. This page says how the product does the same for any model.
+
+## The options
+
+Only the last was built, so the others have no timings.
+
+1. **The prototype's lanes, as they are.** One step is a lane, and its rows come from a pool. But a box of 1024 x 1024 needs several steps in a lane and strips of columns, or its rows leave the cache.
+   And ragged rows of many lengths need an allocator and a new memory account.
+2. **Two queues, and a schedule that interleaves them.** The runtime would decide how far repeats run ahead, by a rule that cannot see which link is late.
+3. **One deep queue, ordered only by its data.** The caller queues work in the program's order, far ahead of the threads. Each buffer knows who writes and reads it, and a job waits for those row by row.
+   The two chains then need no code in the schedule. The program's order is always a valid order, so nothing can deadlock, and memory does not depend on timing.
+
+## The shape
+
+| Word | What it is | Who decides |
+|---|---|---|
+| Batch | The queued steps from one exchange of halos to the next. A walk back from its results gives every value its margin. | All blocks alike |
+| Sweep | Consecutive steps of a batch, fused in one pipeline of rings. Values between sweeps go through buffers. | Each block |
+| Lane | A sweep on one tile: a wavefront that any thread advances for a few rows. | Each block |
+| Patch | A block of rows of a border, which is sent, received or read from the log as one job. | All blocks alike |
+
+A small box among others has one step in a sweep and one tile, which is the prototype. A large box has four steps in a sweep, and strips whose rings fit the cache. No such choice changes a bit.
+
+**Progress.** Every job publishes the row before which it is done. A lane may go on while it stays far enough behind those that write what it reads, and those that read what it overwrites. So two buffers
+serve any number of steps in flight, and their rows are still in the cache when they are used again. A job that must wait registers with one other, which wakes it. Nothing polls, and a deep queue costs nothing.
+
+**Restarts.** A lane can drop its rings and begin again at its published row. That is how it changes to guarded forms, and how it gives up working memory when that is short.
+
+**Borders.** A patch leaves when the rows under it are made, and holds up only the rows from its own on. Patches come before lanes, and a thread that sends or writes holds no lane.
+
+**Two chains.** The adjoint comes before repeats, which fill the time in which it waits. A repeat takes a buffer that its own chain has freed, or else the one that the adjoint will free first. So the
+next stretch is repeated into the room of this one while that is reversed. Repeats read their halos from the log, and wait for no other machine.
+
+**Memory.** Buffers are assigned when work is queued, so the account of the schedule holds as it is. The queue is deep only while the dense arrays that it holds stay within what the plan has for them.
+
+## The interface to kernels
+
+`pipeline.rs`, `task.rs` and `task/` turn a sweep into calls of row stages. They know nothing of threads, messages or other sweeps. The engine relies on only this.
+
+- `Pipeline::new(pattern, library, is_quick)` lays out some nodes. `Pattern::kept` says which values are stored, and how far beyond the wanted cells. It may read no further than the stages' links say, which
+  is what batches and halos are planned by.
+- `Pipeline::reach` bounds what a tile reads of stored fields. `Pipeline::leads` bounds the rows, beyond a turn's own, that the turn reads and stores. `ring_lines` bounds its working memory.
+- `Task::advance(until)` takes the turns before that one, on any thread. It gives the row before which all results are in memory. From then on the task reads nothing before that row, less its reach.
+- A task writes only its own tile of its own results, and never an input. `Task::stop` gives a `Mark`, from which a new task can go on, and from which the guarded form does when a quick one gives up.
+- `Tuning::fused` says how many steps a sweep should have, and `tiling::Prices` what a tile's shape costs.
+
+All else is free: the stages, their order, sums that wait in place within a task's rings, checksums taken as rows leave, and stores straight from a stage. A state that is repeated within a reversed sweep
+is only one more node of its pattern, which the runtime queues after `begin_step(true)`.
+
+## What comes on top
+
+- **The log holds a ring round the box.** Its entries go by step and area, so that they serve any period and any patches.
+- **A state carries its own division.** A field has its layout, and a batch that reads one of another layout first fetches it: the wanted area, less what it has, from those who owned that then. Halos,
+  moves and old snapshots are that one operation. Cuts follow speeds in the first pass, and the reverse pass retraces them, so that repeats find their log.
+- **Sums flow one way.** Sums, checks and gauges that feed no field go to the first block, and hold back only a checkpoint or the result. A repeat takes its gauges from the first pass.
+- **A checkpoint** needs only the jobs that write its fields, and the checks before it. Its own cells never change, so the queue need not drain.
+- **Each machine's own schedule.** Repeats from a log send nothing. Once their batches stay out of the digest and the rounds, each block may choose its own snapshots.
+- **A loss that keeps the survivors' work.** Buffers can lie in memory files, named by step and area. With halos logged by their senders too, the lost area is a new division's fetch.
+- **Periodic grids.** A patch's peer may be the block itself, with an offset. The first rows then wait for the last of the batch before, as they do for a neighbour above.
+- **Sub-steps** are more kernels in a step. A batch already ends wherever its reach would pass the halo.
+
+## What is built
+
+The boundary: `runtime/src/rank/engine.rs`.
