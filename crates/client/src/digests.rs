@@ -13,7 +13,7 @@ use std::path::PathBuf;
 fn entry(Stream { shape, precision, version, .. }: &Stream) -> Option<(PathBuf, Hash)> {
     let (version, release) = (version.as_ref()?, env!("CARGO_PKG_VERSION"));
     let file = cache_dir()?.join("digests").join(name_of(&version.origin).to_string());
-    Some((file, name_of(&(release, ebbtide_runtime::BUILD, &version.stamp, shape, precision))))
+    Some((file, name_of(&(release, ebbtide_runtime::build(), &version.stamp, shape, precision))))
 }
 
 /// Gives its checksum, and the leaves of its upload.

@@ -126,7 +126,7 @@ impl<'a> Submission<'a> {
             request: Some(random()),
             series: series.clone(),
             names: Names::fitted(program.notes.get("model").map(|name| &**name), *inputs_name),
-            numerics: ebbtide_runtime::NUMERICS_VERSION,
+            numerics: ebbtide_runtime::numerics_version(),
             planned_bytes: 0,
             accepted_with: None,
             search: None,

@@ -134,7 +134,7 @@ impl Objective {
         };
         let values: Vec<_> =
             inputs.expect("`new` has checked them").into_par_iter().map(hash).collect();
-        let version = ebbtide_runtime::NUMERICS_VERSION;
+        let version = ebbtide_runtime::numerics_version();
         // A gradient must not stand in for one that is to be compared more strictly.
         let tolerance = program
             .reference

@@ -1,7 +1,7 @@
 //! Saved results are found again by the version of the numerics, which must follow the engine.
 
 use ebbtide::{Problem, load_program};
-use ebbtide_runtime::{BUILD, Local, NUMERICS_VERSION, Options, run};
+use ebbtide_runtime::{Local, Options, build, numerics_version, run};
 use std::process::Command;
 
 const RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/0.1.0");
@@ -17,8 +17,8 @@ const PINNED: [&str; 2] = [
 
 #[test]
 fn no_result_of_an_earlier_release_is_reused() {
-    assert!(![3, 4].contains(&NUMERICS_VERSION));
-    assert_eq!(NUMERICS_VERSION, BUILD as u32);
+    assert!(![3, 4].contains(&numerics_version()));
+    assert_eq!(numerics_version(), build() as u32);
 }
 
 #[test]

@@ -9,12 +9,15 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Starts every encoded value. Raise it in a release that changes a type that is sent.
 const FORMAT: u8 = 32;
-/// Follows it, so that no job runs on a mixture of engines.
-const BUILD: [u8; 4] = (ebbtide_runtime::BUILD as u32).to_le_bytes();
+
+/// The engine's build follows it, so that no job runs on a mixture of engines.
+fn header() -> [u8; 5] {
+    let [a, b, c, d, ..] = ebbtide_runtime::build().to_le_bytes();
+    [FORMAT, a, b, c, d]
+}
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let header = [&[FORMAT][..], &BUILD].concat();
-    postcard::to_extend(value, header).expect("every type here can be encoded").into()
+    postcard::to_extend(value, header().to_vec()).expect("every type here can be encoded").into()
 }
 
 /// The same, for a value that is too large to be held twice.
@@ -25,7 +28,7 @@ pub fn encode_to(mut to: impl io::Write, value: &impl Serialize) -> io::Result<(
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let unreadable = |why: String| Error::Rejected(format!("unreadable data: {why}"));
-    match bytes.strip_prefix(&[FORMAT]).and_then(|rest| rest.strip_prefix(&BUILD)) {
+    match bytes.strip_prefix(&header()) {
         Some(body) => postcard::from_bytes(body).map_err(|e| unreadable(e.to_string())),
         // Its sender may be about to be upgraded, so this fails no job.
         None => {

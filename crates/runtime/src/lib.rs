@@ -43,11 +43,14 @@ pub use worker::*;
 
 /// Names the arithmetic in jobs' ids and logbooks' keys. It follows the sources, so that no fix can
 /// be hidden by a result that was saved before it.
-pub const NUMERICS_VERSION: u32 = BUILD as u32;
+pub fn numerics_version() -> u32 {
+    build() as u32
+}
 
 /// Differs between any two builds of the engine whose sources differ. No build uses another's
 /// checkpoints.
-pub const BUILD: u64 = match u64::from_str_radix(env!("EBBTIDE_BUILD"), 10) {
-    Ok(build) => build,
-    Err(_) => panic!("the build script gives a number"),
-};
+// Every edit changes it, so each function that it was inlined into would be compiled again.
+#[inline(never)]
+pub fn build() -> u64 {
+    env!("EBBTIDE_BUILD").parse().expect("the build script gives a number")
+}

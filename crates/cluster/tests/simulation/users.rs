@@ -150,7 +150,7 @@ pub fn work_of(program: &Program, x: Vec<f64>, options: Options) -> Work {
         request: None,
         series: None,
         names: Default::default(),
-        numerics: runtime::NUMERICS_VERSION,
+        numerics: runtime::numerics_version(),
         planned_bytes: 0,
         accepted_with: None,
         search: None,

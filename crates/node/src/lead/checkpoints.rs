@@ -11,7 +11,7 @@ use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
 use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART, SHEDDING};
 use ebbtide_protocol::{Error, Result, Spent, stored};
-use ebbtide_runtime::{Anchors, BUILD, Boundary};
+use ebbtide_runtime::{Anchors, Boundary, build};
 use ebbtide_store::Group;
 use ebbtide_worker::Portion;
 use futures::future::{FutureExt, join_all};
@@ -54,7 +54,7 @@ impl Lead {
         });
         let reads = join_all(reads.collect::<Vec<_>>());
         let manifests = self.manifests.get_or_init(|| reads.map(Manifests::from_iter)).await;
-        if manifests.values().flatten().any(|manifest| manifest.build != BUILD) {
+        if manifests.values().flatten().any(|manifest| manifest.build != build()) {
             let reason = "another version of Ebbtide took its checkpoints, so it starts again";
             return Err(EpochError::setback(Cause::Upgrade, reason));
         }
@@ -239,7 +239,7 @@ impl Lead {
         }
         let variant = Manifest::variant(self.is_careful.load(Relaxed));
         let areas = workers.iter().filter_map(|portion| portion.area.clone()).collect();
-        let mut manifest = Manifest { build: BUILD, variant, areas, ..Manifest::default() };
+        let mut manifest = Manifest { build: build(), variant, areas, ..Manifest::default() };
         for Captured { written, .. } in captured {
             manifest.fixed.extend(written.fixed);
             manifest.moving.extend(written.moving);

@@ -10,7 +10,7 @@ use super::block;
 use super::engine::Fields;
 use super::ledger::Ledger;
 use super::link::{Crossing, Link};
-use crate::{BUILD, Boundary, CheckpointSource, Part};
+use crate::{Boundary, CheckpointSource, Part, build};
 use ebbtide_comm::items::{put, take};
 use ebbtide_comm::{Disk, SavedRecord};
 use ebbtide_ir::{Array, Rank};
@@ -58,7 +58,7 @@ impl Saved {
     }
 
     pub fn write(&self, part: Part, disk: &dyn Disk, out: &mut dyn io::Write) -> io::Result<()> {
-        put(&(BUILD, self.fingerprint), out)?;
+        put(&(build(), self.fingerprint), out)?;
         if part == Part::Fixed {
             block::write_shard(&[], self.fixed.iter(), &self.columns, out)?;
             return block::write(&self.fixed, out);
@@ -105,7 +105,7 @@ impl<'a> Reader<'a> {
             let (of, piece) = ((boundary, rank, part), source.read(boundary, rank, part, 0)?);
             let (piece_bytes, fields) = (piece.len().max(1), VecDeque::new());
             let mut reader = Self { source, of, piece_bytes, piece: (0, piece), offset: 0, fields };
-            match take::<(u64, [u8; 32])>(&mut reader)? == (BUILD, fingerprint) {
+            match take::<(u64, [u8; 32])>(&mut reader)? == (build(), fingerprint) {
                 true => Ok(reader),
                 false => Err(damaged("it was written by another program or another build")),
             }

@@ -7,7 +7,7 @@ use ebbtide_ir::{ClassedProgram, DType, Type};
 use ebbtide_products::{Purpose, Weighted, direction_of, tangent, weighted, weights_of};
 use ebbtide_protocol::sealed::PROGRAM;
 use ebbtide_protocol::{Error, InputSpec, Kind, Result, Spec, Upload};
-use ebbtide_runtime::{Forecast, Goal, NUMERICS_VERSION, Options, Tensor};
+use ebbtide_runtime::{Forecast, Goal, Options, Tensor, numerics_version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -81,7 +81,7 @@ impl<'a> Model<'a> {
         };
         let starts = free.0.iter().map(start).collect::<Result<_>>()?;
         // After an upgrade no earlier gradient is found, so a search never mixes two engines' bits.
-        let spec = Spec { numerics: NUMERICS_VERSION, ..spec };
+        let spec = Spec { numerics: numerics_version(), ..spec };
         Ok(Self { cluster, free, spec, program, starts, latest: None })
     }
 
