@@ -31,6 +31,12 @@ def empty_desk(tmp_path, tmp_path_factory):
 
 
 @pytest.fixture
+def own_kernels(monkeypatch):
+    """For a test whose workload includes rustc's. It takes no kernels that others have built."""
+    monkeypatch.delenv("RUSTC", raising=False)
+
+
+@pytest.fixture
 def node(tmp_path, monkeypatch):
     """Starts nodes by hand, in the working folder."""
     monkeypatch.chdir(tmp_path)

@@ -355,6 +355,7 @@ def test_a_straggler_is_shunned_and_a_new_machine_is_taken_up(start_cluster, des
     cluster.ask("cancel", job.id)
 
 
+@pytest.mark.usefixtures("own_kernels")
 def test_heavy_load_is_no_failure_and_hides_none(start_cluster, desk, both_ways):
     cluster = start_cluster()
     cases = [desk.save(coastal(seed=seed, steps=1500), f"{seed}.npz") for seed in range(4)]
@@ -439,6 +440,7 @@ def test_a_full_disk_refuses_new_work_and_loses_nothing(desk):
     assert not later["reused"]
 
 
+@pytest.mark.usefixtures("own_kernels")
 def test_a_disk_that_fills_under_the_compiler_is_called_full(empty_desk):
     desk, kernels = empty_desk, empty_desk.store / "kernels"
     kernels.mkdir()
