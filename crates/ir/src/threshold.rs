@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-/// Such a size may change the cost, and never the meaning. `make test-large` checks that, by
+/// Such a size may change the cost, and never the meaning. The suite `large` checks that, by
 /// setting this variable, under which small models go the ways of large ones.
 static ALL_ARE_LARGE: LazyLock<bool> =
     LazyLock::new(|| std::env::var_os("EBBTIDE_ALL_ARE_LARGE").is_some());
