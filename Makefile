@@ -58,7 +58,7 @@ lint-python: .venv/tools
 	$(BIN)/mypy
 
 bench: .venv/tools install
-	$(BIN)/python bench/run.py $(ARGS)
+	$(BIN)/python -m bench.sweeps.run $(ARGS)
 
 # The wheel is built from the sdist, which proves that whole. Zig links it against an old glibc.
 dist: $(BIN)/maturin

@@ -172,8 +172,7 @@ def test_a_job_leaves_a_drained_machine_and_uses_an_added_one(tmp_path):
 
 
 def test_the_load_generator_gets_every_answer(cluster):
-    script = Path(__file__).parents[1] / "bench/load.py"
     options = ["--users", "40", "--burst", "2", "--seconds", "2", "--steps", "10", "--tile", "4"]
-    command = [sys.executable, script, "--cluster", cluster, *options]
-    done = subprocess.run(command, capture_output=True, text=True)
+    command = [sys.executable, "-m", "bench.service.load", "--cluster", cluster, *options]
+    done = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr

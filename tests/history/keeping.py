@@ -359,7 +359,7 @@ def main():
     shim = ["cc", "-O2", "-shared", "-fPIC", HERE / "machine.c", "-o", folder / "machine.so"]
     subprocess.run(shim, check=True)
     subprocess.run(
-        ["rustc", "--edition=2024", "-O", HERE.parents[1] / "bench/relay.rs"],
+        ["rustc", "--edition=2024", "-O", HERE.parents[1] / "bench/machines/relay.rs"],
         cwd=folder,
         check=True,
     )

@@ -27,8 +27,8 @@ from store_nodes import EBBTIDE, Node, await_up, finish, init, report
 
 import ebbtide as eb
 
-sys.path.insert(0, "bench")
-from suite import models
+sys.path.insert(0, ".")
+from bench.suite import models
 
 node = Node("node")
 file = init([node])

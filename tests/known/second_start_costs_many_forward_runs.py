@@ -25,8 +25,8 @@ from store_nodes import EBBTIDE, Node, await_up, finish, init, report
 
 import ebbtide as eb
 
-sys.path.insert(0, "bench")
-from suite import models
+sys.path.insert(0, ".")
+from bench.suite import models
 
 STEPS = 600
 node = Node("node")

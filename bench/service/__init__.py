@@ -1,0 +1,1 @@
+"""A cluster as a service: many users, many nodes, outages and long series."""

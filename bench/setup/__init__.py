@@ -1,0 +1,1 @@
+"""What goes outside the sweeps: tracing, compiling, inputs, results and a search's own work."""

@@ -1,0 +1,1 @@
+"""The speed of both passes on one machine, beside peers."""
