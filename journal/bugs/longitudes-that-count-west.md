@@ -35,4 +35,6 @@ That review's right files that are still refused have the unit `WGS84 degrees W`
 
 **What is left.** No list of words is complete, and the only rule without one would refuse every `lon` that has a comment and no CF unit.
 Loose words do not overrule `degrees_east` or the name `depth`, since `1 m off the bottom` is an ordinary comment on a right depth. Nor do they count on a map, where
-`longitude of the west face` is usual. `test_a_direction_in_another_language_is_not_passed_over` is expected to fail.
+`longitude of the west face` is usual.
+
+**The limit.** Without its prose, such a file has the bytes of a right one, and any prose may be about something else. That does not hold for `units` and `positive`, which are there to be obeyed. Yet `grados oeste` was read as east, and a depth with `positive = "upward"` as downward. An unknown word in either is now refused, for maps too, and `WGS84 degrees W` is read. The test is `test_an_attribute_that_gives_the_direction_must_be_understood`.

@@ -15,7 +15,7 @@
 **Cost.** None.
 
 **A second review** found that a column of comments before the grade hid it, so that an unusable reading was kept. Now the
-level has the first grade and symbol behind it, unless the discharge comes before them. The format `water survey, with a comment` tests that.
+level has the first grade and symbol behind it, unless the discharge comes before them.
 
 **A third review** found that this fix gave the symbol of a `Streamflow` or a temperature to a level that had none, and so dropped a good reading.
 Both rules had put each flag on one side or the other. Now the level surely has the flags directly behind it, and another quantity has a run that
@@ -29,9 +29,7 @@ follows the discharge or repeats one of the level's headings. Any other grade or
 
 The last 15 lack the discharge's column but keep its flags, and have the very headings of a table in which those are the level's.
 The cost is that a column of one's own between the level and a bad grade is refused, unless it is headed as a comment.
-The tests are `test_a_level_takes_no_flag_of_the_next_quantity` and `test_a_flag_that_may_be_either_quantitys_is_refused`.
 
-**Still open**, as an independent review of the readers found. A table of the level, the discharge and then only the level's `Grade` keeps its bad reading, which 0.3.0 dropped.
-It has the headings of a table whose grade is the discharge's, just as the 15 above have those of a right one. `test_a_flag_that_has_left_its_quantity_is_not_taken_for_the_others` is expected to fail for both.
-A bad grade is also refused once `dropna` has taken the empty columns and left `QA/QC` twice, which 0.3.0 read rightly, and behind a column of one's own, where 0.3.0 kept the bad reading.
-`test_a_level_keeps_its_grade_in_a_table_that_was_tidied` is expected to fail for those. No further fix was tried.
+**The guesses are gone.** A table of the level, the discharge and then the level's `Grade` has the headings of one whose grade is the discharge's, so no rule of places can be right.
+The format is now known only by its ten headings in order. In any other table, a grade or a symbol that could belong to two quantities is refused if it marks a reading, until `good` or `columns` settles it.
+The cost falls on tables that were edited harmlessly. The test is `test_a_grade_that_may_be_either_quantitys_is_refused`.

@@ -1,7 +1,6 @@
 """Invented readings in the layouts of the agencies."""
 
 import re
-from contextlib import suppress
 
 import pandas as pd
 import pytest
@@ -89,7 +88,6 @@ def reordered(table, order, separator=","):
     return "\n".join(separator.join(row[int(at)] for at in order) for row in rows)
 
 
-COMMENTED = reordered(WATER_SURVEY, "0124345").replace("Symbol / Symbole", "Comment", 1)
 PIER = {"station": "Pier", "lat": 50.0, "lon": -1.0}
 TIMES = [pd.Timestamp("2021-06-01 00:00Z"), pd.Timestamp("2021-06-01 01:00Z")]
 FORMATS = {
@@ -105,12 +103,6 @@ FORMATS = {
     "usgs, under test": (USGS.replace("Eqp", "Tst"), {}, {"station": "01000001"}),
     "water survey, graded": (GRADED, {}, {"station": "08XX001"}),
     "usgs, reordered": (reordered(USGS, "12367450", "\t"), {}, {"station": "01000001"}),
-    "water survey, id last": (reordered(WATER_SURVEY, "1234567890"), {}, {"station": "08XX001"}),
-    "water survey, date last": (reordered(WATER_SURVEY, "0234567891"), {}, {"station": "08XX001"}),
-    "water survey, grade third": (reordered(GRADED, "0125436789"), {}, {"station": "08XX001"}),
-    "water survey, no flow": (reordered(WATER_SURVEY, "012345789"), {}, {"station": "08XX001"}),
-    "water survey, flow": (WATER_SURVEY.replace("Discharge", "Flow"), {}, {"station": "08XX001"}),
-    "water survey, with a comment": (COMMENTED, {}, {"station": "08XX001"}),
     "water survey": (WATER_SURVEY, {}, {"station": "08XX001"}),
 }
 
@@ -169,46 +161,45 @@ def test_noaa_in_a_data_frame(read, tmp_path):
     pd.testing.assert_frame_equal(table, expected)
 
 
-@pytest.mark.parametrize("other", ["Streamflow (cms)", "Q (m3/s)", "Water temperature (C)", "Q"])
-def test_a_level_takes_no_flag_of_the_next_quantity(read, other):
-    table = WATER_SURVEY.replace("Discharge / Débit (cms)", other).replace("9.9", "2.37")
-    assert [*read(reordered(table, "012356789")).eta] == [1.524, 3.048]
-    assert [*read(reordered(table, "012456789")).eta] == [1.524, 2.37, 3.048]
+def test_the_water_survey_in_a_data_frame(read, tmp_path):
+    expected = read(WATER_SURVEY)
+    pd.testing.assert_frame_equal(eb.read_gauges(pd.read_csv(tmp_path / "table")), expected)
 
 
-@pytest.mark.parametrize(
-    "table",
-    [
-        reordered(WATER_SURVEY, "0124563789"),
-        reordered(WATER_SURVEY, "0124567893"),
-        reordered(WATER_SURVEY, "0126345789"),
-        reordered(WATER_SURVEY, "0127345689"),
-        reordered(WATER_SURVEY, "01235789"),
-        reordered(WATER_SURVEY, "0126345").replace("Discharge / Débit (cms)", "Above the quay"),
-    ],
-    ids=["grade behind", "grade last", "flow between", "two grades", "no flow", "own column"],
-)
-def test_a_flag_that_may_be_either_quantitys_is_refused(read, table):
-    table = table.replace("9.9", "2.37")
+MARKED = WATER_SURVEY.replace("9.9", "2.37")
+EDITED = {
+    "id last": reordered(MARKED, "1234567890"),
+    "grade first": reordered(MARKED, "0132456789"),
+    "grade last": reordered(MARKED, "0124567893"),
+    "flow between": reordered(MARKED, "0126345789"),
+    "two grades": reordered(MARKED, "0127345689"),
+    "no flow": reordered(MARKED, "012345789"),
+    "no empty columns": reordered(MARKED, "012359"),
+    "the level's grade behind the flow": reordered(MARKED, "01263"),
+    "the flow's flags behind the level": reordered(MARKED, "012789"),
+    "only a symbol": reordered(MARKED, "0128"),
+    "flow renamed": MARKED.replace("Discharge / Débit (cms)", "Water temperature (C)"),
+    "level renamed": MARKED.replace("Water Level / Niveau d'eau", "Level"),
+    "all renamed": reordered(MARKED, "012763")
+    .replace("Water Level / Niveau d'eau", "Level")
+    .replace("Discharge / Débit (cms)", "Flow"),
+}
+
+
+@pytest.mark.parametrize("name", EDITED)
+def test_a_grade_that_may_be_either_quantitys_is_refused(read, name):
+    table = EDITED[name]
     with pytest.raises(eb.InputError, match="may mark a bad reading"):
         read(table)
-    assert [*read(table, columns={"Grade": "ignore"}, good=["E"]).eta] == [1.524, 2.37, 3.048]
+    assert [*read(table, good=[-2, 20, "E"]).eta] == [1.524, 2.37, 3.048]
     assert len(read(re.sub(r",(-2|20|E)\b", ",", table))) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a right table has these headings")
-@pytest.mark.parametrize(
-    ("order", "levels"),
-    [("01263", [1.524, 3.048]), ("012789", [1.524, 2.37, 3.048])],
-    ids=["level's grade", "discharge's flags"],
-)
-def test_a_flag_that_has_left_its_quantity_is_not_taken_for_the_others(read, order, levels):
-    with suppress(eb.InputError):  # A refusal would do.
-        assert [*read(reordered(WATER_SURVEY.replace("9.9", "2.37"), order)).eta] == levels
-
-
-@pytest.mark.xfail(strict=True, raises=eb.InputError, reason="it may be another quantity's")
-@pytest.mark.parametrize("order", ["012359", "0126345"], ids=["no empty columns", "own column"])
-def test_a_level_keeps_its_grade_in_a_table_that_was_tidied(read, order):
-    table = reordered(WATER_SURVEY, order).replace("Discharge / Débit (cms)", "Anomaly")
-    assert [*read(table).eta] == [1.524, 3.048]
+def test_the_user_may_say_whose_a_grade_is(read):
+    names = ["id", "time", "eta", "ignore", "ignore", "eta_qc"]
+    assert [*read(reordered(MARKED, "012763"), columns=names, good=[]).eta] == [1.524, 3.048]
+    table = "time (s),level,salt,Grade\n0,1,30,good\n60,2,31,bad\n"
+    with pytest.raises(eb.InputError, match="may mark a bad reading"):
+        read(table)
+    found = read(table, columns={"Grade": "salt_qc"})
+    assert ([*found.eta], [*found.salt.dropna()]) == ([1, 2], [30])

@@ -39,11 +39,32 @@ def read(points, part, sea=SEA, **options):
         cast(altitude=(-DOWN, {"axis": "Z", "positive": "up", "units": "m"})),
         cast(z=(DOWN, {"axis": "Z"}), depth=([40] * 3, {"standard_name": "sea_floor_depth"})),
         table(**{"Depth (cm)": 100 * DOWN, "Pressure [dbar]": 1.01 * DOWN}),
+        cast(altitude=(-DOWN, {"standard_name": "altitude", "positive": "up", "units": "m"})),
+        cast(zpos=(-DOWN, {"standard_name": "height", "positive": "up", "units": "m"})),
+        cast(depth=DOWN, alt=([9] * 3, {"standard_name": "height_above_sea_floor", "units": "m"})),
         table(DEPTH_M=DOWN, bottom_depth=[40] * 3),
     ],
 )
 def test_depths_are_found_under_any_name(points):
     assert read(points, "depth") == pytest.approx(DOWN)
+
+
+def test_a_coordinate_in_any_unit_of_pressure_is_vertical():
+    with pytest.raises(eb.InputError, match="`plev` is in `kpa`"):
+        read(cast(plev=(10 * DOWN, {"units": "kPa"})).set_coords("plev"), "depth")
+
+
+@pytest.mark.parametrize(
+    ("name", "attrs"),
+    [
+        ("ssh", {"units": "m", "positive": "up"}),
+        ("adt", {"units": "m", "positive": "up", "standard_name": "sea_surface_height"}),
+        ("flux", {"units": "W m-2", "positive": "down"}),
+        ("pressure", {"units": "hPa"}),
+    ],
+)
+def test_a_quantity_may_have_the_marks_of_a_vertical(name, attrs):
+    assert read(cast(**{name: (DOWN, attrs)}), f"observed_{name}") == [*DOWN]
 
 
 def test_a_surface_has_no_depth():
@@ -56,6 +77,20 @@ def test_a_surface_has_no_depth():
     ("points", "option", "part", "wanted"),
     [
         (table(z=DOWN), {"depth": "z"}, "depth", DOWN),
+        (cast(up=(-DOWN, {"positive": "up", "units": "m"})), {"depth": "up"}, "depth", DOWN),
+        (cast(Druck=(DOWN, {"units": "dbar"})), {"depth": False}, "observed_Druck", DOWN),
+        (
+            cast(h=(DOWN, {"standard_name": "depth_below_geoid", "units": "m"})),
+            {"depth": "h"},
+            "depth",
+            DOWN,
+        ),
+        (
+            cast(z=(DOWN, {"axis": "Z", "long_name": "Depth, by bathymetry"})),
+            {"depth": "z"},
+            "depth",
+            DOWN,
+        ),
         (table(pressure=DOWN), {"depth": False}, "observed_pressure", DOWN),
         (table(DEPTH=[40] * 3, CTDPRS=DOWN), {"depth": "DEPTH"}, "depth", [40] * 3),
         (cast().assign(time=1, lat=1, lon=1), {"depth": False}, "observed_salt", SALT),
@@ -182,7 +217,7 @@ def test_points_are_no_map(forward, name, way):
 
     coords = {"lat": np.arange(8.0)[::way], "lon": np.arange(8.0)}
     sea = xarray.Dataset({"mask": (("lat", "lon"), np.ones((8, 8)))}, coords)
-    points = dict.fromkeys(["time", "lat", "lon", "h"], np.linspace(0, 7, 60))
+    points = dict.fromkeys(["time", "lat", "lon", "h"], np.linspace(0.1, 7, 60))
     result = forward(model, eb.with_observations(sea, name, points), interpret=True)
     assert result.outputs["last"].dims == ("lat", "lon")
 
@@ -419,6 +454,8 @@ def test_a_depth_may_speak_of_the_bottom(text):
         {"lat": ([30.0] * 3, {"units": "degr\N{LATIN SMALL LETTER E WITH ACUTE}s"})},
         {"lon": ([-70.0] * 3, {"units": "degrees_east (-180:180)"})},
         {"lon": ([70.0] * 3, {"units": "DecimalDegreesWest"})},
+        {"lon": ([70.0] * 3, {"units": "WGS84 degrees W"})},
+        {"lon": ([290.0] * 3, {"units": "grados"})},
     ],
 )
 def test_a_direction_in_any_spelling(stated):
@@ -451,24 +488,32 @@ def test_a_depth_that_says_so_may_be_near_the_floor():
         assert read(cast(**stated), "depth") == DOWN.tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only English is read")
 @pytest.mark.parametrize(
     "stated",
     [
-        {"lon": ([70.0] * 3, {"long_name": "Longitud oeste"})},
-        {"z": ([5.0] * 3, {"axis": "Z", "units": "m", "long_name": "Abstand vom Boden"})},
+        {"lon": ([70.0] * 3, {"units": "grados oeste"})},
+        {"lon": ([70.0] * 3, {"units": "\N{DEGREE SIGN}O"})},
+        {"lon": ([70.0] * 3, {"units": "degrees_east", "positive": "ouest"})},
+        {"lon": None, "Lon (oeste)": [70.0] * 3},
+        {"lat": ([30.0] * 3, {"units": "Grad S\N{LATIN SMALL LETTER U WITH DIAERESIS}d"})},
+        {"z": (DOWN, {"axis": "Z", "units": "m", "positive": "oben"})},
+        {"depth": (DOWN, {"positive": "upward"})},
     ],
 )
-def test_a_direction_in_another_language_is_not_passed_over(stated):
-    with pytest.raises(eb.InputError):
+def test_an_attribute_that_gives_the_direction_must_be_understood(stated):
+    with pytest.raises(eb.InputError, match=r"`units`|`positive`"):
         read(cast(**stated), "column")
+
+
+def test_so_must_that_of_a_map():
+    with pytest.raises(eb.InputError, match="`units` of `lon`"):
+        read(cast(), "column", sea_with({"units": "grados oeste"}))
 
 
 @pytest.mark.xfail(strict=True, raises=eb.InputError, reason="the words may mean a direction")
 @pytest.mark.parametrize(
     "stated",
     [
-        {"lon": ([70.0] * 3, {"units": "WGS84 degrees W"})},
         {"lat": ([30.0] * 3, {"units": "degrees", "long_name": "Latitude, South China Sea"})},
         {"depth": (DOWN, {"long_name": "Sensor depth (1 m off the bottom)"})},
     ],
@@ -506,11 +551,38 @@ def test_nor_does_a_gauge_take_another_columns_flag(more):
     assert eb.read_gauges(levels, good=[1]).salt.tolist() == SALT
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="quantities have such names")
-@pytest.mark.parametrize("name", ["saltf", "salt_qv"])
-def test_a_flag_under_an_unknown_name_is_not_passed_over(name):
-    with pytest.raises(eb.InputError):
-        read(table(**{name: [1, 4, 1]}), "observed_salt")
+@pytest.mark.parametrize(
+    ("name", "heat"), [("saltf", DOWN), ("salt_qv", DOWN), ("Kennung", DOWN[::2])]
+)
+def test_good_declares_a_flag_of_any_name(name, heat):
+    points, good = table(heat=DOWN, **{name: [1, 4, 1]}), {name: [1]}
+    assert read(points, "observed_salt", good=good) == [30, 36]
+    assert read(points, "observed_heat", good=good) == [*heat]
+    assert read(points, f"observed_{name}", good=good) == []
+    levels = pandas.DataFrame({"time (s)": [0, 60, 120], "eta": DOWN / 10, "salt": SALT})
+    found = eb.read_gauges(levels.assign(**{name: [1, 4, 1]}), good=good)
+    assert ([*found.salt.dropna()], [*found.eta]) == ([30, 36], [*heat / 10])
+    for attempt in (
+        lambda: read(table(), "time", good=good),
+        lambda: eb.read_gauges(levels, good=good),
+    ):
+        with pytest.raises(eb.InputError, match="`good` is given for"):
+            attempt()
+
+
+def test_a_declared_flag_must_show_what_it_is_about():
+    with pytest.raises(eb.InputError, match="unclear what `saltcode` is about"):
+        read(table(heat=DOWN, saltcode=[1, 4, 1]), "observed_heat", good={"saltcode": 1})
+
+
+def test_a_flag_of_unknown_name_may_show_itself_in_other_ways(tmp_path):
+    assert read(table(saltf=["", "bad", "ok"]), "observed_salt") == [30, 36]
+    assert read(table(ship=["Good", "Bad", "Tern"]), "observed_salt") == SALT
+    points = cast(salt=(SALT, {"ancillary_variables": "saltf"}), saltf=[1, 4, 1])
+    points.to_netcdf(path := tmp_path / "casts.nc", encoding={"saltf": {"_FillValue": -1}})
+    for source in points, path, xarray.load_dataset(path):
+        with pytest.raises(eb.InputError, match="`saltf` may mark bad values"):
+            read(source, "observed_salt")
 
 
 @pytest.mark.parametrize(

@@ -177,7 +177,7 @@ def test_a_point_deep_in_the_rock_is_refused(forward):
 
 def one_point(forward, inputs, **point):
     """The modelled value, which is positive."""
-    point = {"time": 0.0, "depth": 2.0, "salt": 0.0} | point
+    point = {"time": DT, "depth": 2.0, "salt": 0.5} | point  # The sea gains that in a step.
     inputs = eb.with_observations(inputs, "casts", point)
     return np.sqrt(forward(warming, inputs, ranks=3, interpret=True).misfit / 2)
 
@@ -339,7 +339,7 @@ def test_a_channel_may_bend_back_on_itself():
     ],
 )
 def test_bad_observations_are_refused(forward, change, message):
-    points = {"time": 0.0, "lat": [51.0, 51], "lon": 0.0, "depth": 1.0, "salt": [1.0, 2]}
+    points = {"time": 1.0, "lat": [51.0, 51], "lon": 0.0, "depth": 1.0, "salt": [1.0, 2]}
     with pytest.raises(eb.Error, match=message):
         forward(warming, eb.with_observations(sea(9), "casts", points | change), interpret=True)
 

@@ -12,7 +12,7 @@ SIDES = {"y": ("north", "south"), "x": ("east", "west")}
 #: Words that leave the meaning of a side as it is.
 PLAIN = (
     r"deg(ree)?s?|dec(imal)?|dd|arc|rad(ians?)?|lat(itude)?|lon(gitude)?|greenwich|equator"
-    r"|\+|is|to|towards?|the|of|in"
+    r"|\+|is|to|towards?|the|of|in|wgs|gps|epsg|degr[eé]s?|(dezimal)?grad(os?|i|e[nr])?|graus?"
 )
 
 
@@ -28,6 +28,11 @@ def counts_backwards(
         raise InputError(f"the `units` and the `positive` of `{name}` disagree: {ADVICE}")
     if {opposite} in telling:
         return True
+    # Unlike prose, these two are there to be obeyed, so any word in them may be a side.
+    for key, words in zip(("units", "positive"), telling, strict=True):
+        is_unknown = any(x.isalpha() for x in words) and not words & {usual, opposite}
+        if is_unknown and (key == "positive" or {usual} not in telling):
+            raise InputError(f"the `{key}` of `{name}` may say that it counts {opposite}: {ADVICE}")
     for key in "units", "positive", "long_name", "description", "comment":
         text = str(attrs.get(key, ""))
         is_open = {usual} not in telling and (is_unsigned or key in ("units", "positive"))
@@ -48,7 +53,7 @@ def _words(role: str, text: Any) -> list[str]:
     text = re.sub(r"(?<=[a-z])S$", " S", re.sub(r"[\u2212\u2013]", "-", text)).lower()
     # A dash before a number or a blank may be no side's sign, so it stays as an unknown word.
     signs = r"[<>+]|-(?= ?(?:=|is\b|for\b))|(?<=[a-z])-(?! ?\w)|(?<!\w)-[ \d]?"
-    found = re.findall(rf"[a-z]+?(?=deg)|deg(?:ree)?s?(?!outh)|[^\W\d_]+|{signs}", text)
+    found = re.findall(rf"[a-z]+?(?=deg)|deg(?:ree|r[eé])?s?(?!outh)|[^\W\d_]+|{signs}", text)
     return [next((to for old, to in spellings.items() if re.fullmatch(old, x)), x) for x in found]
 
 

@@ -8,10 +8,21 @@ from typing import Any, TypeAlias
 import pandas as pd
 
 from ebbtide.errors import InputError
+from ebbtide.files.roles import matches
 from ebbtide.gauges.digits import decimal_mark, numbers
 from ebbtide.gauges.doubts import doubts_of_the_vertical
-from ebbtide.gauges.formats import by_headings, named_format
-from ebbtide.gauges.headings import BY_PLACE, COMPANIONS, TIME_ROLES, Heading, listed, renamed, slug
+from ebbtide.gauges.formats import GRADES, by_headings, named_format
+from ebbtide.gauges.headings import (
+    BY_PLACE,
+    COMPANIONS,
+    TIME_ROLES,
+    Heading,
+    declared,
+    listed,
+    renamed,
+    slug,
+    unnumbered,
+)
 from ebbtide.gauges.layout import Block, any_layout, block
 from ebbtide.gauges.positions import degrees
 from ebbtide.gauges.quantities import check_are_levels
@@ -25,13 +36,15 @@ from ebbtide.gauges.unread import (
     distinct,
     lengths_stated,
 )
-from ebbtide.gauges.words import LENGTHS, lengths_in, says, words
+from ebbtide.gauges.words import GOOD, LENGTHS, lengths_in, says, words
 from ebbtide.gauges.workbook import read_workbook
 
 Column: TypeAlias = "tuple[Heading, pd.Series]"
 DATUMS = r"(?<![A-Z])(M[LH]{1,2}W|MSL|MTL|NAVD|NGVD|STND|NAP|A?CD|ODN|LAT)(?![A-Z])"
 #: What a flag or a standard error of any of these says, it says of the readings.
 INSTRUMENTS = r"sensor|gauge|gage|logger|instrument|device|probe|station|site|record|sample|total"
+#: The subject of a grade whose place is not trusted. No column has this name.
+EITHER = "?"
 
 
 def columns_of(
@@ -135,7 +148,8 @@ class Columns:
             separator,
         )
         self.is_unheaded = table.is_unheaded
-        self.headings = renamed(table.headings, options.get("columns") or {})
+        named = renamed(table.headings, options.get("columns") or {})
+        self.headings = _with_unclear_grades(declared(named, options.get("good")), table.rows)
         self.texts = [
             old.text or new.text for old, new in zip(table.headings, self.headings, strict=True)
         ]
@@ -209,7 +223,9 @@ class Columns:
         named = [h for h in others if f"_{h.name}_" in subject or (role and h.role == role)]
         if named:
             return max(named, key=lambda h: (h.name == companion.subject, len(h.name)))
-        kind = re.sub(r"_\d+$", "", companion.name)  # pandas numbers the headings that repeat.
+        if companion.subject == EITHER:
+            return None
+        kind = unnumbered(companion.name)
         twins = [i for i, h in enumerate(self.headings) if re.fullmatch(rf"{kind}(_\d+)?", h.name)]
         is_placed = companion.text.startswith(BY_PLACE) and not kind.endswith("_sample")
         if not (is_placed or any(h in others for h in self.headings[twins[0] : twins[-1]])):
@@ -272,6 +288,26 @@ class Columns:
         self, cells: "pd.Series", decimal: str | None, thousands: bool | None = None
     ) -> "pd.Series":
         return numbers(cells, self.decimal(cells, decimal, thousands))
+
+
+def _with_unclear_grades(headings: list[Heading], rows: pd.DataFrame) -> list[Heading]:
+    """A grade that could belong to two quantities may keep a reading, but only `good` drops one."""
+
+    def unclear(h: Heading) -> Heading:
+        if h.role != "flag" or h.is_chosen or unnumbered(h.name) not in GRADES:
+            return h
+        if h.verdict:
+            return h._replace(subject=h.subject or EITHER)
+        others = [
+            x
+            for at, x in enumerate(headings)
+            if x.role not in COMPANIONS and _is_quantity(x, rows[at])
+        ]
+        if len(others) < 2:
+            return h
+        return h._replace(subject=EITHER, verdict=lambda code: matches(GOOD, code) or None)
+
+    return [*map(unclear, headings)]
 
 
 def _is_quantity(heading: Heading, cells: "pd.Series") -> bool:

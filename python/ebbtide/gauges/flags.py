@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.headings import Heading, listed
+from ebbtide.gauges.headings import Heading, listed, slug
 from ebbtide.gauges.sheet import refuse
 from ebbtide.gauges.statements import Statements
 from ebbtide.gauges.words import BAD, DOUBTFUL, GOOD, LENGTHS, says
@@ -30,6 +30,8 @@ def passes(
     own.read_legend(f"flag {heading.text}")
     # Under such a heading the good readings are ticked, so an empty cell is no tick.
     is_ticked = says("valid|good|use|usable", heading.name) and (codes != "").any()
+    if isinstance(good, Mapping):
+        good = {slug(name): x for name, x in good.items()}.get(slug(heading.text))
     chosen = None if good is None else set(map(code_of, np.ravel(np.array(good, object))))
 
     def verdict(code: str) -> bool | None:

@@ -8,7 +8,7 @@ from itertools import pairwise
 import pandas as pd
 
 from ebbtide.errors import InputError
-from ebbtide.gauges.headings import TIME_ROLES, Heading, slug
+from ebbtide.gauges.headings import Heading, slug, unnumbered
 from ebbtide.gauges.layout import Block, block, under
 from ebbtide.gauges.sheet import Sheet
 from ebbtide.gauges.statements import Statements
@@ -18,7 +18,6 @@ from ebbtide.gauges.words import BAD, lengths_in
 AMERICAN = {"UTC": 0, "GMT": 0, "NST": -3.5, "NDT": -2.5, "AST": -4, "ADT": -3, "EST": -5}
 AMERICAN |= {"EDT": -4, "CST": -6, "CDT": -5, "MST": -7, "MDT": -6, "PST": -8, "PDT": -7}
 AMERICAN |= {"AKST": -9, "AKDT": -8, "HST": -10, "SST": -11}
-PLACING = {"station", "lat", "lon", *TIME_ROLES}
 USGS_LEVELS = {
     **dict.fromkeys(["00065", "62614", "62615", "62619", "62620", "63158", "63160", "72279"], "ft"),
     "30207": "m",
@@ -26,6 +25,9 @@ USGS_LEVELS = {
 USGS_SALINITY = {"00480", "90860"}
 USGS_GAPS = {"Ice", "Eqp", "Ssn", "Bkw", "Dis", "Dry", "Fld", "Mnt", "Pr", "Rat", "ZFl", "***"}
 USGS_GAPS |= {"Pmp", "Tst", "Zfl"}
+WATER_SURVEY = ["id", "date", "water_level_niveau_d_eau", "grade", "symbol_symbole", "qa_qc"]
+WATER_SURVEY += ["discharge_débit", *WATER_SURVEY[3:]]
+GRADES = "grade", "symbol", "symbol_symbole"
 
 
 def named_format(sheet: Sheet) -> list[Block]:
@@ -49,8 +51,9 @@ def by_headings(table: Block, is_renamed: bool) -> Block:
         )
     if {"preliminary", "verified"} <= {*names}:
         return _noaa_page(table, names.index("verified"), names.index("preliminary"), is_renamed)
-    if "water_level_niveau_d_eau" in names:
-        return _water_survey(table, names.index("water_level_niveau_d_eau"))
+    names = [*map(unnumbered, names)]
+    if {"water_level_niveau_d_eau", "symbol_symbole"} & {*names}:
+        return _water_survey(table, names)
     return table
 
 
@@ -108,41 +111,23 @@ def _noaa_page(table: Block, verified: int, preliminary: int, is_renamed: bool) 
     return replace(table, rows=rows, headings=headings)
 
 
-def _water_survey(table: Block, level: int) -> Block:
+def _water_survey(table: Block, names: list[str]) -> Block:
     """The Water Survey of Canada follows each quantity with its grade, its symbol, and how far it
-    has been reviewed."""
-    headings = [
-        old._replace(role="ignore") if at > level and old.role not in PLACING else old
-        for at, old in enumerate(table.headings)
-    ]
-    headings[level] = headings[level]._replace(role="eta")
-    for at, is_sure in _grades_of(level, table.headings):
-        bad = "-2|20|40|D|E" if is_sure else ""
-        headings[at] = _flag(table.headings[at], "-1|0|50|R", bad, headings[level].name)
-    return replace(table, headings=headings)
+    has been reviewed. Only their places show whose they are, so in a table with any other headings
+    than the agency's own, a grade or a symbol that marks a reading is unclear."""
+    is_exact = names == WATER_SURVEY
 
+    def known(at: int, old: Heading) -> Heading:
+        if names[at] == "water_level_niveau_d_eau":
+            return old._replace(role="eta")
+        if re.match("qa_qc|approval", old.name) or (is_exact and at > 5):
+            return old._replace(role="ignore")
+        if names[at] in GRADES:
+            subject = WATER_SURVEY[2] * is_exact
+            return _flag(old, "-1|0|50|R", "-2|20|40|D|E" * is_exact, subject)
+        return old
 
-def _grades_of(level: int, headings: list[Heading]) -> Iterator[tuple[int, bool]]:
-    """The grades and symbols that may be the level's, and whether each surely is. Only its place
-    shows whose one is, and a quantity has at most one of each kind."""
-    runs: dict[int, list[tuple[int, str]]] = {}
-    for at, heading in enumerate(headings[level:], level):
-        if flag := re.match("grade|symbol|qa|approv", heading.name):
-            runs[max(runs)].append((at, flag[0]))
-        elif heading.role not in {*PLACING, "remark"}:
-            runs[at] = []
-    own = [kind for _, kind in runs[level]]
-    if own == 2 * own[: len(own) // 2]:  # The discharge's column is gone.
-        del runs[level][len(own) // 2 :]
-    for start, run in runs.items():
-        kinds = [kind for _, kind in run]
-        is_single = len({*kinds}) == len(kinds)
-        # Behind a column that somebody has added, the level's own run may go on.
-        is_other = re.match("discharge|flow|d.?bit", headings[start].name) or {*kinds} & {*own}
-        for at, kind in run:
-            is_stray = kind not in own and not (is_single and is_other)
-            if kind in ("grade", "symbol") and (start == level or is_stray):
-                yield at, start == level and is_single
+    return replace(table, headings=[known(*pair) for pair in enumerate(table.headings)])
 
 
 def _usgs(sheet: Sheet) -> Iterator[Block]:

@@ -102,6 +102,25 @@ def slug(text: Any) -> str:
     return re.sub(r"[\W_]+", "_", str(text).casefold()).strip("_")
 
 
+def unnumbered(name: str) -> str:
+    """pandas numbers the headings that repeat."""
+    return re.sub(r"_\d+$", "", name)
+
+
+def declared(headings: list[Heading], good: Any) -> list[Heading]:
+    """The columns that a dict for `good` names are flags, as `saltf` is of `salt`."""
+    names = {*map(slug, good)} if isinstance(good, Mapping) else set()
+    for name in names - {slug(h.text) for h in headings}:
+        only = listed(h.text for h in headings)
+        raise InputError(f"`good` is given for `{name}`, but it has only {only}")
+    return [
+        h._replace(role="flag", subject=re.sub("_?[fq]$", "", h.name), is_chosen=True)
+        if slug(h.text) in names and h.role != "flag"
+        else h
+        for h in headings
+    ]
+
+
 def renamed(headings: list[Heading], columns: Mapping[str, str] | Sequence[str]) -> list[Heading]:
     """A column that the user has named is the only one in its role. All that its old heading
     states still holds, and a flag stays one unless it is named `ignore`."""
@@ -127,7 +146,7 @@ def renamed(headings: list[Heading], columns: Mapping[str, str] | Sequence[str])
 
 def _named(old: Heading, new: Heading) -> Heading:
     if old.role == "flag" and new.role in (None, "flag"):
-        return old
+        return old._replace(subject=new.subject, is_chosen=True) if new.subject else old
     text = f"{old.text} {new.text}" if new.unit else old.text or new.text
     name = old.name if new.role and old.name else new.name
     return new._replace(text=text, name=name, unit=new.unit or old.unit, is_chosen=True)

@@ -1,6 +1,7 @@
 """Finding the cell of a map that holds a position."""
 
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,12 +10,11 @@ from numpy.typing import NDArray
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.units import METRES
+from ebbtide.gauges.cells import nearest, originals, sites
 from ebbtide.gauges.coordinates import holes, own_coordinates, true_coordinates
 
 EARTH_RADIUS = 6371e3
 MOST_NAMED = 20
-# A step from a cell that is so many times its other one crosses a hole in the coordinates.
-LEAP = 10
 
 
 class Placed(NamedTuple):
@@ -56,6 +56,35 @@ class Chart:
         is_hole = holes(y, x, self.wet) if is_curved else ~np.isfinite(y + x)
         self.y, self.x = (np.where(is_hole, np.nan, z) for z in (y, x))
 
+    @cached_property
+    def is_rectilinear(self) -> bool:
+        return bool((self.y == self.y[:, :1]).all() and (self.x == self.x[:1]).all())
+
+    @cached_property
+    def originals(self) -> NDArray[Any]:
+        """For each cell, the flat number of the one of which it is a copy, or else its own."""
+        y, x = self.y, self.x
+        is_round = self.geographic and np.ptp(np.unwrap(x[0], period=360)) > 180
+        if self.is_rectilinear and not is_round:
+            return np.arange(self.wet.size).reshape(self.wet.shape)
+        # One number in both, on land, may be a fill value.
+        return originals(self.points(np.where((y == x) & ~self.wet, np.nan, y), x), self.wet)
+
+    @property
+    def is_copy(self) -> NDArray[Any]:
+        return np.asarray(self.originals != np.arange(self.wet.size).reshape(self.wet.shape))
+
+    def original(self, cells: NDArray[Any]) -> NDArray[Any]:
+        """The rows and columns that stand for these."""
+        return np.transpose(np.unravel_index(self.originals[*cells.T], self.wet.shape))
+
+    def unplaced_water(self) -> str:
+        """Why a position in a hole may be in water, if it may."""
+        return (
+            "is in no cell that has a position, and some wet cells have none: fill the holes in "
+            f"`{'` and `'.join(self.names)}`, or delete their valid range if that has made them"
+        ) * bool((self.wet & np.isnan(self.y)).any())
+
     def check_unit(self, unit: str) -> None:
         """That a table's `y` and `x`, which count this unit or `cells`, are the map's own."""
         is_counted = np.array_equal([self.y, self.x], np.indices(self.wet.shape))
@@ -78,17 +107,18 @@ class Chart:
         known = np.isfinite(centres).all(axis=-1)
         if not (known & self.wet).any():
             raise InputError(f"`{self.mask}` has no wet cell with a position")
-        cells, _ = _nearest(centres, known, gauges)
-        sites = np.array([_site(centres, *at) for at in zip(cells, gauges, strict=True)], object)
-        sites[self.follow_bounds(cells, y, x)] = "inside"
-        ashore = ~self.wet[tuple(cells.T)] | (sites == "hole")
-        outside = sites == "outside"
-        unknown = (sites == "hole") & (self.wet & ~known).any()
+        known &= ~self.is_copy
+        cells, _ = nearest(centres, known, gauges)
+        _, outside, in_a_hole = sites(centres, cells, gauges)
+        is_held = self.follow_bounds(cells, y, x)
+        cells, outside, in_a_hole = self.original(cells), outside & ~is_held, in_a_hole & ~is_held
+        ashore = ~self.wet[*cells.T] | in_a_hole
+        unknown = in_a_hole & bool(self.unplaced_water())
         moved = np.zeros(len(gauges))
         is_measured = self.geographic or all(self.metres)
         if ashore.any():
             scale = self.metres if is_measured and not self.geographic else 1
-            cells[ashore], moved[ashore] = _nearest(
+            cells[ashore], moved[ashore] = nearest(
                 centres * scale, known & self.wet, gauges[ashore] * scale
             )
         within = within if is_measured else 0
@@ -100,11 +130,7 @@ class Chart:
                 spans = (f"{np.nanmin(z):g} to {np.nanmax(z):g}" for z in (self.y, self.x))
                 faults.append(f"{where} is off the grid, which spans {self.text(*spans)}")
             elif unknown[gauge]:
-                faults.append(
-                    f"{where} is in no cell that has a position, and some wet cells have none: "
-                    f"fill the holes in `{'` and `'.join(self.names)}`, or delete their valid "
-                    "range if that has made them"
-                )
+                faults.append(f"{where} {self.unplaced_water()}")
             elif not is_measured:
                 wet = self.text(*(f"{z[*cells[gauge]]:g}" for z in (self.y, self.x)))
                 faults.append(
@@ -131,9 +157,9 @@ class Chart:
         for axis, bounds in enumerate(self._bounds):
             if bounds is None:
                 continue
-            nearest = cells[:, axis].copy()
+            before = cells[:, axis].copy()
             for step in 1, -1, 0:
-                cell = (nearest + step) % len(bounds)
+                cell = (before + step) % len(bounds)
                 first, last = bounds[cell].T - np.asarray(at[axis], float)
                 if self.geographic and axis:
                     first, last = (first + 180) % 360 - 180, (last + 180) % 360 - 180
@@ -177,39 +203,3 @@ def _metres(dataset: Dataset, name: str) -> float:
     label = dataset.label(name)
     unit = str((label and label.units) or "").lower()
     return METRES.get(unit, 0.0) if unit else float(not name.lower().startswith(("lat", "lon")))
-
-
-def _nearest(centres: NDArray[Any], among: NDArray[Any], points: NDArray[Any]) -> tuple[Any, Any]:
-    from scipy.spatial import KDTree
-
-    distance, found = KDTree(centres[among], balanced_tree=False).query(points)
-    return np.argwhere(among)[found], distance
-
-
-def _site(centres: NDArray[Any], cell: NDArray[Any], point: NDArray[Any]) -> str:
-    """Whether a point is `inside` the cell nearest to it, `outside` the grid, or in a `hole`."""
-    sides, beyond = [], []
-    for axis, step in enumerate(np.eye(2, dtype=int)):
-        ends = [cell - step, cell + step]
-        is_edge = np.array([not 0 <= end[axis] < centres.shape[axis] for end in ends])
-        before, after = (centres[*end % centres.shape[:2]] for end in ends)
-        steps = np.array([centres[*cell] - before, after - centres[*cell]])
-        lengths = np.where(is_edge, np.nan, np.linalg.norm(steps, axis=1))
-        is_sound = np.isfinite(lengths) & ~(lengths > LEAP * lengths[::-1])
-        sides.append(steps[is_sound].mean(0) if is_sound.any() else _near_step(centres, cell, axis))
-        beyond.append(np.select([is_edge, is_sound], ["outside", "inside"], "hole"))
-    offset = point - centres[*cell]
-    along = np.linalg.lstsq(np.transpose(sides), offset)[0]
-    passed = set(np.array(beyond)[np.column_stack([-along, along]) > 0.5 + 1e-3])
-    if np.linalg.norm(offset) > np.linalg.norm(sides):
-        passed.add("hole" if "hole" in np.ravel(beyond) else "outside")
-    return next((site for site in ("outside", "hole") if site in passed), "inside")
-
-
-def _near_step(centres: NDArray[Any], cell: NDArray[Any], axis: int) -> Any:
-    """For a cell between two holes, the nearest step along an axis that is known."""
-    steps = np.diff(centres, axis=axis)
-    known = np.argwhere(np.isfinite(steps).all(axis=-1))
-    if not len(known):
-        return np.zeros(centres.shape[-1])
-    return steps[*known[np.argmin(np.square(known - cell).sum(axis=1))]]

@@ -42,7 +42,8 @@ class TableOptions(TypedDict, total=False):
     decimal: str | None
     #: The numbers that stand for a gap.
     missing: float | Iterable[float] | None
-    #: The quality flags of the readings to keep, where the table does not explain them.
+    #: The quality flags of the readings to keep, where the table does not explain them. A dict of
+    #: such lists by heading makes flags of those columns.
     good: Any
 
 

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from ebbtide.errors import InputError
 from ebbtide.files.units import SECONDS
 from ebbtide.gauges.attach import POSITIONS
+from ebbtide.gauges.windows import ROUNDING, check_start, no_times
 from ebbtide.tracing.looks import WatchedDataset
 
 # A mean may reach so far into the next one, since loggers stamp a little early or late.
@@ -54,7 +55,7 @@ def timetable(dataset: WatchedDataset, mask: str, dt: float, steps: int) -> Time
     gauge = by_number[np.searchsorted(numbers[by_number], whose).clip(max=len(numbers) - 1)]
     is_kept = numbers[gauge] == whose
     span = spans[0] / dt if spans else np.zeros(len(numbers))
-    first = np.floor(times / dt + span[gauge] / 2 + 0.5) - 1
+    first = np.floor(times / dt + span[gauge] / 2 + 0.5 + ROUNDING) - 1
     last, lengths = first.copy(), own_spans[0] / dt if own_spans else span[gauge]
     for one in np.flatnonzero(span > 1):
         own = np.flatnonzero(is_kept & (gauge == one))
@@ -62,18 +63,24 @@ def timetable(dataset: WatchedDataset, mask: str, dt: float, steps: int) -> Time
         first[own], last[own] = _means(names[one], times[own] / dt, lengths[own], steps)
 
     reading = np.flatnonzero(is_kept & (first >= 0) & (first <= last) & (last < steps))
+    shaped_by = [mask, *chart.names, *chart.bounds, *of_gauges, *of_readings]
     if not reading.size:
-        raise InputError(
-            f"no reading falls within the run, which lasts {steps * dt:g} s. They are from "
-            f"{times.min():g} to {times.max():g} s after its start"
-            + (f", and means over {dt * span.max():g} s" if span.any() else "")
-            + ": check `start`, and the zone"
-        )
+        is_early, is_late = last[is_kept] < 0, first[is_kept] >= steps
+        if not (is_early | is_late).all():
+            raise InputError(
+                no_times("reading", times, steps * dt)
+                + f". They are means over {dt * span.max():g} s, and none is whole within it"
+            )
+        if is_early.all() or is_late.all():
+            are_early = bool(is_early.all())
+            shaped_by += check_start(
+                dataset, "reading", "reading_time", steps * dt, are_early=are_early
+            )
     reading = reading[np.lexsort((times[reading], whose[reading], last[reading]))]
     order = np.arange(reading.size)
     is_new = np.append(True, (np.diff(last[reading]) != 0) | (np.diff(whose[reading]) != 0))
     return Timetable(
-        [mask, *chart.names, *chart.bounds, *of_gauges, *of_readings],
+        shaped_by,
         placed.rows.tolist(),
         placed.columns.tolist(),
         span > 1,
@@ -90,7 +97,8 @@ def _means(name: str, begins: NDArray[Any], lengths: NDArray[Any], steps: int) -
     ends, following = begins + lengths, np.append(begins[1:], np.inf)
     if ((ends > 0) & (begins < steps) & (ends - following > SLACK * lengths)).any():
         raise InputError(f"the means of gauge `{name}` overlap: each must end before the next")
-    return np.ceil(begins - 0.5), np.ceil(np.minimum(ends, following) - 0.5) - 1
+    middle = 0.5 + ROUNDING
+    return np.ceil(begins - middle), np.ceil(np.minimum(ends, following) - middle) - 1
 
 
 def _lists(dataset: WatchedDataset, *names: str) -> list[NDArray[Any]]:

@@ -44,8 +44,8 @@ def with_observations(
 
     The rest settle what the set leaves unclear. `depth` names the variable with the points' depths,
     or is `False` if none has them. `good` lists the flags of the values to keep, or is a dict of
-    such lists by the flags' names. `missing` lists the numbers that stand for a gap, or is such a
-    dict too.
+    such lists by the flags' names, which may be any. `missing` lists the numbers that stand for a
+    gap, or is such a dict too.
     """
     import xarray
 
@@ -60,20 +60,25 @@ def with_observations(
     kept = _with_values(points)
     kept = kept[np.argsort(points.places["time"][kept], kind="stable")]
     y, x = (points.places[key][kept] for key in "yx")
+
+    def first_of(chosen: NDArray[Any]) -> str:
+        return chart.text(f"{y[chosen][0]:g}", f"{x[chosen][0]:g}")
+
     at = place(chart, y, x)
-    cells = np.minimum(np.nan_to_num(at + 0.5).astype(int).T, np.subtract(chart.wet.shape, 1)).T
-    chart.follow_bounds(cells.T, y, x)
+    if (is_in_a_hole := np.isinf(at[0])).any() and (why := chart.unplaced_water()):
+        raise InputError(f"the point of `{name}` at {first_of(is_in_a_hole)} {why}")
+    last = np.subtract(chart.wet.shape, 1)
+    cells = np.minimum(np.nan_to_num(at.T + 0.5, posinf=0).astype(int), last)
+    chart.follow_bounds(cells, y, x)
+    cells = chart.original(cells).T
     is_inside = np.isfinite(at[0]) & chart.wet[*cells]
     if floor is not None and "depth" in points.places:
         is_inside &= points.places["depth"][kept] <= _floor(dataset, floor, mask)[*cells]
-    if not (is_inside.any() if drop_outside else is_inside.all()):
-        first = is_inside.argmin()
+    if not (drop_outside or is_inside.all()):
         raise InputError(
             f"{np.count_nonzero(~is_inside)} of the {len(kept)} points of `{name}` are on land or "
             f"off the grid{' or below its floor' * bool(floor)}, such as that at "
-            f"{chart.text(f'{y[first]:g}', f'{x[first]:g}')}"
-            + ": `drop_outside=True` leaves them out"
-            * bool(is_inside.any())
+            f"{first_of(~is_inside)}: `drop_outside=True` leaves them out"
         )
     kept, at = kept[is_inside], at[:, is_inside]
 
@@ -102,12 +107,9 @@ def _floor(dataset: Dataset, name: str, mask: str) -> NDArray[Any]:
 
 def _with_values(points: "Points") -> NDArray[np.intp]:
     """The points at which anything was observed."""
+    if not points.values:
+        raise InputError("the observations have no values, besides their times and positions")
     has_value = np.any([~np.isnan(z) for z in points.values.values()], axis=0)
-    if not np.any(has_value):
-        raise InputError(
-            "the observations have no values, besides their times and positions, "
-            "or none that is flagged as good"
-        )
     for key, z in points.places.items():
         if lacking := np.count_nonzero(has_value & ~np.isfinite(z)):
             what = "position" if key in "yx" else key
@@ -119,6 +121,7 @@ def _with_values(points: "Points") -> NDArray[np.intp]:
 
 
 def _in_rows(values: NDArray[Any]) -> NDArray[Any]:
-    """NaN fills the last."""
+    """NaN fills the last, and the only one of an empty set."""
     width = math.isqrt(len(values)) + 1
-    return np.append(values, np.full(-len(values) % width, np.nan)).reshape(-1, width)
+    spare = -len(values) % width if len(values) else 1
+    return np.append(values, np.full(spare, np.nan)).reshape(-1, width)

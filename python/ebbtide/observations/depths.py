@@ -22,6 +22,11 @@ ABOVE_FLOOR = (
 )
 ANY_FLOOR = r"(?i)(?<![a-z])((sea)?(floor|bed)|bottom|[hm]ab)(?![a-z])"
 PRESSURES = r"(ctd_?|sea_?|(sea_)?water_)?(prs|press?|pressure)(_adjusted)?|prd?m"
+#: CF's standard names for where a thing is in the vertical.
+PLACING = r"depth|height|altitude|ocean_\w+_coordinate\w*|model_level_number"
+#: These may say that too, or may be measured themselves.
+MEASURING = r"sea_water_pressure(_due_to_sea_water)?|(depth_below|height_above)_\w+"
+PASCALS = rf"[hkm]?pa|(hecto|kilo|mega)?pascals?|(m|milli)?bars?|mb|atm|psi[ag]?|{DECIBARS}"
 
 
 def vertical(variables: list[Variable], choice: Choice) -> Variable | None:
@@ -30,9 +35,11 @@ def vertical(variables: list[Variable], choice: Choice) -> Variable | None:
         if choice is not False and not named:
             raise InputError(f"`depth` is {choice!r}, but the observations have no such variable")
         return named[0] if named else None
-    possible = [x for x in variables if _may_be_vertical(x)]
+    possible = [x for x in variables if _may_be_vertical(x) and not _is_floor(x)]
     stated = [*filter(_is_stated, possible)]
-    found = [*filter(_is_depth, possible)] or stated
+    found = [*filter(_is_depth, possible)] or [*filter(_is_axis, possible)] or stated
+    if not possible:  # An attribute and a word disagree.
+        possible = [x for x in variables if _is_axis(x) and not x.says("standard_name")]
     if found[1:]:
         raise InputError(
             f"both `{found[0].name}` and `{found[1].name}` could be the `depth`: {ADVICE}"
@@ -41,10 +48,11 @@ def vertical(variables: list[Variable], choice: Choice) -> Variable | None:
         if not found:
             raise InputError(f"`{other.name}` may say how deep the points are: {ADVICE}")
         # Cruises' tables have the sea floor's `DEPTH` beside each bottle's pressure.
-        if found[0] not in stated and not _agree(found[0], other):
+        is_from_floor = re.search(ABOVE_FLOOR, other.says("standard_name"))
+        if found[0] not in stated and not is_from_floor and not _agree(found[0], other):
             raise InputError(f"`{found[0].name}` and `{other.name}` give other depths: {ADVICE}")
     # Maps of the surface often have one level, at 0.
-    is_surface = found and not _is_depth(found[0]) and (found[0].numbers() == 0).all()
+    is_surface = found and not _is_depth(found[0]) and np.unique(found[0].numbers()).tolist() == [0]
     return found[0] if found and not is_surface else None
 
 
@@ -52,26 +60,37 @@ def _is_depth(x: Variable) -> bool:
     return "depth" in (x.word, x.says("standard_name"))
 
 
+def _is_axis(x: Variable) -> bool:
+    return x.says("axis").upper() == "Z"
+
+
+def _is_floor(x: Variable) -> bool:
+    return bool(re.search(FLOOR, x.says("standard_name") or f"{x.word} {x.says('long_name')}"))
+
+
 def _is_stated(x: Variable) -> bool:
-    """A flux or a sea level may say which way is `positive` too."""
+    """CF marks a vertical coordinate by `axis`, a standard name, `positive` or a unit of pressure.
+    A flux or a sea level may have the last two as well."""
     is_placing = x.is_coordinate or matches(DEPTHS, x.word)
     return (
-        x.says("axis").upper() == "Z"
-        or x.says("standard_name") == "depth"
-        or (is_placing and (bool(x.says("positive")) or matches(DECIBARS, x.units)))
+        _is_axis(x)
+        or matches(PLACING, x.says("standard_name"))
+        or (is_placing and (bool(x.says("positive")) or matches(PASCALS, x.units)))
     )
 
 
 def _may_be_vertical(x: Variable) -> bool:
-    if re.search(FLOOR, x.says("standard_name") or f"{x.word} {x.says('long_name')}"):
-        return False
     is_length = x.units.lower() in METRES
+    is_sea_level = x.heading.role == "eta" and x.word != "level"
+    is_described = x.says("standard_name") or is_sea_level or x.heading.role == "sigma"
+    is_marked = x.says("positive") and (is_length or matches(f"{PASCALS}|1?", x.units))
     return (
         _is_stated(x)
         or matches(DEPTHS, x.word)
-        or matches("sea_water_pressure(_due_to_sea_water)?", x.says("standard_name"))
-        or (matches(PRESSURES, x.word) and matches(f"{DECIBARS}|", x.units))
-        or (x.word == "p" and matches(DECIBARS, x.units))
+        or matches(MEASURING, x.says("standard_name"))
+        or (matches(PRESSURES, x.word) and not x.units)
+        or (not is_described and (bool(is_marked) or matches(DECIBARS, x.units)))
+        or (matches(f"{PRESSURES}|p", x.word) and matches(DECIBARS, x.units))
         or (is_length and x.says("positive").lower() == "down")
         or (is_length and x.is_coordinate and matches(f"{VERTICAL}|alt(itude)?|elevation", x.word))
     )
@@ -88,6 +107,8 @@ def _agree(one: Variable, other: Variable) -> bool:
 
 def metres_down(variable: Variable, latitudes: Any, missing: Any) -> Any:
     positive = variable.says("positive").lower()
+    if positive not in ("", "up", "down"):
+        raise InputError(f'the `positive` of `{variable.name}` must be "up" or "down"')
     names = f"{variable.name}, {variable.says('standard_name')}, {variable.says('long_name')}"
     texts = " ".join([names, *map(variable.says, ("description", "comment"))])
     is_open = not (positive or "depth" in names.lower() or matches(DECIBARS, variable.units))

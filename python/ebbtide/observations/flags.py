@@ -1,7 +1,7 @@
 """Quality flags. One archive's 1 is good and another's is bad, so no number is taken on trust."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import Any
 
 import numpy as np
@@ -21,7 +21,7 @@ NAMED = (
 )
 RENAME = "name each flag `NAME_qc`, after its variable"
 #: What follows a variable's whole name in that of its flag.
-NEXT = r"_?(q[acf]|qartod|quality|status|fla?g|valid|good|bad)|$"
+NEXT = r"_?(q[acf]|qartod|quality|status|fla?g|valid|good|bad)|_?[fq]?$"
 #: These name another version of a variable.
 REDONE = r"_(adj(usted)?|corr(ected)?|cal(ibrated)?|raw)_"
 #: The names of variables that number the points, or groups of them.
@@ -35,11 +35,28 @@ def is_flag(x: Variable, variables: list[Variable]) -> bool:
     is_named = re.search(NAMED, x.word) or x.name.startswith(BY_PLACE)
     if is_named or x.says("standard_name").endswith("_flag"):
         return True
-    if "flag_values" not in x.attrs:
-        return bool(x.attrs.keys() & {"flag_masks", "flag_meanings"})
-    # A quantity may keep flags, such as one for land, among its own values.
     is_measured = x.units not in ("", "1") or x.says("standard_name")
-    return any(map(x.is_ancillary_to, variables)) or not is_measured
+    is_ancillary = any(map(x.is_ancillary_to, variables))
+    if "flag_values" in x.attrs:
+        # A quantity may keep flags, such as one for land, among its own values.
+        return is_ancillary or not is_measured
+    if x.attrs.keys() & {"flag_masks", "flag_meanings"} or _holds_verdicts(x):
+        return True
+    # xarray makes floats of integers that have gaps.
+    has_codes = np.dtype(x.attrs.get("dtype", float)).kind in "iu" or x.kind in "biuSUO"
+    is_error = x.heading.role == "sigma" or "scale_factor" in x.attrs
+    return is_ancillary and has_codes and not (is_measured or is_error or x.is_coordinate)
+
+
+def _holds_verdicts(x: Variable) -> bool:
+    """Whether it has only words such as `good` and `bad`, and some of the second kind."""
+    if x.kind not in "OSUT":
+        return False
+    codes = filter(None, map(_code, x.as_given().flat))
+    if _verdict(next(codes, "")) is None:  # This spares most texts the search.
+        return False
+    verdicts = {_verdict(code) for code in map(_code, pd.unique(x.as_given().ravel())) if code}
+    return False in verdicts and None not in verdicts
 
 
 def without_own_flags(x: Variable) -> Any:
@@ -50,7 +67,11 @@ def without_own_flags(x: Variable) -> Any:
 
 
 def subjects(
-    flags: list[Variable], variables: list[Variable], values: list[Variable], places: list[Variable]
+    flags: list[Variable],
+    variables: list[Variable],
+    values: list[Variable],
+    places: list[Variable],
+    declared: Container[str],
 ) -> dict[Variable, list[Variable]]:
     """The `values` that each is about. One that is about no variable, or about a place or a cast,
     is about whole points."""
@@ -68,7 +89,9 @@ def subjects(
             and re.search(REDONE, flag.word)
         ):
             named += [x for x in unflagged if not _identifies(x)]
-        if not named and values[1:] and flag.name.startswith(BY_PLACE):
+        is_hinted = not re.search(NAMED, flag.word) and any(x.word in flag.word for x in values)
+        is_hinted &= flag.name in declared
+        if not named and values[1:] and (is_hinted or flag.name.startswith(BY_PLACE)):
             raise InputError(f"it is unclear what `{flag.name}` is about: {RENAME}")
         is_whole = not named or any(x in places or _identifies(x) for x in named)
         found[flag] = [x for x in values if is_whole or x in named]
@@ -96,7 +119,10 @@ def chosen(flags: list[Variable], good: Any) -> dict[str, set[str]]:
     if isinstance(good, Mapping):
         return {name: _codes(x) for name, x in good.items()}
     if not flags:
-        raise InputError(f"`good` is given, but no flag of the readings is found: {RENAME}")
+        raise InputError(
+            "`good` is given, but no flag of the readings is found: give it as a dict by the "
+            f"flags' names, or {RENAME}"
+        )
     codes, stated = _codes(good), [*map(_plain_verdicts, flags)]
     # The list may overrule only what all of them say, or it could be meant for just the others.
     overruled = {(k, is_good) for x in stated for k, is_good in x if is_good != (k in codes)}

@@ -36,9 +36,11 @@ def read_points(source: Any, start: Any, depth: depths.Choice, good: Any, missin
         source = {str(name): _plain(column) for name, column in table.items()}
     dataset = Dataset(source)
     variables = [Variable(dataset, name) for name in dataset.names]
-    for name in missing.keys() - {*dataset.names} if isinstance(missing, Mapping) else ():
-        raise InputError(f"`missing` is given for `{name}`, which the observations lack")
-    flagging = [x for x in variables if flags.is_flag(x, variables)]
+    for option, given in ("missing", missing), ("good", good):
+        for name in given.keys() - {*dataset.names} if isinstance(given, Mapping) else ():
+            raise InputError(f"`{option}` is given for `{name}`, which the observations lack")
+    declared = good.keys() if isinstance(good, Mapping) else ()
+    flagging = [x for x in variables if x.name in declared or flags.is_flag(x, variables)]
     variables = [x for x in variables if x not in flagging]
     places = _Places(variables, start, depth, missing)
 
@@ -58,10 +60,8 @@ def read_points(source: Any, start: Any, depth: depths.Choice, good: Any, missin
         return fits and not is_summary
 
     bearing = [*filter(bears_on_points, flagging)]
-    about = flags.subjects(bearing, variables, [*values], places.variables)
+    about = flags.subjects(bearing, variables, [*values], places.variables, declared)
     chosen = flags.chosen([flag for flag in about if about[flag]], good)
-    for name in chosen.keys() - {flag.name for flag in flagging}:
-        raise InputError(f"`good` is given for `{name}`, which is no flag of the observations")
     passing = {x: flags.passes(x, chosen.get(x.name)) for x in about if about[x]}
     passing = {x: z.all(_axes(z) - axes) if x.is_labelled else z for x, z in passing.items()}
 
@@ -198,4 +198,6 @@ def _as_lists(arrays: list[Any], dataset: Dataset) -> Lists:
 
 def _plain(column: Any) -> Any:
     """Dates keep their zone, which NumPy's cannot."""
+    if column.empty and column.dtype.kind == "O":  # Nothing has shown its type.
+        return np.zeros(0)
     return column.array if hasattr(column.dtype, "tz") else column.to_numpy()

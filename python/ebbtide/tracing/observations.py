@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.errors import InputError
+from ebbtide.gauges.windows import NEVER, ROUNDING, check_start
 from ebbtide.observations.attach import OBSERVED, SIGMA
 from ebbtide.observations.placing import landmarks
 from ebbtide.tracing.array import Array, asarray, refuse, zeros
@@ -31,6 +32,9 @@ class Schedule(NamedTuple):
     counts: NDArray[Any]
     #: The least and the greatest count of each group of steps.
     sizes: list[tuple[int, int]]
+    #: The rows and columns of the cells that are copies, in order, and those of their originals.
+    copies: NDArray[Any]
+    originals: NDArray[Any]
 
 
 #: All ranks of a trace share one.
@@ -39,8 +43,8 @@ SCHEDULES: WeakKeyDictionary[WatchedDataset, dict[Any, Schedule]] = WeakKeyDicti
 
 class Observations:
     """The set that `eb.with_observations` put among the inputs under this name, for a run of
-    `steps` steps of `dt` seconds. Each point belongs to the step in which its time falls. Those
-    from before or after the run are left out."""
+    `steps` steps of `dt` seconds. Each point belongs to the step in which its time falls, or at
+    whose end it is. Those from the run's very start, before it or after it are left out."""
 
     def __init__(
         self, grid: Grid, inputs: Inputs, name: str, *, dt: float, steps: int, mask: str = "mask"
@@ -56,7 +60,7 @@ class Observations:
             native_input(inputs[input]).shape_program()
         self._grid, self._inputs, self._name, self._sizes = grid, inputs, name, schedule.sizes
         self._steps, self._firsts, self._counts = map(asarray, schedule[1:4])
-        self._dt = float(dt)
+        self._dt, self._copies, self._originals = float(dt), schedule.copies, schedule.originals
         self._wet = np.where(grid.read(inputs[mask]) > 0, 1.0, 0.0)
 
     def when_due(self, n: Array, compare: Callable[["Points"], object]) -> None:
@@ -70,6 +74,16 @@ class Observations:
         for least, most in self._sizes:
             when((least <= count) & (count <= most), partial(branch, most))
 
+    def _without_copies(self, rows: Any, columns: Any) -> tuple[Any, Any]:
+        """A cell that repeats another across the grid's seam gives way to that one."""
+        if not len(self._copies):
+            return rows, columns
+        width = self._grid.shape[1] + 2  # A cell may lie just past either edge.
+        keys, wanted = asarray(self._copies @ [width, 1]), rows * width + columns
+        at: Any = np.minimum(np.searchsorted(keys, wanted), len(keys) - 1)
+        y, x = (asarray(z)[at] for z in self._originals.T)
+        return np.where(keys[at] == wanted, y, rows), np.where(keys[at] == wanted, x, columns)
+
 
 class Points:
     """The points of one step. Every rank has them all, and their number is padded."""
@@ -82,8 +96,9 @@ class Points:
         self._offsets = np.where(self._is_real, numbers, 0)
         row, column = self._read("row"), self._read("column")
         down, along = np.array([[0], [0], [1], [1]]), np.array([[0], [1], [0], [1]])
-        self._cells = np.floor(row).astype(int) + down, np.floor(column).astype(int) + along
-        weights = (1 - abs(row - self._cells[0])) * (1 - abs(column - self._cells[1]))
+        rows, columns = np.floor(row).astype(int) + down, np.floor(column).astype(int) + along
+        weights = (1 - abs(row - rows)) * (1 - abs(column - columns))
+        self._cells = of._without_copies(rows, columns)
         self._weights = _in_water(weights, self._at_corners(of._wet) > 0)
         check(
             self._weights.sum(0) > 0,
@@ -242,20 +257,20 @@ def _schedule(dataset: WatchedDataset, name: str, mask: str, dt: float, steps: i
     times = dataset[f"{name}_time"].ravel()
     if not ((times[1:] >= times[:-1]) | np.isnan(times[1:])).all():
         raise InputError(f"`{name}_time` is no longer in order: add the observations again")
-    # A time at a step's very end belongs to that step, and the run's start to the first.
-    ends = np.searchsorted(times, dt * np.arange(1, steps + 1) * (1 + 1e-14), "right")
-    firsts = np.append(np.searchsorted(times, 0.0), ends[:-1])
-    due = np.flatnonzero(ends > firsts)
+    shaped_by = [*chart.names, f"{name}_chart", f"{name}_time"]
+    copies = np.argwhere(chart.is_copy)
+    shaped_by += [mask] if len(copies) else []
+    edges = np.searchsorted(times, dt * (np.arange(steps + 1) + ROUNDING), "right")
+    firsts, counts, total = edges[:-1], np.diff(edges), np.isfinite(times).sum()
+    if total and (edges[0] == total or not edges[-1]):
+        what, are_early = f"point of `{name}`", bool(edges[0])
+        shaped_by += check_start(dataset, what, f"{name}_time", steps * dt, are_early=are_early)
+    due = np.flatnonzero(counts)
+    firsts, counts = firsts[due], counts[due]
     if not due.size:
-        raise InputError(
-            f"no point of `{name}` falls within the run, which lasts {steps * dt:g} s. They are "
-            f"from {times[0]:g} to {np.nanmax(times):g} s after its start: check `start`"
-        )
-    counts = left = (ends - firsts)[due]
-    sizes = []
+        due, firsts, counts = np.array([NEVER]), np.array([0]), np.array([1])
+    sizes, left = [], counts
     while left.size:
         sizes.append((int(left.max()) // PADDING + 1, int(left.max())))
         left = left[left < sizes[-1][0]]
-    return Schedule(
-        [*chart.names, f"{name}_chart", f"{name}_time"], due, firsts[due], counts, sizes
-    )
+    return Schedule(shaped_by, due, firsts, counts, sizes, copies, chart.original(copies))

@@ -9,6 +9,7 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.gauges.attach import SIGMAS
 from ebbtide.gauges.timetable import Timetable, timetable
+from ebbtide.gauges.windows import NEVER
 from ebbtide.tracing.array import Array, asarray, zeros
 from ebbtide.tracing.control import check, for_loop, when
 from ebbtide.tracing.grid import Gauges, Grid
@@ -22,7 +23,7 @@ TIMETABLES: WeakKeyDictionary[WatchedDataset, dict[Any, Timetable]] = WeakKeyDic
 class Readings:
     """The readings that `eb.with_gauges` put among the inputs, for a run of `steps` steps of `dt`
     seconds. Each belongs to the cell that holds its gauge, and to the step that ends nearest to its
-    time. Those from before or after the run are left out. No messages are sent.
+    time. Those nearest to the run's start, or to no step of it, are left out. No messages are sent.
     """
 
     def __init__(
@@ -63,6 +64,8 @@ class Readings:
         # Every rank takes the same turns, so that no misfit can depend on who has which gauge.
         due, starts = np.unique(table.step, return_index=True)
         turns = np.maximum.reduceat(table.turn, starts) + 1
+        if not due.size:
+            due, turns = np.array([NEVER]), np.array([1])
         self._most_turns, self._count = int(turns.max()), len(self.gauges.own)
         if not self._count:
             return
@@ -73,10 +76,10 @@ class Readings:
         keys = self._key(table.step[own], table.turn[own], place)
         own, keys = own[np.argsort(keys)], np.sort(keys)
         # A last key that nothing matches ends every search, on a rank with no readings too.
-        own, keys = np.append(own, 0), np.append(keys, self._key(steps, 0, 0))
+        keys = np.append(keys, self._key(steps, 0, 0))
         self._due, self._turns, self._keys = asarray(due), asarray(turns), asarray(keys)
-        self._length = asarray(table.length[own]) if self.has_means else None
-        reading = table.reading[own]
+        self._length = asarray(np.append(table.length[own], 1)) if self.has_means else None
+        reading = np.append(table.reading[own], 0)
         self._observed = {name: inputs["observed_" + name][reading] for name in self.names}
         self._sigmas = {
             name: inputs[SIGMAS + name][reading] for name in self.names if SIGMAS + name in inputs

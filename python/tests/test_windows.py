@@ -1,0 +1,125 @@
+"""Windows that follow one another count each point and each reading once."""
+
+import numpy as np
+import pandas
+import pytest
+
+import ebbtide as eb
+
+SEA = {
+    "mask": np.ones((4, 4)),
+    "lat": np.arange(4.0),
+    "lon": np.arange(4.0),
+    "eta": np.ones((4, 4)),
+}
+DAY = pandas.Timestamp("2024-01-01")
+KINDS = ["points", "gauges"]
+
+
+def table(hours):
+    times = DAY + pandas.to_timedelta(hours, "h")
+    return pandas.DataFrame({"time": times, "lat": 1.0, "lon": 1.0, "eta": 0.0})
+
+
+def window(first, **tables):
+    inputs, start = SEA, DAY + pandas.Timedelta(hours=first)
+    for kind, rows in tables.items():
+        if kind == "gauges":
+            inputs = eb.with_gauges(inputs, rows.assign(station="Pier"), start=start)
+        else:
+            inputs = eb.with_observations(inputs, kind, rows, start=start, drop_outside=True)
+    return inputs
+
+
+def counting(steps, dt=3600):
+    """Its misfit is the number of observations."""
+
+    def model(comm, inputs):
+        grid, run = eb.Grid(comm, (4, 4)), {"dt": dt, "steps": steps}
+        sets = [
+            eb.Observations(grid, inputs, x, **run)
+            for x in ("points", "swath")
+            if f"{x}_time" in inputs
+        ]
+        gauges = [eb.Readings(grid, inputs, **run)] if "reading_time" in inputs else []
+
+        def step(eta, n):
+            for each in sets:
+                each.when_due(
+                    n,
+                    lambda at: eb.add_misfit(
+                        at.residuals("eta", at.interpolate(eta), sigma=1) ** 2
+                    ),
+                )
+            for each in gauges:
+                each.when_due(n, lambda error: eb.add_misfit(error("eta", eta) ** 2))
+            return eta
+
+        eb.time_loop(step, grid.read(inputs["eta"]), steps)
+
+    return model
+
+
+@pytest.fixture
+def count(forward):
+    return lambda inputs, *run: forward(counting(*run), inputs, interpret=True).misfit
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_edge_belongs_to_the_window_that_it_ends(count, kind):
+    hourly = {kind: table(np.arange(13))}
+    counts = [count(window(first, **hourly), steps) for first, steps in [(0, 12), (0, 5), (5, 7)]]
+    assert counts == [12, 5, 7]
+
+
+def test_so_it_does_if_its_time_is_rounded(count):
+    times = np.cumsum([0.1] * 12)
+    points = {"lat": 1.0, "lon": 1.0, "eta": 0 * times}
+    for first in 0, 0.3, 0.6, 0.9:
+        inputs = eb.with_observations(SEA, "points", points | {"time": times - first})
+        assert count(inputs, 3, 0.1) == 3
+
+
+@pytest.mark.parametrize("ranks", [1, 4])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_window_between_two_observations_has_none(gradient, kind, ranks):
+    result = gradient(counting(6), window(6, **{kind: table([2, 14])}), wrt="eta", ranks=ranks)
+    assert (result.misfit, abs(result.gradient["eta"]).max()) == (0, 0)
+    assert ranks == 1 or result.rank_check == "proved to be that of one rank"
+
+
+@pytest.mark.parametrize("hours", [[2, 6], [13, 14]])
+@pytest.mark.parametrize("kind", KINDS)
+def test_observations_all_on_one_side_need_others_to_vouch_for_the_start(count, kind, hours):
+    with pytest.raises(eb.InputError, match="check `start`"):
+        count(window(6, **{kind: table(hours)}), 6)
+    with pytest.raises(eb.InputError, match="check `start`"):
+        count(window(6, swath=table(hours), **{kind: table(hours)}), 6)
+    assert count(window(6, swath=table([7, 8]), **{kind: table(hours)}), 6) == 2
+
+
+def test_means_that_are_longer_than_the_run_are_refused(count):
+    rows = table([0, 24, 48]).assign(station="Pier")
+    with pytest.raises(eb.InputError, match="none is whole"):
+        count(eb.with_gauges(SEA, rows, start="2024-01-02", mean_over="24h"), 6)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        table([1])[:0],
+        table([1])[:0].to_xarray(),
+        pandas.DataFrame(columns=["time", "lat", "lon", "eta", "eta_qc"]),
+        table([1, 2]).assign(eta=np.nan),
+        table([1, 2]).assign(flag="bad"),
+        table([1, 2]).assign(lat=40.0),
+    ],
+    ids=["no rows", "no records", "only headings", "only gaps", "all bad", "all outside"],
+)
+def test_a_set_may_be_empty(count, rows):
+    assert count(window(0, points=rows, swath=table([1])), 6) == 1
+
+
+def test_an_empty_set_keeps_its_depths():
+    rows = table([1]).to_xarray().assign(z=("index", [5.0], {"axis": "Z"})).isel(index=slice(0))
+    assert "points_depth" in window(0, points=rows)
