@@ -1,165 +1,226 @@
-//! Which tasks of consecutive sweeps may run.
+//! The jobs of the batches that have not ended, and which of them may run.
 //!
-//! A tile waits for its neighbours in the sweep before, and for the patches of halo beside it. A
-//! patch waits for the tiles under it in the sweep before, and for its message.
+//! A job that cannot go on sleeps on one of those that it waits for, or on its message. So the work
+//! here does not grow with the depth of the queue.
 
 use crate::halos::Exchange;
+use crate::lane::Lane;
+use crate::order::{END, Progress, Wait};
 use crate::post::Label;
+use crate::rings::Rack;
 use crate::sweep::Sweep;
 use rustc_hash::FxHashMap;
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// By tile.
-pub type Followers = Arc<Vec<Vec<u32>>>;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Part {
-    Patch,
-    Tile,
+pub enum Errand {
+    Lane(Lane),
+    /// With its message, once that has come.
+    Patch(Arc<Exchange>, usize, Option<Vec<u8>>),
     /// Writing what the patches have brought to disk.
-    Keep,
+    Keep(Arc<Exchange>),
 }
 
+/// Other blocks wait for borders, and for the adjoint behind them. Repeats fill the time that is left.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket {
-    sweep: u64,
-    pub part: Part,
-    pub index: u32,
+pub enum Urgency {
+    Border,
+    Reverse,
+    Forward,
+}
+
+/// Among jobs of one urgency, the oldest goes first.
+pub type Rank = (Urgency, u64);
+
+pub struct Job {
+    pub errand: Errand,
+    pub progress: Arc<Progress>,
+    pub waits: Vec<Wait>,
+    /// The next, and the one after its last.
+    pub turn: i32,
+    pub end: i32,
+}
+
+impl Job {
+    pub fn rank(&self) -> Rank {
+        let urgency = match &self.errand {
+            Errand::Lane(lane) if lane.sweep.is_reverse => Urgency::Reverse,
+            Errand::Lane(_) => Urgency::Forward,
+            Errand::Patch(..) | Errand::Keep(_) => Urgency::Border,
+        };
+        (urgency, self.progress.number)
+    }
+
+    /// The turn before which it may go on.
+    pub fn limit(&mut self) -> i32 {
+        self.waits.retain(|wait| wait.on.done() < END);
+        self.waits.iter().map(Wait::limit).fold(self.end, i32::min)
+    }
+
+    /// The limit that makes it worth a thread's while.
+    fn worthwhile(&self) -> i32 {
+        match &self.errand {
+            Errand::Lane(lane) => self.end.min(self.turn + lane.sweep.tiling.grain),
+            Errand::Patch(..) | Errand::Keep(_) => self.end,
+        }
+    }
+
+    fn lane(&mut self) -> Option<&mut Lane> {
+        if let Errand::Lane(lane) = &mut self.errand { Some(lane) } else { None }
+    }
+}
+
+struct Slot {
+    /// Unless a thread has it, or it has ended.
+    job: Option<Box<Job>>,
+    batch: u64,
+    /// The jobs that sleep on it, each after the row that wakes it.
+    sleepers: Vec<(i32, u64)>,
 }
 
 struct Running {
-    sweep: Arc<Sweep>,
-    /// By part and index, how many things each still waits for, or `None` once it has ended.
-    awaited: [Vec<Option<u32>>; 3],
+    jobs: usize,
     left: usize,
-    /// In the next sweep, once there is one.
-    followers: Option<Followers>,
+    sweeps: Vec<Arc<Sweep>>,
 }
 
 #[derive(Default)]
 pub struct Board {
-    /// The number of the first of `sweeps`.
-    first: u64,
-    sweeps: VecDeque<Running>,
-    /// Other blocks wait for patches, so those go first.
-    ready: BinaryHeap<(bool, Reverse<Ticket>)>,
+    /// The numbers of the first of `batches`, and of `slots`.
+    first_batch: u64,
+    first_job: u64,
+    batches: VecDeque<Running>,
+    slots: VecDeque<Slot>,
+    ready: BTreeSet<Rank>,
+    /// The lanes that have rings and no thread.
+    parked: BTreeSet<Rank>,
+    pub rack: Rack,
     pub mail: FxHashMap<Label, Vec<u8>>,
-    expected: FxHashMap<Label, Ticket>,
+    expected: FxHashMap<Label, u64>,
 }
 
 impl Board {
-    /// How many sweeps have ended, with all before them.
+    /// How many batches have ended, with all before them.
     pub fn ended(&self) -> u64 {
-        self.first + self.sweeps.iter().take_while(|running| running.left == 0).count() as u64
+        self.first_batch + self.batches.iter().take_while(|it| it.left == 0).count() as u64
     }
 
     pub fn ready(&self) -> usize {
         self.ready.len()
     }
 
-    /// `followers` are those of the last sweep's tiles.
-    pub fn add(&mut self, sweep: Sweep, followers: Followers) {
-        let number = self.first + self.sweeps.len() as u64;
-        let patches = sweep.exchange.as_ref().map_or(&[][..], |x| &x.borders.patches);
-        let keeps = sweep.exchange.as_ref().is_some_and(Exchange::keeps);
-        let keeping = vec![patches.len() as u32; keeps.into()];
-        let mut awaited = [vec![0; patches.len()], vec![0; sweep.tiling.tiles.len()], keeping];
-        let mut note = |part: Part, indices: &[u32]| {
-            indices.iter().for_each(|&index| awaited[part as usize][index as usize] += 1);
-        };
-        if let Some(last) = self.sweeps.back_mut() {
-            let tiles = last.awaited[Part::Tile as usize].iter().enumerate();
-            for (tile, _) in tiles.filter(|(_, awaited)| awaited.is_some()) {
-                note(Part::Tile, &followers[tile]);
-                if !patches.is_empty() {
-                    note(Part::Patch, &last.sweep.tiling.patches_on[tile]);
-                }
-            }
-            last.followers = Some(followers);
-        }
-        for (index, patch) in (0..).zip(patches) {
-            note(Part::Tile, &sweep.tiling.tiles_beside[index as usize]);
-            let label = sweep.exchange.as_ref().and_then(|exchange| exchange.awaited(patch));
-            if let Some(label) = label.filter(|label| !self.mail.contains_key(label)) {
-                note(Part::Patch, &[index]);
-                self.expected.insert(label, Ticket { part: Part::Patch, sweep: number, index });
-            }
-        }
-        for part in [Part::Patch, Part::Tile, Part::Keep] {
-            let free = (0..).zip(&awaited[part as usize]).filter(|(_, count)| **count == 0);
-            free.for_each(|(index, _)| self.offer(Ticket { part, sweep: number, index }));
-        }
-        let left = awaited.iter().map(Vec::len).sum();
-        let awaited = awaited.map(|counts| counts.into_iter().map(Some).collect());
-        self.sweeps.push_back(Running { sweep: sweep.into(), awaited, left, followers: None });
+    pub fn most_urgent(&self) -> Option<Urgency> {
+        self.ready.first().map(|rank| rank.0)
     }
 
-    /// Gives whether a task was waiting for it.
+    /// Adds a batch, whose jobs have the next numbers.
+    pub fn add(&mut self, jobs: Vec<Job>, sweeps: Vec<Arc<Sweep>>) {
+        let batch = self.first_batch + self.batches.len() as u64;
+        self.batches.push_back(Running { jobs: jobs.len(), left: jobs.len(), sweeps });
+        for job in jobs {
+            let number = self.first_job + self.slots.len() as u64;
+            assert_eq!(job.progress.number, number);
+            self.slots.push_back(Slot { job: Some(job.into()), batch, sleepers: Vec::new() });
+            self.file(number);
+        }
+    }
+
+    /// Gives whether a job was waiting for it.
     pub fn deliver(&mut self, label: Label, message: Vec<u8>) -> bool {
         self.mail.insert(label, message);
-        self.expected.remove(&label).map(|ticket| self.release(ticket)).is_some()
+        self.expected.remove(&label).map(|number| self.file(number)).is_some()
     }
 
-    /// The most urgent task, with the message that it has waited for.
-    pub fn take(&mut self) -> Option<(Ticket, Arc<Sweep>, Option<Vec<u8>>)> {
-        let (_, Reverse(ticket)) = self.ready.pop()?;
-        let sweep = self.running(ticket).sweep.clone();
-        let exchange = sweep.exchange.as_ref().filter(|_| ticket.part == Part::Patch);
-        let label = exchange.and_then(|x| x.awaited(&x.borders.patches[ticket.index as usize]));
-        let message = label.and_then(|label| self.mail.remove(&label));
-        Some((ticket, sweep, message))
-    }
-
-    /// Gives whether it was the last of its sweep.
-    pub fn finish(&mut self, ticket: Ticket) -> bool {
-        let (running, index) = (self.running(ticket), ticket.index as usize);
-        running.awaited[ticket.part as usize][index] = None;
-        running.left -= 1;
-        let (tiling, followers) = (running.sweep.tiling.clone(), running.followers.clone());
-        let (is_last, next) = (running.left == 0, Ticket { sweep: ticket.sweep + 1, ..ticket });
-        let keeping = &[0][..running.awaited[Part::Keep as usize].len()];
-        let has_patches = followers.is_some() && self.running(next).sweep.exchange.is_some();
-        let mut release = |like: Ticket, part, indices: &[u32]| {
-            indices.iter().for_each(|&index| self.release(Ticket { part, index, ..like }));
-        };
-        match (ticket.part, followers) {
-            (Part::Patch, _) => {
-                release(ticket, Part::Tile, &tiling.tiles_beside[index]);
-                release(ticket, Part::Keep, keeping);
+    /// The most urgent job. A thread prefers its `last`, whose rings are still in its cache.
+    pub fn take(&mut self, thread: usize, last: Option<Rank>) -> Option<Box<Job>> {
+        let first = *self.ready.first()?;
+        let rank = last.filter(|last| last.0 == first.0 && self.ready.contains(last));
+        let rank @ (_, number) = rank.unwrap_or(first);
+        if let Some(lines) = self.lane(number).and_then(|lane| lane.lacking_lines()) {
+            while !self.rack.has_room(lines) {
+                let (_, parked) = self.parked.pop_last()?;
+                let lane = self.lane(parked).expect("only lanes have rings");
+                lane.stop();
+                let rings = lane.rings.take().expect("it was parked");
+                self.rack.give(None, rings);
             }
-            (Part::Tile, Some(followers)) => {
-                release(next, Part::Tile, &followers[index]);
-                if has_patches {
-                    release(next, Part::Patch, &tiling.patches_on[index]);
-                }
-            }
-            (Part::Tile, None) | (Part::Keep, _) => {}
+            let rings = self.rack.take(thread, lines);
+            self.lane(number).expect("it lacks them").rings = Some(rings);
         }
-        is_last
+        self.ready.remove(&rank);
+        self.parked.remove(&rank);
+        self.slot(number).job.take()
+    }
+
+    /// Takes a job back from a thread, and gives whether that has ended its batch.
+    pub fn give_back(&mut self, thread: usize, mut job: Box<Job>) -> bool {
+        let rank @ (_, number) = job.rank();
+        if let Some(lane) = job.lane() {
+            if lane.has_task() {
+                self.parked.insert(rank);
+            } else if let Some(rings) = lane.rings.take() {
+                self.rack.give(Some(thread), rings);
+            }
+        }
+        if job.turn < job.end {
+            self.slot(number).job = Some(job);
+            self.file(number);
+            return false;
+        }
+        job.progress.publish(END);
+        self.wake(&job.progress);
+        let batch = self.slot(number).batch;
+        let running = &mut self.batches[(batch - self.first_batch) as usize];
+        running.left -= 1;
+        running.left == 0
+    }
+
+    /// Looks again at the jobs that sleep on one which has come far enough for them.
+    pub fn wake(&mut self, progress: &Progress) {
+        let (done, sleepers) = (progress.done(), &mut self.slot(progress.number).sleepers);
+        let woken = Vec::from_iter(sleepers.extract_if(.., |&mut (row, _)| row <= done));
+        progress.reset_alarm(sleepers.iter().map(|&(row, _)| row).fold(END, i32::min));
+        woken.into_iter().for_each(|(_, number)| self.file(number));
     }
 
     pub fn remove_ended(&mut self) -> Vec<Arc<Sweep>> {
-        let ended = self.ended();
-        let count = (ended - std::mem::replace(&mut self.first, ended)) as usize;
-        self.sweeps.drain(..count).map(|running| running.sweep).collect()
-    }
-
-    fn running(&mut self, ticket: Ticket) -> &mut Running {
-        &mut self.sweeps[(ticket.sweep - self.first) as usize]
-    }
-
-    fn release(&mut self, ticket: Ticket) {
-        let awaited = &mut self.running(ticket).awaited[ticket.part as usize];
-        let awaited = awaited[ticket.index as usize].as_mut().expect("it waits");
-        *awaited -= 1;
-        if *awaited == 0 {
-            self.offer(ticket);
+        let mut sweeps = Vec::new();
+        while let Some(running) = self.batches.pop_front_if(|it| it.left == 0) {
+            self.slots.drain(..running.jobs);
+            self.first_job += running.jobs as u64;
+            self.first_batch += 1;
+            sweeps.extend(running.sweeps);
         }
+        sweeps
     }
 
-    fn offer(&mut self, ticket: Ticket) {
-        self.ready.push((ticket.part == Part::Patch, Reverse(ticket)));
+    fn slot(&mut self, number: u64) -> &mut Slot {
+        &mut self.slots[(number - self.first_job) as usize]
+    }
+
+    fn lane(&mut self, number: u64) -> Option<&mut Lane> {
+        self.slot(number).job.as_mut()?.lane()
+    }
+
+    /// Makes a job ready, or lets it sleep. The newest of those before it is likely to pass last.
+    fn file(&mut self, number: u64) {
+        let slot = &mut self.slots[(number - self.first_job) as usize];
+        let job = slot.job.as_mut().expect("no thread has it");
+        let limit = job.worthwhile();
+        let holds_up = |wait: &&Wait| wait.limit() < limit && wait.on.add_alarm(limit + wait.lag);
+        if let Some(wait) = job.waits.iter().rfind(holds_up) {
+            let (other, row) = (wait.on.number, limit + wait.lag);
+            return self.slot(other).sleepers.push((row, number));
+        }
+        if let Errand::Patch(exchange, patch, message) = &mut job.errand
+            && let Some(label) = exchange.awaited(*patch)
+        {
+            *message = self.mail.remove(&label);
+            if message.is_none() {
+                self.expected.insert(label, number);
+                return;
+            }
+        }
+        self.ready.insert(job.rank());
     }
 }

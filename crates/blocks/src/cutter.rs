@@ -17,11 +17,11 @@ impl<'a> Cutter<'a> {
     pub fn new(
         (layout, wanted): (&'a Layout, &'a Area),
         pipeline: &Pipeline,
-        threads: usize,
+        lanes: usize,
         tuning: &Tuning,
     ) -> Self {
         let prices = Prices::of(pipeline, tuning);
-        let tasks = prices.tasks(layout, threads, tuning);
+        let tasks = prices.tasks(layout, lanes, tuning);
         Self { layout, wanted, prices, tasks }
     }
 

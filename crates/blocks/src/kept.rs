@@ -3,9 +3,9 @@
 //! A sender may leave a strip out only if the receiver has it. So a halo is read back only once a
 //! round has told all blocks that every one of them has kept it.
 
+use crate::Fault;
 use crate::margin::Margin;
 use crate::sinks::Sink;
-use crate::{Fault, SWEEPS_AHEAD};
 use ebbtide_ir::Array;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -59,9 +59,9 @@ impl Catalogue {
         Self { keep, patches, doubtful, order, has_failed, has_kept, open }
     }
 
-    /// It looks only at the rounds that have surely come back to every block.
-    pub fn way(&mut self, key: (Name, Depths), sweep: u64) -> Result<Way, Fault> {
-        while let Some((_, key)) = self.order.pop_front_if(|it| it.0 + SWEEPS_AHEAD < sweep) {
+    /// It looks only at the rounds that every block has waited for, which cover the `sure` batches.
+    pub fn way(&mut self, key: (Name, Depths), [sure, sweep]: [u64; 2]) -> Result<Way, Fault> {
+        while let Some((_, key)) = self.order.pop_front_if(|it| it.0 < sure) {
             let kept = self.doubtful.remove(&key).expect("each key has one");
             if kept.is_whole() {
                 let ((step, place), depths) = key;

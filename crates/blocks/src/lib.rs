@@ -1,23 +1,29 @@
 //! Runs the work on a grid's fields, for a whole block of it, on many threads.
 //!
-//! A [`Block`] only queues what it is asked for. Every few steps the `queue` becomes a `sweep`: its
-//! `pipeline` is a wavefront of the kernels' row stages, which each `task` takes down one tile of its
-//! `tiling`. Only the fields that the caller still holds by then are stored, and the rest never
-//! leave the cache. This crate knows nothing of programs or schedules.
+//! A [`Block`] only queues what it is asked for. Every few steps the `queue` becomes a `batch`, which
+//! `launch` cuts into `sweep`s. A sweep's `pipeline` is a wavefront of the kernels' row stages, and a
+//! `lane` takes it down one tile. Lanes of many sweeps run at once, each a few rows behind those that
+//! its `order` names. Only the fields that the caller still holds are kept, and the rest stay in the
+//! caches. This crate knows nothing of programs or schedules. `journal/lanes.md` has the design.
 //!
 //! Several blocks share a frame by a [`Division`]. Each is asked for the same work, and does it on
 //! its own cells. They send each other `halos`, and merge their results in `rounds`.
 
 mod area;
+mod batch;
 mod board;
+mod borders;
 mod collect;
 mod cutter;
 mod division;
 mod halos;
 mod kept;
+mod lane;
+mod launch;
 mod layout;
 mod margin;
 mod memory;
+mod order;
 mod pipeline;
 mod points;
 mod post;
@@ -35,6 +41,7 @@ mod task;
 mod team;
 mod threads;
 mod tiling;
+mod window;
 
 pub use area::Area;
 pub use division::Division;
@@ -48,44 +55,39 @@ pub use spans::Span;
 pub use stored::Stored;
 pub use tiling::Tuning;
 
-use board::Followers;
-use cutter::Cutter;
+use batch::Plan;
 use ebbtide_ir::{Array, Frame, Fused, Meter};
 use ebbtide_kernels::Library;
 use margin::Margin;
 use memory::Pool;
 use points::Points;
-use queue::{Batch, Pattern, Queue, Work};
+use queue::{Pattern, Queue, Work};
 use rustc_hash::FxHashMap;
 use sinks::{Dense, Sink};
 use sources::Source;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
-use sweep::{Plan, Sweep, Tiling};
-use team::{Extent, Team};
+use team::Team;
 use threads::Threads;
+use window::Window;
 
-/// The steps of a sweep, forward and in reverse.
+/// The steps of a batch, forward and in reverse.
 pub const SWEEP_STEPS: [usize; 2] = [4, 2];
 /// What a thread's rings usually take at most.
 pub const THREAD_BYTES: usize = 4 << 20;
-/// The sweeps that may be running while the caller queues another.
-const MOST_SWEEPS: u64 = 3;
-/// The most sweeps of a round, and the steps after which it ends sooner.
+/// The most batches of a round, and the steps after which it ends sooner.
 const ROUND_SWEEPS: u64 = 4;
 const ROUND_STEPS: [usize; 2] = steps_of(ROUND_SWEEPS);
-/// No block is further ahead than this of the last round that has come back. It covers the two
-/// above, the way up and down the tree, and the blocks' unsteady pace.
+/// The first pass is no more batches than this ahead of the last round that has come back. It covers
+/// the window, a round, the way up and down the tree, and the blocks' unsteady pace.
 const SWEEPS_AHEAD: u64 = 16;
-/// The most steps that are queued or running, forward and in reverse.
-pub const STEPS_QUEUED: [usize; 2] = steps_of(MOST_SWEEPS + 1);
+/// The most steps whose dense arrays are queued, forward and in reverse, if all have as many.
+pub const STEPS_QUEUED: [usize; 2] = steps_of(window::LEAST + 1);
 /// The [`Block::steps_ahead`] of sweeps of the usual length.
 pub const STEPS_AHEAD: [usize; 2] = steps_of(SWEEPS_AHEAD);
 /// An inner loop's turns are cut into sweeps too, since margins grow with every kernel.
 const MOST_QUEUED: usize = 96;
-/// Branches on data could make new patterns without end.
-const MOST_PLANS: usize = 256;
 
 const fn steps_of(sweeps: u64) -> [usize; 2] {
     [sweeps as usize * SWEEP_STEPS[0], sweeps as usize * SWEEP_STEPS[1]]
@@ -116,11 +118,14 @@ pub struct Block {
     queue: Queue,
     /// Whether its steps are.
     is_reverse: bool,
+    /// Whether any have been.
+    has_turned: bool,
+    /// The batches so far, those that are known to have ended, and the jobs of all.
     submitted: u64,
-    last: Option<Arc<Tiling>>,
+    ended: u64,
+    jobs: u64,
+    window: Window,
     plans: FxHashMap<Pattern, Arc<Plan>>,
-    /// By the numbers of two tilings.
-    followers: FxHashMap<[usize; 2], Followers>,
     /// By the address of their cells.
     points: FxHashMap<usize, Arc<Points>>,
     kinks: (u64, VecDeque<Pending>),
@@ -136,7 +141,7 @@ impl Block {
 
     /// The same with other thresholds, so that tests can give small grids every shape of sweep.
     pub fn tuned(frame: &Frame, library: Arc<Library>, threads: usize, tuning: Tuning) -> Self {
-        Self::of((Threads::new(threads, None), None), Layout::new(frame), library, tuning)
+        Self::of(Layout::new(frame), library, threads, tuning, None)
     }
 
     /// One of several. The calling thread then only queues, beside the `threads`, unless there are none.
@@ -152,23 +157,26 @@ impl Block {
         }
         let layout = Layout::of(frame, &peers.division, peers.block);
         let steps = [0, 1].map(|way| tuning.steps[way] * peers.division.periods()[way]);
-        let tuning = Tuning { steps, ..tuning };
-        let team = Team::new(&peers, &layout, &tuning);
-        Self::of((Threads::new(threads, Some(peers)), Some(team)), layout, library, tuning)
+        Self::of(layout, library, threads, Tuning { steps, ..tuning }, Some(peers))
     }
 
     fn of(
-        (threads, team): (Threads, Option<Team>),
         mut layout: Layout,
         library: Arc<Library>,
+        threads: usize,
         tuning: Tuning,
+        peers: Option<Peers>,
     ) -> Self {
         layout.vector = library.lanes;
-        let (pool, queue, is_reverse, submitted, last, plans, followers, points, kinks) =
+        let layout = Arc::new(layout);
+        let team = peers.as_ref().map(|peers| Team::new(peers, &layout, &tuning));
+        let threads = Threads::new(threads, peers);
+        threads.add_ring_room(threads.count() * tuning.thread_bytes);
+        let (pool, queue, [is_reverse, has_turned], window, plans, points, kinks) =
             Default::default();
         Self {
             threads,
-            layout: layout.into(),
+            layout,
             library,
             pool,
             room_bytes: usize::MAX,
@@ -176,19 +184,21 @@ impl Block {
             tuning,
             queue,
             is_reverse,
-            submitted,
-            last,
+            has_turned,
+            submitted: 0,
+            ended: 0,
+            jobs: 0,
+            window,
             plans,
-            followers,
             points,
             kinks,
             team,
         }
     }
 
-    /// A sweep may end here, so fields that are no longer needed should have been dropped.
+    /// A batch may end here, so fields that are no longer needed should have been dropped.
     pub fn begin_step(&mut self, is_reverse: bool) -> Result<(), Fault> {
-        let (steps, reach) = (self.queue.steps, self.queue.reach as usize);
+        let (steps, reach) = (self.queue.steps(), self.queue.reach as usize);
         // Ending it within the step would store more fields.
         let would_pass = |team: &Team| reach * (steps + 1) > team.depth as usize * steps;
         if is_reverse != self.is_reverse
@@ -198,8 +208,13 @@ impl Block {
             self.flush();
             self.advance(0, 0)?;
         }
+        // The first repeats are of the last steps, so all must know by then whether those were logged.
+        if is_reverse && !std::mem::replace(&mut self.has_turned, true) {
+            self.await_round(self.submitted)?;
+            self.team.iter_mut().for_each(|team| team.sure = self.submitted);
+        }
         self.is_reverse = is_reverse;
-        self.queue.steps += 1;
+        self.queue.begin_step();
         Ok(())
     }
 
@@ -312,10 +327,7 @@ impl Block {
         if pending.sweep == self.submitted {
             self.flush();
         }
-        if let Some(team) = self.team.as_mut().filter(|team| team.rounds.closed <= pending.sweep) {
-            team.close_round(self.submitted);
-        }
-        self.advance(pending.sweep + 1, pending.sweep + 1).map(|()| pending.sink.result())
+        self.await_round(pending.sweep + 1).map(|()| pending.sink.result())
     }
 
     /// As `[layers, rows, columns]` of the frame.
@@ -331,7 +343,7 @@ impl Block {
     /// Counts the exact cells that are not zero.
     pub fn count_kinks(&mut self, field: &Field) {
         // A fault lasts, so the next wait gives it.
-        _ = self.add_kinks(self.submitted.saturating_sub(SWEEPS_AHEAD));
+        _ = self.add_kinks(self.submitted.saturating_sub(self.ahead()));
         let pending = self.sink(field, Sink::Count(0.into()));
         self.kinks.1.push_back(pending);
     }
@@ -371,8 +383,7 @@ impl Block {
         let is_over = self.pool.bytes() > self.room_bytes && self.pool.has_spare();
         // A fault lasts, so the next wait gives it.
         if is_over && self.advance(self.submitted, 0).is_ok() {
-            // SAFETY: every sweep has ended.
-            unsafe { self.pool.trim(self.room_bytes) };
+            self.pool.trim(self.room_bytes, self.ended);
         }
         let before = std::mem::replace(&mut self.pool_bytes, self.pool.bytes());
         Meter::default().install().plus(self.pool_bytes as isize - before as isize).install();
@@ -380,7 +391,12 @@ impl Block {
 
     /// Lets its tasks have this much working memory beyond their threads' own. It comes before any work.
     pub fn lend(&mut self, bytes: usize) {
-        self.threads.rack().set_room(self.threads.rack().room_bytes().saturating_add(bytes));
+        self.threads.add_ring_room(bytes);
+    }
+
+    /// Lets the queue be deeper while its dense arrays take no more than this.
+    pub fn set_queue_room(&mut self, bytes: usize) {
+        self.window.room_bytes = bytes;
     }
 
     fn add_kinks(&mut self, before_sweep: u64) -> Result<(), Fault> {
@@ -420,10 +436,24 @@ impl Block {
         Pending { sink, sweep: self.submitted }
     }
 
-    /// Waits until so many sweeps have ended here, and so many have all blocks' results.
+    /// Waits until so many batches have all blocks' results.
+    fn await_round(&mut self, batches: u64) -> Result<(), Fault> {
+        if let Some(team) = self.team.as_mut().filter(|team| team.rounds.closed < batches) {
+            team.close_round(self.submitted);
+        }
+        self.advance(batches, batches)
+    }
+
+    /// The most batches since the last whose round has come back.
+    fn ahead(&self) -> u64 {
+        SWEEPS_AHEAD + if self.has_turned { self.tuning.window[1] } else { 0 }
+    }
+
+    /// Waits until so many batches have ended here, and so many have all blocks' results.
     fn advance(&mut self, ended: u64, merged: u64) -> Result<(), Fault> {
         loop {
             let now = self.threads.ended()?;
+            self.ended = now;
             let mut is_over = now >= ended;
             if let Some(Team { rounds, .. }) = &mut self.team {
                 rounds.advance(now, &self.threads).inspect_err(|&x| self.threads.fail(x))?;
@@ -437,24 +467,12 @@ impl Block {
     }
 
     fn flush(&mut self) {
-        let batch = std::mem::take(&mut self.queue).close(&self.pool, self.layout.size);
+        let batch = std::mem::take(&mut self.queue).close();
         if batch.works.is_empty() {
             return;
         }
-        // New buffers take no memory until the sweep runs, and the batch still holds those that it reads.
-        self.fit_pool();
-        let plan = self.plan(&batch.pattern);
-        let prepare =
-            |team: &mut Team| team.prepare((&batch, &plan), self.submitted, self.is_reverse);
-        let Extent { surplus, further, exchange } =
-            self.team.as_mut().map(prepare).unwrap_or_default();
-        let (Batch { works, homes, .. }, layout) = (batch, self.layout.clone());
-        let wanted = layout.own.grown(surplus).meet(&Area::whole(layout.shape));
-        let (is_reverse, (tiling, followers)) = (self.is_reverse, self.tiling(&plan, &wanted));
-        let sweep =
-            Sweep { is_reverse, plan, tiling, layout, works, homes, wanted, further, exchange };
-        self.threads.submit(sweep, followers);
-        self.submitted += 1;
+        self.window.add(&batch.works);
+        self.launch(batch);
         let is_due = |team: &&mut Team| {
             team.rounds.closed + ROUND_SWEEPS <= self.submitted
                 || team.steps >= ROUND_STEPS[usize::from(self.is_reverse)]
@@ -462,43 +480,10 @@ impl Block {
         if let Some(team) = self.team.as_mut().filter(is_due) {
             team.close_round(self.submitted);
         }
-        let [ended, merged] = [MOST_SWEEPS, SWEEPS_AHEAD].map(|x| self.submitted.saturating_sub(x));
+        let running = self.window.fit(self.tuning.window[usize::from(self.has_turned)]);
+        let [ended, merged] = [running, self.ahead()].map(|x| self.submitted.saturating_sub(x));
+        self.team.iter_mut().for_each(|team| team.sure = team.sure.max(merged));
         // A fault lasts, so the next wait gives it.
         _ = self.advance(ended, merged);
-    }
-
-    fn plan(&mut self, pattern: &Pattern) -> Arc<Plan> {
-        if self.plans.len() >= MOST_PLANS {
-            self.plans.clear();
-            self.followers.clear();
-        }
-        self.plans.get(pattern).cloned().unwrap_or_else(|| {
-            let plan = Plan::new(pattern, &self.layout, &self.library, &self.tuning);
-            self.plans.entry(pattern.clone()).or_insert(plan.into()).clone()
-        })
-    }
-
-    /// With the followers of the last sweep's tiles.
-    fn tiling(&mut self, plan: &Plan, wanted: &Area) -> (Arc<Tiling>, Followers) {
-        let Self { layout, threads, tuning, team, .. } = &*self;
-        let next = plan.tiling(|pipeline| {
-            let tiles = match team {
-                Some(_) => Cutter::new((layout, wanted), pipeline, threads.count(), tuning).tiles(),
-                None => tiling::tiles(
-                    layout,
-                    tiling::extents(layout, pipeline, threads.count(), tuning),
-                ),
-            };
-            let room_bytes = threads.rack().room_bytes();
-            let tiles =
-                tiles.into_iter().flat_map(|tile| plan.narrowed(tile, room_bytes)).collect();
-            let borders = team.as_ref().map(|team| &*team.borders);
-            Tiling::new(self.submitted as usize, tiles, plan.reach, borders)
-        });
-        let last = self.last.replace(next.clone()).unwrap_or_else(|| next.clone());
-        let followers = self.followers.entry([last.number, next.number]).or_insert_with(|| {
-            tiling::followers((&last.tiles, last.reach), (&next.tiles, next.reach)).into()
-        });
-        (next, followers.clone())
     }
 }

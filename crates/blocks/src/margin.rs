@@ -18,6 +18,11 @@ impl Margin {
         self.0[1].map(|cells| (cells as u32).div_ceil(GROUP as u32) as i32)
     }
 
+    /// From where a cell is reached.
+    pub fn turned(self) -> Self {
+        Self(self.0.map(|[before, after]| [after, before]))
+    }
+
     pub fn widest(self) -> i32 {
         self.0.into_iter().flatten().fold(0, i32::max)
     }

@@ -1,9 +1,11 @@
 //! The memory of stored fields and of rings.
 
+use crate::order::Uses;
 use ebbtide_kernels::rows::GROUP;
 use memmap2::{Advice, MmapMut};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// A line of the cache. A group takes one for each of its layers.
@@ -44,14 +46,14 @@ impl Lines {
 }
 
 /// Keeps what it has lent until it is trimmed, so that a sweep may go on using a buffer that has been
-/// given back. The order of tasks makes the next writer of each cell wait for its last reader.
+/// given back. Its [`Uses`] make the next writer of each cell wait for the last reader.
 #[derive(Default)]
 pub struct Pool(Mutex<Stock>);
 
 #[derive(Default)]
 struct Stock {
-    /// By length, when one was last taken, and those that are spare.
-    spare: FxHashMap<usize, (u64, Vec<Lines>)>,
+    /// By length, when one was last taken, and those that are spare, in the order of their return.
+    spare: FxHashMap<usize, (u64, VecDeque<(Lines, Uses)>)>,
     takings: u64,
     count: usize,
     bytes: usize,
@@ -59,22 +61,26 @@ struct Stock {
 
 pub struct Buffer {
     lines: Option<Lines>,
+    uses: Mutex<Uses>,
     length: usize,
     pool: Arc<Pool>,
 }
 
 impl Pool {
-    pub fn take(self: &Arc<Self>, length: usize) -> Buffer {
+    /// The last that work of the same direction has freed is still in the cache, and adds no wait.
+    /// Of the others, the first will be free soonest. So repeats run into the room of reversed states.
+    pub fn take(self: &Arc<Self>, length: usize, is_reverse: bool) -> Buffer {
         let stock = &mut *self.0.lock();
         stock.takings += 1;
         let (taken, spare) = stock.spare.entry(length).or_default();
         *taken = stock.takings;
-        let lines = spare.pop().or_else(|| {
+        let own = spare.iter().rposition(|(_, uses)| uses.is_reverse == is_reverse);
+        let (lines, uses) = spare.remove(own.unwrap_or(0)).unwrap_or_else(|| {
             stock.count += 1;
             stock.bytes += footprint(length);
-            Some(Lines::new(length, stock.count * 397))
+            (Lines::new(length, stock.count * 397), Uses::default())
         });
-        Buffer { lines, length, pool: self.clone() }
+        Buffer { lines: Some(lines), uses: uses.into(), length, pool: self.clone() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -86,23 +92,26 @@ impl Pool {
     }
 
     /// Frees spare buffers until it holds no more than this, beginning with the lengths that have not
-    /// been wanted for longest.
-    ///
-    /// # Safety
-    /// No sweep may still use a buffer that has been given back.
-    pub unsafe fn trim(&self, most_bytes: usize) {
+    /// been wanted for longest. It leaves those of the batches that have not `ended`.
+    pub fn trim(&self, most_bytes: usize, ended: u64) {
         let Stock { spare, bytes, .. } = &mut *self.0.lock();
         let mut lengths = Vec::from_iter(spare);
         lengths.sort_by_key(|(_, (taken, _))| *taken);
         for (&length, (_, spare)) in lengths {
-            while *bytes > most_bytes && spare.pop().is_some() {
-                *bytes -= footprint(length);
-            }
+            spare.retain(|(_, uses)| {
+                let is_freed = *bytes > most_bytes && uses.end <= ended;
+                *bytes -= if is_freed { footprint(length) } else { 0 };
+                !is_freed
+            });
         }
     }
 }
 
 impl Buffer {
+    pub fn uses(&self) -> MutexGuard<'_, Uses> {
+        self.uses.lock()
+    }
+
     pub fn first(&self) -> *mut Line {
         self.lines.as_ref().expect("it is not dropped").first
     }
@@ -110,6 +119,7 @@ impl Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        self.pool.0.lock().spare.entry(self.length).or_default().1.extend(self.lines.take());
+        let spare = self.lines.take().map(|lines| (lines, std::mem::take(self.uses.get_mut())));
+        self.pool.0.lock().spare.entry(self.length).or_default().1.extend(spare);
     }
 }

@@ -25,6 +25,8 @@ pub struct Value {
     pub layers: usize,
     /// `None` if nothing depends on it.
     pub margin: Option<Margin>,
+    /// That is beyond a tile, and this beyond the sweep's wanted cells. It is needed only within both.
+    pub extent: Margin,
     /// The oldest and the newest row that a turn uses, from the turn's own.
     pub rows: Option<[i32; 2]>,
     pub slots: Slots,
@@ -62,7 +64,9 @@ pub struct Call {
     pub action: Action,
     /// In turn `j` it works on row `j + lead`.
     pub lead: i32,
+    /// As for a [`Value`].
     pub margin: Margin,
+    pub extent: Margin,
     /// A stage's rows, each so many on from its own.
     pub pointers: Vec<(Slots, i32)>,
     pub made: Vec<usize>,
@@ -86,8 +90,9 @@ enum Argument {
 
 impl Call {
     fn new(action: Action) -> Self {
-        let (lead, margin, pointers, made, freed, fetches, rows, links, work) = Default::default();
-        Self { action, lead, margin, pointers, made, freed, fetches, rows, links, work }
+        let (lead, [margin, extent], pointers, made, freed, fetches, rows, links, work) =
+            Default::default();
+        Self { action, lead, margin, extent, pointers, made, freed, fetches, rows, links, work }
     }
 
     fn uses(&self) -> impl Iterator<Item = (usize, i32)> {
@@ -138,7 +143,8 @@ impl Pipeline {
         let value = |&layers| Value { layers, ..Value::default() };
         let mut this =
             Self { values: pattern.layers.iter().map(value).collect(), ..Self::default() };
-        let mut exits = Vec::from_iter(pattern.kept.iter().map(|&value| (value, None)));
+        let mut exits = Vec::from_iter(pattern.kept.iter().map(|&(value, _)| (value, None)));
+        pattern.kept.iter().for_each(|&(value, extent)| this.values[value].extent = extent);
         for (node, asked) in pattern.nodes.iter().enumerate() {
             match asked.kind {
                 Kind::Kernel(kernel) => {
@@ -175,7 +181,7 @@ impl Pipeline {
         }
         exits.iter().for_each(|&(value, _)| this.values[value].margin = Some(Margin::default()));
         this.trace_needs();
-        this.add_exits(&exits);
+        this.add_exits(&exits, pattern);
         this.lay_rings();
         this.point();
         this.count_rows();
@@ -232,11 +238,14 @@ impl Pipeline {
                 continue;
             }
             margins.into_iter().for_each(|margin| call.margin.cover(margin, [0, 0]));
+            call.made.iter().for_each(|&made| call.extent.cover(values[made].extent, [0, 0]));
             let newest = call.made.iter().filter_map(|&made| Some(values[made].rows?[1]));
             call.lead = newest.fold(0, i32::max);
             for &(written, read, offset) in &call.links {
                 if let Some(margin) = values[written].margin {
                     values[read].margin.get_or_insert_default().cover(margin, offset);
+                    let extent = values[written].extent;
+                    values[read].extent.cover(extent, offset);
                 }
                 let mut read = Margin::default();
                 read.cover(call.margin, offset);
@@ -255,7 +264,7 @@ impl Pipeline {
     }
 
     /// A row leaves as soon as it is made, while it is in the nearest cache.
-    fn add_exits(&mut self, exits: &[(usize, Option<usize>)]) {
+    fn add_exits(&mut self, exits: &[(usize, Option<usize>)], pattern: &Pattern) {
         let mut values = Vec::from_iter(exits.iter().map(|&(value, _)| value));
         values.sort_unstable();
         values.dedup();
@@ -271,7 +280,10 @@ impl Pipeline {
             let verify = self.values[value].is_suspect.then_some(Action::Verify { value });
             self.is_quick |= verify.is_some();
             let (rows, work) = (vec![Argument::Row(value, 0)], 2 * self.values[value].layers);
-            let call = |action| Call { lead, rows: rows.clone(), work, ..Call::new(action) };
+            let kept = pattern.kept.iter().find(|kept| kept.0 == value);
+            let extent = kept.map(|kept| kept.1).unwrap_or_default();
+            let call =
+                |action| Call { lead, extent, rows: rows.clone(), work, ..Call::new(action) };
             let at = maker.map_or(0, |maker| maker + 1);
             self.calls.splice(at..at, verify.into_iter().chain(own).map(call));
         }
@@ -380,6 +392,13 @@ impl Pipeline {
         let row = |layers: usize| (groups + 2 * self.overhang as usize) * layers + 1;
         let rows = self.classes.iter().zip(&self.most_rows).map(|(&layers, n)| n * row(layers));
         self.scratch.div_ceil(GROUP) + rows.sum::<usize>()
+    }
+
+    /// How far beyond its own row a turn reads stored values, and stores its results.
+    pub fn leads(&self) -> [i32; 2] {
+        let reads = self.stored.iter().filter_map(|&value| Some(self.values[value].rows?[1]));
+        let stores = self.calls.iter().filter(|call| matches!(call.action, Action::Store { .. }));
+        [reads.fold(0, i32::max), stores.map(|call| call.lead).fold(0, i32::max)]
     }
 
     /// The layers of each value that it stores.

@@ -1,8 +1,8 @@
-//! The work that has been asked for since the last sweep.
+//! The work that has been asked for since the last batch.
 
 use crate::kept::Name;
 use crate::margin::Margin;
-use crate::memory::{Buffer, Line, Pool};
+use crate::memory::{Buffer, Line};
 use crate::sinks::Sink;
 use crate::sources::Source;
 use ebbtide_ir::{Array, Fused};
@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-/// A value on every computed cell. It is stored only if a copy of this outlives its sweep's queue.
+/// A value on every computed cell. It is stored only if a copy of this outlives its batch's queue.
 #[derive(Clone)]
 pub struct Field(Arc<Handle>);
 
@@ -20,11 +20,11 @@ struct Handle {
     /// Its number in the queue, while it has no buffer.
     queued: usize,
     buffer: OnceLock<Buffer>,
-    /// Until then, what one of its cells needs of the sweep's other values.
+    /// Until then, what one of its cells needs of the batch's other values.
     reach: Margin,
     /// From then on, how far its buffer is right beyond the block's own cells.
     halo: Mutex<Margin>,
-    /// The one that made it.
+    /// The batch that made it.
     sweep: OnceLock<u64>,
     /// If it is part of a loop's state.
     name: OnceLock<Name>,
@@ -58,8 +58,16 @@ impl Field {
         (std::mem::replace(halo, halo.max(least)), *halo)
     }
 
+    pub(crate) fn house(&self, buffer: Buffer) {
+        assert!(self.0.buffer.set(buffer).is_ok(), "one sweep makes it");
+    }
+
+    pub(crate) fn buffer(&self) -> &Buffer {
+        self.0.buffer.get().expect("the sweep that makes it has been launched")
+    }
+
     pub(crate) fn home(&self) -> *const Line {
-        self.0.buffer.get().expect("its queue has been closed").first()
+        self.buffer().first()
     }
 }
 
@@ -70,14 +78,30 @@ pub enum Work {
     Sink(Arc<Sink>),
 }
 
-/// All that decides how a sweep runs. Time loops repeat a few of these.
+impl Work {
+    /// The dense arrays that it holds until its batch has ended.
+    pub fn arrays(&self) -> impl Iterator<Item = &Array> {
+        let (wholes, other) = match self {
+            Self::Kernel(_, wholes) => (&wholes[..], None),
+            Self::Source(Source::Dense(it, _) | Source::Profile(it) | Source::Spread(_, it)) => {
+                (&[][..], Some(it))
+            }
+            Self::Sink(sink) => (&[][..], sink.array()),
+        };
+        wholes.iter().flatten().chain(other)
+    }
+}
+
+/// All that decides how a batch runs, or a sweep. Time loops repeat a few of these.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Pattern {
     /// By value.
     pub layers: Vec<usize>,
-    /// Those that are made, and must be stored.
-    pub kept: Vec<usize>,
+    /// Those that are made, and must be stored so far beyond the wanted cells.
+    pub kept: Vec<(usize, Margin)>,
     pub nodes: Vec<Node>,
+    /// The first node of each.
+    pub steps: Vec<usize>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -103,17 +127,15 @@ pub struct Queue {
     fields: Vec<Field>,
     /// The numbers of the stored fields, by their addresses.
     stored: FxHashMap<usize, usize>,
-    pub steps: usize,
     /// The widest of its values'.
     pub reach: i32,
 }
 
-/// A queue's work, with memory for its results.
+/// A queue's work, from one exchange of halos to the next.
 pub struct Batch {
     pub pattern: Pattern,
     pub works: Vec<Work>,
-    /// By value, where it is stored, or null.
-    pub homes: Vec<*mut Line>,
+    /// By value.
     pub fields: Vec<Field>,
     pub steps: usize,
 }
@@ -121,6 +143,14 @@ pub struct Batch {
 impl Queue {
     pub fn len(&self) -> usize {
         self.works.len()
+    }
+
+    pub fn steps(&self) -> usize {
+        self.pattern.steps.len()
+    }
+
+    pub fn begin_step(&mut self) {
+        self.pattern.steps.push(self.works.len());
     }
 
     /// `outs` are the layers of each output, and its reach.
@@ -164,24 +194,18 @@ impl Queue {
         number
     }
 
-    /// `size` is the lines of one layer. Inputs are let go only once every result has its buffer.
-    pub fn close(self, pool: &Arc<Pool>, size: usize) -> Batch {
-        let Self { mut pattern, works, fields, steps, .. } = self;
-        let mut homes = Vec::new();
+    pub fn close(self) -> Batch {
+        let Self { mut pattern, works, fields, .. } = self;
         for (value, Field(handle)) in fields.iter().enumerate() {
-            if Arc::strong_count(handle) > 1 {
-                handle.buffer.get_or_init(|| {
-                    pattern.kept.push(value);
-                    pool.take(size * handle.layers)
-                });
+            if Arc::strong_count(handle) > 1 && handle.buffer.get().is_none() {
+                pattern.kept.push((value, Margin::default()));
             }
-            homes.push(handle.buffer.get().map_or(std::ptr::null_mut(), Buffer::first));
         }
         for (node, work) in pattern.nodes.iter_mut().zip(&works) {
             if matches!(work, Work::Sink(sink) if Arc::strong_count(sink) == 1) {
                 node.kind = Kind::Unwanted;
             }
         }
-        Batch { pattern, works, homes, fields, steps }
+        Batch { steps: pattern.steps.len(), pattern, works, fields }
     }
 }

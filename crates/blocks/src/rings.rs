@@ -1,12 +1,11 @@
 //! The working memory of tasks. It grows with a sweep's layers and stages, so the threads share a
-//! fixed room, and a task waits while the others fill that.
+//! fixed room, and lanes that wait give theirs up when that is full.
 
 use crate::MOST_QUEUED;
 use crate::memory::{Line, Lines, footprint};
 use crate::pipeline::Pipeline;
 use crate::queue::{Kind, Node, Pattern};
 use ebbtide_kernels::Source;
-use parking_lot::{Condvar, Mutex};
 use std::ops::Range;
 
 /// What each thread adds to that room, outside any budget.
@@ -34,60 +33,37 @@ impl Rings {
 
 #[derive(Default)]
 pub struct Rack {
-    stock: Mutex<Stock>,
-    returned: Condvar,
-}
-
-#[derive(Default)]
-struct Stock {
     /// Each with the thread in whose cache it is.
-    free: Vec<(usize, Rings)>,
+    free: Vec<(Option<usize>, Rings)>,
     lent_bytes: usize,
-    room_bytes: usize,
+    pub room_bytes: usize,
 }
 
 impl Rack {
-    pub fn set_room(&self, bytes: usize) {
-        self.stock.lock().room_bytes = bytes;
+    /// For a task that touches at most so many lines. One may always run.
+    pub fn has_room(&self, lines: usize) -> bool {
+        self.lent_bytes == 0 || self.lent_bytes + ring_bytes(lines) <= self.room_bytes
     }
 
-    pub fn room_bytes(&self) -> usize {
-        self.stock.lock().room_bytes
-    }
-
-    /// Does work that touches at most so many lines. One task may always run.
-    pub fn lend<T>(&self, thread: usize, lines: usize, work: impl FnOnce(&mut Rings) -> T) -> T {
-        let (mut stock, bytes) = (self.stock.lock(), ring_bytes(lines));
-        let is_full = |it: &mut Stock| it.lent_bytes > 0 && it.lent_bytes + bytes > it.room_bytes;
-        self.returned.wait_while(&mut stock, is_full);
-        let own = stock.free.iter().position(|(last, _)| *last == thread);
-        let mut rings = own.map(|at| stock.free.swap_remove(at).1).unwrap_or_default();
-        let held = |it: &Stock| it.free.iter().fold(it.lent_bytes, |all, free| all + free.1.bytes);
-        while held(&stock) + rings.bytes.max(bytes) > stock.room_bytes
-            && let Some((_, other)) = stock.free.pop()
+    pub fn take(&mut self, thread: usize, lines: usize) -> Rings {
+        let (own, bytes) =
+            (self.free.iter().rposition(|it| it.0 == Some(thread)), ring_bytes(lines));
+        let nearest = own.or(self.free.len().checked_sub(1));
+        let mut rings = nearest.map(|at| self.free.remove(at).1).unwrap_or_default();
+        let held = |it: &Self| it.free.iter().fold(it.lent_bytes, |all, free| all + free.1.bytes);
+        while held(self) + rings.bytes.max(bytes) > self.room_bytes
+            && let Some((_, other)) = self.free.pop()
         {
             rings = std::cmp::max_by_key(rings, other, |rings| rings.bytes);
         }
         rings.bytes = rings.bytes.max(bytes);
-        stock.lent_bytes += rings.bytes;
-        drop(stock);
-        work(&mut Loan { rack: self, thread, rings }.rings)
+        self.lent_bytes += rings.bytes;
+        rings
     }
-}
 
-/// It comes back even from a task that crashes, so that no other waits for ever.
-struct Loan<'a> {
-    rack: &'a Rack,
-    thread: usize,
-    rings: Rings,
-}
-
-impl Drop for Loan<'_> {
-    fn drop(&mut self) {
-        let mut stock = self.rack.stock.lock();
-        stock.lent_bytes -= self.rings.bytes;
-        stock.free.push((self.thread, std::mem::take(&mut self.rings)));
-        self.rack.returned.notify_all();
+    pub fn give(&mut self, thread: Option<usize>, rings: Rings) {
+        self.lent_bytes -= rings.bytes;
+        self.free.push((thread, rings));
     }
 }
 
@@ -120,8 +96,8 @@ impl Sketch {
     ) -> Range<usize> {
         let outs = self.0.layers.len()..self.0.layers.len() + layers.len();
         self.0.layers.extend(layers);
-        self.0.kept.retain(|&value| !args.contains(&Some(value)));
-        self.0.kept.extend(outs.clone());
+        self.0.kept.retain(|&(value, _)| !args.contains(&Some(value)));
+        self.0.kept.extend(outs.clone().map(|value| (value, Default::default())));
         self.0.nodes.push(Node {
             kind: kernel.map_or(Kind::Source, Kind::Kernel),
             args,

@@ -49,7 +49,7 @@ impl Dense {
     }
 }
 
-/// What one task has taken so far. It counts only if the task need not run again.
+/// What one task has taken so far.
 #[derive(Default)]
 pub struct Partial {
     sums: Vec<(ExactSum, Vec<Line>)>,
@@ -66,6 +66,10 @@ pub enum Share {
 }
 
 impl Sink {
+    pub fn array(&self) -> Option<&Array> {
+        if let Self::Sample(_, it) | Self::Export(_, it) = self { Some(&it.array) } else { None }
+    }
+
     pub fn take(
         &self,
         partial: &mut Partial,

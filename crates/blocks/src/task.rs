@@ -1,8 +1,8 @@
-//! Takes one tile through one sweep. It reads its margins where they lie, and computes them again.
+//! Takes one tile through one sweep. It can pause between turns. It reads its margins where they lie, and computes them again.
 
 mod outflow;
 
-use crate::area::meet;
+use crate::area::groups;
 use crate::margin::Margin;
 use crate::memory::Line;
 use crate::pipeline::{Action, Call, Pipeline, Value};
@@ -11,23 +11,33 @@ use crate::rings::Rings;
 use crate::sinks::{Partial, verify};
 use crate::sweep::Sweep;
 use crate::tiling::Tile;
-use crate::{Cells, Layout};
+use crate::{Area, Cells};
 use ebbtide_kernels::rows::GROUP;
 use outflow::{Outflow, stream};
 use std::arch::x86_64::*;
 use std::ops::Range;
+use std::sync::Arc;
 
-pub struct Task<'a> {
-    sweep: &'a Sweep,
-    layout: &'a Layout,
-    pipeline: &'a Pipeline,
-    /// Its part of the wanted cells. If it has none, this lies flat on their edge.
+/// What a task has done that a later one on its tile must not do again.
+#[derive(Default)]
+pub struct Mark {
+    /// By node, the row after the last that a sink has taken.
+    taken: Vec<i32>,
+}
+
+pub struct Task {
+    sweep: Arc<Sweep>,
+    pipeline: Arc<Pipeline>,
     tile: Tile,
-    /// What no other task may store to.
-    bounds: &'a Tile,
-    streams: bool,
+    /// The next.
+    turn: i32,
+    mark: Mark,
+    /// The cells of each call, and those that are read of each value.
+    areas: Vec<Area>,
+    needed: Vec<Area>,
     outflow: Outflow,
-    rings: &'a mut Rings,
+    /// The lines of working memory that it may use, and where they begin.
+    capacity: usize,
     scratch: *mut Line,
     /// The lines of working memory that have been handed out.
     used: usize,
@@ -39,19 +49,27 @@ pub struct Task<'a> {
     partials: Vec<Partial>,
 }
 
-impl<'a> Task<'a> {
-    pub fn new(
-        sweep: &'a Sweep,
-        pipeline: &'a Pipeline,
-        bounds: &'a Tile,
-        streams: bool,
-        rings: &'a mut Rings,
+// SAFETY: its pointers are to its own rings, and to what its sweep keeps.
+unsafe impl Send for Task {}
+
+impl Task {
+    /// # Safety
+    /// Nothing else uses the `rings`, or drops them, while this lives.
+    pub unsafe fn new(
+        sweep: Arc<Sweep>,
+        pipeline: Arc<Pipeline>,
+        tile: Tile,
+        mut mark: Mark,
+        rings: &mut Rings,
     ) -> Self {
-        let clamp = |own: &Range<i32>, to: Range<i32>| {
-            own.start.clamp(to.start, to.end)..own.end.clamp(to.start, to.end)
+        let (plan, streams) = (&*pipeline, sweep.plan.streams);
+        let area = |margin: Margin, extent: Margin| {
+            Area::from(&tile).grown(margin).meet(&sweep.wanted.grown(extent))
         };
-        let Tile { y, x } = sweep.wanted.tile();
-        let tile = Tile { y: clamp(&bounds.y, y), x: clamp(&bounds.x, x) };
+        let areas = plan.calls.iter().map(|call| area(call.margin, call.extent)).collect();
+        let needed = |value: &Value| area(value.margin.unwrap_or_default(), value.extent);
+        let early = plan.calls.iter().map(|call| call.lead + call.margin.0[0][0]).fold(0, i32::max);
+        mark.taken.resize(sweep.works.len(), i32::MIN);
         let row = |layers: usize| (tile.x.len() + 2 * pipeline.overhang as usize) * layers + 1;
         let ring = |&value: &usize| {
             let Value { layers, rows, .. } = pipeline.values[value];
@@ -67,14 +85,16 @@ impl<'a> Task<'a> {
         let most = used + blank + rows.sum::<usize>();
         let scratch = rings.reserve(most);
         let mut task = Self {
-            sweep,
-            layout: &sweep.layout,
-            pipeline,
+            sweep: sweep.clone(),
+            pipeline: pipeline.clone(),
+            // One more turn fetches the first rows.
+            turn: tile.y.start - early - 1,
+            needed: plan.values.iter().map(needed).collect(),
             tile,
-            bounds,
-            streams,
+            mark,
+            areas,
             outflow,
-            rings,
+            capacity: most,
             scratch,
             used,
             table: vec![scratch; pipeline.slots + 1],
@@ -89,6 +109,18 @@ impl<'a> Task<'a> {
         for class in 0..pipeline.classes.len() {
             task.table[pipeline.wholes.len() + class] = task.new_row(class);
         }
+        let first = task.turn;
+        for &value in &plan.ringed {
+            let (Value { slots, class, .. }, [oldest, newest]) =
+                (&plan.values[value], task.rows(value));
+            for y in first + oldest..first + newest {
+                task.table[slots.at(y)] = task.new_row(*class);
+            }
+        }
+        for &value in &plan.stored {
+            let [oldest, newest] = task.rows(value);
+            (first + oldest..=first + newest).for_each(|y| task.find(value, y));
+        }
         task
     }
 
@@ -99,25 +131,26 @@ impl<'a> Task<'a> {
             let first = self.scratch.wrapping_add(self.used);
             // An odd length spreads the rows over the sets of the caches.
             self.used += ((self.tile.x.len() + 2 * overhang as usize) * layers) | 1;
-            assert!(self.used <= self.rings.capacity);
+            assert!(self.used <= self.capacity);
             first.wrapping_offset((overhang - self.tile.x.start) as isize * layers as isize)
         })
     }
 
-    /// The groups of a row that lie within a margin of the tile.
+    /// The groups of an area that are computed in a row.
     #[inline]
-    fn groups(&self, margin: Margin, y: i32) -> Range<i32> {
-        let (Tile { y: rows, x }, [west, east]) = (&self.tile, margin.groups());
-        let is_within = rows.start - margin.0[0][0] <= y && y < rows.end + margin.0[0][1];
-        if is_within { self.layout.trimmed(y, x.start - west..x.end + east) } else { 0..0 }
+    fn groups(&self, area: &Area, y: i32) -> Range<i32> {
+        if area.rows.contains(&y) {
+            self.sweep.layout.trimmed(y, groups(&area.columns))
+        } else {
+            0..0
+        }
     }
 
-    /// The columns of those groups that lie within the margin.
+    /// The columns of those groups that lie in the area.
     #[inline]
-    fn columns(&self, margin: Margin, x: &Range<i32>) -> Range<isize> {
-        let ([west, east], cells) = (margin.0[1], |x: i32| x as isize * GROUP as isize);
-        cells(x.start).max(cells(self.tile.x.start) - west as isize)
-            ..cells(x.end).min(cells(self.tile.x.end) + east as isize)
+    fn columns(area: &Area, x: &Range<i32>) -> Range<isize> {
+        let [from, to] = [x.start, x.end].map(|x| x * GROUP as i32);
+        from.max(area.columns.start) as isize..to.min(area.columns.end) as isize
     }
 
     /// The lines of a row that hold the vectors with these columns.
@@ -126,38 +159,37 @@ impl<'a> Task<'a> {
         if columns.is_empty() || layers == 0 {
             return 0..0;
         }
-        let line = |layer, x: isize| self.layout.vector.place(layers, layer, x as usize) / GROUP;
+        let line =
+            |layer, x: isize| self.sweep.layout.vector.place(layers, layer, x as usize) / GROUP;
         line(0, columns.start)..line(layers - 1, columns.end - 1) + 1
     }
 
-    /// Gives up if a quick form's result is not finite.
-    pub fn run(mut self) -> bool {
-        let Pipeline { values, calls, stored, ringed, .. } = self.pipeline;
-        self.table[self.pipeline.slots] = self.outflow.backlog().cast();
-        let early = calls.iter().map(|call| call.lead + call.margin.0[0][0]).max().unwrap_or(0);
-        // One more turn fetches the first rows.
-        let first = self.tile.y.start - early - 1;
-        for &value in ringed {
-            let (Value { slots, class, .. }, [oldest, newest]) = (&values[value], self.rows(value));
-            for y in first + oldest..first + newest {
-                self.table[slots.at(y)] = self.new_row(*class);
+    /// Takes the turns before `until`, and gives the row before which other threads can read its
+    /// results. It gives up if a quick form's result is not finite.
+    pub fn advance(&mut self, until: i32) -> Option<i32> {
+        let (pipeline, mut pointers) = (self.pipeline.clone(), Vec::new());
+        self.table[pipeline.slots] = self.outflow.backlog().cast();
+        for turn in self.turn..until {
+            self.turn = turn;
+            for &value in &pipeline.stored {
+                self.find(value, turn + self.rows(value)[1] + 1);
             }
+            (0..pipeline.calls.len())
+                .all(|nth| self.call(&pipeline, nth, &mut pointers))
+                .then_some(())?;
         }
-        for &value in stored {
-            let [oldest, newest] = self.rows(value);
-            (first + oldest..=first + newest).for_each(|y| self.find(value, y));
-        }
-        let mut pointers = Vec::new();
-        let is_whole = (first..self.tile.y.end).all(|turn| {
-            stored.iter().for_each(|&value| self.find(value, turn + self.rows(value)[1] + 1));
-            calls.iter().all(|call| self.call(call, turn, &mut pointers))
-        });
-        for (work, partial) in self.sweep.works.iter().zip(self.partials).filter(|_| is_whole) {
+        self.turn = until;
+        Some(self.outflow.settle(until).max(self.tile.y.start))
+    }
+
+    /// Gives the row from which another task must go on. All before it are stored.
+    pub fn stop(self) -> (i32, Mark) {
+        for (work, partial) in self.sweep.works.iter().zip(self.partials) {
             if let Work::Sink(sink) = work {
                 sink.commit(partial);
             }
         }
-        is_whole
+        (self.turn.max(self.tile.y.start), self.mark)
     }
 
     #[inline]
@@ -168,7 +200,7 @@ impl<'a> Task<'a> {
     #[inline]
     fn home(&self, value: usize, y: i32) -> *mut Line {
         let layers = self.pipeline.values[value].layers as isize;
-        self.sweep.homes[value].wrapping_offset(self.layout.start(y) * layers)
+        self.sweep.homes[value].wrapping_offset(self.sweep.layout.start(y) * layers)
     }
 
     #[inline]
@@ -184,29 +216,26 @@ impl<'a> Task<'a> {
         std::ptr::slice_from_raw_parts_mut(first, x.len() * layers)
     }
 
-    fn call(&mut self, call: &Call, turn: i32, pointers: &mut Vec<*mut Line>) -> bool {
-        let (values, y) = (&self.pipeline.values, turn + call.lead);
+    fn call(&mut self, pipeline: &Pipeline, nth: usize, pointers: &mut Vec<*mut Line>) -> bool {
+        let (Pipeline { values, calls, .. }, turn) = (pipeline, self.turn);
+        let (call, y, area) = (&calls[nth], turn + calls[nth].lead, self.areas[nth].clone());
         for &made in &call.made {
             self.table[values[made].slots.at(y)] = self.new_row(values[made].class);
         }
         let x = match call.action {
-            Action::Sink { .. } => self.layout.owned(y, &self.groups(call.margin, y)),
-            Action::Store { .. } | Action::Verify { .. } if !self.bounds.y.contains(&y) => 0..0,
-            Action::Store { value } | Action::Verify { value } => {
-                meet(&self.groups(self.sweep.further(value), y), &self.bounds.x)
-            }
-            Action::Stage { .. } | Action::Source { .. } => self.groups(call.margin, y),
+            Action::Sink { node, .. } if y < self.mark.taken[node] => 0..0,
+            Action::Sink { .. } => self.sweep.layout.owned(y, &self.groups(&area, y)),
+            _ => self.groups(&area, y),
         };
-        if !x.is_empty() && !self.act(call, y, x.clone(), pointers) {
+        if !x.is_empty() && !self.act(call, &area, y, x.clone(), pointers) {
             return false;
         }
         for &(value, is_asked) in &call.fetches {
             let y = turn + self.rows(value)[1] + 1;
-            let Value { layers, margin, slots, .. } = values[value];
-            let lines = |margin, x: &Range<i32>| self.lines(layers, self.columns(margin, x));
-            let margin = margin.unwrap_or_default();
-            let wanted = lines(margin, &self.groups(margin, y));
-            let asked = if is_asked { lines(call.margin, &x) } else { 0..0 };
+            let (Value { layers, slots, .. }, needed) = (&values[value], &self.needed[value]);
+            let lines = |area, x: &Range<i32>| self.lines(*layers, Self::columns(area, x));
+            let wanted = lines(needed, &self.groups(needed, y));
+            let asked = if is_asked { lines(&area, &x) } else { 0..0 };
             let before = wanted.start..asked.start.min(wanted.end);
             let row = self.table[slots.at(y)];
             for lines in [before, asked.end.max(wanted.start)..wanted.end] {
@@ -223,8 +252,15 @@ impl<'a> Task<'a> {
         true
     }
 
-    fn act(&mut self, call: &Call, y: i32, x: Range<i32>, pointers: &mut Vec<*mut Line>) -> bool {
-        let (works, layout) = (&self.sweep.works, self.layout);
+    fn act(
+        &mut self,
+        call: &Call,
+        area: &Area,
+        y: i32,
+        x: Range<i32>,
+        pointers: &mut Vec<*mut Line>,
+    ) -> bool {
+        let (works, layout) = (&self.sweep.works, &*self.sweep.layout);
         let row = |value| self.part(value, self.table[self.pipeline.values[value].slots.at(y)], &x);
         match call.action {
             Action::Stage { node, entry } => {
@@ -232,7 +268,7 @@ impl<'a> Task<'a> {
                 let entry = entry.expect("it was made to run");
                 pointers.clear();
                 pointers.extend(call.pointers.iter().map(|(at, dy)| self.table[at.at(y + dy)]));
-                let Range { start: from, end: to } = self.columns(call.margin, &x);
+                let Range { start: from, end: to } = Self::columns(area, &x);
                 let (rows, numbers) = (pointers.as_ptr().cast(), kernel.numbers.as_ptr());
                 // SAFETY: rings have room for the overhang, and stored fields for a row's length,
                 // beyond the groups that are made. The scratch memory is as long as any stage asks.
@@ -248,15 +284,13 @@ impl<'a> Task<'a> {
                 // SAFETY: these groups are the tile's own, and have been made.
                 let row = unsafe { &*row(value) };
                 sink.take(&mut self.partials[node], layout, y, x, row);
+                self.mark.taken[node] = y + 1;
             }
             Action::Verify { value } => {
                 // SAFETY: as for a sink. A stage has made the value, so it lies in this task's ring.
                 let row = unsafe { &mut *row(value) };
-                let (wanted, first) = (
-                    self.sweep.wanted.grown(self.sweep.further(value)).columns,
-                    x.start * GROUP as i32,
-                );
-                let columns = wanted.start - first..wanted.end - first;
+                let first = x.start * GROUP as i32;
+                let columns = area.columns.start - first..area.columns.end - first;
                 return verify(layout.vector, layout.lanes(Cells::Exact, y, x), columns, row);
             }
             Action::Store { value } => {
@@ -266,8 +300,8 @@ impl<'a> Task<'a> {
                 // SAFETY: as for a sink. No other task has these groups of the buffer, and `new_row`
                 // passes over the rows that have yet to leave.
                 unsafe {
-                    match (self.streams, Outflow::suits(layers, self.sweep.is_reverse)) {
-                        (true, true) => self.outflow.push(self.table[slots.at(y)], from, to),
+                    match (self.sweep.plan.streams, Outflow::suits(layers, self.sweep.is_reverse)) {
+                        (true, true) => self.outflow.push(self.table[slots.at(y)], y, from, to),
                         (true, false) => stream(from.cast(), to, from.len()),
                         (false, _) => to.copy_from_nonoverlapping(from.cast(), from.len()),
                     }

@@ -1,14 +1,16 @@
-//! Decides, for one of several blocks, how far beyond its own cells each sweep computes, and which
+//! Decides, for one of several blocks, how far beyond its own cells each batch computes, and which
 //! halos it must fetch for that. All blocks decide alike, so none has to ask.
 
-use crate::halos::{Borders, Exchange, Need};
+use crate::batch::Plan;
+use crate::borders::Borders;
+use crate::halos::{Exchange, Need};
 use crate::kept::{Catalogue, Name, Way};
 use crate::margin::Margin;
+use crate::order::Progress;
 use crate::queue::{Batch, Kind, Work};
 use crate::reach::Reach;
 use crate::rounds::Rounds;
 use crate::strips::Route;
-use crate::sweep::Plan;
 use crate::{Field, Layout, Peers, Tuning};
 use ebbtide_kernels::Library;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -18,7 +20,11 @@ use std::sync::Arc;
 pub struct Team {
     pub peers: Peers,
     pub borders: Arc<Borders>,
+    /// By patch and direction, the last job that sent or received it.
+    pub crossings: Vec<[Option<Arc<Progress>>; 2]>,
     pub rounds: Rounds,
+    /// The batches whose rounds every block has waited for, by the time that it queues the next.
+    pub sure: u64,
     /// Of the halo.
     pub depth: i32,
     /// Of all sweeps so far.
@@ -43,19 +49,19 @@ pub struct Team {
 #[derive(Default)]
 pub struct Extent {
     pub surplus: Margin,
-    /// As in [`Sweep`](crate::sweep::Sweep).
-    pub further: Vec<(usize, Margin)>,
     pub exchange: Option<Exchange>,
 }
 
 impl Team {
-    pub fn new(peers: &Peers, layout: &Layout, tuning: &Tuning) -> Self {
-        let borders = Borders::new(peers, layout, tuning.patch_groups);
+    pub fn new(peers: &Peers, layout: &Arc<Layout>, tuning: &Tuning) -> Self {
+        let borders = Borders::new(peers, layout, tuning.patch);
         Self {
             peers: peers.clone(),
+            crossings: vec![Default::default(); borders.patches.len()],
+            sure: 0,
             rounds: Rounds::new(peers),
             depth: peers.division.depth,
-            digest: FxBuildHasher.hash_one((&peers.division, tuning.patch_groups)),
+            digest: FxBuildHasher.hash_one((&peers.division, tuning.patch)),
             span: Margin::default(),
             deepest: FxHashMap::default(),
             kept: peers.keep.clone().map(|keep| Catalogue::new(keep, borders.patches.len())),
@@ -75,7 +81,7 @@ impl Team {
 
     fn way(&mut self, key: (Name, [Margin; 2]), sweep: u64) -> Way {
         let Some(kept) = &mut self.kept else { return Way::Fetched(None) };
-        let way = kept.way(key, sweep).unwrap_or_else(|fault| {
+        let way = kept.way(key, [self.sure, sweep]).unwrap_or_else(|fault| {
             // No task runs after a fault, so the other blocks never learn of this choice.
             self.peers.inbox.0.fail(fault);
             Way::Fetched(None)
@@ -136,21 +142,20 @@ impl Team {
             if has != wants {
                 let kept = |&name| self.way((name, [has, wants]), sweep);
                 let way = name(value).map_or(Way::Fetched(None), kept);
-                needs.push(Need { value, route: Route { nth, ..first }, follows, way });
+                let home = field.buffer().first();
+                needs.push(Need { value, home, route: Route { nth, ..first }, follows, way });
             }
         }
         // Repeats start from the states that are stored without their successors. With all the
         // halo that this sweep computes, those need no more until its end.
         let step = |value| name(value).map(|&(step, _)| step);
         let steps = Vec::from_iter(plan.results.iter().filter_map(|&(value, _)| step(value)));
-        let mut further = Vec::new();
         for &(value, margin) in &plan.results {
             let field = &batch.fields[value];
             field.deepen(surplus);
             field.sweep().get_or_init(|| sweep);
             if step(value).is_some_and(|step| !steps.contains(&(step + 1))) {
                 field.deepen(surplus + margin);
-                further.push((value, margin));
             }
         }
         for (node, work) in batch.pattern.nodes.iter().zip(&batch.works) {
@@ -168,6 +173,6 @@ impl Team {
         if is_repeat && has_kept && exchange.as_ref().is_none_or(Exchange::is_offline) {
             self.offline_steps += batch.steps as u64;
         }
-        Extent { surplus, further, exchange }
+        Extent { surplus, exchange }
     }
 }

@@ -1,14 +1,13 @@
-//! Runs the tasks that the board has ready.
+//! Runs the jobs that the board has ready.
 
-use crate::board::{Board, Followers, Part};
+use crate::board::{Board, Errand, Job, Urgency};
 use crate::post::{COLLECTED, Label, ROUND};
-use crate::rings::{OWN_RING_BYTES, Rack};
 use crate::sweep::Sweep;
 use crate::{Fault, Inbox, Peers, Post, Span};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -20,23 +19,33 @@ struct State {
     board: Board,
     fault: Option<Fault>,
     has_crashed: bool,
-    /// Whether a sweep has ended, or a round's message come, since the caller last looked.
-    has_news: bool,
-    /// Whether a caller that works is waiting for either that or a task.
+    /// Whether a caller that works is waiting for either news or a job.
     is_awaited: bool,
+    /// The threads that have no job.
+    idle: usize,
     busy: Duration,
     spans: Option<Vec<Span>>,
+}
+
+/// What threads look at without the lock, which guards every change.
+#[derive(Default)]
+#[repr(align(64))]
+struct Signals {
+    /// Whether a batch has ended, or a round's message come, since the caller last looked.
+    has_news: AtomicBool,
+    /// A bit for each urgency that should give way to a job that no idle thread will take.
+    yielding: AtomicU8,
+    /// Counts the times that `changed` was notified, for those that spin.
+    changes: AtomicU64,
 }
 
 #[derive(Default)]
 pub struct Shared {
     state: Mutex<State>,
     changed: Condvar,
-    /// Counts the same changes, for those that spin.
-    changes: AtomicU64,
     /// For a caller that does not work.
     news: Condvar,
-    rack: Rack,
+    signals: Signals,
 }
 
 impl Shared {
@@ -55,83 +64,132 @@ impl Shared {
 
     fn stop(&self, state: &mut State, fault: Fault) {
         state.fault.get_or_insert(fault);
+        self.pass_on(state);
         self.changed.notify_all();
         self.tell(state);
     }
 
     fn tell(&self, state: &mut State) {
-        state.has_news = true;
+        self.signals.has_news.store(true, Relaxed);
         self.news.notify_one();
         if state.is_awaited {
-            self.changes.fetch_add(1, Relaxed);
+            self.signals.changes.fetch_add(1, Relaxed);
             self.changed.notify_all();
         }
     }
 
+    /// The caller is thread 0.
+    fn is_called_away(&self, thread: usize) -> bool {
+        thread == 0 && self.signals.has_news.load(Relaxed)
+    }
+
     /// The caller works until there is news, and the others until the end.
     fn work(&self, thread: usize, post: Option<&dyn Post>) {
-        let is_caller = thread == 0;
-        let (mut state, mut has_spun) = (self.state.lock(), false);
-        while state.fault.is_none() && !(is_caller && state.has_news) {
-            if let Some((ticket, sweep, message)) = state.board.take() {
+        let (mut state, mut has_spun, mut last) = (self.state.lock(), false, None);
+        while state.fault.is_none() && !self.is_called_away(thread) {
+            if let Some(job) = state.board.take(thread, last) {
+                last = Some(job.rank()).filter(|rank| rank.0 != Urgency::Border).or(last);
                 self.pass_on(&state);
-                let started = Instant::now();
-                let is_noted = state.spans.is_some() && ticket.part == Part::Tile;
-                let kernels = is_noted.then(|| sweep.plan.kernels.clone());
-                let is_reverse = Some(sweep.is_reverse);
-                let run = AssertUnwindSafe(move || match (ticket.part, &sweep.exchange) {
-                    (Part::Patch, Some(x)) => x.cross(&sweep, ticket.index as usize, message),
-                    (Part::Keep, Some(exchange)) => {
-                        exchange.keep();
-                        Ok(())
-                    }
-                    _ => {
-                        sweep.run(ticket.index as usize, &self.rack, thread);
-                        Ok(())
-                    }
-                });
-                match MutexGuard::unlocked(&mut state, || catch_unwind(run)) {
-                    Ok(Ok(())) if state.board.finish(ticket) => self.tell(&mut state),
-                    Ok(Ok(())) => {}
-                    Ok(Err(fault)) => self.stop(&mut state, fault),
-                    Err(_) => {
-                        state.has_crashed = true;
-                        self.stop(&mut state, Fault::Halted);
-                    }
-                }
-                state.busy += if is_caller { Duration::ZERO } else { started.elapsed() };
-                if let Some(spans) = &mut state.spans {
-                    let (time, kernels) = (started..Instant::now(), kernels.unwrap_or_default());
-                    spans.push(Span { thread, time, is_reverse, kernels });
-                }
+                self.attend(&mut state, thread, job);
                 has_spun = false;
-                continue;
-            }
-            if let Some(post) = post {
+            } else if let Some(post) = post {
                 MutexGuard::unlocked(&mut state, || post.idle());
-                continue;
-            }
-            state.is_awaited |= is_caller;
-            if std::mem::replace(&mut has_spun, true) {
-                self.changed.wait(&mut state);
-                has_spun = false;
             } else {
-                let (seen, started) = (self.changes.load(Relaxed), Instant::now());
-                MutexGuard::unlocked(&mut state, || {
-                    while self.changes.load(Relaxed) == seen && started.elapsed() < SPIN {
-                        std::hint::spin_loop();
-                    }
-                });
+                self.rest(&mut state, thread, has_spun);
+                has_spun = !has_spun;
             }
-            state.is_awaited &= !is_caller;
         }
         self.pass_on(&state);
     }
 
-    /// Wakes a thread for each task that is left over, as far as the next will not.
+    fn attend(&self, state: &mut MutexGuard<State>, thread: usize, mut job: Box<Job>) {
+        let started = Instant::now();
+        let run = AssertUnwindSafe(|| self.run(thread, &mut job));
+        let outcome = MutexGuard::unlocked(state, || catch_unwind(run));
+        state.busy += if thread == 0 { Duration::ZERO } else { started.elapsed() };
+        if let Some(spans) = &mut state.spans {
+            let (is_reverse, kernels) = match &job.errand {
+                Errand::Lane(lane) => (lane.sweep.is_reverse, lane.sweep.plan.kernels.clone()),
+                Errand::Patch(it, ..) | Errand::Keep(it) => (it.is_reverse(), Arc::default()),
+            };
+            let (time, is_reverse) = (started..Instant::now(), Some(is_reverse));
+            spans.push(Span { thread, time, is_reverse, kernels });
+        }
+        match outcome {
+            Ok(Ok(())) if state.board.give_back(thread, job) => self.tell(state),
+            Ok(Ok(())) => {}
+            Ok(Err(fault)) => self.stop(state, fault),
+            Err(_) => {
+                state.has_crashed = true;
+                self.stop(state, Fault::Halted);
+            }
+        }
+    }
+
+    /// Takes a job as far as it can go, or until the thread is wanted elsewhere.
+    fn run(&self, thread: usize, job: &mut Job) -> Result<(), Fault> {
+        match &mut job.errand {
+            Errand::Patch(exchange, patch, message) => exchange.cross(*patch, message.take())?,
+            Errand::Keep(exchange) => exchange.keep(),
+            Errand::Lane(_) => return Ok(self.follow(thread, job)),
+        }
+        job.turn = job.end;
+        Ok(())
+    }
+
+    fn follow(&self, thread: usize, job: &mut Job) {
+        let (urgency, mut limit) = (job.rank().0, job.limit());
+        while job.turn < limit {
+            let Errand::Lane(lane) = &mut job.errand else { unreachable!("it has turns") };
+            let until = limit.min(job.turn + lane.sweep.tiling.quantum);
+            let done = match lane.advance(until) {
+                Ok(done) => done,
+                Err(turn) => return job.turn = turn,
+            };
+            job.turn = until;
+            if until < job.end && job.progress.publish(done) {
+                let state = &mut *self.state.lock();
+                state.board.wake(&job.progress);
+                self.pass_on(state);
+            }
+            let yields = self.signals.yielding.load(Relaxed) >> urgency as u8 & 1 == 1;
+            if yields || self.is_called_away(thread) {
+                return;
+            }
+            limit = if until == limit { job.limit() } else { limit };
+        }
+    }
+
+    fn rest(&self, state: &mut MutexGuard<State>, thread: usize, has_spun: bool) {
+        state.is_awaited |= thread == 0;
+        state.idle += 1;
+        if has_spun {
+            self.changed.wait(state);
+        } else {
+            let (changes, started) = (&self.signals.changes, Instant::now());
+            let seen = changes.load(Relaxed);
+            MutexGuard::unlocked(state, || {
+                while changes.load(Relaxed) == seen && started.elapsed() < SPIN {
+                    std::hint::spin_loop();
+                }
+            });
+        }
+        state.idle -= 1;
+        state.is_awaited &= thread != 0;
+    }
+
+    /// Wakes a thread for each job that is left over, as far as the next will not.
     fn pass_on(&self, state: &State) {
-        if state.board.ready() > 0 {
-            self.changes.fetch_add(1, Relaxed);
+        let yielding = match state.board.most_urgent() {
+            _ if state.fault.is_some() => !0,
+            Some(urgency) if state.idle == 0 => !1 << urgency as u8,
+            _ => 0,
+        };
+        if self.signals.yielding.load(Relaxed) != yielding {
+            self.signals.yielding.store(yielding, Relaxed);
+        }
+        if state.board.ready() > 0 && state.idle > 0 {
+            self.signals.changes.fetch_add(1, Relaxed);
             (0..state.board.ready().min(2)).for_each(|_| _ = self.changed.notify_one());
         }
     }
@@ -148,13 +206,12 @@ pub struct Threads {
 }
 
 impl Threads {
-    /// The caller of a lone block works whenever it would wait. Among several, a task of its own
+    /// The caller of a lone block works whenever it would wait. Among several, a job of its own
     /// would hold up what the others wait for, and its halos could not leave while it is elsewhere.
     pub fn new(count: usize, peers: Option<Peers>) -> Self {
         let has_caller = peers.is_none() || count == 0;
         let (inbox, post) = peers.map(|peers| (peers.inbox, peers.post)).unzip();
         let Inbox(shared) = inbox.unwrap_or_default();
-        shared.rack.set_room(count.max(1) * OWN_RING_BYTES);
         let start = |nth: usize| {
             let shared = shared.clone();
             std::thread::spawn(move || shared.work(nth + 1, None))
@@ -172,17 +229,17 @@ impl Threads {
         self.others.len() + usize::from(self.has_caller)
     }
 
-    pub fn submit(&mut self, sweep: Sweep, followers: Followers) {
+    pub fn submit(&mut self, jobs: Vec<Job>, sweeps: Vec<Arc<Sweep>>) {
         let state = &mut *self.shared.state.lock();
-        state.board.add(sweep, followers);
+        state.board.add(jobs, sweeps);
         self.shared.pass_on(state);
     }
 
-    /// How many sweeps have ended. They are dropped here, where their arrays were made.
+    /// How many batches have ended. They are dropped here, where their arrays were made.
     pub fn ended(&mut self) -> Result<u64, Fault> {
         let mut state = self.shared.state.lock();
         assert!(!state.has_crashed, "a task of a block has crashed");
-        state.has_news = false;
+        self.shared.signals.has_news.store(false, Relaxed);
         let (ended, _sweeps) = (state.board.ended(), state.board.remove_ended());
         let fault = state.fault;
         drop(state);
@@ -192,9 +249,10 @@ impl Threads {
     /// Returns once anything has happened since the last call of [`ended`](Self::ended).
     pub fn await_news(&mut self) {
         self.end_own_span();
+        let Shared { state, news, .. } = &*self.shared;
         match self.has_caller {
             true => self.shared.work(0, self.post.as_deref()),
-            false => self.shared.news.wait_while(&mut self.shared.state.lock(), |x| !x.has_news),
+            false => news.wait_while(&mut state.lock(), |_| !self.shared.is_called_away(0)),
         }
         self.resumed = self.resumed.map(|_| Instant::now());
     }
@@ -224,8 +282,13 @@ impl Threads {
         self.shared.state.lock().busy
     }
 
-    pub fn rack(&self) -> &Rack {
-        &self.shared.rack
+    pub fn ring_room(&self) -> usize {
+        self.shared.state.lock().board.rack.room_bytes
+    }
+
+    pub fn add_ring_room(&self, bytes: usize) {
+        let room = &mut self.shared.state.lock().board.rack.room_bytes;
+        *room = room.saturating_add(bytes);
     }
 }
 
@@ -233,7 +296,7 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.shared.fail(Fault::Halted);
         self.others.drain(..).for_each(|thread| _ = thread.join());
-        // Unfinished sweeps hold the post, which may hold the inbox.
+        // Unfinished jobs hold the post, which may hold the inbox.
         let _board = std::mem::take(&mut self.shared.state.lock().board);
     }
 }

@@ -1,21 +1,31 @@
-//! Cuts a block into the tiles of a sweep's tasks. No choice here changes a bit.
+//! Cuts a block into the tiles of a sweep's lanes. No choice here changes a bit.
 
 use crate::Layout;
-use crate::margin::Margin;
 use crate::memory::Line;
 use crate::pipeline::Pipeline;
+use crate::sweep::SweepPlan;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 
 /// Roughly, the instructions that it takes to call a stage.
 const CALL_WORK: usize = 300;
 
-/// The thresholds that shape sweeps and tasks.
+/// The thresholds that shape batches, sweeps and lanes. Pairs are for forward and reversed steps.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// The steps of a sweep, forward and in reverse. All of a job's blocks must agree on these.
+    /// The steps of a batch. All of a job's blocks must agree on these.
     pub steps: [usize; 2],
-    /// The longest side of a patch of halo, in groups. They must agree on this too.
-    pub patch_groups: usize,
+    /// The most rows and groups of a patch of halo. They must agree on this too.
+    pub patch: [usize; 2],
+    /// The batches that may be running while the caller queues another, before and after the first
+    /// reversed step. They must agree on these too.
+    pub window: [u64; 2],
+    /// The most steps of a sweep.
+    pub fused: [usize; 2],
+    /// The most batches that are expected to follow one another down the rows.
+    pub followers: usize,
+    /// What each thread adds to the room for rings.
+    pub thread_bytes: usize,
     /// What the rows that a task has in use should take.
     pub ring_bytes: usize,
     /// A narrower tile would spend too much on its margins.
@@ -32,7 +42,12 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             steps: crate::SWEEP_STEPS,
-            patch_groups: 40,
+            patch: [16, 8],
+            // In reverse it holds one stretch of the schedule, and the repeats of the next.
+            window: [8, 96],
+            fused: crate::SWEEP_STEPS,
+            followers: 4,
+            thread_bytes: crate::OWN_RING_BYTES,
             // Margins cost more than rows that wait in the third-level cache.
             ring_bytes: (2 * second_level_bytes()).clamp(1 << 20, 2 << 20),
             least_groups: 12,
@@ -47,10 +62,33 @@ fn second_level_bytes() -> usize {
     (std::arch::x86_64::__cpuid(0x8000_0006).ecx as usize >> 16) << 10
 }
 
+#[derive(Clone)]
 pub struct Tile {
     pub y: Range<i32>,
     /// In groups.
     pub x: Range<i32>,
+}
+
+pub struct Tiling {
+    pub tiles: Vec<Tile>,
+    /// By tile, whether quick forms have failed there.
+    pub is_careful: Vec<AtomicBool>,
+    /// The rows that a lane does before it tells others.
+    pub quantum: i32,
+    /// Those that it waits for once it has stopped, since its rings must come back into a cache.
+    pub grain: i32,
+}
+
+impl Tiling {
+    pub fn new(tiles: Vec<Tile>, plan: &SweepPlan, threads: usize, tuning: &Tuning) -> Self {
+        let widest = tiles.iter().map(|tile| tile.x.len()).fold(1, usize::max);
+        let quantum = tuning.least_work.div_ceil(2 * widest * plan.usual.work().max(1)) as i32;
+        // The rows then have room for a few lanes for each thread.
+        let rows: usize = tiles.iter().map(|tile| tile.y.len()).sum();
+        let grain = ((rows / (3 * threads)) as i32 - plan.leads[0]).max(quantum);
+        let is_careful = tiles.iter().map(|_| AtomicBool::new(false)).collect();
+        Self { tiles, is_careful, quantum, grain }
+    }
 }
 
 /// What the shape of a tile costs a sweep.
@@ -76,22 +114,16 @@ impl Prices {
         }
     }
 
-    pub fn tasks(&self, layout: &Layout, threads: usize, tuning: &Tuning) -> usize {
-        let wanted =
-            if threads == 1 { 1 } else { (threads as f64 * tuning.tasks_a_thread) as usize };
+    /// As many of the `wanted` lanes as have enough to do.
+    pub fn tasks(&self, layout: &Layout, wanted: usize, tuning: &Tuning) -> usize {
         wanted.min(self.work * layout.size / tuning.least_work).max(1)
     }
 }
 
 /// The most rows and groups of a tile.
-pub fn extents(
-    layout: &Layout,
-    pipeline: &Pipeline,
-    threads: usize,
-    tuning: &Tuning,
-) -> [usize; 2] {
+pub fn extents(layout: &Layout, pipeline: &Pipeline, lanes: usize, tuning: &Tuning) -> [usize; 2] {
     let prices @ Prices { overlap, row_waste, widest: fitting, .. } = Prices::of(pipeline, tuning);
-    let tasks = prices.tasks(layout, threads, tuning);
+    let tasks = prices.tasks(layout, lanes, tuning);
     let balanced = (layout.size / tasks * 2 * row_waste).checked_div(overlap).map(usize::isqrt);
     let groups = balanced.map_or(fitting, |balanced| balanced.min(fitting));
     let groups = groups.max(tuning.least_groups).min(layout.groups);
@@ -117,20 +149,4 @@ pub fn pieces(whole: Range<i32>, most: usize) -> impl Iterator<Item = Range<i32>
     let count = whole.len().div_ceil(most);
     let edge = move |nth: usize| whole.start + (whole.len() * nth / count) as i32;
     (0..count).map(move |nth| edge(nth)..edge(nth + 1))
-}
-
-/// For each tile of one sweep, those of the next that must wait for it: because they read what it
-/// writes, or may write over what it reads. Waits chain, so earlier sweeps are covered too.
-pub fn followers(before: (&[Tile], Margin), after: (&[Tile], Margin)) -> Vec<Vec<u32>> {
-    let reads = |tile: &Tile, reach: Margin, other: &Tile| {
-        let meet = |own: &Range<i32>, [before, after]: [i32; 2], other: &Range<i32>| {
-            own.start - before < other.end && other.start < own.end + after
-        };
-        meet(&tile.y, reach.0[0], &other.y) && meet(&tile.x, reach.groups(), &other.x)
-    };
-    let of = |first: &Tile| {
-        let follows = |next: &Tile| reads(first, before.1, next) || reads(next, after.1, first);
-        (0..).zip(after.0).filter(|(_, next)| follows(next)).map(|(index, _)| index).collect()
-    };
-    before.0.iter().map(of).collect()
 }

@@ -79,7 +79,11 @@ fn step(rng: &mut Rng, shape: [usize; 3], halo: isize) -> Built<Sweeps> {
 fn random_tuning(rng: &mut Rng) -> Tuning {
     Tuning {
         steps: [rng.usize(1..7), rng.usize(1..7)],
-        patch_groups: rng.usize(1..6),
+        patch: [rng.usize(1..30), rng.usize(1..6)],
+        window: [rng.u64(1..9), rng.u64(1..40)],
+        fused: [rng.usize(1..5), rng.usize(1..5)],
+        followers: rng.usize(1..9),
+        thread_bytes: rng.usize(1..8) << 20,
         ring_bytes: 0,
         least_groups: rng.usize(1..12),
         tasks_a_thread: rng.f64() * 8.0,
@@ -109,6 +113,7 @@ fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
         Array::from(&Vec::from_iter((0..layers * cells).map(|at| profile[at / cells]))[..]);
     let (mut pending, mut snapshots, mut kinks) = (Vec::new(), Vec::<(Field, _)>::new(), 0);
     let keeps_all = rng.bool();
+    block.set_queue_room(if rng.bool() { 0 } else { usize::MAX });
     for n in 0..STEPS {
         if n % 10 < 5 {
             block.name_state(n as u64, [&state]);
@@ -240,10 +245,10 @@ fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
         for blocks in [2, rng.usize(3..8), rng.usize(18..40)] {
             let weights = Vec::from_iter((0..blocks).map(|_| 0.2 + rng.f64()));
             let depth = halo_depth(library.row_kernel(0)) * rng.usize(1..=2);
-            let Tuning { steps, patch_groups, .. } = random_tuning(&mut rng);
+            let Tuning { steps, patch, window, .. } = random_tuning(&mut rng);
             let checksums = on_blocks(&Division::new(&case.frame, &weights, depth), |peers| {
                 let rng = &mut Rng::with_seed(seed + peers.block as u64);
-                let tuning = Tuning { steps, patch_groups, ..random_tuning(rng) };
+                let tuning = Tuning { steps, patch, window, ..random_tuning(rng) };
                 let (library, threads) = (libraries[peers.block % 3].clone(), rng.usize(1..4));
                 check(case, &mut Block::among(&case.frame, library, threads, tuning, peers), seed)
             });
@@ -328,10 +333,11 @@ fn repeats_from_any_snapshot_need_no_network() {
         let alone = repeat(case, &mut Block::new(&case.frame, library.clone(), 1), seed);
         for blocks in [2, rng.usize(3..8), rng.usize(18..40)] {
             let division = Division::new(&case.frame, &vec![1.0; blocks], 16);
-            let (steps, patch_groups) = ([rng.usize(2..5), 1], rng.usize(1..6));
+            let (steps, Tuning { patch, window, .. }) =
+                ([rng.usize(2..5), 1], random_tuning(&mut rng));
             on_blocks(&division, |peers| {
                 let rng = &mut Rng::with_seed(seed + peers.block as u64);
-                let tuning = Tuning { steps, patch_groups, ..random_tuning(rng) };
+                let tuning = Tuning { steps, patch, window, ..random_tuning(rng) };
                 let peers = Peers { keep: Some(Arc::new(Disk::default())), ..peers };
                 let block = &mut Block::among(&case.frame, library.clone(), 2, tuning, peers);
                 assert_eq!(repeat(case, block, seed), alone, "seed {seed}");

@@ -12,8 +12,8 @@ const HASTE: f64 = 1.5;
 
 pub struct Outflow {
     backlog: UnsafeCell<Backlog>,
-    /// Each with the ring's row that it reads.
-    transfers: Vec<(UnsafeCell<Transfer>, *mut Line)>,
+    /// Each with the ring's row that it reads, and that row's number.
+    transfers: Vec<(UnsafeCell<Transfer>, *mut Line, i32)>,
     oldest: usize,
 }
 
@@ -27,8 +27,8 @@ impl Outflow {
     /// For turns that store so many `rows`, of so many `layers` together, and do this `work` on a group.
     pub fn new(rows: usize, layers: usize, work: usize) -> Self {
         let idle = || Transfer { from: null_mut(), to: null_mut(), lines: 0, next: null_mut() };
-        let transfers = Vec::from_iter((0..rows).map(|_| (UnsafeCell::new(idle()), null_mut())));
-        for (nth, (transfer, _)) in transfers.iter().enumerate() {
+        let transfers = Vec::from_iter((0..rows).map(|_| (UnsafeCell::new(idle()), null_mut(), 0)));
+        for (nth, (transfer, ..)) in transfers.iter().enumerate() {
             // SAFETY: nothing else has them yet.
             unsafe { (*transfer.get()).next = transfers[(nth + 1) % rows].0.get() }
         }
@@ -43,7 +43,9 @@ impl Outflow {
 
     pub fn needs(&self, row: *mut Line) -> bool {
         // SAFETY: no stage is running.
-        self.transfers.iter().any(|(each, own)| *own == row && unsafe { (*each.get()).lines > 0 })
+        self.transfers
+            .iter()
+            .any(|(each, own, _)| *own == row && unsafe { (*each.get()).lines > 0 })
     }
 
     /// Takes the place of the oldest transfer, which it ends first.
@@ -51,20 +53,29 @@ impl Outflow {
     /// # Safety
     /// `from` is part of `row`, which stays unchanged while this [`needs`](Self::needs) it. Nothing else
     /// uses as many lines at `to` until this is dropped.
-    pub unsafe fn push(&mut self, row: *mut Line, from: *mut [Line], to: *mut Line) {
-        let (transfer, own) = &mut self.transfers[self.oldest];
+    pub unsafe fn push(&mut self, row: *mut Line, y: i32, from: *mut [Line], to: *mut Line) {
+        let (transfer, own, number) = &mut self.transfers[self.oldest];
         // SAFETY: no stage is running.
         let transfer = unsafe { &mut *transfer.get() };
         finish(transfer);
         (transfer.from, transfer.to, transfer.lines) = (from.cast(), to.cast(), from.len());
-        *own = row;
+        (*own, *number) = (row, y);
         self.oldest = (self.oldest + 1) % self.transfers.len();
+    }
+
+    /// Ends the transfers that are more than a turn old, and gives the row before which all have arrived.
+    pub fn settle(&mut self, turn: i32) -> i32 {
+        let old = self.transfers.iter_mut().filter(|(.., y)| *y < turn - 1);
+        old.for_each(|(transfer, ..)| finish(transfer.get_mut()));
+        // SAFETY: as in `drop`.
+        unsafe { _mm_sfence() };
+        turn - i32::from(!self.transfers.is_empty())
     }
 }
 
 impl Drop for Outflow {
     fn drop(&mut self) {
-        self.transfers.iter_mut().for_each(|(transfer, _)| finish(transfer.get_mut()));
+        self.transfers.iter_mut().for_each(|(transfer, ..)| finish(transfer.get_mut()));
         // SAFETY: every x86-64 processor has SSE. Streamed rows must arrive before others read them.
         unsafe { _mm_sfence() };
     }
@@ -78,7 +89,7 @@ fn finish(Transfer { from, to, lines, .. }: &mut Transfer) {
 /// Copies lines without reading what they replace.
 ///
 /// # Safety
-/// As for any copy. Lines are aligned, and an [`Outflow`] is dropped before others read them.
+/// As for any copy. Lines are aligned, and an [`Outflow`] is settled or dropped before others read them.
 pub unsafe fn stream(from: *const Line, to: *mut Line, lines: usize) {
     for at in (0..lines * GROUP).step_by(2) {
         // SAFETY: the caller answers for it.

@@ -220,6 +220,7 @@ impl Account {
             constant: mix(&|it| it.constant),
             loading: mix(&|it| it.loading),
             queue: mix(&|it| it.queue),
+            handed: [0, 1].map(|n| mix(&|it| it.handed[n])),
             phases: (0..self.phases.len()).map(phase).collect(),
             ..self.clone()
         }

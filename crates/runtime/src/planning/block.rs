@@ -101,7 +101,8 @@ impl Summary {
         let schedules = Vec::from_iter(job.plan.phases.iter().map(|phase| phase.schedule));
         let (whole, weight) = (job.pieces.remove(0), seats.iter().map(|it| it.weight).sum::<f64>());
         for (block, (seat, &share)) in (0..).zip(seats.iter().zip(field_shares)) {
-            let needs = account(block == 0, 0, share, thrift).needs(windows, false);
+            let own = account(block == 0, 0, share, thrift);
+            let needs = own.needs(windows, false);
             let work = whole.load.work * seat.weight / weight;
             let load = Load { work, bytes: peak_bytes(&needs, &schedules), edges: Vec::new() };
             let snapshot_bytes = needs.iter().map(|need| need.snapshot).collect();
@@ -110,8 +111,16 @@ impl Summary {
             let parts = (share * self.accounts[0].handed_bytes(queues)) as u64;
             let field_rooms =
                 rooms(load.bytes.saturating_sub(parts), &dense.needs(windows, false), &schedules);
+            let queue_bytes = (own.handed_bytes(queues) - own.handed_bytes(0)) as u64;
             let rank = Rank(block);
-            job.pieces.push(Piece { rank, load, snapshot_bytes, field_rooms, ..whole.clone() });
+            job.pieces.push(Piece {
+                rank,
+                load,
+                snapshot_bytes,
+                field_rooms,
+                queue_bytes,
+                ..whole.clone()
+            });
         }
         job.graph.ranks = job.pieces.iter().map(|piece| piece.load.clone()).collect();
         let (plan, threads) =

@@ -156,6 +156,8 @@ pub struct Piece {
     pub(crate) snapshot_bytes: Vec<u64>,
     /// By phase, what a block's other arrays leave for its fields, in the first pass and in reverse.
     pub(crate) field_rooms: Vec<[u64; 2]>,
+    /// What the dense arrays of a block's queue may take.
+    pub(crate) queue_bytes: u64,
     /// Tells whether a checkpoint was written by this very program.
     pub(crate) fingerprint: [u8; 32],
 }
@@ -337,6 +339,7 @@ impl Summary {
             keeping_bytes: accounts[class(rank)].keeping_bytes(windows) as usize,
             snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
             field_rooms: Vec::new(),
+            queue_bytes: 0,
             fingerprint: compiled::hash(&(rank, self.hashes[class(rank)], &members[rank])),
         };
         let pieces = graph.ranks.iter().enumerate().map(piece).collect();

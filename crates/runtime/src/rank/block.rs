@@ -58,6 +58,7 @@ impl OnBlock {
             None => (Block::new(frame, library.clone(), around.threads), Area::whole(frame.shape)),
         };
         engine.lend(piece.lent_bytes as usize);
+        engine.set_queue_room(piece.queue_bytes as usize);
         Self {
             engine,
             own,

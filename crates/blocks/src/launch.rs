@@ -1,0 +1,175 @@
+//! Turns the queue into a batch's jobs: its results get buffers, and its lanes and patches their waits.
+
+use crate::batch::{Part, Plan};
+use crate::board::{Errand, Job};
+use crate::cutter::Cutter;
+use crate::halos::Exchange;
+use crate::lane::Lane;
+use crate::margin::Margin;
+use crate::order::{Order, Progress, Wait, Wave};
+use crate::queue::{Batch, Pattern};
+use crate::sweep::{Sweep, SweepPlan};
+use crate::team::Extent;
+use crate::tiling::{self, Prices, Tiling};
+use crate::{Area, Block, Field};
+use std::sync::Arc;
+
+/// Branches on data could make new patterns without end.
+const MOST_PLANS: usize = 256;
+
+impl Block {
+    pub(crate) fn launch(&mut self, batch: Batch) {
+        let plan = self.plan(&batch.pattern);
+        let prepare =
+            |team: &mut crate::Team| team.prepare((&batch, &plan), self.submitted, self.is_reverse);
+        let Extent { surplus, exchange } = self.team.as_mut().map(prepare).unwrap_or_default();
+        let wanted = self.layout.own.grown(surplus).meet(&Area::whole(self.layout.shape));
+        let (mut jobs, mut sweeps) = (Vec::new(), Vec::new());
+        exchange.into_iter().for_each(|it| self.exchange(it.into(), &batch.fields, &mut jobs));
+
+        let lanes = self.lanes_wanted(&plan);
+        let mut fields = Vec::from_iter(batch.fields.into_iter().map(Some));
+        let mut works = batch.works.into_iter().enumerate();
+        for Part { nodes, plan, spent } in &plan.sweeps {
+            let tiling = plan.tiling(lanes, || self.tiling(plan, &wanted, lanes));
+            let areas = tiling.tiles.iter().map(Area::from);
+            let (mut order, mut homes) =
+                (self.wave(areas, plan.reach), vec![std::ptr::null_mut(); fields.len()]);
+            let field = |value: usize| fields[value].as_ref().expect("it is not spent");
+            for &value in &plan.inputs {
+                order.reads(&mut field(value).buffer().uses());
+                homes[value] = field(value).buffer().first();
+            }
+            for &value in &plan.results {
+                let lines = self.layout.size * field(value).layers();
+                field(value).house(self.pool.take(lines, self.is_reverse));
+                order.replaces(&mut field(value).buffer().uses());
+                homes[value] = field(value).buffer().first();
+            }
+            // The next sweep can then write over what this one reads, a few rows behind it.
+            spent.iter().for_each(|&value| fields[value] = None);
+
+            let own = works.by_ref().skip_while(|&(node, _)| node < nodes.start).take(nodes.len());
+            let sweep = Arc::new(Sweep {
+                is_reverse: self.is_reverse,
+                plan: plan.clone(),
+                tiling,
+                layout: self.layout.clone(),
+                works: own.map(|(_, work)| work).collect(),
+                homes,
+                wanted: wanted.clone(),
+            });
+            let lane = |tile| Errand::Lane(Lane::new(sweep.clone(), tile));
+            jobs.extend(jobs_of(&order, plan.leads, lane));
+            sweeps.push(sweep);
+        }
+        // New buffers take no memory until the batch runs.
+        self.fit_pool();
+        self.threads.submit(jobs, sweeps);
+        self.submitted += 1;
+    }
+
+    /// Adds the jobs that deepen the halos of a batch's inputs.
+    fn exchange(&mut self, exchange: Arc<Exchange>, fields: &[Field], jobs: &mut Vec<Job>) {
+        let (patches, mut received) = (&exchange.borders.patches, Vec::new());
+        for is_sent in [true, false] {
+            let has_work = |&patch: &usize| {
+                patches[patch].is_sent == is_sent && exchange.has_work(&patches[patch])
+            };
+            let busy = Vec::from_iter((0..patches.len()).filter(has_work));
+            let areas = busy.iter().map(|&patch| patches[patch].area.clone());
+            let mut order = self.wave(areas, Margin::default());
+            for need in &exchange.needs {
+                let uses = &mut fields[need.value].buffer().uses();
+                if is_sent { order.reads(uses) } else { order.amends(uses) }
+            }
+            let errand = |nth: usize| Errand::Patch(exchange.clone(), busy[nth], None);
+            let team = self.team.as_mut().expect("only a team exchanges");
+            for (mut job, &patch) in jobs_of(&order, [0, 0], errand).zip(&busy) {
+                // Its strips are predicted from those before them.
+                if exchange.crosses(&patches[patch]) {
+                    let last = &mut team.crossings[patch][usize::from(self.is_reverse)];
+                    job.waits.extend(last.replace(job.progress.clone()).map(Wait::for_end));
+                }
+                received.extend((!is_sent).then(|| Wait::for_end(job.progress.clone())));
+                jobs.push(job);
+            }
+        }
+        if exchange.keeps() {
+            let (errand, progress) = (Errand::Keep(exchange), self.progress(0));
+            jobs.push(Job { errand, progress, waits: received, turn: 0, end: 1 });
+        }
+    }
+
+    fn progress(&mut self, first_row: i32) -> Arc<Progress> {
+        self.jobs += 1;
+        Progress::new(self.jobs - 1, first_row)
+    }
+
+    fn wave(&mut self, areas: impl Iterator<Item = Area>, reach: Margin) -> Order {
+        let parts = areas.map(|area| (area.clone(), self.progress(area.rows.start))).collect();
+        let wave = Wave { batch: self.submitted, is_reverse: self.is_reverse, reach, parts };
+        Order::new(wave, self.ended)
+    }
+
+    fn plan(&mut self, pattern: &Pattern) -> Arc<Plan> {
+        if let Some(plan) = self.plans.get(pattern) {
+            return plan.clone();
+        } else if self.plans.len() >= MOST_PLANS {
+            self.plans.clear();
+        }
+        let with = |steps| Plan::new(pattern, steps, (&self.layout, &self.library, &self.tuning));
+        let mut steps = self.tuning.fused[usize::from(self.is_reverse)];
+        let mut plan = with(steps);
+        // Among others, the sooner a row has been through a batch, the sooner its border leaves.
+        while self.team.is_some() && steps > 1 && self.strips(&plan) < self.threads.count() {
+            steps /= 2;
+            plan = with(steps);
+        }
+        self.plans.entry(pattern.clone()).or_insert(plan.into()).clone()
+    }
+
+    /// The lanes of a batch, if none is cut across.
+    fn strips(&self, plan: &Plan) -> usize {
+        let widest = |part: &Part| Prices::of(&part.plan.usual, &self.tuning).widest;
+        plan.sweeps.iter().map(|part| self.layout.groups.div_ceil(widest(part))).sum()
+    }
+
+    /// For each sweep. The more sweeps follow one another down the rows, the fewer each needs.
+    fn lanes_wanted(&self, plan: &Plan) -> usize {
+        let (threads, sweeps) = (self.threads.count(), plan.sweeps.len().max(1));
+        if threads == 1 {
+            return 1;
+        }
+        // The next batch of one of several waits for the others.
+        let batches = if self.team.is_some() { 2 } else { self.submitted + 1 - self.ended };
+        let together = sweeps << batches.min(self.tuning.followers as u64).ilog2();
+        (threads as f64 * self.tuning.tasks_a_thread / together as f64).max(1.0) as usize
+    }
+
+    fn tiling(&self, plan: &SweepPlan, wanted: &Area, lanes: usize) -> Tiling {
+        let Self { layout, threads, tuning, team, .. } = self;
+        let tiles = match team {
+            Some(_) => Cutter::new((layout, wanted), &plan.usual, lanes, tuning).tiles(),
+            None => tiling::tiles(layout, tiling::extents(layout, &plan.usual, lanes, tuning)),
+        };
+        let room_bytes = threads.ring_room();
+        let tiles = tiles.into_iter().flat_map(|tile| plan.narrowed(tile, room_bytes)).collect();
+        Tiling::new(tiles, plan, threads.count(), tuning)
+    }
+}
+
+/// One for each part of a wave.
+fn jobs_of(
+    order: &Order,
+    leads: [i32; 2],
+    errand: impl Fn(usize) -> Errand,
+) -> impl Iterator<Item = Job> {
+    order.wave.parts.iter().enumerate().map(move |(nth, (area, progress))| Job {
+        errand: errand(nth),
+        progress: progress.clone(),
+        waits: order.waits(area, leads),
+        turn: area.rows.start,
+        end: area.rows.end,
+    })
+}
