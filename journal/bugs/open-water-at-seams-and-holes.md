@@ -4,7 +4,7 @@
 
 **Cause.** Of two cells with one centre, either was taken. And the search for a point needs all four centres round it.
 
-**Fix.** `gauges/cells.py` serves gauges and points. It names an original for each cell, and all placing and interpolation goes through that. Choosing the better of two places would not have been enough, since a point beside the seam has a copy among its four corners. A point that the search loses is placed as a gauge is, by the steps of its own cell. None of the Salish Sea's is now lost. Beside its holes they are up to 0.1 cells from their places, and 12 from just inside land are kept.
+**Fix.** `gauges/cells.py` serves gauges and points. It names an original for each cell, and all placing and interpolation goes through that. Choosing the better of two places would not have been enough, since a point beside the seam has a copy among its four corners. A point that the search loses is placed as a gauge is, by the steps of its own cell. A line of cells that closes on itself has no edge, since its bend left a sliver of water outside both its ends. None of the Salish Sea's is now lost. Beside its holes they are up to 0.1 cells from their places, and 12 from just inside land are kept.
 
 **Test.** python/tests/test_placing.py.
 

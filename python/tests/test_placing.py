@@ -86,6 +86,21 @@ def test_so_does_a_row_that_is_folded_back():
     assert placed(sea, sea.lat[5], sea.lon[5]).shape == (2, 12)
 
 
+@pytest.mark.parametrize("columns", [18, 19])
+def test_nor_does_the_bend_of_a_closed_channel_lose_any(columns):
+    radius, angle = np.meshgrid(
+        30.0 + np.arange(5), np.radians(20 * np.arange(columns)), indexing="ij"
+    )
+    maps = {"mask": np.ones(angle.shape), "y": radius * np.sin(angle), "x": radius * np.cos(angle)}
+    sea = xarray.Dataset({name: (("j", "i"), z) for name, z in maps.items()})
+    seam = np.radians(np.linspace(349, 351, 41))
+    table = pandas.DataFrame(
+        {"time (s)": 60.0, "y": 32 * np.sin(seam), "x": 32 * np.cos(seam), "eta": 0.0}
+    )
+    assert np.isfinite(eb.with_observations(sea, "set", table).set_row).sum() == 41
+    assert eb.with_gauges(sea, table.assign(station=[f"G{x}" for x in seam])).sizes["gauge"] == 41
+
+
 def test_rounded_longitudes_leave_no_gap_at_the_seam():
     lon = np.float32(0.05 + 0.1 * np.arange(3600))
     sea = dataset(np.arange(2.0), lon, mask=np.ones((2, 3600)))

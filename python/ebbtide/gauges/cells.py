@@ -36,6 +36,9 @@ def sites(centres: NDArray[Any], cells: NDArray[Any], points: NDArray[Any]) -> S
         np.ravel_multi_index(cells.T, centres.shape[:2]), return_inverse=True
     )
     sides, is_edge, is_hole = _sides(centres, distinct)
+    for at, axis, side in np.argwhere(is_edge):
+        outward = (2 * side - 1) * sides[at, axis, side]
+        is_edge[at, axis, side] = not _closes(centres, distinct[at], axis, outward)
     is_far = np.square(offsets).sum(1) > np.square(sides.mean(2)).sum((1, 2))[each]
     along = np.einsum("pk,pka->pa", offsets, np.linalg.pinv(sides.mean(2))[each])
     # Where the grid is stretched, the steps on the point's own side measure it.
@@ -62,6 +65,14 @@ def _sides(centres: NDArray[Any], numbers: NDArray[Any]) -> tuple[Any, Any, Any]
         if is_alone.any():
             steps[is_alone, axis] = _near_steps(centres, cells[is_alone], axis)[:, None]
     return steps, is_edge, ~is_sound & ~is_edge
+
+
+def _closes(centres: NDArray[Any], number: int, axis: int, step: NDArray[Any]) -> bool:
+    """Whether a step past the end of a line of cells comes to another of them. The line then has
+    no edge, though its bend leaves a sliver between those two."""
+    row, column = divmod(number, centres.shape[1])
+    line = centres[row] if axis else centres[:, column]
+    return bool((np.square(line - centres[row, column] - step).sum(-1) < step @ step / 4).any())
 
 
 def _near_steps(centres: NDArray[Any], cells: NDArray[Any], axis: int) -> Any:

@@ -64,8 +64,8 @@ class Chart:
     def originals(self) -> NDArray[Any]:
         """For each cell, the flat number of the one of which it is a copy, or else its own."""
         y, x = self.y, self.x
-        is_round = self.geographic and np.ptp(np.unwrap(x[0], period=360)) > 180
-        if self.is_rectilinear and not is_round:
+        span = np.ptp(np.unwrap(x[0], period=360)) + abs(np.diff(x[0, :2])).sum() / 2
+        if self.is_rectilinear and not (self.geographic and span > 360):
             return np.arange(self.wet.size).reshape(self.wet.shape)
         # One number in both, on land, may be a fill value.
         return originals(self.points(np.where((y == x) & ~self.wet, np.nan, y), x), self.wet)
