@@ -29,6 +29,7 @@ use ebbtide_kernels::Source;
 use rayon::prelude::*;
 use std::borrow::Cow;
 use watch::Watch;
+pub use watch::verify_every_pass;
 
 /// The passes' names, in their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantArray)]
@@ -233,7 +234,7 @@ pub fn as_compiled(program: &ClassedProgram) -> Cow<'_, ClassedProgram> {
 /// Compiles a verified program for the gradient of its misfit with respect to the inputs named in
 /// `wrt`. With none, it makes a plain forward run.
 ///
-/// The result is always verified, and in a debug build so is that of every pass.
+/// The result is always verified, and after [`verify_every_pass`] so is that of every pass.
 pub fn compile_classes(
     program: &ClassedProgram,
     wrt: &[impl AsRef<str>],
@@ -249,7 +250,7 @@ pub fn compile_joined(
     wrt: &[impl AsRef<str>],
     kernels: Kernels,
 ) -> Result<CompiledClasses, Error> {
-    let only = (!cfg!(debug_assertions)).then_some(Pass::Bundle);
+    let only = (!watch::verifies_every_pass()).then_some(Pass::Bundle);
     run(&names(wrt), kernels, own_phases, &Watch::new(&as_compiled(program), only, None))
 }
 

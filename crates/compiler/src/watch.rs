@@ -5,6 +5,20 @@ use ebbtide_adjoint::Hoisted;
 use ebbtide_ir::{ClassedProgram, Member, Rank, RankProgram, Sweeps, VerifyError};
 use rayon::prelude::*;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// It finds a faulty pass whose fault a later one hides. It is off since it slows compiling, and is
+/// for random programs. See `journal/the-gate.md`.
+static EVERY_PASS: AtomicBool = AtomicBool::new(cfg!(debug_assertions));
+
+/// For the rest of this process. `EBBTIDE_VERIFY_EVERY_PASS` does the same, in a test's nodes too.
+pub fn verify_every_pass() {
+    EVERY_PASS.store(true, Relaxed);
+}
+
+pub fn verifies_every_pass() -> bool {
+    EVERY_PASS.load(Relaxed) || std::env::var_os("EBBTIDE_VERIFY_EVERY_PASS").is_some()
+}
 
 pub struct Watch<'a> {
     pub program: &'a ClassedProgram,

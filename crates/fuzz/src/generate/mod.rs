@@ -45,6 +45,7 @@ pub enum Trap {
 }
 
 pub fn generate(seed: u64, trap: Option<Trap>) -> Case {
+    ebbtide_compiler::verify_every_pass();
     let mut rng = Rng::with_seed(seed);
     let ranks = [1, 1, 2, 2, 3, 3, 4, 5, 7][rng.usize(..9)];
     // Ranks with the same arithmetic share kernels, though their extents differ.
