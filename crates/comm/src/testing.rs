@@ -45,6 +45,25 @@ impl Dice {
     }
 }
 
+/// With delays, a limit on the speed of blocks. So a job lasts until a test's fault lands, however
+/// fast the engine is. A job that is slower anyway loses no time.
+#[derive(Default)]
+pub(crate) struct Pace(Option<Instant>);
+
+impl Pace {
+    const STEP: Duration = Duration::from_micros(750);
+    /// Blocks begin their steps in bursts, and in a short run they should race freely.
+    const MADE_UP: Duration = Duration::from_millis(100);
+
+    pub(crate) fn await_step(&mut self) {
+        let now = Instant::now();
+        let earliest = now - Self::MADE_UP;
+        let due = self.0.unwrap_or(earliest).max(earliest) + Self::STEP;
+        self.0 = Some(due);
+        std::thread::sleep(due - now);
+    }
+}
+
 /// Holds back what goes through another transport, for a random time and in order on each link.
 pub struct Delayed(Sender<(Worker, Vec<u8>)>);
 

@@ -20,7 +20,7 @@ use crate::exchange::{Choice, Closure, Exchange, Outcome, Trigger, Waiting};
 use crate::message::{Kind, Message};
 use crate::queue::Queue;
 use crate::record::Record;
-use crate::testing::{Dice, Disturbance};
+use crate::testing::{Dice, Disturbance, Pace};
 use crate::{Awaited, Config, Error, Fault, Halt, Misuse, Pass, Place, Receiver};
 use calls::{ordinal_of, step_of};
 use ebbtide_ir::{Context, Rank, Site};
@@ -71,6 +71,7 @@ pub struct Endpoint {
     made: Made,
     /// In tests, what makes the rank dawdle.
     dice: Option<Dice>,
+    pace: Pace,
 
     /// Messages of turns that this rank has not begun.
     early: Queue,
@@ -142,6 +143,7 @@ impl Endpoint {
             must_flush: false,
             made: Made::default(),
             dice: None,
+            pace: Pace::default(),
             early: Queue::default(),
             matcher: Matcher::default(),
             gathers: Vec::new(),
@@ -194,9 +196,11 @@ impl Endpoint {
         (self.step, self.in_step, self.closure) = (step, true, Closure::default());
         // A block makes no calls here, and sends too seldom for its messages' delays to set it apart.
         let was_silent = (self.made.messages, self.made.receives, self.made.sums) == (0, 0, 0);
-        let is_alone = was_silent && self.exchange.config.placement.len() == 1;
-        if let Some(dice) = self.dice.as_mut().filter(|_| is_alone && step.in_loop.is_some()) {
-            std::thread::sleep(SILENT_DELAYS * dice.delay());
+        if let Some(dice) = self.dice.as_mut().filter(|_| was_silent && step.in_loop.is_some()) {
+            match self.exchange.config.placement.len() {
+                1 => std::thread::sleep(SILENT_DELAYS * dice.delay()),
+                _ => self.pace.await_step(),
+            }
         }
         (self.made.messages, self.made.receives, self.made.sums) = (0, 0, 0);
         self.made.sums_by_context.clear();
