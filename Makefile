@@ -11,7 +11,7 @@ NEEDED = $(BIN)/python -c '$(PROJECT); print(*project["dependencies"], sep="\n")
 TOOLS = $(BIN)/python -c '$(PROJECT); print(*project["optional-dependencies"]["dev"], sep="\n")'
 export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
-.PHONY: install command demo test test-needs test-known quick lint lint-rust lint-python bench dist clean
+.PHONY: install command demo test test-needs test-known soak quick lint lint-rust lint-python bench dist clean
 
 # Each process of pytest would get a thread for each core from NumPy, and those spin while they wait.
 test test-known quick: export OPENBLAS_NUM_THREADS := 2
@@ -35,6 +35,10 @@ test: test-needs
 	$(BIN)/python tests/gate $(SUITES) $(ARGS)
 
 test-needs: .venv/tools .venv/oldest install
+
+# More seeds for the random programs than `make test` has time for.
+soak:
+	EBBTIDE_SEEDS=364..764 cargo test $(WORKSPACE) --test random_programs -- --exact compiled
 
 # Every script that shows a known issue, the slow ones too. Some mount small disks with `unshare`.
 test-known: .venv/tools install

@@ -19,7 +19,9 @@ USUAL_S = 10
 #: Fewer cores would lengthen the patience of its workers.
 ON_ALL_CORES = "tests/test_determinism.py::test_512_processes_give_the_bits_of_one"
 #: These Rust programs only compute, and so have no limits in real time.
-TIMELESS = re.compile(r"crates/(adjoint|cluster|compiler|fuzz|ir|kernels|model|schedule)/")
+TIMELESS = re.compile(r"crates/(adjoint|cluster|compiler|ir|kernels|model|schedule)/")
+#: Each of its tests is long, and so is a task of its own.
+RANDOM_PROGRAMS = "crates/fuzz/tests/random_programs.rs"
 
 #: The tests of users' files, for the least versions of libraries that pyproject.toml allows.
 OF_FILES = """axes_rise changing_files dates gauge_* grids_of_files layouts opening real_files
@@ -99,18 +101,24 @@ def large():
         yield from shares(paths, 0.5, "large:", options, EBBTIDE_ALL_ARE_LARGE="1")
 
 
+def rust_tasks(built, table):
+    file, program = str(Path(built["target"]["src_path"]).relative_to(ROOT)), built["executable"]
+    commands = {file: [program]}
+    if file == RANDOM_PROGRAMS:
+        tests = re.findall(r"(.*): test", subprocess.check_output([program, "--list"], text=True))
+        commands = {f"{file}::{test}": [program, "--exact", test] for test in tests}
+    width, folder = 0 if TIMELESS.match(file) else 1, Path(built["manifest_path"]).parent
+    for name, command in commands.items():
+        yield Task(name, command, table.get(name, USUAL_S), width, folder=folder)
+
+
 def rust():
     cargo = ["cargo", "test", "--release", "--workspace"]
 
     def programs(output):
-        table = durations.read()
-        for line in re.findall(r"^\{.*", output, re.MULTILINE):
-            built = json.loads(line)
+        for built in map(json.loads, re.findall(r"^\{.*", output, re.MULTILINE)):
             if built.get("executable") and built["profile"]["test"]:
-                name = str(Path(built["target"]["src_path"]).relative_to(ROOT))
-                folder = Path(built["manifest_path"]).parent
-                width = 0 if TIMELESS.match(name) else 1
-                yield Task(name, [built["executable"]], table.get(name, 1), width, folder=folder)
+                yield from rust_tasks(built, durations.read())
         yield Task("Rust's documentation", [*cargo, "--doc", "--no-fail-fast"])
 
     build = [*cargo, "--no-run", "--message-format=json-render-diagnostics"]

@@ -103,7 +103,7 @@ fn a_scalar_that_is_read_very_often() {
 
 #[test]
 fn compiled() {
-    let seeds = seeds(300..300 + (10 * cores()).clamp(12, 400) as u64);
+    let seeds = seeds(300..364);
     // A larger batch would save little more, and `rustc` would need gigabytes.
     let batch = seeds.clone().count().div_ceil(2 * cores()).clamp(1, 6);
     let tally = check_all(batches(seeds, batch), cores(), true, check);
