@@ -38,7 +38,7 @@ Those are the 31 machines that had cells in both passes. The next table gives pe
 | Stolen by the host, which overlaps the rows above | 8.3 | 27.9 | 6.9 | 16.5 |
 | Sent, in MB/s | 21 | 28 | 18 | 21 |
 
-**The machines mostly waited, and for each other.** Even the busiest was idle for half of its time, no link carried more than a fifth of what it can, and the disk took little. The sampler cannot tell a wait for a
+**The machines mostly waited, and for each other.** Even the busiest was idle for half of its time, the machines sent about 20 MB/s where others of their kind have managed 75 to 246, and the disk took little. The sampler cannot tell a wait for a
 halo from one for a sum. There is no tail, since all machines move in step: the last ones are last only because they wait for others, and the slow ones set everybody's pace all along. The two busiest in reverse
 were among the three slowest alone.
 
