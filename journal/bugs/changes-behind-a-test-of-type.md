@@ -16,7 +16,10 @@ In the tests that have loops, branches or solvers, all 224 careful traces of mod
 **Cost.** A model that changes a copy in place and goes by its `type` needs `isinstance`, even if no other name is read. One that draws random numbers is traced once more.
 
 **What is left.** Behind such a test, a change that is taken back before anything looks leaves no sign in either trace. Only watching every instruction of every model would show it.
-A model that draws other numbers in each trace is not compared. `test_a_change_that_is_taken_back_behind_a_test_of_type_is_not_missed` is expected to fail.
+The model then has the program of one that copies the result itself, which `test_a_change_that_is_taken_back_behind_a_test_of_type_is_made_to_a_copy` shows. So the manual states it as a limit.
+
+**Wrong guess.** A model that draws other numbers in each trace was thought to be beyond comparing. Its programs are, but two plain traces that see a change, and a careful one that sees none, still show the test of `type`.
+That is now refused, with no further trace (`test_nor_is_one_in_a_model_that_draws_numbers`). It passes only if the model also makes a change that the careful trace does see.
 
 **An independent review of the readers** found that the fix refused a model that changes a dataclass by the names in its `__slots__`, since the careful trace's subclass showed an empty one.
 That is mended by showing the class's own, and the test is `test_a_solution_may_be_changed_by_its_slots`.

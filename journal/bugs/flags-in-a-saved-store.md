@@ -24,7 +24,7 @@ Each pair has the same bytes, which a test in `test_valid_ranges.py` shows with 
 | Bytes `[50, 254]` at 0.25, saved in Zarr with `[0, 100]` | `[12.5, 63.5]` | Refused until `valid_range` is given |
 | Shorts `[150, 200]` at 0.01, with a range of shorts | `[1.5, 2.0]` | The same |
 
-So the first is a limit that the manual and the known issues state, and `eb.open` is the way round it.
+So the first is a limit, which the manual and the README state, and `eb.open` is the way round it. `test_bare_values_with_a_flag_are_those_of_ordinary_data` shows the same of a bare array.
 
 ## Narrowing the refusal
 
@@ -36,5 +36,4 @@ Version 0.3.0 read the last two pairs, one of each wrongly. Reading floats with 
 | Read floats whose fill value is not NaN | Users often save with a `_FillValue` of -9999. |
 | Undo the rule for Zarr | A flag that is silently fitted is worse than a refusal that names its option. |
 
-A reader sees only bytes, so a rule that reads one file of a pair reads the other. `test_a_store_with_a_whole_range_needs_no_word` and
-`test_a_flag_that_has_left_no_sign_becomes_no_value` are expected to fail for that reason.
+A reader sees only bytes, so a rule that reads one file of a pair reads the other. `test_a_store_with_a_whole_range_needs_no_word` is expected to fail for that reason.

@@ -8,6 +8,7 @@ from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.labels import label_of_output
 from ebbtide.files.spacings import check_inputs_turn
+from ebbtide.tracing.held_arrays import check_held_arrays
 from ebbtide.tracing.looks import LAYERS_LAST, has_looked_at_axes
 from ebbtide.tracing.positions import AXES_RISE, check_traced_positions
 
@@ -42,28 +43,35 @@ def check_sections(program: Any, dataset: Dataset, trace: Callable[[Dataset], An
 
 
 def check_traced_layout(program: Any, dataset: Dataset) -> None:
-    """No shape shows that a map, or a square section, is not stored as it was for the trace."""
+    """No shape shows that a map or a section is not stored as it was for the trace."""
     labels = {name: dataset.label(name) for name in _read_by(program, dataset)}
     check_traced_positions(program.notes, labels)
     for name, label in labels.items():
-        if not label or len({*label.shape}) == len(label.shape):
+        if not label or has_looked_at_axes(program.notes, name):
             continue
         is_now, was = dataset.has_layers_last(name), LAYERS_LAST + name in program.notes
-        if is_now != was and not has_looked_at_axes(program.notes, name):
+        if is_now != was and (is_now or len({*label.shape}) < len(label.shape)):
             raise InputError(
                 f"the section `{name}` is stored as {label.order}, and this program was not traced "
                 "with that order; trace the model again"
             )
 
 
-def check_spacings(program: Any, dataset: Dataset) -> None:
+def check_layouts(program: Any, dataset: Dataset, *, is_named: bool) -> None:
+    """These go by the program alone, so they are the same for a model and for its saved program."""
+    check_held_arrays(program.notes, dataset, _read_by(program, dataset), is_named=is_named)
+    _check_spacings(program, dataset)
+    _check_outputs(program, dataset)
+
+
+def _check_spacings(program: Any, dataset: Dataset) -> None:
     """`eb.axes_rise()` speaks for a model's own numbers, and not for those among its inputs. The
     built-in model takes only a positive spacing, and refuses row numbers itself."""
     if AXES_RISE in program.notes and program.notes.get("model") != "coastal":
         check_inputs_turn(dataset, _read_by(program, dataset))
 
 
-def check_outputs(program: Any, dataset: Dataset) -> None:
+def _check_outputs(program: Any, dataset: Dataset) -> None:
     """An output's axis with no name may run along a flipped one, as a zonal mean's does, or be a
     list. Only the first must be turned back."""
     read, notes = _read_by(program, dataset), program.notes

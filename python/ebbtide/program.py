@@ -14,19 +14,16 @@ import numpy as np
 from ebbtide import _native
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset, Source
+from ebbtide.files.openings import recording
 from ebbtide.files.sparing import guarding
 from ebbtide.forks import claim_threads
-from ebbtide.layouts import (
-    check_outputs,
-    check_sections,
-    check_spacings,
-    check_traced_layout,
-    with_layout_noted,
-)
+from ebbtide.layouts import check_layouts, check_sections, check_traced_layout, with_layout_noted
 from ebbtide.model_files import TURN, afresh, refuse_stale_bytecode, run_file
 from ebbtide.summaries import Summarised, labelled_lines
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.cuts import check_cuts
+from ebbtide.tracing.held_arrays import HOLDS
+from ebbtide.tracing.holdings import Holdings
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import check_looks
 from ebbtide.tracing.passes import Passes, as_bytes
@@ -36,8 +33,10 @@ class TracedModel(Summarised):
     """A model traced for some rank count. It runs with any inputs of the same shapes, as long as
     those that shaped it keep their values, and all else that it looked at stays the same."""
 
-    def __init__(self, program: Any) -> None:
+    def __init__(self, program: Any, sources: Iterable[str] = (), is_named: bool = False) -> None:
         self._program = program
+        #: The files that the model has read, and whether it was imported afresh by its name.
+        self._sources, self._is_named = {*sources}, is_named
         self.name: str = program.notes.get("model", "unnamed")
         self.ranks: int = program.ranks
         #: Whether its answer is proved to be that of one rank, or is compared, or neither.
@@ -53,6 +52,9 @@ class TracedModel(Summarised):
         #: The inputs that were read as plain NumPy, or looked for and found absent.
         self.shaped_by: list[str] = program.shaped_by
         self.default_wrt: list[str] = program.default_wrt
+
+    def _with(self, program: Any) -> "TracedModel":
+        return TracedModel(program, self._sources, self._is_named)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes a program file, which serves as a model here and on the command line."""
@@ -108,13 +110,13 @@ def trace(
     # division. It is off because it is slower. See journal/blocks-by-default.md.
     program = traced(model, Dataset(inputs), ranks, (), plain_ranks)
     if compare == "forward":
-        return TracedModel(program._program.compared_forward())
+        return program._with(program._program.compared_forward())
     if isinstance(compare, str):
         raise InputError(f'`compare` is {compare!r}, but must be True, False or "forward"')
     # `compare=False` saves the time and memory that journal/proved-or-compared.md lists. It is not
     # the default because a mistake may act only on some inputs. It suits timing a job, and a model
     # whose answer is known to depend on the ranks by more than the comparison allows.
-    return program if compare else TracedModel(program._program.uncompared())
+    return program if compare else program._with(program._program.uncompared())
 
 
 def load(path: str | os.PathLike[str]) -> TracedModel:
@@ -127,6 +129,17 @@ def traced(
     model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], plain_ranks: bool = False
 ) -> TracedModel:
     claim_threads()
+    is_users = ":" in os.fspath(model) if isinstance(model, str | os.PathLike) else callable(model)
+    with recording() if is_users else nullcontext(set[str]()) as opened:
+        program = _found_and_traced(model, dataset, ranks, wrt, plain_ranks)
+    program._sources |= opened
+    dataset.other_sources |= program._sources
+    return program
+
+
+def _found_and_traced(
+    model: Model, dataset: Dataset, ranks: int | None, wrt: Iterable[str], plain_ranks: bool
+) -> TracedModel:
     if not isinstance(model, str | os.PathLike):
         with nullcontext() if isinstance(model, TracedModel) else TURN:
             if not isinstance(model, TracedModel):
@@ -141,7 +154,8 @@ def traced(
 
 
 def _are_same(*models: TracedModel) -> bool:
-    return len({as_bytes(model._program) for model in models}) == 1
+    """What they only hold may differ, as a cache does."""
+    return len({as_bytes(model._program.with_note(HOLDS, "")) for model in models}) == 1
 
 
 def _traced(
@@ -160,9 +174,8 @@ def _traced(
         check_looks(found._program.notes, dataset)
         check_cuts(found._program.notes, dataset, [*wrt, *found.default_wrt], {})
         check_traced_layout(found._program, dataset)
-        check_spacings(found._program, dataset)
-        check_outputs(found._program, dataset)
-        return TracedModel(with_layout_noted(found._program, dataset, was_given=True))
+        check_layouts(found._program, dataset, is_named=found._is_named)
+        return found._with(with_layout_noted(found._program, dataset, was_given=True))
     count = 1 if ranks is None else ranks
     if not isinstance(count, int | np.integer) or count < 1:
         raise InputError(f"`ranks` is {ranks!r}, but must be an integer, 1 or more")
@@ -172,14 +185,15 @@ def _traced(
     def passes(inputs: Dataset) -> Passes:
         return Passes(found, _name_of(found), inputs, count, wrt, bool(plain_ranks), is_named)
 
-    program = TracedModel((first := passes(dataset)).program())
+    program = (first := passes(dataset)).program()
     first.check_positions()
-    check_sections(program._program, dataset, lambda other: passes(other).program())
-    check_spacings(program._program, dataset)
-    check_outputs(program._program, dataset)
-    if program._program.falls_short:
-        warnings.warn(f"`{program.name}` is {program.rank_check}", stacklevel=3)
-    return TracedModel(with_layout_noted(program._program, dataset, was_given=False))
+    program = first.with_holdings(program, held := Holdings(_name_of(found), found))
+    check_sections(program, dataset, lambda other: passes(other).program())
+    check_layouts(program, dataset, is_named=is_named)
+    if program.falls_short:
+        warnings.warn(f"`{_name_of(found)}` is {program.rank_check}", stacklevel=4)
+    noted = with_layout_noted(program, dataset, was_given=False)
+    return TracedModel(noted, held.sources(), is_named)
 
 
 def _name_of(function: Any) -> str:

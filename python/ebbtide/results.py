@@ -18,7 +18,6 @@ from ebbtide.files.streams import Stream
 from ebbtide.files.units import quotient
 from ebbtide.files.unloaded import OnDisk, labelled
 from ebbtide.files.writing import without_encoding
-from ebbtide.layouts import REARRANGED
 from ebbtide.summaries import Summarised
 
 if TYPE_CHECKING:
@@ -122,8 +121,7 @@ def fetched(
         )
     result = Result(outcome, inputs, unloaded)
     if not model_layout:
-        turned = json.loads(outcome.notes.get(REARRANGED, "[]"))
-        result._lacks = [name for name in turned if name not in inputs.names]
+        result._lacks = [name for name in outcome.rearranged if name not in inputs.names]
     return result
 
 

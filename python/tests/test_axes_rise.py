@@ -1,6 +1,7 @@
 """A model that can tell an axis's ends apart must say that it is written for rising axes."""
 
 import importlib
+import pickle
 import sys
 
 import numpy as np
@@ -222,19 +223,97 @@ def test_so_are_those_of_a_script_that_has_opened_the_file(forward, tmp_path, is
     assert misfit("sorted.py", ".sortby('lat')") == SEA.h.sel(lat=40)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is only a number")
-def test_a_row_number_beside_a_path_turns_with_its_axis(forward, tmp_path):
+def test_a_row_number_beside_a_path_counts_from_the_south(forward, tmp_path):
+    """Row 1 is 40 degrees north in the file, and 10 for an author who keeps the word."""
     SOUTHWARDS.to_netcdf(path := tmp_path / "sea.nc")
     at = row(SOUTHWARDS)
     model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][at, 0]))
-    assert forward(model, path, interpret=True).misfit == SOUTHWARDS.h[at, 0]
+    assert forward(model, path, interpret=True).misfit == SEA.h.sel(lat=10)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a time step looks the same")
-def test_a_row_that_is_stored_as_a_float_turns_with_its_axis(forward, tmp_path):
-    SOUTHWARDS.assign(at=float(at := row(SOUTHWARDS))).to_netcdf(path := tmp_path / "sea.nc")
+def test_so_does_a_row_that_is_stored_as_a_float(forward, tmp_path):
+    wrong, right = tmp_path / "wrong.nc", tmp_path / "right.nc"
+    SOUTHWARDS.assign(at=float(row(SOUTHWARDS))).to_netcdf(wrong)
+    SOUTHWARDS.assign(at=float(SEA.indexes["lat"].get_loc(10))).to_netcdf(right)
+    assert wrong.read_bytes() == right.read_bytes()
     model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][int(inputs["at"]), 0]))
-    assert forward(model, path, interpret=True).misfit == SOUTHWARDS.h[at, 0]
+    assert forward(model, right, interpret=True).misfit == SEA.h.sel(lat=10)[0]
+
+
+def verdict(model, inputs):
+    try:
+        return eb.trace(model, inputs) and "taken"
+    except (eb.InputError, eb.TraceError):
+        return "refused"
+
+
+def reloaded(model, inputs, folder):
+    eb.trace(model, inputs).save(folder / "a.program")
+    return folder / "a.program"
+
+
+HELD = {
+    "a mask": (north(SOUTHWARDS), "rrrr"),
+    "a list": (SOUTHWARDS.h.values.tolist(), "rrrr"),
+    "a falling DataArray": (SOUTHWARDS.h, "rrrr"),
+    "a transposed one": (SEA.h.T, "rrrr"),
+    "one with no coordinates": (SEA.h.drop_vars(["lat", "lon"]), "rrrt"),
+    "a sorted one": (SEA.h, "tttt"),
+    "a row": (1, "rtrt"),
+    "a spacing": (-10.0, "rrrt"),
+    "spacings": (np.full(20, -10.0), "rrrt"),
+    "a table of other lengths": (-np.arange(20.0), "rtrt"),
+    "a text": ("sea", "tttt"),
+}
+
+
+@pytest.mark.parametrize("name", HELD)
+def test_a_saved_program_judges_what_it_holds_as_its_model_does(tmp_path, name):
+    held, expected = HELD[name]
+    model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][0] * np.size(held)))
+    SOUTHWARDS.to_netcdf(falling := tmp_path / "falling.nc")
+    SEA.transpose().to_netcdf(transposed := tmp_path / "transposed.nc")
+    for first in {"h": SEA.h.values}, SEA:
+        for each in model, eb.trace(model, first), reloaded(model, first, tmp_path):
+            later = SOUTHWARDS, falling, SEA.transpose(), transposed
+            assert "".join(verdict(each, inputs)[0] for inputs in later) == expected
+            assert verdict(each, SEA) == "taken"
+
+
+@pytest.mark.parametrize("held", [SOUTHWARDS.h, SEA.h.T, SEA.h])
+def test_and_a_named_array_that_it_has_made_itself(tmp_path, held):
+    stored = pickle.dumps(held)
+
+    def model(comm, inputs):
+        eb.add_misfit(inputs["h"] * pickle.loads(stored))
+
+    program = reloaded(model, {"h": SEA.h.values}, tmp_path)
+    expected = "taken" if held.identical(SEA.h) else "refused"
+    assert [verdict(model, SEA), verdict(program, SEA)] == [expected] * 2
+
+
+def test_and_the_rows_of_a_script_that_has_opened_the_file(tmp_path):
+    for name in "sea.nc", "other.nc":
+        SOUTHWARDS.to_netcdf(tmp_path / name)
+    (script := tmp_path / "a.py").write_text(SCRIPT.format(path=str(tmp_path / "sea.nc"), sort=""))
+    for each in (model := f"{script}:model"), reloaded(model, SEA, tmp_path):
+        assert [verdict(each, tmp_path / x) for x in ("sea.nc", "other.nc")] == ["refused", "taken"]
+
+
+def test_and_a_section_with_its_layers_last(tmp_path):
+    def model(comm, inputs):
+        eb.add_misfit(inputs["t"][0])
+
+    section = xr.Dataset({"t": (("lat", "depth"), np.ones((3, 2)))}, {"lat": [0.0, 1, 2]})
+    program = reloaded(model, {"t": section.t.values}, tmp_path)
+    assert [verdict(model, section), verdict(program, section)] == ["refused"] * 2
+
+
+def test_a_named_models_numbers_are_not_from_the_callers_dataset(cluster, tmp_path):
+    SEA.to_netcdf(path := tmp_path / "sea.nc")
+    (script := tmp_path / "a.py").write_text(SCRIPT.format(path=str(path), sort=""))
+    with eb.linearize(f"{script}:model", SOUTHWARDS, wrt="h", cluster=cluster) as here:
+        assert here.result.misfit == SEA.h.sel(lat=40)[0]
 
 
 def test_arrays_from_the_inputs_and_those_of_other_lengths_pass(forward, tmp_path):

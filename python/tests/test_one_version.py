@@ -4,7 +4,7 @@ import gc
 import multiprocessing
 import pickle
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import numpy as np
 import pytest
@@ -13,6 +13,7 @@ from numpy.testing import assert_array_equal
 
 import ebbtide as eb
 from ebbtide.files import Dataset, streams, unloaded, versions
+from ebbtide.tracing.looks import TRACING
 
 BACK = slice(None, None, -1)
 SEA = xr.DataArray(np.arange(12.0).reshape(3, 4), {"lat": [50.0, 51, 52], "lon": np.arange(4.0)})
@@ -177,14 +178,31 @@ def test_a_result_is_not_fetched_mirrored(run):
     assert bare.provenance["program_checksum"] == checksum
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing stored shows a flip")
-def test_an_earlier_releases_result_is_not_fetched_mirrored(run, monkeypatch):
-    # Earlier releases' programs differ in that they lack this note.
+@pytest.fixture
+def as_0_3_0(monkeypatch):
+    """Its programs have no list of the inputs that were flipped."""
     monkeypatch.setattr("ebbtide.program.with_layout_noted", lambda program, *_, **__: program)
-    id = eb.submit(history, {"k": SEA.isel(lat=BACK)}, wrt="k", **run).id
-    result = eb.Job(id, cluster=run["cluster"]).result(False)
-    with pytest.raises(eb.InputError):
-        result.to_dataset()
+
+
+def test_an_earlier_releases_job_on_a_flipped_map_is_that_of_the_sorted_one(run, as_0_3_0):
+    ids = {eb.submit(history, {"k": k}, wrt="k", **run).id for k in (SEA, SEA.isel(lat=BACK))}
+    (id,), place = ids, {"cluster": run["cluster"]}
+    assert_array_equal(eb.Job(id, **place).result(False).gradient["k"], SEA + 500)
+    fetched = eb.Job(id, **place, inputs={"k": SEA.isel(lat=BACK)}).result(False)
+    assert_array_equal(fetched.gradient["k"], SEA.isel(lat=BACK) + 500)
+
+
+@pytest.mark.parametrize("k", [SEA, SEA.isel(lat=BACK), SEA.T])
+def test_but_one_with_gauges_shows_its_layout(run, as_0_3_0, k):
+    def gauged(comm, inputs):
+        TRACING.get().look("label", "k")  # So 0.3.0 asked of the map on which it placed gauges.
+        history(comm, inputs)
+
+    id, place = eb.submit(gauged, {"k": k}, wrt="k", **run).id, {"cluster": run["cluster"]}
+    with nullcontext() if k is SEA else pytest.raises(eb.InputError, match="`model_layout=True`"):
+        eb.Job(id, **place).result(False).to_dataset()
+    for how, right in ({"inputs": {"k": k}}, k), ({"model_layout": True}, SEA):
+        assert_array_equal(eb.Job(id, **place, **how).result(False).gradient["k"], right + 500)
 
 
 def test_a_calibration_is_fetched_with_its_events(run):

@@ -327,17 +327,27 @@ def test_a_change_behind_a_test_of_type_is_not_missed(traced, copied, has_anothe
         traced(case)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no trace sees the change")
-def test_a_change_that_is_taken_back_behind_a_test_of_type_is_not_missed(traced):
+def test_nor_is_one_in_a_model_that_draws_numbers(traced):
+    draws = random.Random(0)
+
     def case(eb, x):
+        if type(result := halved(eb, start := levels(x)[1], 1000)) is dict:
+            result["t"] = 2 * result["t"]
+        eb.add_misfit(start["t"] + 1e-9 * draws.random())
+
+    with pytest.raises(eb.TraceError, match="`isinstance`"):
+        traced(case)
+
+
+def test_a_change_that_is_taken_back_behind_a_test_of_type_is_made_to_a_copy(traced):
+    def case(eb, x, copied=lambda result: result):
         result = halved(eb, start := levels(x)[1], 1000)
-        result = result if type(result) is dict else {"t": 0.0}
+        result = copied(result) if type(result) is dict else {"t": 0.0}
         old, result["t"] = result["t"], 5.0
         eb.add_misfit(start["t"])
         result["t"] = old
 
-    with pytest.raises(eb.TraceError):
-        traced(case)
+    assert traced(case) == plain(lambda eb, x: case(eb, x, dict)) != plain(case)
 
 
 def test_a_solution_may_be_changed_by_its_slots(traced):

@@ -1,6 +1,7 @@
 """A valid range neither removes values that arithmetic has made, nor lets flags become values."""
 
 import json
+import pickle
 import subprocess
 
 import numpy as np
@@ -306,13 +307,13 @@ def test_a_store_with_a_whole_range_needs_no_word(percentages):
     assert_array_equal(Dataset(percentages)["v"], [12.5, 63.5])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordinary data has the same bytes")
-@pytest.mark.parametrize("is_bare", [False, True])
-def test_a_flag_that_has_left_no_sign_becomes_no_value(tmp_path, is_bare):
+def test_bare_values_with_a_flag_are_those_of_ordinary_data(tmp_path):
     attrs = {"scale_factor": 0.01, "valid_range": [0.0, 1.0]}
-    scaled = xr.load_dataset(saved(tmp_path / "ice.nc", np.uint8([80, 254]), attrs)) / 4
-    scaled.to_netcdf(path := tmp_path / "scaled.nc")
-    assert np.nanmax(Dataset({"v": scaled.v.values} if is_bare else path)["v"]) <= 0.25
+    ice = saved(tmp_path / "ice.nc", np.uint8([80, 254]), attrs)
+    bare, ordinary = xr.load_dataset(ice).v.values, np.array([0.8, 2.54])
+    assert pickle.dumps(bare) == pickle.dumps(ordinary)
+    assert_array_equal(Dataset({"v": bare})["v"], ordinary)
+    assert_array_equal(Dataset({"v": eb.open(ice).v.values})["v"], [0.8, NAN])
 
 
 def test_a_part_of_an_array_with_flags_is_still_its_files_own(tmp_path):

@@ -3,6 +3,7 @@
 //! Nothing here is public. The documented interface, with its defaults, is in `python/ebbtide`.
 
 mod array;
+mod audit;
 mod calibration;
 mod comm;
 mod control;
@@ -35,6 +36,8 @@ mod _native {
         floats_from, get, interp, pad, reduce, reshape, roll, searchsorted, select, set, shift,
         transpose, tridiagonal, typed_like, unary, var,
     };
+    #[pymodule_export]
+    use crate::audit::listen_to_openings;
     #[pymodule_export]
     use crate::calibration::{Controls, Question, Search};
     #[pymodule_export]

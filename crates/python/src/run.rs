@@ -118,6 +118,12 @@ impl Program {
         Self(Arc::new(self.0.uncompared()))
     }
 
+    fn with_note(&self, key: &str, text: &str) -> Self {
+        let mut program = (*self.0).clone();
+        program.notes.insert(key.into(), text.into());
+        Self(Arc::new(program))
+    }
+
     /// The same with these `names` as `Origin::REARRANGED`. If it `was_given`, it may have a file.
     fn rearranged(&self, names: &str, was_given: bool) -> Self {
         let mut program = (*self.0).clone();
@@ -393,6 +399,11 @@ impl Outcome {
     #[getter]
     fn notes(&self) -> BTreeMap<&str, &str> {
         texts(&self.0.origin.notes)
+    }
+
+    #[getter]
+    fn rearranged(&self) -> Vec<String> {
+        self.0.origin.rearranged()
     }
 
     fn __str__(&self) -> String {

@@ -78,8 +78,8 @@ class Events:
         return reduce(np.logical_or, [program.wet(shape) for program in self.programs])
 
     def sources(self) -> set[str]:
-        """The files that their inputs are known to be from."""
-        return {path for dataset in self.datasets for path in dataset.sources()}
+        """The files that their jobs are known to read."""
+        return {path for x in self.datasets for path in x.sources() | x.other_sources}
 
     def set(self, name: str, elements: Any) -> None:
         for event in self.each:

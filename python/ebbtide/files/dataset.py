@@ -33,7 +33,7 @@ from ebbtide.files.reading import (
 from ebbtide.files.roles import is_geographic, role_of_list
 from ebbtide.files.series import check_indexes, times_of
 from ebbtide.files.sources import sources_of
-from ebbtide.files.strays import check_unknown, check_unnamed, stray_axis
+from ebbtide.files.strays import Lie, check_unknown, check_unnamed, lies_of, stray_axis
 from ebbtide.files.streams import Box, Stream, precision_of
 from ebbtide.files.units import seconds_in, split_origin
 from ebbtide.files.values import (
@@ -63,7 +63,7 @@ class Outline(NamedTuple):
 
     labels: dict[str, Label]
     path: str | None
-    #: The files that they are known to be from.
+    #: The files that the job is known to read.
     sources: set[str]
 
 
@@ -112,6 +112,8 @@ class Dataset:
         }
         arrays = () if is_npz(self.source) else self.variables.values()
         self._sources = {self.path} if self.path else sources_of(source, *arrays)
+        #: The job's other files: those of its model, and of the arrays that go with its inputs.
+        self.other_sources: set[str] = set()
         #: For dates that have no units of their own.
         self.clock_of_dates = shared_clock(self._labelled.values())
         self._coords = self._read_coords()
@@ -214,7 +216,7 @@ class Dataset:
         return {name: self._labels[name] for name in self._labelled if name in self._labels}
 
     def outline(self) -> Outline:
-        return Outline(self.labels(), self.path, self.sources())
+        return Outline(self.labels(), self.path, self.sources() | self.other_sources)
 
     def labelled(self, name: str, values: NDArray[Any]) -> "xarray.DataArray":
         """Values in the model's layout, with the layout, coordinates and units of an input."""
@@ -453,7 +455,9 @@ class Dataset:
         if label is None:
             check_unnamed(name, shape, self.labels())
             if not is_npz(self.source):
-                self.require_laid_out(f"an array in the list `{name}`", self.variables[name])
+                self.require_laid_out(
+                    f"an array in the list `{name}`", lies_of(self.variables[name])
+                )
             self._check_index(name)
         else:
             check_unknown(name, self.labels(), self.axes)
@@ -501,9 +505,9 @@ class Dataset:
             named = {key: x for key, x in self._coords.items() if x.dims == (key,)}
             check_indexes(f"the input `{name}`", given, {**self.variables, **named})
 
-    def require_laid_out(self, what: str, given: Any) -> None:
+    def require_laid_out(self, what: str, lies: Iterable[Lie]) -> None:
         """For a named array that is taken by position, beside these inputs."""
-        if self._labelled and (dim := stray_axis(given, self.axes)):
+        if self._labelled and (dim := stray_axis(lies, self.axes)):
             raise InputError(
                 f"{what} is taken as it is stored, but a model sees inputs with time, y and x "
                 f"rising, and y before x, which its axis `{dim}` is not: make it an input of its "

@@ -75,6 +75,7 @@ def as_floats(inputs: "Dataset", given: Any) -> NDArray[np.float64]:
 def _in_floats(inputs: "Dataset", given: Any, clock: Clock | None) -> Any:
     """Read as an input would be, but with any times on this `clock`. One with named axes stays a
     DataArray."""
+    inputs.other_sources |= sources_of(given)
     with reading(given):
         array = as_variable(given)
         if clock and hasattr(array, "dims"):

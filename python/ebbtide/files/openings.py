@@ -1,15 +1,67 @@
-"""Asks the kernel whether a file is opened, so the answer holds for every library and process."""
+"""Which files are opened while a model is traced. The kernel can watch a file that is named
+beforehand, for every library and process. Any other is seen only if Python or netCDF4 opens it."""
 
 import ctypes
+import functools
+import importlib
 import os
 import struct
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from ebbtide import _native
+from ebbtide.files.reading import FORMATS
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _IN_OPEN, _IN_Q_OVERFLOW, _IN_ISDIR = 0x20, 0x4000, 0x4000_0000
 #: A watch, a mask, a cookie, and the length of the name that follows.
 _EVENT = struct.Struct("iIII")
+
+#: By their ids, the sets that `recording` is filling. Zarr reads in threads of its own.
+_RECORDS: dict[int, set[str]] = {}
+
+
+@contextmanager
+def recording() -> Iterator[set[str]]:
+    """Gives a set of the files that are opened meanwhile, and that a result could replace."""
+    _listen()
+    opened: set[str] = set()
+    _RECORDS[id(opened)] = opened
+    try:
+        yield opened
+    finally:
+        del _RECORDS[id(opened)]
+
+
+def opened_so_far() -> set[str]:
+    return set().union(*_RECORDS.values())
+
+
+@functools.cache
+def _listen() -> None:
+    """netCDF4 opens its files in C, and any stand-in for its class would change what a model sees.
+    But it has each path made into text first."""
+    module: Any = importlib.import_module("netCDF4._netCDF4")
+    as_text = module._tostr
+
+    def noting(path: Any) -> Any:
+        _note(text := as_text(path))
+        return text
+
+    module._tostr = noting
+    _native.listen_to_openings(_note)
+
+
+def _note(path: Any, *_: object) -> None:
+    if _RECORDS and not isinstance(path, int):
+        with suppress(OSError, RuntimeError, TypeError, ValueError):  # The opening fails by itself.
+            file = Path(os.fsdecode(path)).absolute()
+            names = *file.parts, *file.resolve().parts
+            if any(name.lower().endswith((*FORMATS,)) for name in names) and file.is_file():
+                for opened in [*_RECORDS.values()]:
+                    opened.add(str(file.resolve()))
 
 
 @contextmanager

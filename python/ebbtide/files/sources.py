@@ -30,7 +30,7 @@ def _paths(holder: Any) -> list[Any]:
             archive: Any = holder.zip
             return [os.readlink(f"/proc/self/fd/{archive.fp.fileno()}")]
         if hasattr(holder, "set_auto_mask"):
-            return [holder.group().filepath()]
+            return [(holder if hasattr(holder, "filepath") else holder.group()).filepath()]
         if hasattr(holder, "encoding"):
             return [holder.encoding.get("source"), *holder.encoding.get(JOINED, ())]
         return [holder.store_path.store.root / holder.store_path.path]

@@ -16,6 +16,7 @@ from ebbtide.files.units import METRES, seconds_in
 FACTORS = 1, np.pi / 180, 111.2, 111.2e3, 1e3, 1e-3
 #: No spacing or row number has one of these in its units.
 OTHER_MEASURES = r"(?<![^\W\d])([WNJKs]|h?Pa|kg|day|psu|PSU|deg(rees?)?_?C|[Cc]elsius)(?![^\W\d])"
+SHORT_LIST = 3
 #: These count gauges, and not rows.
 OF_GAUGES = "gauge_number", "reading_gauge"
 
@@ -35,9 +36,19 @@ def is_falling_step(values: Any, dataset: Dataset, dim: str) -> bool:
         return False
     steps, lengths = np.diff(places[1].astype(float)), -numbers[np.isfinite(numbers)]
     ends = np.outer(FACTORS, [0.99 * steps.min(), 1.01 * steps.max()])
-    enough = np.any if numbers.size <= 3 else np.all
+    enough = np.any if numbers.size <= SHORT_LIST else np.all
     ranges = *ends, *1 / ends[:, ::-1]
     return any(enough((low <= lengths) & (lengths <= high)) for low, high in ranges)
+
+
+def possible_steps(values: NDArray[Any]) -> list[float]:
+    """At most four numbers that `is_falling_step` judges as it would all these, or none if it could
+    never take them for steps."""
+    numbers = values[np.isfinite(values)]
+    if values.size <= SHORT_LIST:
+        return [float(x) for x in numbers if x < 0]
+    is_falling = numbers.size and numbers.max() < 0
+    return 2 * [float(numbers.min()), float(numbers.max())] if is_falling else []
 
 
 def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
@@ -58,7 +69,9 @@ def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
             units = str(getattr(label, "units", None) or "").lower()
             is_count = values.dtype.kind in "iu" and not (units in METRES or seconds_in(units))
             is_loose &= not dataset.path or is_count
-            if is_falling_step(values, dataset, dim) or (is_loose and may_be_of(values, length)):
+            if is_falling_step(values, dataset, dim) or (
+                is_loose and shortest_axis(values) <= length
+            ):
                 raise InputError(
                     f"the input `{name}` may hold a spacing or a row number of `{dim}` as that is "
                     "stored, but a model sees that axis flipped. `sortby` the dataset first, and "
@@ -66,8 +79,8 @@ def check_inputs_turn(dataset: Dataset, names: list[str]) -> None:
                 )
 
 
-def may_be_of(values: NDArray[Any], length: int) -> bool:
-    """Whether they could be row numbers, or the spacing, of a falling axis of this length."""
-    if values.dtype.kind in "iu" and values.size and (values < length).all():
-        return True
-    return values.size == 1 and bool(values.item() < 0)
+def shortest_axis(values: NDArray[Any]) -> float:
+    """The least length of a falling axis whose row numbers, or whose spacing, they could be."""
+    if values.dtype.kind in "iu" and values.size:
+        return int(values.max()) + 1
+    return 0 if values.size == 1 and values.item() < 0 else np.inf

@@ -1,8 +1,8 @@
 """Arrays that are taken as they are stored, beside maps that are flipped or transposed."""
 
 import re
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 from ebbtide.errors import InputError
 from ebbtide.files.axes import Axes
@@ -42,23 +42,56 @@ def check_unknown(name: str, labels: Mapping[str, Label], axes: Axes) -> None:
             )
 
 
-def stray_axis(given: Any, axes: Axes) -> str | None:
-    """Of a named array that is taken by position, or a list of them: an axis that does not lie as
-    it would in an input."""
+class Lie(NamedTuple):
+    """How a named array lies, without its values, so that a program can keep it as JSON."""
+
+    #: For each axis, whether it falls. `None` has no coordinate, and a text says what is amiss.
+    falls: dict[str, bool | str | None]
+    #: Its y and x, if it is a map.
+    sides: tuple[str, str] | None
+
+    @property
+    def is_transposed(self) -> bool:
+        return self.sides is not None and self.sides[0] != next(
+            dim for dim in self.falls if dim in self.sides
+        )
+
+    @property
+    def is_turned(self) -> bool:
+        return self.is_transposed or any(self.falls.values())
+
+    def stray_axis(self, axes: Axes) -> str | None:
+        """An axis that does not lie as it would in an input with these `axes`."""
+        sides = self.sides if axes.has_a_map() else None
+        for dim, falls in self.falls.items():
+            if falls is None and axes.is_ordered(dim) and axes.flipped((dim,)):
+                return dim
+            if falls and (dim in (sides or ()) or axes.is_ordered(dim)):
+                if isinstance(falls, str):
+                    raise InputError(falls)
+                return dim
+        return sides[0] if sides and self.is_transposed else None
+
+
+def lies_of(given: Any) -> Iterator[Lie]:
+    """Those of a named array, or of a list of them, that would not go with every set of inputs."""
     if isinstance(given, list | tuple):
-        parts = given if given and hasattr(given[0], "__len__") else ()
-        return next(filter(None, (stray_axis(part, axes) for part in parts)), None)
-    if not hasattr(given, "sizes") or not hasattr(given, "dtype"):
-        return None
-    coords = {key: c.variable for key, c in getattr(given, "coords", {}).items()}
-    own = Axes({**coords, "": getattr(given, "variable", given)}, coords)
-    sides = own.of_map(given.dims) if axes.has_a_map() else None
-    for dim in given.dims:
-        if own.has_positions(dim):
-            is_ordered = dim in (sides or ()) or axes.is_ordered(dim)
-            if is_ordered and own.descends(dim):
-                return str(dim)
-        elif axes.is_ordered(dim) and axes.flipped((dim,)):
-            return str(dim)
-    is_transposed = sides and given.dims.index(sides[0]) > given.dims.index(sides[1])
-    return sides[0] if sides and is_transposed else None
+        for part in given if given and hasattr(given[0], "__len__") else ():
+            yield from lies_of(part)
+    elif hasattr(given, "sizes") and hasattr(given, "dtype"):
+        coords = {key: c.variable for key, c in getattr(given, "coords", {}).items()}
+        own = Axes({**coords, "": getattr(given, "variable", given)}, coords)
+        lie = Lie({str(dim): _falls(own, dim) for dim in given.dims}, own.of_map(given.dims))
+        if lie.is_turned or None in lie.falls.values():
+            yield lie
+
+
+def _falls(axes: Axes, dim: str) -> bool | str | None:
+    try:
+        return axes.descends(dim) if axes.has_positions(dim) else None
+    except InputError as error:
+        return str(error)
+
+
+def stray_axis(lies: Iterable[Lie], axes: Axes) -> str | None:
+    return next(filter(None, (lie.stray_axis(axes) for lie in lies)), None)

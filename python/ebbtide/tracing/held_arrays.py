@@ -1,105 +1,160 @@
 """What can be checked of `eb.axes_rise()`: that the model brings no array which may be in a
 file's own order. A row number or a spacing shows nothing, so any number counts as one if the
-caller, who made it, has the dataset at hand. Otherwise only an axis's own falling steps do."""
+caller, who made it, has the dataset at hand. Otherwise only an axis's own falling steps do.
 
-import types
-from typing import Any
+The check goes by a summary of what the model holds. Its program keeps that, and so refuses the same
+inputs.
+"""
+
+import json
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.sources import overlap, sources_of
-from ebbtide.files.spacings import flipped_sides, is_falling_step, may_be_of
-from ebbtide.files.strays import stray_axis
-from ebbtide.tracing.contents import package_of
-from ebbtide.tracing.reach import Reach
-from ebbtide.user_modules import is_library
+from ebbtide.files.spacings import flipped_sides, is_falling_step, possible_steps, shortest_axis
+from ebbtide.files.strays import Lie, lies_of, stray_axis
+from ebbtide.tracing.holdings import Holdings, is_array
+from ebbtide.tracing.positions import Positions, inputs_in_doubt
+
+#: The note with a `Summary`, as JSON.
+HOLDS = "holds"
+
+
+class Summary(NamedTuple):
+    """Each list has pairs: a name that the model uses, and a fact about that object."""
+
+    positions: Positions
+    #: The shapes of plain arrays that are not uniform.
+    shapes: list[tuple[str, tuple[int, ...]]]
+    lies: list[tuple[str, Lie]]
+    steps: list[tuple[str, list[float]]]
+    #: The name of the first number, if there is one.
+    number: list[str]
+    #: By their paths, the files that the model's scripts hold unsorted.
+    files: list[tuple[str, Lie]]
+    #: Beside those, the shortest axis whose row or spacing any number could be.
+    rows: list[tuple[str, float]]
+
+
+def summary_of(held: Holdings, positions: Positions, inputs: Dataset) -> str | None:
+    """It has no more than the check needs, since it is a part of a job's identity."""
+    arrays = [(name, x) for name, x in held.objects if is_array(x)]
+    numbers = [(name, n) for name, x in held.objects if (n := _plain_numbers(x)) is not None]
+    lengths = ((name, shortest_axis(x)) for name, x in numbers)
+    row = min(lengths, key=lambda pair: pair[1], default=("", np.inf))
+    files = {repr(x): x for x in _unsorted_files(held, inputs)} if row[1] < np.inf else {}
+    summary = Summary(
+        positions,
+        shapes=_distinct((name, _uneven_shape(x)) for name, x in arrays),
+        lies=_distinct((name, lie) for name, x in arrays for lie in _lies(x)),
+        steps=_distinct((name, possible_steps(x)) for name, x in numbers if x.dtype.kind == "f"),
+        number=[name for name, _ in numbers[:1]],
+        files=[*files.values()],
+        rows=[row] if files else [],
+    )
+    return json.dumps(summary) if any(summary[1:]) else None
+
+
+def _distinct(pairs: Iterable[tuple[str, Any]]) -> list[Any]:
+    """Each fact that is not empty, with its first name."""
+    first: dict[str, tuple[str, Any]] = {}
+    for name, fact in pairs:
+        first.setdefault(repr(fact), (name, fact))
+    return [pair for pair in first.values() if pair[1]]
 
 
 def check_held_arrays(
-    name: str, model: Any, inputs: Dataset, read: set[str], *, is_named: bool
+    notes: dict[str, str], inputs: Dataset, read: list[str], *, is_named: bool
 ) -> None:
     """A model that `is_named` is imported afresh, and so has nothing from its caller."""
-    if package_of(model) == "ebbtide":  # A built-in one holds nothing.
+    if HOLDS not in notes:
         return
-    has_dataset = not inputs.path and not is_named
-    labels = filter(None, map(inputs.label, sorted(read)))
-    sizes = {dim: x.shape[x.dims.index(dim)] for x in labels for dim in sorted(x.reordered)}
-
-    def is_whole(held: Any) -> bool:
-        """A library is trusted wherever it lies."""
-        if not isinstance(held, types.FunctionType | types.ModuleType | type):
-            return _is_array(held)
-        own, package = package_of(model), package_of(held)
-        return package != own and is_library(package)
-
-    reached = [*Reach({name: model}).named(is_whole, with_atoms=True)] if sizes else []
-    for called, held in reached:
-        if _is_array(held) and (dim := _doubtful_axis(held, sizes, inputs)):
-            raise InputError(
-                f"`{name}` calls `eb.axes_rise()`, but uses `{called}`, which was made outside it "
-                f"and may run along `{dim}` as that is stored. A model sees its inputs flipped or "
-                "transposed. Make it an input with named axes, or compute it in the model from "
-                "`inputs`, or `sortby` and `transpose` the dataset first"
-            )
-    flipped = flipped_sides(inputs, read)
-    functions = (x for _, x in reached if isinstance(x, types.FunctionType) and not is_whole(x))
-    scripts = {id(x.__globals__): x.__globals__ for x in functions}.values()
-    has_opened = any(_is_unsorted_file(x, inputs) for names in scripts for x in [*names.values()])
-    for called, held in reached:
-        if (numbers := _plain_numbers(held)) is None:
-            continue
-        # A whole number is more likely an axis or an index.
-        steps = [dim for dim in flipped if is_falling_step(numbers, inputs, dim)]
-        is_of_file = has_opened and any(may_be_of(numbers, n) for n in flipped.values())
-        if has_dataset or is_of_file or (steps and numbers.dtype.kind == "f"):
-            raise InputError(
-                f"`{name}` calls `eb.axes_rise()`, but uses the number `{called}`, which was made "
-                f"outside it and may be a row number or a spacing of `{min(steps or sizes)}` as "
-                "that is stored. A model sees its inputs flipped or transposed. `sortby` and "
-                "`transpose` the dataset first, and make such numbers from the sorted one"
-            )
+    held, labels = Summary(*json.loads(notes[HOLDS])), {x: inputs.label(x) for x in sorted(read)}
+    if not any(inputs_in_doubt(held.positions, labels)):
+        return
+    sizes = {
+        dim: x.shape[x.dims.index(dim)]
+        for x in filter(None, labels.values())
+        for dim in sorted(x.reordered)
+    }
+    start = f"`{notes['model']}` calls `eb.axes_rise()`, but uses"
+    for called, dim in _doubtful_arrays(held, sizes, inputs):
+        raise InputError(
+            f"{start} `{called}`, which was made outside it and may run along `{dim}` as that is "
+            "stored. A model sees its inputs flipped or transposed. Make it an input with named "
+            "axes, or compute it in the model from `inputs`, or `sortby` and `transpose` the "
+            "dataset first"
+        )
+    doubts = [*_doubtful_numbers(held, flipped_sides(inputs, read), inputs)]
+    if not inputs.path and not is_named:
+        doubts += [(called, min(sizes)) for called in held.number]
+    for called, dim in doubts:
+        raise InputError(
+            f"{start} the number `{called}`, which was made outside it and may be a row number or "
+            f"a spacing of `{dim}` as that is stored. A model sees its inputs flipped or "
+            "transposed. `sortby` and `transpose` the dataset first, and make such numbers from "
+            "the sorted one"
+        )
 
 
-def _is_unsorted_file(held: Any, inputs: Dataset) -> bool:
-    """Whether xarray has opened it from the inputs' own file, and it still lies as that does."""
-    if not inputs.path or not _is_array(held):
-        return False
-    is_own = any(overlap(source, inputs.path) for source in sources_of(held))
-    return is_own and bool(_doubtful_axis(held, {}, inputs))
+def _doubtful_arrays(
+    held: Summary, sizes: dict[str, int], inputs: Dataset
+) -> Iterator[tuple[str, str]]:
+    """Named axes show their order. A plain one may be any whose length is within one of its own."""
+    for called, lie in held.lies:
+        if dim := Lie(*lie).stray_axis(inputs.axes):
+            yield called, dim
+    for called, shape in held.shapes:
+        yield from ((called, dim) for dim in sizes if any(abs(n - sizes[dim]) <= 1 for n in shape))
+
+
+def _doubtful_numbers(
+    held: Summary, flipped: dict[str, int], inputs: Dataset
+) -> Iterator[tuple[str, str]]:
+    for called, steps in held.steps:
+        yield from ((called, dim) for dim in flipped if is_falling_step(steps, inputs, dim))
+    own = (Lie(*lie) for file, lie in held.files if inputs.path and overlap(file, inputs.path))
+    if stray_axis(own, inputs.axes):
+        for called, length in held.rows:
+            yield from ((called, dim) for dim in flipped if length <= flipped[dim])
+
+
+def _unsorted_files(held: Holdings, inputs: Dataset) -> Iterator[tuple[str, Lie]]:
+    """Those that xarray has opened for the model's scripts, which have not sorted them."""
+    for x in filter(is_array, held.neighbours()):
+        for file in sorted(sources_of(x)):
+            lies = (lie for lie in _lies(x) if lie.is_turned or lie.stray_axis(inputs.axes))
+            yield from ((file, lie) for lie in lies)
+
+
+def _lies(held: Any) -> list[Lie]:
+    if isinstance(held, np.ndarray | list):
+        return []
+    arrays = [held[key] for key in held.variables] if hasattr(held, "data_vars") else [held]
+    return [*lies_of(arrays)]
+
+
+def _uneven_shape(held: Any) -> tuple[int, ...]:
+    if not isinstance(held, np.ndarray | list):
+        return ()
+    array = np.asarray(held, object if isinstance(held, list) else None)
+    return array.shape if array.size > 1 and (array != array.flat[0]).any() else ()
 
 
 def _plain_numbers(held: Any) -> Any:
     """Those of a number or an array, unless it has coordinates, or is all zeros or all ones."""
     if isinstance(held, int | float | np.number | range) and type(held) is not bool:
         return np.asarray(held.start if isinstance(held, range) else held)
-    if isinstance(held, list) and _is_array(held):
+    if isinstance(held, list) and is_array(held):
         items = np.asarray(held, object).flat
         held = np.array([x if isinstance(x, int | float) else np.nan for x in items])
-    if not _is_array(held) or not hasattr(held, "dtype") or len(getattr(held, "indexes", ())):
+    if not is_array(held) or not hasattr(held, "dtype") or len(getattr(held, "indexes", ())):
         return None
     array = np.asarray(held)
     if array.dtype.kind == "f" and array.size > 1 and any((array == x).all() for x in (0, 1)):
         return None
     return array if array.dtype.kind in "fiu" else None
-
-
-def _is_array(held: Any) -> bool:
-    if isinstance(held, list):
-        return bool(held) and (isinstance(held[0], float) or _is_row(held[0]))
-    return isinstance(held, np.ndarray) or str(type(held).__module__).startswith("xarray.")
-
-
-def _is_row(item: Any) -> bool:
-    return isinstance(item, list) and bool(item) and isinstance(item[0], float | bool)
-
-
-def _doubtful_axis(held: Any, sizes: dict[str, int], inputs: Dataset) -> str | None:
-    """Named axes show their order. A plain one may be any whose length is within one of its own."""
-    if not isinstance(held, np.ndarray | list):
-        arrays = [held[key] for key in held.variables] if hasattr(held, "data_vars") else [held]
-        return next(filter(None, (stray_axis(x, inputs.axes) for x in arrays)), None)
-    array = np.asarray(held, object if isinstance(held, list) else None)
-    alike = [dim for dim, size in sizes.items() if any(abs(n - size) <= 1 for n in array.shape)]
-    return alike[0] if alike and array.size > 1 and (array != array.flat[0]).any() else None

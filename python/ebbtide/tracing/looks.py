@@ -16,6 +16,7 @@ import numpy as np
 from ebbtide.errors import InputError
 from ebbtide.files import Dataset
 from ebbtide.files.labels import Label
+from ebbtide.files.strays import Lie, lies_of
 from ebbtide.gauges.places import Chart
 from ebbtide.tracing.requirements import require_north_up, require_sea_levels, unsorted_coordinates
 
@@ -45,6 +46,8 @@ QUESTIONS: dict[str, tuple[str, Callable[..., Any]]] = {
 AND = "` and `"
 #: Before the name of a section, in a program that was traced with its side before its layers.
 LAYERS_LAST = "layers last in "
+#: Before the `Lie`, as JSON, of a named array that the model has taken by position.
+BY_POSITION = "takes by position "
 #: So many of a label's fields bear on what a model sees. The rest are for results.
 SEEN = Label._fields.index("flipped") + 1
 
@@ -126,7 +129,9 @@ class WatchedDataset:
         return [name for _, name, _ in unsorted_coordinates(self._dataset, mask)]
 
     def require_laid_out(self, what: str, given: Any) -> None:
-        self._dataset.require_laid_out(what, given)
+        lies = [*lies_of(given)]
+        self._dataset.require_laid_out(what, lies)
+        self.notes.update({BY_POSITION + json.dumps(lie): "" for lie in lies})
 
     def for_messages(self, name: str) -> list[Any]:
         """Texts that shape no program, such as the gauges' names."""
@@ -169,6 +174,9 @@ def check_looks(notes: dict[str, str], dataset: Dataset) -> None:
     """Refuses inputs that answer one of a program's questions in another way."""
     askers = {PREFIX + wording: ask for wording, ask in QUESTIONS.values()}
     for key, then in notes.items():
+        if key.startswith(BY_POSITION):
+            lie = Lie(*json.loads(key.removeprefix(BY_POSITION)))
+            dataset.require_laid_out("a `DataArray` in this program", [lie])
         if not key.startswith(PREFIX):
             continue
         wording, *name = key.removesuffix("`").split(" `", 1)

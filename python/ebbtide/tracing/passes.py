@@ -12,16 +12,18 @@ from typing import Any
 from ebbtide import _native
 from ebbtide.errors import REFUSALS, InputError, TraceError
 from ebbtide.files import Dataset
+from ebbtide.files.openings import opened_so_far
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.contents import OWN_PACKAGES, is_stateless, package_of
 from ebbtide.tracing.control import NOTES
 from ebbtide.tracing.forked import Forks
-from ebbtide.tracing.held_arrays import check_held_arrays
+from ebbtide.tracing.held_arrays import HOLDS, summary_of
+from ebbtide.tracing.holdings import Holdings
 from ebbtide.tracing.in_place import undoing_writes
 from ebbtide.tracing.inputs import Inputs
 from ebbtide.tracing.looks import TRACING, WatchedDataset
 from ebbtide.tracing.open_orders import OpenOrders
-from ebbtide.tracing.positions import AXES_RISE, keep_positions
+from ebbtide.tracing.positions import AXES_RISE, keep_positions, positions_of
 from ebbtide.tracing.reach import LARGE, LargeArrays
 from ebbtide.tracing.stand_ins import STAND_INS, StandIns, hiding_meanwhile
 
@@ -62,9 +64,7 @@ class Passes:
     def check_positions(self) -> None:
         """Refuses a model that may be written for the order in which its inputs are stored."""
         seen = self._watched
-        if seen.first_position and AXES_RISE in self._notes:
-            copy_context().run(self._check_held_arrays)
-        elif seen.first_position:
+        if seen.first_position and AXES_RISE not in self._notes:
             for name in sorted(filter(seen.reordered, seen.read_names)):
                 raise InputError(
                     f"{seen.first_position}, which may be meant for the order in which `{name}` is "
@@ -74,16 +74,11 @@ class Passes:
                     "`sortby` and `transpose` the dataset first"
                 )
 
-    def _check_held_arrays(self) -> None:
-        LARGE.set(LargeArrays(trusts_earlier_ranks=False))
-        OWN_PACKAGES.set({package_of(self._model)})
-        check_held_arrays(
-            self._name,
-            self._model,
-            self._dataset,
-            self._watched.read_names,
-            is_named=self._is_named,
-        )
+    def with_holdings(self, program: Any, held: Holdings) -> Any:
+        """Notes what could belie the model's `eb.axes_rise()`, with these inputs or later ones."""
+        used = AXES_RISE in self._notes and positions_of(self._watched)
+        summary = used and summary_of(held, used, self._dataset)
+        return program.with_note(HOLDS, summary) if summary else program
 
     def _check_copies(self, program: Any) -> None:
         """A change may be taken back before anything looks, so every copy is checked. The careful
@@ -113,13 +108,13 @@ class Passes:
 
     def _has_strayed(self, careful: Any, program: Any) -> bool:
         """A test of `type` can lead the careful trace round a change. A model that draws random
-        numbers differs in every trace, so that shows nothing."""
-        own = self._has_parted, as_bytes(careful)
-        if own == (usual := (True, as_bytes(program))):
+        numbers has another program in every trace, so only a change that is missing shows that."""
+        has_seen_a_change, usual = self._has_parted, as_bytes(program)
+        if has_seen_a_change and as_bytes(careful) == usual:
             return False
         self._has_parted = False
         again = self._trace(OpenOrders())
-        return (self._has_parted, as_bytes(again)) == usual
+        return self._has_parted and (not has_seen_a_change or as_bytes(again) == usual)
 
     def _trace(
         self,
@@ -159,7 +154,7 @@ class Passes:
 
         def noted() -> object:
             flags = self._has_copied, self._has_parted, LARGE.get().has_changed()
-            return flags, self._watched.noted(), orders.noted()
+            return flags, self._watched.noted(), orders.noted(), opened_so_far()
 
         with Forks(noted) as forks:
             return copy_context().run(trace_ranks)

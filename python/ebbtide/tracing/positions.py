@@ -7,6 +7,7 @@ may hold an array, a row number or a spacing that was made for the file's own or
 import json
 import os
 import sys
+from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
@@ -19,7 +20,9 @@ from ebbtide.tracing.looks import TRACING, WatchedDataset
 
 #: In the notes of a program whose model has called `axes_rise`.
 AXES_RISE = "axes rise"
-#: In those of any other that tells the ends of an axis apart: true, or the inputs that it indexes.
+#: How a model tells the ends of an axis apart: `True` for any axis, or how it indexes each input.
+Positions = bool | dict[str, list[str]]
+#: In the notes of any other program that does so.
 POSITIONS = "positions"
 #: How an input is indexed. A step is a traced index along the first axis.
 ANY_AXIS, FIRST_AXIS, STEP = "any", "first", "step"
@@ -87,27 +90,35 @@ def _matters(how: str, label: Label | None) -> bool:
     return how == ANY_AXIS or (label.order[0] in label.reordered and not is_step)
 
 
+def positions_of(inputs: WatchedDataset) -> Positions:
+    indexed = {name: sorted(how) for name, how in sorted(inputs.indexed.items())}
+    return bool(inputs.first_position) or indexed
+
+
 def keep_positions(inputs: WatchedDataset) -> None:
     """Puts them in the program, for the inputs of its later jobs."""
     inputs.notes.pop(POSITIONS, None)
-    if AXES_RISE not in inputs.notes and (inputs.first_position or inputs.indexed):
-        own = {name: sorted(how) for name, how in sorted(inputs.indexed.items())}
-        inputs.notes[POSITIONS] = json.dumps(bool(inputs.first_position) or own)
+    if AXES_RISE not in inputs.notes and (used := positions_of(inputs)):
+        inputs.notes[POSITIONS] = json.dumps(used)
+
+
+def inputs_in_doubt(used: Positions, labels: dict[str, Label | None]) -> Iterator[str]:
+    """Those that are flipped or transposed in a way that the model can tell."""
+    for name, label in labels.items():
+        ways = used.get(name, []) if isinstance(used, dict) else [ANY_AXIS]
+        if any(_matters(how, label) for how in ways):
+            yield name
 
 
 def check_traced_positions(notes: dict[str, str], labels: dict[str, Label | None]) -> None:
     """Refuses the inputs for which the program's model would be refused."""
-    used = json.loads(notes.get(POSITIONS, "{}"))
-    for name, label in labels.items():
-        if any(
-            _matters(how, label) for how in ([ANY_AXIS] if used is True else used.get(name, []))
-        ):
-            raise InputError(
-                f"this program may be meant for the order in which `{name}` is stored. But it "
-                "would see that flipped or transposed, with y before x, and time, y and x rising. "
-                "If its model is written for that layout, `sortby` and `transpose` the dataset, or "
-                "call `eb.axes_rise()` in it and trace the model again"
-            )
+    for name in inputs_in_doubt(json.loads(notes.get(POSITIONS, "{}")), labels):
+        raise InputError(
+            f"this program may be meant for the order in which `{name}` is stored. But it would "
+            "see that flipped or transposed, with y before x, and time, y and x rising. If its "
+            "model is written for that layout, `sortby` and `transpose` the dataset, or call "
+            "`eb.axes_rise()` in it and trace the model again"
+        )
 
 
 def note_plain(values: Any) -> None:

@@ -3,6 +3,7 @@
 use crate::{Kind, Spec, Upload};
 use ebbtide_ir::Notes;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -30,7 +31,24 @@ impl Origin {
 
     /// Whether the result's arrays may lie otherwise than its user's inputs do.
     pub fn is_rearranged(&self) -> bool {
-        self.notes.get(Self::REARRANGED).is_some_and(|names| &**names != "[]")
+        !self.rearranged().is_empty()
+    }
+
+    /// The inputs that the model is known to have seen flipped or transposed.
+    pub fn rearranged(&self) -> Vec<String> {
+        if let Some(names) = self.notes.get(Self::REARRANGED) {
+            return serde_json::from_str(names).unwrap_or_default();
+        }
+        // Programs from before 0.4.0 have no such list, but noted the whole label of a gauged map.
+        let is_turned = |label: &str| match serde_json::from_str::<Vec<Value>>(label).as_deref() {
+            Ok([stored, _, _, _, seen, flipped, ..]) => stored != seen || *flipped != json!([]),
+            _ => false,
+        };
+        let turned = self.notes.iter().filter_map(|(key, label)| {
+            let name = key.strip_prefix("looked at the coordinates of `")?.strip_suffix('`')?;
+            is_turned(label).then(|| name.into())
+        });
+        turned.collect()
     }
 
     pub fn kind(&self, has_gradients: bool) -> Kind {

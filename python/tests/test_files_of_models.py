@@ -1,0 +1,119 @@
+"""A result is not saved over a file that its job has read, be it one of the inputs or not."""
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+import ebbtide as eb
+
+K = {"k": np.ones(2)}
+
+
+@pytest.fixture
+def run(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    run = {"interpret": True, "progress": False, "cluster": cluster}
+    spun_up = eb.forward(lambda _, inputs: eb.record("salt", 35 * inputs["k"]), K, **run)
+    for suffix in "npz", "nc", "zarr":
+        spun_up.save(f"start.{suffix}")
+    return run
+
+
+def going_on(read):
+    def model(comm, inputs):
+        eb.record("salt", salt := inputs["k"] + np.asarray(read()))
+        eb.add_residuals(salt)
+
+    return model
+
+
+def assert_spared(result, name):
+    with pytest.raises(eb.InputError, match="which the job reads"):
+        result.save(name)
+    for _ in range(2):
+        result.save("next.nc")
+
+
+OPENERS = [
+    ("start.npz", np.load),
+    ("start.nc", netCDF4.Dataset),
+    ("start.nc", lambda path: xr.open_dataset(path, engine="netcdf4")),
+    ("start.nc", eb.open),
+    ("start.zarr", zarr.open_group),
+    ("start.zarr", lambda path: xr.open_zarr(path, consolidated=False)),
+]
+
+
+@pytest.mark.parametrize(("name", "opened"), OPENERS)
+def test_one_that_the_model_opens(run, name, opened):
+    assert_spared(eb.forward(going_on(lambda: opened(name)["salt"][:]), K, **run), name)
+
+
+@pytest.mark.parametrize(("name", "opened"), OPENERS)
+def test_one_that_it_holds(run, name, opened):
+    file = opened(name)
+    assert_spared(eb.forward(going_on(lambda: file["salt"][:]), K, **run), name)
+
+
+def test_but_not_one_that_only_its_script_has_opened(run):
+    with np.load("start.npz") as earlier:
+        result = eb.forward(going_on(lambda: 1.0), K, **run)
+        assert earlier["salt"][0] == np.load("start.npz")["salt"][0] == 35
+    result.save("start.npz")
+    assert np.load("start.npz")["salt"][0] == 2
+
+
+def test_by_whatever_name(run, tmp_path, monkeypatch):
+    (tmp_path / "link").symlink_to("start.npz")
+    result = eb.forward(going_on(lambda: np.load("link")["salt"]), K, **run)
+    (tmp_path / "link").unlink()
+    (tmp_path / "below").mkdir()
+    monkeypatch.chdir("below")
+    assert_spared(result, "../start.npz")
+
+
+def linearized(model, run):
+    with eb.linearize(model, K, wrt="k", **run) as here:
+        return here.hvp(K).result
+
+
+def evaluated(model, run):
+    with eb.value_and_gradient(model, K, wrt="k", **run) as objective:
+        objective(K)
+        return objective.last
+
+
+def fitted(model, run, **more):
+    return eb.calibrate(model, K, wrt="k", iterations=1, logbook="logbook", **run, **more)
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        lambda model, run: eb.gradient(eb.trace(model, K, compare=False), K, wrt="k", **run),
+        lambda model, run: eb.submit(model, K, wrt="k", **run).result(False),
+        lambda model, run: eb.submit_calibration(model, K, wrt="k", **run).result(False),
+        lambda model, run: fitted(model, run, prior_sigma=1.0).posterior(),
+        fitted,
+        linearized,
+        evaluated,
+    ],
+)
+def test_in_any_kind_of_job(run, job):
+    assert_spared(job(going_on(lambda: np.load("start.npz")["salt"]), run), "start.npz")
+
+
+def test_one_that_a_models_file_opens_as_it_is_imported(run, tmp_path):
+    (tmp_path / "onwards.py").write_text(
+        "import numpy as np, ebbtide as eb\n"
+        "SALT = np.load('start.npz')['salt']\n"
+        "def model(comm, inputs): eb.record('salt', inputs['k'] + SALT)\n"
+    )
+    assert_spared(eb.forward("onwards.py:model", K, **run), "start.npz")
+
+
+def test_one_that_a_prior_is_from(run):
+    prior = {"prior_mean": xr.load_dataset("start.nc").salt, "prior_sigma": 1.0}
+    assert_spared(fitted(going_on(lambda: 1.0), run, **prior), "start.nc")
