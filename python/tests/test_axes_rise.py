@@ -263,6 +263,7 @@ HELD = {
     "a spacing": (-10.0, "rrrt"),
     "spacings": (np.full(20, -10.0), "rrrt"),
     "a table of other lengths": (-np.arange(20.0), "rtrt"),
+    "arrays of several lengths": ([1.0, np.ones(3)], "rtrt"),
     "a text": ("sea", "tttt"),
 }
 
@@ -270,7 +271,7 @@ HELD = {
 @pytest.mark.parametrize("name", HELD)
 def test_a_saved_program_judges_what_it_holds_as_its_model_does(tmp_path, name):
     held, expected = HELD[name]
-    model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][0] * np.size(held)))
+    model = rising(lambda _, inputs: eb.add_misfit(inputs["h"][0] * (held is not None)))
     SOUTHWARDS.to_netcdf(falling := tmp_path / "falling.nc")
     SEA.transpose().to_netcdf(transposed := tmp_path / "transposed.nc")
     for first in {"h": SEA.h.values}, SEA:

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ebbtide.errors import InputError
-from ebbtide.files import Dataset
+from ebbtide.files import Dataset, streams
 from ebbtide.files.sources import overlap, sources_of
 from ebbtide.files.spacings import flipped_sides, is_falling_step, possible_steps, shortest_axis
 from ebbtide.files.strays import Lie, lies_of, stray_axis
@@ -142,6 +142,9 @@ def _uneven_shape(held: Any) -> tuple[int, ...]:
     if not isinstance(held, np.ndarray | list):
         return ()
     array = np.asarray(held, object if isinstance(held, list) else None)
+    if array.dtype.hasobject:
+        is_even = all(np.array_equal(x, array.flat[0]) for x in array.flat)
+        return () if is_even or array.size < 2 else array.shape
     return array.shape if array.size > 1 and (array != array.flat[0]).any() else ()
 
 
@@ -154,6 +157,8 @@ def _plain_numbers(held: Any) -> Any:
         held = np.array([x if isinstance(x, int | float) else np.nan for x in items])
     if not is_array(held) or not hasattr(held, "dtype") or len(getattr(held, "indexes", ())):
         return None
+    if hasattr(held, "dims") and held.size >= streams.LEAST_ELEMENTS:
+        return np.array(np.nan)  # It may be larger than memory, and its named axes are checked.
     array = np.asarray(held)
     if array.dtype.kind == "f" and array.size > 1 and any((array == x).all() for x in (0, 1)):
         return None
