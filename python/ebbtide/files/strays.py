@@ -78,7 +78,7 @@ def lies_of(given: Any) -> Iterator[Lie]:
     if isinstance(given, list | tuple):
         for part in given if given and hasattr(given[0], "__len__") else ():
             yield from lies_of(part)
-    elif hasattr(given, "sizes") and hasattr(given, "dtype"):
+    elif hasattr(type(given), "sizes") and hasattr(type(given), "dtype"):
         coords = {key: c.variable for key, c in getattr(given, "coords", {}).items()}
         own = Axes({**coords, "": getattr(given, "variable", given)}, coords)
         lie = Lie({str(dim): _falls(own, dim) for dim in given.dims}, own.of_map(given.dims))
