@@ -70,8 +70,6 @@ struct Memory {
     head: Head,
     entries: BTreeMap<u64, Entry>,
     image: Option<Image>,
-    /// Whether the disk has only an older snapshot, and so needs all its entries.
-    is_image_unsaved: bool,
     /// The last of the entries, which the disk may lack.
     unsynced: Vec<Entry>,
     /// Those who wait to hear that it has them.
@@ -161,7 +159,6 @@ impl Log {
             head,
             entries: BTreeMap::new(),
             image: None,
-            is_image_unsaved: false,
             unsynced: Vec::new(),
             appenders: Vec::new(),
             writes: VecDeque::new(),
@@ -230,8 +227,7 @@ impl Log {
                 memory.writes.push_front((began, began.elapsed(), appenders.len()));
             }
             for appender in appenders {
-                let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
-                appender.io_completed(done.as_ref().copied().map_err(copy));
+                appender.io_completed(done.as_ref().copied().map_err(copy_of));
             }
             done
         })
@@ -380,6 +376,13 @@ impl Log {
         Ok(())
     }
 
+    /// Empties the log, for a voter that is to keep its id. It keeps its vote too, and so starts
+    /// with all the care that an old disk needs. No controller may be running on it.
+    pub fn forget(&self, address: &str) -> io::Result<()> {
+        let forget = |head: &mut Head| (head.purged, head.address) = (None, Some(address.into()));
+        self.rewrite(forget, BTreeMap::new(), None)
+    }
+
     pub(super) fn whole(&self) -> Option<Whole> {
         let Memory { head, entries, image, .. } = &*self.memory();
         let (image, entries) = (image.clone(), entries.clone());
@@ -495,26 +498,10 @@ impl Log {
         self.memory().image.clone()
     }
 
-    /// For a snapshot that the entries can stand in for. If it finds no room, they all stay.
-    pub(super) fn offer_image(&self, image: Image) -> io::Result<()> {
-        match self.save_image(image) {
-            Err(error) if ebbtide_persist::is_full(&error) => {
-                tracing::warn!(event = "no_room_for_a_snapshot");
-                self.memory().is_image_unsaved = true;
-                Ok(())
-            }
-            saved => saved,
-        }
-    }
-
-    pub(super) fn save_image(&self, image: Image) -> io::Result<()> {
-        self.commit(|records| {
-            // A snapshot that was built slowly must not replace one that was installed meanwhile.
-            let mut memory = self.memory();
-            let stale = memory.image.as_ref().is_some_and(|old| old.applied() > image.applied());
-            if stale { Ok(()) } else { insert(records, IMAGE, &*memory.image.insert(image)) }
-        })?;
-        self.memory().is_image_unsaved = false;
+    /// Nobody sees it before the disk has it.
+    pub(super) fn save_image(&self, image: &Image) -> io::Result<()> {
+        self.commit(|records| insert(records, IMAGE, image))?;
+        self.memory().image = Some(image.clone());
         Ok(())
     }
 
@@ -576,9 +563,6 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        if self.memory().is_image_unsaved {
-            return Ok(());
-        }
         let drop_entries =
             |records: &mut Records| Ok(records.retain_in(..=last.index, |_, _| false)?);
         self.change_head(|head| head.purged = Some(last), drop_entries)?;
@@ -615,6 +599,10 @@ fn insert(
 ) -> Result<(), redb::Error> {
     records.insert(key, &stored::seal(value)[..])?;
     Ok(())
+}
+
+pub(super) fn copy_of(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
 }
 
 fn read_through(file: &impl StorageBackend) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! What openraft needs: the ledger as its state machine, and our nodes as its network.
 
 use super::ledger::{Applied, Command, Edition, Era, Ledger, NodeId, Stamp};
-use super::log::{Log, Whole};
+use super::log::{Log, Whole, copy_of};
 use super::parting::parted;
 use super::{Environment, Request};
 use bytes::Bytes;
@@ -91,6 +91,7 @@ pub async fn start(
         enable_elect: false,
         enable_leader_restore: Some(false),
         enable_pre_vote: Some(true),
+        // An old disk keeps its id, and would otherwise never be mended. `rejoin` guards its vote.
         allow_log_reversion: Some(true),
         snapshot_policy: openraft::SnapshotPolicy::LogsSinceLast(200),
         max_in_snapshot_log_to_keep: 100,
@@ -98,7 +99,7 @@ pub async fn start(
     };
     let mut machine = Machine::new(log.clone(), ledger);
     if let Some(image) = log.image() {
-        machine.restore(&image)?;
+        machine.publish(image.ledger()?, &image);
     }
     let (runtime, links) = (environment.raft_runtime(), Links(environment, log.clone()));
     // Its tasks go to the runtime that it is made on.
@@ -183,10 +184,9 @@ impl Machine {
         Self { log, ledger, meta: Default::default(), terms: Vec::new() }
     }
 
-    fn restore(&mut self, image: &Image) -> Result<()> {
-        self.ledger.send_replace(image.ledger()?);
+    fn publish(&mut self, ledger: Ledger, image: &Image) {
+        self.ledger.send_replace(ledger);
         (self.meta, self.terms) = (image.meta.clone(), image.terms.clone());
-        Ok(())
     }
 }
 
@@ -226,10 +226,20 @@ impl RaftStateMachine<Types> for Machine {
         Ok(())
     }
 
+    /// Raft purges what a snapshot covers, so one that finds no room is put off.
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Builder> {
+        let builder = self.get_snapshot_builder().await;
+        if !force && builder.0.as_ref().is_err_and(ebbtide_persist::is_full) {
+            tracing::warn!(event = "no_room_for_a_snapshot");
+            return None;
+        }
+        Some(builder)
+    }
+
     async fn get_snapshot_builder(&mut self) -> Builder {
         let ledger = stored::encode(&*self.ledger.borrow());
         let image = Image { meta: self.meta.clone(), ledger, terms: self.terms.clone() };
-        Builder { log: self.log.clone(), image }
+        Builder(self.log.save_image(&image).map(|()| image))
     }
 
     async fn install_snapshot(
@@ -238,8 +248,10 @@ impl RaftStateMachine<Types> for Machine {
         image: Image,
     ) -> io::Result<()> {
         let image = Image { meta: meta.clone(), ..image };
-        self.restore(&image).map_err(io::Error::other)?;
-        self.log.save_image(image)
+        let ledger = image.ledger().map_err(io::Error::other)?;
+        self.log.save_image(&image)?;
+        self.publish(ledger, &image);
+        Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
@@ -247,17 +259,14 @@ impl RaftStateMachine<Types> for Machine {
     }
 }
 
-pub struct Builder {
-    log: Log,
-    image: Image,
-}
+/// A snapshot that has been saved already, since Raft takes any failure of a builder for fatal.
+pub struct Builder(io::Result<Image>);
 
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Image;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.log.offer_image(self.image.clone())?;
-        Ok(self.image.clone().into())
+        self.0.as_ref().map(|image| image.clone().into()).map_err(copy_of)
     }
 }
 

@@ -3,7 +3,7 @@ use crate::ledger::Command;
 use crate::raft::{Machine, Proposal};
 use futures::FutureExt;
 use openraft::StorageError;
-use openraft::storage::RaftLogStorageExt;
+use openraft::storage::{RaftLogStorageExt, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::type_config::TypeConfigExt;
 use redb::BackendError;
@@ -176,6 +176,100 @@ async fn a_failed_append_is_not_acknowledged_and_leaves_no_gap() {
     assert!(ebbtide_persist::is_full(&error));
     begin_append(&mut log, 1).await.await.unwrap();
     assert_eq!(file.copy().log(2).try_get_log_entries(..).await.unwrap().len(), 2);
+}
+
+/// Fails one write once it is full.
+#[derive(Clone, Debug, Default)]
+struct Crowded {
+    file: File,
+    is_full: Arc<AtomicBool>,
+}
+
+impl LogFile for Crowded {
+    fn open(&self) -> io::Result<impl StorageBackend> {
+        Ok(self.clone())
+    }
+
+    fn put_aside(&self) -> io::Result<()> {
+        self.file.put_aside()
+    }
+}
+
+impl StorageBackend for Crowded {
+    fn len(&self) -> Result<u64, BackendError> {
+        self.file.len()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.file.read(offset, out)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.file.set_len(len)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(())
+    }
+
+    /// Another program frees room straight after the failure.
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        match self.is_full.swap(false, Relaxed) {
+            true => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
+            false => self.file.write(offset, data),
+        }
+    }
+}
+
+/// Has logged and applied four entries.
+async fn busy_machine(file: &impl LogFile) -> (Log, Machine) {
+    let mut log = Log::open(file, 1, Duration::ZERO).unwrap();
+    let entries = Vec::from_iter((0..4).map(|index| entry(1, index)));
+    log.blocking_append(entries.clone()).await.unwrap();
+    let mut machine = Machine::new(log.clone(), Default::default());
+    let entries = entries.into_iter().map(|entry| Ok((entry, None)));
+    machine.apply(futures::stream::iter(entries)).await.unwrap();
+    (log, machine)
+}
+
+#[tokio::test]
+async fn a_leaders_snapshot_is_seen_only_once_it_is_saved() {
+    let (_, mut leader) = busy_machine(&File::default()).await;
+    let sent = leader.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    let disk = Crowded::default();
+    let (log, ledger) =
+        (Log::open(&disk, 2, Duration::ZERO).unwrap(), tokio::sync::watch::Sender::default());
+    let mut machine = Machine::new(log, ledger.clone());
+    for is_full in [true, false] {
+        disk.is_full.store(is_full, Relaxed);
+        let installed = machine.install_snapshot(&sent.meta, sent.snapshot.clone()).await;
+        let seen = [
+            installed.is_ok(),
+            disk.file.copy().log(2).image().is_some(),
+            machine.get_current_snapshot().await.unwrap().is_some(),
+            machine.applied_state().await.unwrap().0.is_some(),
+            ledger.borrow().stamp > 0,
+        ];
+        assert_eq!(seen, [!is_full; 5]);
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_finds_no_room_is_put_off_so_that_raft_purges_nothing() {
+    let disk = Crowded::default();
+    let (mut log, mut machine) = busy_machine(&disk).await;
+    disk.is_full.store(true, Relaxed);
+    assert!(machine.try_create_snapshot_builder(false).await.is_none());
+    assert!(machine.get_current_snapshot().await.unwrap().is_none());
+    disk.is_full.store(true, Relaxed);
+    let mut forced = machine.try_create_snapshot_builder(true).await.unwrap();
+    assert!(forced.build_snapshot().await.is_err_and(|error| ebbtide_persist::is_full(&error)));
+
+    let mut builder = machine.try_create_snapshot_builder(false).await.unwrap();
+    log.purge(builder.build_snapshot().await.unwrap().meta.last_log_id.unwrap()).await.unwrap();
+    let mut reopened = disk.file.copy().log(2);
+    assert_eq!(reopened.get_log_state().await.unwrap().last_purged_log_id, Some(log_id(1, 3)));
+    assert_eq!(reopened.replay().unwrap().stamp, log.replay().unwrap().stamp);
 }
 
 #[test]

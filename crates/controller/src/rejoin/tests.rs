@@ -1,14 +1,16 @@
 use super::*;
 use crate::ledger::Stamp;
 use crate::log::tests::{File, entry, log_id};
+use crate::raft::{Entry, Membership};
 use crate::{Controller, Message, Probe};
 use async_trait::async_trait;
 use bytes::Bytes;
 use ebbtide_protocol::timeouts::REJOIN_GRACE;
 use ebbtide_protocol::{Error, Result, wire};
 use ebbtide_store::{self as store, Blob, Group};
-use openraft::raft::VoteRequest;
-use openraft::storage::RaftLogStorageExt;
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{BasicNode, EntryPayload};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -95,7 +97,15 @@ async fn restarted(
 ) -> Arc<Controller> {
     let file = File::default();
     file.log(ME).blocking_append((0..3).map(|index| entry(1, index))).await.unwrap();
-    let others = Others(others.into_iter().chain([("a", status(Some(2), None))]).collect());
+    started_from(&file, others).await
+}
+
+async fn started_from(
+    file: &File,
+    others: impl IntoIterator<Item = (&'static str, RaftStatus)>,
+) -> Arc<Controller> {
+    let own = status(file.copy().log(0).last().map(|last| last.index), None);
+    let others = Others(others.into_iter().chain([("a", own)]).collect());
     let life = tokio::sync::watch::channel(crate::ledger::Life::FIRST).1;
     let controller = Arc::new(Controller::new(file.copy().log(0), Arc::new(others), 3, life));
     let running = controller.clone();
@@ -135,6 +145,46 @@ async fn it_waits_a_while_for_a_silent_controller_and_for_good_without_a_majorit
     let controller = restarted([]).await;
     sleep(100 * REJOIN_GRACE).await;
     assert!(!hears_a_candidate(&controller, 2).await);
+}
+
+/// As joining another life leaves it.
+async fn emptied() -> File {
+    let file = File::default();
+    let mut log = file.log(ME);
+    log.save_vote(&Vote::new(2, ME)).await.unwrap();
+    log.blocking_append((0..3).map(|index| entry(1, index))).await.unwrap();
+    log.forget("a").unwrap();
+    file.copy()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_was_emptied_under_its_id_votes_as_warily_as_an_old_disk() {
+    let controller = started_from(&emptied().await, [("b", status(Some(8), None))]).await;
+    sleep(REJOIN_GRACE).await;
+    assert_eq!((controller.log.id(), controller.log.last()), (ME, None));
+    assert!(controller.term() > Some(5), "the silent one may have seen it lead in the next term");
+    assert!(!hears_a_candidate(&controller, 7).await);
+    assert!(hears_a_candidate(&controller, 8).await);
+}
+
+/// Raft takes each list of voters that it is sent for the present one.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_lead_by_a_list_of_voters_that_it_passes_on_its_way() {
+    for (longest, may_lead) in [(8, false), (0, true)] {
+        let others = ["b", "c"].map(|it| (it, status(Some(longest), None)));
+        let controller = started_from(&emptied().await, others).await;
+        let alone = Membership::from(BTreeMap::from([(ME, BasicNode::new("a"))]));
+        let append = AppendEntriesRequest {
+            vote: Vote::new_committed(9, 2),
+            prev_log_id: None,
+            entries: vec![Entry { log_id: log_id(1, 0), payload: EntryPayload::Membership(alone) }],
+            leader_commit: None,
+        };
+        controller.receive(ME, Message::Append(append)).await.unwrap();
+        let raft = controller.raft().unwrap();
+        let leads = tokio::time::timeout(20 * REJOIN_GRACE, crate::raft::until_leading(raft));
+        assert_eq!(leads.await.is_ok(), may_lead);
+    }
 }
 
 /// Raft has threads of its own, so it can stop just after the branch that would end the node is polled.
