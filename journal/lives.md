@@ -30,6 +30,28 @@ that is restored from before an upgrade is still mended with no operator. A decl
 **What failed.** A pending folder with an empty log at first followed any node whose life it preceded. Seed 7 of `declared return` returned twice to one backup, and a restored
 worker followed the folder that was left from the first return. It now follows only a life that has a leader.
 
+## A cluster that is replaced
+
+A cluster that was made anew from a backup had the first life, as the lost one did. Nodes follow a lone controller to any ledger, so an old machine
+[was merged in](bugs/lost-clusters-machine-undid-removals.md), and undid removals.
+
+`restore` is a declaration already. If the backup has the cluster's keys, is of another ledger, and has changes that this ledger lacks, the leader takes a new life
+before anything is restored. That life is worked out from the last one and the ledger's id (`Life::replaced`). So a node of the same ledger knows it on sight, and takes
+it with no restart, however late it comes. A machine of the lost cluster has another ledger's id, and is refused. A second restore comes to the same life.
+
+| Option | Why not |
+|---|---|
+| `--restored` on the empty folders, which `restore` would demand | Every written procedure for a disaster would stop at its last step, for a word that says nothing new. |
+| The bit of a return, in place of one of its own | An old folder that is started with `--restored` would precede that life, follow it, and be merged in. |
+| A drawn life, in the log | Lives that differ have no dealings, so the running nodes could not ask whether to follow. |
+| A new life for a backup of the same ledger too | Its other machines have the same id, and would follow. Users' files are spared by their life, and would be voided. |
+
+Three doors had to be shut besides. A restore waits, for up to 5 minutes, for a silent member that may still bring the lost ledger. A cluster that has been replaced does not
+yield to the old leader's greeting, as a second founding does. And a wiped lone controller asks its former members for their lives, since the refused machine may call first.
+
+**What is left.** An old machine that reaches the new lone controller before the restore has followed its ledger. It is merged in at its first heartbeat, which is right. If it dies
+between the two, it is merged in when it returns. A member that was off during both the restore and an upgrade needs `--life`.
+
 ## What went
 
 `descent.rs`, the survey of descents before Raft starts, and the merger's forks: `fork`, `fork_of_jobs`, `has_own_life` and `knows_despite`. The calendar is now
@@ -51,6 +73,6 @@ that forgets results which were called saved. [`ebbtide restore`](backups.md) ne
 
 **A copy that the old command has run, but not changed.** Under 0.2.0 it has the ledger of an old disk, and is mended unless it is declared.
 
-**A wiped lone controller among nodes of two lives** takes the life of the first that calls. The other's are refused, and nothing is merged.
+**A wiped lone controller among nodes of two lives** takes the one that a return or a restore began, if it hears of just one such. Otherwise it takes that of the first that calls. The other's are refused, and nothing is merged.
 
 The tests are the scenes of `simulation/upgrade`, and `tests/test_returns.py`.

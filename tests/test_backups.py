@@ -143,7 +143,7 @@ def test_only_the_operator_may_back_up_or_restore():
     part = f"results/{job}/{lease}/{name['hash']}/{name['len']}/0"
     assert name_of(operator(old).ask("GET", f"/v1/backup/{part}")[1]) == name
     requests = [("GET", "ledger"), ("GET", part), ("GET", f"{part}/held"), ("PUT", part)]
-    requests += [("POST", path) for path in ("page", "rights", f"places/{job}", "receipts")]
+    requests += [("POST", path) for path in ("page", "life", "rights", f"places/{job}", "receipts")]
     for method, path in requests:
         assert "only the operator" in ada.ask(method, f"/v1/backup/{path}")[1]["message"]
 

@@ -1,4 +1,4 @@
-"""Real nodes that return to a backup. The simulation has more such cases."""
+"""Real nodes that return to a backup, or are replaced from one. The simulation has more cases."""
 
 import json
 import shutil
@@ -115,3 +115,37 @@ def test_only_a_life_that_can_be_joined_is_named_or_joined(node):
     machines.start(0, 1, 2)
     await_up("cluster.json", 3)
     assert is_served(job)
+
+
+@pytest.mark.parametrize("controllers", [1, 3])
+def test_a_machine_of_a_lost_cluster_undoes_no_removal_and_no_share(node, controllers):
+    last = max(controllers, 2)
+    machines = Machines(node, last + 1, controllers)
+    kept, removed = save(0, "ada.json"), save(1, "ada.json")
+    assert ebbtide("grant", "bob", out="bob.json", **ADMIN).returncode == 0
+    ask("backup", "backup", **ADMIN)
+    ask("share", "bob", cluster="ada.json")
+    ask("share", "bob", undo=True, cluster="ada.json")
+    later = save_thrice(2)
+    machines.stop(*range(last + 1))
+    machines.wipe(*range(last))
+    machines.start(*range(last))
+    await_up("cluster.json", last)
+    ask("restore", "backup", **ADMIN)
+    ask("remove", removed, cluster="ada.json")
+    ask("share", "bob", cluster="ada.json")
+
+    def assert_stands():
+        assert [is_served(job) for job in (kept, removed, later)] == [True, False, False]
+        ask("result", kept, out="again.npz", cluster="bob.json")
+
+    machines.start(last)
+    told = eventually(lambda: lives_told(f"node{last}"), "the refusal")[0]
+    assert told["theirs"] == life_of("node0")
+    assert_stands()
+    machines.stop(last)
+    machines.start(last, life=told["theirs"])
+    await_up("cluster.json", last + 1)
+    assert_stands()
+    if controllers == 1:
+        ask("result", later, out="again.npz", **ADMIN)

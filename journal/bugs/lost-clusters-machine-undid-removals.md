@@ -1,6 +1,6 @@
 # A machine of a lost cluster undoes removals
 
-This is open. Version 0.3.0 has it too.
+Versions 0.3.0 and 0.4.0 have this.
 
 **Found by** an independent test of operators' tools.
 
@@ -12,8 +12,10 @@ disk emptied nothing came back.
 **Cause.** The machine's copy of the old ledger is merged in. The new ledger does not know the moments of its claims, so
 they are news. A removal that has found its result leaves nothing that holds against news.
 
-**Fix.** There is none. Three rules were built, and each was run on twelve stories of two ledgers. In eight a claim was
-removed and should stay away, and today it comes back in all of them. In four it should be served, and today it is.
+**Fix.** The restore [begins a new life](../lives.md#a-cluster-that-is-replaced), so the old machine is refused and nothing is merged.
+
+**What failed.** Three rules on single claims were built before that, and each was run on twelve stories of two ledgers. In eight a claim was
+removed and should stay away, and with no rule it came back in all of them. In four it should be served, and it was.
 
 | The rule | Comes back, of 8 | Wrongly taken, of 4 |
 |---|---|---|
@@ -28,10 +30,11 @@ A disclaimer cannot tell the removed claim from one that its owner renewed after
 after a week, and a claim that was renewed after the restore leaves none. The third rule misses the removal by one of two
 owners. It also takes a result that was never restored, if another user has computed and removed the same job. If the new
 ledger counted all of the backup's history as known, a merger would [take every such result for
-removed](../order-of-decisions.md#limits-and-shares). A fix needs a lasting record of the claims that each restore brought.
+removed](../order-of-decisions.md#limits-and-shares).
 
-**Cost.** With no fix, none has been paid.
+**Cost.** Each old machine needs `--life` once. Results that only it has are not listed, and the operator fetches them by id.
 
-**Wrong guesses.** It seemed that no disclaimer could cover `remove --older-than`. One that is left where a claim goes does.
+**Wrong guesses.** It seemed that no disclaimer could cover `remove --older-than`. One that is left where a claim goes does. It also
+seemed that a fix needed a lasting record of the claims that each restore brought.
 
-**Test.** `a_machine_of_the_lost_cluster_undoes_no_removal_after_a_restore`, which is expected to fail.
+**Test.** The scene `replaced`, and `test_a_machine_of_a_lost_cluster_undoes_no_removal_and_no_share`.

@@ -1,6 +1,6 @@
 # A removed result is served from old disks
 
-This is open, and no fix is possible while a cluster is to outlive a machine.
+This is [a limit](../../docs/cluster.md#old-disks). No fix is possible while a cluster is to outlive a machine.
 
 **Seen.** Of three machines, two start from disks that are older than a removal, and the third stays
 off. The result is served until the third returns. It is then withheld.
@@ -23,4 +23,5 @@ would let one dead machine keep all results from their owners.
 
 **Wrong guesses.** None is on record besides that trial.
 
-**Test.** `a_removal_holds_while_its_only_witness_is_away`, which is expected to fail.
+**Test.** The scene `unheard removal` plays both stories from the same two disks. It then checks that no
+machine serves the result once the third is back.

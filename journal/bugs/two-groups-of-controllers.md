@@ -18,6 +18,9 @@ all that they hear are the same in both stories, and no clock can help, since a 
 and serve what was removed. Waiting for most of all the members would stop a cluster of which most machines are off, though it has most of
 its controllers. A note outside the folder goes back with the rest of a machine's disk.
 
-**Test.** The scene `two groups`. `a_former_group_of_controllers_does_not_lead_while_it_is_cut_off` is expected to fail.
+That is [a limit](../../docs/cluster.md#old-disks). The stories differ if A and B reach, as they start, even one node that has heard of the present
+controllers. They then take its list of controllers, and do not lead.
+
+**Test.** The scene `two groups`. The scene `two leaders` plays both stories from the same two disks, and `one bystander` has that one node.
 
 **Cost.** Each controller makes up to 16 calls in 5 s while members are down.

@@ -68,7 +68,9 @@ impl Transfer<'_> {
         self.report.replace(report);
         // An embedded cluster has no keys until it has started.
         self.ask(Method::GET, "/v1/users", "").await?;
-        if self.client.credentials()?.fingerprint()? != keys {
+        if self.client.credentials()?.fingerprint()? == keys {
+            self.post("/v1/backup/life", &(moment, &rights.revoked)).await?;
+        } else {
             // They would void this cluster's own tokens, and the backup's are no good here anyway.
             rights.revoked = Default::default();
         }

@@ -53,6 +53,9 @@ pub enum LeaderRequest {
     Pinned(String, Vec<Hash>),
     /// Whether a node has joined at this address since this life began by a return.
     HasHad(String),
+    /// Comes before the restore of another ledger's backup, with that one's last change. Gives
+    /// whether this ledger lacks it, and so is to take the other's place.
+    Replaces(Moment),
     /// Gives the list of revocations.
     Revoked,
     /// Fails while a silent machine may bring a revocation that would void a new token.
@@ -329,6 +332,11 @@ impl Controller {
             }
             LeaderRequest::HasHad(address) => {
                 wire::encode(&self.ledger.borrow().has_returned(&address))
+            }
+            LeaderRequest::Replaces(moment) => {
+                // A silent member may yet bring that ledger, and would be shut out.
+                let (sureness, knows) = (self.check_sure(), self.ledger.borrow().knows(moment));
+                wire::encode(&if knows { false } else { sureness.map(|()| true)? })
             }
             // What came before a new ledger spares its tokens.
             LeaderRequest::MayGrant if self.voters == 1 && self.log.is_new => wire::encode(&()),

@@ -7,9 +7,11 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
+use ebbtide_controller::ledger::Moment;
 use ebbtide_node::Node;
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::sealed::verified;
+use ebbtide_protocol::tokens::Revoked;
 use ebbtide_protocol::{Error, JobId, Part, Result, Upload, limits, stored};
 use ebbtide_store::{Blob, Hash, blocking};
 use std::collections::BTreeSet;
@@ -19,6 +21,7 @@ pub fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/v1/backup/ledger", get(ledger))
         .route("/v1/backup/page", post(page))
+        .route("/v1/backup/life", post(life))
         .route("/v1/backup/rights", post(rights))
         .route("/v1/backup/places/{job}", post(place))
         .route(Part::ROUTE, get(read).put(write))
@@ -47,6 +50,13 @@ async fn page(node: Served, Parsed(page): Parsed<Blob>) -> Result<Vec<u8>> {
 
 async fn read(node: Served, Path(part): Path<Part>) -> Result<Bytes> {
     node.read_part(part).await
+}
+
+async fn life(
+    node: Served,
+    Parsed((moment, revoked)): Parsed<(Moment, Revoked)>,
+) -> Result<Json<()>> {
+    node.replace_cluster_of(moment, &revoked).await.map(Json)
 }
 
 async fn rights(node: Served, body: Bytes) -> Result<Json<()>> {

@@ -135,6 +135,7 @@ impl Node {
             )
         );
         let asks_for_the_list = matches!(inner, LeaderRequest::Revoked);
+        let is_restore = matches!(inner, LeaderRequest::Replaces(_));
         let denial = match inner {
             &LeaderRequest::Status { job, .. } => Some(Error::no_job(job)),
             _ => None,
@@ -149,6 +150,9 @@ impl Node {
             let mut all = controller.revoked();
             all.add(&self.revocations.all());
             return Ok(wire::encode(&all));
+        }
+        if is_restore && wire::decode(&answer)? {
+            self.begin_replacement()?;
         }
         if is_revocation {
             // Other controllers have it in their logs, and the file is tried again later.

@@ -90,12 +90,14 @@ impl Node {
     }
 
     /// Stops a node that has helped to found a second ledger, while it could not hear of the first.
+    /// One that a restore has put in the first one's place goes on.
     pub(super) fn yield_to(&self, Greeting { from, is_leader, record: theirs }: &Greeting) {
         let ours = self.record();
         let length = |record: &ClusterRecord| record.committed.map(|entry| entry.index);
         let is_unchanged =
             |c: &String| self.founders.contains(c) && !theirs.controllers.contains(c);
         if *is_leader
+            && !self.life().is_replacement()
             && ours.controllers.contains(&self.me.address)
             && ours.controllers.iter().all(is_unchanged)
             && length(theirs) > length(&ours)
@@ -160,6 +162,9 @@ impl Node {
                 && self.acquainted_record() == record
                 && (self.voters > 1 || self.gather_revocations(&survey).await)
             {
+                if self.voters == 1 {
+                    self.recall_chosen_life(&survey.members_heard()).await;
+                }
                 break voters;
             }
             let silent = survey.silent().join(", ");

@@ -123,10 +123,12 @@ impl Identity {
             Some((_, life)) => life.next(false),
             None => Life::after_a_release(has_file),
         };
+        let has_joined =
+            |life: Life| life == found || ledger.map(|it| life.replaced(it)) == Some(found);
         let (life, wanted) = match declared {
             _ if allegiance.ledger.is_none() => (Life::FIRST, None),
             Some(Declared::Restored) => (found.next(true), None),
-            Some(Declared::Life(named)) if named != found => (found, Some(named)),
+            Some(Declared::Life(named)) if !has_joined(named) => (found, Some(named)),
             _ => (found, None),
         };
         Ok(Self {
@@ -236,6 +238,7 @@ impl Node {
         if ledger.is_some() && self.is_apart_from(*life) {
             return Err(Error::unavailable("that node is of another life of the cluster"));
         }
+        self.follow_replacement(*life);
         match (request, ledger, &self.controller) {
             (Request::Leader(_), ..) if !self.has_settled_life() => Err(Error::no_leader()),
             // A disk that is reached under two addresses must not count as two copies.
@@ -278,7 +281,7 @@ impl Node {
         if are_strangers(reply.ledger, self.ledger()) {
             if follows && (reply.life == self.life() || self.life().precedes(reply.life)) {
                 self.adopt(theirs)?;
-            } else if follows {
+            } else if follows || reply.life.is_replacement() {
                 return Err(self.refuse_life(from, reply.life));
             } else if self.identity.stranger.lock().unwrap().replace(theirs) != Some(theirs) {
                 tracing::error!(event = "another_cluster_answers", address = from);
@@ -288,6 +291,7 @@ impl Node {
         if self.is_apart_from(reply.life) {
             return Err(self.refuse_life(from, reply.life));
         }
+        self.follow_replacement(reply.life);
         if is_from_leader && reply.answer.is_ok() {
             self.take_first_life(reply.life);
             self.adopt(theirs)?;

@@ -3,14 +3,18 @@
 //! After an upgrade or a declared return its life is pending. Such controllers elect a leader among
 //! themselves, which logs a new life before it answers anyone. The other pending folders follow. A
 //! folder of any other life is refused, until the operator names the life that it is to join.
+//!
+//! A restore that replaces a lost cluster finds the nodes running. The leader takes the new life at
+//! once, and every other node of its ledger when it next hears from one that has.
 
 use super::moving::{Move, Whereabouts};
 use super::{Node, RECORD_FILE, Request};
-use ebbtide_controller::ledger::{Life, Origin};
-use ebbtide_controller::{Controller, LedgerId, Log, OfflineLedger};
+use ebbtide_controller::ledger::{Life, Moment, Origin};
+use ebbtide_controller::{Controller, LeaderRequest, LedgerId, Log, OfflineLedger};
 use ebbtide_protocol::timeouts::{
     ELECTION_PATIENCE, REJOIN_GRACE, SEARCH_INTERVAL, SURVEY_INTERVAL,
 };
+use ebbtide_protocol::tokens::Revoked;
 use ebbtide_protocol::{At, Error, Result, stored};
 use ebbtide_store::blocking;
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,7 +68,47 @@ impl Node {
 
     /// Whether the node is to have no dealings with one of that life. An empty folder has none yet.
     pub(super) fn is_apart_from(&self, life: Life) -> bool {
-        self.ledger().is_some() && (life != self.life() || self.identity.wanted.is_some())
+        self.ledger().is_some_and(|ledger| {
+            life.replaced(ledger) != self.life().replaced(ledger) || self.identity.wanted.is_some()
+        })
+    }
+
+    /// For the restore of a backup that has this cluster's keys, with its last change and its
+    /// revocations. The machines that it was taken from may start again, and must then be refused.
+    pub async fn replace_cluster_of(&self, moment: Moment, revoked: &Revoked) -> Result<()> {
+        let [ledger, _] = self.issuers().await?;
+        if self.shared_disk
+            || revoked.covers(ledger)
+            || self.life().replaced(ledger.0) == self.life()
+        {
+            return Ok(());
+        }
+        self.ask_leader::<bool>(LeaderRequest::Replaces(moment)).await.map(drop)
+    }
+
+    pub(super) fn begin_replacement(&self) -> Result<()> {
+        self.set_life(self.life().replaced(self.ledger().ok_or_else(Error::no_leader)?));
+        self.note_allegiance()
+    }
+
+    /// To be given the life of a node of the same ledger.
+    pub(super) fn follow_replacement(&self, life: Life) {
+        let own = self.life();
+        if life != own && self.ledger().is_some_and(|ledger| own.replaced(ledger) == life) {
+            // The write is tried again later.
+            _ = self.begin_replacement();
+        }
+    }
+
+    /// For a lone controller that has lost its disk. A machine that its cluster has been refusing
+    /// may well call first, so a life that the operator has begun goes before any other.
+    pub(super) async fn recall_chosen_life(&self, members: &[String]) {
+        let others = members.iter().filter(|&address| *address != self.me.address);
+        let lives = self.whereabouts_of(others.collect()).await.into_values().map(|it| it.life);
+        let chosen = lives.filter(|it| !it.is_pending() && (it.is_return() || it.is_replacement()));
+        if let [life] = Vec::from_iter(BTreeSet::from_iter(chosen))[..] {
+            self.take_first_life(life);
+        }
     }
 
     pub(super) fn has_settled_life(&self) -> bool {
@@ -88,8 +132,8 @@ impl Node {
         if self.identity.other_lives.lock().unwrap().insert(theirs) {
             let (own, reason) = (
                 self.life(),
-                "an upgrade or a return to a backup lies between the two folders: start the nodes \
-                 of the life that is given up with --life and the one to keep",
+                "an upgrade, a restore or a return to a backup lies between the two folders: start \
+                 the nodes of the life that is given up with --life and the one to keep",
             );
             tracing::error!(event = "another_life", address, %own, %theirs, reason);
         }
@@ -216,7 +260,12 @@ impl Node {
         if let Some(log) = self.any_log().filter(|log| log.last().is_some()) {
             let copy = || self.disk.write(&format!("{aside}/raft.redb"), &[&self.host.read_log()?]);
             blocking(copy).at(&aside)?;
-            log.renew(self.me.id, &self.me.address).at("the controller's log")?;
+            // A lone controller founds another ledger, and a displaced log's id is not this node's.
+            let emptied = match self.voters > 1 && log.id() == self.me.id {
+                true => log.forget(&self.me.address),
+                false => log.renew(self.me.id, &self.me.address),
+            };
+            emptied.at("the controller's log")?;
         }
         if self.identity.wanted.is_some() {
             // So that the folder is there even if the node has neither a log nor a transcript.

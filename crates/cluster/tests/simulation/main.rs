@@ -174,21 +174,9 @@ fn no_loss_lasts_when_a_controllers_disk_goes_in_a_storm() {
 }
 
 #[test]
-#[should_panic = "a removed result is served"]
-fn a_former_group_of_controllers_does_not_lead_while_it_is_cut_off() {
-    assert_all_pass("two leaders", 0..1);
-}
-
-#[test]
 #[should_panic = "its owner is shut out"]
 fn voters_that_went_back_serve_users_once_every_member_has_answered() {
     assert_all_pass(outliving::UNSALVAGED.0, 0..1);
-}
-
-#[test]
-#[should_panic = "a removed result is served"]
-fn a_removal_holds_while_its_only_witness_is_away() {
-    assert_all_pass("unheard removal", 0..1);
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Stories in which the ledger is lost, goes back, or cannot be asked, and users keep what they had.
 
 mod leases;
+mod old_disks;
 mod parting;
+mod replacement;
 mod second_losses;
 mod witnesses;
 
@@ -18,7 +20,7 @@ use ebbtide_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 62] = [
+pub const SCENES: [(&str, fn()); 68] = [
     ("lone loss", a_lone_controller_gets_back_all_that_it_has_lost),
     ("late witness", an_old_disk_is_made_good_when_the_witness_returns),
     ("two lives", what_was_done_before_and_after_a_loss_both_stand),
@@ -84,14 +86,17 @@ pub const SCENES: [(&str, fn()); 62] = [
     ("passed votes", witnesses::an_empty_node_does_not_show_that_its_vote_is_lost),
     ("second salvage", witnesses::a_second_salvage_may_come_at_once),
     ("rewound removal", || witnesses::voters_that_go_back_undo_no_removal(true)),
+    ("reverted log", old_disks::a_log_that_goes_back_under_a_standing_leader_is_mended),
+    ("one bystander", old_disks::former_controllers_that_reach_any_other_node_do_not_lead),
+    ("unheard removal", old_disks::a_removal_holds_once_its_only_witness_is_back),
+    ("two leaders", old_disks::former_controllers_serve_it_only_while_they_are_cut_off),
+    ("replaced", replacement::a_machine_of_the_lost_cluster_undoes_no_removal_and_no_share),
+    ("not replaced", replacement::a_restore_shuts_out_no_member_that_is_only_late),
 ];
 
-/// Each ends in a wrong answer, since a node cannot tell it from a story in which that answer is due.
-pub const UNDECIDABLE: [(&str, fn()); 3] = [
-    ("two leaders", parting::a_former_group_of_controllers_does_not_lead_while_it_is_cut_off),
-    ("unheard removal", witnesses::a_removal_holds_while_its_only_witness_is_away),
-    ("unheard revocation", witnesses::a_grant_outlives_a_revocation_that_is_long_overdue),
-];
+/// It ends in a wrong answer, since a node cannot tell it from a story in which that answer is due.
+pub const UNDECIDABLE: [(&str, fn()); 1] =
+    [("unheard revocation", witnesses::a_grant_outlives_a_revocation_that_is_long_overdue)];
 
 pub const UNSALVAGED: (&str, fn()) =
     ("rewound, no salvage", || witnesses::voters_that_go_back_undo_no_removal(false));

@@ -1,7 +1,7 @@
 //! The disks that the first release left, in `tests/released`, under this build.
 
 mod lives;
-mod returns;
+pub mod returns;
 
 use crate::chance;
 use crate::disk::Disk;

@@ -1,4 +1,5 @@
-//! Naming the lives of a cluster. Each upgrade begins one, and so does each declared return to a backup.
+//! Naming the lives of a cluster. Each upgrade begins one, and so does each declared return to a backup,
+//! and each restore by which a new ledger takes a lost one's place.
 //!
 //! What an earlier version did on a copy, or what a return has given up, must not be merged in as an old
 //! disk's loss would be. So folders of two lives have no dealings.
@@ -6,19 +7,21 @@
 use super::calendar::Calendar;
 use super::history::{Moment, RELEASED};
 use super::{Ledger, Stamp};
+use crate::LedgerId;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
-/// From the top: its parent's tag, a bit for a return, and its own tag. That is 0 while the life is
-/// *pending*, until a leader has drawn it.
+/// From the top: its parent's tag, a bit for a return, one for a replacement, and its own tag. That
+/// is 0 while the life is *pending*, until a leader has drawn it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Life(u64);
 
-const TAG: u64 = u32::MAX as u64;
-/// The lowest tags are not drawn, and the highest bit would not fit into a child.
-const DRAWN: std::ops::Range<u64> = 4..1 << 31;
+const REPLACEMENT: u64 = 1 << 31;
+const TAG: u64 = REPLACEMENT - 1;
+/// The lowest tags are not drawn.
+const DRAWN: std::ops::Range<u64> = 4..TAG + 1;
 
 impl Life {
     /// That of a ledger which has had no upgrade and no return.
@@ -33,6 +36,21 @@ impl Life {
     pub fn next(self, is_return: bool) -> Self {
         let start = if self.is_pending() { self.0 } else { (self.0 & TAG) << 33 };
         Self(start | u64::from(is_return) << 32)
+    }
+
+    /// The life in which this ledger has taken a lost one's place. Its own nodes can all work that
+    /// out, and no pending life precedes it. A second restore changes nothing.
+    pub fn replaced(self, ledger: LedgerId) -> Self {
+        // The lower half of an id changes when the controllers move.
+        let own = Self(REPLACEMENT).drawn(ledger >> 32).0;
+        match self.is_pending() || self.0 & (REPLACEMENT | TAG) == own {
+            true => self,
+            false => Self((self.0 & TAG) << 33 | own),
+        }
+    }
+
+    pub fn is_replacement(self) -> bool {
+        self.0 & REPLACEMENT != 0
     }
 
     pub fn number(self) -> u64 {
@@ -138,5 +156,20 @@ fn a_pending_life_precedes_only_those_that_are_drawn_from_it() {
         assert!(!others.iter().any(|other| other.precedes(drawn)));
         assert_eq!(drawn.to_string().parse(), Ok(drawn));
         life = drawn;
+    }
+}
+
+#[test]
+fn only_its_own_ledger_comes_to_a_replacement() {
+    let (ours, lost) = (7 << 32, 8 << 32);
+    for life in [Life::FIRST, Life::FIRST.next(true).drawn(5), Life::FIRST.replaced(lost)] {
+        let new = life.replaced(ours);
+        assert!(new.is_replacement() && !new.is_return() && !new.is_pending());
+        assert_eq!([new.replaced(ours), life.replaced(ours + 1)], [new; 2]);
+        for other in [life, life.replaced(lost), life.next(false), life.next(true)] {
+            assert!(other != new && !other.precedes(new));
+        }
+        assert_eq!(life.next(false).replaced(ours), life.next(false));
+        assert!(new.next(false).precedes(new.next(false).drawn(u64::MAX)));
     }
 }

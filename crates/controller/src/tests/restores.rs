@@ -245,19 +245,6 @@ fn nor_does_a_result_that_both_backups_have_get_the_shorter_retention() {
 }
 
 #[test]
-#[should_panic = "the removed result came back"]
-fn a_machine_of_the_lost_cluster_undoes_no_removal_after_a_restore() {
-    let (mut lost, mut ours) = (new_cluster(5), new_cluster(1));
-    let job = save(&mut lost, Some(5), 1);
-    restore(&mut ours, 1, &lost);
-    let removal = Change::Remove { job, saved_by: None };
-    commit(&mut ours, 1, 1, Command::Change("ada".into(), removal, None));
-    assert_eq!(ours.result_of(job), None);
-    take_in(&mut ours, &lost);
-    assert_eq!(ours.result_of(job), None, "the removed result came back");
-}
-
-#[test]
 fn restored_rights_keep_their_order_through_a_merger() {
     let (mut first, mut ours) = (new_cluster(5), new_cluster(1));
     let [open, closed, reopened] = [Some(Access::Read), None, Some(Access::Read)].map(|access| {

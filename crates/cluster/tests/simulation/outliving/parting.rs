@@ -186,24 +186,3 @@ pub fn a_former_group_of_controllers_does_not_last_beside_the_present() {
         kept.iter().for_each(|result| lab.assert_has("user", result));
     }
 }
-
-pub fn a_former_group_of_controllers_does_not_lead_while_it_is_cut_off() {
-    let mut lab = Lab::new(5, 3);
-    (3..5).for_each(|machine| lab.storm.hold(Fault::Crash(machine)));
-    lab.storm.pass(Duration::from_secs(10));
-    lab.user.machines = vec![2];
-    let (job, _) = lab.save();
-    lab.storm.pass(Duration::from_secs(5));
-    let backup = lab.disk(0);
-    lab.storm.relent();
-    for machine in [1, 0] {
-        lab.storm.hold(Fault::Crash(machine));
-        lab.storm.pass(SETTLING);
-    }
-    lab.remove(job);
-    lab.storm.relent();
-    (0..2).for_each(|a| (2..5).for_each(|b| lab.storm.hold(Fault::Cut(a, b))));
-    lab.boot_with(0, backup);
-    lab.storm.pass(SETTLING);
-    assert!(!lab.is_served(0, "user", job), "a removed result is served");
-}

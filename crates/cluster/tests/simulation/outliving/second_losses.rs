@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 impl Lab {
-    fn machines(&mut self) -> Vec<Machine> {
+    pub(super) fn machines(&mut self) -> Vec<Machine> {
         ask(&mut self.storm, &self.user, async |node: Arc<Node>| node.machines().await).unwrap()
     }
 

@@ -485,18 +485,6 @@ pub fn an_empty_node_does_not_show_that_its_vote_is_lost() {
     lab.assert_lacks("user", job);
 }
 
-pub fn a_removal_holds_while_its_only_witness_is_away() {
-    let mut lab = Lab::new(3, [1, 3][chance::below(2)]);
-    let job = lab.save().0;
-    let second = |lab: &mut Lab| {
-        for pause in [SETTLING, RESULT_AWAITED] {
-            lab.storm.pass(pause);
-            assert!(!lab.is_served(0, "user", job), "a removed result is served");
-        }
-    };
-    lab.live_twice(|lab| lab.remove(job), second);
-}
-
 pub fn a_grant_outlives_a_revocation_that_is_long_overdue() {
     grant_beside_a_silent_witness(RESULT_AWAITED + SETTLING);
 }
