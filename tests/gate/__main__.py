@@ -15,9 +15,14 @@ from pathlib import Path
 import durations
 import psutil
 from running import Run
-from work import ROOT, SUITES, shared_kernels
+from work import MOST_ON_DISK, ON_DISK, ROOT, SUITES, shared_kernels
 
 RECORD = ROOT / "out/tests.jsonl"
+
+
+def urgency(task):
+    """Tasks that must take turns are as one long task."""
+    return task.width > 1, bool(ON_DISK.match(task.name)), task.seconds
 
 
 class Queue:
@@ -33,9 +38,12 @@ class Queue:
         return sum(min(run.task.width, 1) for run in self.running.values() if pair[0] in run.cores)
 
     def start_what_fits(self):
-        self.waiting.sort(key=lambda task: (task.width > 1, task.seconds), reverse=True)
+        self.waiting.sort(key=urgency, reverse=True)
         is_held = False
         for task in list(self.waiting):
+            on_disk = [run for run in self.running.values() if ON_DISK.match(run.task.name)]
+            if ON_DISK.match(task.name) and len(on_disk) == MOST_ON_DISK:
+                continue
             # Free cores are kept for the longest task, until there are enough for it.
             free = [] if is_held else [pair for pair in self.pairs if self.load(pair) == 0]
             if task.width == 0.5:

@@ -18,6 +18,8 @@ USUAL_S = 10
 
 #: Fewer cores would lengthen the patience of its workers.
 ON_ALL_CORES = "tests/test_determinism.py::test_512_processes_give_the_bits_of_one"
+#: Each of these writes gigabytes. Many at once would fill the disk, and stall other nodes' logs.
+ON_DISK, MOST_ON_DISK = re.compile(r"tests/test_large_"), 2
 #: These Rust programs only compute, and so have no limits in real time.
 TIMELESS = re.compile(r"crates/(adjoint|cluster|compiler|ir|kernels|model|schedule)/")
 #: Each of its tests is long, and so is a task of its own.
