@@ -71,6 +71,8 @@ def user(tmp_path):
     return User(tmp_path)
 
 
+# Under another name for rustc, cargo would build everything again.
+@pytest.mark.usefixtures("own_kernels")
 def test_the_wheel(user, tmp_path):
     build = ["wheel", "--no-deps", "--no-build-isolation", *ALREADY_COMPILED]
     path = os.pathsep.join([str(EXECUTABLE.parent), os.environ["PATH"]])
