@@ -1,6 +1,6 @@
 # A leaning's mark keeps too little
 
-This is open, and version 0.3.0 did not have it.
+Only version 0.4.0 had this.
 
 **Found by** an independent review of a fix to `hvp`.
 
@@ -12,6 +12,6 @@ This is open, and version 0.3.0 did not have it.
 
 **Cause.** Where only the second order breaks a tie, a subnormal mark in the tangent carries the side. It keeps a sign and no size, and can underflow. In the third case, by reading alone, the right side is all marks, and its mean is removed before it is scaled, to about seven digits.
 
-**Fix.** None has been tried, so there is no cost and no wrong guess. Scaling a tiny right side first may mend the third case.
+**Fix.** The marks are gone. A tie that the tangent leaves [has the gradient's convention](../roots-and-ties.md#ties) wherever it lies, and counts as a kink. The lid's right side is then exactly zero.
 
-**Test.** `test_the_side_of_a_tie_is_the_same_behind_the_state` and `test_a_rigid_lid_has_its_curvature_in_a_calm`, which are expected to fail.
+**Test.** `test_a_tie_of_tangents_has_the_same_convention_behind_the_state` and `test_a_rigid_lid_has_its_curvature_in_a_calm`.

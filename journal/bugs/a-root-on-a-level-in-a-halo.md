@@ -11,3 +11,5 @@
 **Test.** `test_so_has_that_of_a_root_in_a_halo`, with a level of 1.
 
 **Cost.** A true cotangent above 1e150 in such a cell counts as infinite. The extra comparisons were not timed.
+
+**Since 0.5.0** this mechanism is gone, with its tests. [A root of a zero that moves fails by its line](../roots-and-ties.md), unless it is discarded or is part of a power.

@@ -13,3 +13,5 @@
 **Cost.** Such a job fails on several plain ranks, where one rank has the slope. Such messages take a few more comparisons.
 
 **Test.** `test_an_extreme_level_in_a_halo_hides_no_root`.
+
+**Since 0.5.0** this mechanism is gone, with its tests. [A root of a zero that moves fails by its line](../roots-and-ties.md), unless it is discarded or is part of a power.

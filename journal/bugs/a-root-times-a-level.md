@@ -14,7 +14,8 @@
 
 **Cost.** Those failures, and a second cotangent behind such products. An independent review found a guarded weir planned at 6.5 forward runs, where it had been 4.5. Its reverse pass took 0.43 s against 0.26 s, as medians of five on a busy machine. `test_a_weir_is_planned_within_five_forward_runs` is expected to fail.
 
-**Tests.** The three cases with a level or a decay in `test_other_far_roots_hide_no_slope`.
+**Left open at first.** The level had to be in sight, and a sum such as `h + c` passed for one. Both gave a slope of 0 for 1.
 
-**Left open.** The level must be in sight. `test_a_root_of_zero_may_be_squared_after_a_product` takes it from the state, and is expected to fail.
-A sum such as `h + c` also passes for a level, which `test_a_root_of_zero_may_be_added_to_a_zero_before_a_product` shows.
+**Final fix.** The second cotangents are gone, and [the root itself fails](../roots-and-ties.md).
+
+**Test.** `test_a_root_of_zero_that_moves_fails_wherever_it_goes` has all these cases.

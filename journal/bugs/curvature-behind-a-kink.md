@@ -19,3 +19,5 @@ So a product, a power or a cosine that is level gets the tangent that it has 1e-
 unless a mask or a zero that stays still discards it. A program with no kink is written as before, and the coastal model is one, since its roots have a number added.
 
 **Left open.** A tangent that cancels, as that of `exp(x) - 1 - x` does at 0, shows no side. Such a kink keeps the gradient's convention, and is counted.
+
+**Since 0.5.0** nothing follows a zero that moves too slowly for a tangent. A tie that the tangent leaves [has the gradient's convention](../roots-and-ties.md#ties).

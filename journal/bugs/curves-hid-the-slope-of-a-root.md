@@ -11,3 +11,5 @@
 **Test.** `test_no_curve_hides_the_slope_of_a_root`, and "a decay" in `test_the_square_of_a_root_has_its_slope_at_zero`.
 
 **Cost.** A few operations for each such function of an unguarded root.
+
+**Since 0.5.0** [the root itself fails](../roots-and-ties.md), whatever follows it.

@@ -21,3 +21,5 @@
 [Solvers, sums and higher powers](roots-behind-solvers-and-sums.md) came later.
 
 **Cost, as `plan` estimates it.** The reverse pass of a model with twelve unguarded roots in each step went from 8.3 forward runs to 11.2, and it now has the careful adjoint from the start. With guarded roots it stays at 4.5, and the coastal model stays at 4.1. The test of second starts therefore guards its root, which changes none of its numbers.
+
+**Since 0.5.0** this mechanism is gone, with its tests. [A root of a zero that moves fails by its line](../roots-and-ties.md), unless it is discarded or is part of a power.

@@ -11,3 +11,5 @@
 **Test.** `test_a_high_power_of_zero_adds_no_curvature` and `test_a_zero_that_moves_slowly_is_known_for_one_further_on` in `python/tests/test_slopes_at_zero.py`.
 
 **Cost.** An `hvp` of a model with kinks works out a second tangent, which has no adjoint and no state. That was not timed.
+
+**Since 0.5.0** nothing follows a zero that moves too slowly for a tangent. A tie that the tangent leaves [has the gradient's convention](../roots-and-ties.md#ties).

@@ -13,3 +13,5 @@
 **Cost.** A few operations for each such product, and one more cotangent in a loop that reads a root from before it. At first a weighted root that was zero by its weight got NaN too, which failed 3 of 1,500 random programs. A speed at rest is no such root, and costs nothing.
 
 [Roots that are out of sight](far-roots-lose-their-slope.md) came later.
+
+**Since 0.5.0** such a square is [rewritten as a power](../roots-and-ties.md), and any other root of a zero that moves fails by its line.

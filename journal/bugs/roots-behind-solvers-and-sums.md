@@ -20,3 +20,5 @@
 **Cost.** Where an unguarded root leads to a solver or a sum, its rule is written and run twice. The second right side is zero unless a residual is. That was not timed.
 
 **Left open.** A product of two values that a root has moved is followed only [if one has a level](a-root-times-a-level.md). Following all was built and tried. It catches `c * (1 + c)`, but marks cannot cancel, so it also failed the right slopes of `(1 - c) * (1 + c)`, as in a Riemann solver, and of `c` times a carried `c * c`. For a Rusanov scheme, `plan` went from 10.1 forward runs to 12.9.
+
+**Since 0.5.0** this mechanism is gone, with its tests. [A root of a zero that moves fails by its line](../roots-and-ties.md), unless it is discarded or is part of a power.

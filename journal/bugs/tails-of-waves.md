@@ -25,3 +25,5 @@ a multiple of the subnormal difference, and has lost its digits before the rule 
 |---|---|
 | `log` divides its cotangent, in place of multiplying by a reciprocal. | That of `0.3 * c * log(c)` was off by 4e-7 of itself at 1e-320, and by 2e-4 at 2e-323. |
 | A cotangent is lifted only at divisors above 1e140, so that a loop has room to grow it. | That of `w / (1 + 0.5 / x)` was 0 for 2e-70 at `x = 1e-130`, and 1.2% off for `w = 1e-45` at 1e-139. |
+
+**Since 0.5.0** no faint cotangent [counts as zero at a root](../roots-and-ties.md). Squares that are out of the root's sight drop its infinity themselves.

@@ -163,23 +163,31 @@ def test_masked_land_is_harmless_in_kernels_too(gradient):
 
 
 @pytest.mark.parametrize(
-    ("step", "kinks"),
+    "step",
     [
-        (lambda h, root, wet: h - (root * h) * root, 1),
-        (lambda h, root, wet: h - wet * (root * h) * root, 1),
-        (lambda h, root, wet: np.where(wet, h - root * h, 0.0), 0),
-        (lambda h, root, wet: np.where(~eb.shift(wet, 1), (root * h) * root, h), 0),
-        (lambda h, root, wet: np.where(eb.shift(wet, 1), (root * h) * root, h), 1),
+        lambda h, root, wet: h - (root * h) * root,
+        lambda h, root, wet: h - wet * (root * h) * root,
+        lambda h, root, wet: np.where(wet, h - root * h, 0.0),
+        lambda h, root, wet: np.where(~eb.shift(wet, 1), (root * h) * root, h),
+        lambda h, root, wet: np.where(eb.shift(wet, 1), (root * h) * root, h),
     ],
 )
-def test_a_root_before_a_loop_is_a_kink_unless_the_loop_discards_it(gradient, step, kinks):
+def test_a_root_before_a_loop_is_no_kink_if_the_loop_discards_or_squares_it(gradient, step):
     def terms(k):
         root, wet = np.sqrt(k), k > 0
         return eb.time_loop(lambda h, n: step(h, root, wet), HEAD, 3)
 
     result = run(gradient, terms)
-    assert result.kinks == kinks
-    assert ("kinks" in repr(result)) == bool(kinks)
+    assert result.kinks == 0 and "kinks" not in repr(result)
+
+
+def test_a_speed_at_rest_before_a_loop_is_a_kink(gradient):
+    def terms(k):
+        speed = np.sqrt(k * k)
+        return eb.time_loop(lambda h, n: h - (k > 0) * speed * h, HEAD, 3)
+
+    result = run(gradient, terms)
+    assert result.kinks == 1 and "kinks" in repr(result)
 
 
 def test_a_root_before_a_loop_hides_no_slope_in_its_square(gradient):

@@ -61,11 +61,8 @@ SQUARES = {
     "opposite signs": lambda r: abs(r) * abs(-r),
     "two halves": lambda r: np.maximum(r, 0) ** 2 + np.minimum(r, 0) ** 2,
     "a reduction": lambda r: np.stack([r, -r]).min(0) ** 2,
-    "a clipped square": lambda r: np.maximum(r * r, 0),
-    "a cosine": lambda r: abs(2 * np.cos(r) - 2),
     "norm": lambda r: np.linalg.norm(r) ** 2,
     "hypot": lambda r: (np.hypot(3 * r[0], 3 * r[1]) / 3) ** 2,
-    "a clipped root": lambda r: np.sqrt(np.maximum(r * r, 0)) ** 2,
 }
 
 
@@ -97,6 +94,19 @@ def test_any_other_curvature_behind_a_root_is_refused_by_its_line(linearize, fun
         eb.RunError, match=rf"(?s)not finite.*test_products\.py:{line}.*a root of 0"
     ):
         lin.hvp({"x": [1, 2]})
+
+
+@pytest.mark.parametrize(
+    ("function", "curvature"),
+    [
+        (lambda r: np.maximum(r * r, 0), 1),
+        (lambda r: np.sqrt(np.maximum(r * r, 0)) ** 2, 1),
+        (lambda r: abs(2 * np.cos(r) - 2), 0),
+    ],
+)
+def test_a_tie_that_the_tangent_leaves_has_the_gradients_convention(linearize, function, curvature):
+    product = linearize(of(function), {"x": [0.0, 0]}, wrt="x").hvp({"x": [1, -3]})
+    assert ([*product["x"]], product.result.kinks) == ([curvature, -3 * curvature], 2)
 
 
 def test_a_true_kink_has_the_curvature_of_the_side_that_is_asked_for(linearize):

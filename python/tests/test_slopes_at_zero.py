@@ -5,6 +5,8 @@ import pytest
 
 import ebbtide as eb
 
+BY_ITS_LINE = r"not finite.*test_slopes_at_zero\.py:\d+"
+
 
 @pytest.fixture
 def linearize(cluster):
@@ -46,12 +48,15 @@ def test_a_high_power_of_zero_adds_no_curvature(linearize, power, way):
 
 
 @pytest.mark.parametrize("way", WAYS)
-def test_a_zero_that_moves_slowly_is_known_for_one_further_on(linearize, way):
+def test_a_zero_that_moves_slowly_leaves_a_tie_and_fails_a_root(linearize, way):
     def model(last):
         return lambda comm, given: eb.add_misfit(last(WAYS[way](comm, given["x"][...] ** 2)))
 
+    # The tangents tie too, so the two sides share the slope, as they do in a gradient.
     clipped = linearize(model(lambda x: 1e30 * np.maximum(1e-30 * x, 0)), np.zeros(2))
-    np.testing.assert_allclose(clipped.hvp({"x": [1, -3]})["x"], [2, -6])
+    product = clipped.hvp({"x": [1, -3]})
+    np.testing.assert_allclose(product["x"], [1, -3])
+    assert product.result.kinks
     with pytest.raises(eb.RunError, match="a root of 0"):
         linearize(model(lambda x: np.cos(np.sqrt(x))), np.zeros(2)).hvp({"x": 1})
 
@@ -80,10 +85,14 @@ SQUARES = {
     "a wave speed": lambda h: np.sqrt(9.8 * h) ** 2 / 9.8,
     "scaled": lambda h: (np.sqrt(h) / 2) ** 2 * 4,
     "weighted": lambda h: (1 + h) * np.sqrt(h) * np.sqrt(h) - h * h,
-    "two waves": lambda h: (np.sqrt(h) + 1) * (np.sqrt(h) - 1),
-    "a decay": lambda h: (1 - np.exp(-np.sqrt(h))) * np.sqrt(h) * (h == 0) + h * (h > 0),
+    "two calls": lambda h: np.sqrt(2 * h) * np.sqrt(2 * h) / 2,
+    "shifted": lambda h: eb.shift(np.sqrt(h), 1) ** 2 + eb.shift(np.sqrt(h), -1) ** 2,
 }
 HIDDEN = {
+    "two waves": lambda h: (np.sqrt(h) + 1) * (np.sqrt(h) - 1),
+    "a size": lambda h: abs(np.sqrt(h)) ** 2,
+    "a root of a cube": lambda h: np.cbrt(h**3),
+    "a weir's critical depth": lambda h: (h * np.sqrt(h)) ** (2 / 3),
     "two roots": lambda h: np.sqrt(h) * np.sqrt(4 * h) / 2,
     "a cube": lambda h: np.cbrt(h) ** 3,
     "a fifth power": lambda h: (h**0.2) ** 5,
@@ -96,18 +105,31 @@ HIDDEN = {
 def test_the_square_of_a_root_has_its_slope_at_zero(linearize, form, interpret):
     lin = linearize(of(SQUARES[form]), np.array([0.0, 4]), interpret=interpret)
     np.testing.assert_allclose(slopes(lin), 1)
-    if form in ("a wave speed", "scaled"):
-        assert lin.jvp({"x": 1})["misfit"] == pytest.approx(2)
-    else:
-        with pytest.raises(eb.RunError, match="not finite"):
-            lin.jvp({"x": 1})
+    assert lin.jvp({"x": 1})["misfit"] == pytest.approx(2)
+
+
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("power", [lambda h, s: s * s, lambda h, s: h * s, lambda h, s: s * h * s])
+def test_a_product_of_roots_keeps_every_bit_of_its_value(gradient, power, interpret):
+    h = np.array([0.0, -0.0, -1, 2, 5e-324, np.inf, np.nan])
+
+    def model(comm, inputs):
+        x = inputs["h"][...]
+        eb.record("y", y := power(x, np.sqrt(x)))
+        eb.add_misfit(np.where(np.isfinite(y), y, 0))
+
+    found = gradient(model, {"h": h}, wrt="h", ranks=1, interpret=interpret).outputs["y"].values
+    with np.errstate(invalid="ignore"):
+        wanted = power(h, np.sqrt(h))
+    np.testing.assert_array_equal(found, wanted)
+    np.testing.assert_array_equal(np.signbit(found[:2]), np.signbit(wanted[:2]))
 
 
 @pytest.mark.parametrize("form", HIDDEN)
 def test_other_roots_of_zero_hide_no_slope(linearize, form):
     lin = linearize(of(HIDDEN[form]), np.array([0.0, 4]))
     for product in lambda: slopes(lin), lambda: lin.jvp({"x": 1}):
-        with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
+        with pytest.raises(eb.RunError, match=BY_ITS_LINE):
             product()
     dry = linearize(of(lambda h: HIDDEN[form](np.maximum(h, 0))), np.array([-1.0, 4]))
     np.testing.assert_allclose(slopes(dry), [0, 1])
@@ -118,8 +140,9 @@ def test_other_roots_of_zero_hide_no_slope(linearize, form):
     [
         lambda u: u * np.sqrt(u**2),
         lambda h: h * np.sqrt(h),
-        lambda h: h * h / (1 + np.sqrt(h)),
-        lambda h: h * h * np.exp(np.sqrt(h)),
+        lambda h: (2 + h) * h * np.sqrt(19.6 * h),
+        lambda h: h * h * np.cbrt(h),
+        lambda u: u * np.cbrt(u * u),
         lambda h: np.sqrt(h) ** 3,
         lambda h: np.sqrt(h) ** 5,
         lambda h: (h * np.sqrt(h)) ** 2,
@@ -131,19 +154,15 @@ def test_other_roots_of_zero_hide_no_slope(linearize, form):
 def test_a_root_that_is_outweighed_keeps_its_slope_of_zero(linearize, flat):
     lin = linearize(of(flat), np.zeros(2))
     assert not slopes(lin).any()
+    assert lin.jvp({"x": 1})["misfit"] == 0
 
 
 @pytest.mark.parametrize(
     "curved", [lambda s: 1 / np.cosh(s), lambda s: s / (1 + s) - s, lambda s: np.log(1 + s) - s]
 )
 def test_no_curve_hides_the_slope_of_a_root(linearize, curved):
-    with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
+    with pytest.raises(eb.RunError, match=BY_ITS_LINE):
         slopes(linearize(of(lambda h: curved(np.sqrt(h))), 0.0))
-
-
-def test_a_root_of_zero_may_be_squared_in_a_later_step(linearize):
-    lin = linearize(of(lambda h: eb.time_loop(lambda c, n: np.sqrt(h + c), 0.0, 1) ** 2), 0.0)
-    assert slopes(lin) == 1
 
 
 def a_step_later(h):
@@ -154,38 +173,21 @@ def carried(x):
     return eb.time_loop(lambda x, n: -x, x, 2)
 
 
+def in_a_halo(comm, h):
+    grid = eb.Grid(comm, (1, 2), periodic=True)
+    return (grid.at(grid.exchange(np.sqrt(h) + 1e-40), x=1) - 1e-40) ** 2
+
+
 FAR = {
-    "a step later": a_step_later,
-    "in a branch": lambda h: eb.when(h[1] > 0, lambda: np.sqrt(h), lambda: h) ** 2,
-    "scaled in a loop": lambda h: eb.for_loop(lambda c, n: c[::-1] / 2, 4 * np.sqrt(h), 2) ** 2,
-    "weighted": lambda h: (c := carried(np.sqrt(h) * np.array([3, 1]))) / np.array([9, 1]) * c,
-    "beside a level": lambda h: (carried(np.sqrt(h) + 1) - 1) ** 2,
-}
-
-
-@pytest.mark.parametrize("interpret", [True, False])
-@pytest.mark.parametrize("form", FAR)
-def test_the_square_of_a_far_root_has_its_slope_at_zero(linearize, form, interpret):
-    lin = linearize(of(FAR[form]), np.array([0.0, 4]), interpret=interpret)
-    np.testing.assert_allclose(slopes(lin), 1)
-
-
-@pytest.mark.parametrize(("ranks", "plain_ranks"), [(1, True), (4, True), (4, False)])
-@pytest.mark.parametrize("level", [0, 1])
-def test_so_has_that_of_a_root_in_a_halo(linearize, ranks, plain_ranks, level):
-    depth, weight = np.random.default_rng(0).uniform(1, 2, (2, 4, 8))
-    depth[::2] = 0
-
-    def model(comm, inputs):
-        grid = eb.Grid(comm, depth.shape, periodic=True)
-        speed = grid.exchange(np.sqrt(9.8 * grid.read(inputs["x"])) + level)
-        eb.add_misfit(weight[grid.tile] * (grid.at(speed, x=1) - level) ** 2)
-
-    lin = linearize(model, depth, ranks=ranks, plain_ranks=plain_ranks)
-    np.testing.assert_allclose(slopes(lin), 9.8 * np.roll(weight, 1, 1))
-
-
-MIXED = {
+    "a step later": lambda comm, h: a_step_later(h),
+    "in a branch": lambda comm, h: eb.when(comm.sum(h) < 1, lambda: np.sqrt(h), lambda: h) ** 2,
+    "in a halo": in_a_halo,
+    "beside a level": lambda comm, h: (carried(np.sqrt(h) + 1) - 1) ** 2,
+    "times a level from the state": lambda comm, h: (
+        carried(np.sqrt(h) * carried(1 + np.sqrt(h))) ** 2
+    ),
+    "added to a zero": lambda comm, h: carried((h + np.sqrt(h)) * (1 + np.sqrt(h))) ** 2,
+    "times a mask": lambda comm, h: (h > 0) * np.sqrt(h),
     "a weir's total": lambda comm, h: eb.time_loop(lambda v, n: v + np.sqrt(h), 0 * h, 3) ** 2,
     "a sum over ranks": lambda comm, h: comm.sum(np.sqrt(h)) ** 2,
     "two roots": lambda comm, h: carried(np.sqrt(h)) * carried(np.sqrt(2 * h)),
@@ -212,73 +214,79 @@ MIXED = {
 
 
 @pytest.mark.parametrize("ranks", [1, 2])
-@pytest.mark.parametrize("form", MIXED)
-def test_other_far_roots_hide_no_slope(linearize, form, ranks):
+@pytest.mark.parametrize("form", FAR)
+def test_a_root_of_zero_that_moves_fails_wherever_it_goes(linearize, form, ranks):
     def model(comm, inputs):
-        eb.add_misfit(MIXED[form](comm, np.maximum(eb.Grid(comm, (1, 2)).read(inputs["x"]), 0)))
+        eb.add_misfit(FAR[form](comm, np.maximum(eb.Grid(comm, (1, 2)).read(inputs["x"]), 0)))
 
-    with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
-        slopes(linearize(model, np.zeros((1, 2)), ranks=ranks))
+    lin = linearize(model, np.zeros((1, 2)), ranks=ranks)
+    with pytest.raises(eb.RunError, match=BY_ITS_LINE):
+        slopes(lin)
+    with pytest.raises(eb.RunError, match=r"finite|converge"):
+        lin.jvp({"x": 1})
     assert not slopes(linearize(model, -np.ones((1, 2)), ranks=ranks)).any()
 
 
-@pytest.mark.parametrize("ranks", [1, 2])
-def test_a_sea_at_rest_with_dry_cells_keeps_its_slope_of_zero(linearize, ranks):
-    def model(comm, inputs):
-        grid = eb.Grid(comm, (1, 4), periodic=True)
-        depth = grid.read(inputs["x"])
-
-        def step(level, n):
-            speed, padded = grid.exchange(np.sqrt(depth + level)), grid.exchange(level)
-            eb.add_misfit(grid.at(speed, x=1) ** 3 * level**2)
-            return level + 0.1 * grid.at(speed, x=1) * (grid.at(padded, x=1) - level)
-
-        eb.add_misfit(eb.time_loop(step, 0 * depth, 3) ** 2)
-
-    assert not slopes(linearize(model, np.array([[0.0, 1, 0, 2]]), ranks=ranks)).any()
-
-
-FLAT = {
-    "a cube root to the fourth": lambda comm, h: carried(np.cbrt(h)) ** 4,
-    "a masked cube": lambda comm, h: (h > 0) * (c := carried(np.cbrt(h))) * c * c,
-    "a drag at rest": lambda comm, h: (u := carried(h + (h > 0) * np.sqrt(h))) * np.hypot(u, h),
-    "two waves": lambda comm, h: (carried((1 - (c := np.sqrt(h))) * (1 + c)) - 1) ** 2,
-    "a level that is dry": lambda comm, h: carried((c := np.sqrt(h)) * (h + c * c)) ** 2,
-    "a masked total": lambda comm, h: comm.sum(h + (h > 0) * np.sqrt(h)) ** 2,
-    "still water in a solver": lambda comm, h: (
-        eb.conjugate_gradient(comm, lambda x: (1 + np.sqrt(h)) * x, h) ** 2
-    ),
-    "still water at a fixed point": lambda comm, h: (
-        eb.fixed_point(comm, lambda x: h - np.sqrt(h) * x, 0 * h) ** 2
-    ),
-    "land in a solver": lambda comm, h: (
-        (h > 0) * eb.conjugate_gradient(comm, lambda x: 2 * x, np.sqrt(h)) ** 2
-    ),
+STEPS = {
+    "a drag at rest": lambda h, k: (u := k * h) - 0.1 * u * np.sqrt(u * u + h * h),
+    "a dry weir": lambda h, k: k * np.sqrt(np.maximum(h - 0.3, 0)),
+    "a weir's power": lambda h, k: k * h * np.sqrt(2 * h),
+    "a wave speed's square": lambda h, k: np.sqrt(k * h) ** 2,
+    "a guard under the root": lambda h, k: k * np.sqrt(np.where(h > 0, h, 0)),
+    "a guard round it": lambda h, k: np.where(h > 0, k * np.sqrt(h) / (1 + h), 0),
+    "a steady root in a guard": lambda h, k: np.where(h > 0.1, h * np.sqrt(k), 0),
 }
 
 
-@pytest.mark.parametrize("ranks", [1, 2])
-@pytest.mark.parametrize("form", FLAT)
-def test_a_far_root_that_is_outweighed_keeps_its_slope_of_zero(linearize, form, ranks):
+@pytest.mark.parametrize("interpret", [True, False])
+@pytest.mark.parametrize("plain_ranks", [True, False])
+@pytest.mark.parametrize("form", STEPS)
+def test_a_sea_with_dry_cells_has_its_slopes(linearize, form, plain_ranks, interpret):
+    def advance(h, k, west):
+        flux = STEPS[form](h, k)
+        return h - 0.1 * (flux - west(flux))
+
     def model(comm, inputs):
-        eb.add_misfit(FLAT[form](comm, eb.Grid(comm, (1, 2)).read(inputs["x"])))
+        grid = eb.Grid(comm, start.shape, periodic=True)
+        k = grid.read(inputs["x"])
 
-    assert not slopes(linearize(model, np.zeros((1, 2)), ranks=ranks)).any()
+        def step(h, n):
+            return advance(h, k, lambda flux: grid.at(grid.exchange(flux), x=-1))
+
+        eb.add_misfit(eb.time_loop(step, k * k, 3) ** 2)
+
+    def misfit(k):
+        h = k * k
+        for _ in range(3):
+            h = advance(h, k, lambda flux: np.roll(flux, 1, 1))
+        return np.sum(h * h)
+
+    start, way = np.random.default_rng(0).uniform(1, 2, (2, 4, 8))
+    start[::2] = 0
+    wanted = (misfit(start + 1e-7 * way) - misfit(start)) / 1e-7
+    lin = linearize(model, start, ranks=2, plain_ranks=plain_ranks, interpret=interpret)
+    assert np.sum(slopes(lin) * way) == pytest.approx(wanted, rel=1e-5)
+    assert lin.jvp({"x": way})["misfit"] == pytest.approx(wanted, rel=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a product is not followed")
-def test_a_root_of_zero_may_be_squared_after_a_product(linearize):
-    model = of(lambda h: carried(np.sqrt(h) * carried(1 + np.sqrt(h))) ** 2)
-    assert slopes(linearize(model, 0.0)) == 1
+def test_a_residual_that_is_a_root_of_zero_has_no_gauss_newton_product(linearize):
+    lin = linearize(lambda comm, inputs: eb.add_residuals(np.sqrt(inputs["x"][...])), np.zeros(2))
+    np.testing.assert_allclose(slopes(lin), 0.5)
+    with pytest.raises(eb.RunError, match="not finite"):
+        lin.gauss_newton({"x": 1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both factors seem to have a level")
-def test_a_root_of_zero_may_be_added_to_a_zero_before_a_product(linearize):
-    model = of(lambda h: carried((h + np.sqrt(h)) * (1 + np.sqrt(h))) ** 2)
-    assert slopes(linearize(model, 0.0)) == 1
+def test_a_power_has_no_curvature_where_the_direction_leaves_a_zero_at_rest(linearize):
+    for power in lambda h: h**1.5, lambda h: h * np.sqrt(h):
+        lin = linearize(of(power), np.array([0.0, 4]))
+        np.testing.assert_allclose(lin.hvp({"x": [0, 1]})["x"], [0, 0.375])
+        with pytest.raises(eb.RunError, match=BY_ITS_LINE):
+            lin.hvp({"x": 1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its root has a second cotangent")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its quotient has the careful adjoint"
+)
 def test_a_weir_is_planned_within_five_forward_runs(cluster):
     def weir(comm, inputs):
         grid = eb.Grid(comm, (256, 256))
@@ -292,34 +300,6 @@ def test_a_weir_is_planned_within_five_forward_runs(cluster):
 
     plan = eb.plan(weir, {"k": np.ones((256, 256))}, wrt="k", ranks=1, cluster=cluster)
     assert plan.reverse_estimate <= 5
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="the slope is seen, but not found")
-def test_a_root_of_zero_has_its_slope_after_a_level(linearize):
-    model = of(lambda h: carried(np.sqrt(h) * (1 + np.sqrt(h))) ** 2)
-    assert slopes(linearize(model, 0.0)) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="a message has no room for its slope")
-def test_a_root_in_a_halo_may_lie_on_a_tiny_level(linearize):
-    def model(comm, inputs):
-        grid = eb.Grid(comm, (1, 4), periodic=True)
-        speed = grid.exchange(np.sqrt(grid.read(inputs["x"])) + 1e-40)
-        eb.add_misfit((grid.at(speed, x=1) - 1e-40) ** 2)
-
-    np.testing.assert_allclose(slopes(linearize(model, np.zeros((1, 4)), ranks=2)), 1)
-
-
-@pytest.mark.parametrize("level", [1e-40, 1e40])
-def test_an_extreme_level_in_a_halo_hides_no_root(linearize, level):
-    def model(comm, inputs):
-        grid = eb.Grid(comm, (1, 4), periodic=True)
-        speed = grid.exchange(np.sqrt(np.maximum(grid.read(inputs["x"]), 0)) + level)
-        eb.add_misfit((grid.at(speed, x=1) - level) ** 2)
-
-    with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
-        slopes(linearize(model, np.zeros((1, 4)), ranks=2))
-    assert not slopes(linearize(model, -np.ones((1, 4)), ranks=2)).any()
 
 
 SOLVED = {
@@ -342,10 +322,10 @@ def test_a_solver_hides_no_root_of_zero_from_a_distant_gauge(linearize, solver, 
             padded = grid.exchange(x)
             return 3 * x - grid.at(padded, x=1) - grid.at(padded, x=-1)
 
-        inflow = source[grid.tile] * np.sqrt(grid.read(inputs["x"]))
+        inflow = np.where(source[grid.tile] > 0, np.sqrt(grid.read(inputs["x"])), 0)
         eb.add_misfit(gauge[grid.tile] * SOLVED[solver](comm, apply, inflow) ** 2)
 
-    with pytest.raises(eb.RunError, match=r"not finite.*test_slopes_at_zero\.py:\d+"):
+    with pytest.raises(eb.RunError, match=BY_ITS_LINE):
         slopes(linearize(model, 0 * source, ranks=ranks))
     inverse = np.linalg.inv(3 * np.eye(8) - np.eye(8, k=1) - np.eye(8, k=-1))
     found = slopes(linearize(model, source, ranks=ranks))

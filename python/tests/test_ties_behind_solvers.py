@@ -9,11 +9,6 @@ WAY, SEEN = np.random.default_rng(0).normal(size=(2, 6))
 EYE = np.eye(6)
 
 
-def known(value, raises=AssertionError):
-    mark = pytest.mark.xfail(strict=True, raises=raises, reason="a known issue")
-    return pytest.param(value, marks=mark)
-
-
 def laplacian(x):
     return 2 * x - np.roll(x, 1, 0) - np.roll(x, -1, 0)
 
@@ -28,7 +23,7 @@ def hvp(cluster):
     return product
 
 
-@pytest.mark.parametrize("is_inside", [False, known(True)])
+@pytest.mark.parametrize("is_inside", [False, True])
 def test_a_tie_may_lie_in_the_update_of_a_fixed_point(hvp, is_inside):
     def model(comm, inputs):
         u = inputs["u"][...]
@@ -39,18 +34,25 @@ def test_a_tie_may_lie_in_the_update_of_a_fixed_point(hvp, is_inside):
     np.testing.assert_allclose(hvp(model), 8 * WAY, rtol=1e-6)
 
 
-@pytest.mark.parametrize("is_carried", [False, known(True)])
-def test_the_side_of_a_tie_is_the_same_behind_the_state(hvp, is_carried):
+def test_a_tie_may_lie_in_the_solution_of_a_fixed_point(hvp):
+    def model(comm, inputs):
+        u = inputs["u"][...]
+        eb.add_misfit(eb.fixed_point(comm, lambda x: u + abs(x) / 2, eb.zeros(6)) ** 2)
+
+    np.testing.assert_allclose(hvp(model), 2 * WAY * np.where(WAY > 0, 2, 2 / 3) ** 2, rtol=1e-6)
+
+
+@pytest.mark.parametrize("is_carried", [False, True])
+def test_a_tie_of_tangents_has_the_same_convention_behind_the_state(hvp, is_carried):
     def model(comm, inputs):
         u = inputs["u"][...]
         x = eb.time_loop(lambda x, n: u * u, 0 * u, 1) if is_carried else u * u
-        eb.add_misfit(SEEN * abs(laplacian(x)))
+        eb.add_misfit(SEEN * np.maximum(laplacian(x), 0))
 
-    sides = np.sign(laplacian(WAY * WAY))
-    np.testing.assert_allclose(hvp(model), 2 * WAY * laplacian(SEEN * sides))
+    np.testing.assert_allclose(hvp(model), WAY * laplacian(SEEN))
 
 
-@pytest.mark.parametrize("wind", [1e-3, known(0.0, eb.RunError)])
+@pytest.mark.parametrize("wind", [1e-3, 0.0])
 def test_a_rigid_lid_has_its_curvature_in_a_calm(hvp, wind):
     def model(comm, inputs):
         u = inputs["u"][...]

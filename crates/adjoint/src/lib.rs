@@ -11,16 +11,20 @@ mod graph;
 mod limiters;
 mod loose;
 mod lower;
+mod powers;
 mod prune;
 mod reverse;
 mod signs;
+mod splice;
 
 pub use activity::check_rules;
 pub use emit::{Hoisted, hoist};
 pub use lower::{lag, makes_choices, renumber};
+pub use powers::{Derivative, as_powers};
 pub use prune::{prune, prune_repeats};
 pub use reverse::Care;
 pub use reverse::idle::tests_state;
+pub use signs::steep_roots;
 
 use activity::{Activity, Channels};
 use ebbtide_ir::{ABSENT, ClassedProgram, Context, DType, Inst, Op, RankProgram, Sweeps, Type};

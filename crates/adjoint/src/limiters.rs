@@ -3,6 +3,7 @@
 //! The cotangents of its numerator and its divisor cancel there, and underflow. So in those cells both
 //! are divided by `|r|`, and worked out from `b / a`.
 
+use crate::splice::Splice;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary::*, Unary::*, *};
 use rustc_hash::FxHashMap;
@@ -25,8 +26,7 @@ pub fn rescaled(rank: &RankProgram) -> Option<RankProgram> {
     });
     (!limiters.is_empty()).then(|| {
         let RankProgram { mut tables, mut main } = rank.clone();
-        let (insts, site) = Default::default();
-        Rescaler { makers, limiters, tables: &mut tables, insts, site }.block(&mut main);
+        Rescaler { makers, limiters, w: Splice::new(&mut tables) }.block(&mut main);
         RankProgram { tables, main }
     })
 }
@@ -64,9 +64,7 @@ struct Rescaler<'a> {
     makers: Makers<'a>,
     /// Each with its ratio.
     limiters: FxHashMap<Value, Value>,
-    tables: &'a mut Tables,
-    insts: Vec<Inst>,
-    site: Site,
+    w: Splice<'a>,
 }
 
 impl Rescaler<'_> {
@@ -74,20 +72,22 @@ impl Rescaler<'_> {
         for mut inst in std::mem::take(&mut block.insts) {
             inst.op.blocks_mut().for_each(|nested| self.block(nested));
             if let Some(&ratio) = inst.outs.first().and_then(|out| self.limiters.get(out)) {
-                self.site = inst.site;
-                let (size, huge) = (self.unary(Abs, ratio), self.float(HUGE));
-                let tests =
-                    [self.binary(Less, huge, size), self.with_number(Less, size, f64::INFINITY)];
-                let (is_huge, one) = (self.binary(And, tests[0], tests[1]), self.float(1.0));
+                self.w.site = inst.site;
+                let (size, huge) = (self.w.unary(Abs, ratio), self.w.float(HUGE));
+                let tests = [
+                    self.w.binary(Less, huge, size),
+                    self.w.with_number(Less, size, f64::INFINITY),
+                ];
+                let (is_huge, one) = (self.w.binary(And, tests[0], tests[1]), self.w.float(1.0));
                 let [a, b] =
-                    [0, 1].map(|at| self.select(is_huge, self.makers[&ratio].args[at], one));
-                let inverse = self.binary(Div, b, a);
-                let by = self.unary(Abs, inverse);
+                    [0, 1].map(|at| self.w.select(is_huge, self.makers[&ratio].args[at], one));
+                let inverse = self.w.binary(Div, b, a);
+                let by = self.w.unary(Abs, inverse);
                 let [above, below] = [0, 1].map(|at| self.scaled(inst.args[at], by));
-                let ways = [self.binary(Div, above, below), self.apply(inst.op, &inst.args)];
+                let ways = [self.w.binary(Div, above, below), self.w.apply(inst.op, &inst.args)];
                 (inst.op, inst.args) = (Op::Select, vec![is_huge, ways[0], ways[1]]);
             }
-            block.insts.append(&mut self.insts);
+            block.insts.append(&mut self.w.insts);
             block.insts.push(inst);
         }
     }
@@ -95,30 +95,13 @@ impl Rescaler<'_> {
     fn scaled(&mut self, x: Value, by: Value) -> Value {
         let inst = self.makers[&x];
         match scaled_args(&self.makers, inst) {
-            None => self.unary(Sign, x),
-            Some([]) => self.binary(Mul, x, by),
+            None => self.w.unary(Sign, x),
+            Some([]) => self.w.binary(Mul, x, by),
             Some(positions) => {
                 let mut args = inst.args.clone();
                 positions.iter().for_each(|&at| args[at] = self.scaled(args[at], by));
-                self.apply(inst.op.clone(), &args)
+                self.w.apply(inst.op.clone(), &args)
             }
         }
-    }
-
-    fn push(&mut self, op: Op, args: &[Value], stated: Option<&Type>) -> Value {
-        let mut types = output_types(&op, args, stated, self.tables).expect("passes keep types");
-        let out = self.tables.new_value(types.remove(0));
-        self.insts.push(Inst { op, args: args.to_vec(), outs: vec![out], site: self.site });
-        out
-    }
-}
-
-impl Writer for Rescaler<'_> {
-    fn apply(&mut self, op: Op, args: &[Value]) -> Value {
-        self.push(op, args, None)
-    }
-
-    fn float(&mut self, x: f64) -> Value {
-        self.push(Op::Const([x].into()), &[], Some(&Type::scalar(DType::Float)))
     }
 }

@@ -1,8 +1,7 @@
 //! What the way in which a value is written proves of its sign.
 
-use crate::emit::Emitter;
-use ebbtide_ir::{Binary::*, Inst, Op, Reduction, Unary::*, Value};
-use rustc_hash::FxHashMap;
+use ebbtide_ir::{Binary::*, Block, Inst, Op, Reduction, Unary::*, Value};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// How many operations back a proof of a sign may look.
 const SIGN_DEPTH: usize = 8;
@@ -14,8 +13,35 @@ enum Least {
     Positive,
 }
 
+/// The results of the roots that may be zero, and so have an infinite slope.
+pub fn steep_roots(main: &Block) -> FxHashSet<Value> {
+    let (mut definitions, mut roots) = (FxHashMap::default(), Vec::new());
+    main.visit(&mut |inst| {
+        if inst.op.is_pure() {
+            definitions.insert(inst.outs[0], inst);
+        }
+        roots.extend(matches!(inst.op, Op::Unary(Sqrt | Cbrt) | Op::Binary(Pow)).then_some(inst));
+    });
+    let literal = &|x| literal(&definitions, x);
+    let signs = Signs { literal, definitions: &definitions, may_make_zero: &|_| false };
+    let is_steep = |Inst { args, .. }: &&Inst| {
+        args.get(1).and_then(|&n| literal(n)).is_none_or(|n| 0.0 < n && n < 1.0)
+            && !signs.is_positive(args[0])
+    };
+    roots.into_iter().filter(is_steep).map(|root| root.outs[0]).collect()
+}
+
+/// The one number that fills a value.
+pub fn literal(definitions: &FxHashMap<Value, &Inst>, x: Value) -> Option<f64> {
+    match definitions.get(&x)? {
+        Inst { op: Op::Const(numbers), .. } if numbers.len() == 1 => Some(numbers[0]),
+        Inst { op: Op::Broadcast | Op::Reshape, args, .. } => literal(definitions, args[0]),
+        _ => None,
+    }
+}
+
 pub struct Signs<'a> {
-    pub e: &'a Emitter,
+    pub literal: &'a dyn Fn(Value) -> Option<f64>,
     pub definitions: &'a FxHashMap<Value, &'a Inst>,
     /// Whether an infinite argument may make an operation's result zero.
     pub may_make_zero: &'a dyn Fn(&Inst) -> bool,
@@ -28,7 +54,7 @@ impl Signs<'_> {
 
     /// A lower bound that the way a value is written proves, as for a sum of squares.
     fn least(&self, value: Value, depth: usize) -> Least {
-        match self.e.literal(value) {
+        match (self.literal)(value) {
             Some(x) if x > 0.0 => return Least::Positive,
             Some(0.0) => return Least::Zero,
             _ => {}
@@ -42,7 +68,7 @@ impl Signs<'_> {
             Op::Unary(Exp) => Least::Positive,
             Op::Unary(Abs | Sqrt) => of(0).max(Least::Zero),
             Op::Binary(Mul) if args[0] == args[1] => of(0).max(Least::Zero),
-            Op::Binary(Pow) if self.e.literal(args[1]).is_some_and(|power| power % 2.0 == 0.0) => {
+            Op::Binary(Pow) if (self.literal)(args[1]).is_some_and(|power| power % 2.0 == 0.0) => {
                 of(0).max(Least::Zero)
             }
             Op::Binary(Pow) | Op::Broadcast | Op::Reshape | Op::Slice(_) => of(0),

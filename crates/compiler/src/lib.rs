@@ -136,7 +136,7 @@ fn differentiated(
         windows::windows(&mut code);
         watch.traced(Pass::Windows, rank, &code)?;
 
-        let mut hoisted = adjoint::hoist(&code);
+        let mut hoisted = adjoint::hoist(&code, wrt);
         watch.hoisted(Pass::Hoist, rank, &hoisted)?;
 
         adjoint::prune(&mut hoisted.main);

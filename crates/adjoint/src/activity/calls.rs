@@ -33,7 +33,7 @@ impl Calls {
         users.retain(|_, lines| lines.len() > 1);
         // Classes hide their peers, but most programs share no context and need none.
         let ranks = if users.is_empty() { 0 } else { program.ranks.len() };
-        let each = (0..ranks).into_par_iter().map(|rank| ends(&hoist(&program.rank(rank))));
+        let each = (0..ranks).into_par_iter().map(|rank| ends(&hoist(&program.rank(rank), &[])));
         let each: Vec<_> = each.collect();
 
         // Between two ranks, the messages of one tag are received in the order of their sends.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 /// Refuses a gradient that would pass through a custom function by a way that its rule does not
 /// cover.
 pub fn check_rules(program: &ClassedProgram, wrt: &[&str]) -> Result<(), Error> {
-    let ranks: Vec<_> = program.classes.par_iter().map(hoist).collect();
+    let ranks: Vec<_> = program.classes.par_iter().map(|rank| hoist(rank, &[])).collect();
     let (channels, calls) = (Channels::new(&ranks, &program.counts()), Calls::new(program, &ranks));
     let loose = ranks.par_iter().flat_map_iter(|rank| loose_sums(&rank.main)).collect();
     let flow = |rank| Flow::new(rank, &channels, wrt, Some(Closures::new(&calls, &loose)));

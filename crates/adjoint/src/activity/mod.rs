@@ -20,8 +20,8 @@ use crate::emit::Emitter;
 use crate::graph::{Graph, Node, Shared};
 use closures::Closures;
 use ebbtide_ir::{
-    Block, Context, DType, Inst, Op, Tables, Unary, Value, array_ops, control_ops, impure_ops,
-    result_ops, stack_ops,
+    Block, Context, DType, Inst, Op, Role, Tables, Unary, Value, array_ops, control_ops,
+    impure_ops, result_ops, stack_ops,
 };
 use poles::Pole;
 use rayon::prelude::*;
@@ -35,9 +35,9 @@ pub struct Activity<'a> {
     carriers: Graph,
     after_quotients: Graph,
     after_powers: Graph,
-    pub roots: roots::FarRoots,
+    under_roots: Graph,
     channels: &'a Channels,
-    /// Whether any rank has a custom rule, which may do anything with a cotangent.
+    /// Whether any rank has a rule of the model's own, which may do anything with a cotangent.
     pub has_rules: bool,
     plain_phases: usize,
 }
@@ -53,16 +53,16 @@ impl<'a> Activity<'a> {
         let flow = |rank| Flow::new(rank, channels, wrt, None);
         let flows: Vec<_> = ranks.par_iter().map(flow).collect();
         let active = active(&flows);
-        let is_rule = |op: &Op| matches!(op, Op::Custom { .. });
+        let is_rule = |op: &Op| matches!(op, Op::Custom { role: Role::Model, .. });
         let has_rules = ranks
             .par_iter()
             .any(|rank| rank.main.insts.iter().any(|inst| crate::contains(inst, &is_rule)));
         let after_poles = poles::after(&flows, &active, |_| true);
         let after_logarithms = poles::after(&flows, &active, |pole| pole.is_logarithm);
-        let roots = roots::find(ranks, &flows, &active);
+        let roots = roots::under(ranks, &flows, &active);
         let each = active.into_iter().zip(after_poles).zip(after_logarithms).zip(roots);
         let mut activities =
-            Vec::from_iter(each.map(|(((active, after_poles), after_logarithms), roots)| {
+            Vec::from_iter(each.map(|(((active, after_poles), after_logarithms), under_roots)| {
                 let (carriers, after_quotients, after_powers) = Default::default();
                 Self {
                     active,
@@ -71,7 +71,7 @@ impl<'a> Activity<'a> {
                     carriers,
                     after_quotients,
                     after_powers,
-                    roots,
+                    under_roots,
                     channels,
                     has_rules,
                     plain_phases,
@@ -125,16 +125,9 @@ impl<'a> Activity<'a> {
             && self.shared(op, phase).is_some_and(|node| self.carriers.reached(node))
     }
 
-    /// Whether a message may bring a value whose square has a cotangent. All ranks agree on it.
-    pub fn carries_roots(&self, op: &Op, phase: usize) -> bool {
-        self.shared(op, phase).is_some_and(|node| self.roots.carriers.reached(node))
-    }
-
-    /// The same for a custom function's results. All ranks whose rules meet agree on it.
-    pub fn rule_carries_roots(&self, custom: &Inst) -> bool {
-        let carriers = &self.roots.carriers;
-        custom.outs.iter().any(|&out| carriers.reached(out))
-            || contexts(custom).into_iter().any(|context| carriers.reached(Shared::Rule(context)))
+    /// Whether a value may be a term under a root whose block cannot see that it is a square.
+    pub fn is_under_root(&self, value: Value) -> bool {
+        self.under_roots.reached(value)
     }
 
     /// Where one end of a message or a sum meets the others.

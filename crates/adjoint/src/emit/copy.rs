@@ -1,6 +1,6 @@
 //! Copies existing code through the emitter, which simplifies it on the way.
 
-use super::{Emitter, Runs};
+use super::{Emitter, Expression, Runs};
 use ebbtide_ir::{Block, Inst, Op, Type, Value, array_ops, message_ops, result_ops};
 use rustc_hash::FxHashMap;
 
@@ -56,6 +56,10 @@ impl Emitter {
         };
         self.site = inst.site;
         match inst.outs.first().map(|&out| self.original_type(out, types)) {
+            Some(ty) if self.pinned.remove(&inst.outs[0]) => {
+                let depth = self.scopes.len() - 1;
+                names.bind(&inst.outs, &[self.write(Expression { op, args, ty }, depth)]);
+            }
             Some(ty) if op.is_pure() || matches!(op, Op::Step | Op::Read { .. }) => {
                 names.bind(&inst.outs, &[self.expression(op, args, ty)]);
             }

@@ -1,7 +1,7 @@
 //! The pass that sends a whole traced program through the emitter.
 
 use super::{Emitter, Names, Runs};
-use crate::reverse::NEEDS_CARE;
+use crate::powers::{Derivative, as_powers};
 use ebbtide_ir::{Block, RankProgram, Tables};
 
 /// A rank's program without repeated or needlessly looped work.
@@ -13,10 +13,16 @@ pub struct Hoisted {
     pub plain_phases: usize,
 }
 
-pub fn hoist(rank: &RankProgram) -> Hoisted {
+/// It is prepared for a gradient with respect to the inputs in `wrt`, if there are any.
+pub fn hoist(rank: &RankProgram, wrt: &[&str]) -> Hoisted {
     let rescaled = crate::limiters::rescaled(rank);
     let rank = rescaled.as_ref().unwrap_or(rank);
+    let powers = (!wrt.is_empty()).then(|| as_powers(rank, Derivative::Gradient)).flatten();
+    let rank = powers.as_ref().unwrap_or(rank);
     let mut emitter = Emitter::new(&rank.tables);
+    if !wrt.is_empty() {
+        emitter.pinned = super::pinned::pinned(&rank.main, wrt);
+    }
     emitter.open(Runs::AtMostOnce);
     emitter.inline(&rank.main, &mut Names::default(), Some(&rank.tables.types));
     let main = emitter.close(Vec::new());
@@ -24,8 +30,8 @@ pub fn hoist(rank: &RankProgram) -> Hoisted {
 }
 
 impl Hoisted {
-    /// The message of the check with which a plain adjoint gives up.
-    pub const NEEDS_CARE: &str = NEEDS_CARE;
+    /// The message of the check with which a plain adjoint gives up. The job must then start again.
+    pub const NEEDS_CARE: &str = "a huge or infinite value needs the careful adjoint";
 
     /// For a pass that only changes the order of instructions.
     pub fn parts_mut(&mut self) -> (&mut Block, &Tables) {

@@ -8,16 +8,17 @@ mod expression;
 mod hoist;
 mod light;
 mod ops;
+mod pinned;
 
 pub use copy::Names;
+pub use expression::Expression;
 pub use hoist::{Hoisted, hoist};
 
 use ebbtide_ir::{
     Binary, Block, DType, Inst, Op, Reduction, Site, Tables, Type, Unary, Value, output_types,
 };
-use expression::Expression;
 use light::Light;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// How often a block runs, compared with the one around it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -63,6 +64,8 @@ pub struct Emitter {
     facts: Vec<Facts>,
     /// The open blocks, outermost first. The second is the time loop, if there is one.
     scopes: Vec<Scope>,
+    /// The values of the program that is being copied which must not be hoisted.
+    pinned: FxHashSet<Value>,
 }
 
 impl Emitter {
@@ -70,7 +73,8 @@ impl Emitter {
     pub fn new(Tables { sites, bounds, sections, .. }: &Tables) -> Self {
         let (sites, bounds, sections) = (sites.clone(), bounds.clone(), sections.clone());
         let tables = Tables { types: Vec::new(), sites, bounds, sections };
-        Self { tables, site: Site::default(), facts: Vec::new(), scopes: Vec::new() }
+        let (site, facts, scopes, pinned) = Default::default();
+        Self { tables, site, facts, scopes, pinned }
     }
 
     pub fn literal(&self, value: Value) -> Option<f64> {

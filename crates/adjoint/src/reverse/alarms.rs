@@ -6,11 +6,9 @@
 
 use super::Reverser;
 use super::faint::HUGE;
+use crate::Hoisted;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary, Binary::*, DType, Inst, Op, Reduction, Value};
-
-/// The message of the check that fails. The job must then start again with [`Care::Full`].
-pub const NEEDS_CARE: &str = "a huge or infinite value needs the careful adjoint";
 
 /// Which adjoint is written. Where both give a gradient, it differs only by rounding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +70,7 @@ impl Reverser<'_> {
                 let total = self.e.shaped(Op::Total, columns, &[]);
                 self.is_finite(total)
             };
-            self.e.push(Op::Check { message: NEEDS_CARE.into() }, vec![is_quiet], None);
+            self.e.push(Op::Check { message: Hoisted::NEEDS_CARE.into() }, vec![is_quiet], None);
         }
     }
 }

@@ -70,12 +70,7 @@ impl<'a> Reverser<'a> {
         let carried = self.carried(body, &inst.args[1..], &body.params[1..], &inst.outs);
         let after = Vec::from_iter(carried.iter().map(|item| self.after_loop(item)));
         let turns = self.kept.of(body.params[0]);
-        let reverse =
-            |this: &mut Self, after: &[Value]| this.turns(most, body, &carried, after, turns);
-        let before = reverse(self, &after);
-        if fixed_point(body).is_some() && self.activity.rule_carries_roots(inst) {
-            self.pass_squares_by_turns(&carried, &after, reverse);
-        }
+        let before = self.turns(most, body, &carried, &after, turns);
         self.count_idle(body, turns);
         for (item, cotangent) in carried.iter().zip(before) {
             self.add_to((item.first, item.lane), cotangent.into());
@@ -129,19 +124,12 @@ impl<'a> Reverser<'a> {
             let cotangent = self.take_plain(out).map(|g| self.e.with_number(Binary::Add, g, 0.0));
             given.push(cotangent.unwrap_or_else(|| self.e.full(self.e.tables[out].clone(), 0.0)));
         }
-        for (arg, cotangent) in self.by_rule(inst, reverse, &given) {
+        let [args, outs] = [&inst.args, &inst.outs].map(|values| self.primal.all(values));
+        self.primal.bind(&reverse.params, &[args, outs, given].concat());
+        let cotangents = self.e.inline(reverse, &mut self.primal, None);
+        for (&arg, cotangent) in inst.args.iter().zip(cotangents) {
             self.add(arg, cotangent.into());
         }
-        self.pass_squares_by_rule(inst, reverse, &given);
-    }
-
-    /// Each real argument with its cotangent, from those of the results.
-    pub fn by_rule(&mut self, inst: &Inst, rule: &Block, given: &[Value]) -> Vec<(Value, Value)> {
-        let [args, outs] = [&inst.args, &inst.outs].map(|values| self.primal.all(values));
-        self.primal.bind(&rule.params, &[&args, &outs, given].concat());
-        let cotangents = self.e.inline(rule, &mut self.primal, None);
-        let each = inst.args.iter().copied().zip(cotangents);
-        each.filter(|&(arg, _)| self.e.tables[arg].dtype == DType::Float).collect()
     }
 
     /// A loop's active state, then the active outer values that it reads.

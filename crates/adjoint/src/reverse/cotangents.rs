@@ -61,22 +61,15 @@ impl Cotangents {
 
 impl Reverser<'_> {
     pub fn add(&mut self, target: Value, term: Scaled) {
-        if self.takes_terms(target) && term.by != 0.0 {
+        if self.activity.value(target) && term.by != 0.0 {
             self.cotangents.terms.entry(target).or_default().dense.push(term);
             self.cotangents.unsettled.push(target);
         }
     }
 
     pub fn patch(&mut self, target: Value, patch: Patch) {
-        if self.takes_terms(target) {
+        if self.activity.value(target) {
             self.cotangents.terms.entry(target).or_default().patches.push(patch);
-        }
-    }
-
-    fn takes_terms(&self, target: Value) -> bool {
-        match self.cotangents.lane {
-            Lane::Square => self.activity.roots.carriers.reached(target),
-            _ => self.activity.value(target),
         }
     }
 

@@ -29,18 +29,16 @@ const REST: f64 = LIFT / PACKED * LIFT;
 /// A number overflows if it is multiplied by this, from about 1e150.
 const TOO_HUGE: f64 = f64::MAX / 1e150;
 
-/// Which of a value's cotangents is meant. The true one is the sum of the first two, without the lift.
+/// Which of a value's cotangents is meant. The true one is their sum, without the lift.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Lane {
     #[default]
     Plain,
     Faint,
-    /// That of the square of its change, on the way to a [far](super::far) root.
-    Square,
 }
 
 impl Lane {
-    pub const ALL: [Self; 3] = [Self::Plain, Self::Faint, Self::Square];
+    pub const ALL: [Self; 2] = [Self::Plain, Self::Faint];
 }
 
 pub type Slot = (Value, Lane);
@@ -54,12 +52,7 @@ impl Reverser<'_> {
     /// The cotangents that these values may have.
     pub fn slots(&self, values: &[Value]) -> Vec<Slot> {
         let all = Lane::ALL.into_iter().flat_map(|lane| values.iter().map(move |&x| (x, lane)));
-        let exists = |&(x, lane): &Slot| match lane {
-            Lane::Plain => true,
-            Lane::Faint => self.is_carrier(x),
-            Lane::Square => self.activity.roots.carriers.reached(x),
-        };
-        all.filter(exists).collect()
+        all.filter(|&(x, lane)| lane == Lane::Plain || self.is_carrier(x)).collect()
     }
 
     /// A value that has no faint cotangent gets such a term in its plain one.
@@ -81,7 +74,7 @@ impl Reverser<'_> {
     }
 
     /// Does some work with one lane's cotangents in the place of the plain ones.
-    pub fn in_lane<T>(&mut self, lane: Lane, work: impl FnOnce(&mut Self) -> T) -> T {
+    fn in_lane<T>(&mut self, lane: Lane, work: impl FnOnce(&mut Self) -> T) -> T {
         let earlier = self.cotangents.enter(lane);
         let result = work(self);
         self.cotangents.enter(earlier);
@@ -222,7 +215,7 @@ impl Reverser<'_> {
     /// Takes the cells in which an argument is huge out of its term, and gives them a faint one.
     pub fn split_faint(&mut self, inst: &Inst, at: usize, g: Scaled, term: Scaled) -> Scaled {
         let is_divisor = self.activity.flattened(inst, self.e) == Some(at);
-        if !is_divisor || !self.is_carrier(inst.args[at]) || self.cotangents.lane == Lane::Square {
+        if !is_divisor || !self.is_carrier(inst.args[at]) {
             return term;
         }
         let (x, lift, zero) =

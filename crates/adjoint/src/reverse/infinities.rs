@@ -15,15 +15,13 @@
 use super::Reverser;
 use super::kinks::Kinks;
 use super::roots::{Roots, data_exponent, may_be_root};
-use super::survey::Singularities;
+use super::survey::{STEP, Singularities, behind};
 use crate::activity::{is_logarithm, pole};
 use ebbtide_ir::elementwise::{Scaled, Writer};
 use ebbtide_ir::{Binary, Block, Inst, Op, Reduction, Unary, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use {Binary::*, Unary::*};
 
-/// What an operation takes of [`DEPTH`], unless it only moves cells, as the many of an exchange do.
-pub const STEP: usize = 8;
 /// How far the NaN is kept away from finite arguments. Further back it spreads, so that a job may
 /// fail though a mask would have dropped it.
 const DEPTH: usize = 10 * STEP;
@@ -83,13 +81,6 @@ impl Steering {
     pub fn is_needed(self) -> bool {
         self.routes || self.flat != [None; 2]
     }
-}
-
-/// The depth that is left for an operation's arguments.
-pub fn behind(op: &Op, depth: usize) -> usize {
-    let moves = matches!(op, Op::Window { .. } | Op::Slice(_) | Op::Update { add: false, .. })
-        || matches!(op, Op::Broadcast | Op::Reshape | Op::Transpose { .. });
-    depth.saturating_sub(if moves { 1 } else { STEP })
 }
 
 /// The position of an exponential's exponent.

@@ -1,8 +1,9 @@
 //! Counts the points where a slope is infinite though the value is finite, as for `sqrt` at 0.
 //!
-//! There the rule that zero times anything is zero decides the derivative, and users are told.
+//! There a convention decides the derivative, unless the job fails, and users are told.
 
 use super::Reverser;
+use crate::powers::AS_POWER;
 use crate::signs::Signs;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{
@@ -126,7 +127,8 @@ impl<'a> Reverser<'a> {
             conditions.push(self.e.with_number(Equal, self.primal.of(x), 0.0));
         }
         if let [x] = *zeros {
-            self.tame_kinks(x, y, &conditions);
+            let used = self.mask(y, kinks, MASK_DEPTH);
+            self.meet_zero(x, y, &conditions, used);
             conditions.extend(self.varying_cells(x));
         }
         self.count_unless_masked(y, conditions, kinks);
@@ -188,8 +190,8 @@ impl<'a> Reverser<'a> {
 
     fn used_by(&mut self, user: &Inst, value: Value, kinks: &mut Kinks<'a>, depth: usize) -> Mask {
         let Inst { op, args, outs, .. } = user;
-        let is_marked =
-            self.e.tables.sites[user.site.line as usize].contains(ebbtide_ir::AS_OWN_KINKS);
+        let site = &self.e.tables.sites[user.site.line as usize];
+        let is_marked = site.contains(ebbtide_ir::AS_OWN_KINKS) || site.ends_with(AS_POWER);
         let condition = (*op == Op::Select && (args[1] != args[2] || is_marked)).then(|| args[0]);
         let condition = condition.and_then(|x| self.at_hand(x, kinks, STEADY_DEPTH));
         let mut beyond = |this: &mut Self| this.mask(outs[0], kinks, depth);
@@ -238,6 +240,7 @@ impl<'a> Reverser<'a> {
 
     pub fn is_positive(&self, value: Value) -> bool {
         let may_make_zero = &|inst: &Inst| self.may_make_zero(inst);
-        Signs { e: self.e, definitions: &self.definitions, may_make_zero }.is_positive(value)
+        Signs { literal: &|x| self.e.literal(x), definitions: &self.definitions, may_make_zero }
+            .is_positive(value)
     }
 }

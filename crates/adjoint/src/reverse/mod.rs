@@ -10,7 +10,6 @@ mod cotangents;
 mod delay;
 mod elementwise;
 mod faint;
-mod far;
 pub mod idle;
 mod infinities;
 mod keep;
@@ -23,12 +22,10 @@ mod replay;
 mod rest;
 mod roots;
 mod rules;
-mod squares;
 mod survey;
 
-pub use alarms::{Care, NEEDS_CARE};
+pub use alarms::Care;
 pub use limits::check_limits;
-pub use survey::is_followed;
 
 use crate::activity::Activity;
 use crate::emit::{Emitter, Names, Runs};
@@ -137,8 +134,6 @@ struct Reverser<'a> {
     state: &'a [Value],
     definitions: FxHashMap<Value, &'a Inst>,
     summaries: FxHashSet<Value>,
-    /// What `order_at_zero` has answered.
-    orders: FxHashMap<(Value, usize), f64>,
     /// What the reverse step calls each forward value.
     primal: Names,
     /// What it calls each value that the forward step kept.
@@ -153,7 +148,7 @@ struct Reverser<'a> {
     /// Those of the block being transposed.
     cotangents: Cotangents,
     /// For the request of a sum that is not loose, that of its adjoint.
-    adjoint_sums: FxHashMap<Slot, Value>,
+    adjoint_sums: FxHashMap<Value, Value>,
     /// For the same request, its forward result.
     results: Names,
 }
@@ -175,7 +170,6 @@ impl<'a> Reverser<'a> {
             phase,
             state: &body.params,
             definitions,
-            orders: FxHashMap::default(),
             primal: Names::default(),
             kept: Names::default(),
             histories: Names::default(),
@@ -277,9 +271,7 @@ impl<'a> Reverser<'a> {
                     self.doubts.exponents.extend(roots::data_exponent(inst, self.e));
                     self.pass_faint(inst);
                     self.count_kinks(inst, &mut kinks);
-                    self.pass_square(inst);
                     self.rest_if_underflowed(inst);
-                    self.undo_roots(inst, &|value| local.contains(&value));
                     let steering = self.heed_infinities(inst, &mut kinks);
                     self.rule(inst, steering);
                 }
@@ -293,7 +285,6 @@ impl<'a> Reverser<'a> {
     fn active_captures<const N: usize>(&self, blocks: [&Block; N]) -> Vec<Value> {
         let mut seen = FxHashSet::default();
         let captures = blocks.into_iter().flat_map(Block::captures);
-        let captures = captures.flat_map(|x| [x].into_iter().chain(self.under_square_root(x)));
         captures.filter(|&value| self.activity.value(value) && seen.insert(value)).collect()
     }
 }

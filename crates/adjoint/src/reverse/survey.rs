@@ -1,12 +1,21 @@
 //! Finds the poles, roots, products and masks that lie close behind a value, in its phase or before it.
 
 use super::Reverser;
-use super::infinities::behind;
 use super::roots::may_be_root;
 use crate::activity::{Activity, pole};
 use ebbtide_ir::{Binary::*, Block, Inst, Op, Reduction, Unary::*, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
+
+/// What an operation takes of a depth, unless it only moves cells, as the many of an exchange do.
+pub const STEP: usize = 8;
+
+/// The depth that is left for an operation's arguments.
+pub fn behind(op: &Op, depth: usize) -> usize {
+    let moves = matches!(op, Op::Window { .. } | Op::Slice(_) | Op::Update { add: false, .. })
+        || matches!(op, Op::Broadcast | Op::Reshape | Op::Transpose { .. });
+    depth.saturating_sub(if moves { 1 } else { STEP })
+}
 
 /// How the stretches between time loops make their values. Any later phase can read those.
 pub type Steady = FxHashMap<Value, Inst>;
@@ -18,7 +27,7 @@ pub fn steady(main: &Block, activity: &Activity) -> Steady {
 }
 
 /// Whether [`orders`](super::orders) has a rule for an operation.
-pub fn is_followed(op: &Op) -> bool {
+fn is_followed(op: &Op) -> bool {
     match op {
         Op::Unary(Cast | Neg | Abs | Sqrt | Cbrt | Exp | Expm1 | Log | Log1p) => true,
         Op::Unary(Sin | Cos | Tanh | Atan) => true,

@@ -199,17 +199,19 @@ fn constant_factors_may_cancel_but_not_underflow() {
 
 #[test]
 fn kinks_are_counted_unless_masked() {
-    let kinks = |f: fn(Traced) -> Traced| {
+    let kinks = |f: &(dyn Fn(Traced) -> Traced + Sync)| {
         let case = with("x", &[3], &[0.0, 4.0, 0.0]).serial(|| add_misfit(f(read("x"))));
         case.gradient().kinks
     };
-    assert_eq!(kinks(|x| x.sqrt() * x.sqrt()), 2);
-    assert_eq!(kinks(|x| x * x.pow(0.3)), 2);
-    assert_eq!(kinks(|x| x.pow(1.5)), 0);
-    assert_eq!(kinks(|x| select(arange(3).gt(0), 2.0 * x * x.sqrt(), 0.0)), 1);
-    assert_eq!(kinks(|x| select(x.gt(0), x, 0.0).sqrt()), 0);
-    assert_eq!(kinks(|x| (x * x.sqrt()).window(&[1], &[2])), 1);
-    assert_eq!(kinks(|x| x + x.sqrt().stop_gradient()), 0);
+    let speed = |x: Traced| (x * x).sqrt();
+    assert_eq!(kinks(&|x| x * speed(x)), 2);
+    assert_eq!(kinks(&|x| x.sqrt() * x.sqrt()), 0);
+    assert_eq!(kinks(&|x| x * x.pow(0.3)), 0);
+    assert_eq!(kinks(&|x| x.pow(1.5)), 0);
+    assert_eq!(kinks(&|x| select(arange(3).gt(0), 2.0 * x * speed(x), 0.0)), 1);
+    assert_eq!(kinks(&|x| select(x.gt(0), x, 0.0).sqrt()), 0);
+    assert_eq!(kinks(&|x| (x * speed(x)).window(&[1], &[2])), 1);
+    assert_eq!(kinks(&|x| x + x.sqrt().stop_gradient()), 0);
 }
 
 #[test]

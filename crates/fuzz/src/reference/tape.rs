@@ -81,12 +81,7 @@ impl Tape {
             value.abs() > 1e-6 * scale
         };
         let mut uses = self.edges.iter().filter(|(_, argument, _)| self.kinks.contains(argument));
-        let is_squared = |result: u32| {
-            let first = self.edges.partition_point(|edge| edge.0 < result);
-            matches!(self.edges[first..], [(_, _, 0.0), (second, _, 0.0), ..] if second == result)
-        };
-        let has_kinks =
-            uses.any(|&(result, root, _)| matters(root) || matters(result) && is_squared(result));
+        let has_kinks = uses.any(|&(_, root, _)| matters(root));
         (
             move |x: Number| {
                 x.node.map_or_else(Derivative::default, |node| adjoints[node as usize])

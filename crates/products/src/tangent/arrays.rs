@@ -29,12 +29,9 @@ impl Forward<'_> {
         let tangent = self.rule(inst, y);
         let tangent = self.w.broadcast(tangent, &self.w.shape(y));
         self.tangents.insert(y, tangent);
-        if self.minds_kinks {
-            self.pass_leanings(inst);
-        }
     }
 
-    pub fn rule(&mut self, inst: &Inst, y: Value) -> Value {
+    fn rule(&mut self, inst: &Inst, y: Value) -> Value {
         let args = &inst.args[..];
         match inst.op {
             Op::Unary(Unary::Sign) => self.w.float(0.0),

@@ -27,7 +27,7 @@ pub fn sum_and_share(tables: &Tables, inst: &Inst) -> Option<[Value; 2]> {
 impl Forward<'_> {
     pub fn over_ranks(&mut self, inst: &Inst, rule: &Block, [sum, share]: [Value; 2]) {
         let (x, y) = (inst.args[0], inst.outs[0]);
-        let (tangent, w) = (self.outgoing(x), &mut self.w);
+        let (tangent, w) = (self.tangent_or_zeros(x), &mut self.w);
         let rule = Block { results: vec![sum, share], ..rule.clone() };
         let zeros = w.zeros(&w.shape(x));
         let share = w.inline(&rule, &[x, y, zeros], SHARING)[1];

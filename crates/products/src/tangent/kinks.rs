@@ -14,13 +14,13 @@ const SIGN_DEPTH: usize = 12;
 /// Whether any rank's tangent may meet a kink.
 pub fn may_occur(ranks: &[RankProgram], activity: &Activity) -> bool {
     let has_kinks = |(rank, program): (usize, &RankProgram)| {
-        let mut kinked = super::roots::unguarded(&program.main);
+        let mut kinked = Vec::new();
         program.main.visit(&mut |Inst { op, outs, .. }| {
             if let Op::Unary(Abs | Sign)
             | Op::Binary(Min | Max)
             | Op::Reduce { kind: Reduction::Min | Reduction::Max, .. } = op
             {
-                kinked.insert(outs[0]);
+                kinked.push(outs[0]);
             }
         });
         kinked.into_iter().any(|value| activity.value(rank, value))
@@ -55,7 +55,8 @@ impl Forward<'_> {
     fn note_side(&mut self, Inst { op, args, outs, .. }: &Inst) {
         let depth = args.iter().filter_map(|x| Some(self.sides.get(x)?.1)).max();
         if *op == Op::Unary(Sign) {
-            let (is_zero, rate) = (self.w.with_number(Equal, args[0], 0.0), self.rate(args[0]));
+            let (is_zero, rate) =
+                (self.w.with_number(Equal, args[0], 0.0), self.tangent_or_zeros(args[0]));
             let sign = self.w.unary(Sign, rate);
             let side = self.varying(Op::Select, &[is_zero, sign, outs[0]]);
             self.sides.insert(outs[0], (side, SIGN_DEPTH));
@@ -92,9 +93,9 @@ impl Forward<'_> {
         y
     }
 
-    /// Tangents break a tie.
+    /// Tangents break a tie. If they are equal too, the gradient's convention holds.
     fn leader(&mut self, f: Binary, [a, b]: [Value; 2], y: Value) {
-        let [da, db] = [a, b].map(|x| self.rate(x));
+        let [da, db] = [a, b].map(|x| self.tangent_or_zeros(x));
         let (is_tied, differ) = (self.w.binary(Equal, a, b), self.w.binary(NotEqual, da, db));
         self.w.push(Op::CountKinks, &[is_tied], None);
         let [low, high] = if f == Min { [da, db] } else { [db, da] };
@@ -106,7 +107,7 @@ impl Forward<'_> {
     }
 
     fn leaders(&mut self, kind: Reduction, axis: usize, x: Value, y: Value) {
-        let (tangent, w) = (self.rate(x), &mut self.w);
+        let (tangent, w) = (self.tangent_or_zeros(x), &mut self.w);
         let worst = w.float(if kind == Reduction::Min { f64::INFINITY } else { f64::NEG_INFINITY });
         let best = Op::Reduce { kind, axis };
         let extreme = w.apply(best.clone(), &[x]);

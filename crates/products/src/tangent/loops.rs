@@ -13,7 +13,7 @@ impl Forward<'_> {
         let [firsts, state, nexts] =
             [&inst.args[lead..], &old.params[lead..], &old.results[1..]].map(|x| picked(x, &slots));
         let mut args = inst.args.clone();
-        args.extend(firsts.into_iter().map(|first| self.outgoing(first)));
+        args.extend(firsts.into_iter().map(|first| self.tangent_or_zeros(first)));
         let body = self.with_tangents(old, &state, &nexts)?.into();
         let op = match inst.op {
             Op::Repeat { most, .. } => Op::Repeat { most, body },

@@ -99,7 +99,7 @@ impl Forward<'_> {
 
     /// A value and its tangent, ready to be packed.
     fn pair(&mut self, value: Value, shape: &[usize]) -> [Value; 2] {
-        let mut tangent = self.outgoing(value);
+        let mut tangent = self.tangent_or_zeros(value);
         // The message has an adjoint, which would otherwise reach all that made the tangent.
         if *self.purpose == Purpose::GaussNewton {
             tangent = self.w.stop_gradient(tangent);

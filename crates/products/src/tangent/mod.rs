@@ -7,7 +7,6 @@ mod activity;
 mod arrays;
 mod extremes;
 mod kinks;
-mod leanings;
 mod loops;
 mod messages;
 mod roots;
@@ -17,6 +16,7 @@ use crate::unfolded::{Unfolded, line};
 use crate::writer::Writer;
 use crate::{Error, MISFIT, coverage};
 use activity::Activity;
+use ebbtide_adjoint::{Derivative, as_powers};
 use ebbtide_ir::elementwise::Writer as _;
 use ebbtide_ir::*;
 use rayon::prelude::*;
@@ -65,12 +65,22 @@ pub fn tangent(
         tolerance.misfit = tolerance.gradient;
     }
     for ranks in job.divisions() {
-        let activity = &Activity::new(ranks, along, *purpose == Purpose::Hessian)?;
-        let minds_kinks = *purpose == Purpose::Hessian && kinks::may_occur(ranks, activity);
+        let is_second = *purpose == Purpose::Hessian;
+        let derivative = match purpose {
+            Purpose::Jacobian(_) => Derivative::Tangent,
+            Purpose::GaussNewton => Derivative::GaussNewton,
+            Purpose::Hessian => Derivative::Curvature,
+        };
+        ranks.par_iter_mut().for_each(|rank| {
+            as_powers(rank, derivative).into_iter().for_each(|powers| *rank = powers);
+        });
+        let activity = &Activity::new(ranks, along, is_second)?;
+        let has_roots = roots::may_move(ranks, activity);
+        let minds_kinks = is_second && kinks::may_occur(ranks, activity);
         let verdicts =
             ranks.par_iter_mut().enumerate().map(|(rank, RankProgram { tables, main })| {
                 activity.widen(&mut tables.bounds);
-                let (tangents, leanings, sides, literals, squares, solvers) = Default::default();
+                let (tangents, sides, literals, solvers) = Default::default();
                 let w = Writer::new(tables);
                 *main = Forward {
                     w,
@@ -78,12 +88,11 @@ pub fn tangent(
                     activity,
                     purpose,
                     minds_kinks,
-                    roots: roots::unguarded(main),
+                    has_roots,
+                    roots: roots::singular(main),
                     tangents,
-                    leanings,
                     sides,
                     literals,
-                    squares,
                     solvers,
                 }
                 .block(main)?;
@@ -102,17 +111,15 @@ struct Forward<'a> {
     activity: &'a Activity,
     purpose: &'a Purpose,
     minds_kinks: bool,
+    /// Whether any rank has a root that may be zero and move.
+    has_roots: bool,
     /// Each has its value's shape. One that is absent is zero, or is of no use.
     tangents: FxHashMap<Value, Value>,
-    /// Those of all that array operations have made, if kinks are minded. `None` is zero.
-    leanings: FxHashMap<Value, Option<Value>>,
     /// What some values are just past a sign's step, each with how much further that is followed.
     sides: FxHashMap<Value, (Value, usize)>,
     roots: FxHashSet<Value>,
     /// The constants that one number fills.
     literals: FxHashMap<Value, f64>,
-    /// Those of roots, found without taking the root.
-    squares: FxHashMap<Value, Value>,
     solvers: solvers::Open,
 }
 
@@ -147,7 +154,7 @@ impl Forward<'_> {
         self.nested(params, |this| {
             block.insts.iter().try_for_each(|inst| this.inst(inst))?;
             this.count_roots(block);
-            let tangents = wanted.iter().map(|&result| this.outgoing(result));
+            let tangents = wanted.iter().map(|&result| this.tangent_or_zeros(result));
             Ok(block.results.iter().copied().chain(tangents).collect())
         })
     }

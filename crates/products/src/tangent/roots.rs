@@ -1,53 +1,114 @@
-//! Roots of zero, whose infinite slope "zero times anything is zero" would hide in a square.
+//! Roots of zero that move, whose infinite slope "zero times anything is zero" would hide.
 
+use super::activity::Activity;
 use super::{Forward, Purpose};
+use ebbtide_adjoint::steep_roots;
 use ebbtide_ir::elementwise::Writer;
 use ebbtide_ir::{Binary::*, Unary::*, *};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// The roots and angles that may have an infinite slope. A root of a number plus a positive one has none.
-pub fn unguarded(main: &Block) -> FxHashSet<Value> {
-    let [mut guarded, mut found] = [(); 2].map(|()| FxHashSet::default());
-    main.visit(&mut |Inst { op, args, outs, .. }| {
-        let is_guarded = |position: usize| guarded.contains(&args[position]);
-        match op {
-            Op::Const(x) if matches!(x[..], [x] if x > 0.0) => _ = guarded.insert(outs[0]),
-            Op::Binary(Add) if is_guarded(0) || is_guarded(1) => _ = guarded.insert(outs[0]),
-            Op::Unary(Sqrt | Cbrt) | Op::Binary(Pow) if is_guarded(0) => {}
-            Op::Unary(Sqrt | Cbrt) | Op::Binary(Pow | Atan2) => _ = found.insert(outs[0]),
-            _ => {}
-        }
+/// The roots and angles that may have an infinite slope.
+pub fn singular(main: &Block) -> FxHashSet<Value> {
+    let mut found = steep_roots(main);
+    main.visit(&mut |inst| {
+        found.extend(inst.outs.first().filter(|_| inst.op == Op::Binary(Atan2)))
     });
     found
+}
+
+/// Whether any rank has one that has a tangent.
+pub fn may_move(ranks: &[RankProgram], activity: &Activity) -> bool {
+    let moves = |(rank, program): (usize, &RankProgram)| {
+        singular(&program.main).into_iter().any(|root| activity.value(rank, root))
+    };
+    ranks.iter().enumerate().any(moves)
 }
 
 impl Forward<'_> {
     /// Writes an active instruction that has no tie.
     pub fn beside_roots(&mut self, inst: &Inst) {
         let (args, y) = (&inst.args[..], inst.outs[0]);
-        let is_product = inst.op == Op::Binary(Mul) && !self.is_square_of_residuals(inst);
-        if is_product
-            && args[0] == args[1]
-            && let Some(&square) = self.squares.get(&args[0])
-        {
-            let is_zero = self.w.with_number(Equal, args[0], 0.0);
-            let product = self.varying(Op::Binary(Mul), args);
-            return self.restate(y, Op::Select, &[is_zero, square, product]);
+        let base = self.tangent(args[0]).filter(|_| *self.purpose == Purpose::Hessian);
+        match (&inst.op, base) {
+            (Op::Binary(Atan2), _) if *self.purpose == Purpose::Hessian => self.angle(inst),
+            (_, Some(tangent)) if self.roots.contains(&y) => self.slow_root(inst, tangent),
+            _ => self.with_tangent(inst),
         }
-        self.with_tangent(inst);
-        if self.minds_kinks {
-            self.begin_leaning(inst);
+        if let (Op::Binary(Pow), Some(tangent)) = (&inst.op, base) {
+            self.rest_power(inst, tangent);
         }
-        if self.roots.is_empty() {
-            return;
+        let hides = match inst.op {
+            Op::Binary(Mul) if args.iter().any(|x| self.literals.contains_key(x)) => false,
+            Op::Binary(Mul) => !self.is_square_of_residuals(inst),
+            Op::Reduce { kind, .. } => kind == Reduction::Product,
+            _ => matches!(inst.op, Op::Unary(Abs) | Op::Tridiagonal { .. }),
+        };
+        if hides && self.has_roots {
+            self.keep_infinite(args, y);
         }
-        if is_product && let [Some(da), Some(db)] = [args[0], args[1]].map(|x| self.tangent(x)) {
-            // Two zeros whose slopes are infinite may have a product with any slope.
-            let [a, b] = [da, db].map(|tangent| self.alarm(tangent).value);
-            let alarm = self.w.binary(Scale, a, b);
+    }
+
+    /// Keeps a zero factor from dropping the infinite tangent of an argument.
+    fn keep_infinite(&mut self, args: &[Value], y: Value) {
+        for (at, &x) in args.iter().enumerate() {
+            let Some(tangent) = self.tangent(x).filter(|_| !args[..at].contains(&x)) else {
+                continue;
+            };
+            let mut alarm = self.alarm(tangent).value;
+            for (axis, &extent) in self.w.shape(y).iter().rev().enumerate() {
+                let shape = self.w.shape(alarm);
+                if let Some(axis) =
+                    shape.len().checked_sub(axis + 1).filter(|&i| shape[i] != 1 && extent == 1)
+                {
+                    alarm = self.w.apply(Op::Reduce { kind: Reduction::Sum, axis }, &[alarm]);
+                }
+            }
             self.tangents.insert(y, self.w.binary(Add, self.tangents[&y], alarm));
         }
-        self.note_square(inst);
+    }
+
+    /// A zero such as `r * r` moves too slowly for a tangent, but that tangent moves with `r`. So it
+    /// is put under the root, with no change of value, and the gradient fails as at any moving root.
+    fn slow_root(&mut self, inst: &Inst, tangent: Value) {
+        let (x, w) = (inst.args[0], &mut self.w);
+        let [is_zero, is_still] = [x, tangent].map(|x| w.with_number(Equal, x, 0.0));
+        let mut cells = w.binary(And, is_zero, is_still);
+        if let Some(&exponent) = inst.args.get(1) {
+            let zero = w.float(0.0);
+            let tests = [w.binary(Less, zero, exponent), w.with_number(Less, exponent, 1.0)];
+            cells = tests.into_iter().fold(cells, |a, b| w.binary(And, a, b));
+        }
+        let (mut args, slow) = (inst.args.clone(), w.only_where(cells, tangent));
+        args[0] = w.binary(Add, x, slow);
+        let wide = w.broadcast(tangent, &w.shape(args[0]));
+        self.tangents.insert(args[0], wide);
+        self.with_tangent(&Inst { args, ..inst.clone() });
+    }
+
+    /// The slope of `h**1.5` is a root, which does no harm where the direction leaves a zero at rest.
+    fn rest_power(&mut self, Inst { args, outs, .. }: &Inst, tangent: Value) {
+        if self.literals.get(&args[1]).is_some_and(|&n| n <= 1.0 || n >= 2.0) {
+            return;
+        }
+        let (w, y) = (&mut self.w, outs[0]);
+        let (one, zero) = (w.float(1.0), w.float(0.0));
+        let tests = [args[0], tangent].map(|x| w.binary(Equal, x, zero));
+        let at_rest =
+            tests.into_iter().fold(w.binary(Less, one, args[1]), |a, b| w.binary(And, a, b));
+        self.tangents.insert(y, w.select(at_rest, zero, self.tangents[&y]));
+    }
+
+    /// An angle jumps as its sides leave the origin, so its tangent is infinite there.
+    fn angle(&mut self, inst: &Inst) {
+        self.with_tangent(inst);
+        let (args, y) = (&inst.args, inst.outs[0]);
+        let [da, db] = [0, 1].map(|at| self.tangent_or_zeros(args[at]));
+        let w = &mut self.w;
+        let [a, b] = [0, 1].map(|at| w.with_number(Equal, args[at], 0.0));
+        let [da, db] = [da, db].map(|rate| w.with_number(NotEqual, rate, 0.0));
+        let (at_origin, moves) = (w.binary(And, a, b), w.binary(Or, da, db));
+        let (jumps, endless) = (w.binary(And, at_origin, moves), w.float(f64::INFINITY));
+        self.tangents.insert(y, w.select(jumps, endless, self.tangents[&y]));
     }
 
     /// Counts the kinks of a block that has been written, if no reverse pass will.
@@ -103,32 +164,5 @@ impl Forward<'_> {
         }
         let points = tests.into_iter().chain(cells).reduce(|a, b| w.binary(And, a, b));
         w.push(Op::CountKinks, points.as_slice(), None);
-    }
-
-    /// Follows a root's square, which has no kink, as the root is scaled and masked.
-    fn note_square(&mut self, Inst { op, args, outs, .. }: &Inst) {
-        let numbers = match op {
-            Op::Unary(Sqrt) => {
-                self.squares.insert(outs[0], args[0]);
-                return;
-            }
-            Op::Binary(Mul | Div) | Op::Reshape | Op::Slice(_) | Op::Window { .. } => 0,
-            Op::Select => 1,
-            _ => return,
-        };
-        if args[numbers..]
-            .iter()
-            .all(|x| self.squares.contains_key(x) || self.tangent(*x).is_none())
-        {
-            let (mut args, square) = (args.clone(), self.w.like(outs[0]));
-            for x in &mut args[numbers..] {
-                *x = self.squares.get(x).copied().unwrap_or_else(|| {
-                    let x = self.w.cast(*x, DType::Float);
-                    self.w.binary(Mul, x, x)
-                });
-            }
-            self.restate(square, op.clone(), &args);
-            self.squares.insert(outs[0], square);
-        }
     }
 }

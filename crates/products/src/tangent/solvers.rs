@@ -56,7 +56,9 @@ fn hears(solver: &Block, right: Value) -> bool {
 }
 
 fn without_results(mut block: Block) -> Block {
-    retain(&mut block, &|inst| !matches!(inst.op, Op::AddMisfit | Op::Record { .. }));
+    retain(&mut block, &|inst| {
+        !matches!(inst.op, Op::AddMisfit | Op::Record { .. } | Op::CountKinks)
+    });
     block
 }
 
@@ -82,7 +84,6 @@ impl Forward<'_> {
             Role::Test | Role::Series => {
                 for (&arg, &out) in args.iter().zip(outs) {
                     self.tangents.extend(self.tangent(arg).map(|tangent| (out, tangent)));
-                    self.leanings.extend(self.leanings.get(&arg).map(|&leaning| (out, leaning)));
                 }
                 // No reverse pass will make the test.
                 if is_needed && matches!(self.purpose, Purpose::Jacobian(_)) {
@@ -116,10 +117,8 @@ impl Forward<'_> {
         let Residual { mut solver, unknown, start } =
             self.solvers.residuals.remove(&inst.args[0]).ok_or(Error::CustomRule(site.clone()))?;
         let insts = self.w.insts[start..self.w.insts.len() - 1].to_vec();
-        // The result must be made by these instructions, and a mark is added after them.
-        let results = vec![self.tangent_or_zeros(inst.args[1])];
-        let residual = Block { params: vec![inst.args[0], unknown], insts, results };
-        let right = self.outgoing(inst.args[1]);
+        let right = self.tangent_or_zeros(inst.args[1]);
+        let residual = Block { params: vec![inst.args[0], unknown], insts, results: vec![right] };
 
         let steps = solver.op.blocks_mut().next().expect("it is a function");
         let mut first = steps.insts.remove(0);
@@ -150,9 +149,6 @@ impl Forward<'_> {
             last => last + 1,
         };
         let x = &inst.outs[counts..];
-        let values = self.w.inline(&without_results(alone(inst.clone())), &[], RESTATING);
-        inst.outs.iter().zip(values).for_each(|(&out, x)| self.w.define(&[out], Op::Reshape, &[x]));
-
         let is_series = |inst: &&Inst| matches!(inst.op, Op::Custom { role: Role::Series, .. });
         let series = body.insts.iter().find(is_series);
         let series = series.ok_or_else(|| Error::CustomRule(line(self.w.tables, inst)))?;
@@ -173,18 +169,44 @@ impl Forward<'_> {
                 }
                 this.w.define(&outs, series.op.clone(), &params[1..]);
             }
-            let nexts = body.results[1 + counts..].iter().map(|&next| this.outgoing(next));
+            let nexts = body.results[1 + counts..].iter().map(|&next| this.tangent_or_zeros(next));
             Ok(body.results[..=counts].iter().copied().chain(nexts).collect())
         })?;
 
         let rule = series.op.blocks().nth(1).expect("it has a rule");
-        let found = self.undifferentiated(|this| Ok(this.iterate(&turn, rule, counts)))?;
+        // The tangent is found at the loop's start, which is already the solution.
+        let (mut first, start) = (turn.clone(), &inst.args[1 + counts..]);
+        first.map_values(&mut |v| x.iter().position(|&x| x == v).map_or(v, |at| start[at]));
+        let found = self.undifferentiated(|this| Ok(this.iterate(&first, rule, counts)))?;
+
+        let mut update = inst.clone();
+        if self.minds_kinks {
+            let body = Self::beside_tangent(&turn, body, series, &found);
+            update.op = Op::Repeat { most: 1, body: body.into() };
+        }
+        let values = self.w.inline(&without_results(alone(update)), &[], RESTATING);
+        inst.outs.iter().zip(values).for_each(|(&out, x)| self.w.define(&[out], Op::Reshape, &[x]));
         let args = [&inst.args[..=counts], &found].concat();
         let last = self.w.push(Op::Repeat { most: 1, body: turn.into() }, &args, None);
         for (&x, &tangent) in x.iter().zip(&last[counts..]) {
             self.tangents.extend(self.is_active(x).then_some((x, tangent)));
         }
         Ok(())
+    }
+
+    /// The update itself, with its ties broken as they are in the `turn` of its tangent at `found`.
+    fn beside_tangent(turn: &Block, body: &Block, series: &Inst, found: &[Value]) -> Block {
+        let mut insts = turn.insts.clone();
+        let at = insts.iter().position(|inst| inst.op == series.op).expect("it has a series");
+        let tangents = &turn.insts[at].outs[series.outs.len() - found.len()..];
+        // Just before the series are the values, which now pass through it in place of their tangents.
+        for (inst, (&tangent, &found)) in
+            insts[at - found.len()..].iter_mut().zip(tangents.iter().zip(found))
+        {
+            (inst.outs, inst.args) = (vec![tangent], vec![found]);
+        }
+        insts[at] = series.clone();
+        Block { params: body.params.clone(), insts, results: body.results.clone() }
     }
 
     /// Repeats a turn from zero. Its changes are the terms of a series, which `rule` ends.
