@@ -14,7 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub enum Errand {
-    Lane(Lane),
+    Lane(Box<Lane>),
     /// With its message, once that has come.
     Patch(Arc<Exchange>, usize, Option<Vec<u8>>),
     /// Writing what the patches have brought to disk.

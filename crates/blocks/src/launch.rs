@@ -10,7 +10,7 @@ use crate::order::{Order, Progress, Wait, Wave};
 use crate::queue::{Batch, Pattern};
 use crate::sweep::{Sweep, SweepPlan};
 use crate::team::Extent;
-use crate::tiling::{self, Prices, Tiling};
+use crate::tiling::{self, Tiling};
 use crate::{Area, Block, Field};
 use std::sync::Arc;
 
@@ -59,7 +59,7 @@ impl Block {
                 homes,
                 wanted: wanted.clone(),
             });
-            let lane = |tile| Errand::Lane(Lane::new(sweep.clone(), tile));
+            let lane = |tile| Errand::Lane(Lane::new(sweep.clone(), tile).into());
             jobs.extend(jobs_of(&order, plan.leads, lane));
             sweeps.push(sweep);
         }
@@ -118,21 +118,9 @@ impl Block {
         } else if self.plans.len() >= MOST_PLANS {
             self.plans.clear();
         }
-        let with = |steps| Plan::new(pattern, steps, (&self.layout, &self.library, &self.tuning));
-        let mut steps = self.tuning.fused[usize::from(self.is_reverse)];
-        let mut plan = with(steps);
-        // Among others, the sooner a row has been through a batch, the sooner its border leaves.
-        while self.team.is_some() && steps > 1 && self.strips(&plan) < self.threads.count() {
-            steps /= 2;
-            plan = with(steps);
-        }
+        let steps = self.tuning.fused[usize::from(self.is_reverse)];
+        let plan = Plan::new(pattern, steps, (&self.layout, &self.library, &self.tuning));
         self.plans.entry(pattern.clone()).or_insert(plan.into()).clone()
-    }
-
-    /// The lanes of a batch, if none is cut across.
-    fn strips(&self, plan: &Plan) -> usize {
-        let widest = |part: &Part| Prices::of(&part.plan.usual, &self.tuning).widest;
-        plan.sweeps.iter().map(|part| self.layout.groups.div_ceil(widest(part))).sum()
     }
 
     /// For each sweep. The more sweeps follow one another down the rows, the fewer each needs.

@@ -48,8 +48,7 @@ impl Rack {
     pub fn take(&mut self, thread: usize, lines: usize) -> Rings {
         let (own, bytes) =
             (self.free.iter().rposition(|it| it.0 == Some(thread)), ring_bytes(lines));
-        let nearest = own.or(self.free.len().checked_sub(1));
-        let mut rings = nearest.map(|at| self.free.remove(at).1).unwrap_or_default();
+        let mut rings = own.map(|at| self.free.remove(at).1).unwrap_or_default();
         let held = |it: &Self| it.free.iter().fold(it.lent_bytes, |all, free| all + free.1.bytes);
         while held(self) + rings.bytes.max(bytes) > self.room_bytes
             && let Some((_, other)) = self.free.pop()

@@ -131,7 +131,10 @@ impl Shared {
         match &mut job.errand {
             Errand::Patch(exchange, patch, message) => exchange.cross(*patch, message.take())?,
             Errand::Keep(exchange) => exchange.keep(),
-            Errand::Lane(_) => return Ok(self.follow(thread, job)),
+            Errand::Lane(_) => {
+                self.follow(thread, job);
+                return Ok(());
+            }
         }
         job.turn = job.end;
         Ok(())
