@@ -168,6 +168,12 @@ fn users_keep_what_they_had_when_the_ledger_is_lost() {
     }
 }
 
+/// Only in a few seeds does the refused machine call a wiped controller first.
+#[test]
+fn a_lost_clusters_machine_stays_out_whoever_calls_first() {
+    assert_all_pass("replaced", seeds("16..48"));
+}
+
 #[test]
 fn no_loss_lasts_when_a_controllers_disk_goes_in_a_storm() {
     assert_all_pass(RECKLESS, seeds("0..60"));
