@@ -7,7 +7,7 @@ each leader draws an era, so an era and a stamp name a moment everywhere.
 
 Each single limit and share has the moment of its decision. A backup holds those, and how far into
 each era its cluster's knowledge went. A restore keeps both. Of two decisions, the later is the one
-whose cluster knew the other. If neither did, the lesser share and the longer retention hold. What was
+whose cluster knew the other. If neither did, the lesser share holds. What was
 decided on the cluster itself always stays.
 
 | Option | Why not |
@@ -17,7 +17,7 @@ decided on the cluster itself always stays.
 | The backup's eras count as the ledger's own | A merger would take the backup's unfinished jobs, and results that were never restored, for removed. |
 
 A release's backup has one moment for everything, so two of them are ordered only within one era.
-A retention that one of them lacks [is lifted](bugs/reset-retention-came-back.md).
+Retentions [are not ordered at all](retentions.md).
 
 ## Tokens
 

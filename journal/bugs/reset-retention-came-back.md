@@ -9,7 +9,7 @@ that was given both backups, in either order, had the retention.
 Only those with a value got that date, so any value won against a reset. The retention could then delete
 results that were meant to stay.
 
-**Fix.** Each retention gets the date, with or without a value. If two backups cannot be ordered, and only
+**The fix of 0.4.0.** Each retention gets the date, with or without a value. If two backups cannot be ordered, and only
 one has the retention, it becomes `none`, as if the operator had set that. This outlasts what either would
 have kept, whatever the default becomes, and no further backup shortens it.
 
@@ -27,7 +27,7 @@ retention, and has none.
 | Any value wins, as before | 40 | 0 | 4,219 |
 | The longer holds, and a missing one is the merged default | 8 | 46 | 1,637 |
 | The same, but it is the shorter of the two defaults | 8 | 28 | 1,433 |
-| The fix | 0 | 94 | 243 |
+| The fix of 0.4.0 | 0 | 94 | 243 |
 
 The second was the first fix. An independent review showed that it erased a user's own year, so that the default
 of 15 s took that user's result once it was set again. The third keeps that year, but also where it had been reset.
@@ -39,15 +39,12 @@ not those of two clusters, or of one that went back to old disks. That was not b
 **Test.** `a_retention_that_a_release_has_reset_does_not_come_back_with_an_earlier_backup`,
 `a_releases_backup_from_before_a_retention_costs_no_result` and `no_two_backups_of_a_release_keep_less_than_the_later`.
 
-## What is left
+## What that left
 
-A retention remembers one moment. Of three backups, the first can win as the longer against the last, which it cannot be
-ordered with. The second then follows the first, and its retention holds even if that is the shortest.
-`nor_do_three_backups_keep_less_than_the_last` is expected to fail. So is
-`a_releases_backup_from_before_a_retention_does_not_erase_it`, which shows the cost.
+A retention remembered one moment. Of three backups, the first could win as the longer against the last, which it could not
+be ordered with. The second then followed the first, and its retention held even if that was the shortest. And a retention
+that was reset under 0.3.0, after a restore, came back with that backup and deleted a result, in 3 of 3 runs.
 
-An independent review found two more cases, and no code was tried for either. A cluster was replaced from its backup
-under 0.3.0, a user's retention was reset, and the cluster was upgraded. Restoring that backup again brought the retention
-back, and a result was deleted, in 3 of 3 runs. The release did not note which limit it had reset, and its restore left no
-lineage. No test shows this. And a lifted retention counts as set here, so even a backup that knows both others cannot
-replace it.
+Retentions are therefore [no longer ordered](../retentions.md). The tests are `nor_do_three_backups_keep_less_than_the_last` and
+`a_retention_that_a_release_has_reset_after_a_restore_does_not_come_back`. The cost above stays for new results, with backups of
+0.3.0 and earlier: the two stories have the same bytes, and only the longer retention loses nothing in both.

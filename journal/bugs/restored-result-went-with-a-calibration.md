@@ -19,4 +19,4 @@ do. That takes nothing away, and changes nothing if the two are alike. A release
 newer claim, so the cluster's own earlier ones would have been lost. It was not built.
 
 **Test.** `a_restored_result_does_not_go_with_a_calibration_that_has_computed_it_too` and
-`nor_does_a_result_that_a_merger_brings`.
+`a_merger_keeps_all_who_have_asked_for_a_gradient`.

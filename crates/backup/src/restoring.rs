@@ -3,8 +3,8 @@
 use crate::folder::{Folder, verify};
 use crate::{AT_ONCE, Report, Transfer, Watch, aside};
 use ebbtide_client::Client;
-use ebbtide_controller::ledger::{Catalogue, Page, Receipt, Rights};
-use ebbtide_protocol::{At, Error, JobId, Part, Result, Upload, Users, random, stored};
+use ebbtide_controller::ledger::{Catalogue, Page, Receipt};
+use ebbtide_protocol::{At, Error, JobId, Part, Result, Upload, random, stored};
 use ebbtide_store::{Blob, Hash};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
@@ -75,7 +75,7 @@ impl Transfer<'_> {
             rights.revoked = Default::default();
         }
         self.ask(Method::POST, "/v1/backup/rights", stored::seal(&rights)).await?;
-        self.reprieve(&mut receipts, &rights).await?;
+        rights.give_retentions(&mut receipts);
 
         // Jobs are listed in the order of their groups, so they are placed one by one.
         let mut receipts = Vec::from_iter(receipts);
@@ -95,21 +95,6 @@ impl Transfer<'_> {
         let omitted = omitted.take();
         if omitted.len() <= MOST_OMITTED {
             self.post(&format!("/v1/backup/restored/{listing}"), &omitted).await?;
-        }
-        Ok(())
-    }
-
-    /// The ledger is fetched only if it may matter, since a silent machine can hold that up.
-    async fn reprieve(&self, receipts: &mut Page, rights: &Rights) -> Result<()> {
-        let users = self.ask(Method::GET, "/v1/users", "").await?;
-        let Users { default, users, .. } =
-            serde_json::from_slice(&users).map_err(Error::rejected)?;
-        let is_shorter = |user: &String| {
-            let terms = users.get(user).map_or(default, |usage| usage.terms);
-            terms.keep_s.is_some_and(|keep_s| keep_s < rights.retention_s(user))
-        };
-        if receipts.values().flat_map(|receipt| receipt.owners.keys()).any(is_shorter) {
-            self.ledger().await?.reprieve(receipts, rights);
         }
         Ok(())
     }

@@ -83,5 +83,5 @@ impl Controller {
 }
 
 fn askers(receipt: &Receipt) -> impl Iterator<Item = (&str, JobId)> {
-    receipt.owners.iter().filter_map(|(user, claim)| Some((&**user, claim.search?)))
+    receipt.owners.iter().flat_map(|(user, claim)| claim.searches().map(|it| (&**user, it)))
 }

@@ -21,6 +21,7 @@ mod members;
 mod merger;
 mod quotas;
 mod recount;
+mod released;
 mod removals;
 mod results;
 mod retention;

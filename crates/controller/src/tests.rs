@@ -7,6 +7,8 @@ mod lab;
 mod mergers;
 mod restores;
 mod results;
+mod retentions;
+mod searches;
 
 use super::ledger::*;
 use super::placement::{Offer, Placing, place};

@@ -1,7 +1,7 @@
 //! What users are allowed, who may see whose jobs, and the operator's other decisions.
 
 use super::courses::Course;
-use super::retention::{Clearing, Reprieve};
+use super::retention::{Clearing, Reprieve, Ruling};
 use super::{Boot, Edition, Job, Ledger, Member, Owners, Stamp};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::tokens::{HEARD, Revoked};
@@ -34,6 +34,9 @@ pub struct Account {
     /// When the operator last set the retention that it goes by.
     #[serde(default)]
     pub(super) retention_set: Stamp,
+    /// That decision, or several, if merged ledgers had each made one unknown to the others.
+    #[serde(default)]
+    pub(super) rulings: Vec<Ruling>,
 }
 
 const CONCLUSIONS_KEPT: usize = 500;

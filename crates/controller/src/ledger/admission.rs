@@ -174,7 +174,12 @@ impl Ledger {
             return Ok(id);
         }
         let mut claim = Claim::new(spec.series.clone(), spec.names.clone(), now);
-        claim.search = spec.asked_by.map(|asker| self.search_for(&user, id, asker));
+        match spec.asked_by {
+            Some(asker) if self.edition < Edition::Third => {
+                claim.released_search = Some(self.released_search_for(&user, id, asker))
+            }
+            asker => claim.rare.searches.extend(asker.map(|it| it.job)),
+        }
         if self.saved.contains_key(&id) {
             self.claim_result(id, user.clone(), claim)?;
             self.adopt_uploads(&user, &spec, blobs);
@@ -213,7 +218,14 @@ impl Ledger {
             self.drop_superseded(&user, earlier);
         }
         let job = self.jobs.get_mut(&id).expect("it is there by now");
-        let claim = claim.after(job.owners.get(&user));
+        let mut claim = claim.after(job.owners.get(&user)).in_edition(self.edition);
+        if let Some(asker) = spec.asked_by.filter(|_| self.edition >= Edition::Third)
+            && claim.is_for_searches()
+            && !job.is_live()
+        {
+            // The others got nothing of it, and may have been removed since.
+            (claim.rare.searches, claim.released_search) = ([asker.job].into(), None);
+        }
         job.owners.insert(user, claim);
         let detached = spec.detached || (job.is_live() && job.spec.detached);
         if !job.is_live() {

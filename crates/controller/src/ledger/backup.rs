@@ -150,7 +150,16 @@ impl Ledger {
     /// Puts one of this ledger's claims among a backup's.
     fn add_own(&self, owners: &mut Owners, user: String, mut claim: Claim) {
         if let Some(restored) = owners.get(&user).filter(|_| self.edition != Edition::First) {
+            let askers = BTreeSet::from_iter(claim.searches());
             claim.absorb(restored);
+            claim = claim.in_edition(self.edition);
+            let has_gained = restored.rare.keep_s > Some(self.keep_s(&user, &claim))
+                || askers != claim.searches().collect();
+            // With a new moment, no earlier `limit` or removal holds against what it has gained.
+            if has_gained && self.edition >= Edition::Third {
+                claim.rare.keep_s = restored.rare.keep_s.max(self.reprieve_s(&user, &claim));
+                claim.restore(self.now());
+            }
         }
         owners.insert(user, claim);
     }

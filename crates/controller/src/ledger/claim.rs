@@ -4,11 +4,13 @@ use super::{Era, Moment, Stamp};
 use ebbtide_protocol::tokens::Grant;
 use ebbtide_protocol::{Error, JobId, Names};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A job stays in so many series besides its latest, so that one user's claim has a bounded size.
 const EARLIER_SERIES: usize = 100;
+/// For the same reason, a job that more calibrations have asked for counts as the user's own.
+const MOST_SEARCHES: usize = 100;
 
 /// By user.
 pub type Owners = BTreeMap<String, Claim>;
@@ -44,36 +46,61 @@ pub struct Claim {
     pub(super) grant: Option<Box<Grant>>,
     /// When it came back from a backup. Its age counts from then.
     restored: Option<Stamp>,
-    /// The calibration that it goes with, unless the user has asked for it too.
-    pub search: Option<JobId>,
+    /// One calibration that it goes with, beside [`Rare::searches`]. Releases up to 0.4.0 noted no others.
+    #[serde(rename = "search")]
+    pub(super) released_search: Option<JobId>,
     #[serde(default)]
     pub rare: Rare,
 }
 
 /// What few claims have. The others spend one byte of the ledger on it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(from = "StoredRare", into = "StoredRare")]
+#[serde(from = "Option<StoredRare>", into = "Option<StoredRare>")]
 pub struct Rare {
-    /// The retention that it had before a restore brought a shorter one.
+    /// Its own retention, which a restore or a merger has given it, until the next `limit`.
     pub(super) keep_s: Option<u64>,
     /// Whether a ledger that did not know the unfinished job has removed its result.
     pub(super) is_disclaimed: bool,
     /// When the user became an owner, if the result was saved by then.
     pub joined: Option<Stamp>,
+    /// When a merger gave it `keep_s`.
+    pub(super) reprieved: Stamp,
+    /// The moments of the claims that mergers have made one with it, and whose lives it must last for.
+    pub(super) absorbed: Vec<Moment>,
+    /// The calibrations that have asked for it, unless the user has too. It goes with the last of them.
+    pub(super) searches: BTreeSet<JobId>,
 }
 
-type StoredRare = Option<(Option<u64>, bool, Option<Stamp>)>;
+#[derive(Default, Serialize, Deserialize)]
+struct StoredRare(
+    Option<u64>,
+    bool,
+    Option<Stamp>,
+    #[serde(default)] Stamp,
+    #[serde(default)] Vec<Moment>,
+    #[serde(default)] BTreeSet<JobId>,
+);
 
-impl From<StoredRare> for Rare {
-    fn from(stored: StoredRare) -> Self {
-        let (keep_s, is_disclaimed, joined) = stored.unwrap_or_default();
-        Self { keep_s, is_disclaimed, joined }
+impl From<Option<StoredRare>> for Rare {
+    fn from(stored: Option<StoredRare>) -> Self {
+        let StoredRare(keep_s, is_disclaimed, joined, reprieved, absorbed, searches) =
+            stored.unwrap_or_default();
+        Self { keep_s, is_disclaimed, joined, reprieved, absorbed, searches }
     }
 }
 
-impl From<Rare> for StoredRare {
+impl From<Rare> for Option<StoredRare> {
     fn from(rare: Rare) -> Self {
-        (rare != Rare::default()).then_some((rare.keep_s, rare.is_disclaimed, rare.joined))
+        let is_needed = rare != Rare::default();
+        let Rare { keep_s, is_disclaimed, joined, reprieved, absorbed, searches } = rare;
+        is_needed.then_some(StoredRare(
+            keep_s,
+            is_disclaimed,
+            joined,
+            reprieved,
+            absorbed,
+            searches,
+        ))
     }
 }
 
@@ -95,14 +122,16 @@ impl Claim {
             token: None,
             grant: None,
             restored: None,
-            search: None,
+            released_search: None,
             rare: Rare::default(),
         }
     }
 
     /// Takes the place of a user's former claim, and stays in its series.
     pub(super) fn after(mut self, former: Option<&Self>) -> Self {
-        self.search.take_if(|_| former.is_some_and(|it| it.search.is_none() && !it.is_withdrawn));
+        if let Some(former) = former.filter(|it| !it.is_withdrawn) {
+            self.take_askers(former);
+        }
         let others = former.into_iter().flat_map(Self::all_series);
         let mut others =
             Vec::from_iter(others.filter(|&s| self.series.as_ref() != Some(s)).cloned());
@@ -127,15 +156,45 @@ impl Claim {
         claim
     }
 
-    /// Stands for the same user's claim in another ledger too. So it is in the series of both, and
-    /// goes with a calibration only if both do.
+    /// Stands for the same user's claim in another ledger too. So it has the series and the
+    /// askers of both.
     pub(super) fn absorb(&mut self, other: &Self) {
-        self.search.take_if(|_| other.search.is_none());
+        self.take_askers(other);
         let is_new = |name: &&String| self.all_series().all(|own| own != *name);
         let mut new = Vec::from_iter(other.all_series().filter(is_new).cloned());
         super::job::keep_last(&mut new, EARLIER_SERIES.saturating_sub(self.earlier_series.len()));
         self.entered.extend(new.iter().filter_map(|it| Some((it.clone(), other.entry_into(it)?))));
         self.earlier_series.splice(..0, new);
+    }
+
+    /// The calibrations that it goes with.
+    pub fn searches(&self) -> impl Iterator<Item = JobId> {
+        self.rare.searches.iter().copied().chain(self.released_search)
+    }
+
+    /// Whether only calibrations have asked for it.
+    pub(super) fn is_for_searches(&self) -> bool {
+        self.searches().next().is_some()
+    }
+
+    /// As it is once a calibration has been removed. The `heir` stands in for a release's one search.
+    pub(super) fn without(&self, search: JobId, heir: Option<JobId>) -> Self {
+        let mut rest = self.clone();
+        rest.rare.searches.remove(&search);
+        if rest.released_search == Some(search) {
+            rest.released_search = heir;
+        }
+        rest
+    }
+
+    fn take_askers(&mut self, other: &Self) {
+        let are_both_for_searches = self.is_for_searches() && other.is_for_searches();
+        self.released_search = self.released_search.or(other.released_search);
+        self.rare.searches.extend(other.searches());
+        self.rare.searches.retain(|&it| Some(it) != self.released_search);
+        if !are_both_for_searches || self.rare.searches.len() > MOST_SEARCHES {
+            (self.rare.searches, self.released_search) = Default::default();
+        }
     }
 
     pub(super) fn end(&mut self, started: Option<Stamp>, at: Stamp, failure: Option<Error>) {
@@ -164,9 +223,14 @@ impl Claim {
         Moment { era: self.era, stamp: self.restored.unwrap_or(self.asked) }
     }
 
+    /// With those of the claims that it has absorbed.
+    pub(super) fn moments(&self) -> impl Iterator<Item = Moment> {
+        self.rare.absorbed.iter().copied().chain([self.moment()])
+    }
+
     pub(super) fn restore(&mut self, now: Moment) {
         (self.era, self.restored, self.kept_from) = (now.era, Some(now.stamp), None);
-        self.rare.joined = None;
+        (self.rare.joined, self.rare.reprieved, self.rare.absorbed) = Default::default();
     }
 
     pub(super) fn restamp(&mut self, new: impl Fn(Stamp) -> Stamp) {

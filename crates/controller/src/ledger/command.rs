@@ -124,12 +124,14 @@ pub enum Command {
 }
 
 /// The rules under which a command was logged, and under which it is applied for good.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Edition {
     /// Those of the releases up to 0.3.0.
     First,
-    #[default]
+    /// Those of 0.4.0.
     Second,
+    #[default]
+    Third,
 }
 
 impl Command {

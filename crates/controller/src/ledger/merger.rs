@@ -29,6 +29,7 @@ pub struct Merger<'a> {
     is_behind: bool,
     /// The first stamp of the ledger that is behind in stamps at which it may have news for the other.
     first_news: Stamp,
+    has_lost_a_page: bool,
     merged: Ledger,
     taken: BTreeSet<JobId>,
 }
@@ -68,7 +69,8 @@ impl<'a> Merger<'a> {
             merged.note_restored(listing, omitted.clone());
         }
         let (first_news, taken) = (Stamp::MAX, BTreeSet::new());
-        let mut this = Self { ours, theirs, is_behind, first_news, merged, taken };
+        let mut this =
+            Self { ours, theirs, is_behind, first_news, has_lost_a_page: false, merged, taken };
         if is_behind {
             this.taken.extend(theirs.jobs.keys());
         } else {
@@ -104,7 +106,7 @@ impl<'a> Merger<'a> {
         let is_lost =
             |(page, shelved): (&Option<_>, _)| page.is_none() && shelved != Shelved::Superseded;
         if pages.iter().zip(self.shelved(number)).any(is_lost) {
-            self.first_news = 0;
+            (self.first_news, self.has_lost_a_page) = (0, true);
         }
         let takes_theirs = self.settle(Subject::Page(number)) == Newer::Theirs;
         if let Some(&page) = self.theirs.results.pages.get(&number).filter(|_| takes_theirs) {
@@ -199,6 +201,9 @@ impl<'a> Merger<'a> {
     }
 
     pub fn finish(mut self) -> Merged {
+        if self.has_lost_a_page {
+            [self.ours, self.theirs].into_iter().for_each(|side| self.merged.reprieve_all(side));
+        }
         if !self.is_behind {
             let jobs = self.ours.jobs.values().chain(self.theirs.jobs.values());
             jobs.for_each(|job| self.note_news(&job.owners));
@@ -286,10 +291,8 @@ impl<'a> Merger<'a> {
         for (user, other) in &theirs.accounts {
             self.merge_limits(Some(user.clone()), other.allowance);
             self.merge_guests(user);
+            self.merged.merge_reprieves(user, [ours, theirs]);
             let account = self.merged.account(user);
-            account.reprieves.retain(|it| !other.reprieves.contains(it));
-            account.reprieves.extend(&other.reprieves);
-            account.retention_set = account.retention_set.min(other.retention_set);
             // Each ledger's stamp means nothing for the other's news. The merger does their work.
             account.cleared = account.cleared.min(other.cleared);
             account.clearings.retain(|it| other.clearings.contains(it));
@@ -378,6 +381,10 @@ impl<'a> Merger<'a> {
                     _ if !ledger.knows(claim.moment()) => {
                         !ledger.disclaims(user, id, holder, receipt)
                     }
+                    // Each has merged the same two claims, and kept its own.
+                    Some(Some(own)) if holder.knows(own.moment()) => {
+                        !ledger.has_lapsed(user, own) && !holder.has_lapsed(user, claim)
+                    }
                     Some(_) => false,
                     None => !ledger.has_lapsed(user, claim),
                 }
@@ -392,7 +399,8 @@ impl<'a> Merger<'a> {
                 let is_shared = sides.iter().all(|(side, _)| side.knows(claim.moment()));
                 let is_dated = is_shared || ledger.results.lived == self.merged.results.lived;
                 let is_unfinished = sides.iter().any(|(side, _)| side.jobs.contains_key(&id));
-                if claim.asked > receipt.ended || (is_unfinished && !is_shared) {
+                let is_in_both = words.iter().all(|word| word.flatten().is_some());
+                if claim.asked > receipt.ended || (is_unfinished && !is_shared) || is_in_both {
                     buried_in_error.get_or_insert((ledger, receipt));
                 }
                 let mut claim = claim.clone();
@@ -403,8 +411,13 @@ impl<'a> Merger<'a> {
                 }
             }
         }
+        for (user, claim) in &mut owners {
+            let held = sides
+                .map(|(ledger, word)| (ledger, word.flatten().and_then(|it| it.owners.get(user))));
+            self.merged.merge_lives(user, claim, held);
+        }
         // One ledger may have removed a result that the other has since given to somebody, or
-        // have taken it for half saved.
+        // have taken it for half saved, or for a second copy of its own.
         let (ledger, receipt) = first.or(buried_in_error)?;
         let dates = Some(ledger.dates_of(receipt)).filter(|&d| d != self.merged.dates_of(receipt));
         let receipt = Receipt { dates: dates.or(receipt.dates), ..receipt.clone() };

@@ -225,7 +225,7 @@ impl Ledger {
         claim.rare.keep_s = owners.get(&user).and_then(|former| self.reprieve_s(&user, former));
         claim.rare.joined = owners.get(&user).map_or(Some(self.stamp), |former| former.rare.joined);
         if !owners.contains_key(&user) {
-            if claim.search.is_none() || self.edition == Edition::First {
+            if !claim.is_for_searches() || self.edition == Edition::First {
                 self.check_storage(&user, std::iter::empty(), result.len)?;
             }
             self.allocation(&user, result);
@@ -237,7 +237,7 @@ impl Ledger {
             Some(former) => claim.after(Some(&former)),
             None => claim.after_saved(receipt.owners.get(&user)),
         };
-        receipt.owners.insert(user, claim);
+        receipt.owners.insert(user, claim.in_edition(self.edition));
         receipt.touched = self.stamp;
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! Which claims have lapsed: by a retention, or since their owner has cleared out the old ones.
 //!
-//! Only the operator may shorten the life of a result. So when a restore brings a shorter retention,
-//! the results that are there get a *reprieve*, until the operator sets one. So do those that later
-//! restores bring.
+//! Only a later `limit` shortens the life of a result. So a claim gets a *reprieve* where a restore or
+//! a merger would put it under a shorter retention than it had. The operator's next retention for its
+//! owner ends that.
 
-use super::{Claim, Edition, Ledger, Page, Rights, Stamp};
+use super::{Claim, Edition, Ledger, Moment, Stamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -14,6 +14,13 @@ const CLEARINGS_KEPT: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reprieve {
     before: Stamp,
+    keep_s: u64,
+}
+
+/// The operator has set a user's retention.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ruling {
+    moment: Moment,
     keep_s: u64,
 }
 
@@ -41,7 +48,7 @@ impl Ledger {
         self.terms(user).keep_s.unwrap_or(u64::MAX)
     }
 
-    pub(super) fn keep_s(&self, user: &str, claim: &Claim) -> u64 {
+    pub(crate) fn keep_s(&self, user: &str, claim: &Claim) -> u64 {
         self.retention_s(user).max(self.reprieve_s(user, claim).unwrap_or(0))
     }
 
@@ -49,7 +56,9 @@ impl Ledger {
     pub(super) fn reprieve_s(&self, user: &str, claim: &Claim) -> Option<u64> {
         let (account, since) = (self.accounts.get(user)?, claim.moment().stamp);
         let all = account.reprieves.iter().filter(|it| since < it.before).map(|it| it.keep_s);
-        all.chain(claim.rare.keep_s.filter(|_| since > account.retention_set)).max()
+        let own =
+            claim.rare.keep_s.filter(|_| since.max(claim.rare.reprieved) > account.retention_set);
+        all.chain(own).max()
     }
 
     /// Changes the limits in a way that makes no result lapse.
@@ -65,23 +74,87 @@ impl Ledger {
         }
     }
 
-    /// Lets a backup's claims keep its retention, where another backup has brought a shorter one.
-    pub fn reprieve(&self, receipts: &mut Page, theirs: &Rights) {
-        let ours = self.rights();
-        for (user, claim) in receipts.values_mut().flat_map(|receipt| &mut receipt.owners) {
-            let keep_s = theirs.retention_s(user);
-            if self.retention_s(user) < keep_s && !self.has_decided_retention(&ours, user) {
-                claim.rare.keep_s = claim.rare.keep_s.max(Some(keep_s));
+    /// The operator has set a user's retention, or the default.
+    pub(super) fn end_reprieves(&mut self, user: Option<&str>) {
+        let keep_s =
+            user.map_or(self.allowance.keep_s.unwrap_or(u64::MAX), |it| self.retention_s(it));
+        let ruling =
+            (self.edition >= Edition::Third).then_some(Ruling { moment: self.now(), keep_s });
+        for (name, account) in &mut self.accounts {
+            if user.map_or(account.allowance.keep_s.is_none(), |user| user == name) {
+                (account.reprieves, account.retention_set) = (Vec::new(), self.stamp);
+                account.rulings = Vec::from_iter(ruling);
             }
         }
     }
 
-    /// The operator has set a user's retention, or the default.
-    pub(super) fn end_reprieves(&mut self, user: Option<&str>) {
-        for (name, account) in &mut self.accounts {
-            if user.map_or(account.allowance.keep_s.is_none(), |user| user == name) {
-                (account.reprieves, account.retention_set) = (Vec::new(), self.stamp);
+    fn rulings(&self, user: &str) -> &[Ruling] {
+        self.accounts.get(user).map_or(&[], |account| &account.rulings)
+    }
+
+    /// The longest retention that the operator has given the user here, unknown to the other ledger.
+    fn ruled_beyond(&self, other: &Self, user: &str) -> Option<u64> {
+        self.rulings(user).iter().filter(|it| !other.knows(it.moment)).map(|it| it.keep_s).max()
+    }
+
+    /// How long a merger with the other ledger must keep one of this ledger's claims, of which the
+    /// other may have a `copy`.
+    fn keep_beside(&self, other: &Self, user: &str, claim: &Claim, copy: Option<&Claim>) -> u64 {
+        let keep_s = self.keep_s(user, claim);
+        if !claim.moments().all(|it| other.knows(it)) || other.ruled_beyond(self, user).is_none() {
+            return keep_s;
+        }
+        // Of two rulings that did not know of each other, neither is the later.
+        let rival_s = self.ruled_beyond(other, user).unwrap_or(0);
+        other.keep_s(user, copy.unwrap_or(claim)).max(rival_s).min(keep_s)
+    }
+
+    /// Gives a merged ledger's claim the life that is owed to those which the two ledgers have held,
+    /// even to one that has given way to a newer.
+    pub(super) fn merge_lives(
+        &self,
+        user: &str,
+        claim: &mut Claim,
+        [ours, theirs]: [(&Self, Option<&Claim>); 2],
+    ) {
+        let mut keep_s = self.retention_s(user);
+        for ((holder, held), (other, copy)) in [(ours, theirs), (theirs, ours)] {
+            let Some(held) = held else { continue };
+            keep_s = keep_s.max(holder.keep_beside(other, user, held, copy));
+            let news = held.moments().filter(|&it| it != claim.moment() && !other.knows(it));
+            let news = Vec::from_iter(news);
+            add_new(&mut claim.rare.absorbed, &news);
+        }
+        if self.keep_s(user, claim) != keep_s {
+            // The merger's own stamp is later than all of this ledger's.
+            (claim.rare.keep_s, claim.rare.reprieved) = (Some(keep_s), self.stamp + 1);
+        }
+    }
+
+    /// Gives a merged ledger's account the rulings of both, and the reprieves that those have not ended.
+    /// Its claims are then looked at one by one.
+    pub(super) fn merge_reprieves(&mut self, user: &str, [ours, theirs]: [&Self; 2]) {
+        let merged = self.account(user);
+        (merged.reprieves, merged.rulings) = Default::default();
+        for (own, other) in [(ours, theirs), (theirs, ours)] {
+            let Some(account) = own.accounts.get(user) else { continue };
+            if other.ruled_beyond(own, user).is_none() {
+                add_new(&mut merged.reprieves, &account.reprieves);
             }
+            let stands = |it: &&Ruling| !other.knows(it.moment) || other.rulings(user).contains(it);
+            add_new(&mut merged.rulings, account.rulings.iter().filter(stands));
+            merged.retention_set = merged.retention_set.max(account.retention_set);
+        }
+    }
+
+    /// For a merger that could not look at some claims: all keep what any may have had in this `side`.
+    pub(super) fn reprieve_all(&mut self, side: &Self) {
+        for (user, account) in &side.accounts {
+            let all = Reprieve { before: self.stamp + 1, keep_s: side.retention_s(user) };
+            let all = Some(all).filter(|it| it.keep_s > self.retention_s(user));
+            let merged = self.account(user);
+            add_new(&mut merged.reprieves, account.reprieves.iter().chain(&all));
+            merged.retention_set = merged.retention_set.min(account.retention_set);
         }
     }
 
@@ -108,5 +181,13 @@ impl Ledger {
         self.release_withheld(|ledger, _, owner, claim| {
             owner == user && ledger.was_older(claim.moment(), at, age)
         });
+    }
+}
+
+fn add_new<'a, T: Copy + PartialEq + 'a>(to: &mut Vec<T>, items: impl IntoIterator<Item = &'a T>) {
+    for item in items {
+        if !to.contains(item) {
+            to.push(*item);
+        }
     }
 }

@@ -3,10 +3,12 @@
 //! Each single limit and share is decided by itself. A decision keeps its moment through any number
 //! of backups and restores, and so of two decisions the later is the one whose ledger descends from
 //! the other. No date is compared. What was decided on this very cluster always stays.
+//!
+//! Retentions are not ordered, since a wrong order would delete results. The longest holds.
 
 use super::accounts::Account;
 use super::history::{RELEASED, Subject};
-use super::{Era, Ledger, Moment, Stamp};
+use super::{Edition, Era, Ledger, Moment, Page, Stamp};
 use ebbtide_protocol::tokens::{Issuer, Revoked};
 use ebbtide_protocol::{Access, Allowance};
 use serde::{Deserialize, Serialize};
@@ -14,9 +16,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rights {
-    allowance: Allowance,
-    listed: Option<u64>,
-    accounts: BTreeMap<String, Account>,
+    pub(super) allowance: Allowance,
+    pub(super) listed: Option<u64>,
+    pub(super) accounts: BTreeMap<String, Account>,
     pub revoked: Revoked,
     /// When each limit and share was last set or undone.
     #[serde(default)]
@@ -24,6 +26,9 @@ pub struct Rights {
     /// How far into each era its decisions go.
     #[serde(default)]
     lineage: BTreeMap<Era, Stamp>,
+    /// Whose retentions may have been set or reset, by releases too, which did not note that.
+    #[serde(default)]
+    retentions: BTreeSet<Option<String>>,
 }
 
 /// One part of an [`Allowance`].
@@ -87,14 +92,26 @@ impl Rights {
         set
     }
 
-    fn allowance(&self, user: &Option<String>) -> Allowance {
+    pub(super) fn allowance(&self, user: &Option<String>) -> Allowance {
         let own = |user| self.accounts.get(user).map(|it| it.allowance).unwrap_or_default();
         user.as_ref().map_or(self.allowance, own)
     }
 
-    /// The longest stands for none.
-    pub fn retention_s(&self, user: &str) -> u64 {
-        self.allowance(&Some(user.into())).or(self.allowance).keep_s.unwrap_or(u64::MAX)
+    /// A user's, or the default. The longest stands for none.
+    fn retention_s(&self, user: &Option<String>) -> u64 {
+        self.allowance(user).or(self.allowance).keep_s.unwrap_or(u64::MAX)
+    }
+
+    /// Has each of a backup's claims take along the retention that it had there.
+    pub fn give_retentions(&self, receipts: &mut Page) {
+        for (user, claim) in receipts.values_mut().flat_map(|receipt| &mut receipt.owners) {
+            claim.rare.keep_s = claim.rare.keep_s.max(Some(self.retention_s(&Some(user.clone()))));
+        }
+    }
+
+    fn has_retention(&self, user: &Option<String>) -> bool {
+        self.retentions.contains(user)
+            || self.decided.contains_key(&Subject::Limit(user.clone(), Limit::Retention))
     }
 
     fn decision(&self, subject: &Subject) -> Option<(&Subject, &Moment)> {
@@ -134,7 +151,11 @@ impl Ledger {
         let decided = noted.filter(|(subject, _)| subject.is_right()).map(|(subject, moment)| {
             (subject.clone(), *self.history.origins.get(subject).unwrap_or(moment))
         });
+        let mut retentions = BTreeSet::from_iter(accounts.keys().cloned().map(Some).chain([None]));
+        retentions
+            .retain(|it| self.moment_of(&Subject::Limit(it.clone(), Limit::Retention)).stamp > 0);
         let mut rights = Rights {
+            retentions,
             allowance: self.allowance,
             listed: self.results.listed,
             accounts,
@@ -156,19 +177,47 @@ impl Ledger {
     /// `issuers` are those of the tokens that this cluster grants.
     pub(super) fn restore_rights(&mut self, theirs: Rights, issuers: &[Issuer]) {
         let ours = self.rights();
-        if !theirs.lineage.iter().all(|(&era, &stamp)| ours.descends_from(Moment { era, stamp })) {
-            let all = [&ours, &theirs].map(|it| it.decided.keys().cloned().chain(it.set()));
-            let all = BTreeSet::from_iter(all.into_iter().flatten());
-            let open = Vec::from_iter(all.into_iter().filter(|it| !self.has_decided(&ours, it)));
-            self.with_reprieves(|ledger| {
-                open.into_iter().for_each(|subject| ledger.restore_one(subject, &ours, &theirs))
-            });
-            extend_lineage(&mut self.history.inherited, &theirs.lineage);
-        }
+        self.with_reprieves(|ledger| {
+            ledger.restore_decisions(&ours, &theirs);
+            if ledger.edition >= Edition::Third {
+                let users = theirs.accounts.keys().cloned().map(Some).chain([None]);
+                users.for_each(|user| ledger.restore_retention(user, &ours, &theirs));
+            }
+        });
         theirs.accounts.into_iter().for_each(|(user, it)| self.restore_series(&user, it));
         issuers.iter().for_each(|&issuer| self.notices.revoked.exempt(issuer, &theirs.revoked));
         self.restore_revocations(&theirs.revoked);
         self.results.rules_stamp = self.stamp;
+    }
+
+    fn restore_decisions(&mut self, ours: &Rights, theirs: &Rights) {
+        if !theirs.lineage.iter().all(|(&era, &stamp)| ours.descends_from(Moment { era, stamp })) {
+            let all = [ours, theirs].map(|it| it.decided.keys().cloned().chain(it.set()));
+            let all = BTreeSet::from_iter(all.into_iter().flatten());
+            let open = Vec::from_iter(all.into_iter().filter(|it| !self.has_decided(ours, it)));
+            open.into_iter().for_each(|subject| self.restore_one(subject, ours, theirs));
+            extend_lineage(&mut self.history.inherited, &theirs.lineage);
+        }
+    }
+
+    /// Unless the operator has set it here, it is the longest that any backup has set or reset.
+    fn restore_retention(&mut self, user: Option<String>, ours: &Rights, theirs: &Rights) {
+        let subject = Subject::Limit(user.clone(), Limit::Retention);
+        if !theirs.has_retention(&user) || self.has_decided(ours, &subject) {
+            return;
+        }
+        let [own, mut new] = [ours, theirs].map(|it| it.allowance(&user));
+        if ours.has_retention(&user) {
+            // A user's own does not give way to a default, which may yet be shortened.
+            let longest = ours.retention_s(&user).max(theirs.retention_s(&user));
+            new.keep_s = own.keep_s.or(new.keep_s).and(Some(longest));
+            if new.keep_s == own.keep_s {
+                return;
+            }
+        }
+        self.take_limit(&user, Limit::Retention, new, Newer::Theirs);
+        self.note_change(self.now(), Some(subject.clone()));
+        self.history.origins.insert(subject, self.now());
     }
 
     /// Whether it was set or undone on this cluster, and not by a restore.
@@ -178,26 +227,15 @@ impl Ledger {
         })
     }
 
-    /// Whether the retention that a user has was chosen on this cluster.
-    pub(super) fn has_decided_retention(&self, ours: &Rights, user: &str) -> bool {
-        let is_decided = |user| self.has_decided(ours, &Subject::Limit(user, Limit::Retention));
-        let user = Some(user.to_owned());
-        (ours.allowance(&user).keep_s.is_none() && is_decided(None)) || is_decided(user)
-    }
-
     fn restore_one(&mut self, subject: Subject, ours: &Rights, theirs: &Rights) {
         let newer = ours.newer(theirs, &subject);
         let is_theirs = match &subject {
             _ if matches!(newer, Newer::Ours | Newer::Neither) => return,
-            // Either may be the later, and the default may yet change. Only no retention outlasts
-            // both. It counts as set here, so that no further backup shortens it.
+            Subject::Limit(_, Limit::Retention) if self.edition >= Edition::Third => return,
             Subject::Limit(user, Limit::Retention)
-                if newer == Newer::Both
-                    && ours.allowance(user).keep_s.xor(theirs.allowance(user).keep_s).is_some() =>
+                if newer == Newer::Both && self.lift_released_retention(user, ours, theirs) =>
             {
-                let endless = Allowance { keep_s: Some(u64::MAX), ..Allowance::default() };
-                self.take_limit(user, Limit::Retention, endless, Newer::Theirs);
-                return self.note_change(self.now(), Some(subject));
+                return;
             }
             Subject::Limit(user, limit) => {
                 self.take_limit(user, *limit, theirs.allowance(user), newer)
@@ -265,7 +303,7 @@ impl Ledger {
         access == theirs
     }
 
-    fn restore_series(&mut self, user: &str, theirs: Account) {
+    pub(super) fn restore_series(&mut self, user: &str, theirs: Account) {
         for (series, mut course) in theirs.courses {
             course.changed = course.changed.min(self.stamp);
             self.account(user).courses.entry(series).or_insert(course);
@@ -276,39 +314,10 @@ impl Ledger {
         }
     }
 
-    fn restore_revocations(&mut self, theirs: &Revoked) {
+    pub(super) fn restore_revocations(&mut self, theirs: &Revoked) {
         for (name, number) in theirs.beyond(&Revoked::default()) {
             self.recall_revocation(name, number);
         }
-    }
-
-    /// For the logs of releases. Sets the limits and shares that nobody has changed in this ledger.
-    pub(super) fn restore_undated_rights(&mut self, rights: Rights) {
-        let is_open = |ledger: &Self, subject| ledger.moment_of(&subject).stamp == 0;
-        if is_open(self, Subject::Allowance(None)) {
-            self.allowance = rights.allowance;
-        }
-        if is_open(self, Subject::Listed) {
-            self.results.listed = rights.listed;
-        }
-        for (user, theirs) in rights.accounts {
-            if is_open(self, Subject::Allowance(Some(user.clone()))) {
-                self.account(&user).allowance = theirs.allowance;
-            }
-            let guests = self.account(&user).guests.keys().chain(theirs.guests.keys());
-            for guest in BTreeSet::from_iter(guests.cloned()) {
-                if is_open(self, Subject::Guest(user.clone(), guest.clone())) {
-                    let guests = &mut self.account(&user).guests;
-                    match theirs.guests.get(&guest) {
-                        Some(&access) => guests.insert(guest, access),
-                        None => guests.remove(&guest),
-                    };
-                }
-            }
-            self.restore_series(&user, theirs);
-        }
-        self.restore_revocations(&rights.revoked);
-        self.results.rules_stamp = self.stamp;
     }
 }
 

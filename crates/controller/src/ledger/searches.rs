@@ -2,12 +2,11 @@
 //! only calibrations have asked for it, it ends with them, and its result gives way to a quota.
 //! A calibration holds the room for one such job from its start, so that none of them is ever refused.
 
-use super::{Claim, Edition, Job, Ledger, Owners, Receipt, Stamp, State};
+use super::{Claim, Edition, Job, Ledger, Receipt, State};
 use ebbtide_protocol::credentials::ADMIN;
 use ebbtide_protocol::{Asker, Error, Iterate, JobId, Result, Spec, Upload};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
 impl Job {
     pub fn is_search(&self) -> bool {
@@ -107,15 +106,7 @@ impl Ledger {
     /// The size of a result that the user has only for calibrations.
     fn spare_bytes(&self, user: &str, id: JobId) -> Option<u64> {
         let receipt = self.saved.get(&id)?;
-        receipt.owners.get(user)?.search.map(|_| receipt.result.len)
-    }
-
-    /// The calibration that a job goes with: a finished one that has used it, or else the one that asks.
-    pub(super) fn search_for(&self, user: &str, id: JobId, asker: Asker) -> JobId {
-        let earlier = self.saved.get(&id).and_then(|receipt| receipt.owners.get(user)?.search);
-        let finished =
-            earlier.filter(|it| self.saved.contains_key(it) && self.edition != Edition::First);
-        finished.unwrap_or(asker.job)
+        receipt.owners.get(user)?.is_for_searches().then_some(receipt.result.len)
     }
 
     pub(super) fn await_job(&mut self, asker: Option<Asker>, id: JobId) {
@@ -141,7 +132,7 @@ impl Ledger {
         let wanted = self.wanted_by_searches();
         for (&id, job) in self.jobs.iter_mut().filter(|(_, job)| job.is_live()) {
             let is_orphan = |user: &String, claim: &Claim| {
-                claim.search.is_some() && !wanted.contains(&(user.clone(), id))
+                claim.is_for_searches() && !wanted.contains(&(user.clone(), id))
             };
             if job.owners.iter().any(|(user, claim)| !claim.is_withdrawn && is_orphan(user, claim))
             {
@@ -150,45 +141,34 @@ impl Ledger {
         }
     }
 
-    /// For a calibration that the user has removed.
+    /// For a calibration that the user has removed. A gradient goes if no other has asked for it.
     pub(super) fn release_gradients_of(&mut self, user: &str, search: JobId) {
         let is_for_all = user == ADMIN || self.edition == Edition::First;
-        let claims =
-            self.saved.iter().flat_map(|(&id, it)| it.owners.iter().map(move |it| (id, it)));
-        let own = claims.filter(|(_, (owner, claim))| {
-            (is_for_all || *owner == user) && claim.search == Some(search)
-        });
-        let others = self.searches_besides(search);
-        let heir = |owner: &str, claim: &Claim| {
-            let has_asked = |(_, owners, span): &&(JobId, &Owners, RangeInclusive<Stamp>)| {
-                let Some(Claim { series, .. }) = owners.get(owner) else { return false };
-                // Only the first and the last asking are known, so any between them may have been.
-                let first = series.as_deref().and_then(|series| claim.entry_into(series));
-                let first = first.or((*series == claim.series).then_some(claim.asked));
-                first.is_some_and(|first| first <= *span.end() && *span.start() <= claim.asked)
-            };
-            others.iter().find(has_asked).map(|it| it.0).filter(|_| self.edition != Edition::First)
+        let is_meant = |owner: &str, claim: &Claim| {
+            (is_for_all || owner == user) && claim.searches().any(|it| it == search)
         };
-        for (id, owner, heir) in
-            Vec::from_iter(own.map(|(id, (owner, claim))| (id, owner.clone(), heir(owner, claim))))
-        {
-            if heir.is_none() {
+        let (heir, mut changed) = (self.released_heirs_of(search), Vec::new());
+        for (&id, receipt) in &self.saved {
+            for (owner, claim) in receipt.owners.iter().filter(|(it, claim)| is_meant(it, claim)) {
+                changed.push((id, owner.clone(), claim.without(search, heir(owner, claim))));
+            }
+        }
+        drop(heir);
+        for (id, owner, claim) in changed {
+            if !claim.is_for_searches() {
                 self.release(id, |_, other, _| other == owner);
             } else if let Some(receipt) = self.saved.get_mut(&id) {
-                receipt.owners.entry(owner).and_modify(|claim| claim.search = heir);
+                receipt.owners.insert(owner, claim);
                 receipt.touched = self.stamp;
             }
         }
-    }
-
-    /// The other listed calibrations, each with the time in which it may have asked for gradients.
-    fn searches_besides(&self, search: JobId) -> Vec<(JobId, &Owners, RangeInclusive<Stamp>)> {
-        let unsaved = self.jobs.iter().filter(|(_, job)| job.is_search()).map(|(&id, job)| {
-            (id, &job.owners, job.submitted..=if job.is_live() { Stamp::MAX } else { job.changed })
-        });
-        let saved = self.saved.iter().filter(|(_, receipt)| receipt.is_of_search());
-        let saved = saved.map(|(&id, it)| (id, &it.owners, it.submitted..=it.ended));
-        saved.chain(unsaved).filter(|it| it.0 != search).collect()
+        // An unfinished job that it alone has asked for has ended with it.
+        let unsaved = self.jobs.values_mut().filter(|_| self.edition >= Edition::Third);
+        for (owner, claim) in unsaved.flat_map(|job| &mut job.owners) {
+            if is_meant(owner, claim) && claim.searches().any(|it| it != search) {
+                *claim = claim.without(search, None);
+            }
+        }
     }
 
     /// For the removal of a job that has no result, which may be a calibration that has stopped.
@@ -210,8 +190,8 @@ impl Ledger {
     pub(super) fn spare_gradients(&self, user: &str) -> Vec<(JobId, u64)> {
         let wanted = self.wanted_by_searches();
         let mut spare = Vec::from_iter(self.saved.iter().filter_map(|(&id, receipt)| {
-            let is_needed =
-                self.jobs.get(&receipt.owners.get(user)?.search?).is_some_and(Job::is_live);
+            let claim = receipt.owners.get(user).filter(|it| it.is_for_searches())?;
+            let is_needed = claim.searches().any(|it| self.jobs.get(&it).is_some_and(Job::is_live));
             let entry = (is_needed, Reverse(receipt.ended), id, receipt.result.len);
             (!wanted.contains(&(user.into(), id))).then_some(entry)
         }));

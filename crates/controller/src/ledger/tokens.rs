@@ -40,7 +40,7 @@ impl Ledger {
         let last = self.notices.revoked.of(&user).into_values().max().unwrap_or(0);
         let name = match self.edition {
             Edition::First => user,
-            Edition::Second => Revoked::name(&user, self.history.era),
+            _ => Revoked::name(&user, self.history.era),
         };
         self.notices.revoked.raise(name, least.max(last.saturating_add(1)));
         self.members_stamp = self.stamp;
@@ -65,7 +65,7 @@ impl Ledger {
                 let by = Bearer { grant, ..Bearer::new(user, claim.token) };
                 let is_void = match self.edition {
                     Edition::First => claim.token.is_some_and(|token| token <= number),
-                    Edition::Second => revoked.voids(&by, era, number),
+                    _ => revoked.voids(&by, era, number),
                 };
                 owner == by.account() && is_void && is_later(claim)
             });

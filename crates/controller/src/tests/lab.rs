@@ -34,6 +34,7 @@ pub struct Lab {
     pub used: BTreeMap<String, f64>,
     pub are_disks_full: bool,
     jobs: u64,
+    era: Option<Era>,
 }
 
 /// A job that is like no other, of `ranks` ranks that need `gib` together.
@@ -56,7 +57,14 @@ impl Lab {
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Applied> {
-        self.ledger.apply(1_000_000 * (1 + self.now), command)
+        let (entry, stamp) =
+            ((self.era, self.ledger.history.index + 1), 1_000_000 * (1 + self.now));
+        self.ledger.in_era(entry, command, |ledger, command| ledger.apply(stamp, command))
+    }
+
+    /// Until then it has no eras, like the first releases.
+    pub fn lead(&mut self, era: Era) {
+        self.era = Some(era);
     }
 
     pub fn change(&mut self, user: &str, change: Change) -> Result<()> {

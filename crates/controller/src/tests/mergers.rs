@@ -30,6 +30,10 @@ pub(super) fn idle_for_two_hours(ledger: &mut Ledger) {
 }
 
 pub(super) fn take_in(ours: &mut Ledger, theirs: &Ledger) {
+    take_in_as(ours, 1, theirs)
+}
+
+pub(super) fn take_in_as(ours: &mut Ledger, era: Era, theirs: &Ledger) {
     let mut merger = Merger::new(ours, theirs);
     for (number, _) in merger.pages() {
         merger.merge_page(number, [Some(Page::new()), Some(Page::new())]);
@@ -38,7 +42,7 @@ pub(super) fn take_in(ours: &mut Ledger, theirs: &Ledger) {
         merger.withhold(number, [None, None]);
     }
     let merged = merger.finish();
-    commit(ours, 1, 0, Command::TakeIn(merged.into()));
+    commit(ours, era, 0, Command::TakeIn(merged.into()));
 }
 
 #[test]
@@ -357,8 +361,13 @@ fn a_result_that_a_return_has_regained_outlasts_the_second_upgrade() {
     }
 }
 
-pub(super) fn await_result(ledger: &mut Ledger, job: JobId, Blob { hash, len, .. }: Blob) -> Blob {
-    commit(ledger, 1, 1, Command::Await(job, Upload { hash, len }));
+pub(super) fn await_result(
+    ledger: &mut Ledger,
+    era: Era,
+    job: JobId,
+    Blob { hash, len, .. }: Blob,
+) -> Blob {
+    commit(ledger, era, 1, Command::Await(job, Upload { hash, len }));
     ledger.awaited(job).unwrap()
 }
 
@@ -371,7 +380,7 @@ fn a_restored_result_outlasts_a_merger_with_a_ledger_that_had_removed_it() {
     assert!(ours.saved.is_empty());
     let mut theirs = ours.clone();
     save(&mut theirs, Some(2), 2);
-    let place = await_result(&mut ours, job, receipt.result);
+    let place = await_result(&mut ours, 1, job, receipt.result);
     let receipt = receipt.with_result(place).into();
     commit(&mut ours, 1, 1, Command::Restore { job, receipt, searched: None, request: 1 });
     take_in(&mut ours, &theirs);
@@ -384,7 +393,7 @@ fn a_restored_result_outlasts_a_merger_with_a_ledger_that_had_removed_it() {
 fn the_bytes_of_an_abandoned_restore_are_deleted_after_a_week() {
     let (Lab { ledger: old, .. }, job) = with_a_result();
     let mut new = Ledger::default();
-    let place = await_result(&mut new, job, old.saved[&job].result);
+    let place = await_result(&mut new, 1, job, old.saved[&job].result);
     let fates = [6, 2].map(|days| {
         commit(&mut new, 1, days * 24 * HOUR_S, Command::Expire(EXPIRY_INTERVAL));
         new.fates(&[place.group])[0].1
@@ -459,6 +468,19 @@ fn a_removal_that_found_nothing_spares_a_result_that_is_saved_later() {
     save(&mut ours, Some(2), 2);
     take_in(&mut ours, &theirs);
     assert!(ours.result_of(job).is_some_and(|result| !ours.has_removed(job, result)));
+}
+
+#[test]
+fn a_result_stays_though_each_ledger_has_kept_its_own_of_two() {
+    let ([mut first, mut second], _) = two_lives();
+    let job = save(&mut first, Some(1), 5);
+    assert_eq!(save(&mut second, Some(2), 5), job);
+    let (mut ours, mut theirs) = (first.clone(), second.clone());
+    take_in_as(&mut ours, 3, &second);
+    take_in_as(&mut theirs, 4, &first);
+    take_in_as(&mut ours, 3, &theirs);
+    assert_eq!(ours.result_of(job), first.result_of(job));
+    assert!(is_kept(&ours, first.saved[&job].result));
 }
 
 #[test]
