@@ -285,3 +285,14 @@ def test_a_form_is_blamed_for_its_bytes_and_not_for_the_disk(tmp_path):
     assert "Rejected" in ebbtide("convert", "job", garbage, garbage).stdout
     # Reading this file's start fails as a dead disk does.
     assert "Unavailable" in ebbtide("convert", "job", "/proc/self/mem", garbage).stdout
+
+
+def test_a_form_gives_an_older_loop_its_word(ada):
+    np.savez(ada.folder / "k.npz", k=4.0)
+    program = DOCS.parent / "tests/released/0.4.0/loop.program"
+    fields = {"program": f"@{program}", "inputs": "@k.npz", "wrt": "k"}
+    refused = ebbtide("wait", ada.get("/v1/submit", *form(**fields))["job"], cluster=ada.file)
+    assert refused.returncode and "--slopes turns" in refused.stderr
+    job = ada.get("/v1/submit", *form(**fields, slopes="turns"))["job"]
+    ask("wait", job, cluster=ada.file)
+    assert ada.get(f"/v1/jobs/{job}")["misfit"] == pytest.approx(1 / 2)

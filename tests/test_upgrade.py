@@ -191,3 +191,25 @@ def test_pip_would_replace_every_release():
         return tuple(map(int, name.partition("+")[0].split(".")))
 
     assert RELEASES and all(number(eb.__version__) > number(release.name) for release in RELEASES)
+
+
+def test_an_older_loop_is_given_its_word_when_it_is_run(tmp_path):
+    """The misfit is half the square of `sqrt(k) - 3`."""
+    program, inputs = Path(__file__).parent / "released/0.4.0/loop.program", tmp_path / "k.npz"
+    np.savez(inputs, k=4.0)
+    given = {"wrt": "k", "dir": tmp_path / "cluster", "interpret": True}
+    for command in "gradient", "calibrate":
+        refused = ebbtide(command, program, inputs, out=tmp_path / "slope.npz", **given)
+        assert refused.returncode and "--slopes turns" in refused.stderr, refused.stderr
+    ask("gradient", program, inputs, slopes="turns", out=tmp_path / "slope.npz", **given)
+    assert np.load(tmp_path / "slope.npz")["gradient_k"] == pytest.approx(-1 / 4)
+
+    assert eb.forward(program, inputs, **given).misfit == pytest.approx(1 / 2)
+    for method in "l-bfgs-b", "gauss-newton":
+        with pytest.raises(eb.InputError, match='slopes="turns"'):
+            eb.calibrate(program, inputs, method=method, **given)
+        best = eb.calibrate(program, inputs, method=method, slopes="turns", **given)
+        assert best.fields["k"] == pytest.approx(9, rel=1e-4)
+    lin = eb.linearize(program, inputs, slopes="turns", **given)
+    assert lin.jvp({"k": 1})["misfit"] == pytest.approx(-1 / 4)
+    assert lin.hvp({"k": 1})["k"] == pytest.approx(3 / 32)

@@ -1,5 +1,7 @@
 # One cold call of a loop excused its warm calls
 
+**Ended by** [a word on the loop](../slopes-of-loops.md), which took the place of the watch for warm starts. Its tests are in `python/tests/test_loop_slopes.py`. The rest of this file tells of 0.4.0, whose tests it names.
+
 **Found by** the first fix of warm loops.
 
 **How it showed.** A lake that began in balance, and then met a storm, had no slope for its first steps. A loop that tested `r > 0` was not watched at all.

@@ -1,5 +1,7 @@
 # Substeps that count the time down are failed as a warm iteration
 
+**Ended by** [a word on the loop](../slopes-of-loops.md), which took the place of the watch for warm starts. Its tests are in `python/tests/test_loop_slopes.py`. The rest of this file tells of 0.4.0, whose tests it names.
+
 **Found by** an independent review of the fix for warm starts. Version 0.3.0 was right.
 
 **How it showed.** `while abs(left) > 1e-9`, with `left -= minimum(dt, left)`, failed the gradient of a sea at rest.

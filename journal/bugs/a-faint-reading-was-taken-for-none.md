@@ -26,4 +26,4 @@ Each cell has the right, the wrong and the refused posteriors among 40, at value
 
 **Blocks, shared terms and inner loops** were at first left to the four thresholds, and gave an infinite bar for 0.5 from a weight of 1e17 on. Their residuals are now recorded too, behind the copy, the mask or the total that hid them. Of an inner loop only the last turn remains. So a reading that sees a direction refuses the posterior, and the thresholds still judge if some were left out. Among 11 weights up to 1e25, the 7 wrong bars in each of four forms became refusals, and the truly free directions stayed infinite. Such models now pay for the ten tangents too. The tests are `test_nor_is_a_faint_reading_that_no_product_records` and `test_such_readings_may_leave_a_direction_free`.
 
-**Left open.** A faint reading is missed if it is only in an earlier turn, or in fields on blocks that hold over 2^25 numbers in all. Recording every turn would take an array as long as the loop's bound. `test_nor_is_a_faint_reading_in_an_early_turn` is expected to fail.
+**The thresholds are gone.** They still missed a faint reading that was only in an earlier turn, or in fields on blocks that hold over 2^25 numbers in all. Recording every turn would take an array as long as the loop's bound. So a bar is now infinite only if every residual has been shown not to see that direction. Otherwise the posterior is refused, and asks for `prior_sigma` or `mask`. That also refuses a direction that is truly free in such a model. The test is `test_residuals_that_cannot_be_recorded_show_no_direction_free`.

@@ -1,5 +1,7 @@
 # Substeps on a clock that starts late were failed as a warm iteration
 
+**Ended by** [a word on the loop](../slopes-of-loops.md), which took the place of the watch for warm starts. Its tests are in `python/tests/test_loop_slopes.py`. The rest of this file tells of 0.4.0, whose tests it names.
+
 **Found by** an independent test of the core. Version 0.3.0 was right.
 
 **How it showed.** `while abs(end - t) > 1e-6` failed a gradient if `t` began at 86,400.

@@ -1,5 +1,7 @@
 # An iteration with a limited step passed for a clock
 
+**Ended by** [a word on the loop](../slopes-of-loops.md), which took the place of the watch for warm starts. Its tests are in `python/tests/test_loop_slopes.py`. The rest of this file tells of 0.4.0, whose tests it names.
+
 **Found by** an independent review of the rule for clocks. Version 0.3.0 checks no warm start at all.
 
 **How it showed.** `h += minimum(g(h) - h, 0.1)` while `abs(g(h) - h) > tol`, from a start near its answer, gave a slope of -3.61 for -4 with no failure. So did pseudo-time that counts up to a budget of time. Cold starts are right.

@@ -1,5 +1,7 @@
 # A relative residual hid a warm loop
 
+**Ended by** [a word on the loop](../slopes-of-loops.md), which took the place of the watch for warm starts. Its tests are in `python/tests/test_loop_slopes.py`. The rest of this file tells of 0.4.0, whose tests it names.
+
 **Found by** an independent test of the fix for guards that were failed as warm.
 
 **How it showed.** A warm loop that carried its residual, and tested `norm(r) / norm(x)`, gave a wrong slope.

@@ -1,5 +1,7 @@
 # A tide from rest is failed as a warm start
 
+**Ended by** [a word on the loop](../slopes-of-loops.md), which took the place of the watch for warm starts. Its tests are in `python/tests/test_loop_slopes.py`. The rest of this file tells of 0.4.0, whose tests it names.
+
 **Found by** an independent test of the fix for cold calls that excused warm ones.
 
 **How it showed.** Newton's method from a resting level of 1, under a forcing `k * sin(t)`, fails and names `fixed_point`. Version 0.3.0 gave the right gradient.

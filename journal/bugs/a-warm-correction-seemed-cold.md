@@ -1,5 +1,7 @@
 # A warm loop seemed cold if its state was a correction
 
+**Ended by** [a word on the loop](../slopes-of-loops.md), which took the place of the watch for warm starts. Its tests are in `python/tests/test_loop_slopes.py`. The rest of this file tells of 0.4.0, whose tests it names.
+
 **Found by** an independent test of the solvers and slopes.
 
 **How it showed.** The slope was -2.09 for -4. So it nearly was with a loose tolerance.

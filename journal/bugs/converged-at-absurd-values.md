@@ -10,6 +10,8 @@
 
 A value that starts at zero has no size to pass. Huge values that fit the readings exactly cannot be told from such coefficients. Both are true leasts, and are still called converged.
 
+The gain [no longer excuses](converged-on-a-far-plateau.md) such values, so a coefficient that must grow so far needs a `scale`.
+
 **Test.** `test_a_fit_of_noise_by_absurd_values_is_not_called_converged` and the one after it.
 
 **Cost.** One more smoothing in each iteration of a fit with no prior.

@@ -1,6 +1,4 @@
-# A fit converges on a plateau, far from its least
-
-This is open, and is in 0.3.0 too.
+# A fit converged on a plateau, far from its least
 
 **Found by** the developer of [the fix for a falling floor](converged-on-a-falling-floor.md), in trials of it on other fits.
 
@@ -9,14 +7,15 @@ It says `converged` at 1.2e6 and 21, with a misfit of 22,316 where the least is 
 least. Of 100 nearby starts with noisy readings, the search by itself converged with a value of over a hundred times the
 truth for 13, with that fix and without it.
 
-**Cause.** It is not established. Both values grow until only their ratio is felt, and the way back is then nearly level.
-The guard against [absurd values](converged-at-absurd-values.md) lets it pass, perhaps since the cost did fall much on the
-way out.
+**Cause.** All of an input's values had one scale, a tenth of their rms, which is 900 times the second value here. Both
+then grew until only their ratio was felt. The guard against [absurd values](converged-at-absurd-values.md) excused them,
+since the cost had fallen much on the way out.
 
-**Fix.** There is none. The fix for a falling floor changes none of these fits, and nothing else was tried.
+**Fix.** In an input of at most 32 values, each that is not zero is scaled by its own start. And a fit with absurd values
+never says `converged`, whatever they have gained. That took two thresholds away.
 
-**Cost.** With no fix, none has been paid.
+From `[1, 8e-5]` and `[0.5, 1e-4]`, 0.4.0 said `converged` at misfits of 22,316 and 115,179. Both now end below 1e-6.
 
-**Wrong guesses.** None is on record.
+**Cost.** A fit whose answer is over a thousand times its input's start needs a `scale` to be called converged.
 
-**Test.** `a_fit_converges_on_a_far_plateau` in `tests/known`.
+**Tests.** `test_unlike_coefficients_in_one_input_reach_their_least` and `test_a_fit_on_a_far_plateau_is_not_called_converged`.

@@ -1,5 +1,7 @@
 # A loop that started near its answer had a rough slope
 
+**Ended by** [a word on the loop](../slopes-of-loops.md), which took the place of the watch for warm starts. Its tests are in `python/tests/test_loop_slopes.py`. The rest of this file tells of 0.4.0, whose tests it names.
+
 **Found by** the review that listed the known bugs.
 
 **How it showed.** A `while_loop` found the right level after a spin-up, with a slope of -2.09 for -4.

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, TypedDict, Unpack
+from typing import Any, Literal, TypedDict, Unpack
 
 from ebbtide import _native
 from ebbtide.errors import Error, InputError, Refused, RunError, TraceError
@@ -25,6 +25,7 @@ class Options(TypedDict, total=False):
     """The command line's options, as keywords. Only `wrt` can change a bit of the answer."""
 
     wrt: str | Iterable[str] | None
+    slopes: Literal["turns"] | None
     memory: str | int | None
     max_recompute: float | None
     disk: str | int | None

@@ -443,7 +443,7 @@ class Parallel:
         return eb.conjugate_gradient(self.grid.comm, apply, b, tolerance=1e-14)
 
     def relax(self, go_on, turn, x):
-        return eb.while_loop(go_on, turn, x, most=8)
+        return eb.while_loop(go_on, turn, x, most=8, slopes="turns")
 
     def run(self, step, state, until):
         return eb.time_loop(step, state, 50, until=until)

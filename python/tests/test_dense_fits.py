@@ -235,14 +235,24 @@ def test_nor_is_a_faint_reading_that_no_product_records(calibrate, model):
         bars_of(calibrate, model, [[1e20, 1e20], [1, -1]])
 
 
-@pytest.mark.parametrize("model", [on_blocks, shared, in_a_loop, row_by_row])
+@pytest.mark.parametrize("model", [on_blocks, shared])
 def test_such_readings_may_leave_a_direction_free(calibrate, model):
     assert np.isinf(bars_of(calibrate, model, [[1.0, 1.0], [0, 0]])).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last turn is recorded")
-def test_nor_is_a_faint_reading_in_an_early_turn(calibrate):
-    assert_allclose(bars_of(calibrate, row_by_row, [[1, -1], [1e20, 1e20]]), 0.5)
+@pytest.mark.parametrize("matrix", [[[1, -1], [1e20, 1e20]], [[1.0, 1.0], [0, 0]]])
+def test_residuals_that_cannot_be_recorded_show_no_direction_free(calibrate, matrix):
+    with pytest.raises(eb.InputError, match=r"inner loop.*`prior_sigma`.*`mask`"):
+        bars_of(calibrate, row_by_row, matrix)
+
+
+def test_a_mask_or_a_prior_settles_such_a_direction(calibrate):
+    def bars(**word):
+        given = {"x": [0.0, 0.0], "matrix": [[2.0, 0], [0, 0]]}
+        return calibrate(row_by_row, given, ranks=1, iterations=0, **word).posterior().std["x"]
+
+    assert bars(mask=np.array([True, False]))[0] == pytest.approx(1 / 2)
+    assert_allclose(bars(prior_sigma=1), [5**-0.5, 1])
 
 
 @pytest.mark.parametrize("plain_ranks", [False, True])
@@ -458,9 +468,33 @@ def test_a_value_that_the_readings_need_may_outgrow_its_start(calibrate):
     rng, units = np.random.default_rng(0), np.array([1e-3, 1, 1e6])
     matrix = rng.normal(size=(12, 3))
     seen = matrix.sum(1) + 0.01 * rng.normal(size=12)
-    best = calibrate(linear, {"x": np.ones(3), "matrix": matrix / units, "seen": seen})
+    given = {"x": np.ones(3), "matrix": matrix / units, "seen": seen}
+    best = calibrate(linear, given)
+    assert not best.converged and "a `scale` if they are that large" in best.reason
+    assert_allclose(best.fields["x"], units, rtol=0.02)
+    best = calibrate(linear, given, scale=units)
     assert best.converged, best.reason
     assert_allclose(best.fields["x"], units, rtol=0.02)
+
+
+def uptake(comm, inputs):
+    """A rate that saturates. If both coefficients are huge, only their ratio is felt."""
+    food, (most, half) = np.linspace(0, 1e-4, 20), inputs["x"][...]
+    eb.add_residuals((most * food / (half + food) - 5 * food / (2e-5 + food)) / 0.02)
+
+
+@pytest.mark.parametrize("start", [[1, 8e-5], [0.5, 1e-4], [2, 6e-5]])
+def test_unlike_coefficients_in_one_input_reach_their_least(calibrate, start):
+    best = calibrate(uptake, {"x": start}, ranks=1, iterations=200)
+    assert best.converged, best.reason
+    assert_allclose(best.fields["x"], [5, 2e-5], rtol=1e-3)
+
+
+def test_a_fit_on_a_far_plateau_is_not_called_converged(calibrate):
+    start = np.array([1, 8e-5])
+    scale = np.linalg.norm(start) / np.sqrt(2) / 10
+    best = calibrate(uptake, {"x": start}, ranks=1, iterations=200, scale=scale)
+    assert best.fields["x"][0] > 1e3 and not best.converged and "plateau" in best.reason
 
 
 def test_gauss_newton_fits_a_smoothed_field_with_bounds_and_no_prior(calibrate):

@@ -11,7 +11,9 @@ import ebbtide as eb
 
 
 def by_a_loop(comm, residual, improve, start):
-    return eb.while_loop(lambda h: comm.sum(residual(h) ** 2) > 1e-20, improve, start, most=20)
+    return eb.while_loop(
+        lambda h: comm.sum(residual(h) ** 2) > 1e-20, improve, start, most=20, slopes="turns"
+    )
 
 
 def by_the_equation(comm, residual, improve, start):
@@ -38,12 +40,11 @@ def lakes(gradient, solve, start, ranks=2):
     return result, [float(result.gradient[name][0, 0]) for name in given]
 
 
-LOOP = rf"the loop at \S*test_fixed_point\.py:{by_a_loop.__code__.co_firstlineno + 1}"
-
-
 def test_an_idle_loop_that_is_far_from_its_limit_only_warns(gradient):
     def by_a_sign(comm, residual, improve, start):
-        return eb.while_loop(lambda h: comm.sum(residual(h)) > 1, improve, start, most=20)
+        return eb.while_loop(
+            lambda h: comm.sum(residual(h)) > 1, improve, start, most=20, slopes="turns"
+        )
 
     with pytest.warns(UserWarning, match=r"point\.py:\d+ never took a turn.*`fixed_point`"):
         result, found = lakes(gradient, by_a_sign, 2.0)

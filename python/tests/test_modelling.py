@@ -50,7 +50,7 @@ def test_loops_that_stop_on_a_test(slope):
         return eb.time_loop(lambda x, n: x * p, p, steps=50, until=lambda x: x > 20)
 
     def repeated(p):
-        return eb.while_loop(lambda x: x <= 20, lambda x: x * p, p, most=50)
+        return eb.while_loop(lambda x: x <= 20, lambda x: x * p, p, most=50, slopes="turns")
 
     assert slope(until, 3.0) == (27, 27)
     assert slope(repeated, 3.0) == (27, 27)

@@ -294,7 +294,9 @@ def test_nested_solvers_fit_in_little_memory(linearize, memory):
 
 def test_a_loop_that_starts_at_its_answer_is_named(linearize):
     def root(k):
-        return eb.while_loop(lambda x: x * x > k, lambda x: (x + k / x) / 2, 2.0, most=9)
+        return eb.while_loop(
+            lambda x: x * x > k, lambda x: (x + k / x) / 2, 2.0, most=9, slopes="turns"
+        )
 
     with pytest.warns(UserWarning, match="never took a turn"):
         assert linearize(of(root), {"x": 5.0}, wrt="x").jvp({"x": 1}).result.kinks == 1

@@ -9,6 +9,7 @@ mod activity;
 mod emit;
 mod graph;
 mod limiters;
+mod loop_tests;
 mod loose;
 mod lower;
 mod powers;
@@ -19,11 +20,11 @@ mod splice;
 
 pub use activity::check_rules;
 pub use emit::{Hoisted, hoist};
+pub use loop_tests::{check_loops, tests_state};
 pub use lower::{lag, makes_choices, renumber};
 pub use powers::{Derivative, as_powers};
 pub use prune::{prune, prune_repeats};
 pub use reverse::Care;
-pub use reverse::idle::tests_state;
 pub use signs::steep_roots;
 
 use activity::{Activity, Channels};
@@ -49,6 +50,14 @@ pub enum Error {
          lower its greatest count, or give it a custom rule"
     )]
     LoopTooLong { site: Arc<str> },
+    #[error(
+        "{site}: the test of this `while_loop` rests on state that has a derivative, so say which \
+         slopes are meant. If it solves an equation, use `fixed_point`, whose slopes are right from \
+         any start. If its turns are the physics, as substeps are, give it `slopes=\"turns\"` (Rust: \
+         `while_loop_with`). To say that of a saved program, run it with `--slopes turns` (Python: \
+         `slopes=\"turns\"`)"
+    )]
+    UnstatedSlopes { site: Arc<str> },
     #[error("{site}: a search for the least must be finished in the block that starts it")]
     LooseLeast { site: Arc<str> },
     #[error(
@@ -139,6 +148,8 @@ pub fn differentiate(
     }
     let channels = Channels::new(&ranks, counts);
     let activities = Activity::of_ranks(&ranks, &channels, wrt, &sums.loose);
+    let mains = Vec::from_iter(ranks.iter().map(|rank| (&rank.main, &rank.emitter.tables)));
+    check_loops(&mains, |rank, value| activities[rank].value(value))?;
     let each = || ranks.par_iter().zip(&activities);
     if let Some(error) =
         each().find_map_first(|(r, a)| reverse::check_limits(r, a, &sums.loose).err())

@@ -2,7 +2,7 @@
 
 use crate::Smoother;
 use crate::contact::Room;
-use crate::survey::ABSURD;
+use crate::survey::{ABSURD, FEW};
 use crate::variance::{Heed, Probing};
 use crate::vector::{Vector, blend, dot, each, most, norm};
 use serde::{Deserialize, Serialize};
@@ -165,7 +165,10 @@ impl Control {
         let scale = scale.or_else(|| sigma.clone()).unwrap_or_else(|| {
             let rms = norm(&start) / (count as f64).sqrt();
             each(count, |i| {
-                let typical = if rms > 0.0 { rms } else { f64::INFINITY }.min(upper[i] - lower[i]);
+                // A few values may be coefficients of unlike sizes. Many are the cells of a field.
+                let size = if count <= FEW && start[i] != 0.0 { start[i].abs() } else { rms };
+                let typical =
+                    if size > 0.0 { size } else { f64::INFINITY }.min(upper[i] - lower[i]);
                 if typical > 0.0 && typical.is_finite() { typical / 10.0 } else { 1.0 }
             })
         });

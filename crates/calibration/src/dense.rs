@@ -16,18 +16,12 @@ const MARGIN: f64 = 1e4;
 /// square of rounding, so it must also be above `FLAT` for each variable.
 const CLEAR: f64 = 1e3;
 const FLAT: f64 = 4e-30;
-/// Above this part of what counts, it is hardly an error either.
-const FAINT: f64 = 0.05;
 
 pub struct Direction {
     pub vector: Vector,
     /// The standard deviation along it. If it is free, that is only the least that it could be.
     pub spread: f64,
     pub is_free: bool,
-    /// The curvature that errors could hide, as a part of its variables' own.
-    pub doubt: f64,
-    /// Whether its curvature is too much for errors, though too little to count.
-    pub is_faint: bool,
 }
 
 /// Directions that vary independently. The precision is `matrix`, which `multiply` multiplies by, and
@@ -101,8 +95,6 @@ fn conjugated<E>(
         vector,
         spread: 1.0 / precision[k][k].max(doubts[k]).sqrt(),
         is_free: is_free[k],
-        doubt: doubts[k],
-        is_faint: is_free[k] && precision[k][k] > FAINT * doubts[k],
     };
     Ok(basis.into_iter().enumerate().map(direction).collect())
 }

@@ -13,8 +13,6 @@ use serde::{Deserialize, Serialize};
 
 /// Once the gradient has fallen to this part of what it was, the steps before tell nothing of it.
 const STALE: f64 = 1e-12;
-/// Absurd values must earn more than this part of the cost's whole fall, or nine tenths of its rest.
-const SLIGHT: f64 = 1e-2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Stage {
@@ -72,9 +70,6 @@ pub struct Descent {
     reach: f64,
     /// How far any moved to the latest iterate.
     last_move: f64,
-    first_cost: f64,
-    /// While some values are absurd, the cost at the last iterate at which none was.
-    sane_cost: Option<f64>,
 }
 
 impl Descent {
@@ -91,8 +86,6 @@ impl Descent {
             failure: None,
             reach: f64::INFINITY,
             last_move: 0.0,
-            first_cost: best.cost(),
-            sane_cost: None,
             best,
         }
     }
@@ -145,7 +138,7 @@ impl Descent {
                 finding => {
                     let is_tried = matches!(finding, Finding::Nothing);
                     let least = if is_tried {
-                        self.unless_run_away(End::CostSettled)
+                        self.unless_run_away(terrain, End::CostSettled)
                     } else {
                         End::Untried
                     };
@@ -196,7 +189,7 @@ impl Descent {
         // A small part of a very steep first gradient is steep too.
         let next = match probes.is_least()?.then(|| levels::explore(probes)).transpose()? {
             Some(Finding::Nothing) => {
-                let end = self.unless_run_away(End::GradientFell);
+                let end = self.unless_run_away(terrain, End::GradientFell);
                 Stage::surveying(Stage::Ended(Ok(end)), onward, true)
             }
             Some(Finding::Untried) => Stage::Ended(Ok(End::Untried)),
@@ -212,11 +205,9 @@ impl Descent {
         Ok(next)
     }
 
-    /// A least that needs absurd values to fit the last of the readings' noise is no calibration.
-    fn unless_run_away(&self, end: End) -> End {
-        let cost = self.best.cost();
-        let worth = (9.0 * cost.abs()).min(SLIGHT * (self.first_cost - cost));
-        if self.sane_cost.is_some_and(|sane| sane - cost < worth) { End::RanAway } else { end }
+    /// Absurd values may only fit the readings' noise, or lie on a plateau where just their ratio is felt.
+    fn unless_run_away(&self, terrain: &Terrain, end: End) -> End {
+        if terrain.controls.is_absurd(&self.best.z) { End::RanAway } else { end }
     }
 
     /// The step to where the cost seems least. It also finds the forces for that step.
@@ -289,8 +280,6 @@ impl Descent {
 
     fn arrive(&mut self, terrain: &Terrain, at: Point, has_stalled: bool) -> Stage {
         self.last_move = most(&each(at.z.len(), |i| at.z[i] - self.best.z[i]));
-        let sane_cost = self.sane_cost.unwrap_or(self.best.cost());
-        self.sane_cost = terrain.controls.is_absurd(&at.z).then_some(sane_cost);
         (self.best, self.iterations) = (at.as_iterate(terrain.controls, None), self.iterations + 1);
         Stage::Confirming(Stage::Judging { has_stalled }.into())
     }

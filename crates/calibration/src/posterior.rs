@@ -3,7 +3,7 @@
 //! The values are `L x` from their mean, where the prior makes `x` white noise. The readings narrow only
 //! the few directions in which `L' G L` has large eigenvalues, and all others keep their prior.
 
-use crate::unseen::{Tangents, are_unseen};
+use crate::unseen::{Tangents, require_unseen};
 use crate::variance::{Heed, Probing};
 use crate::vector::{Vector, blend, dot, each};
 use crate::{Controls, dense, modes};
@@ -14,8 +14,6 @@ use std::sync::Arc;
 const NEGLIGIBLE: f64 = 0.1;
 /// The rounding of a greater one would pass for what readings say, and narrow the error bars.
 const STIFFEST: f64 = 1e13;
-/// No direction is called free if errors could hide this part of its variables' own curvature.
-const DOUBTFUL: f64 = 1e-2;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum NeedsAllModes {
@@ -36,6 +34,12 @@ pub enum NeedsAllModes {
          leave out inputs that have no effect"
     )]
     TooInexact,
+    #[error(
+        "nothing seems to bound some values, but that cannot be shown, since some residuals are in an \
+         inner loop or are too many to record. Give those values a `prior_sigma`, or leave them out \
+         by `mask`"
+    )]
+    Unrecorded,
 }
 
 pub struct Posterior {
@@ -54,11 +58,10 @@ pub struct Posterior {
 }
 
 impl Posterior {
-    /// `multiply` gives the product of `G` with each of several changes of the `best` values. It is asked for
+    /// `multiply` gives the product of `G` with each of several changes of the values. It is asked for
     /// a little over twice as many as there are `modes`.
     pub fn new<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
-        best: &[f64],
         modes: usize,
         heed: Heed<E>,
         tangents: Tangents<E>,
@@ -70,7 +73,7 @@ impl Posterior {
             Ok::<_, E>(products.par_iter().map(|slopes| pulled_back(&controls, slopes)).collect())
         };
         if modes >= size {
-            return Self::dense(controls.clone(), best, heed, tangents, |xs| {
+            return Self::dense(controls.clone(), heed, tangents, |xs| {
                 let parts = xs.chunks(modes::WIDEST).map(&mut whitened);
                 Ok(parts.collect::<Result<Vec<Vec<_>>, E>>()?.concat())
             });
@@ -99,7 +102,6 @@ impl Posterior {
     /// From the whole of `L' G L`.
     fn dense<E: From<NeedsAllModes>>(
         controls: Arc<Controls>,
-        best: &[f64],
         heed: Heed<E>,
         tangents: Tangents<E>,
         mut multiply: impl FnMut(&[Vector]) -> Result<Vec<Vector>, E>,
@@ -122,18 +124,10 @@ impl Posterior {
         for way in &mut ways {
             (0..size).filter(|&i| free[i] <= bounded[i]).for_each(|i| way[i] = 0.0);
         }
-        // For residuals that have no tangents of their own, only the matrix can give reasons for doubt.
-        let stands_out = (0..size).any(|i| DOUBTFUL * free[i].sqrt() > bounded[i].sqrt());
-        let is_in_doubt =
-            |x: &dense::Direction| x.is_free && (x.is_faint || x.doubt > DOUBTFUL || !stands_out);
-        // A bar that could be less than its value is far from infinite.
-        let may_be_bounded = |&i: &usize| free[i].sqrt() < best[i].abs();
-        let seem_free = !unbounded.iter().any(may_be_bounded) && !all.iter().any(is_in_doubt);
-        if unbounded.len() < ways.len()
-            || unbounded.iter().any(|&i| priors[i])
-            || !ways.is_empty() && !are_unseen(&ways, tangents)?.unwrap_or(seem_free)
-        {
+        if unbounded.len() < ways.len() || unbounded.iter().any(|&i| priors[i]) {
             return Err(NeedsAllModes::TooInexact.into());
+        } else if !ways.is_empty() {
+            require_unseen(&ways, tangents)?;
         }
         let kept = all.into_iter().filter(|direction| !direction.is_free);
         let (directions, spreads) = kept.map(|x| (x.vector, x.spread)).unzip();

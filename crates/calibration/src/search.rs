@@ -83,8 +83,8 @@ impl fmt::Display for End {
             }
             Self::RanAway => write!(
                 f,
-                "values that the misfit hardly feels have grown over a thousandfold for a slight \
-                 gain: give them a `prior_sigma` or `bounds`, or a `scale` if they are that large"
+                "values have grown over a thousandfold, and may lie on a plateau or only fit noise: \
+                 give them a `prior_sigma` or `bounds`, or a `scale` if they are that large"
             ),
         }
     }

@@ -3,6 +3,7 @@
 //! That matrix adds the readings up, so a faint one can be lost in the rounding of an exact one. A
 //! residual's own tangent is held only against its own terms, which no weight or unit changes.
 
+use crate::NeedsAllModes;
 use crate::vector::{Vector, blend, each, uneven};
 
 /// A residual whose terms cancel to this part does not see a direction, which has errors of its own.
@@ -16,8 +17,11 @@ const SPLITS: usize = 2;
 /// Gives the tangents of the residuals for each change of the values, and whether none is left out.
 pub type Tangents<'a, E> = &'a mut dyn FnMut(Vec<Vector>) -> Result<(Vec<Vector>, bool), E>;
 
-/// `None` if only residuals that are left out could see them.
-pub fn are_unseen<E>(directions: &[Vector], tangents: Tangents<E>) -> Result<Option<bool>, E> {
+/// Refuses unless every residual is shown not to see them.
+pub fn require_unseen<E: From<NeedsAllModes>>(
+    directions: &[Vector],
+    tangents: Tangents<E>,
+) -> Result<(), E> {
     let size = directions[0].len();
     let mut noises = (0..).map(|draw| each(size, |i| 2.0 * uneven(draw * size + i) - 1.0));
     let mut is_sure = true;
@@ -40,8 +44,8 @@ pub fn are_unseen<E>(directions: &[Vector], tangents: Tangents<E>) -> Result<Opt
             tangent.is_nan() || tangent.abs() <= allowed.sum()
         };
         if !found[0].iter().enumerate().all(is_blind) {
-            return Ok(Some(false));
+            return Err(NeedsAllModes::TooInexact.into());
         }
     }
-    Ok(is_sure.then_some(true))
+    if is_sure { Ok(()) } else { Err(NeedsAllModes::Unrecorded.into()) }
 }

@@ -47,7 +47,7 @@ fn block(code: &mut Block, tables: &mut Tables, counters: &mut Counters, names: 
 
 /// Writes a loop's turns, and gives its last state. With `None`, what it wrote is to be dropped.
 fn turns(inst: &Inst, w: &mut Writer, counters: &mut Counters) -> Option<Vec<Value>> {
-    let Op::Repeat { most, body } = &inst.op else { return None };
+    let Op::Repeat { most, body, .. } = &inst.op else { return None };
     let sets_layer = |inst: &Inst| {
         matches!(inst.op, Op::Scatter { .. })
             && single_index(inst, w.tables).is_some()

@@ -279,7 +279,7 @@ impl Client {
         let saved = self.follow(problem, options, goal, true, watch)?;
         let mut profile = Profile::new(saved, asked, started)?;
         if !options.interpret {
-            profile.find_unfused(&problem.program)?;
+            profile.find_unfused(&problem.under(options).program)?;
         }
         Ok(profile)
     }
@@ -308,6 +308,7 @@ pub(crate) fn with_submission<T>(
     is_profiled: bool,
     send: impl FnOnce(&Submission) -> ebbtide_protocol::Result<T>,
 ) -> Result<T> {
+    let problem = &*problem.under(options);
     problem.check(&goal)?;
     Ok(send(&submission(problem, options, goal, is_profiled, &Memo::default())?)?)
 }
@@ -347,6 +348,7 @@ fn plan_on(
     options: &Options,
 ) -> Result<Plan> {
     let (planning, layout) = (options.planning(options.gradient_goal()), options.layout(false));
+    let problem = &*problem.under(options);
     problem.check(&planning.goal)?;
     planning.check()?;
     let ranks = problem.program.ranks.len() as u32;

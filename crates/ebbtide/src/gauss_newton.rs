@@ -14,7 +14,6 @@ pub struct GaussNewton {
     compared: Vec<Linearization>,
     uncompared: Vec<Linearization>,
     free: Free,
-    values: Vec<f64>,
 }
 
 impl GaussNewton {
@@ -28,7 +27,7 @@ impl GaussNewton {
         let moved = models.iter().map(|model| model.at(unpack(model, &free, values, |kept| kept)?));
         let compared: Vec<_> = moved.collect::<Result<_>>()?;
         let uncompared = compared.iter().map(Linearization::uncompared).collect::<Result<_>>()?;
-        Ok(Self { compared, uncompared, free, values: values.to_vec() })
+        Ok(Self { compared, uncompared, free })
     }
 
     /// It is not compared with other ranks, since it only steers a search.
@@ -59,7 +58,7 @@ impl GaussNewton {
         let (mut compared, watch) = (1, RefCell::new(watch));
         let tangents =
             &mut |directions: Vec<_>| self.tangents(client, &directions, *watch.borrow_mut());
-        Posterior::new(controls, &self.values, modes, heed, tangents, |directions| {
+        Posterior::new(controls, modes, heed, tangents, |directions| {
             let watch = &mut **watch.borrow_mut();
             // Going first, it also compiles the kernels for all.
             let (first, rest) = directions.split_at(std::mem::take(&mut compared));

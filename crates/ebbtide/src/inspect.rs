@@ -32,6 +32,7 @@ pub struct Inspection {
 pub fn inspect(problem: &Problem, options: &Options, rank: u32) -> Result<Inspection> {
     check_rank(problem, rank)?;
     let goal = options.gradient_goal();
+    let problem = &*problem.under(options);
     problem.check(&goal)?;
     let inputs = problem.read_inputs()?.into_iter();
     let local = |input| match input {
@@ -71,6 +72,7 @@ pub fn inspect_pass(problem: &Problem, options: &Options, rank: u32, pass: &str)
         Error::Input(format!("there is no pass `{pass}`: the passes are {known}"))
     })?;
     let goal = options.gradient_goal();
+    let problem = &*problem.under(options);
     problem.check(&goal)?;
     let wrt = prepare(&problem.program.uncompared(), &options.planning(goal))?.plan.wrt;
     let listings = listings(&problem.program, &wrt, Rank(rank))

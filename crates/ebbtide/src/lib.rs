@@ -56,7 +56,7 @@ pub use inspect::{Inspection, inspect, inspect_pass};
 pub use linearization::{Linearization, Product};
 pub use meter::watching;
 pub use objective::Objective;
-pub use options::{Options, parse_size};
+pub use options::{Options, parse_size, parse_slopes};
 pub use outcome::{Outcome, Stats, Verified};
 pub use printable::{printable, printable_line};
 pub use problem::{Problem, Streams, Tensors, load_program, save_program};

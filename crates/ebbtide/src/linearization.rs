@@ -39,7 +39,8 @@ pub struct Linearization {
 impl Linearization {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
-        let problem = problem.pinned()?;
+        let problem =
+            Problem { program: options.applied_to(&problem.program), ..problem.pinned()? };
         let linearization =
             Self { problem, options, rewritten: Mutex::default(), residuals: OnceLock::new() };
         if linearization.wrt().is_empty() {

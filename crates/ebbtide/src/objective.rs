@@ -24,7 +24,8 @@ pub struct Objective {
 impl Objective {
     pub fn new(problem: Problem, options: Options) -> Result<Self> {
         problem.check(&options.gradient_goal())?;
-        let problem = problem.pinned()?;
+        let problem =
+            Problem { program: options.applied_to(&problem.program), ..problem.pinned()? };
         let program = problem.program.as_ref();
         let ranks = (0..program.ranks.len()).into_par_iter();
         let mut instructions: Vec<_> = ranks.map(|rank| hash_of(program.rank(rank), &[])).collect();

@@ -1,8 +1,9 @@
 //! How to run a job.
 
-use crate::{Error, Result, Vectors};
+use crate::{Error, Program, Result, Slopes, Vectors};
 use ebbtide_protocol::Layout;
 use ebbtide_runtime::Goal;
+use std::sync::Arc;
 
 // A node reads these from users' forms too, so none may name a file.
 /// Of these, only `wrt` can change a bit of the answer.
@@ -11,6 +12,9 @@ pub struct Options {
     /// The inputs to differentiate for [default: the model's own choice]
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     pub wrt: Vec<String>,
+    /// Differentiate every `while_loop` as if it said so, as an older saved program cannot
+    #[arg(long, value_name = "turns", value_parser = parse_slopes)]
+    pub slopes: Option<Slopes>,
     /// Each rank's memory budget [default: as much as helps, of what the machines have]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
@@ -68,6 +72,14 @@ impl Options {
         Goal::Gradient { wrt: self.wrt.iter().map(|name| name.as_str().into()).collect() }
     }
 
+    /// The program, with `slopes` written into its loops. The cluster then needs no such option.
+    pub(crate) fn applied_to(&self, program: &Arc<Program>) -> Arc<Program> {
+        match self.slopes {
+            Some(Slopes::Turns) => program.with_slopes_of_turns().into(),
+            Some(Slopes::Unstated) | None => program.clone(),
+        }
+    }
+
     pub(crate) fn planning(&self, goal: Goal) -> ebbtide_runtime::Options {
         let default = ebbtide_runtime::Options::default();
         let max_recompute = self.max_recompute.unwrap_or(default.max_recompute);
@@ -95,6 +107,13 @@ impl Options {
             profile,
         }
     }
+}
+
+/// Reads the one word that says which slopes a loop has.
+pub fn parse_slopes(text: &str) -> Result<Slopes> {
+    let why =
+        || Error::Input("the only word is `turns`. For an equation, use `fixed_point`".into());
+    (text == "turns").then_some(Slopes::Turns).ok_or_else(why)
 }
 
 /// Reads a size such as `128MiB`, `1.5 GB` or `4096`, as bytes.

@@ -10,6 +10,7 @@ use ebbtide_protocol::sealed::{Format, PROGRAM};
 use ebbtide_runtime::Goal;
 use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -109,6 +110,16 @@ impl Problem {
             }
         }
         Ok(self)
+    }
+
+    /// The same, with [its program under the options](Options::applied_to).
+    pub(crate) fn under(&self, options: &Options) -> Cow<'_, Self> {
+        match options.slopes {
+            None => Cow::Borrowed(self),
+            Some(_) => {
+                Cow::Owned(Self { program: options.applied_to(&self.program), ..self.clone() })
+            }
+        }
     }
 
     pub(crate) fn wrt<'a>(&'a self, goal: &'a Goal) -> &'a [Arc<str>] {

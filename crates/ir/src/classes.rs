@@ -109,6 +109,25 @@ impl ClassedProgram {
         }
     }
 
+    /// The same program, as if each of its loops had asked for the slopes of its turns.
+    pub fn with_slopes_of_turns(&self) -> Self {
+        fn mark(block: &mut crate::Block) {
+            for inst in &mut block.insts {
+                if let crate::Op::Repeat { slopes, .. } = &mut inst.op {
+                    *slopes = crate::Slopes::Turns;
+                }
+                inst.op.blocks_mut().for_each(mark);
+            }
+        }
+        let mut program = self.clone();
+        let compared = program.reference.iter_mut().flat_map(|it| &mut it.ranks);
+        program.classes.iter_mut().chain(compared).for_each(|rank| mark(&mut rank.main));
+        if let Blocks::Whole(whole) = &mut program.blocks {
+            mark(&mut Arc::make_mut(whole).program.main);
+        }
+        program
+    }
+
     pub fn class_of(&self, rank: usize) -> &RankProgram {
         &self.classes[self.ranks[rank].class as usize]
     }

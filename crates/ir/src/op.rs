@@ -124,7 +124,12 @@ pub enum Op {
     When { then: Box<Block>, otherwise: Box<Block> },
     /// `(go_on, state...) -> state...`. While `go_on` holds, the body maps `(index, state...)` to
     /// `(go_on, state...)`. Going on after `most` turns is an error.
-    Repeat { most: u64, body: Box<Block> },
+    Repeat {
+        most: u64,
+        body: Box<Block>,
+        #[serde(default)]
+        slopes: Slopes,
+    },
     /// `(state...) -> state...`, only in a rank's main block. The body maps `(state...)` to
     /// `(go_on, state...)`, at most `steps` times. All ranks agree on `steps` and on `go_on`.
     /// Users are told of `stride` steps for each, which [`Site::later`](crate::Site) tells apart.
@@ -242,6 +247,18 @@ pub enum Reduction {
     Product,
     Min,
     Max,
+}
+
+/// Which derivative the author of an [`Op::Repeat`] has asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(EnumString, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Slopes {
+    /// That of its turns, but it is refused if its test rests on state that has a derivative.
+    #[default]
+    Unstated,
+    /// That of the turns that it takes, even if a good start makes those few or none.
+    Turns,
 }
 
 /// What an [`Op::Custom`] is there for. A gradient treats all alike, but only the library's have tangents.

@@ -187,7 +187,7 @@ pub fn output_types(
             same_types(&results, &of(&otherwise.results), "both branches must give the same")?;
             return Ok(results);
         }
-        (Op::Repeat { most, body }, [go_on, state @ ..]) => {
+        (Op::Repeat { most, body, .. }, [go_on, state @ ..]) => {
             decision(go_on, "the condition of a loop")?;
             let params = of(&body.params);
             require!(params.first() == Some(&int()), Malformed, "a loop's body takes an index");

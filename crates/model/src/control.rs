@@ -6,7 +6,7 @@ use crate::state::{
 };
 use crate::trace::{self, block, continue_block, emit, emit_all, keeping_site};
 use crate::{Request, State, Traced};
-use ebbtide_ir::{Block, DType, Op, Role, Type};
+use ebbtide_ir::{Block, DType, Op, Role, Slopes, Type};
 
 fn types(arrays: &[Traced]) -> Vec<Type> {
     arrays.iter().map(|x| x.ty()).collect()
@@ -105,6 +105,8 @@ pub(crate) fn strided_loop(
 
 /// Repeats `body` within a step while `go_on` holds. Both also get the number of turns taken so
 /// far. Going on after `most` turns fails the job.
+///
+/// If `go_on` rests on state that has a derivative, differentiating it needs [`while_loop_with`].
 #[track_caller]
 pub fn while_loop<S: State>(
     most: u64,
@@ -112,13 +114,38 @@ pub fn while_loop<S: State>(
     go_on: impl Fn(&S, Traced) -> Traced,
     body: impl Fn(S, Traced) -> S,
 ) -> S {
+    while_loop_with(Slopes::Unstated, most, initial, go_on, body)
+}
+
+/// A [`while_loop`] that says which derivative is meant. One that solves an equation is better
+/// written as a [`FixedPoint`](crate::FixedPoint), whose slopes are right from any start.
+#[track_caller]
+pub fn while_loop_with<S: State>(
+    slopes: Slopes,
+    most: u64,
+    initial: S,
+    go_on: impl Fn(&S, Traced) -> Traced,
+    body: impl Fn(S, Traced) -> S,
+) -> S {
     let go_on = |state, turn| (go_on(&state, turn), state);
-    polling_loop(most, initial, go_on, body)
+    polling_loop_with(slopes, most, initial, go_on, body)
 }
 
 /// A [`while_loop`] whose test gives the state back, so that it may complete the state's requests.
 #[track_caller]
 pub fn polling_loop<S: State>(
+    most: u64,
+    initial: S,
+    go_on: impl Fn(S, Traced) -> (Traced, S),
+    body: impl Fn(S, Traced) -> S,
+) -> S {
+    polling_loop_with(Slopes::Unstated, most, initial, go_on, body)
+}
+
+/// A [`polling_loop`] that says which derivative is meant.
+#[track_caller]
+pub fn polling_loop_with<S: State>(
+    slopes: Slopes,
     most: u64,
     initial: S,
     go_on: impl Fn(S, Traced) -> (Traced, S),
@@ -134,7 +161,7 @@ pub fn polling_loop<S: State>(
         })
     });
     let args = [vec![begin], flatten(&initial)].concat();
-    refill(&initial, &emit_all(Op::Repeat { most, body: body.into() }, &args, None))
+    refill(&initial, &emit_all(Op::Repeat { most, body: body.into(), slopes }, &args, None))
 }
 
 /// Repeats `body` within a step, as a faster component sub-cycles. It gets the turn's number.

@@ -21,7 +21,7 @@ pub use adjoint_fields::{record_adjoint, record_adjoint_part};
 pub use array::*;
 pub use comm::*;
 pub use control::*;
-pub use ebbtide_ir::{ANY, Binary, DType, NOBODY, Pick, Reduction, Span, Type, Unary};
+pub use ebbtide_ir::{ANY, Binary, DType, NOBODY, Pick, Reduction, Slopes, Span, Type, Unary};
 pub use error::{Cause, Error, raise};
 pub use grid::*;
 pub use input::*;

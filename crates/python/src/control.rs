@@ -4,7 +4,7 @@ use crate::comm::{Comm, Request};
 use crate::operand::{Export, Handle, Leaf, Operand, carried};
 use crate::site::{Answer, attempt, or_raise, traced};
 use ebbtide_model::{
-    self as model, Carried, ConjugateGradient, DType, FixedPoint, Singular, Traced,
+    self as model, Carried, ConjugateGradient, DType, FixedPoint, Singular, Slopes, Traced,
 };
 use pyo3::conversion::FromPyObjectOwned;
 use pyo3::prelude::*;
@@ -45,14 +45,16 @@ pub fn while_loop(
     state: Vec<Leaf>,
     go_on: Bound<PyAny>,
     body: Bound<PyAny>,
+    means_turns: bool,
 ) -> Answer {
+    let slopes = if means_turns { Slopes::Turns } else { Slopes::Unstated };
     traced(py, || {
         let go_on = |state: Vec<Carried>, turn| {
             let (more, state) = call(&go_on, (state, turn));
             (truth(more), carried(state))
         };
         let body = |state, turn| carried(call(&body, (state, turn)));
-        model::polling_loop(most, carried(state), go_on, body)
+        model::polling_loop_with(slopes, most, carried(state), go_on, body)
     })
 }
 

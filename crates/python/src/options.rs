@@ -19,6 +19,8 @@ impl Options {
         let mut keywords = Keywords { given, known: Vec::new() };
         let options = ebbtide::Options {
             wrt: keywords.take("wrt", names)?.unwrap_or_default(),
+            slopes: keywords
+                .take("slopes", |x| ebbtide::parse_slopes(&x.str()?.to_cow()?).map_err(from_job))?,
             memory: keywords.take("memory", size)?,
             max_recompute: keywords.take("max_recompute", number)?,
             disk: keywords.take("disk", size)?,

@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from enum import Enum
 from functools import wraps
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 
@@ -84,13 +84,22 @@ def trace_step(
 
 
 def while_loop(
-    go_on: Callable[[State], Any], body: Callable[[State], State], state: State, *, most: int
+    go_on: Callable[[State], Any],
+    body: Callable[[State], State],
+    state: State,
+    *,
+    most: int,
+    slopes: Literal["turns"] | None = None,
 ) -> State:
     """Repeats `state = body(state)` within a step while `go_on(state)` holds.
 
-    Going on after `most` turns fails the job.
+    Going on after `most` turns fails the job. Its derivative is that of the turns that it takes.
+    If `go_on` rests on state that has a derivative, say that you mean this with `slopes="turns"`.
+    To solve an equation, use `fixed_point`, whose slopes are right from any start.
     """
-    return _repeat(go_on, body, state, most, counts=False)
+    if slopes not in (None, "turns"):
+        refuse(f'`slopes` can only be "turns", not {slopes!r}. For an equation, use `fixed_point`')
+    return _repeat(go_on, body, state, most, counts=False, means_turns=slopes is not None)
 
 
 def for_loop(body: Callable[[State, Array], State], state: State, turns: int) -> State:
@@ -101,7 +110,9 @@ def for_loop(body: Callable[[State, Array], State], state: State, turns: int) ->
     return _repeat(lambda _, turn: turn < turns, body, state, turns, counts=True)
 
 
-def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> State:
+def _repeat(
+    go_on: Any, body: Any, state: State, most: int, *, counts: bool, means_turns: bool = False
+) -> State:
     loop, is_sure = LoopState(state, go_on, body), counts and most > 0
 
     def at(turn: Array, function: Any) -> Callable[[State], Any]:
@@ -137,7 +148,9 @@ def _repeat(go_on: Any, body: Any, state: State, most: int, *, counts: bool) -> 
         return loop.order.follow(trace, [*flat, turn])
 
     turns = count_of(most, "turns")
-    last = loop.order.learn(lambda: _native.while_loop(turns, leaves(state), test, advance))
+    last = loop.order.learn(
+        lambda: _native.while_loop(turns, leaves(state), test, advance, means_turns)
+    )
     return loop.end(last, range(turns if counts else 0, turns + 1))
 
 

@@ -81,7 +81,7 @@ impl Counter<'_> {
                     inst.op.blocks().for_each(|branch| self.block(branch, times, false));
                     continue;
                 }
-                Op::Repeat { most, body } => {
+                Op::Repeat { most, body, .. } => {
                     self.block(body, times * *most as f64, false);
                     continue;
                 }

@@ -42,9 +42,11 @@ impl Emitter {
                 forward: self.nested(forward, Runs::AtMostOnce, &[], names, types),
                 reverse: self.nested(reverse, Runs::AtMostOnce, &[], names, types),
             },
-            &Op::Repeat { most, ref body } => {
-                Op::Repeat { most, body: self.nested(body, Runs::AnyNumber, &args, names, types) }
-            }
+            &Op::Repeat { most, ref body, slopes } => Op::Repeat {
+                most,
+                body: self.nested(body, Runs::AnyNumber, &args, names, types),
+                slopes,
+            },
             &Op::TimeLoop { steps, stride, ref body } => {
                 let body = self.nested(body, Runs::steps(steps), &args, names, types);
                 Op::TimeLoop { steps, stride, body }

@@ -111,7 +111,8 @@ impl<'a> Reverser<'a> {
             results[0] = self.e.with_number(Binary::NotEqual, results[1 + signal], 0.0);
         }
         let most = fixed_point.map_or(most, |(_, most)| most);
-        let op = Op::Repeat { most, body: self.e.close(results).into() };
+        let op =
+            Op::Repeat { most, body: self.e.close(results).into(), slopes: Default::default() };
 
         self.e.site = site;
         self.e.push(op, args, None)

@@ -101,7 +101,7 @@ impl Reverser<'_> {
             match &inst.op {
                 _ if self.is_kept(inst) => inst.outs.iter().for_each(|&out| visit(out, loops)),
                 Op::When { .. } => inst.op.blocks().for_each(|b| self.visit_kept(b, loops, visit)),
-                Op::Repeat { most, body } if self.activity.inst(inst, self.phase) => {
+                Op::Repeat { most, body, .. } if self.activity.inst(inst, self.phase) => {
                     visit(body.params[0], loops);
                     loops.push(*most);
                     self.visit_kept(body, loops, visit);
@@ -126,7 +126,7 @@ impl Reverser<'_> {
             let mut args = names.all(&inst.args);
             let op = match &inst.op {
                 Op::When { then, otherwise } => self.keeping_when([then, otherwise], names),
-                &Op::Repeat { most, ref body } if self.activity.inst(inst, self.phase) => {
+                &Op::Repeat { most, ref body, .. } if self.activity.inst(inst, self.phase) => {
                     self.e.open_like(body, Runs::AnyNumber, names, None);
                     let inner = self.keeping(body, names);
                     let (index, one) = (names.of(body.params[0]), self.e.int(1));
@@ -198,7 +198,7 @@ impl Reverser<'_> {
         }
         let body = self.e.close(results).into();
         args.extend(types.iter().map(|ty| self.empty_stack(ty)));
-        Op::Repeat { most, body }
+        Op::Repeat { most, body, slopes: Default::default() }
     }
 
     /// What one turn has left in each stack, as a value of the given type.

@@ -39,7 +39,7 @@ impl Place<'_> {
                     Self { phase: self.phase + 1, ..self }.block(body)?;
                     self.phase += 2;
                 }
-                Op::Repeat { most, body } if is_active => {
+                Op::Repeat { most, body, .. } if is_active => {
                     let turns = self.turns * (*most).max(1) as f64;
                     let is_at_fixed_point = self.is_at_fixed_point || fixed_point(body).is_some();
                     let inside = Self { loops: self.loops + 1, turns, is_at_fixed_point, ..self };

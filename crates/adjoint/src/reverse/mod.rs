@@ -10,7 +10,7 @@ mod cotangents;
 mod delay;
 mod elementwise;
 mod faint;
-pub mod idle;
+mod idle;
 mod infinities;
 mod keep;
 mod kinks;
@@ -263,7 +263,7 @@ impl<'a> Reverser<'a> {
             }
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise]),
-                Op::Repeat { most, body } => self.repeat(inst, *most, body),
+                Op::Repeat { most, body, .. } => self.repeat(inst, *most, body),
                 Op::Custom { reverse, .. } => self.custom(inst, reverse),
                 Op::TimeLoop { .. } | Op::Fused(_) => unreachable!("it is in no traced step"),
                 message_ops!() => self.message(inst),

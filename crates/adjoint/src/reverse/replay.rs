@@ -31,7 +31,7 @@ impl Reverser<'_> {
                 self.e.site = inst.site;
                 self.e.push(Op::When { then, otherwise }, args, None)
             }
-            Op::Repeat { most, body } => self.replay_loop(inst, *most, body, args),
+            Op::Repeat { most, body, .. } => self.replay_loop(inst, *most, body, args),
             Op::Custom { forward, .. } => {
                 self.primal.bind(&forward.params, &args);
                 self.replay(forward);

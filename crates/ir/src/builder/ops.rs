@@ -275,7 +275,8 @@ impl Builder {
         state: &[Value],
         body: Block,
     ) -> Built<Vec<Value>> {
-        self.values(Op::Repeat { most, body: body.into() }, &[&[go_on], state].concat())
+        let op = Op::Repeat { most, body: body.into(), slopes: crate::Slopes::Turns };
+        self.values(op, &[&[go_on], state].concat())
     }
 
     /// `body` maps `(state...)` to `(go_on, state...)`.

@@ -143,7 +143,7 @@ operations! {
     "receive_adjoint" ReceiveAdjoint,
     "reverse_sums" ReverseSums { context, group, totals },
     "when" When { then, otherwise },
-    "repeat" Repeat { most, body },
+    "repeat" Repeat { most, body [slopes] },
     "time_loop" TimeLoop { steps, stride, body },
     "custom" Custom { forward, reverse [role] },
     "fused" Fused(fused),
@@ -172,6 +172,7 @@ words! {
     u64: "{}", "a count";
     bool: "{}", "`true` or `false`";
     Role: "{}", "the role of a custom function";
+    Slopes: "{}", "the slopes of a loop";
     Reduction: "{}", "`sum`, `product`, `min` or `max`";
 }
 

@@ -228,7 +228,7 @@ impl<'a> Rules<'a> for Traced<'a> {
             Op::Step | Op::AddMisfit | Op::Check { .. } | Op::Wait(_) | Op::Choose { .. } => {}
             Op::FixedPoint { most } => {
                 let is_state = |body: &crate::Block| body.params.contains(&inst.args[0]);
-                if !matches!(within.last(), Some((Op::Repeat { most: 1, body }, _)) if is_state(body))
+                if !matches!(within.last(), Some((Op::Repeat { most: 1, body, .. }, _)) if is_state(body))
                 {
                     return refuse("must mark the state of a loop of one turn");
                 }

@@ -42,8 +42,13 @@ fn loops_stop_on_a_global_test() {
             add_misfit(time_loop_until(100, own_share(comm), step).pow(2));
         });
         assert_like_serial(ranks, &data, serial, |comm| {
-            let u =
-                while_loop(100, own_share(comm), |&u, _| comm.sum(u).gt(2), |u, _| u / (1.0 + u));
+            let u = while_loop_with(
+                Slopes::Turns,
+                100,
+                own_share(comm),
+                |&u, _| comm.sum(u).gt(2),
+                |u, _| u / (1.0 + u),
+            );
             add_misfit(u.pow(2));
         });
     }

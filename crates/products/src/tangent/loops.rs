@@ -16,7 +16,7 @@ impl Forward<'_> {
         args.extend(firsts.into_iter().map(|first| self.tangent_or_zeros(first)));
         let body = self.with_tangents(old, &state, &nexts)?.into();
         let op = match inst.op {
-            Op::Repeat { most, .. } => Op::Repeat { most, body },
+            Op::Repeat { most, slopes, .. } => Op::Repeat { most, body, slopes },
             Op::TimeLoop { steps, stride, .. } => Op::TimeLoop { steps, stride, body },
             _ => unreachable!("it is a loop"),
         };

@@ -75,6 +75,8 @@ pub fn tangent(
             as_powers(rank, derivative).into_iter().for_each(|powers| *rank = powers);
         });
         let activity = &Activity::new(ranks, along, is_second)?;
+        let mains = Vec::from_iter(ranks.iter().map(|rank| (&rank.main, &rank.tables)));
+        ebbtide_adjoint::check_loops(&mains, |rank, value| activity.value(rank, value))?;
         let has_roots = roots::may_move(ranks, activity);
         let minds_kinks = is_second && kinks::may_occur(ranks, activity);
         let verdicts =

@@ -182,12 +182,16 @@ impl Forward<'_> {
         let mut update = inst.clone();
         if self.minds_kinks {
             let body = Self::beside_tangent(&turn, body, series, &found);
-            update.op = Op::Repeat { most: 1, body: body.into() };
+            update.op = Op::Repeat { most: 1, body: body.into(), slopes: Slopes::Turns };
         }
         let values = self.w.inline(&without_results(alone(update)), &[], RESTATING);
         inst.outs.iter().zip(values).for_each(|(&out, x)| self.w.define(&[out], Op::Reshape, &[x]));
         let args = [&inst.args[..=counts], &found].concat();
-        let last = self.w.push(Op::Repeat { most: 1, body: turn.into() }, &args, None);
+        let last = self.w.push(
+            Op::Repeat { most: 1, body: turn.into(), slopes: Slopes::Turns },
+            &args,
+            None,
+        );
         for (&x, &tangent) in x.iter().zip(&last[counts..]) {
             self.tangents.extend(self.is_active(x).then_some((x, tangent)));
         }
@@ -228,7 +232,7 @@ impl Forward<'_> {
         let mut start = vec![w.full(&Type::scalar(DType::Bool), 1.0)];
         start.extend(state.iter().map(|&x| w.zeros(&w.shape(x))));
         let (most, body) = (MAX_STEPS.min(most + 1), Block { params, insts, results }.into());
-        w.push(Op::Repeat { most, body }, &start, None).split_off(counts)
+        w.push(Op::Repeat { most, body, slopes: Slopes::Turns }, &start, None).split_off(counts)
     }
 
     /// Writes work that has no derivative, and whose messages have no adjoints.

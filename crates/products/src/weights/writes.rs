@@ -105,7 +105,7 @@ impl Rewriter<'_> {
                 self.block(body);
                 (self.start, self.steps) = (None, self.steps + *steps * u64::from(*stride));
             }
-            Op::Repeat { most, body } => {
+            Op::Repeat { most, body, .. } => {
                 self.turns.push((body.params[0], *most));
                 self.block(body);
                 self.turns.pop();
@@ -127,7 +127,7 @@ pub fn contested(ranks: &[RankProgram]) -> Vec<Arc<str>> {
             let mut records = Vec::new();
             visit(top, &mut |inst| match &inst.op {
                 // What it holds is then listed twice.
-                Op::Repeat { most: 2.., body } => body.visit(&mut |inner| records.push(inner)),
+                Op::Repeat { most: 2.., body, .. } => body.visit(&mut |inner| records.push(inner)),
                 _ => records.push(inst),
             });
             for inst in records {

@@ -159,7 +159,7 @@ impl Lowering<'_> {
             };
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, then, otherwise),
-                Op::Repeat { most, body } => self.repeat(inst, *most, body),
+                Op::Repeat { most, body, .. } => self.repeat(inst, *most, body),
                 _ if let Some(kind) = lower_on_fields(inst, self.tables, &self.frame.sizes) => {
                     self.emit(kind, &inst.args, &inst.outs, inst.site);
                 }

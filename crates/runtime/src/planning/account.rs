@@ -434,7 +434,7 @@ fn arriving(inst: &Inst, tables: &Tables, sizes: &Sizes) -> f64 {
 pub(super) fn worst(block: &Block, at_once: bool, of: &impl Fn(&Inst) -> f64) -> f64 {
     let each = block.insts.iter().map(|inst| match &inst.op {
         Op::When { then, otherwise } => worst(then, at_once, of).max(worst(otherwise, at_once, of)),
-        Op::Repeat { most, body } => {
+        Op::Repeat { most, body, .. } => {
             let turns = if at_once && waits_for_all(body) { 2.min(*most) } else { *most };
             turns as f64 * worst(body, at_once, of)
         }

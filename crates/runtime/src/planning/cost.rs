@@ -68,7 +68,7 @@ pub fn visit_expected<'a>(block: &'a Block, times: f64, visit: &mut impl FnMut(&
     for inst in &block.insts {
         match &inst.op {
             Op::When { .. } => inst.op.blocks().for_each(|b| visit_expected(b, times / 2.0, visit)),
-            Op::Repeat { most: turns, body } | Op::TimeLoop { steps: turns, body, .. } => {
+            Op::Repeat { most: turns, body, .. } | Op::TimeLoop { steps: turns, body, .. } => {
                 visit_expected(body, times * *turns as f64, visit);
             }
             Op::Custom { forward, .. } => visit_expected(forward, times, visit),

@@ -176,7 +176,7 @@ impl<'a, F: Fn(&Inst) -> bool> Walk<'a, F> {
                     self.block(block, phase, &inner);
                 }
             }
-            &Op::Repeat { most, ref body } => {
+            &Op::Repeat { most, ref body, .. } => {
                 let own = self.turns(inst.args[0], most, body).map_or([0, most], |n| [n; 2]);
                 let turns = [0, 1].map(|i| guard.turns[i].saturating_mul(own[i]));
                 self.block(body, phase, &Guard { turns, is_uncertain: true, ..guard.clone() });

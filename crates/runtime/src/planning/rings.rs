@@ -82,7 +82,7 @@ impl Walk<'_> {
                     self.hand_on(way.results.iter().zip(outs));
                 }
             }
-            Op::Repeat { most, body } => {
+            Op::Repeat { most, body, .. } => {
                 let turns = (*most).clamp(1, most_turns);
                 self.hand_on(args.iter().rev().zip(body.params.iter().rev()));
                 for _ in 0..turns {

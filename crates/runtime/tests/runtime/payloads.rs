@@ -249,7 +249,8 @@ fn a_plan_that_keeps_payloads_has_room_for_every_turn_of_a_solver() {
         };
         let end = time_loop(100_000, full(&[LEN], x), |x, _| {
             let first = (x.stop_gradient(), Traced::from(1.0));
-            (x + while_loop(TURNS, first, |(_, left), _| left.gt(1e-6), turn).0).sin()
+            (x + while_loop_with(Slopes::Turns, TURNS, first, |(_, left), _| left.gt(1e-6), turn).0)
+                .sin()
         });
         add_own_misfit(end);
     });

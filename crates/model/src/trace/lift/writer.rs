@@ -245,7 +245,7 @@ impl Writer<'_> {
         let body = self.finish(inst, body, &kept(&body.results, 1), &results)?.into();
         let op = match inst.op {
             Op::TimeLoop { steps, stride, .. } => Op::TimeLoop { steps, stride, body },
-            Op::Repeat { most, .. } => Op::Repeat { most, body },
+            Op::Repeat { most, slopes, .. } => Op::Repeat { most, body, slopes },
             _ => unreachable!("it is a loop"),
         };
         let made = self.b.infer(op, &args, None)?.to_vec();

@@ -184,7 +184,7 @@ impl<'a> Forms<'a> {
         for inst in &block.insts {
             match &inst.op {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise], depth),
-                Op::TimeLoop { body, steps: most, .. } | Op::Repeat { body, most } => {
+                Op::TimeLoop { body, steps: most, .. } | Op::Repeat { body, most, .. } => {
                     self.looped(inst, body, *most, depth)
                 }
                 Op::Custom { forward, reverse, .. } if self.cuts.is_some() => {

@@ -106,7 +106,7 @@ impl<R: Rules> Flow<'_, R> {
                         self.set(out, self.either(inst, out, values));
                     }
                 }
-                Op::TimeLoop { body, steps: most, .. } | Op::Repeat { body, most } => {
+                Op::TimeLoop { body, steps: most, .. } | Op::Repeat { body, most, .. } => {
                     self.looped(inst, body, R::turns(self.turns, *most))
                 }
                 Op::Custom { forward, .. } => {

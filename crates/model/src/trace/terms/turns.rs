@@ -141,7 +141,7 @@ impl<F: FnMut(u64, Value, &Cells)> Walk<'_, F> {
                 &Op::TimeLoop { ref body, steps, stride } => {
                     self.looped(inst, body, steps, stride.into(), turn)
                 }
-                Op::Repeat { body, most } => self.looped(inst, body, *most, 1, turn),
+                Op::Repeat { body, most, .. } => self.looped(inst, body, *most, 1, turn),
                 Op::Custom { forward, .. } => {
                     self.pass(&forward.params, &inst.args, true);
                     self.block(forward, turn);

@@ -1,0 +1,221 @@
+"""A loop has the slopes of its turns, and must say so if its test rests on state that has some."""
+
+import numpy as np
+import pytest
+
+import ebbtide as eb
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*never took a turn")
+ASKED = r'test_loop_slopes\.py:\d+.*`fixed_point`.*`slopes="turns"`'
+INPUTS = {"k": np.full((1, 2), 0.5)}
+
+
+def model_of(function, **word):
+    def model(comm, inputs):
+        level = function(comm, eb.Grid(comm, (1, 2)).read(inputs["k"]), **word)
+        eb.add_misfit(level / 2)
+
+    return model
+
+
+@pytest.fixture
+def products(cluster):
+    """The slope of the model's level at 0.5 in each way, and its curvature."""
+
+    def run(model, ranks=1, **options):
+        options |= {"cluster": cluster, "threads": 2, "progress": False, "interpret": True}
+        options |= {"wrt": "k", "ranks": ranks}
+        lin = eb.linearize(model, INPUTS, **options)
+        return (
+            lambda: float(eb.gradient(model, INPUTS, **options).gradient["k"].sum()),
+            lambda: float(lin.vjp({"misfit": 1})["k"].sum()),
+            lambda: lin.jvp({"k": 1})["misfit"],
+            lambda: float(lin.hvp({"k": 1})["k"].sum()),
+        )
+
+    return run
+
+
+def relax(k, h):
+    """One turn towards the level 1 / k."""
+    return h + 0.2 * (1 - k * h)
+
+
+def until(is_far, start=1.0):
+    def level(comm, k, **word):
+        def goes_on(h):
+            return is_far(comm, 1 - k * h)
+
+        first = start * eb.ones(k.shape)
+        return eb.while_loop(goes_on, lambda h: relax(k, h), first, most=400, **word)
+
+    return level
+
+
+def by_a_norm(comm, residual):
+    return np.sqrt(comm.sum(residual**2)) > 5e-10
+
+
+def by_its_change(comm, k, **word):
+    def turn(state):
+        h = relax(k, state[0])
+        return h, comm.sum(abs(h - state[0]))
+
+    first = eb.ones(k.shape), 1.0
+    return eb.while_loop(lambda state: state[1] > 1e-11, turn, first, most=400, **word)[0]
+
+
+def in_one_turn(comm, k, **word):
+    def is_far(h):
+        return comm.sum(abs(1 - k * h)) > 1e-9
+
+    return eb.while_loop(is_far, lambda _: 1 / k, eb.ones(k.shape), most=1, **word)
+
+
+def in_a_branch(comm, residual):
+    return eb.when(comm.sum(residual) < 9, lambda: by_a_norm(comm, residual), lambda: True)
+
+
+def in_a_loop(comm, residual):
+    return eb.for_loop(lambda _, turn: by_a_norm(comm, residual), True, 2)
+
+
+def in_each_step(comm, k, **word):
+    return eb.time_loop(lambda _, n: until(by_a_norm)(comm, k, **word), 0 * k, 2)
+
+
+TESTING = {
+    "a norm": until(by_a_norm),
+    "a sign": until(lambda comm, r: comm.sum(r) > 5e-10),
+    "any cell": until(lambda comm, r: comm.sum(abs(r) > 5e-10) > 0),
+    "in a branch": until(in_a_branch),
+    "in a loop": until(in_a_loop),
+    "a change in the state": by_its_change,
+    "only the new state": in_one_turn,
+    "in each step": in_each_step,
+}
+
+
+@pytest.mark.parametrize(("ranks", "plain_ranks"), [(1, False), (2, True)])
+@pytest.mark.parametrize("case", TESTING)
+def test_a_loop_that_tests_its_state_needs_the_word(products, case, ranks, plain_ranks):
+    for product in products(model_of(TESTING[case]), ranks, plain_ranks=plain_ranks):
+        with pytest.raises(eb.InputError, match=ASKED):
+            product()
+    meant = products(model_of(TESTING[case], slopes="turns"), ranks, plain_ranks=plain_ranks)
+    assert [product() for product in meant] == pytest.approx([-4, -4, -4, 16], rel=1e-5)
+
+
+def overseen(goes_on, is_by_tag):
+    """Rank 1 iterates for as long as rank 0, which has no state of its own, tells it to."""
+
+    def model(comm, inputs):
+        k = inputs["k"][0, 0]
+
+        def judge(state):
+            more = goes_on(comm.recv((), 1), state[1]) * 1
+            comm.send(0.0 if is_by_tag else 1.0 * more, 1, more if is_by_tag else 1)
+            return more, state[1] + 1
+
+        def iterate(state):
+            h, status = relax(k, state[1]), eb.Status()
+            comm.send(1 - k * h, 0)
+            more = comm.recv((), 0, eb.ANY_TAG if is_by_tag else 1, status=status)
+            return (status.tag if is_by_tag else more) > 0, h
+
+        if comm.rank:
+            h = eb.while_loop(lambda state: state[0], iterate, (True, 1.0), most=400)[1]
+            eb.add_misfit(h, compare=False)
+        else:
+            eb.while_loop(lambda state: state[0] > 0, judge, (1, 0), most=400)
+
+    return model
+
+
+@pytest.mark.parametrize("is_by_tag", [False, True])
+def test_so_does_one_that_another_rank_stops_for_its_residual(products, is_by_tag):
+    for product in products(overseen(lambda residual, _: residual > 1e-9, is_by_tag), 2):
+        with pytest.raises(eb.InputError, match=ASKED):
+            product()
+    counted = products(overseen(lambda _, turns: turns < 299, is_by_tag), 2)
+    assert [product() for product in counted[:3]] == pytest.approx([-4] * 3)
+
+
+def test_the_word_gives_the_slopes_of_the_turns_from_any_start(products):
+    def slopes(start):
+        level = model_of(until(by_a_norm, start), slopes="turns")
+        return [product() for product in products(level)[:3]]
+
+    assert slopes(2.0) == [0, 0, 0]
+    # Each of these 26 turns leaves nine tenths of what the slope lacks.
+    assert slopes(2 + 1e-8) == pytest.approx([-4 * (1 - 0.9**26)] * 3)
+
+
+def counted(comm, k):
+    turns = np.ceil(4 * comm.sum(k))
+    return eb.while_loop(lambda s: s[1] < turns, lambda s: (s[0] + k, s[1] + 1), (k, 0), most=9)[0]
+
+
+def on_a_clock(comm, k):
+    return eb.while_loop(lambda s: s[1] < 1, lambda s: (s[0] + k, s[1] + 0.25), (k, 0.0), most=9)[0]
+
+
+def hidden_in_a_branch(comm, r):
+    return eb.when(eb.stop_gradient(comm.sum(r)) < 9, lambda: hidden(comm, r), lambda: True)
+
+
+def hidden(comm, residual):
+    return by_a_norm(comm, eb.stop_gradient(residual))
+
+
+WORDLESS = {
+    "a count that is made beforehand": (counted, 5),
+    "a clock with no derivative": (on_a_clock, 5),
+    "a hidden test": (until(hidden), -4),
+    "one that a branch hides": (until(hidden_in_a_branch), -4),
+    "state with no derivative": (
+        lambda comm, k: k * until(by_a_norm)(comm, eb.stop_gradient(k)),
+        2,
+    ),
+    "an equation": (lambda comm, k: eb.fixed_point(comm, lambda h: relax(k, h), 2 + 0 * k), -4),
+}
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("case", WORDLESS)
+def test_other_loops_need_none(products, case, ranks):
+    function, slope = WORDLESS[case]
+    found = [product() for product in products(model_of(function), ranks)[:3]]
+    assert found == pytest.approx([slope] * 3, rel=1e-6)
+
+
+def test_nor_does_one_that_polls_for_a_message(products):
+    def model(comm, inputs):
+        comm.send(inputs["k"][0, comm.rank] ** 2, 1 - comm.rank)
+        start = False, 0.0, comm.irecv((), 1 - comm.rank)
+        last = eb.while_loop(lambda s: ~s[0], lambda s: (*s[2].test(), s[2]), start, most=3)
+        eb.add_misfit(last[1], compare=False)
+
+    assert products(model, 2)[0]() == 2
+
+
+def test_a_plain_run_needs_none_and_a_plan_is_refused(forward):
+    model = model_of(until(by_a_norm))
+    assert forward(model, INPUTS, ranks=1, interpret=True).misfit == pytest.approx(2)
+    with pytest.raises(eb.InputError, match=ASKED):
+        eb.plan(model, INPUTS, ranks=1, wrt="k")
+
+
+def test_one_loop_does_not_speak_for_another_at_its_line(products):
+    def both(comm, k):
+        return until(by_a_norm)(comm, k, slopes="turns") + until(by_a_norm, 2.0)(comm, k)
+
+    with pytest.raises(eb.InputError, match=ASKED):
+        products(model_of(both))[0]()
+
+
+def test_there_is_no_other_word(forward):
+    with pytest.raises(eb.TraceError, match="can only be"):
+        eb.trace(model_of(until(by_a_norm), slopes="equation"), INPUTS, ranks=1)
+    with pytest.raises(eb.InputError, match="the only word is `turns`"):
+        forward(model_of(until(by_a_norm)), INPUTS, ranks=1, slopes="unstated")
