@@ -21,7 +21,7 @@ The root sends a positive infinity, not a NaN. A NaN is the [mark of an infinity
 **Two wrong guesses,** both about a root that does not change in its loop.
 
 - The square's selection first tested its two factors. One of them holds the state, so from before the loop the root could not see that it was discarded. It now tests the root alone.
-- Hoisting moved such a root out of a `where` on the state, and the job failed though the model had discarded it. A root that depends on `wrt` now stays in the loop if such a `where` follows it. It is then computed in every step of a gradient.
+- Hoisting moved such a root out of the block of its `where`, and the job failed though the model had discarded it. A root that depends on `wrt` now stays in place if a `where` follows it. It is then computed in every step of a gradient.
 
 **What stays a convention.** A root of a sum of squares, or of a product of two zeros, has a slope of 0 and counts as a kink.
 

@@ -64,7 +64,7 @@ pub struct Emitter {
     facts: Vec<Facts>,
     /// The open blocks, outermost first. The second is the time loop, if there is one.
     scopes: Vec<Scope>,
-    /// The values of the program that is being copied which must not be hoisted.
+    /// The values of the program that is being copied which must stay in place.
     pinned: FxHashSet<Value>,
 }
 
