@@ -55,13 +55,14 @@ impl Lane {
         if !self.has_work() || until <= start {
             return Ok(until);
         }
-        let pipeline = self.pipeline().clone();
-        let task = self.task.get_or_insert_with(|| {
-            let rings = self.rings.as_mut().expect("it has been given them");
-            let (tile, mark) = (self.left.clone(), std::mem::take(&mut self.mark));
+        if self.task.is_none() {
+            let (pipeline, tile) = (self.pipeline().clone(), self.left.clone());
+            let (mark, rings) = (std::mem::take(&mut self.mark), self.rings.as_mut());
+            let rings = rings.expect("it has been given them");
             // SAFETY: the lane stops its task before it lets go of the rings.
-            unsafe { Task::new(self.sweep.clone(), pipeline, tile, mark, rings) }
-        });
+            self.task = Some(unsafe { Task::new(self.sweep.clone(), pipeline, tile, mark, rings) });
+        }
+        let task = self.task.as_mut().expect("it was just made");
         match task.advance(until.min(end)) {
             Some(done) if until < end => Ok(done),
             Some(_) => {

@@ -6,6 +6,7 @@ use crate::cutter::Cutter;
 use crate::halos::Exchange;
 use crate::lane::Lane;
 use crate::margin::Margin;
+use crate::memory::Buffer;
 use crate::order::{Order, Progress, Wait, Wave};
 use crate::queue::{Batch, Pattern};
 use crate::sweep::{Sweep, SweepPlan};
@@ -41,8 +42,7 @@ impl Block {
                 homes[value] = field(value).buffer().first();
             }
             for &value in &plan.results {
-                let lines = self.layout.size * field(value).layers();
-                field(value).house(self.pool.take(lines, self.is_reverse));
+                field(value).house(self.buffer(field(value).layers()));
                 order.replaces(&mut field(value).buffer().uses());
                 homes[value] = field(value).buffer().first();
             }
@@ -99,6 +99,10 @@ impl Block {
             let (errand, progress) = (Errand::Keep(exchange), self.progress(0));
             jobs.push(Job { errand, progress, waits: received, turn: 0, end: 1 });
         }
+    }
+
+    pub(crate) fn buffer(&self, layers: usize) -> Buffer {
+        self.pool.take(self.layout.size * layers, self.is_reverse, (self.ended, self.room_bytes))
     }
 
     fn progress(&mut self, first_row: i32) -> Arc<Progress> {

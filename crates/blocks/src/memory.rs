@@ -69,13 +69,21 @@ pub struct Buffer {
 impl Pool {
     /// The last that work of the same direction has freed is still in the cache, and adds no wait.
     /// Of the others, the first will be free soonest. So repeats run into the room of reversed states.
-    pub fn take(self: &Arc<Self>, length: usize, is_reverse: bool) -> Buffer {
+    /// But they need not wait for one of a batch that has not `ended` while there is room for more.
+    pub fn take(
+        self: &Arc<Self>,
+        length: usize,
+        is_reverse: bool,
+        (ended, room_bytes): (u64, usize),
+    ) -> Buffer {
         let stock = &mut *self.0.lock();
         stock.takings += 1;
         let (taken, spare) = stock.spare.entry(length).or_default();
         *taken = stock.takings;
         let own = spare.iter().rposition(|(_, uses)| uses.is_reverse == is_reverse);
-        let (lines, uses) = spare.remove(own.unwrap_or(0)).unwrap_or_else(|| {
+        let is_full = stock.bytes + footprint(length) > room_bytes;
+        let other = spare.front().filter(|(_, uses)| is_full || uses.end <= ended).map(|_| 0);
+        let (lines, uses) = own.or(other).and_then(|at| spare.remove(at)).unwrap_or_else(|| {
             stock.count += 1;
             stock.bytes += footprint(length);
             (Lines::new(length, stock.count * 397), Uses::default())

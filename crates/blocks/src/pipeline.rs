@@ -103,7 +103,9 @@ impl Call {
     }
 }
 
+/// All threads read it in every turn, so it shares no line with the counts of its `Arc`.
 #[derive(Default)]
+#[repr(align(64))]
 pub struct Pipeline {
     pub values: Vec<Value>,
     pub calls: Vec<Call>,

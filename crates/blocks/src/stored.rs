@@ -26,7 +26,7 @@ impl Block {
     pub fn reload(&mut self, layers: usize, fill: impl FnOnce(&mut [u8])) -> Result<Field, Fault> {
         self.drain()?;
         let lines = self.layout.size * layers;
-        let buffer = self.pool.take(lines, self.is_reverse);
+        let buffer = self.buffer(layers);
         self.fit_pool();
         // SAFETY: the buffer has so many lines, and no sweep is running that could still use it.
         fill(unsafe {

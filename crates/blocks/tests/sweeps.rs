@@ -1,13 +1,17 @@
 //! Random stencils on random coasts have the interpreter's bits, however blocks, sweeps and tasks are cut.
 
 use ebbtide_blocks::{
-    Block, Cells, Division, Fault, Field, Inbox, Keep, Operand, Peers, Post, Tuning, halo_depth,
+    Block, Cells, Division, Fault, Field, Inbox, Keep, Operand, Peers, Post, Span, Tuning,
+    halo_depth,
 };
 use ebbtide_ir::*;
-use ebbtide_kernels::{Isa, Source, fuse};
+use ebbtide_kernels::{Isa, Library, Source, fuse};
 use fastrand::Rng;
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, mpsc};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Barrier, Mutex, mpsc};
+use std::time::{Duration, Instant};
 
 const STEPS: usize = 24;
 
@@ -400,4 +404,162 @@ fn a_checksum_shows_any_flipped_bit_of_an_exact_cell_and_no_other() {
         let is_exact = (2..5).contains(&(at / 20 % 7)) && (2..17).contains(&(at % 20));
         assert_eq!(checksum(&damaged) != sound, is_exact, "element {at}");
     }
+}
+
+/// Holds back the messages that a test names, until it is opened.
+struct Gate {
+    post: Arc<dyn Post>,
+    /// Given a message's batch and patch.
+    is_held: Box<dyn Fn([u64; 2]) -> bool + Send + Sync>,
+    held: Mutex<Option<Vec<(usize, Vec<u8>)>>>,
+    seen: Mutex<Vec<[u64; 2]>>,
+}
+
+impl Gate {
+    fn on(
+        peers: &mut Peers,
+        is_held: impl Fn([u64; 2]) -> bool + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (post, held) = (peers.post.clone(), Some(Vec::new()).into());
+        let gate =
+            Arc::new(Self { post, is_held: Box::new(is_held), held, seen: Mutex::default() });
+        peers.post = gate.clone();
+        gate
+    }
+
+    fn open(&self) {
+        let held = self.held.lock().unwrap().take().unwrap();
+        assert!(!held.is_empty());
+        held.into_iter().for_each(|(to, message)| self.post.send(to, &message));
+    }
+}
+
+impl Post for Gate {
+    fn send(&self, to: usize, message: &[u8]) {
+        let label = bytemuck::pod_read_unaligned(&message[..16]);
+        self.seen.lock().unwrap().push(label);
+        match self.held.lock().unwrap().as_mut().filter(|_| (self.is_held)(label)) {
+            Some(held) => held.push((to, message.into())),
+            None => self.post.send(to, message),
+        }
+    }
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "{what}");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// A step that mixes each cell with its neighbours, on a sea that two blocks share side by side.
+struct Diffusion {
+    frame: Frame,
+    call: Arc<Fused>,
+    /// By argument. The other is the state.
+    is_mask: Vec<bool>,
+    library: Arc<Library>,
+    division: Division,
+    _cache: tempfile::TempDir,
+}
+
+impl Diffusion {
+    fn new() -> Self {
+        let (shape, mut b) = ([160, 240], Builder::new());
+        let near = (3..157).flat_map(|y| [3, 237].map(|x| y * shape[1] + x)).collect();
+        let frame = Frame { shape, halo: 1, near };
+        let params = b.open(&[DType::Float, DType::Bool].map(|dtype| Type::field(dtype, &shape)));
+        let zero = b.float(0.0);
+        let state = b.select(params[1], params[0], zero).unwrap();
+        let mut next = b.unary(Unary::Tanh, state).unwrap();
+        for offset in [[0, 1], [0, -1], [1, 0], [-1, 0]] {
+            let moved = b.window(state, &offset, &frame.shape).unwrap();
+            next = b.binary(Binary::Sub, moved, next).unwrap();
+        }
+        let (first, (initial, finals, lagging)) = (b.close(&[next]).unwrap(), Default::default());
+        let phase = Phase { steps: Some(1), initial, finals, first, lagging, reverse: None };
+        let mut sweeps = Sweeps { tables: b.into_tables(), phases: vec![phase] };
+        let (source, cache) =
+            (fuse(std::slice::from_mut(&mut sweeps)), tempfile::tempdir().unwrap());
+        let binaries = Source::build_together(&[&source], Isa::best(), cache.path()).unwrap();
+        let library = Arc::new(binaries[0].load(cache.path()).unwrap());
+        let [Inst { op: Op::Fused(call), args, .. }] = &sweeps.phases[0].first.insts[..] else {
+            panic!()
+        };
+        let is_mask = args.iter().map(|arg| *arg == params[1]).collect();
+        let division = Division::new(&frame, &[1.0; 2], 8);
+        assert_eq!(division.own(0).rows, division.own(1).rows);
+        Self { frame, call: call.clone(), is_mask, library, division, _cache: cache }
+    }
+
+    fn block(&self, peers: Peers) -> Block {
+        let tuning = Tuning { least_work: 1, ..Tuning::default() };
+        let mut block = Block::among(&self.frame, self.library.clone(), 4, tuning, peers);
+        block.set_queue_room(usize::MAX);
+        block
+    }
+
+    fn steps(&self, block: &mut Block, state: Field, steps: Range<u64>, is_reverse: bool) -> Field {
+        steps.fold(state, |state, n| {
+            block.name_state(n, [&state].into_iter().filter(|_| !is_reverse));
+            block.begin_step(is_reverse).unwrap();
+            let mut near = vec![0.0; self.frame.cells()];
+            self.frame.near_runs().for_each(|run| near[run].fill(1.0));
+            let fields = [state, block.import(near[..].into())];
+            let args =
+                self.is_mask.iter().map(|&it| Operand::Field(fields[usize::from(it)].clone()));
+            block.kernel(&self.call, args.collect(), &[1]).remove(0)
+        })
+    }
+}
+
+#[test]
+fn a_late_patch_holds_up_only_the_rows_from_its_own_on() {
+    let model = Diffusion::new();
+    on_blocks(&model.division, |mut peers| {
+        // The last of a border's ten patches, in the second batch.
+        let gate = Gate::on(&mut peers, |label| label == [1, 9]);
+        let block = &mut model.block(peers);
+        let start = block.fill(Array::scalar(0.1));
+        let _end = model.steps(block, start, 0..17, false);
+        let has_sent = |label| gate.seen.lock().unwrap().contains(&label);
+        eventually("the first rows wait for the last", || has_sent([1, 9]) && has_sent([3, 0]));
+        gate.open();
+        block.drain().unwrap();
+        block.finish().unwrap();
+    });
+}
+
+#[test]
+fn repeats_go_on_while_the_adjoint_waits_for_another_block() {
+    let (model, both) = (Diffusion::new(), Barrier::new(2));
+    on_blocks(&model.division, |mut peers| {
+        let is_closed = Arc::new(AtomicBool::new(false));
+        let is_held = is_closed.clone();
+        let gate = Gate::on(&mut peers, move |_| is_held.load(SeqCst));
+        let block = &mut model.block(Peers { keep: Some(Arc::new(Disk::default())), ..peers });
+        let start = block.fill(Array::scalar(0.1));
+        let snapshot = model.steps(block, start, 0..8, false);
+        let last = model.steps(block, snapshot.clone(), 8..60, false);
+        let cotangent = model.steps(block, last.clone(), 0..2, true);
+        block.drain().unwrap();
+        both.wait();
+
+        is_closed.store(true, SeqCst);
+        let _cotangent = model.steps(block, cotangent, 0..20, true);
+        block.take_spans();
+        let again = model.steps(block, snapshot, 8..60, false);
+        let is_repeat = |span: &Span| span.is_reverse == Some(false) && !span.kernels.is_empty();
+        eventually("no step is repeated", || block.take_spans().iter().any(is_repeat));
+        eventually("the adjoint has sent nothing", || {
+            gate.held.lock().unwrap().as_ref().is_some_and(|held| !held.is_empty())
+        });
+        both.wait();
+        gate.open();
+        let sums = [last, again].map(|state| block.checksum(&state));
+        let [first, again] = sums.map(|sum| block.wait(&sum).unwrap()[0].to_bits());
+        assert_eq!(first, again);
+        block.finish().unwrap();
+    });
 }
