@@ -64,12 +64,15 @@ pub struct Call {
     pub action: Action,
     /// In turn `j` it works on row `j + lead`.
     pub lead: i32,
+    /// The most rows beyond that one at which it makes a value.
+    pub ahead: i32,
     /// As for a [`Value`].
     pub margin: Margin,
     pub extent: Margin,
     /// A stage's rows, each so many on from its own.
     pub pointers: Vec<(Slots, i32)>,
-    pub made: Vec<usize>,
+    /// The values that it makes, each so many rows on from its own.
+    pub made: Vec<(usize, i32)>,
     /// The values whose oldest rows no later call reads.
     pub freed: Vec<usize>,
     /// The stored values whose next rows are prefetched after it, and whether its stage has already
@@ -90,9 +93,22 @@ enum Argument {
 
 impl Call {
     fn new(action: Action) -> Self {
-        let (lead, [margin, extent], pointers, made, freed, fetches, rows, links, work) =
+        let ([lead, ahead], [margin, extent], pointers, made, freed, fetches, rows, links, work) =
             Default::default();
-        Self { action, lead, margin, extent, pointers, made, freed, fetches, rows, links, work }
+        Self {
+            action,
+            lead,
+            ahead,
+            margin,
+            extent,
+            pointers,
+            made,
+            freed,
+            fetches,
+            rows,
+            links,
+            work,
+        }
     }
 
     fn uses(&self) -> impl Iterator<Item = (usize, i32)> {
@@ -174,7 +190,7 @@ impl Pipeline {
                 Kind::Source => {
                     let value = asked.outs.start;
                     let mut call = Call::new(Action::Source { node, value });
-                    (call.made, call.work) = (vec![value], pattern.layers[value]);
+                    (call.made, call.work) = (vec![(value, 0)], pattern.layers[value]);
                     this.calls.push(call);
                 }
                 Kind::Sink => exits.extend(asked.args[0].map(|value| (value, Some(node)))),
@@ -210,9 +226,10 @@ impl Pipeline {
             for &row in &stage.rows {
                 call.rows.push(match row {
                     Row::Read(place, dy) => Argument::Row(value(place), dy),
-                    Row::Write(place) => {
-                        call.made.push(value(place));
-                        Argument::Row(value(place), 0)
+                    Row::Write(place, dy) => {
+                        call.made.push((value(place), dy));
+                        call.ahead = call.ahead.max(dy);
+                        Argument::Row(value(place), dy)
                     }
                     Row::Whole(at) => {
                         self.wholes.push([node, at]);
@@ -235,26 +252,30 @@ impl Pipeline {
     fn trace_needs(&mut self) {
         let Self { values, calls, .. } = self;
         for mut call in std::mem::take(calls).into_iter().rev() {
-            let margins = Vec::from_iter(call.made.iter().filter_map(|&made| values[made].margin));
-            if margins.is_empty() {
+            if call.made.iter().all(|&(made, _)| values[made].margin.is_none()) {
                 continue;
             }
-            margins.into_iter().for_each(|margin| call.margin.cover(margin, [0, 0]));
-            call.made.iter().for_each(|&made| call.extent.cover(values[made].extent, [0, 0]));
-            let newest = call.made.iter().filter_map(|&made| Some(values[made].rows?[1]));
-            call.lead = newest.fold(0, i32::max);
+            // These come first, since a stage may read what it has made itself.
             for &(written, read, offset) in &call.links {
                 if let Some(margin) = values[written].margin {
                     values[read].margin.get_or_insert_default().cover(margin, offset);
                     let extent = values[written].extent;
                     values[read].extent.cover(extent, offset);
                 }
+            }
+            for &(made, dy) in &call.made {
+                let Value { margin, extent, rows, .. } = values[made];
+                margin.into_iter().for_each(|margin| call.margin.cover(margin, [-dy, 0]));
+                call.extent.cover(extent, [-dy, 0]);
+                call.lead = call.lead.max(rows.map_or(0, |[_, newest]| newest - dy));
+            }
+            for &(_, _, offset) in &call.links {
                 let mut read = Margin::default();
                 read.cover(call.margin, offset);
                 self.overhang = read.groups().into_iter().fold(self.overhang, i32::max);
             }
             self.overhang = call.margin.groups().into_iter().fold(self.overhang, i32::max);
-            let made = call.made.iter().map(|&made| (made, call.lead));
+            let made = call.made.iter().map(|&(made, dy)| (made, call.lead + dy));
             for (value, row) in call.uses().chain(made) {
                 let [oldest, newest] = values[value].rows.unwrap_or([row; 2]);
                 values[value].rows = Some([oldest.min(row), newest.max(row)]);
@@ -271,7 +292,8 @@ impl Pipeline {
         values.sort_unstable();
         values.dedup();
         for value in values {
-            let maker = self.calls.iter().position(|call| call.made.contains(&value));
+            let maker =
+                self.calls.iter().position(|call| call.made.iter().any(|made| made.0 == value));
             let [oldest, newest] = self.values[value].rows.unwrap_or_default();
             let lead = newest.max(0);
             self.values[value].rows = Some([oldest, lead]);
@@ -295,7 +317,9 @@ impl Pipeline {
         let mut is_made = vec![false; self.values.len()];
         let mut last_user = vec![0; self.values.len()];
         for (index, call) in self.calls.iter().enumerate() {
-            call.made.iter().for_each(|&made| (is_made[made], last_user[made]) = (true, index));
+            call.made
+                .iter()
+                .for_each(|&(made, _)| (is_made[made], last_user[made]) = (true, index));
             for (value, row) in call.uses() {
                 if self.values[value].rows.is_some_and(|[oldest, _]| oldest == row) {
                     last_user[value] = index;
@@ -383,7 +407,7 @@ impl Pipeline {
         }
         self.most_rows = live.clone();
         for call in &self.calls {
-            call.made.iter().for_each(|&value| live[self.values[value].class] += 1);
+            call.made.iter().for_each(|&(value, _)| live[self.values[value].class] += 1);
             self.most_rows.iter_mut().zip(&live).for_each(|(most, &now)| *most = now.max(*most));
             call.freed.iter().for_each(|&value| live[self.values[value].class] -= 1);
         }
@@ -428,7 +452,7 @@ impl Pipeline {
             + self.stored.iter().map(|value| lines(value, 2)).sum::<usize>();
         let mut most = live;
         for call in &self.calls {
-            live += layers(&call.made);
+            live += call.made.iter().map(|&(x, _)| self.values[x].layers).sum::<usize>();
             most = most.max(live);
             live -= layers(&call.freed);
         }

@@ -125,7 +125,8 @@ impl Task {
     }
 
     fn new_row(&mut self, class: usize) -> *mut Line {
-        let free = self.spare[class].iter().rposition(|&row| !self.outflow.needs(row));
+        let is_free = |&row: &*mut Line| !self.outflow.needs(self.first_line(row, class));
+        let free = self.spare[class].iter().rposition(is_free);
         free.map(|at| self.spare[class].remove(at)).unwrap_or_else(|| {
             let (layers, overhang) = (self.pipeline.classes[class], self.pipeline.overhang);
             let first = self.scratch.wrapping_add(self.used);
@@ -136,14 +137,27 @@ impl Task {
         })
     }
 
+    /// Where a ring's row begins. Rows of unlike heights may have their groups 0 in one place.
+    fn first_line(&self, row: *mut Line, class: usize) -> *mut Line {
+        let groups = self.tile.x.start - self.pipeline.overhang;
+        row.wrapping_offset(groups as isize * self.pipeline.classes[class] as isize)
+    }
+
     /// The groups of an area that are computed in a row.
     #[inline]
     fn groups(&self, area: &Area, y: i32) -> Range<i32> {
-        if area.rows.contains(&y) {
-            self.sweep.layout.trimmed(y, groups(&area.columns))
-        } else {
-            0..0
+        self.groups_ahead(area, y, 0)
+    }
+
+    /// The same for a call on this row that also makes so many after it.
+    #[inline]
+    fn groups_ahead(&self, area: &Area, y: i32, ahead: i32) -> Range<i32> {
+        if !area.rows.contains(&y) {
+            return 0..0;
         }
+        let each = (y..=y + ahead).map(|y| self.sweep.layout.trimmed(y, groups(&area.columns)));
+        let hull = |a: Range<i32>, b: Range<i32>| a.start.min(b.start)..a.end.max(b.end);
+        each.filter(|x| !x.is_empty()).reduce(hull).unwrap_or(0..0)
     }
 
     /// The columns of those groups that lie in the area.
@@ -219,13 +233,13 @@ impl Task {
     fn call(&mut self, pipeline: &Pipeline, nth: usize, pointers: &mut Vec<*mut Line>) -> bool {
         let (Pipeline { values, calls, .. }, turn) = (pipeline, self.turn);
         let (call, y, area) = (&calls[nth], turn + calls[nth].lead, self.areas[nth].clone());
-        for &made in &call.made {
-            self.table[values[made].slots.at(y)] = self.new_row(values[made].class);
+        for &(made, dy) in &call.made {
+            self.table[values[made].slots.at(y + dy)] = self.new_row(values[made].class);
         }
         let x = match call.action {
             Action::Sink { node, .. } if y < self.mark.taken[node] => 0..0,
             Action::Sink { .. } => self.sweep.layout.owned(y, &self.groups(&area, y)),
-            _ => self.groups(&area, y),
+            _ => self.groups_ahead(&area, y, call.ahead),
         };
         if !x.is_empty() && !self.act(call, &area, y, x.clone(), pointers) {
             return false;
@@ -294,14 +308,15 @@ impl Task {
                 return verify(layout.vector, layout.lanes(Cells::Exact, y, x), columns, row);
             }
             Action::Store { value } => {
-                let Value { layers, slots, .. } = self.pipeline.values[value];
+                let Value { layers, slots, class, .. } = self.pipeline.values[value];
+                let ring = self.first_line(self.table[slots.at(y)], class);
                 let (from, to) =
                     (row(value), self.part(value, self.home(value, y), &x).cast::<Line>());
                 // SAFETY: as for a sink. No other task has these groups of the buffer, and `new_row`
                 // passes over the rows that have yet to leave.
                 unsafe {
                     match (self.sweep.plan.streams, Outflow::suits(layers, self.sweep.is_reverse)) {
-                        (true, true) => self.outflow.push(self.table[slots.at(y)], y, from, to),
+                        (true, true) => self.outflow.push(ring, y, from, to),
                         (true, false) => stream(from.cast(), to, from.len()),
                         (false, _) => to.copy_from_nonoverlapping(from.cast(), from.len()),
                     }

@@ -67,11 +67,20 @@ fn step(rng: &mut Rng, shape: [usize; 3], halo: isize) -> Built<Sweeps> {
     let costly = if shape[0] > 1 { b.cumsum(costly, 0, rng.bool())? } else { costly };
     let water = b.select(near, costly, zero)?;
     let mut next = b.binary(Binary::Mul, water, number)?;
+    let scatters = rng.bool();
     for _ in 0..rng.usize(1..5) {
         let offset = [0, rng.isize(-halo..=halo), rng.isize(-halo..=halo)];
-        let moved = b.window(water, &offset, &shape)?;
-        let weights = b.window(weights, &offset[1..], &shape[1..])?;
-        let term = b.binary(Binary::Scale, moved, weights)?;
+        // An adjoint shifts its products, and its stages then make several rows at once.
+        let term = if scatters {
+            let (factor, weights) = (b.float(rng.f64()), b.unary(Unary::Tanh, weights)?);
+            let weights = b.binary(Binary::Mul, weights, factor)?;
+            let term = b.binary(Binary::Scale, water, weights)?;
+            b.window(term, &offset, &shape)?
+        } else {
+            let moved = b.window(water, &offset, &shape)?;
+            let weights = b.window(weights, &offset[1..], &shape[1..])?;
+            b.binary(Binary::Scale, moved, weights)?
+        };
         next = b.binary(Binary::Add, next, term)?;
     }
     let first = b.close(&[next])?;

@@ -239,6 +239,11 @@ fn operands(inst: &Inst) -> &[Value] {
 }
 
 impl Node {
+    /// Whether it takes a pass over the layers.
+    pub fn is_column_wide(&self) -> bool {
+        matches!(self.kind, Kind::Sum | Kind::Cumsum { .. } | Kind::Tridiagonal { .. })
+    }
+
     /// Where the operands are read, from the cell being computed.
     pub fn offset(&self) -> Offset {
         match self.kind {

@@ -13,6 +13,7 @@ mod emit;
 mod frame;
 mod graph;
 mod library;
+mod network;
 mod product;
 mod quick;
 pub mod rows;

@@ -16,8 +16,9 @@ const DEPTH: usize = 6;
 /// `None` if a NaN from an unguarded `Scale` could change an output without showing in it.
 pub fn quick_form(graph: &Graph, regions: &Regions) -> Option<Graph> {
     let scaled = graph.scaled();
-    let proof = Proof { nodes: &graph.nodes, support: &regions.support };
-    let (mut quick, mut stand_ins) = (graph.clone(), Vec::new());
+    let bare = with_bare_marks(graph, regions);
+    let proof = Proof { nodes: &bare.nodes, support: &regions.support };
+    let (mut quick, mut stand_ins) = (bare.clone(), Vec::new());
     for (id, node) in quick.nodes.iter_mut().enumerate() {
         let is_select = node.kind == Kind::Pointwise(Pointwise::Select);
         // Other conditions test data, such as observations, in which NaNs are usual.
@@ -38,6 +39,22 @@ pub fn quick_form(graph: &Graph, regions: &Regions) -> Option<Graph> {
     let can_hide = quick.checks.iter().any(|&(id, _)| may_be_nan[id])
         || quick.nodes.iter().zip(&is_live).any(|(node, &is_live)| is_live && hides(node));
     (!can_hide).then(|| if quick == *graph { quick } else { only(quick, &is_live) })
+}
+
+/// A mark `x - x` is zero or NaN, so it is itself right or NaN for its product with any cotangent.
+/// A solve's marks then need not wait between its passes, since few layers have one of their own.
+fn with_bare_marks(graph: &Graph, regions: &Regions) -> Graph {
+    let is = |id: usize, f| graph.nodes[id].kind == Kind::Pointwise(Pointwise::Binary(f));
+    let mut bare = graph.clone();
+    for (id, node) in bare.nodes.iter_mut().enumerate().filter(|&(id, _)| is(id, Binary::Scale)) {
+        let mark = node.args[1];
+        let is_mark =
+            is(mark, Binary::Sub) && graph.nodes[mark].args[0] == graph.nodes[mark].args[1];
+        if is_mark && node.layers > 1 && regions.support[id] == regions.support[mark] {
+            (node.kind, node.args) = (Kind::Copy, vec![mark]);
+        }
+    }
+    bare
 }
 
 /// For each input, whether a NaN in it could change an output without showing there.

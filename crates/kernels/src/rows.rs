@@ -69,7 +69,7 @@ pub struct RowKernel {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowForm {
-    /// Each reads only inputs, and what earlier ones write. Each place is written by one.
+    /// Each reads only inputs, and what it or earlier ones write. Each place is written by one.
     pub stages: Vec<RowStage>,
     /// The layers of each.
     pub temporaries: Vec<usize>,
@@ -81,6 +81,7 @@ pub struct RowForm {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowStage {
     pub rows: Vec<Row>,
+    /// Those that read a place come before those that write it.
     pub links: Vec<Link>,
     /// The elements of working memory that it needs, from the start of a cache line.
     pub scratch: usize,
@@ -98,9 +99,10 @@ pub enum Place {
 /// What a stage is given. A row's pointer is to where its group 0 would be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Row {
-    /// So many rows on from the one that is made.
+    /// So many rows on from the stage's own.
     Read(Place, i32),
-    Write(Place),
+    /// The same. It may read what it has written there for earlier rows.
+    Write(Place, i32),
     /// The elements of an input that is no field.
     Whole(usize),
     /// Any row with so many layers, whose same columns are prefetched as the stage goes. Any

@@ -1,7 +1,6 @@
 //! Cuts a block into kernels, with its other instructions between them in their own order.
 
 mod fusable;
-mod network;
 mod reasons;
 mod repeat;
 mod rounds;

@@ -5,7 +5,7 @@
 
 use super::Cutter;
 use super::fusable::{Role, table};
-use super::network::{Network, UNLIMITED};
+use crate::network::{Network, UNLIMITED};
 use ebbtide_ir::{Op, Threshold, Value};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;

@@ -122,7 +122,7 @@ impl<'a, M: Memory> Body<'a, M> {
             );
         }
         self.in_scope.clear();
-        for id in steps.iter().filter(|&&id| column.steps[id].action == Action::Sum) {
+        for id in steps.iter().filter(|&&id| column.steps[id].gives_one_layer()) {
             line!(self.text, "let v{id}{EACH} = carry{id}{EACH};");
         }
     }
@@ -162,6 +162,15 @@ impl<'a, M: Memory> Body<'a, M> {
                     format!("load({})", self.slot(step.arg(0), k))
                 })
             }
+            Action::Pick(at) => {
+                let reverse = passes.place[id].and_then(|pass| passes.passes[pass].reverse);
+                let last = if reverse == Some(true) { 0 } else { step.layers - 1 };
+                let picked = format!("core::mem::replace({carry}, {all})");
+                match at == last {
+                    true => picked,
+                    false => format!("if k == {at} {{ {picked} }} else {{ {all} }}"),
+                }
+            }
             Action::Sum | Action::Cumsum { .. } => format!("accumulate({carry}, {all})"),
             Action::Pivot => format!("pivot({carry}, {all})"),
             Action::Eliminate { scaled } => {
@@ -182,7 +191,7 @@ impl<'a, M: Memory> Body<'a, M> {
     fn operand(&mut self, id: usize) -> String {
         let column = &self.stage.column;
         if column.height(id) > 1 && self.in_scope.insert(id) {
-            if column.steps[id].is_layered_load() {
+            if self.stage.passes.place[id].is_none() {
                 self.step(id);
             } else {
                 line!(self.text, "let v{id}{EACH} = load({});", self.slot(id, "k"));

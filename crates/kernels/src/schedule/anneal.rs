@@ -7,6 +7,7 @@ use super::Storage;
 use super::cycles::cycles;
 use super::prices::Prices;
 use super::regions::Regions;
+use super::skew::Skew;
 use super::stages::{Choice, Layout};
 use crate::graph::{Graph, Kind};
 use rayon::prelude::*;
@@ -27,46 +28,20 @@ struct Annealing<'a> {
     regions: &'a Regions,
     /// The nodes that do work, which alone are worth storing.
     workers: Vec<usize>,
-    /// For each of those, the ones that it reads or that read it, through any views.
+    /// For each node, the worker that it is or that it is a view of.
+    behind: Vec<Option<usize>>,
+    /// For each worker, the ones that it reads or that read it, through any views.
     neighbours: Vec<Vec<usize>>,
-    start: Choice,
 }
 
 /// A hurried search suits a form that seldom runs.
 pub fn anneal(graph: &Graph, regions: &Regions, is_hurried: bool) -> Layout {
-    let count = graph.nodes.len();
-    let mut this = Annealing {
-        graph,
-        regions,
-        workers: Vec::new(),
-        neighbours: vec![Vec::new(); count],
-        start: Choice::none(count),
-    };
-    // The search starts by storing the outputs, the sums, and whatever is read at an offset.
-    let mut behind: Vec<Option<usize>> = Vec::new();
-    for (id, node) in graph.nodes.iter().enumerate() {
-        let is_view = matches!(node.kind, Kind::Copy | Kind::Window { down: 0, .. })
-            && !graph.outputs.contains(&id);
-        let source = node.args.first().and_then(|&arg| behind[arg]);
-        if let Some(source) = source.filter(|_| node.offset() != [0, 0]) {
-            this.start.stored[source] = true;
-        }
-        if is_view || node.args.is_empty() || regions.computed[id].is_none() {
-            behind.push(source.filter(|_| is_view));
-            continue;
-        }
-        behind.push(Some(id));
-        this.workers.push(id);
-        for arg in node.args.iter().filter_map(|&arg| behind[arg]) {
-            this.neighbours[arg].push(id);
-            this.neighbours[id].push(arg);
-        }
-        let is_sum = node.layers == 1 && node.args.iter().any(|&arg| graph.nodes[arg].layers > 1);
-        this.start.stored[id] = is_sum || graph.outputs.contains(&id);
-    }
+    let (count, this) = (graph.nodes.len(), Annealing::new(graph, regions));
+    let start = this.start();
     let (chains, moves) = if is_hurried { (1, MOVES / 4) } else { (CHAINS, MOVES) };
     let moves = (moves * this.workers.len()).min(EFFORT / count);
-    let found: Vec<_> = (0..chains).into_par_iter().map(|chain| this.run(chain, moves)).collect();
+    let found: Vec<_> =
+        (0..chains).into_par_iter().map(|chain| this.run(&start, chain, moves)).collect();
     let (least, best) =
         found.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are chains");
     let layout = this.layout(&best);
@@ -87,17 +62,67 @@ impl Random {
     }
 }
 
-impl Annealing<'_> {
+impl<'a> Annealing<'a> {
+    fn new(graph: &'a Graph, regions: &'a Regions) -> Self {
+        let (mut workers, mut behind) = (Vec::new(), Vec::<Option<usize>>::new());
+        let mut neighbours = vec![Vec::new(); graph.nodes.len()];
+        for (id, node) in graph.nodes.iter().enumerate() {
+            let is_view = matches!(node.kind, Kind::Copy | Kind::Window { down: 0, .. })
+                && node.layers >= graph.nodes[node.args[0]].layers
+                && !graph.outputs.contains(&id);
+            if is_view || node.args.is_empty() || regions.computed[id].is_none() {
+                behind.push(is_view.then(|| behind[node.args[0]]).flatten());
+                continue;
+            }
+            behind.push(Some(id));
+            workers.push(id);
+            for arg in node.args.iter().filter_map(|&arg| behind[arg]) {
+                neighbours[arg].push(id);
+                neighbours[id].push(arg);
+            }
+        }
+        Self { graph, regions, workers, behind, neighbours }
+    }
+
+    /// The cheaper of two choices. Both store the outputs, the sums, and the cotangents that wait for
+    /// a later row. One also stores all that is read at an offset, and the other only what is flat
+    /// or takes a pass to make.
+    fn start(&self) -> (f64, Choice) {
+        let (graph @ Graph { nodes, outputs, .. }, behind) = (self.graph, &self.behind);
+        let mut lean = Choice { skew: Skew::of(graph), ..Choice::none(nodes.len()) };
+        let (is_cotangent, mut is_shifted) = (graph.scaled(), vec![false; nodes.len()]);
+        for (id, node) in nodes.iter().enumerate() {
+            let is_sum = node.layers == 1 && node.args.iter().any(|&arg| nodes[arg].layers > 1);
+            lean.stored[id] = behind[id] == Some(id) && (is_sum || outputs.contains(&id));
+            for (arg, source) in node.args.iter().filter_map(|&arg| Some((arg, behind[arg]?))) {
+                is_shifted[source] |= node.offset() != [0, 0];
+                lean.stored[source] |= is_cotangent[arg] && lean.waits(graph, id, arg);
+            }
+        }
+        let (mut full, mut brings_pass) = (lean.clone(), vec![false; nodes.len()]);
+        for (id, node) in nodes.iter().enumerate() {
+            let needs_pass = node.is_column_wide() || node.args.iter().any(|&arg| brings_pass[arg]);
+            full.stored[id] |= is_shifted[id];
+            lean.stored[id] |= is_shifted[id] && (needs_pass || node.layers == 1);
+            brings_pass[id] = needs_pass && !lean.stored[id];
+        }
+        let full = (cycles(&self.layout(&full)), full);
+        let cheaper = self.prices().cycles(&lean).filter(|&cycles| cycles < full.0);
+        cheaper.map_or(full, |cycles| (cycles, lean))
+    }
+
+    fn prices(&self) -> Prices<'a> {
+        Prices::new(self.graph, self.regions, 8 * self.graph.nodes.len())
+    }
+
     fn layout(&self, choice: &Choice) -> Layout {
         Layout::new(self.graph, self.regions, Storage::Rows, choice, usize::MAX)
             .expect("no limit was set")
     }
 
-    fn run(&self, seed: u64, moves: usize) -> (f64, Choice) {
-        let (mut random, mut choice) = (Random(FxBuildHasher.hash_one(seed)), self.start.clone());
-        let mut best = (cycles(&self.layout(&choice)), choice.clone());
-        let mut prices = Prices::new(self.graph, self.regions, 8 * self.graph.nodes.len());
-        let mut now = best.0;
+    fn run(&self, start: &(f64, Choice), seed: u64, moves: usize) -> (f64, Choice) {
+        let (mut random, mut choice) = (Random(FxBuildHasher.hash_one(seed)), start.1.clone());
+        let (mut best, mut now, mut prices) = (start.clone(), start.0, self.prices());
         for done in 0..moves {
             let Some((trial, id)) = self.changed(&choice, &mut random) else { continue };
             let Some(cycles) = prices.cycles(&trial) else {

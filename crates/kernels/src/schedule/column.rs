@@ -5,7 +5,7 @@ use super::regions::Regions;
 use crate::frame::{Bounds, Offset};
 use crate::graph::{Graph, Pointwise};
 use ebbtide_ir::Binary;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// Memory that a kernel reads or writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -77,6 +77,8 @@ pub enum Action {
     },
     /// Another layer of a value that would be costly to compute again.
     Recall(Layer),
+    /// The top or the bottom layer of such a value, which stays in a register as its pass goes on.
+    Pick(usize),
     Sum,
     Cumsum {
         reverse: bool,
@@ -107,6 +109,10 @@ impl Step {
         self.operands.into_iter().take(self.count.into()).map(|operand| operand as usize)
     }
 
+    pub fn gives_one_layer(&self) -> bool {
+        matches!(self.action, Action::Sum | Action::Pick(_))
+    }
+
     pub fn arg(&self, position: usize) -> usize {
         self.operands[position] as usize
     }
@@ -126,13 +132,19 @@ pub struct Column {
 const WORTH_RECALLING: u32 = 2;
 
 impl Column {
+    pub fn with_capacity(steps: usize) -> Self {
+        let (repeat_cost, moved) = (Vec::with_capacity(steps), FxHashMap::default());
+        let known = FxHashMap::with_capacity_and_hasher(steps, FxBuildHasher);
+        Self { steps: Vec::with_capacity(steps), repeat_cost, known, moved }
+    }
+
     pub fn push(&mut self, action: Action, args: &[usize], layers: usize) -> usize {
         let operands = std::array::from_fn(|at| args.get(at).map_or(0, |&arg| arg as u32));
         let step = Step { action, operands, count: args.len() as u8, layers };
         *self.known.entry(step).or_insert_with(|| {
             let cost = match action {
                 _ if layers == 1 => Some(0),
-                Action::Sum | Action::Load { .. } => Some(0),
+                Action::Sum | Action::Pick(_) | Action::Load { .. } => Some(0),
                 Action::Pointwise(_) | Action::Mask(_) | Action::InLayers { .. } => {
                     let add =
                         |sum: u32, &arg: &usize| Some(sum.saturating_add(self.repeat_cost[arg]?));
@@ -148,7 +160,7 @@ impl Column {
 
     /// The layers of a step's value: a sum runs over many and gives one.
     pub fn height(&self, id: usize) -> usize {
-        if self.steps[id].action == Action::Sum { 1 } else { self.steps[id].layers }
+        if self.steps[id].gives_one_layer() { 1 } else { self.steps[id].layers }
     }
 
     pub fn zero(&mut self) -> usize {
@@ -191,7 +203,12 @@ impl Column {
         }
         let layer = if to == 1 { Layer::At(down as usize) } else { Layer::Down(down) };
         if !self.repeat_cost[x].is_some_and(|cost| to == 1 || cost <= WORTH_RECALLING) {
-            return self.push(Action::Recall(layer), &[x], to);
+            return match layer {
+                Layer::At(at) if (at == 0 || at + 1 == from) => {
+                    self.push(Action::Pick(at), &[x], from)
+                }
+                _ => self.push(Action::Recall(layer), &[x], to),
+            };
         }
         let moved = self.repeated_at(x, layer, to);
         self.in_layers([first, end], moved, zero, to)

@@ -37,7 +37,7 @@ fn stage_cost(Stage { bounds, roots, column, passes, .. }: &Stage, storage: Stor
         each += match step.action {
             Action::Zero | Action::Number(_) => 0,
             Action::Mask(_) => 2,
-            Action::InLayers { .. } | Action::Recall(_) => 1,
+            Action::InLayers { .. } | Action::Recall(_) | Action::Pick(_) => 1,
             Action::Load { .. } => LOAD + NEW_ROW,
             Action::Store(Buffer::Ring(_)) => RING_STORE,
             Action::Store(_) | Action::Sum | Action::Cumsum { .. } => 2,

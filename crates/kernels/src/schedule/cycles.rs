@@ -1,5 +1,6 @@
 //! Estimates the cycles that a row stage takes for one group, and so chooses how many vectors go
-//! through it abreast. The prices were fitted to measurements: see `journal/row-kernels.md`.
+//! through it abreast. The prices were fitted to measurements: see `journal/row-kernels.md`
+//! and `journal/adjoint-in-place.md`.
 
 use super::column::{Action, Buffer, Column, Layer, Step};
 use super::passes::Passes;
@@ -7,17 +8,17 @@ use super::stages::{Layout, Stage};
 use ebbtide_ir::cost::DIVISION;
 use rustc_hash::FxHashSet;
 
-/// Prices in a pass, for each layer. Arithmetic mostly hides behind the loads.
-const OPERATION: f64 = 0.12;
-const LOAD: f64 = 0.42;
+/// Prices in a pass, for each layer, on a core that another thread may share.
+const OPERATION: f64 = 0.2;
+const LOAD: f64 = 0.3;
 /// A shift's second load, and its shuffle.
-const JOIN: f64 = 0.47;
+const JOIN: f64 = 0.45;
 const KEPT: f64 = 0.6;
 /// A line of a row, which comes from the second-level cache.
-const READ: f64 = 0.85;
-const WRITTEN: f64 = 2.0;
+const READ: f64 = 1.0;
+const WRITTEN: f64 = 1.8;
 /// A cycle of waiting for the layer before. Neighbouring passes fill some.
-const STALL: f64 = 0.8;
+const STALL: f64 = 0.5;
 /// Each value that a pass holds throughout, beyond the `REGISTERS` that it can spare.
 const SPILL: f64 = 0.3;
 const REGISTERS: usize = 20;
@@ -56,7 +57,7 @@ pub fn gait(stage: &Stage) -> Gait {
 
 /// Those of the stage that has this column.
 pub fn column_cycles(column: &Column) -> f64 {
-    best_gait(column, &Passes::of(column)).cycles
+    best_gait(column, &Passes::of(column, super::Storage::Rows)).cycles
 }
 
 fn best_gait(column: &Column, passes: &Passes) -> Gait {
@@ -119,7 +120,8 @@ impl Work {
         for (id, step) in steps.iter().enumerate().rev() {
             let Some(pass) = passes.place[id] else { continue };
             let is_kept = passes.kept_until[id].is_some();
-            if step.layers == 1 || step.is_elementwise() && users[id] == 0 && !is_kept {
+            let is_for_ends = step.is_elementwise() && users[id] == 0 && !is_kept;
+            if step.layers == 1 || is_for_ends || matches!(step.action, Action::Pick(_)) {
                 if let Action::Load { buffer, offset, layer } = step.action {
                     flat_reads.insert((buffer, offset[0], layer));
                 }
@@ -133,7 +135,7 @@ impl Work {
                 if users[arg] & bit == 0
                     && (passes.place[arg] != Some(pass) || column.height(arg) == 1)
                 {
-                    this.fetch(column, arg, pass);
+                    this.fetch(column, passes, arg, pass);
                 }
                 users[arg] |= bit;
             }
@@ -184,7 +186,7 @@ impl Work {
     }
 
     /// A pass uses a step that it does not make.
-    fn fetch(&mut self, column: &Column, id: usize, pass: usize) {
+    fn fetch(&mut self, column: &Column, passes: &Passes, id: usize, pass: usize) {
         let (step, own) = (column.steps[id], &mut self.loops[pass]);
         match step.action {
             Action::Zero => {}
@@ -199,6 +201,7 @@ impl Work {
                     }
                 }
             }
+            _ if passes.place[id].is_none() => own.registers += 1,
             _ => own.loads += 1,
         }
     }

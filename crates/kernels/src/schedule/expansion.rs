@@ -22,7 +22,7 @@ pub struct Expansion<'a> {
     pub storage: Storage,
     /// The stage's cells.
     pub bounds: Bounds,
-    pub is_loaded: &'a dyn Fn(usize) -> bool,
+    pub is_loaded: &'a dyn Fn(usize, Offset) -> bool,
     pub column: Column,
     pub made: FxHashMap<(usize, Offset), Made>,
     pub copies: &'a mut [u32],
@@ -53,7 +53,7 @@ impl Expansion<'_> {
                 let is_clean = is_copied && self.stays_in_margins(node.bounds, offset);
                 (self.load(Buffer::Input(id), id, offset), is_clean)
             }
-            Some(cells) if (self.is_loaded)(id) => {
+            Some(cells) if (self.is_loaded)(id, offset) => {
                 let is_clean = self.regions.signless[id] && self.stays_in_margins(cells, offset);
                 (self.load(Buffer::Ring(id), id, offset), is_clean)
             }
@@ -68,9 +68,10 @@ impl Expansion<'_> {
         Some(made)
     }
 
-    /// Computes a node, and says whether it had to be stored. An output's rows serve as its ring.
-    pub fn write(&mut self, id: usize, buffer: Buffer) -> Option<bool> {
-        let value = self.value(id, [0, 0])?.step;
+    /// Computes a node so many rows `ahead`, and says whether it had to be stored. An output's rows
+    /// serve as its ring.
+    pub fn write(&mut self, id: usize, buffer: Buffer, ahead: i32) -> Option<bool> {
+        let value = self.value(id, [ahead, 0])?.step;
         let is_there = self.storage == Storage::Rows
             && buffer == Buffer::Ring(id)
             && self.graph.outputs.contains(&id);

@@ -5,11 +5,14 @@ pub mod anneal;
 pub mod column;
 mod cost;
 pub mod cycles;
+mod ends;
 pub mod expansion;
 pub mod passes;
 mod prices;
 pub mod regions;
+mod seams;
 mod search;
+mod skew;
 pub mod stages;
 
 pub use search::schedule;

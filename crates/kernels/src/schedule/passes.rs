@@ -1,9 +1,10 @@
 //! Sorts a column's steps into passes up and down the layers, keeping few values between passes.
 
+use super::Storage;
 use super::column::{Action, Column, Layer, Step};
 use smallvec::SmallVec;
 
-type Users = SmallVec<[usize; 4]>;
+pub(super) type Users = SmallVec<[usize; 4]>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pass {
@@ -15,10 +16,13 @@ pub struct Pass {
 pub struct Passes {
     pub passes: Vec<Pass>,
     /// The pass that a step runs in, or that a flat step runs before. `None` if nothing needs it.
-    /// Loads with layers belong to no pass: each pass that wants one repeats it.
+    /// Loads with layers belong to no pass: each pass that wants one repeats it. So do steps that
+    /// only choose among flat values by layer, which the middle layers get for nothing.
     pub place: Vec<Option<usize>>,
     /// The last pass that reads a step's layers back from memory, if any does.
     pub kept_until: Vec<Option<usize>>,
+    /// The first pass that can use each step.
+    pub(super) ready: Vec<usize>,
 }
 
 impl Step {
@@ -47,7 +51,7 @@ impl Pass {
 }
 
 impl Passes {
-    pub fn of(column: &Column) -> Self {
+    pub fn of(column: &Column, storage: Storage) -> Self {
         let count = column.steps.len();
         let mut users = vec![Users::new(); count];
         let mut live = Vec::new();
@@ -59,11 +63,35 @@ impl Passes {
         }
         live.reverse();
 
-        let mut this =
-            Self { passes: Vec::new(), place: vec![None; count], kept_until: vec![None; count] };
-        live.iter().for_each(|&id| this.place_early(column, id));
+        let (place, kept_until) = (vec![None; count], vec![None; count]);
+        let mut this = Self { passes: Vec::new(), place, kept_until, ready: vec![0; count] };
+        for &id in &live {
+            let step = &column.steps[id];
+            let is_uniform = |arg: usize| {
+                column.height(arg) == 1
+                    || this.place[arg].is_none() && !column.steps[arg].is_layered_load()
+            };
+            let is_read_back = |&user: &usize| {
+                matches!(column.steps[user].action, Action::Recall(_) | Action::Pick(_))
+            };
+            let is_repeated = storage == Storage::Rows
+                && step.layers > 1
+                && step.is_elementwise()
+                && step.args().all(is_uniform)
+                && !users[id].iter().any(is_read_back);
+            match is_repeated {
+                true => this.ready[id] = this.earliest(step),
+                false => this.place_early(column, id),
+            }
+        }
+        live.retain(|&id| this.place[id].is_some());
         live.iter().rev().for_each(|&id| this.sink(column, id, &users[id]));
-        live.iter().for_each(|&id| this.rise(column, id, &users));
+        // A rank's kernel has many steps to search through, and cannot afford the least cuts.
+        if storage == Storage::Rows {
+            (1..this.passes.len()).for_each(|later| this.fill(column, later - 1, &users));
+        } else {
+            live.iter().for_each(|&id| this.rise(column, id, &users));
+        }
         for &id in live.iter().filter(|&&id| column.height(id) > 1) {
             let last = users[id].iter().filter_map(|&user| this.place[user]).max();
             this.kept_until[id] = last.filter(|&last| Some(last) > this.place[id]);
@@ -72,20 +100,22 @@ impl Passes {
     }
 
     /// The first pass in which all of a step's operands are at hand.
-    fn earliest(&self, column: &Column, step: &Step) -> usize {
-        let ready = |arg: usize| {
-            let whole =
-                column.steps[arg].action == Action::Sum || matches!(step.action, Action::Recall(_));
-            self.place[arg].map_or(0, |pass| pass + usize::from(whole))
-        };
-        step.args().map(ready).max().unwrap_or(0)
+    fn earliest(&self, step: &Step) -> usize {
+        let waits =
+            |arg: usize| matches!(step.action, Action::Recall(_)) && self.place[arg].is_some();
+        step.args().map(|arg| self.ready[arg] + usize::from(waits(arg))).max().unwrap_or(0)
+    }
+
+    pub(super) fn put(&mut self, column: &Column, id: usize, pass: usize) {
+        self.place[id] = Some(pass);
+        self.ready[id] = pass + usize::from(column.steps[id].gives_one_layer());
     }
 
     fn place_early(&mut self, column: &Column, id: usize) {
         let step = &column.steps[id];
-        let (mut earliest, mut direction) = (self.earliest(column, step), step.direction());
+        let (mut earliest, mut direction) = (self.earliest(step), step.direction());
         if step.layers == 1 {
-            self.place[id] = Some(earliest);
+            self.put(column, id, earliest);
             return;
         }
         // The layer just visited is still in a register.
@@ -99,7 +129,7 @@ impl Passes {
             self.passes.push(Pass { layers: step.layers, reverse: None });
             self.passes.len() - 1
         });
-        self.place[id] = Some(pass);
+        self.put(column, id, pass);
         self.passes[pass].reverse = self.passes[pass].reverse.or(direction);
     }
 
@@ -115,7 +145,7 @@ impl Passes {
             && !recalled
             && self.passes[wanted].admits(step.layers, step.direction())
         {
-            self.place[id] = Some(wanted);
+            self.put(column, id, wanted);
             self.passes[wanted].reverse = self.passes[wanted].reverse.or(step.direction());
         }
     }
@@ -126,14 +156,14 @@ impl Passes {
         if step.layers == 1 || !step.is_elementwise() {
             return;
         }
-        let earliest = self.earliest(column, step);
+        let earliest = self.earliest(step);
         let ends_there = |arg: usize| {
             column.height(arg) > 1
                 && self.place[arg] == Some(earliest)
                 && users[arg].iter().all(|&user| user == id || self.place[user] <= Some(earliest))
         };
         if step.args().any(ends_there) {
-            self.place[id] = Some(earliest);
+            self.put(column, id, earliest);
         }
     }
 }

@@ -4,15 +4,16 @@
 use super::Storage;
 use super::column::{Action, Buffer, Column};
 use super::cycles::column_cycles;
+use super::ends::{Ends, Level};
 use super::expansion::Expansion;
 use super::regions::Regions;
 use super::stages::{Choice, levels, roots};
 use crate::frame::Bounds;
 use crate::graph::Graph;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
-/// All that decides a stage's column: what it writes, and the stored nodes at which its work begins.
-type Ends = (Vec<(usize, Buffer)>, Vec<usize>);
+/// Room for so many spares most stages the growing of their tables.
+const USUAL_STEPS: usize = 448;
 
 struct Priced {
     cycles: f64,
@@ -35,35 +36,25 @@ impl<'a> Prices<'a> {
     pub fn cycles(&mut self, choice: &Choice) -> Option<f64> {
         let (&Self { graph, regions, most_steps, .. }, stored) = (&*self, &choice.stored);
         let (levels, mut each) = (levels(graph, choice), Vec::new());
-        let (mut is_read, mut last_met) = (vec![false; stored.len()], vec![None; stored.len()]);
+        let mut is_read = vec![false; stored.len()];
         for (level, mut roots) in roots(graph, stored, &levels).into_iter().rev() {
             roots.retain(|&(id, buffer)| buffer != Buffer::Ring(id) || is_read[id]);
-            roots.sort();
             let cells = roots.iter().map(|&(_, buffer)| buffer.cells(graph, regions));
             let Some(bounds) = cells.reduce(Bounds::hull) else { continue };
-            let is_loaded = &|id: usize| stored[id] && levels[id] < level;
-            let (mut open, mut loaded) =
-                (Vec::from_iter(roots.iter().map(|root| root.0)), Vec::new());
-            while let Some(id) = open.pop() {
-                match is_loaded(id) {
-                    _ if last_met[id].replace(level) == Some(level) => {}
-                    true => loaded.push(id),
-                    false => open.extend(&graph.nodes[id].args),
-                }
-            }
-            let priced = self.stages.entry((roots, loaded)).or_insert_with_key(|(roots, _)| {
+            let level = Level { graph, choice, levels: &levels, level };
+            let priced = self.stages.entry(level.ends(roots)).or_insert_with_key(|ends| {
                 let stage = Expansion {
                     graph,
                     regions,
                     storage: Storage::Rows,
                     bounds,
-                    is_loaded,
-                    column: Column::default(),
-                    made: Default::default(),
+                    is_loaded: &|id, offset| level.is_loaded(ends, id, offset),
+                    column: Column::with_capacity(USUAL_STEPS),
+                    made: FxHashMap::with_capacity_and_hasher(USUAL_STEPS, FxBuildHasher),
                     copies: &mut vec![0; stored.len()],
                     most_steps,
                 };
-                price(stage, roots)
+                price(stage, level, ends)
             });
             let Priced { cycles, rings_read } = priced.as_ref()?;
             rings_read.iter().for_each(|&id| is_read[id] = true);
@@ -73,9 +64,9 @@ impl<'a> Prices<'a> {
     }
 }
 
-fn price(mut stage: Expansion, roots: &[(usize, Buffer)]) -> Option<Priced> {
-    for &(id, buffer) in roots {
-        stage.write(id, buffer)?;
+fn price(mut stage: Expansion, level: Level, ends: &Ends) -> Option<Priced> {
+    for &(id, buffer) in &ends.roots {
+        stage.write(id, buffer, level.ahead(ends, id))?;
     }
     let rings = stage.column.steps.iter().filter_map(|step| match step.action {
         Action::Load { buffer: Buffer::Ring(id), .. } => Some(id),

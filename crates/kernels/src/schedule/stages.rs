@@ -5,11 +5,13 @@
 
 use super::Storage;
 use super::column::{Action, Buffer, Column};
+use super::ends::Level;
 use super::expansion::Expansion;
 use super::passes::Passes;
 use super::regions::Regions;
+use super::skew::Skew;
 use crate::frame::Bounds;
-use crate::graph::{Graph, Kind};
+use crate::graph::Graph;
 use std::collections::BTreeMap;
 
 pub struct Stage {
@@ -19,6 +21,8 @@ pub struct Stage {
     pub roots: Vec<Bounds>,
     /// How many rows ahead of the walk it runs.
     pub lead: i32,
+    /// How many rows beyond its own it writes each buffer. That is none without a [`Skew`].
+    pub ahead: BTreeMap<Buffer, i32>,
     pub column: Column,
     pub passes: Passes,
 }
@@ -58,11 +62,21 @@ pub struct Choice {
     pub stored: Vec<bool>,
     /// Whether it waits for the stage after the first that could store it.
     pub is_late: Vec<bool>,
+    pub skew: Option<Skew>,
 }
 
 impl Choice {
     pub fn none(nodes: usize) -> Self {
-        Self { stored: vec![false; nodes], is_late: vec![false; nodes] }
+        Self { stored: vec![false; nodes], is_late: vec![false; nodes], skew: None }
+    }
+
+    pub fn lag(&self, id: usize) -> i32 {
+        self.skew.as_ref().map_or(0, |skew| skew.lag(id))
+    }
+
+    /// See [`Skew::waits`].
+    pub fn waits(&self, graph: &Graph, id: usize, arg: usize) -> bool {
+        self.skew.as_ref().is_some_and(|skew| skew.waits(graph, id, arg))
     }
 }
 
@@ -84,7 +98,9 @@ impl Layout {
             roots.retain(|(id, buffer)| {
                 !matches!(buffer, Buffer::Ring(_)) || rows_read.contains_key(id)
             });
-            roots.sort();
+            let level = Level { graph, choice, levels: &levels, level };
+            let ends = level.ends(roots);
+            let roots = &ends.roots;
             let cells = |&(_, buffer): &(usize, Buffer)| buffer.cells(graph, regions);
             let Some(bounds) = roots.iter().map(cells).reduce(Bounds::hull) else { continue };
             let lead =
@@ -95,15 +111,15 @@ impl Layout {
                 regions,
                 storage,
                 bounds,
-                is_loaded: &|id| stored[id] && levels[id] < level,
+                is_loaded: &|id, offset| level.is_loaded(&ends, id, offset),
                 column: Column::default(),
                 made: Default::default(),
                 copies: &mut layout.copies,
                 most_steps,
             };
-            for &(id, buffer) in &roots {
-                if stage.write(id, buffer)? && buffer == Buffer::Ring(id) {
-                    let rows = (lead - rows_read[&id][0] + 1) as usize;
+            for &(id, buffer) in roots {
+                if stage.write(id, buffer, level.ahead(&ends, id))? && buffer == Buffer::Ring(id) {
+                    let rows = rows_read.get(&id).map_or(1, |read| lead - read[0] + 1) as usize;
                     layout.rings.insert(
                         id,
                         Ring { stage: layout.stages.len(), rows, layers: graph.nodes[id].layers },
@@ -122,7 +138,8 @@ impl Layout {
                 bounds,
                 roots: roots.iter().map(cells).collect(),
                 lead,
-                passes: Passes::of(&column),
+                ahead: roots.iter().map(|&(id, to)| (to, level.ahead(&ends, id))).collect(),
+                passes: Passes::of(&column, storage),
                 column,
             });
         }
@@ -155,17 +172,23 @@ pub fn roots(
 /// its own stage has finished the row. Work that needs no pass over the layers gets stages of its
 /// own, the even ones. It often covers more cells or reads further ahead, and would drag the costly
 /// work along.
-pub fn levels(graph: &Graph, Choice { stored, is_late }: &Choice) -> Vec<usize> {
-    let count = graph.nodes.len();
-    let (mut in_place, mut at_offset) = (vec![0; count], vec![0; count]);
+pub fn levels(graph: &Graph, choice: &Choice) -> Vec<usize> {
+    let (count, Choice { stored, is_late, skew }) = (graph.nodes.len(), choice);
+    let (mut in_place, mut at_offset) = (vec![0usize; count], vec![0; count]);
     let (mut needs_pass, mut levels) = (vec![false; count], vec![0; count]);
     for (id, node) in graph.nodes.iter().enumerate() {
-        let latest = |levels: &[usize]| node.args.iter().map(|&arg| levels[arg]).max().unwrap_or(0);
-        let earliest = latest(if node.offset() == [0, 0] { &in_place } else { &at_offset });
-        let is_column_wide =
-            matches!(node.kind, Kind::Sum | Kind::Cumsum { .. } | Kind::Tridiagonal { .. });
+        // In a skewed stage another row is one of its own, and the rows of earlier turns are whole.
+        let latest = |levels: &[usize]| {
+            let of = |&arg: &usize| {
+                if choice.waits(graph, id, arg) { in_place[arg] } else { levels[arg] }
+            };
+            node.args.iter().map(of).max().unwrap_or(0)
+        };
+        let [down, across] = node.offset();
+        let is_in_place = across == 0 && (down == 0 || skew.is_some());
+        let earliest = latest(if is_in_place { &in_place } else { &at_offset });
         let brings_pass = |&arg: &usize| needs_pass[arg] && !stored[arg];
-        needs_pass[id] = is_column_wide || node.args.iter().any(brings_pass);
+        needs_pass[id] = node.is_column_wide() || node.args.iter().any(brings_pass);
         let is_layered = node.layers > 1 || needs_pass[id];
         levels[id] = earliest
             + usize::from((earliest % 2 == 1) != is_layered)

@@ -7,6 +7,7 @@ mod steps;
 
 use ebbtide_ir::sharing::Share;
 use ebbtide_ir::*;
+use ebbtide_kernels::rows::{Row, RowStage};
 use ebbtide_kernels::{Isa, Library, Tuning, Verdict, fuse, fuse_with};
 use fastrand::Rng;
 use generate::{chain, fan, limiter, steering, stencil};
@@ -265,6 +266,19 @@ fn so_do_those_of_adjoints_and_their_quick_forms_are_right_or_nan() {
     for generate in [steps, chain, fan] {
         compare_rows(|seed| rows::on_frame(generate(seed, [5, 9], true), FRAME), true);
     }
+}
+
+#[test]
+fn some_of_those_stages_write_several_rows_and_read_their_own_sums_back() {
+    let adjoint = |seed| with_fields(rows::on_frame(steps(seed, [5, 9], true), FRAME));
+    let source = fuse(&mut [0, 1, 2].map(adjoint));
+    let scatters = |stage: &RowStage| {
+        stage.rows.iter().any(|row| {
+            matches!(*row, Row::Write(sum, ahead @ 1..) if stage.rows.contains(&Row::Read(sum, ahead - 1)))
+        })
+    };
+    let forms = source.row_kernels().flat_map(|kernel| &kernel.quick);
+    assert!(forms.flat_map(|form| &form.stages).any(scatters));
 }
 
 #[test]

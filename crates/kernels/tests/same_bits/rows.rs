@@ -207,17 +207,19 @@ impl Call<'_> {
         }));
 
         for (index, stage) in form.stages.iter().enumerate() {
-            let written = stage
-                .rows
-                .iter()
-                .filter_map(|row| if let Row::Write(place) = *row { Some(place) } else { None });
+            let written = stage.rows.iter().filter_map(|row| match *row {
+                Row::Write(place, ahead) => Some((place, ahead as isize)),
+                _ => None,
+            });
             let written = Vec::from_iter(written);
-            let span = |y: usize| {
-                let row = written.iter().flat_map(|place| needed[place].range([y, 0]..[y + 1, 0]));
+            let span = |y: isize| {
+                let row = written.iter().flat_map(|&(place, ahead)| {
+                    needed[&place].iter().filter(move |cell| cell[0] as isize == y + ahead)
+                });
                 let row = row.map(|cell| cell[1]);
                 Some((y, [row.clone().min()?, row.max()? + 1]))
             };
-            let made = Vec::from_iter((0..rows).filter_map(span));
+            let made = Vec::from_iter((-(rows as isize)..rows as isize).filter_map(span));
             let entry = self.library.row_entry(self.fused.kernel, is_quick, index);
             for &(y, [from, to]) in &made {
                 let (mut leaving, mut left) =
@@ -225,14 +227,25 @@ impl Call<'_> {
                 let (source, target) = (leaving.as_mut_ptr().cast(), left.as_mut_ptr().cast());
                 let mut transfer =
                     Transfer { from: source, to: target, lines: 8, next: std::ptr::null_mut() };
-                let mut backlog = Backlog { current: &raw mut transfer, pace: 100 * y };
+                let mut backlog =
+                    Backlog { current: &raw mut transfer, pace: 100 * y.unsigned_abs() };
+                let mut waste = Vec::new();
                 // A stage makes all its rows wherever one is needed, and so may read beyond the frame.
                 let pointer = |row: &Row| match *row {
                     Row::Read(place, down) => fields
                         .get_mut(&place)
                         .unwrap()
-                        .row(y.saturating_add_signed(down as isize).min(rows - 1)),
-                    Row::Write(place) => fields.get_mut(&place).unwrap().row(y),
+                        .row((y + down as isize).clamp(0, rows as isize - 1) as usize),
+                    Row::Write(place, ahead) => {
+                        let field = fields.get_mut(&place).unwrap();
+                        match usize::try_from(y + ahead as isize) {
+                            Ok(y) if y < rows => field.row(y),
+                            _ => {
+                                waste.push(field.clone());
+                                waste.last_mut().unwrap().row(0)
+                            }
+                        }
+                    }
                     Row::Whole(index) => args[index].as_ptr().cast_mut(),
                     Row::Ahead(_) => std::ptr::null_mut(),
                     Row::Backlog => (&raw mut backlog).cast(),
@@ -258,8 +271,12 @@ impl Call<'_> {
                     assert_eq!(line.0, [if nth < copied { y as f64 } else { -1.0 }; GROUP]);
                 }
             }
-            for place in written {
+            for (place, ahead) in written {
                 let field = fields.get_mut(&place).unwrap();
+                let within = |&(y, span): &(isize, _)| {
+                    Some((usize::try_from(y + ahead).ok().filter(|&y| y < rows)?, span))
+                };
+                let made = Vec::from_iter(made.iter().filter_map(within));
                 let taken = field.take(&needed[&place], &made);
                 assert!(
                     field.lines.iter().all(|line| line.0 == [POISON; GROUP]),

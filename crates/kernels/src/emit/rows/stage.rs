@@ -63,8 +63,14 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
         steps[pass] * passes.passes[pass].layers * if together[pass] { abreast } else { 1 }
     };
     let operations = (0..passes.passes.len()).map(operations).collect();
-    let memory =
-        Rows { context, rows, operations, in_pass: BTreeSet::new(), lone: BTreeSet::new() };
+    let memory = Rows {
+        context,
+        rows,
+        ahead: &stage.ahead,
+        operations,
+        in_pass: BTreeSet::new(),
+        lone: BTreeSet::new(),
+    };
     let body = Body::new(context.graph, stage, memory, &in_pass);
     let kept = body.column_elements;
     // The processor foresees no lone line, and the passes would wait for each.
@@ -98,9 +104,9 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
     (RowStage { rows, links, scratch: abreast * kept, work }, text)
 }
 
-fn links(context: &Context, Stage { column, .. }: &Stage) -> Vec<Link> {
+fn links(context: &Context, Stage { column, ahead, .. }: &Stage) -> Vec<Link> {
     let mut links = Vec::new();
-    for (store, step) in column.steps.iter().enumerate() {
+    for (store, step) in column.steps.iter().enumerate().rev() {
         let Action::Store(written) = step.action else { continue };
         let (mut is_needed, mut reads) = (vec![false; store + 1], BTreeSet::new());
         is_needed[store] = true;
@@ -108,7 +114,7 @@ fn links(context: &Context, Stage { column, .. }: &Stage) -> Vec<Link> {
             match step.action {
                 _ if !is_needed[id] => {}
                 Action::Load { buffer, offset, .. } if !buffer.is_profile(context.graph) => {
-                    reads.insert((buffer, offset));
+                    reads.insert((buffer, [offset[0] - ahead[&written], offset[1]]));
                 }
                 _ => step.args().for_each(|arg| is_needed[arg] = true),
             }
@@ -126,6 +132,7 @@ fn links(context: &Context, Stage { column, .. }: &Stage) -> Vec<Link> {
 struct Rows<'a> {
     context: &'a Context<'a>,
     rows: Vec<Row>,
+    ahead: &'a BTreeMap<Buffer, i32>,
     /// Those on vectors, for one run of each pass.
     operations: Vec<usize>,
     /// The rows that the pass under way has used.
@@ -175,7 +182,7 @@ impl Memory for Rows<'_> {
     }
 
     fn store(&mut self, buffer: Buffer, k: &str, value: &str) -> String {
-        let row = Row::Write(self.context.place(buffer));
+        let row = Row::Write(self.context.place(buffer), self.ahead[&buffer]);
         format!("store({}, {value});", self.address(row, buffer, "0", k))
     }
 

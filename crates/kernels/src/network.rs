@@ -1,5 +1,6 @@
 //! The least cut of a network, by shortest augmenting paths.
 
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 
 pub const UNLIMITED: usize = usize::MAX / 2;
@@ -7,16 +8,16 @@ pub const UNLIMITED: usize = usize::MAX / 2;
 pub struct Network {
     /// Each edge's end and the room that it has left. Its opposite is beside it.
     edges: Vec<(usize, usize)>,
-    leaving: Vec<Vec<usize>>,
+    leaving: Vec<SmallVec<[usize; 8]>>,
 }
 
 impl Network {
     pub fn new(nodes: usize) -> Self {
-        Self { edges: Vec::new(), leaving: vec![Vec::new(); nodes] }
+        Self { edges: Vec::new(), leaving: vec![SmallVec::new(); nodes] }
     }
 
     pub fn new_node(&mut self) -> usize {
-        self.leaving.push(Vec::new());
+        self.leaving.push(SmallVec::new());
         self.leaving.len() - 1
     }
 
