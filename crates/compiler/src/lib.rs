@@ -11,6 +11,7 @@ mod fusion;
 mod known;
 mod overlap;
 mod reads;
+mod regroup;
 mod rotate;
 mod simplify;
 mod totals;
@@ -59,6 +60,8 @@ pub enum Pass {
     Lag,
     /// Removes operations that change no bit.
     Simplify,
+    /// Orders the sums of a block's reverse step as a walk down the rows meets their terms.
+    Regroup,
     /// Gives each definition a name of its own.
     Renumber,
     /// Turns pure stretches into kernels.
@@ -191,6 +194,11 @@ fn run(
 
         simplify::simplify(sweeps);
         watch.sweeps(Pass::Simplify, rank, sweeps)?;
+
+        if frame.is_some() {
+            regroup::regroup(sweeps);
+        }
+        watch.sweeps(Pass::Regroup, rank, sweeps)?;
 
         *sweeps = adjoint::renumber(std::mem::take(sweeps));
         watch.sweeps(Pass::Renumber, rank, sweeps)

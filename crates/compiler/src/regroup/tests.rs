@@ -1,0 +1,101 @@
+use super::regroup;
+use ebbtide_ir::*;
+use fastrand::Rng;
+
+const SHAPE: [usize; 3] = [3, 60, 60];
+/// No step below reaches this far, so the cells further in do not feel the frame's edges.
+const MARGIN: usize = 28;
+
+/// A loop with one state, whose reverse step is made of that state and of its cotangent.
+fn sweeps(step: impl FnOnce(&mut Builder, Value, Value) -> Built<Vec<Value>>) -> Sweeps {
+    let mut b = Builder::new();
+    let params = b.open(&[(); 3].map(|()| Type::field(DType::Float, &SHAPE)));
+    let results = step(&mut b, params[0], params[2]).unwrap();
+    let step = b.close(&results).unwrap();
+    let (initial, first, lagging, again, start, finals) = Default::default();
+    let reverse = Some(Reverse { kept: 0, again, start, step, finals });
+    let phase = Phase { steps: Some(1), initial, finals: vec![params[0]], first, lagging, reverse };
+    Sweeps { tables: b.into_tables(), phases: vec![phase] }
+}
+
+fn step_of(sweeps: &Sweeps) -> &Block {
+    &sweeps.phases[0].reverse.as_ref().unwrap().step
+}
+
+fn random_step(rng: &mut Rng, b: &mut Builder, state: Value, g: Value) -> Built<Vec<Value>> {
+    let (mut values, mut reach) = (vec![g], 0);
+    for _ in 0..rng.usize(5..25) {
+        let [x, y] = [(); 2].map(|()| values[values.len() - 1 - rng.usize(..values.len().min(4))]);
+        let layer = rng.usize(..SHAPE[0]);
+        let region = [layer..layer + 1, 0..SHAPE[1], 0..SHAPE[2]].map(Span::from);
+        values.push(match rng.u8(..12) {
+            0..3 if reach + 5 <= MARGIN => {
+                let far = if rng.u8(..4) == 0 { 5 } else { 1 };
+                reach += far as usize;
+                b.window(x, &[0, rng.isize(-far..=far), rng.isize(-far..=far)], &SHAPE)?
+            }
+            0..5 => b.binary(Binary::Add, x, y)?,
+            5..7 => b.binary(Binary::Sub, x, y)?,
+            7 => b.unary(Unary::Neg, x)?,
+            8 => b.binary(Binary::Scale, x, state)?,
+            9 => {
+                let running = b.cumsum(x, 0, rng.bool())?;
+                let sum = b.reduce(Reduction::Sum, running, 0)?;
+                b.binary(Binary::Sub, y, sum)?
+            }
+            _ => {
+                let part = b.slice(y, &region)?;
+                let patched = b.update(x, &region, part, true)?;
+                b.cumsum(patched, 0, rng.bool())?
+            }
+        });
+    }
+    Ok(vec![values[values.len() - 1], values[rng.usize(..values.len())]])
+}
+
+/// Small whole numbers add up to the same in any order.
+#[test]
+fn sums_keep_their_terms() {
+    let mut changed = 0;
+    for seed in 0..300 {
+        let mut rng = Rng::with_seed(seed);
+        let before = sweeps(|b, state, g| random_step(&mut rng, b, state, g));
+        let mut after = before.clone();
+        regroup(&mut after);
+        changed += usize::from(after != before);
+        let mut whole =
+            || Vec::from_iter((0..SHAPE.iter().product()).map(|_| rng.i8(-2..=2).into()));
+        let args = Vec::from_iter((0..3).map(|_| Array::from(&whole()[..])));
+        let [before, after] = [before, after].map(|sweeps| {
+            let outs = PreparedBlock::new(step_of(&sweeps), &sweeps.tables).eval(args.clone());
+            let is_inner = |x: usize| (MARGIN..SHAPE[2] - MARGIN).contains(&(x % SHAPE[2]));
+            let inner = |out: &Array| {
+                let cells = (0..out.len()).filter(|&at| is_inner(at) && is_inner(at / SHAPE[2]));
+                Vec::from_iter(cells.map(|at| out[at]))
+            };
+            Vec::from_iter(outs.unwrap().iter().map(inner))
+        });
+        assert_eq!(before, after, "seed {seed}");
+    }
+    assert!(changed > 200);
+}
+
+#[test]
+fn a_cotangents_terms_come_row_by_row_and_a_forward_sum_stays() {
+    let mut sweeps = sweeps(|b, state, g| {
+        let stencil = |x| {
+            let (after, before) =
+                (b.window(x, &[0, 1, 0], &SHAPE)?, b.window(x, &[0, -1, 0], &SHAPE)?);
+            let sum = b.binary(Binary::Add, after, x)?;
+            b.binary(Binary::Add, sum, before)
+        };
+        [state, g].map(stencil).into_iter().collect()
+    });
+    regroup(&mut sweeps);
+    let name = |inst: &Inst| match &inst.op {
+        Op::Window { offset } => offset[1].to_string(),
+        op => op.name().to_string(),
+    };
+    let names = Vec::from_iter(step_of(&sweeps).insts.iter().map(name));
+    assert_eq!(names, ["1", "-1", "add", "add", "-1", "add", "1", "add"]);
+}
