@@ -27,7 +27,8 @@ Only the last was built, so the others have no timings.
 | Lane | A sweep on one tile: a wavefront that any thread advances for a few rows. | Each block |
 | Patch | A block of rows of a border, which is sent, received or read from the log as one job. | All blocks alike |
 
-A small box among others has one step in a sweep and one tile, which is the prototype. A large box has four steps in a sweep, and strips whose rings fit the cache. No such choice changes a bit.
+A sweep has four forward steps or two reversed ones, on strips whose rings fit the cache. The more sweeps follow one another, the fewer bands each is cut into. With one step and one tile it is the
+prototype. No such choice changes a bit.
 
 **Progress.** Every job publishes the row before which it is done. A lane may go on while it stays far enough behind those that write what it reads, and those that read what it overwrites. So two buffers
 serve any number of steps in flight, and their rows are still in the cache when they are used again. A job that must wait registers with one other, which wakes it. Nothing polls, and a deep queue costs nothing.
@@ -36,8 +37,8 @@ serve any number of steps in flight, and their rows are still in the cache when 
 
 **Borders.** A patch leaves when the rows under it are made, and holds up only the rows from its own on. Patches come before lanes, and a thread that sends or writes holds no lane.
 
-**Two chains.** The adjoint comes before repeats, which fill the time in which it waits. A repeat takes a buffer that its own chain has freed, or else the one that the adjoint will free first. So the
-next stretch is repeated into the room of this one while that is reversed. Repeats read their halos from the log, and wait for no other machine.
+**Two chains.** The adjoint comes before repeats, which fill the time in which it waits. A repeat takes a buffer that its own chain has freed, or a new one while there is room, or else
+the one that the adjoint will free first. So the next stretch is repeated into the room of this one while that is reversed. Repeats read their halos from the log, and wait for no other machine.
 
 **Memory.** Buffers are assigned when work is queued, so the account of the schedule holds as it is. The queue is deep only while the dense arrays that it holds stay within what the plan has for them.
 
@@ -69,4 +70,32 @@ is only one more node of its pattern, which the runtime queues after `begin_step
 
 ## What is built
 
-The boundary: `runtime/src/rank/engine.rs`.
+All of "The shape" is built, in place of the old tiles and board. `launch.rs` turns a batch into jobs, `order.rs` finds their waits, and `board.rs` and `threads.rs` run them. Plain ranks and blocks meet
+the timeline in `runtime/src/rank/engine.rs`. "What comes on top" is not built, except where a page of its own says so.
+
+## What was measured
+
+All figures are the coastal model's first pass + reverse, in seconds, on a virtual machine with 32 cores. Each is from one of three runs in turn, and every variant of a case had one checksum.
+"Four blocks" are nodes of 8 threads on that machine, behind `bench/machines/relay.rs`. A far link adds 2 ms each way, and as much again in the mean as jitter. No real cluster has run it yet.
+
+| | Before, at 195991ae | Lanes |
+|---|---|---|
+| 1024 x 1024, 480 steps, 32 threads | 5.06 + 12.55, 2.94 + 11.39, 2.61 + 10.17 | 3.03 + 12.26, 2.95 + 11.86, 2.91 + 11.65 |
+| 256 x 256, 1,500 steps, 32 threads | 0.93 + 3.16, 0.89 + 3.05, 0.79 + 2.85 | 0.94 + 3.33, 0.91 + 3.19, 0.90 + 3.19 |
+| 181 x 181, 1,500 steps, 8 threads | 1.25 + 4.01, 0.95 + 3.61, 0.94 + 3.51 | 1.00 + 3.99, 0.88 + 3.54, 0.83 + 3.49 |
+| 56 x 56 x 3, 20,000 steps, one thread | 3.07 + 12.46, 2.95 + 12.52, 2.93 + 12.43 | 2.96 + 12.77, 3.06 + 12.94, 2.97 + 12.66 |
+| 400 x 400 on four blocks, 1,500 steps, near | 2.81 + 9.85, 2.72 + 9.87, 2.60 + 10.07 | 2.49 + 8.12, 2.62 + 8.50, 2.58 + 8.57 |
+| The same, far | 3.91 + 10.25, 3.89 + 10.65, 3.97 + 10.57 | 3.66 + 8.68, 3.52 + 8.76, 3.57 + 8.80 |
+
+The last two rows are of a variant that halved a sweep's steps only if a batch had fewer than four strips. Near, it was within 8% of never halving, as the product now does.
+
+## What failed
+
+- **One step in a sweep,** as in the prototype. I expected it to win among blocks, since a row passes through a batch soonest. Near, four blocks took 4.10 + 9.38, 3.99 + 9.78 and 4.10 + 9.67 s, and
+  far 4.47 + 9.42, 4.39 + 9.59 and 4.49 + 9.23. Each step's rows are then copied to a buffer, and fetched from another core. Never streaming them changed nothing. Commit 2565dc92 has it. With
+  real links' worst delays, two steps may still pay: try `Tuning::fused`.
+- **Whole tiles, as before, but ordered by data.** Four far blocks with twice the tiles took 2.49 + 6.36, 2.36 + 6.41 and 2.58 + 6.51 s for 800 steps, where lanes took 2.13 + 5.08, 2.11 + 4.95 and
+  2.16 + 5.11. So following row by row is worth a fifth there.
+- **Keeping a thread in a lane that must wait,** by spinning for up to 300 microseconds, gained nothing on any case. Idle threads that spun as long gained 4% with one step in a sweep. I had blamed the rings' moves between cores.
+- **A larger grain.** With room for one lane a thread and not three, the large grid's first pass took 2.06 to 2.12 s, against 1.73 to 1.80.
+- **Always taking a spare buffer.** A repeat then took one that the adjoint had yet to free, and stood still with it. A test that withholds the adjoint's messages found that.
