@@ -141,6 +141,8 @@ impl Block {
 
     /// The same with other thresholds, so that tests can give small grids every shape of sweep.
     pub fn tuned(frame: &Frame, library: Arc<Library>, threads: usize, tuning: Tuning) -> Self {
+        // It waits for no other, and a deeper queue would only delay its checkpoints.
+        let tuning = Tuning { window: [tuning.window[0]; 2], ..tuning };
         Self::of(Layout::new(frame), library, threads, tuning, None)
     }
 
