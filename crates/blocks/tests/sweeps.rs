@@ -503,7 +503,8 @@ impl Diffusion {
     }
 
     fn block(&self, peers: Peers) -> Block {
-        let tuning = Tuning { least_work: 1, ..Tuning::default() };
+        // Each sweep is one lane, so only its rows can pass one another.
+        let tuning = Tuning { least_work: 1, tasks_a_thread: 0.0, ..Tuning::default() };
         let mut block = Block::among(&self.frame, self.library.clone(), 4, tuning, peers);
         block.set_queue_room(usize::MAX);
         block
