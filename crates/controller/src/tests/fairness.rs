@@ -307,6 +307,18 @@ fn a_chain_keeps_its_turn_and_its_machine() {
     }
 }
 
+/// As a calibration's comparison does.
+#[test]
+fn a_series_does_not_wait_for_itself_when_its_program_changes() {
+    let mut lab = Lab::new(1, 8);
+    let link = || Spec { series: Some("tides".into()), ..job(8, 30) };
+    let first = lab.submit("ada", link(), 800.0);
+    lab.finish(first, 200);
+    let next = lab.submit("ada", Spec { program: Upload::of(b"another"), ..link() }, 80.0);
+    lab.finish(next, 100);
+    assert_eq!(lab.wait(next), 0);
+}
+
 #[test]
 fn chains_do_not_keep_the_cluster_to_themselves() {
     let mut lab = Lab::new(1, 8);
