@@ -9,7 +9,10 @@ from ebbtide.files import streams, unloaded
 # A shell's background job ignores Ctrl-C, and so would the programs that these tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
-# A threshold of size may change the cost, and never the meaning. `make test-large` checks that.
+# For the sake of the random models.
+os.environ["EBBTIDE_VERIFY_EVERY_PASS"] = "1"
+
+# A threshold of size may change the cost, and never the meaning. The suite `large` checks that.
 if "EBBTIDE_ALL_ARE_LARGE" in os.environ:
     streams.LEAST_ELEMENTS = 2
     unloaded.FETCHED_BYTES = unloaded.HELD_BYTES = 0
