@@ -415,12 +415,15 @@ fn a_checksum_shows_any_flipped_bit_of_an_exact_cell_and_no_other() {
     }
 }
 
+/// A message, after its receiver.
+type Letter = (usize, Vec<u8>);
+
 /// Holds back the messages that a test names, until it is opened.
 struct Gate {
     post: Arc<dyn Post>,
     /// Given a message's batch and patch.
     is_held: Box<dyn Fn([u64; 2]) -> bool + Send + Sync>,
-    held: Mutex<Option<Vec<(usize, Vec<u8>)>>>,
+    held: Mutex<Option<Vec<Letter>>>,
     seen: Mutex<Vec<[u64; 2]>>,
 }
 
