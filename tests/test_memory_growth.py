@@ -271,9 +271,7 @@ def test_ten_times_the_jobs_take_no_more_of_a_node(machines):
     traced = eb.trace(model, {"x": np.ones(4)}, ranks=1)
     few, _ = after(np.arange(50.0))
     many, threads = after(np.arange(50.0, 500.0))
-    # A leak stays, and the 2 MiB or more that a node holds now and then do not.
-    later = [after(np.arange(first, first + 10.0))[0] for first in (500, 510, 520)]
-    assert min(many, *later) <= few + 7 * MIB
+    assert many <= few + 7 * MIB
     # The machine's load decides how many threads wait for the disk at once.
     assert threads < 100
 
