@@ -57,3 +57,6 @@ claim with the longer life. A limit from a third ledger, which knew only one of 
 Seeds 0 to 4,399 pass, and the test runs the first 300. At seed 4,400 a result lives too long. A reprieve that a restore
 gives to a whole account goes by stamps, so after a merger it also covers the other ledger's results of that age. Dropping
 such reprieves in a merger would end that, but would write every old result's receipt into one entry of the log.
+
+That is the product's fault, and `a_merger_gives_no_result_the_life_of_the_other_ledgers` shows it in five steps. With that bound
+only counted, seeds 4,400 to 24,399 had no life that was too short, and six that were too long. The other five were not looked into.

@@ -239,6 +239,23 @@ fn a_page_that_is_lost_during_a_merger_keeps_its_retention() {
     assert_eq!(ours.keep_s("ada", &filed.owners["ada"]), u64::MAX);
 }
 
+#[test]
+#[should_panic = "it outlives its retention"]
+fn a_merger_gives_no_result_the_life_of_the_other_ledgers() {
+    let (mut backup, mut ours) = (new_cluster(5), new_cluster(1));
+    allow(&mut backup, 5, None, retention(HOUR_S));
+    save(&mut ours, Some(1), 1);
+    let mut theirs = ours.clone();
+    restore(&mut theirs, 2, &backup);
+    let job = save(&mut theirs, Some(2), 2);
+    commit(&mut ours, 1, 1000, Command::Mark);
+    restore(&mut ours, 1, &backup);
+    take_in(&mut ours, &theirs);
+    let life = |ledger: &Ledger| ledger.keep_s("ada", &ledger.saved[&job].owners["ada"]);
+    assert_eq!(life(&theirs), HOUR_S);
+    assert_eq!(life(&ours), HOUR_S, "it outlives its retention");
+}
+
 /// Of two limits that do not know of each other the longer may hold, whichever results it has known.
 fn any_job() -> JobId {
     ebbtide_store::Hash([0; 32]).into()
