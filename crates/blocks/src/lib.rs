@@ -79,13 +79,13 @@ pub const THREAD_BYTES: usize = 4 << 20;
 /// The most batches of a round, and the steps after which it ends sooner.
 const ROUND_SWEEPS: u64 = 4;
 const ROUND_STEPS: [usize; 2] = steps_of(ROUND_SWEEPS);
-/// The first pass is no more batches than this ahead of the last round that has come back. It covers
-/// the window, a round, the way up and down the tree, and the blocks' unsteady pace.
-const SWEEPS_AHEAD: u64 = 16;
 /// The most steps whose dense arrays are queued, forward and in reverse, if all have as many.
 pub const STEPS_QUEUED: [usize; 2] = steps_of(window::LEAST + 1);
-/// The [`Block::steps_ahead`] of sweeps of the usual length.
-pub const STEPS_AHEAD: [usize; 2] = steps_of(SWEEPS_AHEAD);
+/// The batches by which the first pass may always lead the last round that has come back. They cover
+/// the window, a round, and a quick way up and down the tree.
+const LEAST_LEAD: u64 = 16;
+/// The same in steps, if batches have the usual length.
+pub const STEPS_AHEAD: usize = steps_of(LEAST_LEAD)[0];
 /// An inner loop's turns are cut into sweeps too, since margins grow with every kernel.
 const MOST_QUEUED: usize = 96;
 
@@ -125,6 +125,7 @@ pub struct Block {
     ended: u64,
     jobs: u64,
     window: Window,
+    lead: u64,
     plans: FxHashMap<Pattern, Arc<Plan>>,
     /// By the address of their cells.
     points: FxHashMap<usize, Arc<Points>>,
@@ -191,6 +192,7 @@ impl Block {
             ended: 0,
             jobs: 0,
             window,
+            lead: LEAST_LEAD,
             plans,
             points,
             kinks,
@@ -215,6 +217,10 @@ impl Block {
             self.await_round(self.submitted)?;
             self.team.iter_mut().for_each(|team| team.sure = self.submitted);
         }
+        if is_reverse && !self.is_reverse {
+            // A block may then wait for what a repeat has sampled, whether or not the others do.
+            self.close_round(self.submitted);
+        }
         self.is_reverse = is_reverse;
         self.queue.begin_step();
         Ok(())
@@ -231,10 +237,14 @@ impl Block {
         }
     }
 
-    /// Waiting for a [`Pending`] of so many steps ago holds nothing up.
-    pub fn steps_ahead(&self, is_reverse: bool) -> usize {
-        let way = usize::from(is_reverse);
-        STEPS_AHEAD[way] * self.team.as_ref().map_or(1, |team| team.peers.division.periods()[way])
+    /// Those that all the work so far lies in.
+    pub fn batches(&self) -> u64 {
+        self.submitted + u64::from(self.queue.len() > 0)
+    }
+
+    /// The batches whose results had come when it last looked. That depends on timing.
+    pub fn merged(&self) -> u64 {
+        self.team.as_ref().map_or(self.ended, |team| team.rounds.merged)
     }
 
     /// The repeated steps that needed no halos but those on disk.
@@ -401,6 +411,11 @@ impl Block {
         self.window.room_bytes = bytes;
     }
 
+    /// Lets it be so many forward steps ahead of the results. All blocks must say the same, before any work.
+    pub fn set_lead(&mut self, steps: usize) {
+        self.lead = LEAST_LEAD.max((steps / self.tuning.steps[0]) as u64);
+    }
+
     fn add_kinks(&mut self, before_sweep: u64) -> Result<(), Fault> {
         while let Some(pending) = self.kinks.1.pop_front_if(|pending| pending.sweep < before_sweep)
         {
@@ -440,15 +455,20 @@ impl Block {
 
     /// Waits until so many batches have all blocks' results.
     fn await_round(&mut self, batches: u64) -> Result<(), Fault> {
+        self.close_round(batches);
+        self.advance(batches, batches)
+    }
+
+    /// Ends the open round, if it has any of so many batches.
+    fn close_round(&mut self, batches: u64) {
         if let Some(team) = self.team.as_mut().filter(|team| team.rounds.closed < batches) {
             team.close_round(self.submitted);
         }
-        self.advance(batches, batches)
     }
 
     /// The most batches since the last whose round has come back.
     fn ahead(&self) -> u64 {
-        SWEEPS_AHEAD + if self.has_turned { self.tuning.window[1] } else { 0 }
+        self.lead + if self.has_turned { self.tuning.window[1] } else { 0 }
     }
 
     /// Waits until so many batches have ended here, and so many have all blocks' results.

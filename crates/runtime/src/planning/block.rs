@@ -11,7 +11,13 @@ use ebbtide_schedule::{Need, Schedule, peak_bytes, peaks};
 use serde::{Deserialize, Serialize};
 
 /// What leaves the fields is wanted only once its sweep has ended, so that no thread waits for it.
-const WINDOWS: Windows = Windows { lag: STEPS_AHEAD[0] as u32, first: 2, reverse: 2 };
+const WINDOWS: Windows = Windows { lag: STEPS_AHEAD as u32, first: 2, reverse: 2 };
+/// Among several blocks, the part of a state's memory that lets each go on while results travel.
+const LEAD_SHARE: f64 = 0.25;
+/// A longer lead would only let a failed check show later.
+const MOST_LAG: u32 = 1024;
+/// What a step holds until its round has come back, besides arrays: its sums and its notes for the log.
+const STEP_BYTES: f64 = 2048.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlockPlan {
@@ -69,19 +75,30 @@ impl Summary {
         let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
         let [forward, period] = division.as_ref().map_or([1; 2], |division| division.periods());
-        let windows = Windows { lag: WINDOWS.lag * forward as u32, ..WINDOWS };
+        let lead_bytes = |thrift| match thrift {
+            Thrift::None if seats.len() > 1 => {
+                LEAD_SHARE * self.accounts[0].state_bytes() / seats.len() as f64
+            }
+            _ => 0.0,
+        };
+        let windows = |thrift| {
+            let steps = lead_bytes(thrift) / (self.accounts[0].deferred_bytes() + STEP_BYTES);
+            let lag = (steps as u32).min(MOST_LAG).max(WINDOWS.lag * forward as u32);
+            Windows { lag, ..WINDOWS }
+        };
         let rings = |thrift| {
             let period = if thrift == Thrift::None { forward } else { 0 };
             self.ring_bytes.get(period).copied().unwrap_or(0.0)
         };
         let account = |is_first, others: usize, share, thrift| {
             let own = self.account_of(is_first, others, share, thrift);
-            let own = own.with_more((1 + others) as f64 * rings(thrift));
+            let own = own.with_more((1 + others) as f64 * (rings(thrift) + lead_bytes(thrift)));
             if thrift == Thrift::None { own.with_queue(period) } else { own }
         };
         let planned = |thrift, shelving: fn(Windows) -> u64| {
             let together = account(true, seats.len() - 1, field_shares.iter().sum(), thrift);
-            self.plan_pieces(&pooled, None, windows, &[together], shelving).map(|job| (job, thrift))
+            let job = self.plan_pieces(&pooled, None, windows(thrift), &[together], shelving);
+            job.map(|job| (job, thrift))
         };
         let mut found = planned(Thrift::None, shelving_period)
             .or_else(|_| planned(Thrift::NoQueue, shelving_period));
@@ -92,6 +109,8 @@ impl Summary {
             found = found.or_else(|_| planned(Thrift::Waiting, |_| 1));
         }
         let (mut job, thrift) = found?;
+        // In reverse no step lags, and the lead is half for a deep queue.
+        let (windows, unawaited_bytes) = (windows(thrift), lead_bytes(thrift) as u64 / 2);
 
         for (phase, summary) in job.plan.phases.iter_mut().zip(&self.phases) {
             phase.schedule.long_runs = !summary.may_stop;
@@ -118,7 +137,8 @@ impl Summary {
                 load,
                 snapshot_bytes,
                 field_rooms,
-                queue_bytes,
+                queue_bytes: queue_bytes + unawaited_bytes,
+                unawaited_bytes,
                 ..whole.clone()
             });
         }

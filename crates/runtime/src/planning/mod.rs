@@ -158,6 +158,8 @@ pub struct Piece {
     pub(crate) field_rooms: Vec<[u64; 2]>,
     /// What the dense arrays of a block's queue may take.
     pub(crate) queue_bytes: u64,
+    /// The same for the results of its repeats that no step has waited for.
+    pub(crate) unawaited_bytes: u64,
     /// Tells whether a checkpoint was written by this very program.
     pub(crate) fingerprint: [u8; 32],
 }
@@ -340,6 +342,7 @@ impl Summary {
             snapshot_bytes: needs[rank].iter().map(|need| need.snapshot).collect(),
             field_rooms: Vec::new(),
             queue_bytes: 0,
+            unawaited_bytes: 0,
             fingerprint: compiled::hash(&(rank, self.hashes[class(rank)], &members[rank])),
         };
         let pieces = graph.ranks.iter().enumerate().map(piece).collect();

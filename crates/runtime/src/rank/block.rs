@@ -2,10 +2,12 @@
 //!
 //! A field in a slot is a handle, and so is what has been asked of one and is not yet known.
 
+mod awaited;
 mod bands;
 mod halos;
 mod later;
 mod links;
+mod samples;
 mod shards;
 mod stored;
 mod witnesses;
@@ -19,9 +21,11 @@ use super::engine::{Engine, Failure, Fields};
 use super::{Counters, Stop, Surroundings};
 use crate::Piece;
 use crate::code::{FieldWork, part_in};
+use awaited::Awaited;
 use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, Tuning};
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Array, Frame, Rank, selection_runs};
+use samples::Samples;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -38,7 +42,9 @@ pub struct OnBlock {
     /// As in [`Piece`].
     field_rooms: Vec<[u64; 2]>,
     witnesses: Witnesses,
-    backlog: later::Backlog,
+    /// All that has been put off, and may not be done yet.
+    backlog: Awaited<Array>,
+    samples: Samples,
 }
 
 impl OnBlock {
@@ -59,6 +65,7 @@ impl OnBlock {
         };
         engine.lend(piece.lent_bytes as usize);
         engine.set_queue_room(piece.queue_bytes as usize);
+        engine.set_lead(plan.windows.lag as usize);
         Self {
             engine,
             own,
@@ -66,7 +73,8 @@ impl OnBlock {
             field_rooms: piece.field_rooms.clone(),
             is_eager: plan.block.is_some_and(|block| block.is_eager()),
             witnesses: Witnesses::default(),
-            backlog: Default::default(),
+            backlog: Awaited::default(),
+            samples: Samples::new(around.halos.clone(), piece.unawaited_bytes as usize),
         }
     }
 
@@ -193,7 +201,18 @@ impl Engine for OnBlock {
     fn begin_step(&mut self, step: Step, counters: &Counters) -> Result<(), Fault> {
         self.note_time(counters);
         self.engine.begin_step(step.pass == Pass::Reverse)?;
-        self.age_backlog(step.pass == Pass::Reverse)
+        self.write_samples()?;
+        self.catch_up()
+    }
+
+    fn remember(&mut self, step: Step, kept: &[Array]) {
+        if step.in_loop.is_some() {
+            self.remember_samples(step.number, kept);
+        }
+    }
+
+    fn recall(&mut self, step: Step, kept: &mut [Array]) -> Result<(), Fault> {
+        self.recall_samples(step.number, kept)
     }
 
     fn settle(&mut self, array: &mut Array) -> Result<(), Fault> {
@@ -210,7 +229,7 @@ impl Engine for OnBlock {
 
     fn finish(&mut self, counters: &Counters) -> Result<u64, Stop> {
         let kinks = self.engine.take_kinks()?;
-        self.compare_witnesses(u64::MIN)?;
+        self.compare_all_witnesses()?;
         self.engine.finish()?;
         self.note_time(counters);
         Ok(kinks)

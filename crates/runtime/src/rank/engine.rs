@@ -39,6 +39,14 @@ pub trait Engine: Send + Sync {
         Ok(())
     }
 
+    /// Follows a step of the first pass, with what that has kept for its adjoint.
+    fn remember(&mut self, _step: Step, _kept: &[Array]) {}
+
+    /// Comes once a reversed step has begun. It may replace what a repeat has kept by the same numbers.
+    fn recall(&mut self, _step: Step, _kept: &mut [Array]) -> Result<(), Fault> {
+        Ok(())
+    }
+
     /// `work` is that of all the instructions so far.
     fn end_step(&mut self, _work: u64, _counters: &Counters) {}
 

@@ -148,6 +148,7 @@ impl Timeline {
             let stops = values.remove(0)[0] == 0.0 && plan.is_loop;
             // What waits for a sum, such as a gauge's gap, is no part of the state.
             self.machine.watch.end_step(&values[..made]);
+            self.machine.engine.remember(step, &values[phase.pass.finals.len()..made]);
             if phase.lagging.instructions.is_empty() {
                 values.truncate(made);
             } else {
@@ -216,7 +217,9 @@ impl Timeline {
                 self.save(boundary, saved, &adjoint).await?;
             }
             let state = self.recover(&mut recomputation, n).await?;
-            self.begin(plan.step(n, Pass::Reverse)).await?;
+            let step = plan.step(n, Pass::Reverse);
+            self.begin(step).await?;
+            self.machine.engine.recall(step, &mut next[phase.pass.finals.len()..])?;
             values.extend_from_slice(&state[..states]);
             values.append(&mut next);
             values.append(&mut adjoint);

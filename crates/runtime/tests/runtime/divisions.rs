@@ -9,7 +9,7 @@ use ebbtide_comm::testing::Dice;
 use ebbtide_runtime::Error;
 use std::sync::atomic::Ordering::Relaxed;
 
-fn machines(speeds: &[f64]) -> Machines {
+pub fn machines(speeds: &[f64]) -> Machines {
     let share = |&speed| MachineShare { cores: 2, bytes: u64::MAX, speed };
     Machines { shares: speeds.iter().map(share).collect(), ranks_per_block: None }
 }

@@ -21,6 +21,7 @@ mod result_sizes;
 mod results;
 mod schedules;
 mod shelves;
+mod sums;
 mod windows;
 
 use ebbtide_ir::Program;

@@ -4,7 +4,6 @@ use super::OnBlock;
 use ebbtide_blocks::{Fault, Pending};
 use ebbtide_ir::{Array, PreparedBlock};
 use parking_lot::Mutex;
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 enum State {
@@ -14,16 +13,6 @@ enum State {
 }
 
 type Later = Mutex<State>;
-
-/// All that has been put off and may not be done yet, oldest first, each with its step.
-#[derive(Default)]
-pub struct Backlog {
-    work: VecDeque<(usize, Array)>,
-    steps: usize,
-}
-
-/// An inner loop could put off more without end.
-const MOST_PUT_OFF: usize = 1024;
 
 pub fn is_unsettled(array: &Array) -> bool {
     array.held::<Pending>().is_some() || array.held::<Later>().is_some()
@@ -56,26 +45,17 @@ impl OnBlock {
         let waits = args.iter().any(is_unsettled);
         let mut made = Array::holding(Later::new(State::Due(work.clone(), args)));
         if waits {
-            self.backlog.work.push_back((self.backlog.steps, made.clone()));
-            self.catch_up(usize::MAX)?;
+            self.backlog.push(&self.engine, 1, made.clone());
+            self.catch_up()?;
         } else {
             self.await_numbers(&mut made)?;
         }
         Ok(made)
     }
 
-    pub(super) fn age_backlog(&mut self, is_reverse: bool) -> Result<(), Fault> {
-        self.backlog.steps += 1;
-        self.catch_up(self.engine.steps_ahead(is_reverse))
-    }
-
-    /// Does the work that was put off more than so many steps ago.
-    fn catch_up(&mut self, behind: usize) -> Result<(), Fault> {
-        while let Backlog { work, steps } = &mut self.backlog
-            && let is_full = work.len() > MOST_PUT_OFF
-            && let Some((_, mut due)) =
-                work.pop_front_if(|(at, _)| is_full || *steps - *at > behind)
-        {
+    /// Does the work that was put off and is due.
+    pub(super) fn catch_up(&mut self) -> Result<(), Fault> {
+        while let Some(mut due) = self.backlog.next_due(&self.engine) {
             self.await_numbers(&mut due)?;
         }
         Ok(())

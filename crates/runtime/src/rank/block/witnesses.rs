@@ -1,12 +1,13 @@
 //! Holds a block's states against their witnesses, without stalling its sweeps.
 
 use super::OnBlock;
+use super::awaited::Awaited;
 use super::later::is_unsettled;
 use crate::rank::Stop;
 use crate::rank::checksum::checksum;
 use ebbtide_blocks::{Fault, Field, Pending};
 use ebbtide_ir::Array;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 /// The checksum of one of a state's arrays.
 #[derive(Clone)]
@@ -21,14 +22,12 @@ enum Sum {
 pub struct Witnesses {
     /// By the state's number over the whole run.
     first: BTreeMap<u64, Vec<Sum>>,
-    /// The state before which the first pass's are numbers.
-    known: u64,
-    /// In the order of their reversal.
-    due: VecDeque<Comparison>,
+    /// The states whose sums are not numbers yet.
+    unknown: Awaited<u64>,
+    comparisons: Awaited<Comparison>,
 }
 
 struct Comparison {
-    state: u64,
     in_loop: u64,
     sums: [Vec<Sum>; 2],
 }
@@ -38,43 +37,50 @@ impl OnBlock {
         if !self.witnesses.first.contains_key(&state) {
             let sums = self.sums(values);
             self.witnesses.first.insert(state, sums);
+            self.witnesses.unknown.push(&self.engine, 1, state);
         }
         // Those that are ready become numbers, and let go of the arrays that they were taken of.
-        let end = (state + 1).saturating_sub(self.engine.steps_ahead(false) as u64);
-        if end > self.witnesses.known {
-            let mut first = std::mem::take(&mut self.witnesses.first);
-            for sum in first.range_mut(self.witnesses.known..end).flat_map(|(_, sums)| sums) {
-                *sum = Sum::Known(self.number(sum)?);
+        while let Some(state) = self.witnesses.unknown.next_due(&self.engine) {
+            if let Some(sums) = self.witnesses.first.remove(&state) {
+                let known = self.numbers(&sums)?.into_iter().map(Sum::Known).collect();
+                self.witnesses.first.insert(state, known);
             }
-            (self.witnesses.first, self.witnesses.known) = (first, end);
         }
         Ok(())
     }
 
-    /// For state `n` of the phase that starts at `offset`. A fault shows some steps later.
+    /// For state `n` of the phase that starts at `offset`. A fault shows once the sums have come.
     pub(super) fn queue_comparison(&mut self, offset: u64, n: u64, values: &[Array]) {
         if let Some(first) = self.witnesses.first.get(&(offset + n)).cloned() {
             let sums = [first, self.sums(values)];
-            self.witnesses.due.push_back(Comparison { state: offset + n, in_loop: n, sums });
+            self.witnesses.comparisons.push(&self.engine, 1, Comparison { in_loop: n, sums });
         }
     }
 
     pub(super) fn forget_witness(&mut self, state: u64) -> Result<(), Stop> {
         self.witnesses.first.remove(&state);
-        self.compare_witnesses(state + self.engine.steps_ahead(true) as u64)
-    }
-
-    /// Compares those of the states from `least` on.
-    pub(super) fn compare_witnesses(&mut self, least: u64) -> Result<(), Stop> {
-        while let Some(due) = self.witnesses.due.pop_front_if(|due| due.state >= least) {
-            let [first, again] = due
-                .sums
-                .map(|sums| sums.iter().map(|sum| self.number(sum)).collect::<Result<Vec<_>, _>>());
-            if first? != again? {
-                return Err(Stop::drifted("the block", due.in_loop));
-            }
+        while let Some(comparison) = self.witnesses.comparisons.next_due(&self.engine) {
+            self.compare(comparison)?;
         }
         Ok(())
+    }
+
+    pub(super) fn compare_all_witnesses(&mut self) -> Result<(), Stop> {
+        while let Some(comparison) = self.witnesses.comparisons.next_of_all() {
+            self.compare(comparison)?;
+        }
+        Ok(())
+    }
+
+    fn compare(&mut self, Comparison { in_loop, sums }: Comparison) -> Result<(), Stop> {
+        match self.numbers(&sums[0])? == self.numbers(&sums[1])? {
+            true => Ok(()),
+            false => Err(Stop::drifted("the block", in_loop)),
+        }
+    }
+
+    fn numbers(&mut self, sums: &[Sum]) -> Result<Vec<u64>, Fault> {
+        sums.iter().map(|sum| self.number(sum)).collect()
     }
 
     fn sums(&mut self, values: &[Array]) -> Vec<Sum> {

@@ -1,0 +1,242 @@
+//! Blocks go on while one's sums are withheld, and come to the same result or the same failure.
+
+use crate::divisions::machines;
+use crate::models::wave;
+use crate::*;
+use ebbtide_comm::testing::{Dice, MemoryVolume};
+use ebbtide_comm::{self as comm, FileDisk, Transport, Volume};
+use ebbtide_kernels::Isa;
+use ebbtide_model::*;
+use ebbtide_runtime::Error;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// A sea with gauges, a checked and recorded total, and a number to differentiate for.
+#[derive(Clone)]
+struct Model {
+    shape: [usize; 2],
+    steps: u64,
+    offsets: [[isize; 2]; 2],
+    gauges: Vec<[usize; 2]>,
+    period: u64,
+    /// Whether a total is added up in the state, and whether it feeds the field.
+    adds_up: bool,
+    feeds: bool,
+    /// The steps from which each of two checks fails.
+    failing: [u64; 2],
+}
+
+impl Model {
+    fn plain(shape: [usize; 2], steps: u64) -> Self {
+        Self {
+            shape,
+            steps,
+            offsets: [[0, 1], [-1, 0]],
+            gauges: vec![[1, 1], shape.map(|len| len - 2)],
+            period: 20,
+            adds_up: false,
+            feeds: false,
+            failing: [steps; 2],
+        }
+    }
+
+    fn random(dice: &mut Dice) -> Self {
+        let shape = [(); 2].map(|()| 24 + dice.below(30) as usize);
+        let cell = |_| shape.map(|len| dice.below(len as u64) as usize);
+        Self {
+            gauges: (0..9).map(cell).collect(),
+            offsets: [(); 2].map(|()| [(); 2].map(|()| dice.below(3) as isize - 1)),
+            period: 1 + dice.below(9),
+            adds_up: dice.below(2) == 0,
+            feeds: dice.below(3) == 0,
+            ..Self::plain(shape, 150 + dice.below(200))
+        }
+    }
+
+    fn case(&self) -> Case {
+        let start = wave(self.shape.iter().product(), 0.3);
+        let arrays: [(&str, &[usize], &[f64]); 2] =
+            [("start", &self.shape, &start), ("gain", &[], &[0.01])];
+        Case::traced(trace_for_blocks, 5, &arrays, |comm| {
+            let grid = Grid::new(comm, self.shape, GridOptions::default());
+            let (gauges, gain) = (grid.gauges(&self.gauges), input("gain").read());
+            let start = (grid.read(&input("start")), Traced::from(0.0));
+            let (end, sum) = time_loop(self.steps, start, |(t, sum), n| {
+                let padded = grid.exchange(&[t])[0];
+                let [a, b] = self.offsets.map(|[y, x]| grid.at(padded, y, x));
+                let t = t + 0.1 * t * (a + b - 2.0 * t) + gain * (1.0 - t);
+                only_when((n % self.period).eq(0), || {
+                    gauges.collect(t).into_iter().for_each(|seen| add_misfit(seen * seen));
+                });
+                let heat = comm.sum(t);
+                for (from, message) in self.failing.into_iter().zip(["one", "two"]) {
+                    check(heat.lt(select(n.lt(from), 1e9, 0.0)), message);
+                }
+                record("heat", heat);
+                let t = if self.feeds { t - 1e-7 * heat } else { t };
+                (t, if self.adds_up { sum + 1e-6 * heat } else { sum })
+            });
+            add_misfit(end * end * (1.0 + sum));
+        })
+    }
+}
+
+/// With a log, and so few snapshots that most steps are repeated.
+fn logged(case: &Case, speeds: &[f64], snapshots: u64) -> PlannedJob {
+    let mut job = prepare_on(&case.program, &case.options, &machines(speeds)).unwrap();
+    assert_eq!(job.pieces.len(), speeds.len(), "{}", job.plan);
+    for phase in job.plan.phases.iter_mut().filter(|phase| phase.is_loop) {
+        (phase.schedule.snapshots, phase.schedule.stored) = (snapshots, snapshots);
+    }
+    job.plan.keeps_payloads = true;
+    job
+}
+
+struct Letter {
+    from: comm::Worker,
+    to: comm::Worker,
+    frame: Vec<u8>,
+}
+
+impl Letter {
+    /// After a frame's channel and length, and a header's batch, comes its part.
+    fn is_round(&self) -> bool {
+        self.frame.get(20..28) == Some(&[0xff; 8])
+    }
+}
+
+struct Port(comm::Worker, Arc<Mutex<Vec<Letter>>>);
+
+impl Transport for Port {
+    fn queue(&self, to: comm::Worker, write: &mut dyn FnMut(&mut Vec<u8>)) {
+        let mut frame = Vec::new();
+        write(&mut frame);
+        self.1.lock().unwrap().push(Letter { from: self.0, to, frame });
+    }
+
+    fn flush(&self) {}
+}
+
+/// Runs blocks and delivers messages in a seeded order, but holds back the `late` block's rounds until
+/// nothing else can move. Also gives how far the first block had come each time.
+fn withholding(
+    case: &Case,
+    job: &PlannedJob,
+    (late, seed): (u64, u64),
+    volumes: &[Arc<MemoryVolume>],
+) -> (Result<Outcome, Error>, Vec<Progress>) {
+    let cache = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"));
+    let library = Arc::new(job.source.build(Isa::best(), cache).unwrap().load(cache).unwrap());
+    let placement: Arc<[_]> = (0..job.pieces.len() as u32).map(comm::Worker).collect();
+    let post = Arc::<Mutex<Vec<Letter>>>::default();
+    let start = |(piece, &worker): (&Piece, &comm::Worker)| {
+        let setup = Setup {
+            placement: placement.clone(),
+            worker,
+            transport: Some(Arc::new(Port(worker, post.clone()))),
+            library: library.clone(),
+            disk: Arc::new(FileDisk::new(std::env::temp_dir())),
+            payloads: Some(volumes[worker.0 as usize].clone() as Arc<dyn Volume>),
+            snapshots: None,
+            parts_bytes: Arc::new(AtomicU64::new(0)),
+            threads: 1,
+        };
+        Worker::new(&job.plan, vec![piece.clone()], &case.inputs, setup).unwrap()
+    };
+    let mut workers = Vec::from_iter(job.pieces.iter().zip(&*placement).map(start));
+    let receivers = Vec::from_iter(workers.iter().map(Worker::receiver));
+    let (mut dice, mut shares, mut stalls) = (Dice::new(seed, 1), Vec::new(), Vec::new());
+    let (mut travelling, mut withheld) = (Vec::<Letter>::new(), Vec::new());
+    while !workers.is_empty() {
+        let moved = workers.iter().filter(|worker| worker.step(0)).count();
+        for worker in workers.extract_if(.., |worker| worker.is_finished()) {
+            match worker.finish() {
+                Ok(share) => shares.push(share),
+                Err(error) => return (Err(error), stalls),
+            }
+        }
+        for letter in post.lock().unwrap().drain(..) {
+            let is_late = letter.is_round() && u64::from(letter.from.0) == late;
+            if is_late { &mut withheld } else { &mut travelling }.push(letter);
+        }
+        if moved == 0 && travelling.is_empty() {
+            assert!(!withheld.is_empty(), "the blocks wait for each other");
+            stalls.push(workers[0].progress());
+            travelling.append(&mut withheld);
+        }
+        for _ in 0..travelling.len().div_ceil(2) {
+            let letter = travelling.swap_remove(dice.below(travelling.len() as u64) as usize);
+            receivers[letter.to.0 as usize].receive(letter.from, &letter.frame);
+        }
+    }
+    (merge(&job.plan, shares), stalls)
+}
+
+fn volumes(job: &PlannedJob) -> Vec<Arc<MemoryVolume>> {
+    job.pieces.iter().map(|_| Arc::default()).collect()
+}
+
+#[test]
+fn late_sums_and_full_disks_change_no_bit() {
+    for seed in 0..6 {
+        let dice = &mut Dice::new(seed, 0);
+        let case = Model::random(dice).case();
+        let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
+        for _ in 0..3 {
+            let speeds = Vec::from_iter((0..2 + dice.below(3)).map(|_| 1.0 + dice.below(4) as f64));
+            let mut job = logged(&case, &speeds, 4 + dice.below(30));
+            job.plan.windows.lag <<= dice.below(3);
+            let volumes = volumes(&job);
+            for volume in &volumes {
+                let room = [0, dice.below(100_000), u64::MAX, u64::MAX][dice.below(4) as usize];
+                volume.fails_beyond.store(room, Relaxed);
+            }
+            let late = dice.below(speeds.len() as u64);
+            let outcome = withholding(&case, &job, (late, seed), &volumes).0.unwrap();
+            assert_eq!(bits(&outcome), expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn blocks_stop_for_late_sums_only_at_the_end_of_their_lead() {
+    let case = Model::plain([60, 90], 1200).case();
+    let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
+    let mut job = logged(&case, &[1.0; 3], 50);
+    job.plan.windows.lag = 512;
+    let (outcome, stalls) = withholding(&case, &job, (2, 0), &volumes(&job));
+    assert_eq!(bits(&outcome.unwrap()), expected);
+    let within = |steps: fn(&Progress) -> u64| {
+        Vec::from_iter(stalls.iter().map(steps).filter(|step| (1..1200).contains(step)))
+    };
+    let stalls = [within(|it| it.forward_steps), within(|it| it.reversed_steps)];
+    for (steps, least) in stalls.iter().zip([480, 240]) {
+        let gaps = steps.iter().zip([&0].into_iter().chain(steps)).map(|(to, from)| to - from);
+        assert!(gaps.min() >= Some(least), "{stalls:?}");
+    }
+}
+
+#[test]
+fn the_first_failed_check_is_reported_however_late_its_sum() {
+    for (seed, failing) in (0..).zip([[7, 8], [140, 139], [299, 300]]) {
+        let case = Model { failing, ..Model::plain([40, 50], 300) }.case();
+        let (expected, case) = (case.failure(&Local::default()), case.compiled());
+        assert_eq!(expected.step, failing.into_iter().min());
+        for (late, lag) in [(0, 64), (1, 200), (2, 1024)] {
+            let mut job = logged(&case, &[1.0, 2.0, 1.0], 20);
+            job.plan.windows.lag = lag;
+            let failed = withholding(&case, &job, (late, seed), &volumes(&job)).0;
+            assert!(matches!(&failed, Err(Error::Model(it)) if *it == expected), "{failed:?}");
+        }
+    }
+}
+
+#[test]
+fn a_large_state_buys_a_long_lead() {
+    let lag = |shape, blocks: usize| {
+        let case = Model::plain(shape, 100).case().compiled();
+        let job = prepare_on(&case.program, &case.options, &machines(&vec![1.0; blocks]));
+        job.unwrap().plan.windows.lag
+    };
+    assert!(lag([1024, 1024], 2) >= 3 * lag([100, 100], 2));
+}
