@@ -38,7 +38,7 @@ impl Block {
     /// Waits for all of this block's work.
     pub fn store(&mut self, field: &Field) -> Result<Stored, Fault> {
         self.drain()?;
-        Ok(Stored { field: field.clone(), layout: self.layout.clone() })
+        Ok(Stored::new(field, &self.layout))
     }
 
     /// From `[layers, rows, columns]` of the block's own area. Its halo is fetched when it is needed.
@@ -56,6 +56,10 @@ fn own_area(layout: &Layout) -> Area {
 }
 
 impl Stored {
+    pub(crate) fn new(field: &Field, layout: &Arc<Layout>) -> Self {
+        Self { field: field.clone(), layout: layout.clone() }
+    }
+
     pub fn layers(&self) -> usize {
         self.field.layers()
     }

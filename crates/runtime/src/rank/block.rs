@@ -22,7 +22,7 @@ use super::{Counters, Stop, Surroundings};
 use crate::Piece;
 use crate::code::{FieldWork, part_in};
 use awaited::Awaited;
-use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Operand, Peers, Tuning};
+use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Milestone, Operand, Peers, Tuning};
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Array, Frame, Rank, selection_runs};
 use samples::Samples;
@@ -45,6 +45,8 @@ pub struct OnBlock {
     /// All that has been put off, and may not be done yet.
     backlog: Awaited<Array>,
     samples: Samples,
+    /// That of a save which has begun.
+    milestone: Option<Milestone>,
 }
 
 impl OnBlock {
@@ -74,6 +76,7 @@ impl OnBlock {
             is_eager: plan.block.is_some_and(|block| block.is_eager()),
             witnesses: Witnesses::default(),
             backlog: Awaited::default(),
+            milestone: None,
             samples: Samples::new(around.halos.clone(), piece.unawaited_bytes as usize),
         }
     }
@@ -225,6 +228,27 @@ impl Engine for OnBlock {
             *array = Array::holding(self.engine.store(field)?);
         }
         Ok(())
+    }
+
+    fn begin_save(&mut self) {
+        self.milestone = Some(self.engine.milestone());
+    }
+
+    fn can_end_save(&self) -> bool {
+        self.milestone.iter().all(|milestone| self.engine.has_passed(milestone))
+    }
+
+    fn end_save(&mut self, arrays: &mut dyn Iterator<Item = &mut Array>) -> Result<u64, Stop> {
+        let milestone = self.milestone.take().expect("a save has begun");
+        let kinks = self.engine.pass(&milestone)?;
+        self.compare_due_witnesses()?;
+        for array in arrays {
+            self.await_numbers(array)?;
+            if let Some(field) = array.held::<Field>() {
+                *array = Array::holding(self.engine.store_at(&milestone, field)?);
+            }
+        }
+        Ok(kinks)
     }
 
     fn finish(&mut self, counters: &Counters) -> Result<u64, Stop> {

@@ -22,7 +22,9 @@ pub struct Durable {
     /// How many slots, from the first, hold fixed values.
     pub fixed: usize,
     pub last: Option<Boundary>,
-    /// A save that awaits the messages which cross its boundary.
+    /// A save that awaits the work which the engine had queued at its boundary.
+    pub queued: Option<Box<Saved>>,
+    /// One that awaits the messages which cross its boundary.
     pub incomplete: Option<Box<Saved>>,
     /// One that is being written. The rank drops it last, so that its meter sees the arrays go.
     pub lent: Option<Arc<Saved>>,
@@ -48,7 +50,8 @@ impl Timeline {
         adjoint: &[Array],
     ) -> Result<(), Stop> {
         self.check_used_snapshots()?;
-        self.finish_work()?;
+        self.end_save()?;
+        self.machine.engine.begin_save();
         let phase = |trail: &Trail| (trail.kept.clone(), trail.snapshots[0].crossing.clone());
         let tally = Tally {
             steps: self.trails.iter().map(|trail| trail.steps).collect(),
@@ -56,7 +59,7 @@ impl Timeline {
             ledger: self.machine.ledger.clone(),
         };
         let Durable { fingerprint, fixed, .. } = self.durable;
-        let mut saved = Saved {
+        let saved = Saved {
             fingerprint,
             columns: self.machine.engine.fields().map(|it| it.own_columns()).unwrap_or_default(),
             fixed: self.machine.slots.0[..fixed].into(),
@@ -67,11 +70,25 @@ impl Timeline {
             phases: self.trails.iter().map(phase).collect(),
             record: self.machine.link.0.save_record(),
         };
-        saved.arrays_mut().try_for_each(|array| self.machine.engine.store(array))?;
-        let Durable { last, incomplete, lent, .. } = &mut self.durable;
-        (*last, *incomplete, *lent) = (Some(boundary), Some(saved.into()), None);
+        let Durable { last, queued, incomplete, lent, .. } = &mut self.durable;
+        (*last, *queued, *incomplete, *lent) = (Some(boundary), Some(saved.into()), None, None);
+        // The caller of a lone block does its work, and so loses nothing by waiting.
+        if self.machine.around.links.is_none() {
+            self.end_save()?;
+        }
         if self.machine.around.plan.block.is_some_and(|block| block.waits_for_writes()) {
             self.await_writing().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the work that a save needs, if one does.
+    pub fn end_save(&mut self) -> Result<(), Stop> {
+        if let Some(mut saved) = self.durable.queued.take() {
+            let kinks = self.machine.engine.end_save(&mut saved.arrays_mut())?;
+            saved.tally.ledger.kinks += kinks;
+            self.machine.ledger.kinks += kinks;
+            self.durable.incomplete = Some(saved);
         }
         Ok(())
     }

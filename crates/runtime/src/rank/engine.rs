@@ -55,9 +55,23 @@ pub trait Engine: Send + Sync {
         Ok(())
     }
 
-    /// Makes an array fit to be written, on any thread.
+    /// Makes an array fit to be written at once.
     fn store(&mut self, _array: &mut Array) -> Result<(), Fault> {
         Ok(())
+    }
+
+    /// Comes at a boundary that is saved.
+    fn begin_save(&mut self) {}
+
+    /// Whether all that came before that boundary has ended, so that `end_save` would not wait.
+    fn can_end_save(&self) -> bool {
+        true
+    }
+
+    /// Waits for that work, and for all that could show a fault in it. Then it makes the boundary's
+    /// arrays fit to be written, on any thread. Gives the kinks up to there, which `finish` leaves out.
+    fn end_save(&mut self, _arrays: &mut dyn Iterator<Item = &mut Array>) -> Result<u64, Stop> {
+        Ok(0)
     }
 
     /// Waits for all work, and for all that could still show a fault. Gives the kinks since the last call.

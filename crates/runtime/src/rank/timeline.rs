@@ -262,6 +262,9 @@ impl Timeline {
         self.machine.around.scheduler.offer_pause(self.task).await;
         self.machine.until(|endpoint| endpoint.begin_step(step)).await?;
         self.machine.engine.begin_step(step, &self.machine.around.counters[self.task])?;
+        if self.durable.queued.is_some() && self.machine.engine.can_end_save() {
+            self.end_save()?;
+        }
         self.tend_saves();
         Ok(())
     }
@@ -296,6 +299,7 @@ impl Timeline {
 
     /// Waits for all that the engine has queued, and takes in what that shows.
     pub fn finish_work(&mut self) -> Result<(), Stop> {
+        self.end_save()?;
         let Machine { engine, ledger, around, .. } = &mut self.machine;
         ledger.kinks += engine.finish(&around.counters[self.task])?;
         Ok(())

@@ -30,7 +30,7 @@ impl Case {
     }
 
     /// Moves the blocks in a seeded order, with checkpoints one after another.
-    fn in_turns(
+    pub(crate) fn in_turns(
         &self,
         job: &PlannedJob,
         from: Option<(&Arc<Shelf>, Boundary)>,

@@ -1,6 +1,8 @@
 //! Blocks go on while one's sums are withheld, and come to the same result or the same failure.
 
+use crate::checkpoints::Shelf;
 use crate::divisions::machines;
+use crate::failures::Flaky;
 use crate::models::wave;
 use crate::*;
 use ebbtide_comm::testing::{Dice, MemoryVolume};
@@ -11,7 +13,7 @@ use ebbtide_runtime::Error;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// A sea with gauges, a checked and recorded total, and a number to differentiate for.
+/// A sea with gauges, a kink in every step, a checked and recorded total, and a number to differentiate for.
 #[derive(Clone)]
 struct Model {
     shape: [usize; 2],
@@ -54,10 +56,14 @@ impl Model {
     }
 
     fn case(&self) -> Case {
-        let start = wave(self.shape.iter().product(), 0.3);
-        let arrays: [(&str, &[usize], &[f64]); 2] =
-            [("start", &self.shape, &start), ("gain", &[], &[0.01])];
-        Case::traced(trace_for_blocks, 5, &arrays, |comm| {
+        let (mut start, steps) = (wave(self.shape.iter().product(), 0.3), self.steps as usize);
+        start[100] = 0.0;
+        let arrays: [(&str, &[usize], &[f64]); 3] = [
+            ("start", &self.shape, &start),
+            ("gain", &[], &[0.01]),
+            ("tide", &[steps], &vec![1.0; steps]),
+        ];
+        let mut case = Case::traced(trace_for_blocks, 5, &arrays, |comm| {
             let grid = Grid::new(comm, self.shape, GridOptions::default());
             let (gauges, gain) = (grid.gauges(&self.gauges), input("gain").read());
             let start = (grid.read(&input("start")), Traced::from(0.0));
@@ -65,6 +71,7 @@ impl Model {
                 let padded = grid.exchange(&[t])[0];
                 let [a, b] = self.offsets.map(|[y, x]| grid.at(padded, y, x));
                 let t = t + 0.1 * t * (a + b - 2.0 * t) + gain * (1.0 - t);
+                let t = t + 1e-3 * (start.0 * start.0 * input("tide").read_record(n, &[])).sqrt();
                 only_when((n % self.period).eq(0), || {
                     gauges.collect(t).into_iter().for_each(|seen| add_misfit(seen * seen));
                 });
@@ -77,7 +84,9 @@ impl Model {
                 (t, if self.adds_up { sum + 1e-6 * heat } else { sum })
             });
             add_misfit(end * end * (1.0 + sum));
-        })
+        });
+        case.options.goal = Goal::Gradient { wrt: vec!["start".into(), "gain".into()] };
+        case
     }
 }
 
@@ -118,12 +127,14 @@ impl Transport for Port {
 }
 
 /// Runs blocks and delivers messages in a seeded order, but holds back the `late` block's rounds until
-/// nothing else can move. Also gives how far the first block had come each time.
+/// nothing else can move. Also gives how far the first block had come each time. A `shelf` gets
+/// checkpoints one after another.
 fn withholding(
     case: &Case,
     job: &PlannedJob,
     (late, seed): (u64, u64),
     volumes: &[Arc<MemoryVolume>],
+    shelf: Option<&Shelf>,
 ) -> (Result<Outcome, Error>, Vec<Progress>) {
     let cache = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"));
     let library = Arc::new(job.source.build(Isa::best(), cache).unwrap().load(cache).unwrap());
@@ -147,7 +158,9 @@ fn withholding(
     let receivers = Vec::from_iter(workers.iter().map(Worker::receiver));
     let (mut dice, mut shares, mut stalls) = (Dice::new(seed, 1), Vec::new(), Vec::new());
     let (mut travelling, mut withheld) = (Vec::<Letter>::new(), Vec::new());
+    let handles = Vec::from_iter(workers.iter().map(Worker::checkpoints));
     while !workers.is_empty() {
+        shelf.inspect(|shelf| shelf.tend(&handles));
         let moved = workers.iter().filter(|worker| worker.step(0)).count();
         for worker in workers.extract_if(.., |worker| worker.is_finished()) {
             match worker.finish() {
@@ -192,7 +205,7 @@ fn late_sums_and_full_disks_change_no_bit() {
                 volume.fails_beyond.store(room, Relaxed);
             }
             let late = dice.below(speeds.len() as u64);
-            let outcome = withholding(&case, &job, (late, seed), &volumes).0.unwrap();
+            let outcome = withholding(&case, &job, (late, seed), &volumes, None).0.unwrap();
             assert_eq!(bits(&outcome), expected, "seed {seed}");
         }
     }
@@ -204,7 +217,7 @@ fn blocks_stop_for_late_sums_only_at_the_end_of_their_lead() {
     let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
     let mut job = logged(&case, &[1.0; 3], 50);
     job.plan.windows.lag = 512;
-    let (outcome, stalls) = withholding(&case, &job, (2, 0), &volumes(&job));
+    let (outcome, stalls) = withholding(&case, &job, (2, 0), &volumes(&job), None);
     assert_eq!(bits(&outcome.unwrap()), expected);
     let within = |steps: fn(&Progress) -> u64| {
         Vec::from_iter(stalls.iter().map(steps).filter(|step| (1..1200).contains(step)))
@@ -225,9 +238,54 @@ fn the_first_failed_check_is_reported_however_late_its_sum() {
         for (late, lag) in [(0, 64), (1, 200), (2, 1024)] {
             let mut job = logged(&case, &[1.0, 2.0, 1.0], 20);
             job.plan.windows.lag = lag;
-            let failed = withholding(&case, &job, (late, seed), &volumes(&job)).0;
+            let shelf = Some(Shelf::for_blocks(&job)).filter(|_| late == 1);
+            let failed = withholding(&case, &job, (late, seed), &volumes(&job), shelf.as_deref()).0;
+            if let Some(shelf) = shelf {
+                let saved = shelf.complete().into_iter().map(|at| job.plan.progress_at(at));
+                assert!(saved.map(|it| it.forward_steps).max().unwrap() <= expected.step.unwrap());
+            }
             assert!(matches!(&failed, Err(Error::Model(it)) if *it == expected), "{failed:?}");
         }
+    }
+}
+
+/// The checkpoints of the reverse pass.
+fn reversed(shelf: &Shelf) -> Vec<Boundary> {
+    shelf.complete().into_iter().filter(|at| at.is_reverse()).collect()
+}
+
+#[test]
+fn reversed_steps_go_on_while_a_checkpoint_waits_for_its_sums() {
+    let case = Model { adds_up: true, ..Model::plain([30, 40], 400) }.case();
+    let (expected, case) = (case.outcome().unwrap(), case.compiled());
+    assert!(expected.kinks > 300, "{}", expected.kinks);
+    let job = logged(&case, &[1.0; 3], 40);
+    let shelf = Shelf::for_blocks(&job);
+    let (outcome, stalls) = withholding(&case, &job, (1, 0), &volumes(&job), Some(&shelf));
+    assert_eq!(bits(&outcome.unwrap()), bits(&expected));
+    let stalls = Vec::from_iter(stalls.iter().map(|it| it.reversed_steps).filter(|&n| n > 0));
+    assert!(stalls.len() < 20 && reversed(&shelf).len() > 2, "{stalls:?}");
+    for from in reversed(&shelf) {
+        assert_eq!(bits(&case.in_turns(&job, Some((&shelf, from))).0), bits(&expected), "{from:?}");
+    }
+}
+
+#[test]
+fn no_checkpoint_passes_a_drifting_repeat_however_late_its_witness() {
+    let sound = Model::plain([30, 40], 400).case().compiled();
+    let (job, expected) = (logged(&sound, &[1.0; 3], 40), bits(&sound.outcome().unwrap()));
+    for repeats in [150, 200, 250] {
+        let (mut case, shelf) = (Model::plain([30, 40], 400).case(), Shelf::for_blocks(&job));
+        let drifting = Flaky((3 * (400 + repeats)).into(), |x| {
+            x[0] = 1.000_001;
+            Ok(())
+        });
+        case.inputs.get_mut("tide").unwrap().source = Arc::new(drifting);
+        let result = withholding(&case, &job, (2, repeats), &volumes(&job), Some(&shelf)).0;
+        let is_found = |why: &str| why.contains("not what the first pass made");
+        assert!(matches!(&result, Err(Error::Machine(why)) if is_found(why)), "{result:?}");
+        let last = reversed(&shelf).pop().unwrap();
+        assert_eq!(bits(&sound.in_turns(&job, Some((&shelf, last))).0), expected, "{last:?}");
     }
 }
 

@@ -59,6 +59,10 @@ impl OnBlock {
 
     pub(super) fn forget_witness(&mut self, state: u64) -> Result<(), Stop> {
         self.witnesses.first.remove(&state);
+        self.compare_due_witnesses()
+    }
+
+    pub(super) fn compare_due_witnesses(&mut self) -> Result<(), Stop> {
         while let Some(comparison) = self.witnesses.comparisons.next_due(&self.engine) {
             self.compare(comparison)?;
         }
