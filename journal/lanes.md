@@ -61,8 +61,7 @@ is only one more node of its pattern, which the runtime queues after `begin_step
 - **The log holds a ring round the box.** Its entries go by step and area, so that they serve any period and any patches.
 - **A state carries its own division.** A field has its layout, and a batch that reads one of another layout first fetches it: the wanted area, less what it has, from those who owned that then. Halos,
   moves and old snapshots are that one operation. Cuts follow speeds in the first pass, and the reverse pass retraces them, so that repeats find their log.
-- **Sums flow one way.** Sums, checks and gauges that feed no field go to the first block, and hold back only a checkpoint or the result. A repeat takes its gauges from the first pass.
-- **A checkpoint** needs only the jobs that write its fields, and the checks before it. Its own cells never change, so the queue need not drain.
+- **Sums and checkpoints** hold up no step that does not need them. That is built, and has [its own page](sums.md).
 - **Each machine's own schedule.** Repeats from a log send nothing. Once their batches stay out of the digest and the rounds, each block may choose its own snapshots.
 - **A loss that keeps the survivors' work.** Buffers can lie in memory files, named by step and area. With halos logged by their senders too, the lost area is a new division's fetch.
 - **Periodic grids.** A patch's peer may be the block itself, with an offset. The first rows then wait for the last of the batch before, as they do for a neighbour above.
