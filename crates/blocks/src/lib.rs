@@ -344,6 +344,11 @@ impl Block {
         self.await_round(pending.sweep + 1).map(|()| pending.sink.result())
     }
 
+    /// Whether this block could wait for it, though the others do not.
+    pub fn is_on_its_way(&self, pending: &Pending) -> bool {
+        self.team.iter().all(|team| pending.sweep < team.rounds.closed)
+    }
+
     /// As `[layers, rows, columns]` of the frame.
     pub fn export(&mut self, fields: &[Field], cells: Cells) -> Result<Vec<Array>, Fault> {
         let plane: usize = self.layout.frame.iter().product();

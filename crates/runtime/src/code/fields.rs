@@ -55,12 +55,14 @@ pub enum FieldWork {
 }
 
 impl Kind {
+    /// Whether it gives the engine work on fields, which all blocks must then be given.
+    pub fn queues_work(&self) -> bool {
+        matches!(self, Self::Fields(work) if !matches!(**work, FieldWork::Small(_)))
+    }
+
     /// Whether it needs the numbers of its pending arguments.
     pub fn waits(&self) -> bool {
-        match self {
-            Self::Fields(work) => !matches!(**work, FieldWork::Small(_)),
-            kind => !matches!(kind, Self::Move),
-        }
+        self.queues_work() || !matches!(self, Self::Fields(_) | Self::Move)
     }
 }
 

@@ -222,6 +222,10 @@ impl Engine for OnBlock {
         self.await_numbers(array)
     }
 
+    fn can_settle_alone(&self, array: &Array) -> bool {
+        self.is_on_its_way(array)
+    }
+
     fn store(&mut self, array: &mut Array) -> Result<(), Fault> {
         self.await_numbers(array)?;
         if let Some(field) = array.held::<Field>() {

@@ -55,6 +55,11 @@ pub trait Engine: Send + Sync {
         Ok(())
     }
 
+    /// Whether it could settle the array without other engines doing the same.
+    fn can_settle_alone(&self, _array: &Array) -> bool {
+        true
+    }
+
     /// Makes an array fit to be written at once.
     fn store(&mut self, _array: &mut Array) -> Result<(), Fault> {
         Ok(())

@@ -141,6 +141,8 @@ impl Timeline {
                 // A check of an earlier step may still be waiting to name the cause.
                 if self.machine.can_wind_up(&stop) {
                     self.catch_up(phase, 0).await?;
+                } else if matches!(stop, Stop::Model(_)) {
+                    self.catch_up(phase, self.steps_that_need_all(phase)).await?;
                 }
                 return Err(stop);
             }
@@ -295,6 +297,15 @@ impl Timeline {
             self.machine.call(&phase.lagging, &mut deferred).await?;
         }
         Ok(())
+    }
+
+    /// The last lagging steps, which a block that has failed alone cannot run.
+    fn steps_that_need_all(&self, phase: &PhaseCode) -> usize {
+        let is_local = phase.lagging.instructions.iter().all(|it| !it.kind.queues_work());
+        let can_run = |(_, deferred): &&(Step, Vec<Array>)| {
+            is_local && deferred.iter().all(|array| self.machine.engine.can_settle_alone(array))
+        };
+        self.lagging.iter().skip_while(can_run).count()
     }
 
     /// Waits for all that the engine has queued, and takes in what that shows.

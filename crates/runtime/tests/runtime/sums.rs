@@ -249,6 +249,37 @@ fn the_first_failed_check_is_reported_however_late_its_sum() {
     }
 }
 
+#[test]
+fn so_it_is_if_one_block_later_meets_a_bad_record() {
+    const SHAPE: [usize; 2] = [60, 20];
+    let mut forcing = vec![1.0; 300 * 1200];
+    forcing[200 * 1200 - 1] = 0.5;
+    let arrays: [(&str, &[usize], &[f64]); 2] =
+        [("start", &SHAPE, &forcing[..1200]), ("forcing", &[300, 60, 20], &forcing)];
+    for (failing, expected) in [(100, 100), (140, 140), (170, 170), (201, 199)] {
+        let mut case = Case::traced(trace_for_blocks, 3, &arrays, |comm| {
+            let grid = Grid::new(comm, SHAPE, GridOptions::default());
+            let end = time_loop(300, grid.read(&input("start")), |t, n| {
+                check(comm.sum(t).lt(select(n.lt(failing), 1e9, 0.0)), "too much heat");
+                grid.at(grid.exchange(&[t])[0], 1, 0) + grid.read_record(&input("forcing"), n)
+            });
+            add_misfit(end * end);
+        })
+        .compiled();
+        case.options.goal = Goal::Forward;
+        for (late, lag) in [(0, 64), (1, 64), (2, 512)] {
+            let mut job = prepare_on(&case.program, &case.options, &machines(&[1.0; 3])).unwrap();
+            job.plan.inputs.get_mut("forcing").unwrap().dtype = DType::Int;
+            job.plan.windows.lag = lag;
+            let failed = withholding(&case, &job, (late, 0), &volumes(&job), None).0;
+            assert!(
+                matches!(&failed, Err(Error::Model(it)) if it.step == Some(expected)),
+                "{failing}: {failed:?}"
+            );
+        }
+    }
+}
+
 /// The checkpoints of the reverse pass.
 fn reversed(shelf: &Shelf) -> Vec<Boundary> {
     shelf.complete().into_iter().filter(|at| at.is_reverse()).collect()

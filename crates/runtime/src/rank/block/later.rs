@@ -37,6 +37,13 @@ impl OnBlock {
         Ok(())
     }
 
+    pub(super) fn is_on_its_way(&self, array: &Array) -> bool {
+        match array.held::<Later>().map(Mutex::lock).as_deref() {
+            Some(State::Due(_, args)) => args.iter().all(|arg| self.is_on_its_way(arg)),
+            _ => array.held().is_none_or(|pending| self.engine.is_on_its_way(pending)),
+        }
+    }
+
     pub(super) fn compute(
         &mut self,
         work: &Arc<PreparedBlock>,
