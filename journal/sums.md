@@ -20,7 +20,7 @@ still take their samples, and a round ends wherever repeats give way to the adjo
 
 **The lead is bought with memory** (`planning/block.rs`). Each of several blocks gets a quarter of an average block's state. In the first pass that sets how many steps may await their checks and
 records, up to 1,024. In reverse, half is for the queue's dense arrays, and half for the samples of repeats that are still in rounds. The lag is fixed by the plan, so a failed check is found in the same
-step on all blocks, and they wind up together.
+step on all blocks, and they wind up together. A block that fails alone first runs the checks whose rounds are closed, or the longer lag would hide them.
 
 **A checkpoint is a milestone** (`blocks/src/milestone.rs`). At the boundary the caller ends the batch and the round, takes handles to the fields, and goes on. The save is handed over once that round
 has come, its witnesses agree and its kinks are counted. A lone block still waits, since its caller does the work.
@@ -67,7 +67,7 @@ stops at its own boundary every time.
 2. An epoch that resumes in reverse has no samples from the first pass, and waits once in each stretch. It could store those of the steps that it repeats for the first time (`Recomputation::is_new`),
    with room for them in the account. A job with no log waits likewise, as does a lone block.
 3. A reversed step still waits for a total that it checks or writes: the alarms of the plain adjoint, and the gradient for a streamed number such as the tide. Reversed steps need a lagging block.
-4. A block that alone finds a bad value in a record cannot wait for the checks of the steps before. If one of those fails too, within the lag, either may be reported, and a longer lag makes that
-   likelier. The read should count its bad values in a round, as a check does.
+4. A block that alone finds a bad value in a record runs the checks of all closed rounds first, but not those of the last 20 steps or so. If one of those would fail, several blocks report the record
+   where one reports the check. The read should count its bad values in a round, as a check does.
 5. Before each block can follow its own schedule, repeats must leave the rounds. That needs the two designs above for witnesses and samples after all.
 6. Time it on real machines. The quarter of a state and the 1,024 steps are estimates.
