@@ -98,3 +98,14 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
 - **Keeping a thread in a lane that must wait,** by spinning for up to 300 microseconds, gained nothing on any case. Idle threads that spun as long gained 4% with one step in a sweep. I had blamed the rings' moves between cores.
 - **A larger grain.** With room for one lane a thread and not three, the large grid's first pass took 2.06 to 2.12 s, against 1.73 to 1.80.
 - **Always taking a spare buffer.** A repeat then took one that the adjoint had yet to free, and stood still with it. A test that withholds the adjoint's messages found that.
+
+## What is next
+
+1. **Time it on real machines,** and keep a table of where the wait goes. Try `Tuning::fused` at two steps and one, `tasks_a_thread`, and `patch` there, since a relay's delays have no long tail.
+2. **Let the caller never wait in reverse.** Unless the page on sums says otherwise, it still waits once in each stretch for a repeat's gauges, and for witnesses that are 96 steps old. Both are rounds
+   of all machines, and both limit how far repeats run ahead. A checkpoint still drains the queue.
+3. **Win back one machine's few percent.** Many short lanes are dear: with 64 in each sweep, the first pass of 256 x 256 takes twice as long as the old tiles did. A model that waits for a sum in
+   every step has such lanes, and was not timed. I suspect the board's one lock, under which a woken job reads many other cores' progress.
+4. **Repeats that need the network** should rank with the adjoint, as in the prototype. They now come last.
+5. **The planner** still sizes rings for sweeps as long as a batch (`planning/rings.rs`), which is too much, and prices blocks as if nothing overlapped.
+6. Labels, rounds and the log still call a batch a sweep.
