@@ -88,13 +88,15 @@ landed by step 42,000, so it has room for an engine about three times as fast.
 ## A test with little room
 
 In `test_heavy_load_is_no_failure_and_hides_none`, `rustc` gets a twelfth of a core. On plain ranks it
-needs 14 s of processor time, and so about 200 s, and the job then runs for 77 s. Beside other work,
-the wait for that job took 224 s of the 240 allowed. The compiler is a part of this test's workload, so
-it takes no shared kernels. Each second that is added to compiling costs it twelve.
+needs 14 s of processor time, and so about 200 s, and the job then runs for 77 s. That was
+beside other tests, and the wait for the job took 224 s of the 240 allowed. On cores of its own it took 113. The compiler is a part of this test's workload, so
+it takes no shared kernels. Each second that is added to compiling costs it about twelve.
 
 ## A slow product
 
 Some calibrations of a few numbers took two minutes. Their node's log showed that every second job
 waited 0.9 s in the queue. A series keeps its seats for its next job, which was known by its program,
-and a comparison has another program. The seats now go free when the series goes on with any job.
+and a comparison has another program. Gauss-Newton's tangents and adjoints, which have no series, took
+turns in the same way: one file's jobs waited for 465 s in 11 minutes. The seats now go free when
+their user's next job comes, in the same series or likewise in none.
 The first guess had been the disk, but a folder in memory changed nothing: 22 to 23 s, against 24.

@@ -282,14 +282,11 @@ impl Queue {
         for ((user, series, _), predecessor) in
             ledger.predecessors.iter().filter(|(_, predecessor)| predecessor.is_awaited)
         {
-            // The series has gone on with another program, which must not wait for these seats.
+            // A job of another program that goes on from it must not wait for these seats.
             let follows = |(_, job): &(JobId, &Job)| {
                 job.submitted > predecessor.ended
                     && job.owners.get(user).is_some_and(|claim| claim.series == *series)
             };
-            if series.is_some() && ready.iter().any(follows) {
-                continue;
-            }
             let ticks = |micros: Stamp| micros / TICK.as_micros() as u64;
             let kept = (ticks(predecessor.ended - predecessor.started) / 10)
                 .clamp(SEATS_KEPT.0, SEATS_KEPT.1);
@@ -299,6 +296,7 @@ impl Queue {
                 [predecessor.ended, ledger.stamp].map(|at| ledger.calendar.date(at));
             if (now - self.seen[&predecessor.ended]).max(ticks(latest.saturating_sub(ended)))
                 <= kept
+                && !ready.iter().any(follows)
             {
                 lines.entry(user).or_default().push(Entry::Heir(predecessor));
             }

@@ -307,16 +307,18 @@ fn a_chain_keeps_its_turn_and_its_machine() {
     }
 }
 
-/// As a calibration's comparison does.
+/// As it does for a calibration's comparisons, and for Gauss-Newton's products.
 #[test]
-fn a_series_does_not_wait_for_itself_when_its_program_changes() {
-    let mut lab = Lab::new(1, 8);
-    let link = || Spec { series: Some("tides".into()), ..job(8, 30) };
-    let first = lab.submit("ada", link(), 800.0);
-    lab.finish(first, 200);
-    let next = lab.submit("ada", Spec { program: Upload::of(b"another"), ..link() }, 80.0);
-    lab.finish(next, 100);
-    assert_eq!(lab.wait(next), 0);
+fn a_chain_does_not_wait_for_itself_when_its_program_changes() {
+    for series in [Some("tides"), None] {
+        let mut lab = Lab::new(1, 8);
+        let link = || Spec { series: series.map(String::from), ..job(8, 30) };
+        for spec in [link(), link(), Spec { program: Upload::of(b"another"), ..link() }] {
+            let next = lab.submit("ada", spec, 800.0);
+            lab.finish(next, 200);
+            assert_eq!(lab.wait(next), 0, "{series:?}");
+        }
+    }
 }
 
 #[test]
