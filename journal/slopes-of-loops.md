@@ -46,6 +46,9 @@ were amiss:
 - It took any payload for state, and no tag. That would have asked the word of a worker that is
   handed task numbers, and not of one that iterates until a tag tells it to stop.
 
+The first rule also looked only at state that moves the misfit, and so [missed a residual that serves
+only the test](bugs/a-residual-served-only-the-test.md).
+
 ## The time
 
 The model takes implicit steps on 4,096 cells, each by a loop of two or three light turns. The figure

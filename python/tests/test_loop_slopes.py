@@ -65,6 +65,16 @@ def by_its_change(comm, k, **word):
     return eb.while_loop(lambda state: state[1] > 1e-11, turn, first, most=400, **word)[0]
 
 
+def by_a_bound(comm, k, **word):
+    """The bound on its residual serves only the test."""
+
+    def turn(state):
+        return relax(k, state[0]), state[1] * (1 - 0.2 * k)
+
+    first = eb.ones(k.shape), 1 - k
+    return eb.while_loop(lambda state: by_a_norm(comm, state[1]), turn, first, most=400, **word)[0]
+
+
 def in_one_turn(comm, k, **word):
     def is_far(h):
         return comm.sum(abs(1 - k * h)) > 1e-9
@@ -91,6 +101,7 @@ TESTING = {
     "in a branch": until(in_a_branch),
     "in a loop": until(in_a_loop),
     "a change in the state": by_its_change,
+    "state that serves only the test": by_a_bound,
     "only the new state": in_one_turn,
     "in each step": in_each_step,
 }

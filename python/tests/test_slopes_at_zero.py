@@ -158,6 +158,22 @@ def test_a_root_that_is_outweighed_keeps_its_slope_of_zero(linearize, flat):
 
 
 @pytest.mark.parametrize(
+    "flux",
+    [
+        lambda h: h * np.sqrt(9 * np.maximum(h, 0)) / 3,
+        lambda h: np.sqrt(np.maximum(0, h)) * h,
+        lambda h: (h + 1 - 1) * np.sqrt(np.clip(h + 1 - 1, 0, None)),
+    ],
+)
+def test_a_depth_outweighs_its_clipped_root(linearize, flux):
+    lin = linearize(of(flux), np.array([-1.0, 0, 4]))
+    np.testing.assert_allclose(slopes(lin), [0, 0, 3])
+    assert lin.jvp({"x": 1})["misfit"] == pytest.approx(3)
+    curved = linearize(of(flux), np.array([-1.0, 4]))
+    np.testing.assert_allclose(curved.hvp({"x": 1})["x"], [0, 3 / 8])
+
+
+@pytest.mark.parametrize(
     "curved", [lambda s: 1 / np.cosh(s), lambda s: s / (1 + s) - s, lambda s: np.log(1 + s) - s]
 )
 def test_no_curve_hides_the_slope_of_a_root(linearize, curved):

@@ -149,7 +149,8 @@ pub fn differentiate(
     let channels = Channels::new(&ranks, counts);
     let activities = Activity::of_ranks(&ranks, &channels, wrt, &sums.loose);
     let mains = Vec::from_iter(ranks.iter().map(|rank| (&rank.main, &rank.emitter.tables)));
-    check_loops(&mains, |rank, value| activities[rank].value(value))?;
+    let is_active = |rank: usize, value| activities[rank].value(value);
+    check_loops(&mains, is_active, |rank, value| activities[rank].varies(value))?;
     let each = || ranks.par_iter().zip(&activities);
     if let Some(error) =
         each().find_map_first(|(r, a)| reverse::check_limits(r, a, &sums.loose).err())

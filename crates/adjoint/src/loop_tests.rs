@@ -8,17 +8,19 @@ use ebbtide_ir::{Block, Channel, Context, Inst, Op, Slopes, Tables, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::cell::LazyCell;
 
-/// Refuses a loop with active state and unstated slopes, if its test rests on that state, or on a
-/// message that rests on the active state of any rank's inner loop.
+/// Refuses a loop with active state and unstated slopes, if its test rests on state that varies with
+/// the inputs: its own, or through a message that of any rank's inner loop. That state need not be
+/// active, since a residual may serve only the test.
 pub fn check_loops(
     ranks: &[(&Block, &Tables)],
     is_active: impl Fn(usize, Value) -> bool,
+    varies: impl Fn(usize, Value) -> bool,
 ) -> Result<(), Error> {
     let mut loops = Vec::new();
     for (rank, (main, _)) in ranks.iter().enumerate() {
         main.visit(&mut |inst| {
             if let Op::Repeat { body, slopes, .. } = &inst.op
-                && body.params.iter().any(|&x| is_active(rank, x))
+                && body.params.iter().any(|&x| varies(rank, x))
             {
                 loops.push((rank, inst, &**body, *slopes));
             }
@@ -34,21 +36,22 @@ pub fn check_loops(
     });
     let rests_on_state = |messages: Vec<Node>| {
         let found = of_all_ranks.behind(messages);
-        loops
-            .iter()
-            .any(|&(rank, _, body, _)| has_state(&found, rank, body, |x| is_active(rank, x)))
+        loops.iter().any(|&(rank, _, body, _)| has_state(&found, rank, body, |x| varies(rank, x)))
     };
     for &(rank, inst, body, _) in loops.iter().filter(|it| it.3 == Slopes::Unstated) {
+        if !body.params.iter().any(|&x| is_active(rank, x)) {
+            continue;
+        }
         let tested = tested(rank, body);
         let messages = Vec::from_iter(tested.iter().copied().filter(Node::is_shared));
         // New state that no turn changes is made before the loop, and so is its part of the test.
         let (outer, state) = (body.captures(), body.params.iter().zip(&body.results));
         let mut fixed =
-            state.skip(1).filter(|&(&old, new)| is_active(rank, old) && outer.contains(new));
+            state.skip(1).filter(|&(&old, new)| varies(rank, old) && outer.contains(new));
         let is_tested = |(_, &new): (&Value, &Value)| {
             of_all_ranks.behind(tested.iter().copied().collect()).contains(&Node::Value(rank, new))
         };
-        if has_state(&tested, rank, body, |x| is_active(rank, x))
+        if has_state(&tested, rank, body, |x| varies(rank, x))
             || fixed.any(is_tested)
             || !messages.is_empty() && rests_on_state(messages)
         {
@@ -59,10 +62,10 @@ pub fn check_loops(
     Ok(())
 }
 
-/// Whether a loop's test rests on an active part of its state, or on a payload, which may hold one.
-pub fn tests_state(body: &Block, is_active: impl Fn(Value) -> bool) -> bool {
+/// Whether a loop's test rests on a part of its state that varies, or on a payload, which may hold one.
+pub fn tests_state(body: &Block, varies: impl Fn(Value) -> bool) -> bool {
     let tested = tested(0, body);
-    has_state(&tested, 0, body, is_active)
+    has_state(&tested, 0, body, varies)
         || tested.iter().any(|node| matches!(node, Node::Message(Part::Payload, ..)))
 }
 
@@ -79,11 +82,11 @@ fn has_state(
     nodes: &FxHashSet<Node>,
     rank: usize,
     body: &Block,
-    is_active: impl Fn(Value) -> bool,
+    varies: impl Fn(Value) -> bool,
 ) -> bool {
     let has = |value| nodes.contains(&Node::Value(rank, value));
     let mut state = body.params.iter().zip(&body.results).skip(1);
-    state.any(|(&old, &new)| is_active(old) && (has(old) || has(new)))
+    state.any(|(&old, &new)| varies(old) && (has(old) || has(new)))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -277,11 +277,18 @@ impl Powers<'_> {
 
     fn factors(&self, base: Value) -> Factors {
         let varies = self.literal(base).is_none() && self.w.tables[base].dtype == DType::Float;
-        let own = (self.number(base), Factor { base, exponent: 1.0, is_steep: false });
+        let own =
+            (self.number(self.unclipped(base)), Factor { base, exponent: 1.0, is_steep: false });
         self.factors
             .get(&base)
             .cloned()
             .unwrap_or_else(|| varies.then_some(own).into_iter().collect())
+    }
+
+    /// `maximum(h, 0)` is a factor of `h`: wherever they differ, a product with it is level.
+    fn unclipped(&self, x: Value) -> Value {
+        let Some(Inst { op: Op::Binary(Max), args, .. }) = self.makers.get(&x) else { return x };
+        (0..2).find(|at| self.literal(args[1 - at]) == Some(0.0)).map_or(x, |at| args[at])
     }
 
     fn exponent(&self, Inst { op, args, .. }: &Inst) -> Option<f64> {

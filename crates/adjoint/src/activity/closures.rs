@@ -4,7 +4,7 @@
 //! analysis also follows every other way through the function, and none of those may be active.
 
 use super::calls::Calls;
-use super::{Channels, Flow, active, contexts};
+use super::{Channels, Flow, active, contexts, varied};
 use crate::graph::{Node, Shared};
 use crate::{Error, hoist, loose::loose_sums};
 use ebbtide_ir::{Block, Channel, ClassedProgram, Context, Inst, Op};
@@ -20,7 +20,7 @@ pub fn check_rules(program: &ClassedProgram, wrt: &[&str]) -> Result<(), Error> 
     let loose = ranks.par_iter().flat_map_iter(|rank| loose_sums(&rank.main)).collect();
     let flow = |rank| Flow::new(rank, &channels, wrt, Some(Closures::new(&calls, &loose)));
     let flows: Vec<_> = ranks.par_iter().map(flow).collect();
-    for (flow, active) in flows.iter().zip(active(&flows)) {
+    for (flow, active) in flows.iter().zip(active(&flows, &varied(&flows))) {
         let mut gaps = flow.closures.iter().flat_map(|closures| &closures.gaps);
         if let Some((_, error)) = gaps.find(|(node, _)| active.reached(*node)) {
             return Err(error.clone());

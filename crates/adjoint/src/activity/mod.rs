@@ -29,6 +29,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 /// One rank's share of the answer.
 pub struct Activity<'a> {
+    varied: Graph,
     active: Graph,
     after_poles: Graph,
     after_logarithms: Graph,
@@ -52,7 +53,8 @@ impl<'a> Activity<'a> {
         let plain_phases = ranks.first().map_or(0, |rank| rank.plain_phases);
         let flow = |rank| Flow::new(rank, channels, wrt, None);
         let flows: Vec<_> = ranks.par_iter().map(flow).collect();
-        let active = active(&flows);
+        let varied = varied(&flows);
+        let active = active(&flows, &varied);
         let is_rule = |op: &Op| matches!(op, Op::Custom { role: Role::Model, .. });
         let has_rules = ranks
             .par_iter()
@@ -60,11 +62,12 @@ impl<'a> Activity<'a> {
         let after_poles = poles::after(&flows, &active, |_| true);
         let after_logarithms = poles::after(&flows, &active, |pole| pole.is_logarithm);
         let roots = roots::under(ranks, &flows, &active);
-        let each = active.into_iter().zip(after_poles).zip(after_logarithms).zip(roots);
-        let mut activities =
-            Vec::from_iter(each.map(|(((active, after_poles), after_logarithms), under_roots)| {
+        let each = varied.into_iter().zip(active).zip(after_poles).zip(after_logarithms).zip(roots);
+        let mut activities = Vec::from_iter(each.map(
+            |((((varied, active), after_poles), after_logarithms), under_roots)| {
                 let (carriers, after_quotients, after_powers) = Default::default();
                 Self {
+                    varied,
                     active,
                     after_poles,
                     after_logarithms,
@@ -76,7 +79,8 @@ impl<'a> Activity<'a> {
                     has_rules,
                     plain_phases,
                 }
-            }));
+            },
+        ));
         let found = carriers::find(ranks, &flows, &activities, loose);
         let found = found.carriers.into_iter().zip(found.after_quotients).zip(found.after_powers);
         for (own, found) in activities.iter_mut().zip(found) {
@@ -87,6 +91,11 @@ impl<'a> Activity<'a> {
 
     pub fn value(&self, value: Value) -> bool {
         self.active.reached(value)
+    }
+
+    /// Whether a value varies with the inputs, though the misfit may not vary with it.
+    pub fn varies(&self, value: Value) -> bool {
+        self.varied.reached(value)
     }
 
     /// Whether an active value may be infinite because another is zero.
@@ -170,11 +179,16 @@ impl<'a> Activity<'a> {
     }
 }
 
-/// For each rank, what varies with the inputs and moves the misfit.
-fn active(flows: &[Flow]) -> Vec<Graph> {
+/// For each rank, what varies with the inputs.
+fn varied(flows: &[Flow]) -> Vec<Graph> {
     let mut varied: Vec<_> = flows.par_iter().map(Flow::downstream).collect();
     Graph::search_together(&mut varied);
-    let upstream = |(flow, varied): (&Flow, Graph)| flow.upstream(&varied);
+    varied
+}
+
+/// For each rank, what of that moves the misfit.
+fn active(flows: &[Flow], varied: &[Graph]) -> Vec<Graph> {
+    let upstream = |(flow, varied): (&Flow, &Graph)| flow.upstream(varied);
     let mut active: Vec<_> = flows.par_iter().zip(varied).map(upstream).collect();
     Graph::search_together(&mut active);
     active

@@ -10,7 +10,7 @@ use ebbtide_ir::{Binary, Block, Op, Value};
 
 impl Reverser<'_> {
     pub fn count_idle(&mut self, body: &Block, turns: Value) {
-        if tests_state(body, |value| self.activity.value(value)) {
+        if tests_state(body, |value| self.activity.varies(value)) {
             let zero = self.e.int(0);
             let is_idle = self.e.binary(Binary::Equal, turns, zero);
             self.e.push(Op::CountKinks, vec![is_idle, turns], None);

@@ -31,6 +31,7 @@ enum Node {
 type Edges = Vec<(Node, Node)>;
 
 pub struct Activity {
+    varied: FxHashSet<Node>,
     nodes: FxHashSet<Node>,
     /// The contexts in which some tag is traced or `ANY`, so that tags tell nothing apart.
     untagged: FxHashSet<Context>,
@@ -79,6 +80,7 @@ impl Activity {
         Ok(Self {
             has_extremes_over_ranks,
             widened: nodes.iter().filter_map(context).collect(),
+            varied,
             nodes,
             untagged,
         })
@@ -86,6 +88,11 @@ impl Activity {
 
     pub fn value(&self, rank: usize, value: Value) -> bool {
         self.nodes.contains(&Node::Value(rank as u32, value))
+    }
+
+    /// Whether a value varies with the direction, though it may lead to no result.
+    pub fn varies(&self, rank: usize, value: Value) -> bool {
+        self.varied.contains(&Node::Value(rank as u32, value))
     }
 
     /// Whether this is a part of one of the library's solvers, and some rank needs its tangent.

@@ -24,7 +24,8 @@ impl Forward<'_> {
 
         // No reverse pass will tell of a loop that took no turn.
         if matches!((&inst.op, self.purpose), (Op::Repeat { .. }, Purpose::Jacobian(_)))
-            && tests_state(old, |value| self.is_active(value))
+            && !slots.is_empty()
+            && tests_state(old, |value| self.activity.varies(self.rank, value))
         {
             let is_idle = self.w.unary(Unary::Not, inst.args[0]);
             self.w.push(Op::CountKinks, &[is_idle, inst.args[0]], None);

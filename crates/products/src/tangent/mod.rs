@@ -76,7 +76,8 @@ pub fn tangent(
         });
         let activity = &Activity::new(ranks, along, is_second)?;
         let mains = Vec::from_iter(ranks.iter().map(|rank| (&rank.main, &rank.tables)));
-        ebbtide_adjoint::check_loops(&mains, |rank, value| activity.value(rank, value))?;
+        let is_active = |rank, value| activity.value(rank, value);
+        ebbtide_adjoint::check_loops(&mains, is_active, |rank, x| activity.varies(rank, x))?;
         let has_roots = roots::may_move(ranks, activity);
         let minds_kinks = is_second && kinks::may_occur(ranks, activity);
         let verdicts =
