@@ -173,6 +173,19 @@ def test_a_depth_outweighs_its_clipped_root(linearize, flux):
     np.testing.assert_allclose(curved.hvp({"x": 1})["x"], [0, 3 / 8])
 
 
+@pytest.mark.xfail(strict=True, raises=eb.RunError, reason="only `where` or a power discards one")
+@pytest.mark.parametrize(
+    "level",
+    [
+        lambda h: np.maximum(np.sqrt(h), 0.3),
+        lambda h: np.sqrt(h).max(),
+        lambda h: (h + h * h) * np.sqrt(h),
+    ],
+)
+def test_a_root_that_cannot_matter_fails_no_gradient(linearize, level):
+    assert slopes(linearize(of(level), np.array([0.0, 4])))[0] == 0
+
+
 @pytest.mark.parametrize(
     "curved", [lambda s: 1 / np.cosh(s), lambda s: s / (1 + s) - s, lambda s: np.log(1 + s) - s]
 )
