@@ -102,8 +102,7 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
 ## What is next
 
 1. **Time it on real machines,** and keep a table of where the wait goes. Try `Tuning::fused` at two steps and one, `tasks_a_thread`, and `patch` there, since a relay's delays have no long tail.
-2. **Let the caller never wait in reverse.** Unless the page on sums says otherwise, it still waits once in each stretch for a repeat's gauges, and for witnesses that are 96 steps old. Both are rounds
-   of all machines, and both limit how far repeats run ahead. A checkpoint still drains the queue.
+2. **Time it with [sums that nobody waits for](sums.md).** In the figures above, the caller still waited for all machines once in each stretch, which limited how far repeats ran ahead.
 3. **Win back one machine's few percent.** Many short lanes are dear: with 64 in each sweep, the first pass of 256 x 256 takes twice as long as the old tiles did. A model that waits for a sum in
    every step has such lanes, and was not timed. I suspect the board's one lock, under which a woken job reads many other cores' progress.
 4. **Repeats that need the network** should rank with the adjoint, as in the prototype. They now come last.
