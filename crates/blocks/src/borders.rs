@@ -32,8 +32,8 @@ impl Borders {
                     if y.clone().any(|y| !layout.trimmed(y, x.clone()).is_empty()) {
                         let area = Area::from(&Tile { y, x }).meet(&shared);
                         let (is_sent, receiver) = (from == block, receiver.clone());
-                        let histories = Default::default();
-                        patches.push(Patch { peer, part, is_sent, area, receiver, histories });
+                        let strips = Default::default();
+                        patches.push(Patch { peer, part, is_sent, area, receiver, strips });
                     }
                 }
             }

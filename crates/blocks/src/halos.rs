@@ -1,14 +1,12 @@
 //! Copies the cells that a batch needs of stored fields from the blocks that own them.
 
-use crate::area::{groups, lanes, meet};
 use crate::borders::Borders;
 use crate::kept::{Kept, Way};
 use crate::memory::Line;
 use crate::post::{Header, Label};
-use crate::strips::{Histories, Route};
-use crate::{Area, Cells, Fault, Layout, Peers};
+use crate::strips::{Route, Strips};
+use crate::{Area, Fault, Peers};
 use ebbtide_ir::Array;
-use ebbtide_kernels::rows::GROUP;
 use parking_lot::Mutex;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -22,7 +20,7 @@ pub struct Patch {
     /// The receiver's own cells, from which depths are counted.
     pub receiver: Area,
     /// Its crossings of one direction follow one another.
-    pub histories: Mutex<Histories>,
+    pub strips: Mutex<Strips>,
 }
 
 /// A stored value whose halo must be deepened.
@@ -112,89 +110,41 @@ impl Exchange {
         let (patch, Peers { post, keep, .. }) = (&self.borders.patches[index], &self.borders.peers);
         let keep = || keep.as_deref().expect("only then is anything kept");
         let header = Header { sweep: self.sweep, part: patch.part, digest: self.digest };
-        let histories = &mut *patch.histories.lock();
-        histories.forget(|route| {
+        let (strips, layout) = (&mut *patch.strips.lock(), &self.borders.layout);
+        strips.forget(|route| {
             let is_followed = self
                 .needs
                 .iter()
                 .any(|need| need.follows && need.is_fetched() && need.route == *route);
             self.crosses(patch) && route.is_reverse == self.is_reverse() && !is_followed
         });
-        let strips = self.needs.iter().filter(|need| need.is_fetched() || !patch.is_sent);
-        let strips = strips.map(|need| (need, Strip::new(&self.borders.layout, patch, need)));
-        let strips = strips.filter(|(_, strip)| strip.len() > 0);
-        if !patch.is_sent {
-            let mut rest = got.as_ref().map_or(Ok(&[][..]), |message| header.body(message))?;
-            for (Need { route, way, .. }, strip) in strips {
-                let dense = match way {
-                    Way::Read(kept) => kept.read(keep(), index, strip.len())?,
-                    Way::Fetched(_) => {
-                        histories.read(*route, strip.len(), &mut rest).ok_or(Fault::Diverged)?
-                    }
-                };
-                // SAFETY: the lanes that wrote these cells have passed, and their readers wait.
-                strip.visit(|at, cell| unsafe { cell.write(dense[at]) });
-                if let Way::Fetched(Some(kept)) = way {
-                    self.unwritten.lock().push((kept.clone(), index, dense));
-                }
-            }
-        } else {
+        if patch.is_sent {
             let mut message = header.bytes().to_vec();
-            for (need, strip) in strips {
-                let mut dense = Array::scratch(strip.len());
-                let elements = dense.make_mut();
-                // SAFETY: the lanes that wrote these cells have passed, and their next writers wait.
-                strip.visit(|at, cell| elements[at] = unsafe { cell.read() });
-                histories.write(need.route, dense, !post.is_near(patch.peer), &mut message);
+            for need in self.needs.iter().filter(|need| need.is_fetched()) {
+                let strip = strips.of(need.route, patch, layout);
+                if strip.len() > 0 {
+                    // SAFETY: the lanes that wrote these cells have passed, and their next writers wait.
+                    let dense = unsafe { strip.gather(need.home) };
+                    strip.write(&dense, !post.is_near(patch.peer), &mut message);
+                }
             }
             post.send(patch.peer, &message);
+            return Ok(());
+        }
+        let mut rest = got.as_ref().map_or(Ok(&[][..]), |message| header.body(message))?;
+        for Need { route, way, home, .. } in &self.needs {
+            let strip = strips.of(*route, patch, layout);
+            let dense = match way {
+                _ if strip.len() == 0 => continue,
+                Way::Read(kept) => kept.read(keep(), index, strip.len())?,
+                Way::Fetched(_) => strip.read(&mut rest).ok_or(Fault::Diverged)?,
+            };
+            // SAFETY: the lanes that wrote these cells have passed, and their readers wait.
+            unsafe { strip.scatter(&dense, *home) };
+            if let Way::Fetched(Some(kept)) = way {
+                self.unwritten.lock().push((kept.clone(), index, dense));
+            }
         }
         Ok(())
-    }
-}
-
-/// The cells of one field that cross in a patch, in the same order on both blocks.
-struct Strip {
-    /// Where each lies in the first layer.
-    cells: Vec<*mut f64>,
-    layers: usize,
-    /// From one layer to the next.
-    stride: usize,
-}
-
-impl Strip {
-    fn new(layout: &Layout, patch: &Patch, need: &Need) -> Self {
-        let Route { layers, has, wants, .. } = need.route;
-        let (has, mut cells) = (patch.receiver.grown(has), Vec::new());
-        let Area { rows, columns } = patch.receiver.grown(wants).meet(&patch.area);
-        for y in rows {
-            let gap = if has.rows.contains(&y) { has.columns.clone() } else { 0..0 };
-            for side in [i32::MIN..gap.start, gap.end..i32::MAX].map(|x| meet(&x, &columns)) {
-                let computed = layout.lanes(Cells::Computed, y, groups(&side));
-                for (group, computed) in groups(&side).zip(computed) {
-                    let first = (layout.start(y) + group as isize) * layers as isize;
-                    let line = need.home.wrapping_offset(first).cast::<f64>();
-                    let lanes = lanes(group, &side).filter(|lane| computed >> lane & 1 == 1);
-                    let places = lanes.map(|lane| layout.vector.place(layers, 0, lane));
-                    cells.extend(places.map(|place| line.wrapping_add(place)));
-                }
-            }
-        }
-        Self { cells, layers, stride: layout.vector.0 }
-    }
-
-    fn len(&self) -> usize {
-        self.layers * self.cells.len()
-    }
-
-    /// Gives each element's place in `[layers, cells]`, and in the field.
-    #[inline]
-    fn visit(&self, mut visit: impl FnMut(usize, *mut f64)) {
-        for (first, cells) in (0..).step_by(GROUP).zip(self.cells.chunks(GROUP)) {
-            for layer in 0..self.layers {
-                let places = (layer * self.cells.len() + first..).zip(cells);
-                places.for_each(|(at, cell)| visit(at, cell.wrapping_add(layer * self.stride)));
-            }
-        }
     }
 }

@@ -4,6 +4,11 @@
 //! missed by in the layers above, corrects it, since the layers of a field tend to change together.
 
 mod bits;
+mod lanes;
+mod orders;
+mod packer;
+
+pub use packer::Packer;
 
 use ebbtide_ir::Array;
 use multiversion::multiversion;

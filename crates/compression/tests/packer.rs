@@ -1,0 +1,95 @@
+use ebbtide_compression::Packer;
+use fastrand::Rng;
+
+const ODD: [u64; 10] = [
+    0,
+    1 << 63,
+    1,
+    0x800f_ffff_ffff_ffff,
+    0x7ff0_0000_0000_0000,
+    0xfff0_0000_0000_0000,
+    0x7ff0_0000_0000_0001,
+    0xfff8_0000_dead_beef,
+    0x7fef_ffff_ffff_ffff,
+    u64::MAX,
+];
+
+/// Strips in which each group is smooth, still, zero or noise, at any scale, with some odd elements.
+/// Only exact operations make them, so they are the same on any processor.
+fn series(seed: u64) -> ([usize; 2], Vec<Vec<f64>>) {
+    let rng = &mut Rng::with_seed(seed);
+    let (groups, layers, oddness) = (rng.u32(0..6), rng.u32(1..20), [0, 1, 30][seed as usize % 3]);
+    let mut strips = vec![Vec::new(); 30];
+    for _ in 0..groups {
+        let (kind, pace) = (rng.u32(0..6), rng.f64() / f64::from(1 << rng.u32(0..12)));
+        let scale = f64::from_bits(if rng.bool() { 1023 } else { rng.u64(1..2047) } << 52);
+        for (layer, x) in (0..layers).flat_map(|layer| (0..8).map(move |x| (layer, x))) {
+            for (time, strip) in (0..).zip(&mut strips) {
+                let at = f64::from(time) * pace + f64::from(layer) / 50.0 + f64::from(x) / 7.0;
+                strip.push(match kind {
+                    _ if rng.u32(0..100) < oddness => f64::from_bits(ODD[rng.u32(0..10) as usize]),
+                    0 => 0.0,
+                    1 => f64::from_bits(rng.u64(..)),
+                    2 => scale * (f64::from(x) - 3.5),
+                    _ => scale * ((at - 0.5) / (1.0 + at * at)),
+                });
+            }
+        }
+    }
+    ([groups as usize, layers as usize], strips)
+}
+
+fn bits(strip: &[f64]) -> &[u64] {
+    bytemuck::cast_slice(strip)
+}
+
+fn packed(packer: &mut Packer, strip: &[f64]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    packer.pack(strip, &mut bytes);
+    bytes
+}
+
+#[test]
+fn any_bits_come_back() {
+    for seed in 0..600 {
+        let (([groups, layers], strips), mut rng) = (series(seed), Rng::with_seed(seed));
+        let [mut sender, mut receiver] = [(); 2].map(|()| Packer::new(groups, layers));
+        let forgets = Vec::from_iter(strips.iter().map(|_| rng.u32(0..20) == 0));
+        let mut message = Vec::new();
+        for (strip, &forgets) in strips.iter().zip(&forgets) {
+            forgets.then(|| sender.forget());
+            sender.pack(strip, &mut message);
+        }
+        let mut rest = &message[..];
+        for (strip, &forgets) in strips.iter().zip(&forgets) {
+            forgets.then(|| receiver.forget());
+            let mut back = vec![7.0; strip.len()];
+            receiver.unpack(&mut rest, &mut back).unwrap();
+            assert_eq!(bits(&back), bits(strip), "seed {seed}");
+        }
+        assert!(rest.is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn damage_is_refused_and_changes_nothing() {
+    for seed in 0..200 {
+        let (([groups, layers], strips), mut rng) = (series(seed), Rng::with_seed(seed));
+        let [mut sender, mut receiver] = [(); 2].map(|()| Packer::new(groups, layers));
+        let messages = Vec::from_iter(strips.iter().map(|strip| packed(&mut sender, strip)));
+        for (nth, (strip, message)) in strips.iter().zip(&messages).enumerate() {
+            let (mut back, mut flipped, mut head) =
+                (strip.clone(), message.clone(), message.clone());
+            flipped[rng.usize(..message.len())] ^= 1 << rng.u32(0..8);
+            head[rng.usize(..=groups * (1 + layers))] ^= rng.u8(1..);
+            let noise = Vec::from_iter((0..2 * message.len()).map(|_| rng.u8(..) >> (seed % 8)));
+            let (cut, other) = (&message[..rng.usize(..message.len())], &messages[(nth + 1) % 30]);
+            for mut damaged in [&flipped[..], &head, &noise, cut, other] {
+                assert!(receiver.unpack(&mut damaged, &mut back).is_none(), "seed {seed}");
+            }
+            back.fill(7.0);
+            receiver.unpack(&mut &message[..], &mut back).unwrap();
+            assert_eq!(bits(&back), bits(strip), "seed {seed}");
+        }
+    }
+}
