@@ -2,9 +2,11 @@
 //!
 //! A polynomial through an element's last few values gives a guess. Another, through what the guess
 //! missed by in the layers above, corrects it, since the layers of a field tend to change together.
+//!
+//! A [`History`] takes flat payloads of any shape. A [`Packer`] takes the halos of blocks.
 
 mod bits;
-mod lanes;
+mod codes;
 mod orders;
 mod packer;
 

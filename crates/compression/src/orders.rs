@@ -3,11 +3,11 @@
 //! Both orders are chosen together. What the layers have in common can be taken out in either
 //! direction, and each difference doubles the noise.
 
-use crate::lanes::COLUMNS;
+use crate::packer::COLUMNS;
 use crate::tame;
 use multiversion::multiversion;
 
-/// The most strips, and the most layers, that a prediction rests on. More gain under 2% in
+/// The most strips, and the most layers, that a prediction rests on. More gain 2% at most in
 /// `journal/wire.md`, and each strip of the past takes memory.
 pub const PASTS: usize = 8;
 pub const ABOVE: usize = 4;

@@ -3,17 +3,17 @@
 //! Each group of columns has its own orders of prediction, in time and down the layers, since
 //! neighbouring groups may be smooth, rough or zero. `journal/wire.md` has the measurements.
 //!
-//! A packed strip has, for each group, a byte for its two orders and one for each layer's width.
-//! Then come the misses, as [`lanes`](crate::lanes) writes them, and a checksum.
+//! A packed strip has its length, a byte for each group's orders, the [`codes`] of
+//! what the predictions missed by, and a checksum.
 
 use crate::bits::{difference, restore};
-use crate::lanes::{COLUMNS, Reader, Writer, each};
 use crate::orders::{self, ABOVE, Orders, PASTS};
-use crate::tame;
+use crate::{codes, tame};
 use bytemuck::{Pod, Zeroable};
 use multiversion::multiversion;
 use twox_hash::XxHash3_64;
 
+pub const COLUMNS: usize = 8;
 /// A group's orders are chosen anew once in so many strips, since that costs several times its packing.
 const TRIAL_INTERVAL: u64 = 16;
 /// By the order of a polynomial: the weights of the values that it goes through, nearest first.
@@ -44,7 +44,9 @@ pub struct Packer {
     layers: usize,
     /// Newest first, and tamed.
     past: Vec<Box<[Line]>>,
-    /// By group. Only the sender has them.
+    /// Of what the last strip's predictions missed by.
+    widths: Vec<u8>,
+    /// By group.
     orders: Vec<Orders>,
     /// It seeds the checksums, so that a strip is refused if one before it was missed.
     strips: u64,
@@ -53,46 +55,51 @@ pub struct Packer {
 impl Packer {
     pub fn new(groups: usize, layers: usize) -> Self {
         assert!(layers > 0);
-        Self { groups, layers, past: Vec::new(), orders: Vec::new(), strips: 0 }
+        let (past, widths, orders) = Default::default();
+        Self { groups, layers, past, widths, orders, strips: 0 }
     }
 
     /// Frees the past. The strips that follow will rest on none before them.
     pub fn forget(&mut self) {
-        self.past.clear();
+        (self.past, self.widths) = Default::default();
     }
 
     pub fn pack(&mut self, strip: &[f64], bytes: &mut Vec<u8>) {
         assert_eq!(strip.len(), self.groups * self.layers * COLUMNS);
-        let start = bytes.len();
-        bytes.resize(start + self.groups * (1 + self.layers), 0);
         self.choose(strip);
-        self.make_room();
-        let heads = &mut bytes[start..];
-        encode(strip.as_chunks().0, self.layers, &mut self.past, &self.orders, heads).finish(bytes);
-        let checksum = self.checksum(&bytes[start..]);
-        bytes.extend_from_slice(&checksum);
-        self.turn();
+        let mut words = bytemuck::cast_slice(strip).to_vec();
+        self.advance(&mut words, |word, predicted| (difference(word, predicted), word));
+
+        let start = bytes.len() + size_of::<u32>();
+        bytes.resize(start, 0);
+        bytes.extend(self.orders.iter().map(|orders| orders.byte()));
+        self.widths.resize(strip.len(), 0);
+        codes::write(&words, &mut self.widths, self.layers * COLUMNS, bytes);
+        let (head, body) = bytes.split_at_mut(start);
+        let len = u32::try_from(body.len()).expect("a strip is a small part of a field");
+        *head.last_chunk_mut().expect("room was made") = len.to_le_bytes();
+        let checksum = self.checksum(body);
+        bytes.extend(checksum);
+        self.strips += 1;
     }
 
-    /// Takes the next strip from the front of `bytes`. If that is damaged, nothing changes.
+    /// Takes the next strip from the front of `bytes`, unless it is damaged or out of turn.
     #[must_use]
     pub fn unpack(&mut self, bytes: &mut &[u8], strip: &mut [f64]) -> Option<()> {
         assert_eq!(strip.len(), self.groups * self.layers * COLUMNS);
-        let (heads, mut rest) = bytes.split_at_checked(self.groups * (1 + self.layers))?;
-        let mut bits = 0;
-        for head in heads.chunks(1 + self.layers) {
-            let (Orders { in_time, down }, widths) = (Orders::from_byte(head[0]), &head[1..]);
-            let widest = widths.iter().fold(0, |widest, &width| width.max(widest));
-            if in_time > self.past.len() || down > ABOVE || widest > 64 {
-                return None;
-            }
-            bits += widths.iter().map(|&width| usize::from(width)).sum::<usize>();
+        let (len, rest) = bytes.split_first_chunk()?;
+        let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+        *bytes = rest.strip_prefix(&self.checksum(body))?;
+        let (orders, misses) = body.split_at_checked(self.groups)?;
+        self.orders = orders.iter().map(|&byte| Orders::from_byte(byte)).collect();
+        if self.orders.iter().any(|it| it.in_time > self.past.len() || it.down > ABOVE) {
+            return None;
         }
-        let misses = Reader::new(&mut rest, bits)?;
-        *bytes = rest.strip_prefix(&self.checksum(&bytes[..bytes.len() - rest.len()]))?;
-        self.make_room();
-        decode(strip.as_chunks_mut().0, self.layers, &mut self.past, heads, misses);
-        self.turn();
+        let words = bytemuck::cast_slice_mut(strip);
+        self.widths.resize(words.len(), 0);
+        codes::read(misses, &mut self.widths, self.layers * COLUMNS, words)?;
+        self.advance(words, |word, predicted| (restore(word, predicted), restore(word, predicted)));
+        self.strips += 1;
         Some(())
     }
 
@@ -113,70 +120,42 @@ impl Packer {
         }
     }
 
-    /// The last of the past then takes the next strip.
-    fn make_room(&mut self) {
+    /// Takes in the next strip. `code` is given each word with the bits that are predicted for it,
+    /// and returns what replaces the word, and the element's own bits.
+    fn advance(&mut self, words: &mut [u64], code: impl Fn(u64, u64) -> (u64, u64)) {
         if self.past.len() < PASTS {
             self.past.push(vec![Line::default(); self.groups * self.layers].into());
         }
-    }
-
-    fn turn(&mut self) {
+        code_groups(words.as_chunks_mut().0, self.layers, &self.orders, &mut self.past, code);
         self.past.rotate_right(1);
-        self.strips += 1;
     }
 
-    fn checksum(&self, bytes: &[u8]) -> [u8; 8] {
-        XxHash3_64::oneshot_with_seed(self.strips, bytes).to_le_bytes()
+    fn checksum(&self, body: &[u8]) -> [u8; 8] {
+        XxHash3_64::oneshot_with_seed(self.strips, body).to_le_bytes()
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+lzcnt+bmi2", "x86_64+avx2+lzcnt+bmi2"))]
-fn encode(
-    strip: &[Layer],
+/// The strip takes the place of the last of the past.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn code_groups<F: Fn(u64, u64) -> (u64, u64)>(
+    words: &mut [[u64; COLUMNS]],
     layers: usize,
-    past: &mut [Box<[Line]>],
     orders: &[Orders],
-    heads: &mut [u8],
-) -> Writer {
-    let (mut misses, mut guesses) = (Writer::new(strip.len()), vec![Line::default(); layers]);
-    let mut words = vec![[0; COLUMNS]; layers];
-    let groups = strip.chunks_exact(layers).zip(heads.chunks_exact_mut(1 + layers)).zip(orders);
-    for (first, ((group, head), orders)) in (0..).step_by(layers).zip(groups) {
+    past: &mut [Box<[Line]>],
+    code: F,
+) {
+    let mut guesses = vec![Line::default(); layers];
+    for (first, (group, orders)) in (0..).step_by(layers).zip(words.chunks_mut(layers).zip(orders))
+    {
         guess(&mut guesses, &past[..orders.in_time], first);
         let newest = &mut past[past.len() - 1][first..][..layers];
         let mut column = Column::new(orders.down);
-        for (layer, words) in words.iter_mut().enumerate() {
-            let (values, guess) = (group[layer], guesses[layer].0);
+        for (layer, place) in group.iter_mut().enumerate() {
+            let (words, guess) = (*place, guesses[layer].0);
             let predicted = column.predict(layer, &guess);
-            *words = each(|x| difference(values[x].to_bits(), predicted[x].to_bits()));
-            newest[layer] = column.take(&values, &guess);
-        }
-        head[0] = orders.byte();
-        misses.write(&words, &mut head[1..]);
-    }
-    misses
-}
-
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl+lzcnt+bmi2", "x86_64+avx2+lzcnt+bmi2"))]
-fn decode(
-    strip: &mut [Layer],
-    layers: usize,
-    past: &mut [Box<[Line]>],
-    heads: &[u8],
-    mut misses: Reader,
-) {
-    let mut guesses = vec![Line::default(); layers];
-    let groups = strip.chunks_exact_mut(layers).zip(heads.chunks_exact(1 + layers));
-    for (first, (group, head)) in (0..).step_by(layers).zip(groups) {
-        let Orders { in_time, down } = Orders::from_byte(head[0]);
-        guess(&mut guesses, &past[..in_time], first);
-        let (mut column, newest) =
-            (Column::new(down), &mut past[past.len() - 1][first..][..layers]);
-        for (layer, &width) in head[1..].iter().enumerate() {
-            let (miss, guess) = (misses.read(width), &guesses[layer].0);
-            let predicted = column.predict(layer, guess);
-            let values = each(|x| f64::from_bits(restore(miss[x], predicted[x].to_bits())));
-            (group[layer], newest[layer]) = (values, column.take(&values, guess));
+            let coded = |x: usize| code(words[x], predicted[x].to_bits());
+            *place = each(|x| coded(x).0);
+            newest[layer] = column.take(&each(|x| f64::from_bits(coded(x).1)), &guess);
         }
     }
 }
@@ -226,4 +205,10 @@ impl Column {
         self.errors[0] = each(|x| values[x] - guess[x]);
         Line(values)
     }
+}
+
+/// Unlike `array::from_fn`, this is always inlined, and so has its caller's vector instructions.
+#[inline(always)]
+fn each<T>(of: impl Fn(usize) -> T) -> [T; COLUMNS] {
+    [of(0), of(1), of(2), of(3), of(4), of(5), of(6), of(7)]
 }

@@ -1,5 +1,6 @@
 use ebbtide_compression::Packer;
 use fastrand::Rng;
+use twox_hash::XxHash3_64;
 
 const ODD: [u64; 10] = [
     0,
@@ -81,7 +82,7 @@ fn damage_is_refused_and_changes_nothing() {
             let (mut back, mut flipped, mut head) =
                 (strip.clone(), message.clone(), message.clone());
             flipped[rng.usize(..message.len())] ^= 1 << rng.u32(0..8);
-            head[rng.usize(..=groups * (1 + layers))] ^= rng.u8(1..);
+            head[rng.usize(..8 + 2 * groups)] ^= rng.u8(1..);
             let noise = Vec::from_iter((0..2 * message.len()).map(|_| rng.u8(..) >> (seed % 8)));
             let (cut, other) = (&message[..rng.usize(..message.len())], &messages[(nth + 1) % 30]);
             for mut damaged in [&flipped[..], &head, &noise, cut, other] {
@@ -91,5 +92,61 @@ fn damage_is_refused_and_changes_nothing() {
             receiver.unpack(&mut &message[..], &mut back).unwrap();
             assert_eq!(bits(&back), bits(strip), "seed {seed}");
         }
+    }
+}
+
+/// The checksum is made to fit, so that the checks behind it are reached.
+#[test]
+fn no_bytes_cause_a_panic() {
+    let mut outcomes = [0; 2];
+    for seed in 0..600 {
+        let (([groups, layers], strips), mut rng) = (series(seed), Rng::with_seed(seed));
+        let [mut sender, mut receiver] = [(); 2].map(|()| Packer::new(groups, layers));
+        let mut taken = 0;
+        for strip in &strips {
+            let message = packed(&mut sender, strip);
+            let mut body = message[4..message.len() - 8].to_vec();
+            let end = if rng.bool() { body.len() } else { 4 + 2 * groups };
+            let at = rng.usize(..end);
+            match rng.u32(0..4) {
+                0 => body.truncate(at),
+                1 => body[at..].fill([0, 255][at % 2]),
+                2 => body[at] = rng.u8(..),
+                _ => {}
+            }
+            let checksum = XxHash3_64::oneshot_with_seed(taken, &body).to_le_bytes();
+            let message = [&(body.len() as u32).to_le_bytes()[..], &body, &checksum].concat();
+            let is_taken = receiver.unpack(&mut &message[..], &mut strip.clone()).is_some();
+            taken += u64::from(is_taken);
+            outcomes[usize::from(is_taken)] += 1;
+        }
+    }
+    assert!(outcomes.iter().all(|&count| count > 1000), "{outcomes:?}");
+}
+
+/// Machines of one job may differ. A deliberate change of the format changes this number.
+#[test]
+fn every_processor_packs_the_same_bytes() {
+    let mut all = Vec::new();
+    for ([groups, layers], strips) in (0..100).map(series) {
+        let mut packer = Packer::new(groups, layers);
+        strips.iter().for_each(|strip| packer.pack(strip, &mut all));
+    }
+    assert_eq!(XxHash3_64::oneshot(&all), 4_889_494_519_247_949_970);
+}
+
+#[test]
+fn each_group_has_its_own_prediction() {
+    // One is a cubic in time and noise down the layers, and the other is the opposite.
+    let (mut rng, mut packer) = (Rng::with_seed(0), Packer::new(2, 32));
+    let mut noise = |count| Vec::from_iter((0..count).map(|_| f64::from(rng.u32(..))));
+    let fixed = noise(32 * 8);
+    for time in 0..20 {
+        let (top, cubic) = (noise(8), f64::from(time * time * time));
+        let sloping = (0..32 * 8).map(|at| top[at % 8] + (at / 8) as f64);
+        let strip = Vec::from_iter(fixed.iter().map(|x| x + cubic).chain(sloping));
+        // Two layers are sent in full, and the others take about a bit an element.
+        let most = 2 * 64 + 2 * 64;
+        assert!(packed(&mut packer, &strip).len() <= most || time < 7, "time {time}");
     }
 }
