@@ -1,13 +1,14 @@
 //! Copies the cells that a batch needs of stored fields from the blocks that own them.
 
 use crate::borders::Borders;
-use crate::kept::{Kept, Way};
+use crate::kept::{self, Way};
 use crate::memory::Line;
 use crate::post::{Header, Label};
 use crate::strips::{Route, Strips};
 use crate::{Area, Fault, Peers};
 use ebbtide_ir::Array;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -61,8 +62,8 @@ pub struct Exchange {
     pub needs: Vec<Need>,
     pub sweep: u64,
     pub digest: u64,
-    /// The strips that have come and are yet to be kept, each with its patch.
-    unwritten: Mutex<Vec<(Arc<Kept>, usize, Array)>>,
+    /// The strips that have come and are yet to be kept, by need and patch.
+    unwritten: Mutex<FxHashMap<[usize; 2], Array>>,
 }
 
 impl Exchange {
@@ -77,9 +78,14 @@ impl Exchange {
     /// Follows all of its patches. No lane waits for it.
     pub fn keep(&self) {
         let keep = self.borders.peers.keep.as_deref().expect("only then is anything kept");
-        for (kept, patch, strip) in std::mem::take(&mut *self.unwritten.lock()) {
-            kept.write(keep, patch, &strip);
+        let (mut strips, mut halos) = (self.unwritten.lock(), Vec::new());
+        for (nth, need) in self.needs.iter().enumerate() {
+            if let Way::Fetched(Some(kept)) = &need.way {
+                let patches = 0..self.borders.patches.len();
+                halos.push((&**kept, patches.map(|patch| strips.remove(&[nth, patch])).collect()));
+            }
         }
+        kept::write(keep, &halos);
     }
 
     /// The message that a patch waits for, if any.
@@ -132,17 +138,17 @@ impl Exchange {
             return Ok(());
         }
         let mut rest = got.as_ref().map_or(Ok(&[][..]), |message| header.body(message))?;
-        for Need { route, way, home, .. } in &self.needs {
+        for (nth, Need { route, way, home, .. }) in self.needs.iter().enumerate() {
             let strip = strips.of(*route, patch, layout);
             let dense = match way {
                 _ if strip.len() == 0 => continue,
-                Way::Read(kept) => kept.read(keep(), index, strip.len())?,
+                Way::Read(found) => found.read(keep(), index, strip.len())?,
                 Way::Fetched(_) => strip.read(&mut rest).ok_or(Fault::Diverged)?,
             };
             // SAFETY: the lanes that wrote these cells have passed, and their readers wait.
             unsafe { strip.scatter(&dense, *home) };
-            if let Way::Fetched(Some(kept)) = way {
-                self.unwritten.lock().push((kept.clone(), index, dense));
+            if let Way::Fetched(Some(_)) = way {
+                self.unwritten.lock().insert([nth, index], dense);
             }
         }
         Ok(())

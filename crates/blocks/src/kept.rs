@@ -20,6 +20,8 @@ pub trait Keep: Send + Sync {
     /// Gives where the bytes lie, unless it could not take them.
     fn write(&self, bytes: &[u8]) -> Option<u64>;
     fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+    /// Says that these bytes will soon be read.
+    fn expect(&self, offset: u64, bytes: u64);
     /// Replaces a step's note. It takes this even with no room, since all blocks must have the same.
     fn set_note(&self, step: u64, note: Vec<u8>) -> io::Result<()>;
     /// Gives it unchanged, or fails.
@@ -35,7 +37,7 @@ type Depths = [Margin; 2];
 pub enum Way {
     /// From the owners, and perhaps kept.
     Fetched(Option<Arc<Kept>>),
-    Read(Whole),
+    Read(Found),
 }
 
 /// Knows which halos have been kept. Only those of the last few sweeps take memory.
@@ -65,20 +67,22 @@ impl Catalogue {
             let kept = self.doubtful.remove(&key).expect("each key has one");
             if kept.is_whole() {
                 let ((step, place), depths) = key;
-                let places = kept.places.iter().map(|place| place.get().copied()).collect();
-                self.note(step, true)?.push(Whole { place, depths, places });
+                let entry = kept.entry.get().copied();
+                self.note(step, true)?.push(Whole { place, depths, entry });
             }
             self.has_kept |= kept.is_whole();
             self.has_failed |= !kept.is_whole();
         }
         let ((step, place), depths) = key;
         let is_it = |whole: &&Whole| (whole.place, whole.depths) == (place, depths);
-        if let Some(whole) = self.note(step, false)?.iter().find(is_it) {
-            return Ok(Way::Read(whole.clone()));
+        if let Some(&Whole { entry, .. }) = self.note(step, false)?.iter().find(is_it) {
+            // A batch is queued long before it runs, so the disk has time.
+            entry.inspect(|entry| self.keep.expect(entry.offset, entry.bytes));
+            return Ok(Way::Read(Found { entry, patches: self.patches, table: OnceLock::new() }));
         } else if self.has_failed || self.doubtful.contains_key(&key) {
             return Ok(Way::Fetched(None));
         }
-        let kept = Arc::new(Kept::new(self.patches));
+        let kept = Arc::new(Kept::new());
         self.doubtful.insert(key, kept.clone());
         self.order.push_back((sweep, key));
         Ok(Way::Fetched(Some(kept)))
@@ -104,26 +108,59 @@ impl Catalogue {
 
 /// One deepening of one field's halo.
 pub struct Kept {
-    /// By patch, the offset and the checksum.
-    places: Box<[OnceLock<[u64; 2]>]>,
-    /// Counts the strips that were not written.
+    /// Unless it is not written, or this block gets no cells of it.
+    entry: OnceLock<Entry>,
+    /// Counts the blocks that could not write it.
     pub failures: Arc<Sink>,
 }
 
 impl Kept {
-    fn new(patches: usize) -> Self {
-        let places = (0..patches).map(|_| OnceLock::new()).collect();
-        Self { places, failures: Sink::Count(0.into()).into() }
+    fn new() -> Self {
+        Self { entry: OnceLock::new(), failures: Sink::Count(0.into()).into() }
     }
 
     /// Once its sweep's round has come back.
     fn is_whole(&self) -> bool {
         self.failures.result()[0].to_bits() == 0
     }
+}
 
-    pub fn write(&self, keep: &dyn Keep, patch: usize, strip: &Array) {
-        match (keep.write(strip.as_bytes()), &*self.failures) {
-            (Some(offset), _) => _ = self.places[patch].set([offset, checksum(strip)]),
+/// Where a halo lies. It begins with a table that has a [`Row`] for each patch, and the strips follow.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Entry {
+    offset: u64,
+    bytes: u64,
+    /// Of the table, and so of all. No sound strip from elsewhere can pass for one of these.
+    checksum: u64,
+}
+
+/// A strip's offset in its entry, and its checksum.
+type Row = [u64; 2];
+
+/// Writes a batch's halos at once. Each comes with its strips, by patch.
+pub fn write(keep: &dyn Keep, halos: &[(&Kept, Vec<Option<Array>>)]) {
+    let halos = halos.iter().filter(|(_, strips)| strips.iter().any(Option::is_some));
+    let strips = halos.clone().flat_map(|(_, strips)| strips);
+    let room = |strip: &Option<Array>| size_of::<Row>() + strip.as_deref().map_or(0, size_of_val);
+    let (mut bytes, mut entries) = (Vec::with_capacity(strips.map(room).sum()), Vec::new());
+    for (kept, strips) in halos {
+        let (start, mut table) = (bytes.len(), vec![Row::default(); strips.len()]);
+        bytes.extend_from_slice(bytemuck::cast_slice(&table));
+        for (row, strip) in table.iter_mut().zip(strips) {
+            if let Some(strip) = strip {
+                *row = [(bytes.len() - start) as u64, XxHash3_64::oneshot(strip.as_bytes())];
+                bytes.extend_from_slice(strip.as_bytes());
+            }
+        }
+        let table: &[u8] = bytemuck::cast_slice(&table);
+        bytes[start..][..table.len()].copy_from_slice(table);
+        let (offset, checksum) = (start as u64, XxHash3_64::oneshot(table));
+        entries.push((kept, Entry { offset, bytes: bytes.len() as u64 - offset, checksum }));
+    }
+    let start = (!entries.is_empty()).then(|| keep.write(&bytes)).flatten();
+    for (kept, entry) in entries {
+        match (start, &*kept.failures) {
+            (Some(start), _) => _ = kept.entry.set(Entry { offset: start + entry.offset, ..entry }),
             (None, Sink::Count(failures)) => _ = failures.fetch_add(1, Relaxed),
             (None, _) => unreachable!("it is a count"),
         }
@@ -131,23 +168,37 @@ impl Kept {
 }
 
 /// One that every block has kept.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Whole {
+#[derive(Serialize, Deserialize)]
+struct Whole {
     place: usize,
     depths: Depths,
-    /// As in [`Kept`].
-    places: Vec<Option<[u64; 2]>>,
+    entry: Option<Entry>,
 }
 
-impl Whole {
+/// One that a batch will read.
+pub struct Found {
+    entry: Option<Entry>,
+    patches: usize,
+    /// The first patch that needs it reads it for all.
+    table: OnceLock<Result<Vec<Row>, Fault>>,
+}
+
+impl Found {
     pub fn read(&self, keep: &dyn Keep, patch: usize, len: usize) -> Result<Array, Fault> {
-        let [offset, sum] = self.places[patch].ok_or(Fault::Diverged)?;
-        let mut strip = Array::scratch(len);
-        let is_read = keep.read(offset, bytemuck::cast_slice_mut(strip.make_mut())).is_ok();
-        (is_read && checksum(&strip) == sum).then_some(strip).ok_or(Fault::Damaged)
+        let entry = self.entry.ok_or(Fault::Diverged)?;
+        let read = |[offset, checksum]: Row, bytes: &mut [u8]| {
+            let is_read = keep.read(entry.offset + offset, bytes).is_ok();
+            (is_read && XxHash3_64::oneshot(bytes) == checksum).then_some(()).ok_or(Fault::Damaged)
+        };
+        let table = self.table.get_or_init(|| {
+            let mut table = vec![Row::default(); self.patches];
+            read([0, entry.checksum], bytemuck::cast_slice_mut(&mut table)).map(|()| table)
+        });
+        let (row, mut strip) =
+            (table.as_ref().map_err(|&fault| fault)?[patch], Array::scratch(len));
+        read(row, bytemuck::cast_slice_mut(strip.make_mut())).map(|()| strip)
     }
 }
 
-fn checksum(strip: &Array) -> u64 {
-    XxHash3_64::oneshot(strip.as_bytes())
-}
+#[cfg(test)]
+mod tests;

@@ -271,7 +271,7 @@ fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
 }
 
 #[derive(Default)]
-struct Disk(Mutex<Vec<u8>>, Mutex<HashMap<u64, Vec<u8>>>);
+struct Disk(Mutex<Vec<u8>>, Mutex<HashMap<u64, Vec<u8>>>, Mutex<Vec<[u64; 2]>>);
 
 impl Keep for Disk {
     fn write(&self, bytes: &[u8]) -> Option<u64> {
@@ -281,8 +281,14 @@ impl Keep for Disk {
     }
 
     fn read(&self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
+        let covers = |&[from, to]: &[u64; 2]| from <= offset && offset + bytes.len() as u64 <= to;
+        assert!(self.2.lock().unwrap().iter().any(covers), "a read was not announced");
         bytes.copy_from_slice(&self.0.lock().unwrap()[offset as usize..][..bytes.len()]);
         Ok(())
+    }
+
+    fn expect(&self, offset: u64, bytes: u64) {
+        self.2.lock().unwrap().push([offset, offset + bytes]);
     }
 
     fn set_note(&self, step: u64, note: Vec<u8>) -> std::io::Result<()> {

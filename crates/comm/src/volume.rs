@@ -102,7 +102,12 @@ impl Volume for File {
     }
 
     fn expect(&self, offset: u64, len: u64) {
-        _ = rustix::fs::fadvise(self, offset, NonZero::new(len), Advice::WillNeed);
+        // Linux cuts each request to the disk's read-ahead, of which this is the default.
+        const PIECE: u64 = 128 << 10;
+        for start in (0..len).step_by(PIECE as usize) {
+            let len = NonZero::new(PIECE.min(len - start));
+            _ = rustix::fs::fadvise(self, offset + start, len, Advice::WillNeed);
+        }
     }
 
     fn clear(&self) {

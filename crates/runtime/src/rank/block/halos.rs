@@ -41,6 +41,10 @@ impl Keep for KeptHalos {
         Disk::read(self, offset, bytes)
     }
 
+    fn expect(&self, offset: u64, bytes: u64) {
+        self.allotment.iter().for_each(|allotment| allotment.volume.expect(offset, bytes));
+    }
+
     fn set_note(&self, step: u64, note: Vec<u8>) -> io::Result<()> {
         self.notes.lock().insert(step, note, self)
     }
