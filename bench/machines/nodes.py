@@ -27,6 +27,12 @@ def ask(*words: object) -> Any:
     return json.loads(subprocess.check_output([*map(str, words), "--json"]))
 
 
+def count_up(cluster: Path, *command: object) -> int:
+    line = [*map(str, command), "machines", "--cluster", str(cluster), "--json"]
+    answer = subprocess.run(line, capture_output=True).stdout
+    return sum(machine["up"] for machine in json.loads(answer)["machines"]) if answer else 0
+
+
 def signal_tree(node: int, number: int) -> None:
     """Hits a node and its workers."""
     pids = [node]
@@ -74,9 +80,7 @@ class Nodes:
             time.sleep(0.5)
 
     def count_up(self) -> int:
-        line = [self.given.ebbtide, "machines", "--cluster", self.file, "--json"]
-        answer = subprocess.run(line, capture_output=True).stdout
-        return sum(machine["up"] for machine in json.loads(answer)["machines"]) if answer else 0
+        return count_up(self.file, self.given.ebbtide)
 
     def start(self, address: str) -> None:
         given, port = self.given, int(address.split(":")[1])
