@@ -15,6 +15,14 @@ pub struct Ends {
     lag: i32,
 }
 
+impl Ends {
+    /// Enough to lay out a stage that has no skew, though not to tell it from others.
+    pub fn of_one_row(mut roots: Vec<(usize, Buffer)>) -> Self {
+        roots.sort();
+        Self { roots, loaded: Vec::new(), lag: 0 }
+    }
+}
+
 /// One stage of a choice.
 #[derive(Clone, Copy)]
 pub struct Level<'a> {

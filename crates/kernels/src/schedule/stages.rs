@@ -5,7 +5,7 @@
 
 use super::Storage;
 use super::column::{Action, Buffer, Column};
-use super::ends::Level;
+use super::ends::{Ends, Level};
 use super::expansion::Expansion;
 use super::passes::Passes;
 use super::regions::Regions;
@@ -99,7 +99,8 @@ impl Layout {
                 !matches!(buffer, Buffer::Ring(_)) || rows_read.contains_key(id)
             });
             let level = Level { graph, choice, levels: &levels, level };
-            let ends = level.ends(roots);
+            let ends =
+                if choice.skew.is_some() { level.ends(roots) } else { Ends::of_one_row(roots) };
             let roots = &ends.roots;
             let cells = |&(_, buffer): &(usize, Buffer)| buffer.cells(graph, regions);
             let Some(bounds) = roots.iter().map(cells).reduce(Bounds::hull) else { continue };
