@@ -221,24 +221,57 @@ fn elements(vector: Lanes, lanes: u8, group: &[Line]) -> impl Iterator<Item = f6
 /// shows. All NaNs count as one, because their bits depend on how a kernel was compiled.
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn checksum(vector: Lanes, place: usize, exact: &[u8], row: &[Line]) -> u64 {
-    let mut sums = [0u64; GROUP];
-    for (group, (&lanes, lines)) in
-        exact.iter().zip(row.chunks(row.len() / exact.len())).enumerate()
-    {
-        let mut hashes: [u64; GROUP] =
-            std::array::from_fn(|lane| ((place + group) * GROUP + lane) as u64);
-        for layer in 0..lines.len() {
-            for (hash, x) in hashes.iter_mut().zip(vector.layer(lines, layer)) {
-                *hash =
-                    hash.wrapping_add(if x.is_nan() { !0 } else { x.to_bits() }).rotate_left(23);
+    match vector.0 {
+        2 => checksum_by::<2>(place, exact, row),
+        4 => checksum_by::<4>(place, exact, row),
+        _ => checksum_by::<GROUP>(place, exact, row),
+    }
+}
+
+/// It reads whole vectors in the order in which they lie. With the width chosen inside the loop,
+/// the compiler would piece each together from single numbers.
+#[inline(always)]
+fn checksum_by<const LANES: usize>(place: usize, exact: &[u8], row: &[Line]) -> u64 {
+    // Each layer of a column waits for the one before, so several vectors go abreast.
+    const ABREAST: usize = 4;
+    let (vectors, layers) = (row.as_flattened().as_chunks::<LANES>().0, row.len() / exact.len());
+    let (count, mut sums) = (exact.len() * GROUP / LANES, [0u64; LANES]);
+    for first in (0..count).step_by(ABREAST) {
+        let (mut columns, mut hashes) = ([&vectors[..layers]; ABREAST], [[0u64; LANES]; ABREAST]);
+        for nth in 0..ABREAST {
+            columns[nth] = &vectors[(first + nth).min(count - 1) * layers..][..layers];
+            let column = place * GROUP + (first + nth) * LANES;
+            hashes[nth] = std::array::from_fn(|lane| (column + lane) as u64);
+        }
+        for layer in 0..layers {
+            for (hashes, column) in hashes.iter_mut().zip(columns) {
+                for (hash, x) in hashes.iter_mut().zip(column[layer]) {
+                    let bits = if x.is_nan() { !0 } else { x.to_bits() };
+                    *hash = hash.wrapping_add(bits).rotate_left(23);
+                }
             }
         }
-        for (sum, hash) in sums.iter_mut().zip(only(lanes, &hashes)) {
-            *sum = sum.wrapping_add(hash ^ hash >> 29);
+        for (nth, hashes) in hashes.iter().enumerate() {
+            let column = (first + nth) * LANES;
+            let lanes = exact.get(column / GROUP).map_or(0, |lanes| lanes >> (column % GROUP));
+            let wanted = &LANE_MASKS[usize::from(lanes)];
+            for ((sum, hash), &wanted) in sums.iter_mut().zip(hashes).zip(wanted) {
+                *sum = sum.wrapping_add((hash ^ hash >> 29) & i64::from(wanted) as u64);
+            }
         }
     }
     sums.into_iter().fold(0, u64::wrapping_add)
 }
+
+/// For each set of lanes, all ones in those and zeros in the others.
+static LANE_MASKS: [[i8; GROUP]; 256] = {
+    let (mut masks, mut at) = ([[0; GROUP]; 256], 0);
+    while at < 256 * GROUP {
+        masks[at / GROUP][at % GROUP] = -(((at / GROUP) >> (at % GROUP) & 1) as i8);
+        at += 1;
+    }
+    masks
+};
 
 #[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn count(vector: Lanes, exact: &[u8], row: &[Line]) -> u64 {
