@@ -9,10 +9,10 @@ const RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released
 /// Saved programs, so that no change to tracing or to a model has a part in this.
 const CASES: [(&str, &str); 2] = [("ring.ebb", "short.npz"), ("coastal.ebb", "coastal.npz")];
 
-/// What both releases gave for them.
+/// The first is what every release gave. The second changed in 0.5.0, with the rounding of solves.
 const PINNED: [&str; 2] = [
     "5ab1c2b50769dcbc30d64f2b5e34eb5358eb3f8adc8fe7b07738953fb6b506b2",
-    "3a0319d5abf1cbf0a724f254f893682969828a2be500e092a5baf7de8d323303",
+    "ba120976502cb8397885e333804c8718072bbd993b8261f7a2cdd0aa8fe7c2d2",
 ];
 
 #[test]

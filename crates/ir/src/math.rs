@@ -2,9 +2,9 @@
 //
 // Kernels include this text, so it uses only `core` and cannot panic. Every `if` chooses between
 // values that are already computed, which lets a loop over lanes vectorise. The exceptions are
-// `sin`, `cos` and `modulo`, whose rare hard cases need a real branch: their `_lanes` forms take
-// that branch once for a whole vector. They index their lanes, since a kernel would call `zip`
-// out of line.
+// `sin`, `cos`, `modulo` and `mul_add`, whose rare hard cases need a real branch: their `_lanes`
+// forms take that branch once for a whole vector. They index their lanes, since a kernel would call
+// `zip` out of line.
 //
 // The polynomials interpolate each function's series at Chebyshev points of the stated interval.
 
@@ -200,6 +200,72 @@ pub fn modulo_lanes<const N: usize>(a: [f64; N], b: [f64; N]) -> [f64; N] {
         left[i] = pick(wraps, b[i].abs() - left[i], left[i]).copysign(b[i]);
     }
     left
+}
+
+/// `a * b + c` with one rounding, for processors that have no such instruction.
+#[inline(always)]
+pub fn mul_add_lanes<const N: usize>(a: [f64; N], b: [f64; N], c: [f64; N]) -> [f64; N] {
+    let (mut result, mut all_easy) = ([0.0; N], true);
+    for i in 0..N {
+        let (a, b, c) = (a[i], b[i], c[i]);
+        let (product, product_error) = product(a, b);
+        let (high, sum_error) = sum(c, product);
+        // Rounded to odd, the low part cannot make a tie that the exact result does not have.
+        let (low, lost) = sum(sum_error, product_error);
+        let (bits, is_beyond) = (low.to_bits(), (low.to_bits() ^ lost.to_bits()) >> 63);
+        let odd = f64::from_bits(pick(lost == 0.0, bits, bits.wrapping_sub(is_beyond) | 1));
+        let is_plain = (a == 0.0) | (b == 0.0);
+        result[i] = pick(is_plain | (low == 0.0), high, high + odd);
+        let is_moderate = (a.abs() + b.abs() + c.abs() + product.abs()) < two_to(990);
+        all_easy &= is_plain | is_moderate & (product.abs() > two_to(-960));
+    }
+    if !all_easy {
+        for i in 0..N {
+            result[i] = long_mul_add(a[i], b[i], c[i]);
+        }
+    }
+    result
+}
+
+/// The same in whole numbers, which neither overflow nor underflow.
+#[cold]
+fn long_mul_add(a: f64, b: f64, c: f64) -> f64 {
+    if !a.is_finite() || !b.is_finite() || a == 0.0 || b == 0.0 {
+        return a * b + c;
+    } else if !c.is_finite() {
+        return c;
+    } else if c == 0.0 {
+        return a * b;
+    }
+    // Magnitudes are a power of two and its factor.
+    let parts = |x: f64| {
+        let exponent = (x.abs().to_bits() >> 52).max(1);
+        (exponent as i32 - 1075, u128::from(x.abs().to_bits() - ((exponent - 1) << 52)))
+    };
+    let widened = |(power, factor): (i32, u128), is_negative: bool| {
+        let by = factor.leading_zeros() - 3;
+        (power - by as i32, factor << by, is_negative)
+    };
+    let (first, second) = (parts(a), parts(b));
+    let product = widened((first.0 + second.0, first.1 * second.1), (a < 0.0) != (b < 0.0));
+    let term = widened(parts(c), c < 0.0);
+    let (large, small) = if product > term { (product, term) } else { (term, product) };
+    // The last bit stands for all that are shifted out.
+    let gap = (large.0 - small.0).min(127);
+    let aligned = (small.1 >> gap) | u128::from(small.1 & ((1 << gap) - 1) != 0);
+    let total = if large.2 == small.2 { large.1 + aligned } else { large.1 - aligned };
+    if total == 0 {
+        return 0.0;
+    }
+    let spare = (75 - total.leading_zeros() as i32).max(-1074 - large.0);
+    let factor = match spare {
+        ..=0 => total << -spare,
+        1..127 => (total + (1 << (spare - 1)) - 1 + ((total >> spare) & 1)) >> spare,
+        _ => 0,
+    };
+    let bits = (((large.0 + spare + 1074) as u64) << 52) + factor as u64;
+    let magnitude = f64::from_bits(bits.min(f64::INFINITY.to_bits()));
+    if large.2 { -magnitude } else { magnitude }
 }
 
 /// The exact remainders of magnitudes `a` by those of `b`.

@@ -57,6 +57,7 @@ pub enum Op {
     /// broadcast to the shape of `rhs`; the first `lower` and last `upper` are read as zero.
     /// With `c` and `d` starting at zero, going up: `p = 1 / (diagonal - lower * c)`,
     /// `c = upper * p`, `d = (rhs - lower * d) * p`. Then down, from zero: `x = d - c * x`.
+    /// Each of the three differences is a multiply-add, with one rounding.
     /// If `scaled`, the products in `d` and `x` are [`Binary::Scale`]s, so that a system whose
     /// right side is zero gives zero whatever its coefficients.
     Tridiagonal { axis: usize, scaled: bool },

@@ -49,7 +49,8 @@ fn along_an_axis() {
          v1: bool[0] = const [] v9: bool[1] = reduce(v1) kind=max axis=0 => [0]
          v1: float[3] = const [1e16, 1, -1e16] v9: float[1] = reduce(v1) kind=sum axis=0 => [0]
          v9: float[2, 3] = cumsum(v0) axis=1 reverse=true => [6, 5, 3, 15, 11, 6]
-         v1: float[2, 1] = const [NaN, 2] v2: float = const [2] v3: float[2, 1] = const [1, NaN] v9: float[2, 3] = tridiagonal(v1, v2, v3, v0) axis=0 scaled=false => [-1, -0.5, 0, 3, 3, 3]",
+         v1: float[2, 1] = const [NaN, 2] v2: float = const [2] v3: float[2, 1] = const [1, NaN] v9: float[2, 3] = tridiagonal(v1, v2, v3, v0) axis=0 scaled=false => [-1, -0.5, 0, 3, 3, 3]
+         v1: float = const [134217729] v2: float = const [1] v3: float = const [0] v4: float[2] = const [134217729, 18014398777917440] v9: float[2] = tridiagonal(v1, v2, v3, v4) axis=0 scaled=false => [134217729, -1]",
     );
 }
 

@@ -111,3 +111,34 @@ fn a_lane_does_not_depend_on_its_neighbours() {
         }
     }
 }
+
+#[test]
+fn an_emulated_multiply_add_rounds_once() {
+    let check = |a: f64, b: f64, c: f64| {
+        let ([found], right) = (math::mul_add_lanes([a], [b], [c]), a.mul_add(b, c));
+        let is_same = found.to_bits() == right.to_bits() || found.is_nan() && right.is_nan();
+        assert!(is_same, "{a:e} * {b:e} + {c:e} is {right:e}, not {found:e}");
+    };
+    let special = special_values();
+    for &a in &special {
+        special.iter().for_each(|&b| special.iter().for_each(|&c| check(a, b, c)));
+    }
+    let rng = &mut Rng::with_seed(7);
+    // Numbers with few bits set or few clear make ties, and near ones.
+    let mut number = |exponent: i32| {
+        let sparse = (0..rng.u8(..4)).fold(0, |bits, _| bits | 1 << rng.u8(..52));
+        let fraction = [sparse, !sparse, rng.u64(..)][rng.usize(..3)] & ((1 << 52) - 1);
+        let exponent = (exponent + 1023).clamp(0, 2046) as u64;
+        f64::from_bits(u64::from(rng.bool()) << 63 | exponent << 52 | fraction)
+    };
+    let rng = &mut Rng::with_seed(8);
+    for _ in 0..10 * SAMPLES {
+        let product = [0, -1074, -1022, -960, 990, 1023][rng.usize(..6)] + rng.i32(-60..60);
+        let first = product / 2 + rng.i32(-520..520);
+        let (a, b) = (number(first), number(product - first));
+        check(a, b, number(product + rng.i32(-130..130)));
+        check(a, b, -(a * b));
+        check(a, b, (-(a * b)).next_up());
+        check(a, b, sample(rng));
+    }
+}

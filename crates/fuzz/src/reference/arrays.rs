@@ -170,7 +170,10 @@ fn solve(line: &[usize], bands: &[Vec<Number>; 3], x: &mut [Number], tape: &mut 
     let zero = Number::default();
     let less_product = |a, b, c, tape: &mut Tape| {
         let product = binary(Binary::Mul, b, c, tape);
-        binary(Binary::Sub, a, product, tape)
+        let mut difference = binary(Binary::Sub, a, product, tape);
+        // A solve does not round its product.
+        difference.value = (-b.value).mul_add(c.value, a.value);
+        difference
     };
     let (mut c, mut d, mut ratios) = (zero, zero, Vec::new());
     for (k, &i) in line.iter().enumerate() {

@@ -231,38 +231,47 @@ impl Systems {
         Self { across: Nest::new(&shape, views), along, scaled }
     }
 
-    pub fn solve(&self, out: &mut [f64], [lower, diagonal, upper, rhs]: [&[f64]; 4]) {
-        const WIDTH: usize = 16;
-        let times = |a, b| if self.scaled { crate::elementwise::scale(a, b) } else { a * b };
-        let (row, along) = (self.across.row, self.along);
-        let mut ratios = Array::scratch(along.len * row.len.min(WIDTH));
-        let ratios = ratios.make_mut();
-        self.across.for_each_row(|first| {
-            for offset in (0..row.len).step_by(WIDTH) {
-                let width = WIDTH.min(row.len - offset);
-                let at = |k: usize, j: usize| {
-                    let level = moved(first, along.strides, k as isize);
-                    moved(level, row.strides, (offset + j) as isize)
-                };
-                let (mut c, mut d, mut x) = ([0.0; WIDTH], [0.0; WIDTH], [0.0; WIDTH]);
-                for k in 0..along.len {
-                    for j in 0..width {
-                        let [l, m, u, i] = at(k, j);
-                        let lower = if k == 0 { 0.0 } else { lower[l] };
-                        let upper = if k + 1 == along.len { 0.0 } else { upper[u] };
-                        let p = 1.0 / (diagonal[m] - lower * c[j]);
-                        (c[j], d[j]) = (upper * p, times(rhs[i] - times(lower, d[j]), p));
-                        (ratios[k * width + j], out[i]) = (c[j], d[j]);
-                    }
-                }
-                for k in (0..along.len).rev() {
-                    for j in 0..width {
-                        let [.., i] = at(k, j);
-                        x[j] = out[i] - times(ratios[k * width + j], x[j]);
-                        out[i] = x[j];
-                    }
+    pub fn solve(&self, out: &mut [f64], args: [&[f64]; 4]) {
+        solve(self, out, args);
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx2+fma"))]
+fn solve(systems: &Systems, out: &mut [f64], args: [&[f64]; 4]) {
+    let (&Systems { ref across, along, scaled }, [lower, diagonal, upper, rhs]) = (systems, args);
+    const WIDTH: usize = 16;
+    let times = |a, b| if scaled { crate::elementwise::scale(a, b) } else { a * b };
+    let minus_times = |c: f64, a: f64, b: f64| {
+        if scaled && (a == 0.0 || b == 0.0) { c } else { (-a).mul_add(b, c) }
+    };
+    let row = across.row;
+    let mut ratios = Array::scratch(along.len * row.len.min(WIDTH));
+    let ratios = ratios.make_mut();
+    across.for_each_row(|first| {
+        for offset in (0..row.len).step_by(WIDTH) {
+            let width = WIDTH.min(row.len - offset);
+            let at = |k: usize, j: usize| {
+                let level = moved(first, along.strides, k as isize);
+                moved(level, row.strides, (offset + j) as isize)
+            };
+            let (mut c, mut d, mut x) = ([0.0; WIDTH], [0.0; WIDTH], [0.0; WIDTH]);
+            for k in 0..along.len {
+                for j in 0..width {
+                    let [l, m, u, i] = at(k, j);
+                    let lower = if k == 0 { 0.0 } else { lower[l] };
+                    let upper = if k + 1 == along.len { 0.0 } else { upper[u] };
+                    let p = 1.0 / (-lower).mul_add(c[j], diagonal[m]);
+                    (c[j], d[j]) = (upper * p, times(minus_times(rhs[i], lower, d[j]), p));
+                    (ratios[k * width + j], out[i]) = (c[j], d[j]);
                 }
             }
-        });
-    }
+            for k in (0..along.len).rev() {
+                for j in 0..width {
+                    let [.., i] = at(k, j);
+                    x[j] = minus_times(out[i], ratios[k * width + j], x[j]);
+                    out[i] = x[j];
+                }
+            }
+        }
+    });
 }

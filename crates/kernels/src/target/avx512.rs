@@ -8,6 +8,7 @@ functions! {
     op_add(a: V, b: V) -> V = _mm512_add_pd(a, b);
     op_sub(a: V, b: V) -> V = _mm512_sub_pd(a, b);
     op_mul(a: V, b: V) -> V = _mm512_mul_pd(a, b);
+    minus_product(c: V, a: V, b: V) -> V = _mm512_fnmadd_pd(a, b, c);
     op_div(a: V, b: V) -> V = _mm512_div_pd(a, b);
     op_sqrt(x: V) -> V = _mm512_sqrt_pd(x);
     op_neg(x: V) -> V = _mm512_xor_pd(splat(-0.0), x);

@@ -205,6 +205,12 @@ pub unsafe fn op_scale<const GUARDED: bool>(a: V, b: V) -> V {
 }
 
 #[inline(always)]
+unsafe fn minus_scaled<const GUARDED: bool>(c: V, a: V, b: V) -> V {
+    let difference = minus_product(c, a, b);
+    if GUARDED { select(and(truth(a), truth(b)), difference, c) } else { difference }
+}
+
+#[inline(always)]
 pub unsafe fn op_min(a: V, b: V) -> V {
     select(or(op_less(a, b), op_notequal(a, a)), a, b)
 }
@@ -222,20 +228,20 @@ pub unsafe fn accumulate(sum: &mut V, term: V) -> V {
 
 #[inline(always)]
 pub unsafe fn pivot(c: &mut V, lower: V, diagonal: V, upper: V) -> V {
-    let p = op_div(splat(1.0), op_sub(diagonal, op_mul(lower, *c)));
+    let p = op_div(splat(1.0), minus_product(diagonal, lower, *c));
     *c = op_mul(upper, p);
     p
 }
 
 #[inline(always)]
 pub unsafe fn eliminate<const GUARDED: bool>(d: &mut V, lower: V, p: V, rhs: V) -> V {
-    *d = op_scale::<GUARDED>(op_sub(rhs, op_scale::<GUARDED>(lower, *d)), p);
+    *d = op_scale::<GUARDED>(minus_scaled::<GUARDED>(rhs, lower, *d), p);
     *d
 }
 
 #[inline(always)]
 pub unsafe fn substitute<const GUARDED: bool>(x: &mut V, c: V, d: V) -> V {
-    *x = op_sub(d, op_scale::<GUARDED>(c, *x));
+    *x = minus_scaled::<GUARDED>(d, c, *x);
     *x
 }
 

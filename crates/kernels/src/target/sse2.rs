@@ -45,6 +45,12 @@ lanewise! {
     op_round(x) = math::round;
 }
 
+/// `c - a * b`, with one rounding. It is too long to compile again for each use.
+#[inline(never)]
+pub unsafe fn minus_product(c: V, a: V, b: V) -> V {
+    core::mem::transmute(math::mul_add_lanes(lanes(op_neg(a)), lanes(b), lanes(c)))
+}
+
 #[inline(always)]
 pub unsafe fn join<const BY: i32>(low: V, high: V) -> V {
     if BY % 2 == 0 { low } else { _mm_shuffle_pd::<0b01>(low, high) }
