@@ -31,6 +31,7 @@ mod post;
 mod queue;
 mod reach;
 mod rings;
+mod rotation;
 mod rounds;
 mod sinks;
 mod sources;

@@ -3,22 +3,10 @@
 
 use crate::margin::Margin;
 use crate::queue::{Kind, Pattern};
+use crate::rotation::Rotation;
 use ebbtide_kernels::Library;
 use ebbtide_kernels::rows::{GROUP, Place, Row, RowEntry, RowForm, RowKernel};
-
-/// Where a task's table has the pointer to a row: at `first + (row & mask)`.
-#[derive(Clone, Copy, Default)]
-pub struct Slots {
-    pub first: usize,
-    pub mask: i32,
-}
-
-impl Slots {
-    #[inline(always)]
-    pub fn at(self, row: i32) -> usize {
-        self.first + (row & self.mask) as usize
-    }
-}
+use std::sync::{Arc, OnceLock};
 
 #[derive(Clone, Default)]
 pub struct Value {
@@ -29,7 +17,6 @@ pub struct Value {
     pub extent: Margin,
     /// The oldest and the newest row that a turn uses, from the turn's own.
     pub rows: Option<[i32; 2]>,
-    pub slots: Slots,
     /// Values with as many layers share their rows' memory.
     pub class: usize,
     /// Whether it may hold a NaN in vain.
@@ -69,8 +56,6 @@ pub struct Call {
     /// As for a [`Value`].
     pub margin: Margin,
     pub extent: Margin,
-    /// A stage's rows, each so many on from its own.
-    pub pointers: Vec<(Slots, i32)>,
     /// The values that it makes, each so many rows on from its own.
     pub made: Vec<(usize, i32)>,
     /// The values whose oldest rows no later call reads.
@@ -78,37 +63,26 @@ pub struct Call {
     /// The stored values whose next rows are prefetched after it, and whether its stage has already
     /// asked for its own columns of each.
     pub fetches: Vec<(usize, bool)>,
-    rows: Vec<Argument>,
+    pub rows: Vec<Argument>,
     links: Vec<(usize, usize, [i32; 2])>,
     work: usize,
 }
 
 #[derive(Clone, Copy)]
-enum Argument {
+pub enum Argument {
+    /// Of a value, so many rows on from the call's own.
     Row(usize, i32),
     Whole(usize),
+    /// A row to prefetch with so many layers, where none is needed.
     Ahead(usize),
     Backlog,
 }
 
 impl Call {
     fn new(action: Action) -> Self {
-        let ([lead, ahead], [margin, extent], pointers, made, freed, fetches, rows, links, work) =
+        let ([lead, ahead], [margin, extent], made, freed, fetches, rows, links, work) =
             Default::default();
-        Self {
-            action,
-            lead,
-            ahead,
-            margin,
-            extent,
-            pointers,
-            made,
-            freed,
-            fetches,
-            rows,
-            links,
-            work,
-        }
+        Self { action, lead, ahead, margin, extent, made, freed, fetches, rows, links, work }
     }
 
     fn uses(&self) -> impl Iterator<Item = (usize, i32)> {
@@ -119,19 +93,15 @@ impl Call {
     }
 }
 
-/// All threads read it in every turn, so it shares no line with the counts of its `Arc`.
 #[derive(Default)]
-#[repr(align(64))]
 pub struct Pipeline {
     pub values: Vec<Value>,
     pub calls: Vec<Call>,
     /// The values that are read where they are stored, and those that have rings.
     pub stored: Vec<usize>,
     pub ringed: Vec<usize>,
-    /// The arguments that are no fields, by node and position. Their pointers begin the table.
+    /// The arguments that are no fields, by node and position.
     pub wholes: Vec<[usize; 2]>,
-    /// The pointer after these is to the task's backlog.
-    pub slots: usize,
     /// The layers of each class of rings.
     pub classes: Vec<usize>,
     /// The cells that a task needs of what is stored.
@@ -143,6 +113,8 @@ pub struct Pipeline {
     most_rows: Vec<usize>,
     /// Whether it has quick forms, and so may give up.
     pub is_quick: bool,
+    /// Without and with rows that linger, once a task has needed each.
+    pub rotations: [OnceLock<Arc<Rotation>>; 2],
 }
 
 impl Pipeline {
@@ -191,6 +163,7 @@ impl Pipeline {
                     let value = asked.outs.start;
                     let mut call = Call::new(Action::Source { node, value });
                     (call.made, call.work) = (vec![(value, 0)], pattern.layers[value]);
+                    call.rows.push(Argument::Row(value, 0));
                     this.calls.push(call);
                 }
                 Kind::Sink => exits.extend(asked.args[0].map(|value| (value, Some(node)))),
@@ -201,7 +174,7 @@ impl Pipeline {
         this.trace_needs();
         this.add_exits(&exits, pattern);
         this.lay_rings();
-        this.point();
+        this.deal_prefetches();
         this.count_rows();
         this
     }
@@ -329,10 +302,7 @@ impl Pipeline {
         self.classes = self.values.iter().map(|value| value.layers).collect();
         self.classes.sort_unstable();
         self.classes.dedup();
-        // After the wholes come blank rows, one of each class, for what makes only garbage.
-        self.slots = self.wholes.len() + self.classes.len();
-        for (index, value) in self.values.iter_mut().enumerate() {
-            let Some([oldest, newest]) = value.rows else { continue };
+        for (index, value) in self.values.iter_mut().enumerate().filter(|it| it.1.rows.is_some()) {
             value.class = self.classes.partition_point(|&layers| layers < value.layers);
             match (is_made[index], value.margin) {
                 (true, _) => {
@@ -343,36 +313,20 @@ impl Pipeline {
                     self.stored.push(index);
                     self.reach.cover(margin, [0, 0]);
                 }
-                (false, None) => {
-                    value.slots = Slots { first: self.wholes.len() + value.class, mask: 0 };
-                    continue;
-                }
+                (false, None) => {}
             }
-            let count = ((newest - oldest + 2) as usize).next_power_of_two();
-            value.slots = Slots { first: self.slots, mask: count as i32 - 1 };
-            self.slots += count;
         }
     }
 
-    /// Gives stages their pointers. The next turn's stored rows are dealt evenly to the stages that
-    /// can prefetch as they compute, and the rest are asked for between calls.
-    fn point(&mut self) {
-        let blank = |layers| {
-            let class = self.classes.iter().position(|&x| x == layers).unwrap_or(0);
-            Slots { first: self.wholes.len() + class, mask: 0 }
-        };
+    /// The next turn's stored rows are dealt evenly to the stages that can prefetch as they compute,
+    /// and the rest are asked for between calls.
+    fn deal_prefetches(&mut self) {
         let mut places = Vec::new();
-        for (index, call) in self.calls.iter_mut().enumerate() {
+        for (index, call) in self.calls.iter().enumerate() {
             for (at, &argument) in call.rows.iter().enumerate() {
-                call.pointers.push(match argument {
-                    Argument::Row(value, dy) => (self.values[value].slots, dy),
-                    Argument::Whole(first) => (Slots { first, mask: 0 }, 0),
-                    Argument::Backlog => (Slots { first: self.slots, mask: 0 }, 0),
-                    Argument::Ahead(layers) => {
-                        places.push((layers, index, at));
-                        (blank(layers), 0)
-                    }
-                });
+                if let Argument::Ahead(layers) = argument {
+                    places.push((layers, index, at));
+                }
             }
         }
         for &layers in &self.classes {
@@ -386,9 +340,9 @@ impl Pipeline {
                     self.calls[index].fetches.push((value, false));
                     continue;
                 };
-                let (Value { slots, rows, .. }, call) =
-                    (&self.values[value], &mut self.calls[index]);
-                call.pointers[at] = (*slots, rows.map_or(0, |rows| rows[1]) + 1 - call.lead);
+                let call = &mut self.calls[index];
+                let newest = self.values[value].rows.map_or(0, |rows| rows[1]);
+                call.rows[at] = Argument::Row(value, newest + 1 - call.lead);
                 call.fetches.push((value, true));
             }
         }

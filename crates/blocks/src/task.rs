@@ -5,13 +5,14 @@ mod outflow;
 use crate::area::groups;
 use crate::margin::Margin;
 use crate::memory::Line;
-use crate::pipeline::{Action, Call, Pipeline, Value};
+use crate::pipeline::{Action, Pipeline, Value};
 use crate::queue::Work;
 use crate::rings::Rings;
+use crate::rotation::{Entry, Rotation};
 use crate::sinks::{Partial, verify};
 use crate::sweep::Sweep;
 use crate::tiling::Tile;
-use crate::{Area, Cells};
+use crate::{Area, Cells, Layout};
 use ebbtide_kernels::rows::GROUP;
 use outflow::{Outflow, stream};
 use std::arch::x86_64::*;
@@ -25,26 +26,48 @@ pub struct Mark {
     taken: Vec<i32>,
 }
 
+/// All that a turn needs to know of a call. These lie together, since a stage leaves little in the caches.
+struct Step {
+    action: Action,
+    /// A stage's.
+    numbers: *const f64,
+    area: Area,
+    lead: i32,
+    ahead: i32,
+    /// Those of its first argument, unless it is a stage.
+    layers: u32,
+    /// How many it has of the rotation's arguments, and of the task's fetches.
+    arguments: u32,
+    fetches: u32,
+}
+
+/// A stored value, whose next row is found before each turn and prefetched during it.
+struct Fetch {
+    home: *mut Line,
+    /// The cells that are read.
+    area: Area,
+    /// That row's place in the table, and how far it is from the turn's own.
+    entry: u32,
+    lead: i32,
+    layers: u32,
+    /// Whether a stage asks for its own columns.
+    is_asked: bool,
+}
+
 pub struct Task {
     sweep: Arc<Sweep>,
-    pipeline: Arc<Pipeline>,
+    rotation: Arc<Rotation>,
     tile: Tile,
     /// The next.
     turn: i32,
     mark: Mark,
-    /// The cells of each call, and those that are read of each value.
-    areas: Vec<Area>,
-    needed: Vec<Area>,
+    steps: Vec<Step>,
+    fetches: Vec<Fetch>,
     outflow: Outflow,
-    /// The lines of working memory that it may use, and where they begin.
-    capacity: usize,
+    /// The stages' working memory.
     scratch: *mut Line,
-    /// The lines of working memory that have been handed out.
-    used: usize,
-    /// Pointers to where rows' groups 0 would be.
+    /// For each entry of the rotation, a pointer to where its row's group 0 would be.
     table: Vec<*mut Line>,
-    /// By class. The row that was freed last is used first, since it is still in the cache.
-    spare: Vec<Vec<*mut Line>>,
     /// By node.
     partials: Vec<Partial>,
 }
@@ -62,135 +85,118 @@ impl Task {
         mut mark: Mark,
         rings: &mut Rings,
     ) -> Self {
-        let (plan, streams) = (&*pipeline, sweep.plan.streams);
+        let Pipeline { values, calls, overhang, .. } = &*pipeline;
         let area = |margin: Margin, extent: Margin| {
             Area::from(&tile).grown(margin).meet(&sweep.wanted.grown(extent))
         };
-        let areas = plan.calls.iter().map(|call| area(call.margin, call.extent)).collect();
-        let needed = |value: &Value| area(value.margin.unwrap_or_default(), value.extent);
-        let early = plan.calls.iter().map(|call| call.lead + call.margin.0[0][0]).fold(0, i32::max);
-        mark.taken.resize(sweep.works.len(), i32::MIN);
-        let row = |layers: usize| (tile.x.len() + 2 * pipeline.overhang as usize) * layers + 1;
-        let ring = |&value: &usize| {
-            let Value { layers, rows, .. } = pipeline.values[value];
-            rows.map_or(0, |[oldest, newest]| (newest - oldest + 1) as usize * row(layers))
+        let kernel = |node: usize| match &sweep.works[node] {
+            Work::Kernel(kernel, wholes) => (kernel, wholes),
+            _ => unreachable!("it has stages"),
         };
-        let used = pipeline.scratch.div_ceil(GROUP);
-        let blank: usize = pipeline.classes.iter().map(|&layers| row(layers)).sum();
-        let leaving = pipeline
-            .results()
-            .filter(|&layers| streams && Outflow::suits(layers, sweep.is_reverse));
-        let outflow = Outflow::new(leaving.clone().count(), leaving.clone().sum(), pipeline.work());
-        let rows = pipeline.ringed.iter().map(ring).chain(leaving.map(row));
-        let most = used + blank + rows.sum::<usize>();
-        let scratch = rings.reserve(most);
-        let mut task = Self {
-            sweep: sweep.clone(),
-            pipeline: pipeline.clone(),
-            // One more turn fetches the first rows.
-            turn: tile.y.start - early - 1,
-            needed: plan.values.iter().map(needed).collect(),
-            tile,
-            mark,
-            areas,
-            outflow,
-            capacity: most,
-            scratch,
-            used,
-            table: vec![scratch; pipeline.slots + 1],
-            spare: vec![Vec::new(); pipeline.classes.len()],
-            partials: sweep.works.iter().map(|_| Partial::default()).collect(),
-        };
-        for (slot, &[node, at]) in pipeline.wholes.iter().enumerate() {
-            let Work::Kernel(_, wholes) = &sweep.works[node] else { unreachable!("it has stages") };
-            task.table[slot] =
-                wholes[at].as_ref().expect("it is no field").as_ptr().cast_mut().cast();
-        }
-        for class in 0..pipeline.classes.len() {
-            task.table[pipeline.wholes.len() + class] = task.new_row(class);
-        }
-        let first = task.turn;
-        for &value in &plan.ringed {
-            let (Value { slots, class, .. }, [oldest, newest]) =
-                (&plan.values[value], task.rows(value));
-            for y in first + oldest..first + newest {
-                task.table[slots.at(y)] = task.new_row(*class);
+        let linger = |layers| lingers(&sweep, layers);
+        let leaving = pipeline.results().filter(|&layers| linger(layers));
+        let rotation = pipeline.rotations[leaving.clone().count().min(1)]
+            .get_or_init(|| Rotation::new(&pipeline, linger).into())
+            .clone();
+        let steps = calls.iter().map(|call| {
+            let (numbers, layers) = match call.action {
+                Action::Stage { node, .. } => (kernel(node).0.numbers.as_ptr(), 0),
+                Action::Source { value, .. }
+                | Action::Sink { value, .. }
+                | Action::Store { value }
+                | Action::Verify { value } => (std::ptr::null(), values[value].layers as u32),
+            };
+            Step {
+                action: call.action,
+                numbers,
+                area: area(call.margin, call.extent),
+                lead: call.lead,
+                ahead: call.ahead,
+                layers,
+                arguments: call.rows.len() as u32,
+                fetches: call.fetches.len() as u32,
             }
+        });
+        let fetches = calls.iter().flat_map(|call| &call.fetches).map(|&(value, is_asked)| {
+            let Value { layers, margin, extent, rows, .. } = values[value];
+            Fetch {
+                home: sweep.homes[value],
+                area: area(margin.unwrap_or_default(), extent),
+                entry: rotation.arrivals[&value] as u32,
+                lead: rows.unwrap_or_default()[1] + 1,
+                layers: layers as u32,
+                is_asked,
+            }
+        });
+        let (steps, fetches) = (steps.collect(), fetches.collect());
+        let early = calls.iter().map(|call| call.lead + call.margin.0[0][0]).fold(0, i32::max);
+        // One more turn fetches the first rows.
+        let turn = tile.y.start - early - 1;
+        mark.taken.resize(sweep.works.len(), i32::MIN);
+        let outflow = Outflow::new(leaving.clone().count(), leaving.sum(), pipeline.work());
+
+        let capacity = pipeline.ring_lines(tile.x.len());
+        let (scratch, mut used) = (rings.reserve(capacity), pipeline.scratch.div_ceil(GROUP));
+        let table = Vec::from_iter(rotation.entries.iter().map(|&entry| match entry {
+            Entry::Whole(nth) => {
+                let [node, at] = pipeline.wholes[nth];
+                kernel(node).1[at].as_ref().expect("it is no field").as_ptr().cast_mut().cast()
+            }
+            Entry::Backlog => outflow.backlog().cast(),
+            Entry::Ring(layers) => {
+                let first = scratch.wrapping_add(used);
+                // An odd length spreads the rows over the sets of the caches.
+                used += ((tile.x.len() + 2 * *overhang as usize) * layers) | 1;
+                first.wrapping_offset((overhang - tile.x.start) as isize * layers as isize)
+            }
+            Entry::Stored(value, row) => {
+                home(&sweep.layout, sweep.homes[value], values[value].layers, turn + row)
+            }
+        }));
+        assert!(used <= capacity);
+        let partials = sweep.works.iter().map(|_| Partial::default()).collect();
+        Self {
+            sweep,
+            rotation,
+            tile,
+            turn,
+            mark,
+            steps,
+            fetches,
+            outflow,
+            scratch,
+            table,
+            partials,
         }
-        for &value in &plan.stored {
-            let [oldest, newest] = task.rows(value);
-            (first + oldest..=first + newest).for_each(|y| task.find(value, y));
-        }
-        task
-    }
-
-    fn new_row(&mut self, class: usize) -> *mut Line {
-        let is_free = |&row: &*mut Line| !self.outflow.needs(self.first_line(row, class));
-        let free = self.spare[class].iter().rposition(is_free);
-        free.map(|at| self.spare[class].remove(at)).unwrap_or_else(|| {
-            let (layers, overhang) = (self.pipeline.classes[class], self.pipeline.overhang);
-            let first = self.scratch.wrapping_add(self.used);
-            // An odd length spreads the rows over the sets of the caches.
-            self.used += ((self.tile.x.len() + 2 * overhang as usize) * layers) | 1;
-            assert!(self.used <= self.capacity);
-            first.wrapping_offset((overhang - self.tile.x.start) as isize * layers as isize)
-        })
-    }
-
-    /// Where a ring's row begins. Rows of unlike heights may have their groups 0 in one place.
-    fn first_line(&self, row: *mut Line, class: usize) -> *mut Line {
-        let groups = self.tile.x.start - self.pipeline.overhang;
-        row.wrapping_offset(groups as isize * self.pipeline.classes[class] as isize)
-    }
-
-    /// The groups of an area that are computed in a row.
-    #[inline]
-    fn groups(&self, area: &Area, y: i32) -> Range<i32> {
-        self.groups_ahead(area, y, 0)
-    }
-
-    /// The same for a call on this row that also makes so many after it.
-    #[inline]
-    fn groups_ahead(&self, area: &Area, y: i32, ahead: i32) -> Range<i32> {
-        if !area.rows.contains(&y) {
-            return 0..0;
-        }
-        let each = (y..=y + ahead).map(|y| self.sweep.layout.trimmed(y, groups(&area.columns)));
-        let hull = |a: Range<i32>, b: Range<i32>| a.start.min(b.start)..a.end.max(b.end);
-        each.filter(|x| !x.is_empty()).reduce(hull).unwrap_or(0..0)
-    }
-
-    /// The columns of those groups that lie in the area.
-    #[inline]
-    fn columns(area: &Area, x: &Range<i32>) -> Range<isize> {
-        let [from, to] = [x.start, x.end].map(|x| x * GROUP as i32);
-        from.max(area.columns.start) as isize..to.min(area.columns.end) as isize
-    }
-
-    /// The lines of a row that hold the vectors with these columns.
-    #[inline]
-    fn lines(&self, layers: usize, columns: Range<isize>) -> Range<usize> {
-        if columns.is_empty() || layers == 0 {
-            return 0..0;
-        }
-        let line =
-            |layer, x: isize| self.sweep.layout.vector.place(layers, layer, x as usize) / GROUP;
-        line(0, columns.start)..line(layers - 1, columns.end - 1) + 1
     }
 
     /// Takes the turns before `until`, and gives the row before which other threads can read its
     /// results. It gives up if a quick form's result is not finite.
     pub fn advance(&mut self, until: i32) -> Option<i32> {
-        let (pipeline, mut pointers) = (self.pipeline.clone(), Vec::new());
-        self.table[pipeline.slots] = self.outflow.backlog().cast();
+        let (rotation, mut pointers) = (self.rotation.clone(), Vec::new());
         for turn in self.turn..until {
             self.turn = turn;
-            for &value in &pipeline.stored {
-                self.find(value, turn + self.rows(value)[1] + 1);
+            for &Fetch { home: first, entry, lead, layers, .. } in &self.fetches {
+                self.table[entry as usize] =
+                    home(&self.sweep.layout, first, layers as usize, turn + lead);
             }
-            (0..pipeline.calls.len())
-                .all(|nth| self.call(&pipeline, nth, &mut pointers))
-                .then_some(())?;
+            let (mut arguments, mut fetched) = (&rotation.arguments[..], 0);
+            for nth in 0..self.steps.len() {
+                let (own, rest) = arguments.split_at(self.steps[nth].arguments as usize);
+                arguments = rest;
+                self.look_up(own, &mut pointers);
+                let x = self.call(nth, &pointers)?;
+                let step = &self.steps[nth];
+                for fetch in &self.fetches[fetched..][..step.fetches as usize] {
+                    self.prefetch(
+                        fetch,
+                        if fetch.is_asked { columns(&step.area, &x) } else { 0..0 },
+                    );
+                }
+                fetched += step.fetches as usize;
+            }
+            self.look_up(&rotation.next, &mut pointers);
+            self.table.copy_from_slice(&pointers);
         }
         self.turn = until;
         Some(self.outflow.settle(until).max(self.tile.y.start))
@@ -207,122 +213,132 @@ impl Task {
     }
 
     #[inline]
-    fn rows(&self, value: usize) -> [i32; 2] {
-        self.pipeline.values[value].rows.unwrap_or_default()
+    fn look_up(&self, entries: &[u32], pointers: &mut Vec<*mut Line>) {
+        let table = &self.table[..];
+        pointers.clear();
+        pointers.extend(entries.iter().map(|&entry| table[entry as usize]));
     }
 
+    /// Asks for a value's next row, but for the columns that a stage has `asked` for.
     #[inline]
-    fn home(&self, value: usize, y: i32) -> *mut Line {
-        let layers = self.pipeline.values[value].layers as isize;
-        self.sweep.homes[value].wrapping_offset(self.sweep.layout.start(y) * layers)
-    }
-
-    #[inline]
-    fn find(&mut self, value: usize, y: i32) {
-        self.table[self.pipeline.values[value].slots.at(y)] = self.home(value, y);
-    }
-
-    /// Some groups of a row, from the pointer to its group 0.
-    #[inline]
-    fn part(&self, value: usize, row: *mut Line, x: &Range<i32>) -> *mut [Line] {
-        let layers = self.pipeline.values[value].layers;
-        let first = row.wrapping_offset(x.start as isize * layers as isize);
-        std::ptr::slice_from_raw_parts_mut(first, x.len() * layers)
-    }
-
-    fn call(&mut self, pipeline: &Pipeline, nth: usize, pointers: &mut Vec<*mut Line>) -> bool {
-        let (Pipeline { values, calls, .. }, turn) = (pipeline, self.turn);
-        let (call, y, area) = (&calls[nth], turn + calls[nth].lead, self.areas[nth].clone());
-        for &(made, dy) in &call.made {
-            self.table[values[made].slots.at(y + dy)] = self.new_row(values[made].class);
-        }
-        let x = match call.action {
-            Action::Sink { node, .. } if y < self.mark.taken[node] => 0..0,
-            Action::Sink { .. } => self.sweep.layout.owned(y, &self.groups(&area, y)),
-            _ => self.groups_ahead(&area, y, call.ahead),
-        };
-        if !x.is_empty() && !self.act(call, &area, y, x.clone(), pointers) {
-            return false;
-        }
-        for &(value, is_asked) in &call.fetches {
-            let y = turn + self.rows(value)[1] + 1;
-            let (Value { layers, slots, .. }, needed) = (&values[value], &self.needed[value]);
-            let lines = |area, x: &Range<i32>| self.lines(*layers, Self::columns(area, x));
-            let wanted = lines(needed, &self.groups(needed, y));
-            let asked = if is_asked { lines(&area, &x) } else { 0..0 };
-            let before = wanted.start..asked.start.min(wanted.end);
-            let row = self.table[slots.at(y)];
-            for lines in [before, asked.end.max(wanted.start)..wanted.end] {
-                for line in lines.map(|at| row.wrapping_add(at)) {
-                    // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
-                    unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
-                }
+    fn prefetch(&self, fetch: &Fetch, asked: Range<isize>) {
+        let (layout, layers) = (&*self.sweep.layout, fetch.layers as usize);
+        let x = computed(layout, &fetch.area, self.turn + fetch.lead, 0);
+        let [wanted, asked] = [columns(&fetch.area, &x), asked].map(|it| lines(layout, layers, it));
+        let row = self.table[fetch.entry as usize];
+        for lines in
+            [wanted.start..asked.start.min(wanted.end), asked.end.max(wanted.start)..wanted.end]
+        {
+            for line in lines.map(|at| row.wrapping_add(at)) {
+                // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+                unsafe { _mm_prefetch::<_MM_HINT_T1>(line.cast()) }
             }
         }
-        for &freed in &call.freed {
-            let row = self.table[values[freed].slots.at(turn + self.rows(freed)[0])];
-            self.spare[values[freed].class].push(row);
-        }
-        true
     }
 
-    fn act(
-        &mut self,
-        call: &Call,
-        area: &Area,
-        y: i32,
-        x: Range<i32>,
-        pointers: &mut Vec<*mut Line>,
-    ) -> bool {
-        let (works, layout) = (&self.sweep.works, &*self.sweep.layout);
-        let row = |value| self.part(value, self.table[self.pipeline.values[value].slots.at(y)], &x);
-        match call.action {
-            Action::Stage { node, entry } => {
-                let Work::Kernel(kernel, _) = &works[node] else { unreachable!("it has stages") };
+    /// Gives the groups on which it has worked, unless it gives up.
+    fn call(&mut self, nth: usize, rows: &[*mut Line]) -> Option<Range<i32>> {
+        let (step, sweep) = (&self.steps[nth], &*self.sweep);
+        let (y, layers, layout) = (self.turn + step.lead, step.layers as usize, &*sweep.layout);
+        let x = match (step.action, computed(layout, &step.area, y, step.ahead)) {
+            (Action::Sink { node, .. }, _) if y < self.mark.taken[node] => 0..0,
+            (Action::Sink { .. }, x) => layout.owned(y, &x),
+            (_, x) => x,
+        };
+        let part = |row: *mut Line| {
+            let first = row.wrapping_offset(x.start as isize * layers as isize);
+            std::ptr::slice_from_raw_parts_mut(first, x.len() * layers)
+        };
+        let stored =
+            |value: usize| part(home(layout, sweep.homes[value], layers, y)).cast::<Line>();
+        match step.action {
+            // Even a row with no groups ends the transfer of the one before, whose memory is then free.
+            Action::Store { value } if lingers(sweep, layers) => {
+                // SAFETY: no other task has these groups of the buffer, and the rotation leaves the
+                // row alone until this call's next turn.
+                unsafe { self.outflow.push(y, part(rows[0]), stored(value)) }
+            }
+            _ if x.is_empty() => {}
+            Action::Stage { entry, .. } => {
                 let entry = entry.expect("it was made to run");
-                pointers.clear();
-                pointers.extend(call.pointers.iter().map(|(at, dy)| self.table[at.at(y + dy)]));
-                let Range { start: from, end: to } = Self::columns(area, &x);
-                let (rows, numbers) = (pointers.as_ptr().cast(), kernel.numbers.as_ptr());
+                let Range { start: from, end: to } = columns(&step.area, &x);
                 // SAFETY: rings have room for the overhang, and stored fields for a row's length,
                 // beyond the groups that are made. The scratch memory is as long as any stage asks.
-                unsafe { entry(rows, from, to, numbers, self.scratch.cast()) }
+                unsafe { entry(rows.as_ptr().cast(), from, to, step.numbers, self.scratch.cast()) }
             }
-            Action::Source { node, value } => {
-                let Work::Source(source) = &works[node] else { unreachable!("it is a source") };
+            Action::Source { node, .. } => {
+                let Work::Source(source) = &sweep.works[node] else {
+                    unreachable!("it is a source")
+                };
                 // SAFETY: these groups lie in a ring's row, which only this value has.
-                source.make(layout, y, x.clone(), unsafe { &mut *row(value) });
+                source.make(layout, y, x.clone(), unsafe { &mut *part(rows[0]) });
             }
-            Action::Sink { node, value } => {
-                let Work::Sink(sink) = &works[node] else { unreachable!("it is a sink") };
+            Action::Sink { node, .. } => {
+                let Work::Sink(sink) = &sweep.works[node] else { unreachable!("it is a sink") };
                 // SAFETY: these groups are the tile's own, and have been made.
-                let row = unsafe { &*row(value) };
-                sink.take(&mut self.partials[node], layout, y, x, row);
+                let row = unsafe { &*part(rows[0]) };
+                sink.take(&mut self.partials[node], layout, y, x.clone(), row);
                 self.mark.taken[node] = y + 1;
             }
-            Action::Verify { value } => {
+            Action::Verify { .. } => {
                 // SAFETY: as for a sink. A stage has made the value, so it lies in this task's ring.
-                let row = unsafe { &mut *row(value) };
+                let row = unsafe { &mut *part(rows[0]) };
                 let first = x.start * GROUP as i32;
-                let columns = area.columns.start - first..area.columns.end - first;
-                return verify(layout.vector, layout.lanes(Cells::Exact, y, x), columns, row);
+                let columns = step.area.columns.start - first..step.area.columns.end - first;
+                let exact = layout.lanes(Cells::Exact, y, x.clone());
+                verify(layout.vector, exact, columns, row).then_some(())?;
             }
             Action::Store { value } => {
-                let Value { layers, slots, class, .. } = self.pipeline.values[value];
-                let ring = self.first_line(self.table[slots.at(y)], class);
-                let (from, to) =
-                    (row(value), self.part(value, self.home(value, y), &x).cast::<Line>());
-                // SAFETY: as for a sink. No other task has these groups of the buffer, and `new_row`
-                // passes over the rows that have yet to leave.
+                let (from, to) = (part(rows[0]), stored(value));
+                // SAFETY: as for a sink. No other task has these groups of the buffer.
                 unsafe {
-                    match (self.sweep.plan.streams, Outflow::suits(layers, self.sweep.is_reverse)) {
-                        (true, true) => self.outflow.push(ring, y, from, to),
-                        (true, false) => stream(from.cast(), to, from.len()),
-                        (false, _) => to.copy_from_nonoverlapping(from.cast(), from.len()),
+                    match sweep.plan.streams {
+                        true => stream(from.cast(), to, from.len()),
+                        false => to.copy_from_nonoverlapping(from.cast(), from.len()),
                     }
                 }
             }
         }
-        true
+        Some(x)
     }
+}
+
+/// Whether stored rows with so many layers leave while later stages run.
+#[inline]
+fn lingers(sweep: &Sweep, layers: usize) -> bool {
+    sweep.plan.streams && Outflow::suits(layers, sweep.is_reverse)
+}
+
+/// Where group 0 of a row would be, in a buffer that begins at `first`.
+#[inline]
+fn home(layout: &Layout, first: *mut Line, layers: usize, y: i32) -> *mut Line {
+    first.wrapping_offset(layout.start(y) * layers as isize)
+}
+
+/// The groups of an area that are computed in a row, or in so many after it.
+#[inline]
+fn computed(layout: &Layout, area: &Area, y: i32, ahead: i32) -> Range<i32> {
+    if !area.rows.contains(&y) {
+        return 0..0;
+    }
+    let each = (y..y + ahead + 1).map(|y| layout.trimmed(y, groups(&area.columns)));
+    let hull = |a: Range<i32>, b: Range<i32>| a.start.min(b.start)..a.end.max(b.end);
+    each.filter(|x| !x.is_empty()).reduce(hull).unwrap_or(0..0)
+}
+
+/// The columns of some groups that lie in an area.
+#[inline]
+fn columns(area: &Area, x: &Range<i32>) -> Range<isize> {
+    let [from, to] = [x.start, x.end].map(|x| x * GROUP as i32);
+    from.max(area.columns.start) as isize..to.min(area.columns.end) as isize
+}
+
+/// The lines of a row that hold the vectors with these columns.
+#[inline]
+fn lines(layout: &Layout, layers: usize, columns: Range<isize>) -> Range<usize> {
+    if columns.is_empty() || layers == 0 {
+        return 0..0;
+    }
+    let line = |layer, x: isize| layout.vector.place(layers, layer, x as usize) / GROUP;
+    line(0, columns.start)..line(layers - 1, columns.end - 1) + 1
 }

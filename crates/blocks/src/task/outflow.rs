@@ -11,9 +11,10 @@ use std::ptr::null_mut;
 const HASTE: f64 = 1.5;
 
 pub struct Outflow {
-    backlog: UnsafeCell<Backlog>,
-    /// Each with the ring's row that it reads, and that row's number.
-    transfers: Vec<(UnsafeCell<Transfer>, *mut Line, i32)>,
+    /// Boxed, since a task's table points to it.
+    backlog: Box<UnsafeCell<Backlog>>,
+    /// Each with the number of its row.
+    transfers: Vec<(UnsafeCell<Transfer>, i32)>,
     oldest: usize,
 }
 
@@ -27,39 +28,32 @@ impl Outflow {
     /// For turns that store so many `rows`, of so many `layers` together, and do this `work` on a group.
     pub fn new(rows: usize, layers: usize, work: usize) -> Self {
         let idle = || Transfer { from: null_mut(), to: null_mut(), lines: 0, next: null_mut() };
-        let transfers = Vec::from_iter((0..rows).map(|_| (UnsafeCell::new(idle()), null_mut(), 0)));
+        let transfers = Vec::from_iter((0..rows).map(|_| (UnsafeCell::new(idle()), 0)));
         for (nth, (transfer, ..)) in transfers.iter().enumerate() {
             // SAFETY: nothing else has them yet.
             unsafe { (*transfer.get()).next = transfers[(nth + 1) % rows].0.get() }
         }
         let current = transfers.first().map_or(null_mut(), |first| first.0.get());
         let pace = (HASTE * (layers * Backlog::WORK / (GROUP * work.max(1))) as f64) as usize;
-        Self { backlog: Backlog { current, pace }.into(), transfers, oldest: 0 }
+        Self { backlog: Box::new(Backlog { current, pace }.into()), transfers, oldest: 0 }
     }
 
     pub fn backlog(&self) -> *mut Backlog {
         self.backlog.get()
     }
 
-    pub fn needs(&self, row: *mut Line) -> bool {
-        // SAFETY: no stage is running.
-        self.transfers
-            .iter()
-            .any(|(each, own, _)| *own == row && unsafe { (*each.get()).lines > 0 })
-    }
-
     /// Takes the place of the oldest transfer, which it ends first.
     ///
     /// # Safety
-    /// `from` is part of `row`, which stays unchanged while this [`needs`](Self::needs) it. Nothing else
-    /// uses as many lines at `to` until this is dropped.
-    pub unsafe fn push(&mut self, row: *mut Line, y: i32, from: *mut [Line], to: *mut Line) {
-        let (transfer, own, number) = &mut self.transfers[self.oldest];
+    /// `from` stays unchanged until another has taken its place. Nothing else uses as many lines at
+    /// `to` until this is dropped.
+    pub unsafe fn push(&mut self, y: i32, from: *mut [Line], to: *mut Line) {
+        let (transfer, number) = &mut self.transfers[self.oldest];
         // SAFETY: no stage is running.
         let transfer = unsafe { &mut *transfer.get() };
         finish(transfer);
         (transfer.from, transfer.to, transfer.lines) = (from.cast(), to.cast(), from.len());
-        (*own, *number) = (row, y);
+        *number = y;
         self.oldest = (self.oldest + 1) % self.transfers.len();
     }
 
