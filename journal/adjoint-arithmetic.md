@@ -40,6 +40,8 @@ mask now hides would reach an output, and send the tile to the guarded kernel fo
 
 ## Multiply-adds and shorter solves: not kept
 
+Solves have [since been given multiply-adds](multiply-adds.md).
+
 The generated source was patched. On SSE2 a multiply-add was emulated exactly, by splitting and
 rounding to odd, with no care for overflow. Cold, forward and adjoint, for groups of two steps:
 
