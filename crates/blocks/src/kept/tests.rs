@@ -46,7 +46,8 @@ fn refusals(disk: &Disk, kept: &[Kept; 2]) -> usize {
         let (entry, table) = (kept[field].entry.get().copied(), OnceLock::new());
         match (Found { entry, patches: 3, table }).read(disk, patch, 8) {
             Ok(read) => assert_eq!(read[..], strip([field, patch], 0.5)[..]),
-            Err(fault) => return fault == Fault::Damaged || panic!("{fault}"),
+            Err(Fault::Damaged) => return true,
+            Err(fault) => panic!("{fault}"),
         }
         false
     };
