@@ -82,8 +82,8 @@ where they took about 0.9. It is a limit and not a pause, so the jobs of today l
 Two other ways were rejected. Longer jobs change the workloads, and race the next engine. Stopping
 the workers from outside is itself a fault, which the cluster notices.
 
-The record does not cover one job, of 150,000 steps on one block and with no delays. Its faults have
-landed by step 42,000, so it has room for an engine about three times as fast.
+The limit does not cover one job, of 150,000 steps on one block and with no delays. Its faults have
+landed by step 47,000, so an engine three times as fast would leave it no room.
 
 ## A test with little room
 
@@ -100,3 +100,21 @@ and a comparison has another program. Gauss-Newton's tangents and adjoints, whic
 turns in the same way: one file's jobs waited for 465 s in 11 minutes. The seats now go free when
 their user's next job comes, in the same series or likewise in none.
 The first guess had been the disk, but a folder in memory changed nothing: 22 to 23 s, against 24.
+
+## A node's growth on two cores
+
+`test_ten_times_the_jobs_take_no_more_of_a_node` allows 7 MiB, and failed both times that the queue
+gave it two cores, with 7.4 and 8.9. The first guess was a passing peak, but later readings stayed as
+high. Huge pages were no cause either. Three more runs on two cores grew by 5.5 to 7.1 MiB, with up to
+62 threads, and three on twelve by 3.9 to 4.5, with about 30. So the test gets all cores, as it had
+before. It can still fail on a machine of two, until a node bounds its threads for the disk.
+
+## Before and after
+
+| | Before, on 32 cores | With the queue |
+|---|---|---|
+| A cold build | 600 s, with the test programs | pip takes 150 s beside cargo, and the tests start without waiting for their programs |
+| The whole gate | 3,911 s | 2,400 s on 12 cores, without the build, the linters and the oldest libraries |
+
+The recorded times give about 14 minutes for the queue on 32 cores, after 4 for the build. That is an
+estimate.

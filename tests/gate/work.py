@@ -16,8 +16,12 @@ PART_S = 90
 #: What a file that is not in the table is taken to need.
 USUAL_S = 10
 
-#: Fewer cores would lengthen the patience of its workers.
-ON_ALL_CORES = "tests/test_determinism.py::test_512_processes_give_the_bits_of_one"
+ON_ALL_CORES = [
+    # Fewer cores would lengthen the patience of its workers.
+    "tests/test_determinism.py::test_512_processes_give_the_bits_of_one",
+    # On two, the node has twice as many threads at once, and its heap keeps what they have used.
+    "tests/test_memory_growth.py::test_ten_times_the_jobs_take_no_more_of_a_node",
+]
 #: Each of these writes gigabytes. Many at once would fill the disk, and stall other nodes' logs.
 ON_DISK, MOST_ON_DISK = re.compile(r"tests/test_large_"), 2
 #: These Rust programs only compute, and so have no limits in real time.
@@ -66,7 +70,7 @@ def named(names):
 
 
 def shares(paths, width, prefix="", options=(), **environment):
-    table = {ON_ALL_CORES: USUAL_S} | durations.read()
+    table = dict.fromkeys(ON_ALL_CORES, USUAL_S) | durations.read()
     for path in paths:
         file = prefix + path
         slow = [name for name in table if name.startswith(file + "::")]
@@ -77,7 +81,7 @@ def shares(paths, width, prefix="", options=(), **environment):
                 which if which in slow else f"{file} ({which + 1} of {parts})",
                 [path, *options],
                 table.get(which, rest_s / parts),
-                math.inf if which == ON_ALL_CORES else width,
+                math.inf if which in ON_ALL_CORES else width,
                 environment,
                 share={"prefix": prefix, "slow": slow, "parts": parts, "which": which},
             )
