@@ -101,10 +101,14 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
 
 ## What is next
 
+First, **count a step when its batch has ended.** Progress counts steps as they are queued, which in reverse is now up to 96 batches early. At 2493a095 the simulated scene "a straggling block" left its
+straggler a checkpoint late in 6 of 24 seeds. I suspect that count, since both the scene's clock and the watch for stragglers go by it, but have not shown it.
+
 1. **Time it on real machines,** and keep a table of where the wait goes. Try `Tuning::fused` at two steps and one, `tasks_a_thread`, and `patch` there, since a relay's delays have no long tail.
 2. **Time it with [sums that nobody waits for](sums.md).** In the figures above, the caller still waited for all machines once in each stretch, which limited how far repeats ran ahead.
 3. **Win back one machine's few percent.** Many short lanes are dear: with 64 in each sweep, the first pass of 256 x 256 takes twice as long as the old tiles did. A model that waits for a sum in
    every step has such lanes, and was not timed. I suspect the board's one lock, under which a woken job reads many other cores' progress.
+   Spinning for that lock is untried. The pipeline's own cache line and a lone block's shallow queue came after the timings.
 4. **Repeats that need the network** should rank with the adjoint, as in the prototype. They now come last.
 5. **The planner** still sizes rings for sweeps as long as a batch (`planning/rings.rs`), which is too much, and prices blocks as if nothing overlapped.
 6. Labels, rounds and the log still call a batch a sweep.
