@@ -160,13 +160,14 @@ impl Control {
             let variance = probing.variance(|probe, _| smoother.apply(probe), heed)?;
             gain = each(count, |i| 1.0 / variance[i].sqrt());
         }
+        // A short list holds coefficients, maybe of unlike sizes. A field's cells are all of one kind.
+        let is_list = shape.len() <= 1 && count <= FEW;
         let Settings { scale, prior_mean, prior_sigma: sigma, .. } = settings;
         let mut mean = prior_mean.unwrap_or_else(|| start.clone());
         let scale = scale.or_else(|| sigma.clone()).unwrap_or_else(|| {
             let rms = norm(&start) / (count as f64).sqrt();
             each(count, |i| {
-                // A few values may be coefficients of unlike sizes. Many are the cells of a field.
-                let size = if count <= FEW && start[i] != 0.0 { start[i].abs() } else { rms };
+                let size = if is_list && start[i] != 0.0 { start[i].abs() } else { rms };
                 let typical =
                     if size > 0.0 { size } else { f64::INFINITY }.min(upper[i] - lower[i]);
                 if typical > 0.0 && typical.is_finite() { typical / 10.0 } else { 1.0 }
