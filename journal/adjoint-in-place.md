@@ -74,8 +74,10 @@ These ran in turn on 32 idle cores with AVX2 and no AVX-512, against commit 3f21
 |---|---|---|
 | 181 x 181 cells, 2,000 steps, 8 threads | 6.27, 6.22, 6.33, 5.74, 6.17, 5.97 | 5.68, 5.92, 5.50, 6.17, 5.38, 5.52 |
 | The main grid, 600 steps, 32 threads | 15.19, 15.03, 14.10 | 15.02, 15.05, 14.52 |
+| The same on another such machine, under a profiler | 17.05, 16.94, 17.35 | 15.71, 16.14, 16.39 |
 
-So the small block takes 0.90 of its time, and **the main grid gains nothing there**. We have not found why. Its sweeps may wait for memory, whose traffic is unchanged.
+So the small block takes 0.90 of its time, but **the main grid takes 1.00 in one trial and 0.95 in the other**. In the profile, all stages together had three quarters of the samples, and lost 7% of theirs. Checksums had 11%, and the tasks' own code 7%.
+We have not found why the gain is less than on cached rows. The sweeps may wait for memory, whose traffic is unchanged.
 Or margins may eat the gain, since a skewed stage does all of its work on every row that any of its results needs, which is two more rows for each task. No whole gradient was timed with AVX-512.
 
 ## What failed
@@ -100,7 +102,7 @@ Carrying a value from one vector to the next along x was not built. By count it 
 
 ## What is next
 
-- Find out why the main grid gains nothing: count the groups that each stage makes for a tile's own, and the traffic to memory. Check `tiling::Prices` against the new stages.
+- Find out why the main grid gains so little: count the groups that each stage makes for a tile's own, and the traffic to memory. Check `tiling::Prices` against the new stages.
 - The last stage has 71 additions in a layer, and with its rows in the first-level cache it runs near the adders' limit. Multiply-adds would move half of them to idle ports. The salt's stage waits for its pivots.
   The hand-written adjoint would take about 1,800 cycles without multiply-adds, minors and unrolling. Set the prices again once those are in, and see whether work should still stay beside a pivot.
 - The pressure's thickness repeats a running sum of salt in a pass of its own. The identity `a . cumsum(b) = b . reversed_cumsum(a)` would save about 10 instructions a layer.
