@@ -11,20 +11,24 @@ NEEDED = $(BIN)/python -c '$(PROJECT); print(*project["dependencies"], sep="\n")
 TOOLS = $(BIN)/python -c '$(PROJECT); print(*project["optional-dependencies"]["dev"], sep="\n")'
 export MATURIN_NO_MISSING_BUILD_BACKEND_WARNING := 1
 
-.PHONY: install command demo test test-needs test-known soak quick lint lint-rust lint-python bench dist clean
+.PHONY: install dev command demo test test-needs test-known soak quick lint lint-rust lint-python bench dist clean
 
 # Each process of pytest would get a thread for each core from NumPy, and those spin while they wait.
 test test-known quick: export OPENBLAS_NUM_THREADS := 2
 test test-known quick: export OMP_NUM_THREADS := 2
 
 # Two installations into one environment must not run at once.
-install: command $(BIN)/maturin | $(if $(filter-out install demo,$(MAKECMDGOALS)),.venv/tools)
+install: command $(BIN)/maturin | $(if $(filter-out install dev demo,$(MAKECMDGOALS)),.venv/tools)
 	PIP_QUIET=1 VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --release
 	install $(TARGET)/release/ebbtide $(BIN)/ebbtide
 
 # It needs no Python, so `make --jobs` installs the packages meanwhile.
 command:
 	cargo build $(WORKSPACE) --bin ebbtide
+
+# For daily work. Its code may be slower, so time only what `make install` builds.
+dev: export CARGO_INCREMENTAL := 1
+dev: install
 
 demo: install
 	$(BIN)/ebbtide demo

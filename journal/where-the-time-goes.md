@@ -4,6 +4,8 @@
 
 1. **Before the new engine.** Threads of 0.4.0 wait for two thirds of the main job on 32 machines, by their own count. What do the cores do meanwhile, how much goes to the network and the disk, and
    is there a long tail? One machine cannot say, since the tunnels' cost and the hosts' stolen time are the unknowns. The main job's size is 32 machines of 8 cores, so that is the smallest cluster that answers it.
+2. **With lanes.** Four blocks on one machine gained a fifth from lanes, but a relay has no long tail and those machines were alike. How much of the idle time is left on real ones, and do the moves
+   after slow machines still undo the gain? The answer orders the next work, so it needs the same 32 machines as the first.
 
 ## 0.4.0 on 32 machines
 
