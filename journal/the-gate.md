@@ -77,7 +77,8 @@ of every such wait showed how little room there was.
 
 Plain ranks spend their time in the delays themselves. Blocks send seldom, so an engine twice as fast
 would have ended the sweep first. Under `--delays` several blocks now take at least 0.75 ms a step,
-where they took about 0.9. It is a limit and not a pause, so the jobs of today lose no time.
+where they took about 0.9. It is a limit and not a pause, so those jobs lose no time. It does slow the
+jobs of `tests/test_comparison.py`, whose steps were quicker: two of 40,000 steps now take 110 s each.
 
 Two other ways were rejected. Longer jobs change the workloads, and race the next engine. Stopping
 the workers from outside is itself a fault, which the cluster notices.
