@@ -256,7 +256,7 @@ def test_the_rings_of_a_deep_model_keep_within_the_budget(machines):
         assert max(sizes) <= 8 * budget + allowed(threads=8)
 
 
-def test_ten_times_the_jobs_take_no_more_of_a_node(machines):
+def test_ten_times_the_jobs_take_no_more_of_a_node(machines, monkeypatch):
     def model(comm, inputs):
         eb.add_misfit(inputs["x"][...] ** 2)
 
@@ -266,12 +266,14 @@ def test_ten_times_the_jobs_take_no_more_of_a_node(machines):
             list(pool.map(lambda x: eb.gradient(traced, {"x": np.full(4, x)}, **options), numbers))
         return heap_and_threads(node)
 
+    # Like stacks, the allocator's caches go with the number of threads, and would hide a leak.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
     (node,) = machines(1, threads=4)
     assert ebbtide("limit", listed=20, cluster="cluster.json").returncode == 0
     traced = eb.trace(model, {"x": np.ones(4)}, ranks=1)
     few, _ = after(np.arange(50.0))
     many, threads = after(np.arange(50.0, 500.0))
-    assert many <= few + 7 * MIB
+    assert many <= few + 5 * MIB
     # The machine's load decides how many threads wait for the disk at once.
     assert threads < 100
 

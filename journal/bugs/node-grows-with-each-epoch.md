@@ -34,3 +34,15 @@ reverse sweep, so the long run's rise is not explained.
 
 A node does grow with the jobs that it lists. One node of 1bae5f4c took 166 MiB after 8,000 small jobs, which is about as many as it lists, and 193 to 210 MiB at 19,500 to 22,000.
 The cause of that slower rise was not found. `test_ten_times_the_jobs_take_no_more_of_a_node` has a short list.
+
+That test failed twice, at 7.4 and 8.9 MiB of the 7 that it allowed. No new leak was found. Most of its spread came from glibc's cache for each thread, and the load
+decides how many threads a node has. So the test now turns those caches off, as it leaves out stacks, and allows 5 MiB. A node in use still has them.
+
+| On two cores, from 50 to 500 jobs | Runs | Growth in MiB |
+|---|---|---|
+| 0.4.0 | 12 | 2.8 to 6.4 |
+| This version | 11 | 2.5 to 7.2 |
+| The same without those caches, and up to 145 threads | 13 | 2.4 to 3.7 |
+| The same with every job listed, which stands for a leak | 1 | 8.9 |
+
+`malloc_trim` every 2 s did not help. What takes the remaining 3 MiB was not found.
