@@ -97,12 +97,11 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
   2.16 + 5.11. So following row by row is worth a fifth there.
 - **Keeping a thread in a lane that must wait,** by spinning for up to 300 microseconds, gained nothing on any case. Idle threads that spun as long gained 4% with one step in a sweep. I had blamed the rings' moves between cores.
 - **A larger grain.** With room for one lane a thread and not three, the large grid's first pass took 2.06 to 2.12 s, against 1.73 to 1.80.
+- **Counting steps as they are queued.** In reverse that was up to 96 batches early, and came in bursts. The watch for stragglers gives no verdict on a window in which no step ends, and at 2493a095
+  a simulated straggler was left a checkpoint late in 6 of 24 seeds. Those passed again once sums no longer made the caller wait, but progress was still early. It now follows the batches that have ended (`counts.rs`).
 - **Always taking a spare buffer.** A repeat then took one that the adjoint had yet to free, and stood still with it. A test that withholds the adjoint's messages found that.
 
 ## What is next
-
-First, **count a step when its batch has ended.** Progress counts steps as they are queued, which in reverse is now up to 96 batches early. At 2493a095 the simulated scene "a straggling block" left its
-straggler a checkpoint late in 6 of 24 seeds. I suspect that count, since both the scene's clock and the watch for stragglers go by it, but have not shown it.
 
 1. **Time it on real machines,** and keep a table of where the wait goes. Try `Tuning::fused` at two steps and one, `tasks_a_thread`, and `patch` there, since a relay's delays have no long tail.
 2. **Time it with [sums that nobody waits for](sums.md).** In the figures above, the caller still waited for all machines once in each stretch, which limited how far repeats ran ahead.

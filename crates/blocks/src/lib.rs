@@ -14,6 +14,7 @@ mod batch;
 mod board;
 mod borders;
 mod collect;
+mod counts;
 mod cutter;
 mod division;
 mod halos;
@@ -70,7 +71,6 @@ use sinks::{Dense, Sink};
 use sources::Source;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 use team::Team;
 use threads::Threads;
 use window::Window;
@@ -128,6 +128,7 @@ pub struct Block {
     ended: u64,
     jobs: u64,
     window: Window,
+    counts: counts::Counts,
     lead: u64,
     plans: FxHashMap<Pattern, Arc<Plan>>,
     /// By the address of their cells.
@@ -195,6 +196,7 @@ impl Block {
             ended: 0,
             jobs: 0,
             window,
+            counts: Default::default(),
             lead: LEAST_LEAD,
             plans,
             points,
@@ -380,11 +382,6 @@ impl Block {
         self.advance(self.submitted, closed)
     }
 
-    /// How long the threads other than the caller have worked, together.
-    pub fn busy(&self) -> Duration {
-        self.threads.busy()
-    }
-
     /// From now on it keeps freed fields for reuse only while all its fields take no more than this.
     pub fn set_room(&mut self, bytes: usize) {
         self.room_bytes = bytes;
@@ -483,7 +480,7 @@ impl Block {
     fn advance(&mut self, ended: u64, merged: u64) -> Result<(), Fault> {
         loop {
             let now = self.threads.ended()?;
-            self.ended = now;
+            self.note_ended(now);
             let mut is_over = now >= ended;
             if let Some(Team { rounds, .. }) = &mut self.team {
                 rounds.advance(now, &self.threads).inspect_err(|&x| self.threads.fail(x))?;
