@@ -75,7 +75,7 @@ the timeline in `runtime/src/rank/engine.rs`. "What comes on top" is not built, 
 ## What was measured
 
 All figures are the coastal model's first pass + reverse, in seconds, on a virtual machine with 32 cores. Each is from one of three runs in turn, and every variant of a case had one checksum.
-"Four blocks" are nodes of 8 threads on that machine, behind `bench/machines/relay.rs`. A far link adds 2 ms each way, and as much again in the mean as jitter. No real cluster has run it yet.
+"Four blocks" are nodes of 8 threads on that machine, behind `bench/machines/relay.rs`. A far link adds 2 ms each way, and as much again in the mean as jitter. [Real machines](where-the-time-goes.md) have figures of their own.
 
 | | Before, at 195991ae | Lanes |
 |---|---|---|
@@ -103,11 +103,23 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
 
 ## What is next
 
-1. **Time it on real machines,** and keep a table of where the wait goes. Try `Tuning::fused` at two steps and one, `tasks_a_thread`, and `patch` there, since a relay's delays have no long tail.
-2. **Time it with [sums that nobody waits for](sums.md).** In the figures above, the caller still waited for all machines once in each stretch, which limited how far repeats ran ahead.
+1. **Find what the first pass waits for on [real machines](where-the-time-goes.md),** where it has gained nothing, and let cuts slide. Try `Tuning::fused` at two steps and one, `tasks_a_thread`, and `patch` there, since a relay's delays have no long tail.
+2. **Time it again on one machine.** In the figures above, the caller still waited for [sums](sums.md) once in each stretch, which limited how far repeats ran ahead.
 3. **Win back one machine's few percent.** Many short lanes are dear: with 64 in each sweep, the first pass of 256 x 256 takes twice as long as the old tiles did. A model that waits for a sum in
    every step has such lanes, and was not timed. I suspect the board's one lock, under which a woken job reads many other cores' progress.
    Spinning for that lock is untried. The pipeline's own cache line and a lone block's shallow queue came after the timings.
 4. **Repeats that need the network** should rank with the adjoint, as in the prototype. They now come last.
 5. **The planner** still sizes rings for sweeps as long as a batch (`planning/rings.rs`), which is too much, and prices blocks as if nothing overlapped.
 6. Labels, rounds and the log still call a batch a sweep.
+
+## A plan for sliding cuts
+
+None of this is built.
+
+1. **A division keeps its tree of cuts, and slides them** by the machines' speeds, with margins counted in a box's cost. Cuts along x stay on groups of eight columns, a robbed machine may get no cells,
+   and no box passes the area for which memory was planned. Bands of rows suit wavefronts, since a box then shares its rows with its left and right neighbours.
+2. **All blocks change division between two batches.** A field gets its own layout. An input of another layout is first fetched into a new buffer, by a local copy and by patches from its old owners, which are
+   jobs like those of `Block::exchange`. Moved copies of fixed fields are cached. A buffer that changes its layout must wait for all its old users. Repeats run in the division of their snapshot, and
+   the adjoint follows, so the log stays valid, though its entries go by a patch's place. `Block::store_at` must then take the field's layout, and a new layout needs new `Borders`.
+   `Fields::held`, `own` and `own_columns` change with time, and inputs must be readable for the new area. Test random moves against the interpreter before there is any balancer.
+3. **Busy times go up with the rounds,** and the first block names cuts for a batch so far ahead that nobody waits. The lead's balancer then starts no epoch on blocks for mere slowness.

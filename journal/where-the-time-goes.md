@@ -48,3 +48,52 @@ The job also moved four times, to follow the machines' speeds. Each move took 2 
 15.7, 13.8, 14.7 and 14.7 ms in the four attempts that had any, so the moves gained next to nothing.
 
 So coordination comes first, which is [lanes](lanes.md). The cores' own work, at a third of 403 s, is twice the floor, so margins and repeats come next, and then the kernels.
+
+## With lanes, on 32 other machines
+
+This is commit 6643f5f6, with lanes, two chains, sums that nobody waits for, the new packer and the first faster kernels. Its cuts do not slide yet. These machines were slower, and some lacked AVX-512,
+so compare only the ratios with the run above. The whole job ran once, and was within 3e-12 of the known answer.
+
+| The wait | The floor with its own kernels | Over that floor | The floor with those of 0.4.0 | Over that floor, which was 6.1 |
+|---|---|---|---|---|
+| **316 s** | 83 s | **3.8** | 97 s | 3.3 |
+
+The floor of 0.4.0 was taken first and once, with cold caches, which cost the other build 7%. The machines alone took from 14.2 to 27.3 s, with a median of 16.5, so they were also more alike than the first set.
+
+| Phase | Half had ended, s | 90% | All |
+|---|---|---|---|
+| Start, with compiling | 6.2 | 6.3 | 6.4 |
+| First pass | 95.9 | 96.0 | 96.0 |
+| Reverse pass | 315.3 | 315.4 | 315.4 |
+| Saving | | | 316.3 |
+
+| Percent of the cores' time | First pass, mean | Busiest | Reverse, mean | Busiest |
+|---|---|---|---|---|
+| Computing: kernels | 17.2 | 23.8 | 24.9 | 29.3 |
+| Computing: the engine, and fresh memory | 5.8 | 9.5 | 8.1 | 10.5 |
+| Sending | 5.6 | 9.3 | 5.4 | 7.3 |
+| Other programs | 1.8 | 3.8 | 1.8 | 2.2 |
+| Disk | 2.8 | 4.3 | 0.8 | 1.2 |
+| Waiting: spinning and waking | 1.8 | 4.4 | 1.8 | 2.3 |
+| **Waiting: idle** | **65.0** | **44.9** | **57.1** | **47.1** |
+| Stolen, which overlaps the rows above | 3.9 | 31.9 | 2.4 | 0.2 |
+| Sent, in MB/s | 20 | 20 | 29 | 40 |
+
+The fair comparison is a job of 2,400 steps, which both builds ran in turn on these machines. None of those runs moved, and each build had one checksum. The new one gave cells to 31 machines.
+
+| Seconds | 0.4.0 | Lanes | Ratio of medians |
+|---|---|---|---|
+| First pass | 8.0, 8.2, 9.9 | 7.9, 7.8, 8.1 | 1.04 |
+| Reverse pass | 23.2, 18.8, 23.5 | 13.5, 14.5, 14.6 | 1.60 |
+| The whole wait | 36.4, 28.6, 35.7 | 25.1, 24.1, 24.7 | 1.45 |
+
+A plain forward run of it, which keeps no log, took 8.0 and 6.3 s on 31 machines, 8.0 s on 16 and 10.7 s on 8. Its threads waited for 56 to 66%, 39% and 20% of their time.
+
+What stands in the way, in order:
+
+1. **The first pass has gained nothing.** A step takes 3.3 ms where a machine alone needs 0.9, and about as long with no log. The cores are idle and the links carry little, so it waits for crossings. The prototype took
+   1.5 to 2.2 ms. It had one step in a lane where we have four, and bands of rows where we bisect. Four fused steps won only behind a relay, whose delays have no long tail, so try one and two here first. We have not
+   shown which difference matters.
+2. **Moves still lose the log.** The job moved twice. Its reversed steps took 8.9 ms after the first move and 11.2 after the second, where the short job's took 6.0, and it repeated 30,015 steps. On blocks,
+   slowness must slide a cut and start no epoch.
+3. **The work itself** is two fifths of the cores' time, or 1.6 floors. A quarter of the reverse pass's computing is outside the kernels.
