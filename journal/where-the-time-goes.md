@@ -6,6 +6,8 @@
    is there a long tail? One machine cannot say, since the tunnels' cost and the hosts' stolen time are the unknowns. The main job's size is 32 machines of 8 cores, so that is the smallest cluster that answers it.
 2. **With lanes.** Four blocks on one machine gained a fifth from lanes, but a relay has no long tail and those machines were alike. How much of the idle time is left on real ones, and do the moves
    after slow machines still undo the gain? The answer orders the next work, so it needs the same 32 machines as the first.
+3. **The first pass.** It gained nothing from lanes. Is that the four fused steps, the bisected boxes, the queue's window or the lanes' grain? A relay on one machine has favoured four steps, and has no long tail. Only 32
+   machines have boxes with neighbours on all sides and the real delays, so a scratch build runs eight variants of a short forward run there in turn.
 
 ## 0.4.0 on 32 machines
 
