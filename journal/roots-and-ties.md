@@ -23,6 +23,14 @@ The root sends a positive infinity, not a NaN. A NaN is the [mark of an infinity
 - The square's selection first tested its two factors. One of them holds the state, so from before the loop the root could not see that it was discarded. It now tests the root alone.
 - Hoisting moved such a root out of the block of its `where`, and the job failed though the model had discarded it. A root that depends on `wrt` now stays in place if a `where` follows it. It is then computed in every step of a gradient.
 
+**Grouped steps** failed right models on large tiles, such as `where(wet, x / sqrt(depth), 0)`. We suspected a slice, but there were three other causes.
+
+- A fixed root reached the wider frame by a message, which hid its `where` or its power.
+- A fixed root left the loop, and so could not see a `where` that changes with time.
+- The selections that keep a halo's kinks from being counted hid a power, as in `sqrt(h)**2`.
+
+`powers.rs` now sees a square through those selections. It does not yet see `h * sqrt(h)` through them, since that would also end the kink that grouped steps count there. A loop with a fixed root that may be zero is not grouped, since the tracer does not know `wrt`. That costs such a model the gain of grouping, which we have not measured. Taking a rank's own cells past the message would keep the gain and show the `where`, but not the power, so it was not built.
+
 **What stays a convention.** A root of a sum of squares, or of a product of two zeros, has a slope of 0 and counts as a kink.
 
 ## Ties

@@ -134,6 +134,10 @@ impl Powers<'_> {
             (Op::Unary(Neg) | Op::Binary(Div), _) => {
                 (factors, halves) = (self.factors(args[0]), self.halves(args[0]).to_vec());
             }
+            _ if self.is_own_kinks(inst) => {
+                // Grouped steps put this selection round each root, and it must hide no square.
+                halves = self.halves(args[1]).to_vec();
+            }
             _ => {
                 if let Some(at) = self.passed_on(inst) {
                     let inner = self.halves(args[at]).to_vec();
@@ -168,6 +172,8 @@ impl Powers<'_> {
                 let marked = format!("{}{AS_POWER}", sites[inst.site.line as usize]).into();
                 inst.site.line = sites.len() as u32;
                 sites.push(marked);
+                // The next factor writes this selection again, and must keep its mark.
+                self.w.site = inst.site;
                 (inst.op, inst.args) = (Op::Select, vec![cells, y, y]);
             } else {
                 // The other factors are left out, so a square must have no curvature to offer.
@@ -227,6 +233,7 @@ impl Powers<'_> {
             Op::Unary(_) | Op::Binary(_) => {
                 (usize::from(!self.halves(inst.args[0]).contains(&root)), root)
             }
+            _ if self.is_own_kinks(inst) => return self.part(inst.args[1], root, part),
             _ => {
                 let at = self.passed_on(inst).expect("it holds a root");
                 let position = self.halves(x).iter().position(|&own| own == root);
@@ -242,6 +249,10 @@ impl Powers<'_> {
             }
             _ => self.w.push(inst.op.clone(), &args, Some(&ty)),
         }
+    }
+
+    fn is_own_kinks(&self, Inst { op, site, .. }: &Inst) -> bool {
+        *op == Op::Select && self.w.tables.sites[site.line as usize].contains(AS_OWN_KINKS)
     }
 
     /// The argument whose cells an operation only moves, or replaces by a constant.

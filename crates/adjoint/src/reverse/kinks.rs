@@ -214,6 +214,13 @@ impl<'a> Reverser<'a> {
                 let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
                 return Some(self.e.window(mask, super::recover::opposite(offset), &shape));
             }
+            Op::Slice(region) => {
+                let mask = beyond(self).unwrap_or(self.e.constant(DType::Bool, 1.0));
+                let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));
+                let none = self.e.full(self.e.tables[value].with_dtype(DType::Bool), 0.0);
+                let put = Op::Update { region: region.clone(), add: false };
+                return Some(self.e.apply(put, &[none, mask]));
+            }
             &Op::Tridiagonal { axis, .. } | &Op::Cumsum { axis, .. } => {
                 let mask = beyond(self)?;
                 let mask = self.e.broadcast(mask, &self.e.shape(outs[0]));

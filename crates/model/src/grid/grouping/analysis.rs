@@ -7,7 +7,7 @@ use super::stencil::{Arg, Kind, Loop, Node, Slot};
 use super::{Origin, step_of};
 use crate::Grid;
 use crate::trace::{Recorder, Source, Sources};
-use ebbtide_ir::{Binary, Block, Inst, Op, RankProgram, Unary, Value};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, RankProgram, Unary, Value};
 use rustc_hash::FxHashSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
@@ -104,6 +104,20 @@ impl<'a> Analysis<'a> {
             }
         }
 
+        // Fixed work leaves the loop, and a fixed field may reach the frame by a message. The adjoint
+        // could then not see what discards a root of zero in it.
+        let work = found.iter().filter(|(x, _)| varying.contains(x) && !body.params.contains(x));
+        let fixed = work.flat_map(|(_, (_, args))| args).filter_map(|arg| match *arg {
+            Arg::Field(value, _) if !varying.contains(&value) => Some(value),
+            _ => None,
+        });
+        let mut own = body.insts.iter().flat_map(|inst| &inst.outs);
+        if own.any(|x| !varying.contains(x) && self.is_steep(*x))
+            || self.follows_root(fixed.collect())
+        {
+            return None;
+        }
+
         let values = Vec::from_iter(found.keys().copied());
         let number = |value: Value| values.binary_search(&value).ok();
         let node = |(value, (kind, args)): (Value, (Kind, Vec<Arg<Value>>))| {
@@ -177,6 +191,31 @@ impl<'a> Analysis<'a> {
         rest.walk(body, &|inst| self.is_in_exchange(inst) || is_widened(inst));
         let read = |&value: &Value| found.widened(value).and(rest.of(value));
         found.read = found.values.iter().map(read).collect();
+    }
+
+    /// Whether arithmetic alone leads to one of these values from a root that may be zero.
+    fn follows_root(&self, mut open: Vec<Value>) -> bool {
+        let mut seen = FxHashSet::default();
+        while let Some(value) = open.pop() {
+            if let Source::Inst(Inst { op, args, .. }) = self.sources[value]
+                && op.is_pure()
+                && *op != Op::StopGradient
+                && self.geometry.tables[value].dtype == DType::Float
+                && seen.insert(value)
+            {
+                if self.is_steep(value) {
+                    return true;
+                }
+                open.extend(args);
+            }
+        }
+        false
+    }
+
+    fn is_steep(&self, value: Value) -> bool {
+        let is_angle = |inst: &Inst| inst.op == Op::Binary(Binary::Atan2);
+        matches!(self.sources[value], Source::Inst(inst) if !is_angle(inst))
+            && self.may_have_kinks(value)
     }
 
     /// A root of a sum with a positive number is taken to have none, which saves it a mask.
