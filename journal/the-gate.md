@@ -104,18 +104,19 @@ The first guess had been the disk, but a folder in memory changed nothing: 22 to
 
 ## A node's growth on two cores
 
-`test_ten_times_the_jobs_take_no_more_of_a_node` allows 7 MiB, and failed both times that the queue
+`test_ten_times_the_jobs_take_no_more_of_a_node` allowed 7 MiB, and failed both times that the queue
 gave it two cores, with 7.4 and 8.9. The first guess was a passing peak, but later readings stayed as
 high. Huge pages were no cause either. Three more runs on two cores grew by 5.5 to 7.1 MiB, with up to
 62 threads, and three on twelve by 3.9 to 4.5, with about 30. So the test gets all cores, as it had
-before. It can still fail on a machine of two, until a node bounds its threads for the disk.
+before. Most of the spread then turned out to be glibc's caches for threads, so its node now runs
+without them, and may grow by 5 MiB. Its count of threads can still fail on a machine of two cores,
+until a node bounds its threads for the disk.
 
 ## Before and after
 
 | | Before, on 32 cores | With the queue |
 |---|---|---|
 | A cold build | 600 s, with the test programs | pip takes 150 s beside cargo, and the tests start without waiting for their programs |
-| The whole gate | 3,911 s | 2,400 s on 12 cores, without the build, the linters and the oldest libraries |
+| The whole gate, from a clean clone | 3,911 s | 1,161 s, of which the queue took 880 |
 
-The recorded times give about 14 minutes for the queue on 32 cores, after 4 for the build. That is an
-estimate.
+That run was on 32 cores, with some other work beside it. It ran 8,956 tests, and one failed, through a real fault of the product.

@@ -479,15 +479,15 @@ def test_a_value_that_the_readings_need_may_outgrow_its_start(calibrate):
 
 def uptake(comm, inputs):
     """A rate that saturates. If both coefficients are huge, only their ratio is felt."""
-    food, (most, half) = np.linspace(0, 1e-4, 20), inputs["x"][...]
+    food, (most, half) = np.linspace(0, 1e-4, 20), inputs["x"][...].reshape(2)
     eb.add_residuals((most * food / (half + food) - 5 * food / (2e-5 + food)) / 0.02)
 
 
-@pytest.mark.parametrize("start", [[1, 8e-5], [0.5, 1e-4], [2, 6e-5]])
+@pytest.mark.parametrize("start", [[1, 8e-5], [0.5, 1e-4], [2, 6e-5], [[0.5, 1e-4]]])
 def test_unlike_coefficients_in_one_input_reach_their_least(calibrate, start):
     best = calibrate(uptake, {"x": start}, ranks=1, iterations=200)
     assert best.converged, best.reason
-    assert_allclose(best.fields["x"], [5, 2e-5], rtol=1e-3)
+    assert_allclose(np.ravel(best.fields["x"]), [5, 2e-5], rtol=1e-3)
 
 
 def test_a_fit_on_a_far_plateau_is_not_called_converged(calibrate):

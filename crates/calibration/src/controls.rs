@@ -161,7 +161,7 @@ impl Control {
             gain = each(count, |i| 1.0 / variance[i].sqrt());
         }
         // A short list holds coefficients, maybe of unlike sizes. A field's cells are all of one kind.
-        let is_list = shape.len() <= 1 && count <= FEW;
+        let is_list = count <= FEW && shape.iter().filter(|&&len| len > 1).count() <= 1;
         let Settings { scale, prior_mean, prior_sigma: sigma, .. } = settings;
         let mut mean = prior_mean.unwrap_or_else(|| start.clone());
         let scale = scale.or_else(|| sigma.clone()).unwrap_or_else(|| {
