@@ -10,8 +10,9 @@ did other than it asks. None had been seen to lose anything. Three are mended, a
 | A folder that joined another life emptied its log, and kept its id but not its vote. | A log with no vote passes for one that has promised nothing. So it took no unused term, and could have led again in a term that it had forgotten. | It keeps its vote, and starts exactly as an old disk does. |
 | `allow_log_reversion` is on. | See below. | It stays on. |
 
-Snapshots are now saved by the task that applies entries, so applying waits for one sync in 200 entries. Appends already waited for it, since they share the file.
-In return, no snapshot can overtake another, and the check for that went.
+Snapshots were at first saved by the task that applies entries, on the ground that appends share the file and wait anyway. That was wrong: a leader commits through its followers
+while its own disk hangs. It then stopped at its next snapshot, and no job was saved for 76 to 80 s in three runs of three, where 0.4.0 paused for 1 and 2 s. So a task of its own saves
+the snapshot, and applying waits for it for half a second at most. A later one is put off, and handed to Raft at its next asking. Only one is on its way at a time, so none overtakes another.
 
 ## Why a log may go back
 

@@ -6,7 +6,8 @@ use super::parting::parted;
 use super::{Environment, Request};
 use bytes::Bytes;
 use ebbtide_protocol::timeouts::{
-    ELECTION_MAX, ELECTION_MIN, RAFT_HEARTBEAT, RAFT_REPLY_PATIENCE, SNAPSHOT_PATIENCE,
+    ELECTION_MAX, ELECTION_MIN, RAFT_HEARTBEAT, RAFT_REPLY_PATIENCE, SNAPSHOT_AWAITED,
+    SNAPSHOT_PATIENCE,
 };
 use ebbtide_protocol::tokens::Bearer;
 use ebbtide_protocol::{Error, Result, stored, wire};
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 openraft::declare_raft_types!(pub Types: D = Proposal, R = Result<Applied>);
@@ -177,11 +179,25 @@ pub struct Machine {
     ledger: watch::Sender<Ledger>,
     meta: SnapshotMetaOf<Types>,
     terms: Vec<LogId>,
+    /// A snapshot that is on its way to the disk, or that Raft has yet to hear of.
+    saving: Option<JoinHandle<io::Result<Image>>>,
 }
 
 impl Machine {
     pub fn new(log: Log, ledger: watch::Sender<Ledger>) -> Self {
-        Self { log, ledger, meta: Default::default(), terms: Vec::new() }
+        Self { log, ledger, meta: Default::default(), terms: Vec::new(), saving: None }
+    }
+
+    fn image(&self) -> Image {
+        let ledger = stored::encode(&*self.ledger.borrow());
+        Image { meta: self.meta.clone(), ledger, terms: self.terms.clone() }
+    }
+
+    /// Waits for the snapshot that is being saved, if there is one. It may be given up and called again.
+    async fn saved(&mut self) -> Option<io::Result<Image>> {
+        let saved = self.saving.as_mut()?.await;
+        self.saving = None;
+        Some(saved.unwrap_or_else(|error| Err(io::Error::other(error))))
     }
 
     fn publish(&mut self, ledger: Ledger, image: &Image) {
@@ -226,19 +242,33 @@ impl RaftStateMachine<Types> for Machine {
         Ok(())
     }
 
-    /// Raft purges what a snapshot covers, so one that finds no room is put off.
+    /// Raft purges what a snapshot covers, so one that finds no room is put off. So is one that the
+    /// disk is slow to take, since a leader whose disk hangs must go on until another leads.
     async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Builder> {
-        let builder = self.get_snapshot_builder().await;
-        if !force && builder.0.as_ref().is_err_and(ebbtide_persist::is_full) {
-            tracing::warn!(event = "no_room_for_a_snapshot");
+        if force {
+            return Some(self.get_snapshot_builder().await);
+        }
+        if self.saving.as_ref().is_some_and(|saving| !saving.is_finished()) {
             return None;
         }
-        Some(builder)
+        // One that was put off may be on the disk by now. A disk that is always slow gets no other.
+        if let Some(Ok(late)) = self.saved().await {
+            return Some(Builder(Ok(late)));
+        }
+        let (log, image) = (self.log.clone(), self.image());
+        self.saving = Some(tokio::spawn(async move { log.save_image(&image).map(|()| image) }));
+        match tokio::time::timeout(SNAPSHOT_AWAITED, self.saved()).await.ok()?? {
+            Err(error) if ebbtide_persist::is_full(&error) => {
+                tracing::warn!(event = "no_room_for_a_snapshot");
+                None
+            }
+            saved => Some(Builder(saved)),
+        }
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        let ledger = stored::encode(&*self.ledger.borrow());
-        let image = Image { meta: self.meta.clone(), ledger, terms: self.terms.clone() };
+        self.saved().await;
+        let image = self.image();
         Builder(self.log.save_image(&image).map(|()| image))
     }
 
@@ -249,6 +279,8 @@ impl RaftStateMachine<Types> for Machine {
     ) -> io::Result<()> {
         let image = Image { meta: meta.clone(), ..image };
         let ledger = image.ledger().map_err(io::Error::other)?;
+        // An older one must not land on top of it.
+        self.saved().await;
         self.log.save_image(&image)?;
         self.publish(ledger, &image);
         Ok(())

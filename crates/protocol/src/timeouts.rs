@@ -116,6 +116,8 @@ pub const DISK_PATIENCE: Duration = secs(15);
 pub const REACH_PATIENCE: Duration = ms(600);
 /// Besides that, for its answer to the leader.
 pub const OPINION_PATIENCE: Duration = ms(200);
+/// No entry is applied while a snapshot is awaited. One that the disk takes longer over is put off.
+pub const SNAPSHOT_AWAITED: Duration = ms(500);
 /// A log that takes this long to write holds the queue up,
 pub const SLOW_WRITE: Duration = ms(50);
 /// and its leader looks for a faster one for this long before it believes in it.

@@ -254,6 +254,32 @@ async fn a_leaders_snapshot_is_seen_only_once_it_is_saved() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn entries_are_applied_while_the_disk_hangs_under_a_snapshot() {
+    let (file, (thaw, thawed)) = (File::default(), std::sync::mpsc::channel::<()>());
+    let thawed = Mutex::new(thawed);
+    let log = file.log(1).fenced(move || {
+        _ = thawed.lock().unwrap().recv_timeout(Duration::from_secs(60));
+        Ok(())
+    });
+    let mut machine = Machine::new(log, Default::default());
+    for index in 0..2 {
+        machine.apply(futures::stream::iter([Ok((entry(1, index), None))])).await.unwrap();
+        assert!(machine.try_create_snapshot_builder(false).await.is_none());
+        assert!(machine.get_current_snapshot().await.unwrap().is_none());
+    }
+
+    drop(thaw);
+    let mut builder = loop {
+        match machine.try_create_snapshot_builder(false).await {
+            Some(builder) => break builder,
+            None => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    };
+    assert_eq!(builder.build_snapshot().await.unwrap().meta.last_log_id, Some(log_id(1, 0)));
+    assert!(file.copy().log(2).image().is_some());
+}
+
 #[tokio::test]
 async fn a_snapshot_that_finds_no_room_is_put_off_so_that_raft_purges_nothing() {
     let disk = Crowded::default();
