@@ -99,3 +99,22 @@ What stands in the way, in order:
 2. **Moves still lose the log.** The job moved twice. Its reversed steps took 8.9 ms after the first move and 11.2 after the second, where the short job's took 6.0, and it repeated 30,015 steps. On blocks,
    slowness must slide a cut and start no epoch.
 3. **The work itself** is two fifths of the cores' time, or 1.6 floors. A quarter of the reverse pass's computing is outside the kernels.
+
+## Variants of the first pass
+
+A scratch build of that commit ran the forward job of 2,400 steps on a third set of 32 machines. **It did not answer the question.** These hosts were so uneven that the planner gave cells to fewer machines with
+each job, and two jobs moved, so we gave the machines back after eleven runs. All had one checksum.
+
+| Steps in a lane | Boxes | Also | Seconds, and the machines with cells |
+|---|---|---|---|
+| 4, as in the product | Bisected | | 8.9 on 29, 9.4 on 25 |
+| 2 | Bisected | | 13.1 on 29, 9.7 on 25 |
+| 1 | Bisected | | 15.5 on 25, with a move |
+| 4 | Five bands | | 15.5 on 26 |
+| 2 | Five bands | | 13.4 on 23, with a move |
+| 1 | Five bands | | 12.8 on 32, 9.7 on 25 |
+| 2 | Five bands | A window of 32 batches, and twice the lanes | 11.3 on 25 |
+| 2 | Five bands | The least grain | 9.0 on 30 |
+
+None beat the product's settings, and the threads waited for 52 to 79% of their time in all. So no single one of these settings looks like the cure. The next attempt should record what each stopped lane
+waits for, and when each patch is made, sent and received, and should hold the machines' shares fixed. It should also ask whether so many machines were rightly left out.
