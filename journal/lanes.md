@@ -97,8 +97,9 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
   2.16 + 5.11. So following row by row is worth a fifth there.
 - **Keeping a thread in a lane that must wait,** by spinning for up to 300 microseconds, gained nothing on any case. Idle threads that spun as long gained 4% with one step in a sweep. I had blamed the rings' moves between cores.
 - **A larger grain.** With room for one lane a thread and not three, the large grid's first pass took 2.06 to 2.12 s, against 1.73 to 1.80.
-- **Counting steps as they are queued.** In reverse that was up to 96 batches early, and came in bursts. The watch for stragglers gives no verdict on a window in which no step ends, and at 2493a095
-  a simulated straggler was left a checkpoint late in 6 of 24 seeds. Those passed again once sums no longer made the caller wait, but progress was still early. It now follows the batches that have ended (`counts.rs`).
+- **Counting steps as their work ends,** in commit 135ccdf2. Progress counts steps as they are queued, which in reverse is up to 96 batches early, and comes in bursts. The watch for stragglers gives no verdict
+  on a window in which no step ends. But with the later count, jobs of the simulated scene "blocks in a squall" were still unfinished after 3,000 s in two seeds, though they advanced, so it was undone.
+  The simulation's clock charges by progress, and we suspect that a checkpoint, which is taken at the queue's head, then comes too late. That would hold on real machines too, so a deep queue's cost after a loss needs measuring.
 - **Always taking a spare buffer.** A repeat then took one that the adjoint had yet to free, and stood still with it. A test that withholds the adjoint's messages found that.
 
 ## What is next

@@ -14,7 +14,6 @@ mod batch;
 mod board;
 mod borders;
 mod collect;
-mod counts;
 mod cutter;
 mod division;
 mod halos;
@@ -71,6 +70,7 @@ use sinks::{Dense, Sink};
 use sources::Source;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 use team::Team;
 use threads::Threads;
 use window::Window;
@@ -128,7 +128,6 @@ pub struct Block {
     ended: u64,
     jobs: u64,
     window: Window,
-    counts: counts::Counts,
     lead: u64,
     plans: FxHashMap<Pattern, Arc<Plan>>,
     /// By the address of their cells.
@@ -196,7 +195,6 @@ impl Block {
             ended: 0,
             jobs: 0,
             window,
-            counts: Default::default(),
             lead: LEAST_LEAD,
             plans,
             points,
@@ -382,6 +380,11 @@ impl Block {
         self.advance(self.submitted, closed)
     }
 
+    /// How long the threads other than the caller have worked, together.
+    pub fn busy(&self) -> Duration {
+        self.threads.busy()
+    }
+
     /// From now on it keeps freed fields for reuse only while all its fields take no more than this.
     pub fn set_room(&mut self, bytes: usize) {
         self.room_bytes = bytes;
@@ -480,7 +483,7 @@ impl Block {
     fn advance(&mut self, ended: u64, merged: u64) -> Result<(), Fault> {
         loop {
             let now = self.threads.ended()?;
-            self.note_ended(now);
+            self.ended = now;
             let mut is_over = now >= ended;
             if let Some(Team { rounds, .. }) = &mut self.team {
                 rounds.advance(now, &self.threads).inspect_err(|&x| self.threads.fail(x))?;

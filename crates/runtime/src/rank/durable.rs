@@ -13,6 +13,7 @@ use ebbtide_persist::{Verdict, damaged};
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 #[derive(Default)]
@@ -54,7 +55,7 @@ impl Timeline {
         let phase = |trail: &Trail| (trail.kept.clone(), trail.snapshots[0].crossing.clone());
         let tally = Tally {
             steps: self.trails.iter().map(|trail| trail.steps).collect(),
-            counts: self.counts,
+            counts: self.counters().steps.each_ref().map(|count| count.load(Relaxed)),
             ledger: self.machine.ledger.clone(),
         };
         let Durable { fingerprint, fixed, .. } = self.durable;
@@ -140,8 +141,7 @@ impl Timeline {
             while keeps_results && moving.has_more()? {
                 self.machine.ledger.close(items::take(moving)?, &*around.disk)?;
             }
-            self.counts = counts;
-            self.show_counts();
+            self.counters().steps.iter().zip(counts).for_each(|(count, n)| count.store(n, Relaxed));
             Ok((values, adjoint))
         };
         resume().map_err(|error| failed_to_resume(from, error))

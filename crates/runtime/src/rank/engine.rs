@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -46,11 +45,6 @@ pub trait Engine: Send + Sync {
     /// Comes once a reversed step has begun. It may replace what a repeat has kept by the same numbers.
     fn recall(&mut self, _step: Step, _kept: &mut [Array]) -> Result<(), Fault> {
         Ok(())
-    }
-
-    /// Raises a counter to a value, once its work has come this far.
-    fn count(&mut self, counter: &Arc<AtomicU64>, value: u64) {
-        counter.store(value, Relaxed);
     }
 
     /// `work` is that of all the instructions so far.
@@ -159,7 +153,7 @@ impl Plain {
 
 impl Engine for Plain {
     fn end_step(&mut self, work: u64, counters: &Counters) {
-        counters.work.store(work, Relaxed);
+        counters.work.store(work, std::sync::atomic::Ordering::Relaxed);
     }
 
     fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {
