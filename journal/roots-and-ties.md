@@ -29,7 +29,7 @@ The root sends a positive infinity, not a NaN. A NaN is the [mark of an infinity
 - A fixed root left the loop, and so could not see a `where` that changes with time.
 - The selections that keep a halo's kinks from being counted hid a power, as in `sqrt(h)**2`.
 
-`powers.rs` now sees a square through those selections. It does not yet see `h * sqrt(h)` through them, since that would also end the kink that grouped steps count there. Looking through one more selection in `powers.rs` mended it in a trial, but `the_cells_of_a_frame_that_mean_nothing_have_no_kinks` then needs another kink. A loop with a fixed root that may be zero is not grouped, since the tracer does not know `wrt`. That costs such a model the gain of grouping, which we have not measured. Taking a rank's own cells past the message would keep the gain and show the `where`, but not the power, so it was not built.
+`powers.rs` now sees a square, and a power such as `h * sqrt(h)`, through those selections. So grouped steps count no kink there either. A loop with a fixed root that may be zero is not grouped, since the tracer does not know `wrt`. That costs such a model the gain of grouping, which we have not measured. Taking a rank's own cells past the message would keep the gain and show the `where`, but not the power, so it was not built.
 
 **What stays a convention.** A root of a sum of squares, or of a product of two zeros, has a slope of 0 and counts as a kink.
 

@@ -16,6 +16,8 @@ FLUXES = {
     "moving mask": lambda x, depth, root: np.where(x * depth > 0, x * np.sqrt(depth), 0),
     "fixed power": lambda x, depth, root: x * depth * root,
     "moving square": lambda x, depth, root: np.sqrt(column(x, depth)) ** 2,
+    "moving power": lambda x, depth, root: (h := column(x, depth)) * np.sqrt(h),
+    "weir": lambda x, depth, root: 0.1 * (h := column(x, depth)) * np.sqrt(2 * 9.8 * h),
 }
 
 

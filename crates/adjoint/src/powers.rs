@@ -135,7 +135,10 @@ impl Powers<'_> {
                 (factors, halves) = (self.factors(args[0]), self.halves(args[0]).to_vec());
             }
             _ if self.is_own_kinks(inst) => {
-                // Grouped steps put this selection round each root, and it must hide no square.
+                // Grouped steps put this selection round each root, with one inside it for the cells
+                // that mean nothing. They must hide no power.
+                let masked = self.makers.get(&args[1]).filter(|inner| inner.op == Op::Select);
+                factors = self.factors(masked.map_or(args[1], |inner| inner.args[1]));
                 halves = self.halves(args[1]).to_vec();
             }
             _ => {

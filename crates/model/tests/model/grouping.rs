@@ -161,7 +161,7 @@ fn the_cells_of_a_frame_that_mean_nothing_have_no_kinks() {
             let grid = grid(comm, 1, Some(3));
             let start = grid.read(&input("x")) - least;
             add_misfit(time_loop(7, start * start, |u, _| {
-                0.5 * grid.at(grid.exchange(&[u])[0], 1, -1) + u * u.sqrt()
+                0.5 * grid.at(grid.exchange(&[u])[0], 1, -1) + (u * u).sqrt()
             }));
         });
         outcome.kinks
