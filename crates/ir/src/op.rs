@@ -211,6 +211,10 @@ pub enum Unary {
     Tanh,
     Atan,
     Not,
+    Erf,
+    Erfc,
+    /// `1 / (1 + exp(-x))`.
+    Logistic,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -65,6 +65,14 @@ fn functions_of_one_number_are_within_an_ulp_or_two() {
 }
 
 #[test]
+fn sigmoids_are_within_a_few_ulps() {
+    within!(2, erf: pxfm::f_erf);
+    within!(6, erfc: pxfm::f_erfc);
+    let plain = |x: f64| if x < -700.0 { pxfm::f_exp(x) } else { 1.0 / (1.0 + pxfm::f_exp(-x)) };
+    within!(4, logistic: plain);
+}
+
+#[test]
 fn functions_of_two_numbers_are_within_an_ulp() {
     compare("atan2", math::atan2, pxfm::f_atan2, 1);
     compare("pow", math::pow, f64::powf, 1);

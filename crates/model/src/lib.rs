@@ -30,6 +30,6 @@ pub use output::*;
 pub use solve::*;
 pub use state::{Carried, State};
 pub use trace::{
-    Aim, Digest, Forks, Moment, attempt, gist, same_each_time, tentatively, trace, trace_for,
-    trace_for_blocks, trace_serially,
+    Aim, Digest, Forks, Moment, attempt, gist, same_each_time, set_site, tentatively, trace,
+    trace_for, trace_for_blocks, trace_serially,
 };

@@ -32,7 +32,7 @@ pub fn unary(py: Python, name: &str, x: Operand) -> Answer {
         by_name!(name, x(), [
                 sign sqrt cbrt exp exp2 expm1 log log2 log10 log1p sin cos tan
                 sinh cosh tanh arcsin arccos arctan arcsinh arccosh arctanh isnan isinf isfinite
-                signbit stop_gradient
+                signbit stop_gradient erf erfc logistic
             ]
             "positive" => x,
             "negative" => -x,

@@ -236,6 +236,7 @@ impl<'a> Reverser<'a> {
             (_, 0) if may_be_root(inst, self.e) => true,
             (Op::Binary(Pow), 0) => pole(inst, self.e).is_some(),
             (Op::Binary(Atan2) | Op::Unary(Atan | Exp | Expm1 | Tanh), _) => true,
+            (Op::Unary(Erf | Erfc | Logistic), _) => true,
             _ => false,
         };
         can && self.feels_pole(inst, at)
@@ -245,7 +246,7 @@ impl<'a> Reverser<'a> {
     pub fn may_make_zero(&self, inst: &Inst) -> bool {
         let can = |at| match inst.op {
             Op::Binary(Pow) if at == 1 => true,
-            Op::Unary(Exp) => true,
+            Op::Unary(Exp | Erfc | Logistic) => true,
             _ => pole(inst, self.e) == Some(at),
         };
         (0..inst.args.len()).any(|at| can(at) && self.feels_pole(inst, at))
@@ -254,7 +255,7 @@ impl<'a> Reverser<'a> {
     /// An exponential flattens every pole but that of a logarithm.
     fn feels_pole(&self, inst: &Inst, at: usize) -> bool {
         match (&inst.op, at) {
-            (Op::Unary(Exp | Expm1 | Tanh), _) | (Op::Binary(Pow), 1) => {
+            (Op::Unary(Exp | Expm1 | Tanh | Erf | Erfc | Logistic), _) | (Op::Binary(Pow), 1) => {
                 self.activity.follows_logarithm(inst.args[at])
             }
             _ => self.activity.follows_pole(inst.args[at]),

@@ -94,6 +94,7 @@ fn singular_args(op: &Op) -> &'static [usize] {
         Op::Binary(Atan2) => &[0, 1],
         Op::Unary(Cast | Neg | Abs | Sign | Floor | Ceil | Trunc | Round | Not) => &[],
         Op::Unary(Exp | Expm1 | Log | Log1p | Sin | Cos | Tanh | Atan) => &[],
+        Op::Unary(Erf | Erfc | Logistic) => &[],
         Op::Binary(Add | Sub | Mul | Div | Scale | Min | Max | Mod) => &[],
         Op::Binary(Less | LessEqual | Equal | NotEqual | And | Or) => &[],
         Op::Const(_) | Op::Select | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => &[],

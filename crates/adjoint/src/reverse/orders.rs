@@ -69,7 +69,8 @@ impl Reverser<'_> {
                 let exponent = self.e.float(if f == Sqrt { 0.5 } else { 1.0 / 3.0 });
                 plain(self.raised(x, of[0], exponent, nil))
             }
-            Op::Unary(f @ (Exp | Expm1 | Tanh)) => {
+            // The error functions near their limits faster than any exponential does.
+            Op::Unary(f @ (Exp | Expm1 | Tanh | Erf | Erfc | Logistic)) => {
                 let rate = self.e.float(if f == Tanh { 2.0 } else { 1.0 });
                 plain(self.as_exponent(x, of[0], rate, of[0].power))
             }

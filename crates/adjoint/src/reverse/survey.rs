@@ -30,7 +30,7 @@ pub fn steady(main: &Block, activity: &Activity) -> Steady {
 fn is_followed(op: &Op) -> bool {
     match op {
         Op::Unary(Cast | Neg | Abs | Sqrt | Cbrt | Exp | Expm1 | Log | Log1p) => true,
-        Op::Unary(Sin | Cos | Tanh | Atan) => true,
+        Op::Unary(Sin | Cos | Tanh | Atan | Erf | Erfc | Logistic) => true,
         Op::Binary(Add | Sub | Mul | Div | Min | Max | Pow | Atan2) | Op::Select => true,
         Op::Broadcast | Op::Reshape | Op::Transpose { .. } | Op::Window { .. } => true,
         Op::Slice(_) | Op::Gather { .. } | Op::Update { add: false, .. } => true,
@@ -74,7 +74,7 @@ impl<'a> Reverser<'a> {
                 || is_product
                     && (self.has_factor(args[0], args[1]) || self.has_factor(args[1], args[0]));
             survey.has_bent_pole |= match op {
-                Op::Unary(Sqrt | Cbrt | Exp | Expm1 | Tanh) => is_after(0),
+                Op::Unary(Sqrt | Cbrt | Exp | Expm1 | Tanh | Erf | Erfc | Logistic) => is_after(0),
                 Op::Binary(Mul) => is_after(0) && is_after(1),
                 Op::Binary(Div) => is_after(0) && is_pole,
                 Op::Binary(Pow) => {

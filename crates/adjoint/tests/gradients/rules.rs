@@ -29,7 +29,7 @@ fn integers(shape: &[usize], numbers: &[f64]) -> Traced {
 #[test]
 fn functions_of_one_number() {
     type Slope = fn(f64) -> f64;
-    let slopes: [(Unary, Slope); 16] = [
+    let slopes: [(Unary, Slope); 19] = [
         (Unary::Neg, |_| -1.0),
         (Unary::Abs, f64::signum),
         (Unary::Sign, |_| 0.0),
@@ -45,6 +45,9 @@ fn functions_of_one_number() {
         (Unary::Log1p, |x| 1.0 / (1.0 + x)),
         (Unary::Sin, f64::cos),
         (Unary::Cos, |x| -x.sin()),
+        (Unary::Erf, |x| 2.0 * (-x * x).exp() / std::f64::consts::PI.sqrt()),
+        (Unary::Erfc, |x| -2.0 * (-x * x).exp() / std::f64::consts::PI.sqrt()),
+        (Unary::Logistic, |x| x.exp() / (1.0 + x.exp()).powi(2)),
         (Unary::Tanh, |x| x.cosh().powi(-2)),
     ];
     for (f, slope) in slopes.into_iter().chain([(Unary::Atan, (|x| 1.0 / (1.0 + x * x)) as Slope)])

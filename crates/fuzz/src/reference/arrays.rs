@@ -2,6 +2,7 @@
 
 use super::tape::{Number, Tape};
 use ebbtide_ir::{Binary, DType, Op, Reduction, Span, Type, Unary, math};
+use std::f64::consts::FRAC_2_SQRT_PI;
 
 /// An argument: its shape and its elements.
 pub type Argument<'a> = (&'a [usize], &'a [Number]);
@@ -117,6 +118,9 @@ fn unary(f: Unary, x: Number, tape: &mut Tape) -> Number {
         Unary::Cos => (math::cos(v), -v.sin()),
         Unary::Tanh => (math::tanh(v), v.cosh().powi(-2)),
         Unary::Atan => (math::atan(v), 1.0 / (1.0 + v * v)),
+        Unary::Erf => (math::erf(v), FRAC_2_SQRT_PI * (-v * v).exp()),
+        Unary::Erfc => (math::erfc(v), -FRAC_2_SQRT_PI * (-v * v).exp()),
+        Unary::Logistic => (math::logistic(v), 0.25 * (0.5 * v).cosh().powi(-2)),
         Unary::Not => (1.0 - v, 0.0),
     };
     tape.push(value, [(x, slope)])

@@ -6,6 +6,7 @@ use crate::Binary::{Add, Div, Mul};
 use crate::cost::{DIVISION, FUNCTION};
 use crate::eval::loops::{map, map_lanes};
 use crate::{Unary, Value, math};
+use std::f64::consts::FRAC_2_SQRT_PI;
 
 type Loop = fn(&mut [f64], &[f64]);
 /// From the argument `x`, the output `y` and its cotangent `g`, to the cotangent of `x`.
@@ -155,6 +156,30 @@ impl Unary {
                 }),
                 traits: Traits::bounded(FUNCTION, "op_atan"),
             },
+            Erf => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::erf),
+                derivative: Some(|e, [x, _], g| bell(e, g, FRAC_2_SQRT_PI, x)),
+                traits: Traits::bounded(2 * FUNCTION, "op_erf"),
+            },
+            Erfc => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::erfc),
+                derivative: Some(|e, [x, _], g| bell(e, g, -FRAC_2_SQRT_PI, x)),
+                traits: Traits::bounded(2 * FUNCTION, "op_erfc"),
+            },
+            Logistic => Definition {
+                gives: Gives::Float,
+                value: |out, x| map(out, x, math::logistic),
+                // y (1 - y) would lose its digits as y nears 1.
+                derivative: Some(|e, [x, y], g| {
+                    let opposite = e.unary(Neg, x);
+                    let rest = e.unary(Logistic, opposite);
+                    let slope = e.binary(Mul, y, rest);
+                    chain(e, g, 1.0, slope)
+                }),
+                traits: Traits::bounded(FUNCTION, "op_logistic"),
+            },
             Not => Definition {
                 gives: Gives::Logic,
                 value: |out, x| map(out, x, |x| (x == 0.0).into()),
@@ -169,6 +194,14 @@ impl Unary {
 fn chain(e: &mut dyn ChainRule, g: Scaled, number: f64, factor: Value) -> Scaled {
     let term = e.times(g, factor);
     e.times_number(term, number)
+}
+
+/// `g * number * exp(-x²)`.
+fn bell(e: &mut dyn ChainRule, g: Scaled, number: f64, x: Value) -> Scaled {
+    let square = e.binary(Mul, x, x);
+    let exponent = e.unary(Unary::Neg, square);
+    let decay = e.unary(Unary::Exp, exponent);
+    chain(e, g, number, decay)
 }
 
 /// `g * number / divisor`.

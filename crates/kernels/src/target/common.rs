@@ -273,6 +273,9 @@ lanewise! {
     op_log(x) = math::log;
     op_log1p(x) = math::log1p;
     op_tanh(x) = math::tanh;
+    op_erf(x) = math::erf;
+    op_erfc(x) = math::erfc;
+    op_logistic(x) = math::logistic;
     op_atan(x) = math::atan;
     op_pow(a, b) = math::pow;
     op_atan2(a, b) = math::atan2;

@@ -114,7 +114,7 @@ impl Traced {
 
     unary!(abs Abs, sign Sign, floor Floor, ceil Ceil, trunc Trunc, round Round, sqrt Sqrt);
     unary!(cbrt Cbrt, exp Exp, expm1 Expm1, log Log, log1p Log1p);
-    unary!(sin Sin, cos Cos, tanh Tanh, arctan Atan);
+    unary!(sin Sin, cos Cos, tanh Tanh, arctan Atan, erf Erf, erfc Erfc, logistic Logistic);
     binary!(minimum Min, maximum Max, arctan2 Atan2);
     binary!(lt Less, le LessEqual, eq Equal, ne NotEqual);
 

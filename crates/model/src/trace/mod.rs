@@ -21,11 +21,11 @@ pub use gist::gist;
 pub(crate) use own::UNCOMPARED;
 pub use proof::Digest;
 pub(crate) use proof::{Claim, How, Share, Subject};
-pub use recorder::attempt;
 pub(crate) use recorder::{
     Recorder, at_site_with, block, continue_block, emit, emit_all, emit_as, emit_effect,
     keeping_site, mark, with,
 };
+pub use recorder::{attempt, set_site};
 pub use retrace::{Moment, same_each_time, tentatively};
 pub(crate) use sources::{Source, Sources};
 pub(crate) use terms::{Axis, Field, Hashes, Label, Made, Mark, Position, Role, hash};

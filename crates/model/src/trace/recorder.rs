@@ -216,6 +216,11 @@ pub fn attempt<T>(site: &str, calls: impl FnOnce() -> T) -> Result<T, Error> {
     outcome
 }
 
+/// Within an [`attempt`], names the source position of the calls that follow.
+pub fn set_site(site: &str) {
+    with(|recorder| recorder.builder.set_site(site));
+}
+
 /// Adds an instruction. `stated` is the first output's type, for the operations that need it.
 #[track_caller]
 pub(crate) fn emit_all(op: Op, args: &[Traced], stated: Option<&Type>) -> Vec<Traced> {
