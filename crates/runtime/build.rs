@@ -7,12 +7,13 @@ use std::{fs, io};
 use twox_hash::XxHash3_64;
 
 /// These have no part in a rank's bits, or in the layout of its checkpoints.
-const AROUND_THE_ENGINE: [&str; 13] = [
+const AROUND_THE_ENGINE: [&str; 14] = [
     "backup",
     "client",
     "cluster",
     "controller",
     "ebbtide",
+    "fortran",
     "fuzz",
     "gateway",
     "model",

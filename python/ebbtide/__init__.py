@@ -44,6 +44,7 @@ from ebbtide.tracing.control import (
 )
 from ebbtide.tracing.grid import Gauges, Grid
 from ebbtide.tracing.inputs import Input, Inputs, default_wrt
+from ebbtide.tracing.jax_functions import from_jax
 from ebbtide.tracing.mesh import Mesh
 from ebbtide.tracing.numerics import (
     bilinear,
@@ -110,6 +111,7 @@ __all__ = [
     "fixed_point",
     "for_loop",
     "forward",
+    "from_jax",
     "full",
     "gradient",
     "inspect",

@@ -29,6 +29,7 @@ DOCS = Path(__file__).parents[2] / "docs"
         "first-steps.md",
         "products.md",
         "observations.md",
+        "jax.md",
     ],
 )
 def test_the_code_runs(page, tmp_path, monkeypatch):

@@ -66,8 +66,9 @@ fn functions_of_one_number_are_within_an_ulp_or_two() {
 
 #[test]
 fn sigmoids_are_within_a_few_ulps() {
-    within!(2, erf: pxfm::f_erf);
-    within!(6, erfc: pxfm::f_erfc);
+    // pxfm has no error functions, and those of libm are within an ulp or two.
+    within!(2, erf: libm::erf);
+    within!(6, erfc: libm::erfc);
     let plain = |x: f64| if x < -700.0 { pxfm::f_exp(x) } else { 1.0 / (1.0 + pxfm::f_exp(-x)) };
     within!(4, logistic: plain);
 }

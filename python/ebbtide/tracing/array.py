@@ -32,6 +32,8 @@ ADVICE = {
     "fft.": COMPLEX,
     **dict.fromkeys(["nonzero", "flatnonzero", "argwhere", "unique", "compress"], UNSIZED),
 }
+# By their names, so that SciPy need not be imported.
+SPECIAL = {"erf": "erf", "erfc": "erfc", "expit": "logistic"}
 # The reductions and running totals that are also methods of a ufunc.
 UFUNC_METHODS: dict[tuple[Any, str], Any] = {
     (np.add, "reduce"): np.sum,
@@ -211,6 +213,8 @@ class Operand:
             self._lacks(f"{ufunc.__name__}.{method}")
         if options:
             self._lacks(f"{ufunc.__name__}({', '.join(name + '=...' for name in options)})")
+        if ufunc.__name__ in SPECIAL:
+            return _native.unary(SPECIAL[ufunc.__name__], *args)
         if ufunc not in FUNCTIONS:
             self._lacks(ufunc.__name__)
         return FUNCTIONS[ufunc](*args)
@@ -225,6 +229,19 @@ class Operand:
         except (TypeError, ValueError, OverflowError) as error:
             cause = _misuse(FUNCTIONS[function], args, options) or error
         refuse(f"`np.{_name_of(function)}` cannot be traced with these arguments: {cause}")
+
+    @property
+    def __jax_array__(self) -> NoReturn:
+        refuse("JAX cannot take a traced array. In place of `f(x)`, write `eb.from_jax(f)(x)`")
+
+    @property
+    def ctypes(self) -> NoReturn:
+        refuse(
+            "compiled code cannot take a traced array, which has no numbers yet. Trace its source "
+            "with `eb.Fortran`, or write it with NumPy's functions"
+        )
+
+    _as_parameter_ = ctypes
 
     def _lacks(self, name: str) -> NoReturn:
         advice = (text for start, text in ADVICE.items() if name.startswith(start))

@@ -235,6 +235,19 @@ impl Comm {
         Some(comm.registered())
     }
 
+    /// Gives all ranks what `tellers` know while tracing, such as a size that one has read from a
+    /// file. It sends no message. As with [`split`](Self::split), the model may be called again.
+    #[track_caller]
+    pub fn tell(
+        &self,
+        tellers: std::ops::Range<usize>,
+        known: Option<Arc<[f64]>>,
+    ) -> Vec<Option<Arc<[f64]>>> {
+        let call = self.collective(format!("what ranks {tellers:?} know")).id;
+        trace::announce(call, self.rank, known);
+        trace::notices(call, tellers)
+    }
+
     /// Enters this rank as a member, so that a collective that it leaves out is noticed.
     fn registered(self) -> Self {
         trace::with(|recorder| recorder.calls.insert(self.id, Calls::new()));
