@@ -8,6 +8,7 @@ use crate::lane::Lane;
 use crate::order::{END, Progress, Wait};
 use crate::post::Label;
 use crate::rings::Rack;
+use crate::shelf::Chore;
 use crate::sweep::Sweep;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
@@ -19,6 +20,8 @@ pub enum Errand {
     Patch(Arc<Exchange>, usize, Option<Vec<u8>>),
     /// Writing what the patches have brought to disk.
     Keep(Arc<Exchange>),
+    /// Taking rows of a snapshot to or from disk.
+    Chore(Chore),
 }
 
 /// Other blocks wait for borders, and for the adjoint behind them. Repeats fill the time that is left.
@@ -45,7 +48,7 @@ impl Job {
     pub fn rank(&self) -> Rank {
         let urgency = match &self.errand {
             Errand::Lane(lane) if lane.sweep.is_reverse => Urgency::Reverse,
-            Errand::Lane(_) => Urgency::Forward,
+            Errand::Lane(_) | Errand::Chore(_) => Urgency::Forward,
             Errand::Patch(..) | Errand::Keep(_) => Urgency::Border,
         };
         (urgency, self.progress.number)
@@ -61,7 +64,7 @@ impl Job {
     fn worthwhile(&self) -> i32 {
         match &self.errand {
             Errand::Lane(lane) => self.end.min(self.turn + lane.sweep.tiling.grain),
-            Errand::Patch(..) | Errand::Keep(_) => self.end,
+            Errand::Patch(..) | Errand::Keep(_) | Errand::Chore(_) => self.end,
         }
     }
 

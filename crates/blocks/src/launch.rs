@@ -63,6 +63,7 @@ impl Block {
             jobs.extend(jobs_of(&order, plan.leads, lane));
             sweeps.push(sweep);
         }
+        jobs.extend(self.write_behind());
         // New buffers take no memory until the batch runs.
         self.fit_pool();
         self.threads.submit(jobs, sweeps);
@@ -110,7 +111,7 @@ impl Block {
         Progress::new(self.jobs - 1, first_row)
     }
 
-    fn wave(&mut self, areas: impl Iterator<Item = Area>, reach: Margin) -> Order {
+    pub(crate) fn wave(&mut self, areas: impl Iterator<Item = Area>, reach: Margin) -> Order {
         let parts = areas.map(|area| (area.clone(), self.progress(area.rows.start))).collect();
         let wave = Wave { batch: self.submitted, is_reverse: self.is_reverse, reach, parts };
         Order::new(wave, self.ended)

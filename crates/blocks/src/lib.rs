@@ -33,6 +33,7 @@ mod reach;
 mod rings;
 mod rotation;
 mod rounds;
+mod shelf;
 mod sinks;
 mod sources;
 mod spans;
@@ -54,6 +55,7 @@ pub use post::{Fault, Inbox, Peers, Post};
 pub use queue::Field;
 pub use reach::halo_depth;
 pub use rings::{OWN_RING_BYTES, Sketch};
+pub use shelf::{Receipt, Shelving, Slot};
 pub use spans::Span;
 pub use stored::Stored;
 pub use tiling::Tuning;
@@ -133,6 +135,7 @@ pub struct Block {
     /// By the address of their cells.
     points: FxHashMap<usize, Arc<Points>>,
     kinks: (u64, VecDeque<Pending>),
+    unwritten: Option<shelf::Unwritten>,
     /// Unless it is alone.
     team: Option<Team>,
 }
@@ -199,6 +202,7 @@ impl Block {
             plans,
             points,
             kinks,
+            unwritten: None,
             team,
         }
     }

@@ -60,6 +60,8 @@ pub enum Fault {
     Diverged,
     #[error("a halo that was kept on disk is damaged or gone")]
     Damaged,
+    #[error("a snapshot on disk is damaged or gone")]
+    Lost,
 }
 
 /// The parts of a sweep's messages that are for the caller's thread. All others are patches.

@@ -1,6 +1,5 @@
 //! Fields that any thread can read, while their block goes on.
 
-use crate::memory::Line;
 use crate::sources::Source;
 use crate::{Area, Block, Cells, Fault, Field, Layout};
 use ebbtide_ir::Array;
@@ -22,19 +21,6 @@ impl Block {
         self.advance(self.submitted, 0)
     }
 
-    /// `fill` gives the [`bytes`](Stored::bytes) of one of this block's fields.
-    pub fn reload(&mut self, layers: usize, fill: impl FnOnce(&mut [u8])) -> Result<Field, Fault> {
-        self.drain()?;
-        let lines = self.layout.size * layers;
-        let buffer = self.buffer(layers);
-        self.fit_pool();
-        // SAFETY: the buffer has so many lines, and no sweep is running that could still use it.
-        fill(unsafe {
-            slice::from_raw_parts_mut(buffer.first().cast(), lines * size_of::<Line>())
-        });
-        Ok(Field::stored(layers, buffer))
-    }
-
     /// Waits for all of this block's work.
     pub fn store(&mut self, field: &Field) -> Result<Stored, Fault> {
         self.drain()?;
@@ -51,7 +37,7 @@ impl Block {
     }
 }
 
-fn own_area(layout: &Layout) -> Area {
+pub(crate) fn own_area(layout: &Layout) -> Area {
     layout.own.within(&Area::default().within(&layout.held))
 }
 
@@ -62,14 +48,6 @@ impl Stored {
 
     pub fn layers(&self) -> usize {
         self.field.layers()
-    }
-
-    /// As they lie in memory, so only the same block can use them. They have the halo too, so they
-    /// must be read before another sweep begins.
-    pub fn bytes(&self) -> &[u8] {
-        let lines = self.layout.size * self.layers();
-        // SAFETY: `field` keeps a buffer of so many lines, which began as zeros.
-        unsafe { slice::from_raw_parts(self.field.home().cast(), lines * size_of::<Line>()) }
     }
 
     /// The block's own cells of the frame.

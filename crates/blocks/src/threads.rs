@@ -111,6 +111,7 @@ impl Shared {
             let (is_reverse, kernels) = match &job.errand {
                 Errand::Lane(lane) => (lane.sweep.is_reverse, lane.sweep.plan.kernels.clone()),
                 Errand::Patch(it, ..) | Errand::Keep(it) => (it.is_reverse(), Arc::default()),
+                Errand::Chore(_) => (false, Arc::default()),
             };
             let (time, is_reverse) = (started..Instant::now(), Some(is_reverse));
             spans.push(Span { thread, time, is_reverse, kernels });
@@ -131,6 +132,7 @@ impl Shared {
         match &mut job.errand {
             Errand::Patch(exchange, patch, message) => exchange.cross(*patch, message.take())?,
             Errand::Keep(exchange) => exchange.keep(),
+            Errand::Chore(chore) => chore.run()?,
             Errand::Lane(_) => {
                 self.follow(thread, job);
                 return Ok(());

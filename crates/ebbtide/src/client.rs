@@ -360,5 +360,7 @@ fn plan_on(
     let largest = seats.iter().map(|seat| seat.memory_bytes).max();
     check_room_to_compile(program_bytes, largest.unwrap_or(u64::MAX))?;
     let job = CompiledJob::new(&problem.program, &planning.goal, planning.compiled)?;
-    Ok(Room::new(&planning, &layout, ranks, &seats).fit(&job.summary)?.plan)
+    let room = Room::new(&planning, &layout, ranks, &seats);
+    let free_bytes = ebbtide_runtime::free_disk(&std::env::temp_dir());
+    Ok(room.with_disks_like(free_bytes).fit(&job.summary)?.plan)
 }

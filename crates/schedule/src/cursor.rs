@@ -138,6 +138,9 @@ impl Cursor {
             return Some((state, Action::Unshelve(state)));
         }
         // States that an earlier epoch wrote are gone, and may be worth a sweep to write again.
+        // That sweep would start from the last durable state, and so would the way without it.
+        let durable = self.durable[..self.durable.partition_point(|&it| it < self.end)].last();
+        let (top, from) = (from, durable.map_or(from, |&state| state.max(from)));
         let to = disk.within(from + 1..self.end).next_back().filter(|_| self.holding.can_write)?;
         let each = Schedule::repeats_in_stretch(disk.period, snapshots - 1);
         let later = (to - from - 1) / disk.period;
@@ -149,7 +152,7 @@ impl Cursor {
             .saturating_add(later.saturating_mul(each))
             .saturating_add(Schedule::repeats_in_stretch(self.end - to, snapshots - 1));
         (with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots))
-            .then_some((to, Action::Shelve { from, to }))
+            .then_some((to, Action::Shelve { from: top, to }))
     }
 
     /// Spares an action all of its steps, or those before the latest durable state. That state

@@ -26,6 +26,18 @@ pub struct DiskLimits {
     /// Of writing a byte and reading it back, and of using the disk at all.
     pub byte_cost: f64,
     pub fixed_cost: f64,
+    pub behind: Option<Behind>,
+}
+
+/// For states that are written behind the steps, and read ahead of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Behind {
+    /// Of copying a byte to the system and back.
+    pub copy_cost: f64,
+    /// What the system takes at once, however slow the disks.
+    pub cached_bytes: u64,
+    /// If repeats run beside the reversal, the steps of their batches and of its batches.
+    pub batches: Option<[u64; 2]>,
 }
 
 /// What all the ranks can do with a loop's disk level, once the first pass is over.
@@ -120,11 +132,42 @@ impl Disks<'_> {
         })
     }
 
+    /// If repeats run beside the reversal: stretches that are all alike, and are each repeated once.
+    /// They are whole batches long, and leave the repeats of the next one a batch of room.
+    pub fn even(&self, plan: &[Schedule]) -> Option<Vec<Schedule>> {
+        let [forward, reverse] = self.limits.behind?.batches?;
+        let whole = (1..=reverse).map(|n| n * forward).find(|steps| steps % reverse == 0)?;
+        let even = |&own: &Schedule| {
+            let period = own.snapshots.saturating_sub(forward) / whole * whole;
+            let states = own.steps.saturating_sub(1).checked_div(period)?.saturating_sub(1);
+            let is_of_use = states > 0 && own.stored > 0 && own.repeats() > 0;
+            is_of_use.then_some(Schedule { disk: DiskLevel { states, period }, ..own })
+        };
+        let plan = Vec::from_iter(plan.iter().map(|own| even(own).unwrap_or(*own)));
+        let rooms = [self.limits.rank_bytes, self.limits.machine_bytes];
+        let fits = (0..2).all(|holder| self.bytes(&plan, holder) <= rooms[holder] as f64);
+        (fits && self.waiting(&plan) == 0.0).then_some(plan)
+    }
+
+    fn bytes(&self, plan: &[Schedule], holder: usize) -> f64 {
+        let each = plan.iter().zip(&self.state_bytes);
+        each.map(|(s, bytes)| s.disk.states as f64 * bytes[holder] as f64).sum()
+    }
+
+    /// For the disks. Reading ahead has all the reversal's time, so only writing behind can lack any.
+    fn waiting(&self, plan: &[Schedule]) -> f64 {
+        let (bytes, DiskLimits { byte_cost, behind, .. }) = (self.bytes(plan, 1), self.limits);
+        let Some(Behind { cached_bytes, .. }) = behind else { return bytes * byte_cost };
+        let each = plan.iter().zip(self.phases);
+        let steps: f64 = each.map(|(s, phase)| s.disk.steps() as f64 * phase.step_cost).sum();
+        ((bytes - cached_bytes as f64) * byte_cost / 2.0 - steps).max(0.0)
+    }
+
     /// Of the repeats and the disk together.
     pub fn cost(&self, plan: &[Schedule]) -> f64 {
-        let each = plan.iter().zip(&self.state_bytes);
-        let bytes: f64 = each.map(|(s, [_, all])| s.disk.states as f64 * *all as f64).sum();
+        let bytes = self.bytes(plan, 1);
+        let copies = self.limits.behind.map_or(0.0, |behind| bytes * behind.copy_cost);
         let fixed = if bytes > 0.0 { self.limits.fixed_cost } else { 0.0 };
-        crate::planner::cost(self.phases, plan) + fixed + bytes * self.limits.byte_cost
+        crate::planner::cost(self.phases, plan) + fixed + copies + self.waiting(plan)
     }
 }

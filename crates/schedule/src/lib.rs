@@ -14,6 +14,6 @@ mod stops;
 
 pub use binomial::{MOST_STEPS, Schedule};
 pub use cursor::{Action, Cursor};
-pub use disk::{DiskLevel, DiskLimits, Holding};
+pub use disk::{Behind, DiskLevel, DiskLimits, Holding};
 pub use planner::{Limits, Need, Phase, Pool, Refusal, peak_bytes, peaks, plan};
 pub use size::Size;

@@ -163,6 +163,10 @@ pub fn plan(
     let fullest = |plan: &[Schedule]| disks.choices(plan).next().unwrap_or_else(|| plan.into());
     let can_be_quick = |plan: &Vec<Schedule>| quick(plan) || quick(&fullest(plan));
     let with_disks = |plan: Vec<Schedule>| {
+        let pays = |even: &Vec<Schedule>| quick(even) && disks.cost(even) < disks.cost(&plan);
+        if let Some(even) = disks.even(&plan).filter(pays) {
+            return even;
+        }
         let choices = std::iter::once(plan.clone()).chain(disks.choices(&plan)).filter(quick);
         choices.min_by(|a, b| disks.cost(a).total_cmp(&disks.cost(b))).expect("one is quick")
     };

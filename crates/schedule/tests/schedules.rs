@@ -352,8 +352,13 @@ fn the_disk_is_used_where_it_pays_or_where_nothing_else_will_do() {
     let (phases, ranks) = ([looping(1_000_000)], vec![vec![NEED]; 2]);
     let on = |snapshots: u64, rank_bytes, byte_cost| {
         let machine_bytes = u64::MAX;
-        let disk =
-            DiskLimits { rank_bytes, machine_bytes, least_period: 18, byte_cost, fixed_cost: 0.0 };
+        let disk = DiskLimits {
+            rank_bytes,
+            machine_bytes,
+            least_period: 18,
+            byte_cost,
+            ..Default::default()
+        };
         plan(&phases, &ranks, Limits { disk, ..limits(600 + 100 * snapshots) }).map(|plan| plan[0])
     };
     let (dear, cheap) = (1e9, 0.01);

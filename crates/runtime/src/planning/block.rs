@@ -2,12 +2,14 @@
 
 use super::account::{Account, worst};
 use super::division::Divided;
-use super::{Load, Options, Piece, PlannedJob, Summary, Windows, shelving_period};
+use super::{
+    Load, Options, Piece, PlannedJob, Summary, Windows, cost, disk_limits, shelving_period,
+};
 use crate::Error;
 use crate::code::{FieldWork, Kind, Sizes, lower_on_fields};
-use ebbtide_blocks::{Area, STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS};
+use ebbtide_blocks::{Area, Division, STEPS_AHEAD, STEPS_QUEUED, SWEEP_STEPS};
 use ebbtide_ir::{Array, Block, Inst, Phase, Rank, Sweeps, Value};
-use ebbtide_schedule::{Need, Schedule, peak_bytes, peaks};
+use ebbtide_schedule::{Behind, DiskLimits, Need, Schedule, peak_bytes, peaks};
 use serde::{Deserialize, Serialize};
 
 /// What leaves the fields is wanted only once its sweep has ended, so that no thread waits for it.
@@ -95,9 +97,12 @@ impl Summary {
             let own = own.with_more((1 + others) as f64 * (rings(thrift) + lead_bytes(thrift)));
             if thrift == Thrift::None { own.with_queue(period) } else { own }
         };
+        let (disk, behind) = divided.disks(&pooled);
         let planned = |thrift, shelving: fn(Windows) -> u64| {
+            let behind = (thrift == Thrift::None).then_some(behind);
+            let disk = |windows| DiskLimits { least_period: shelving(windows), behind, ..disk };
             let together = account(true, seats.len() - 1, field_shares.iter().sum(), thrift);
-            let job = self.plan_pieces(&pooled, None, windows(thrift), &[together], shelving);
+            let job = self.plan_pieces(&pooled, None, windows(thrift), &[together], &disk);
             job.map(|job| (job, thrift))
         };
         let mut found = planned(Thrift::None, shelving_period)
@@ -171,6 +176,22 @@ impl Summary {
         let [first, other] = &without_fields.each_ref().map(own);
         let one = if is_first { first } else { other };
         one.plus(others as f64, other, None).plus(share, &whole, Some(first))
+    }
+}
+
+impl Divided {
+    /// What the machines' disks offer, and what they do for blocks that queue their work.
+    fn disks(&self, pooled: &Options) -> (DiskLimits, Behind) {
+        let first = self.seats.iter().filter(|seat| seat.machine == self.seats[0].machine);
+        let all = pooled.machine_bytes.unwrap_or(0);
+        let free = all.saturating_sub(pooled.rank_bytes.unwrap_or(all / 2));
+        let periods = self.division.as_ref().filter(|_| self.is_networked()).map(Division::periods);
+        let behind = Behind {
+            copy_cost: cost::CACHED_BYTE,
+            cached_bytes: (free as f64 * cost::UNWRITTEN_SHARE) as u64,
+            batches: periods.map(|it| [0, 1].map(|way| (it[way] * SWEEP_STEPS[way]) as u64)),
+        };
+        (disk_limits(pooled, first.map(|seat| seat.threads).sum()), behind)
     }
 }
 

@@ -24,6 +24,10 @@ pub const FRESH_BYTE: f64 = 1.5;
 
 /// Writing a byte to disk and reading it back, at 400 MB/s, during which a machine's cores wait.
 pub const DISK_BYTE: f64 = 5.0;
+/// Copying a byte into fresh pages of the system's cache and out again, with its two checksums.
+pub const CACHED_BYTE: f64 = FRESH_BYTE + 0.5;
+/// The part of the free memory that Linux lets wait for the disk, before it holds writers back.
+pub const UNWRITTEN_SHARE: f64 = 0.15;
 pub const CORES_A_DISK: usize = 32;
 /// A disk level that would save less than this is not worth the risk of a slow disk.
 pub const DISK_LEVEL: f64 = 2e8;

@@ -218,7 +218,9 @@ impl Summary {
     fn plan_ranks(&self, options: &Options, machines: &Machines) -> Result<PlannedJob, Error> {
         let windows = Windows::narrow(&self.accounts);
         let plan = |options: &_, pool| {
-            self.plan_pieces(options, pool, windows, &self.accounts, shelving_period)
+            let disk = disk_limits(options, self.members.len());
+            let disk = |windows| DiskLimits { least_period: shelving_period(windows), ..disk };
+            self.plan_pieces(options, pool, windows, &self.accounts, &disk)
         };
         let most_bytes = machines.shares.iter().map(|share| share.bytes).max().unwrap_or(u64::MAX);
         match (plan(options, None), &self.compared) {
@@ -243,7 +245,7 @@ impl Summary {
         pool: Option<Pool>,
         narrow: Windows,
         accounts: &[Account],
-        shelving: fn(Windows) -> u64,
+        disk: &dyn Fn(Windows) -> DiskLimits,
     ) -> Result<PlannedJob, Error> {
         let Self { costs, members, .. } = self;
         let class = |rank: usize| members[rank].class as usize;
@@ -259,11 +261,10 @@ impl Summary {
         let outlines: Vec<Phase> = self.phases.iter().enumerate().map(outline).collect();
         let machine_bytes = options.machine_bytes.unwrap_or_else(spare_memory);
         self.result.check_all_memory(machine_bytes)?;
-        let disk = disk_limits(options, self.block_ranks.map_or(members.len(), |n| n as usize));
         let planned = |windows: Windows, keeps_payloads| {
             let of_rank = |rank| accounts[class(rank)].needs(windows, keeps_payloads);
             let needs = Vec::from_iter((0..members.len()).map(of_rank));
-            schedules(&outlines, &needs, options, machine_bytes, disk(shelving(windows)), pool)
+            schedules(&outlines, &needs, options, machine_bytes, disk(windows), pool)
                 .map(|schedules| (schedules, needs))
         };
         let is_compared = self.compared.is_some();
@@ -305,15 +306,8 @@ impl Summary {
         // Fresh memory takes time too, so a plan may leave some that it has.
         let ample = Options { rank_bytes: Some(AMPLE_BYTES), ..options.clone() };
         plan.wants_memory = plan.may_miss_aim()
-            && self::schedules(
-                &outlines,
-                &needs,
-                &ample,
-                AMPLE_BYTES,
-                disk(shelving(windows)),
-                None,
-            )
-            .is_ok_and(|roomy| repeats(&roomy) < WORTH_ADVICE * repeats(&schedules));
+            && self::schedules(&outlines, &needs, &ample, AMPLE_BYTES, disk(windows), None)
+                .is_ok_and(|roomy| repeats(&roomy) < WORTH_ADVICE * repeats(&schedules));
         // Helping threads and a backlog may take the rest of a rank's budget, but not fill the machines.
         let share = machine_bytes.saturating_sub(plan.total_bytes) / 2 / u64::from(plan.ranks);
         let spare = |(rank, load): (usize, &Load)| {
@@ -363,13 +357,15 @@ fn shelving_period(windows: Windows) -> u64 {
     u64::from(windows.first) + 2
 }
 
-fn disk_limits(options: &Options, ranks: usize) -> impl Fn(u64) -> DiskLimits {
+/// For so many `cores` that would wait for one disk.
+fn disk_limits(options: &Options, cores: usize) -> DiskLimits {
     let free = options.free_disk_bytes.unwrap_or_else(|| free_disk(&std::env::temp_dir()));
-    let cores = ranks.min(cost::CORES_A_DISK) as f64;
-    move |least_period| DiskLimits {
+    let cores = cores.min(cost::CORES_A_DISK) as f64;
+    DiskLimits {
         rank_bytes: options.disk_bytes.unwrap_or(u64::MAX),
         machine_bytes: Allotment::room(free, options.disk_bytes.is_some()),
-        least_period,
+        least_period: 1,
+        behind: None,
         byte_cost: cores * cost::DISK_BYTE,
         fixed_cost: cores * cost::DISK_LEVEL,
     }

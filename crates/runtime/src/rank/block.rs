@@ -9,6 +9,7 @@ mod later;
 mod links;
 mod samples;
 mod shards;
+mod shelf;
 mod stored;
 mod witnesses;
 
@@ -18,15 +19,18 @@ pub use shards::{read_shards, write_shard};
 pub use stored::{read, write};
 
 use super::engine::{Engine, Failure, Fields};
+use super::shelf::{Rows, Unlabelled};
 use super::{Counters, Stop, Surroundings};
 use crate::Piece;
 use crate::code::{FieldWork, part_in};
 use awaited::Awaited;
-use ebbtide_blocks::{Area, Block, Cells, Fault, Field, Milestone, Operand, Peers, Tuning};
+use ebbtide_blocks::{
+    Area, Block, Cells, Fault, Field, Milestone, Operand, Peers, Receipt, Tuning,
+};
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Array, Frame, Rank, selection_runs};
 use samples::Samples;
-use std::io;
+use shelf::Drafts;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -45,6 +49,7 @@ pub struct OnBlock {
     /// All that has been put off, and may not be done yet.
     backlog: Awaited<Array>,
     samples: Samples,
+    drafts: Drafts,
     /// That of a save which has begun.
     milestone: Option<Milestone>,
 }
@@ -77,6 +82,7 @@ impl OnBlock {
             witnesses: Witnesses::default(),
             backlog: Awaited::default(),
             milestone: None,
+            drafts: Drafts::new(piece.unawaited_bytes as usize),
             samples: Samples::new(around.halos.clone(), piece.unawaited_bytes as usize),
         }
     }
@@ -226,14 +232,6 @@ impl Engine for OnBlock {
         self.is_on_its_way(array)
     }
 
-    fn store(&mut self, array: &mut Array) -> Result<(), Fault> {
-        self.await_numbers(array)?;
-        if let Some(field) = array.held::<Field>() {
-            *array = Array::holding(self.engine.store(field)?);
-        }
-        Ok(())
-    }
-
     fn begin_save(&mut self) {
         self.milestone = Some(self.engine.milestone());
     }
@@ -275,6 +273,10 @@ impl Engine for OnBlock {
     fn dismiss_witness(&mut self, state: u64) -> Result<(), Stop> {
         self.forget_witness(state)
     }
+
+    fn recall_witness(&mut self, state: u64, witness: u64) {
+        self.restore_witness(state, witness);
+    }
 }
 
 impl Fields for OnBlock {
@@ -312,14 +314,23 @@ impl Fields for OnBlock {
         self.engine.restore(own, layers).map(Array::holding)
     }
 
-    fn reload(
-        &mut self,
-        layers: usize,
-        fill: &mut dyn FnMut(&mut [u8]) -> io::Result<()>,
-    ) -> io::Result<Array> {
-        let mut filled = Ok(());
-        let field = self.engine.reload(layers, |bytes| filled = fill(bytes));
-        filled.and(field.map(Array::holding).map_err(|_| io::ErrorKind::Interrupted.into()))
+    fn precede_shelving(&mut self, values: &[Array]) {
+        self.witness_before_shelving(values);
+    }
+
+    fn shelve(&mut self, state: Unlabelled, rows: Rows, steps: u64) {
+        self.begin_draft(state, rows, steps);
+        self.keep_up();
+    }
+
+    fn end_shelving(&mut self, all: bool) -> Result<Vec<Unlabelled>, Fault> {
+        self.end_draft(all)
+    }
+
+    fn unshelve(&mut self, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault> {
+        let fields = self.engine.unshelve(receipt, Arc::new(rows))?;
+        self.keep_up();
+        Ok(fields.into_iter().map(Array::holding).collect())
     }
 }
 

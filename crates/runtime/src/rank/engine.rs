@@ -4,13 +4,13 @@
 //! [`Engine`]. One that is lazy may give handles in place of numbers, and only queue their work.
 
 use super::checksum::checksum;
+use super::shelf::{Rows, Unlabelled};
 use super::{Counters, Stop};
 use crate::code::FieldWork;
-use ebbtide_blocks::{Area, Fault};
+use ebbtide_blocks::{Area, Fault, Receipt};
 use ebbtide_comm::Step;
 use ebbtide_ir::{Array, BlockError, Rank};
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -60,11 +60,6 @@ pub trait Engine: Send + Sync {
         true
     }
 
-    /// Makes an array fit to be written at once.
-    fn store(&mut self, _array: &mut Array) -> Result<(), Fault> {
-        Ok(())
-    }
-
     /// Comes at a boundary that is saved.
     fn begin_save(&mut self) {}
 
@@ -93,13 +88,8 @@ pub trait Engine: Send + Sync {
     /// The state's step has been reversed.
     fn dismiss_witness(&mut self, state: u64) -> Result<(), Stop>;
 
-    /// A witness that can go to disk with its state, if the engine has such.
-    fn lasting_witness(&self, _values: &[Array]) -> Option<u64> {
-        None
-    }
-
-    /// Takes one of those back.
-    fn recall_witness(&mut self, _state: u64, _witness: u64) {}
+    /// Takes back one that has been on disk with its state.
+    fn recall_witness(&mut self, state: u64, witness: u64);
 }
 
 /// The work on a grid's fields, of which an engine holds a part.
@@ -129,12 +119,17 @@ pub trait Fields {
     /// From `[layers, rows, columns]` of its own cells.
     fn restore(&mut self, own: Array, layers: usize) -> Result<Array, Fault>;
 
-    /// From the [`bytes`](ebbtide_blocks::Stored::bytes) that `fill` gives.
-    fn reload(
-        &mut self,
-        layers: usize,
-        fill: &mut dyn FnMut(&mut [u8]) -> io::Result<()>,
-    ) -> io::Result<Array>;
+    /// Takes the witness of the state before the next that goes to disk.
+    fn precede_shelving(&mut self, values: &[Array]);
+
+    /// Writes a state's fields during so many `steps`. The one before must have been ended.
+    fn shelve(&mut self, state: Unlabelled, rows: Rows, steps: u64);
+
+    /// Comes after those steps. Gives the states that now lack only their labels, or waits for `all`.
+    fn end_shelving(&mut self, all: bool) -> Result<Vec<Unlabelled>, Fault>;
+
+    /// It only queues the reading, so damage shows later.
+    fn unshelve(&mut self, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault>;
 }
 
 /// The engine of a plain rank, whose machine does all work at once.
@@ -171,10 +166,6 @@ impl Engine for Plain {
     fn dismiss_witness(&mut self, state: u64) -> Result<(), Stop> {
         self.witnesses.remove(&state);
         Ok(())
-    }
-
-    fn lasting_witness(&self, values: &[Array]) -> Option<u64> {
-        Some(checksum(values))
     }
 
     fn recall_witness(&mut self, state: u64, witness: u64) {

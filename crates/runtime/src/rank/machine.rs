@@ -145,6 +145,10 @@ impl Machine {
         self.around.plan.block.is_none() || self.rank == Rank(0)
     }
 
+    pub fn fields(&mut self) -> &mut dyn Fields {
+        fields(&mut *self.engine)
+    }
+
     pub fn heed_halt(&self) -> Result<(), Stop> {
         if self.around.scheduler.is_halted() { Err(Stop::Halted) } else { Ok(()) }
     }

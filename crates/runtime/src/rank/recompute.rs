@@ -192,7 +192,9 @@ impl Timeline {
             values.truncate(work.states);
             (work.action, work.advanced) = (Some(rest), Some(values));
         } else {
-            self.shelf.pause();
+            if shelves {
+                self.pause_shelving().map_err(super::shelf::fault)?;
+            }
             let may_repeat = to + 1 < self.trail().cursor.end();
             self.witness(plan, to, &values)?;
             self.push(values, may_repeat);

@@ -2,13 +2,14 @@
 //!
 //! Each has a slot of its own on the worker's volume, so nothing about them is held in memory. A
 //! slot starts with a [`Label`], which is followed by a [`Contents`], the crossing and the arrays'
-//! elements. Late messages that are on disk already stay where they are.
+//! elements. Late messages that are on disk already stay where they are. A block's fields end the slot.
 
 use super::Stop;
+use super::checksum::checksum;
 use super::machine::Machine;
 use super::timeline::{Snapshot, Timeline};
 use crate::{PhasePlan, Piece, Plan};
-use ebbtide_blocks::Stored;
+use ebbtide_blocks::{Receipt, Slot};
 use ebbtide_comm::{Allotment, Overflow, Volume};
 use ebbtide_ir::Array;
 use ebbtide_schedule::{DiskLevel, Holding};
@@ -27,28 +28,51 @@ type Label = [u64; 3];
 
 #[derive(Serialize, Deserialize)]
 struct Contents {
-    extents: Vec<Extent>,
-    /// The checksums of the state before, and of this one.
+    lengths: Vec<usize>,
+    /// The rest are as in [`Unlabelled`].
     witnesses: Witnesses,
+    fields: Vec<usize>,
+    row_bytes: u64,
+    receipt: Option<Receipt>,
 }
 
-#[derive(Serialize, Deserialize)]
-enum Extent {
-    Elements(usize),
-    /// Of a block's field.
-    Layers(usize),
+/// A state that is yet to be written, apart from its fields.
+pub struct Unlabelled {
+    position: u64,
+    pub snapshot: Snapshot,
+    pub witnesses: Witnesses,
+    /// The places of a block's fields among the values, and what they take of the slot.
+    pub fields: Vec<usize>,
+    pub row_bytes: u64,
+    /// Once those have been written.
+    pub receipt: Option<Receipt>,
 }
 
-impl Extent {
-    fn of(array: &Array) -> Self {
-        array.held::<Stored>().map_or(Self::Elements(array.len()), |x| Self::Layers(x.layers()))
+/// The part of a slot that has a block's fields.
+pub struct Rows(Option<Arc<Allotment>>, Range<u64>);
+
+impl Rows {
+    pub fn last(self, bytes: u64) -> Self {
+        let Self(allotment, Range { start, end }) = self;
+        Self(allotment.filter(|_| bytes <= end - start), end.saturating_sub(bytes)..end)
+    }
+
+    fn allotment(&self) -> io::Result<&Allotment> {
+        self.0.as_deref().ok_or(io::ErrorKind::StorageFull.into())
     }
 }
 
-fn bytes(array: &Array) -> &[u8] {
-    array.held::<Stored>().map_or_else(|| array.as_bytes(), Stored::bytes)
+impl Slot for Rows {
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.allotment()?.write(self.1.start + offset, bytes)
+    }
+
+    fn read(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.allotment()?.volume.read(self.1.start + offset, bytes)
+    }
 }
 
+/// The checksums of the state before, and of this one.
 type Witnesses = [Option<u64>; 2];
 
 /// Where a rank's slots are.
@@ -64,9 +88,9 @@ pub struct Shelf {
     pub has_failed: bool,
     /// The checksum of the state before the next that goes to disk.
     witness: Option<u64>,
-    /// One that awaits the messages which cross it, with its position. It takes the place of the
+    /// One that awaits the messages which cross it. It takes the place of the
     /// snapshot in memory that its sweep has yet to store.
-    waiting: Option<(u64, Snapshot, Witnesses)>,
+    waiting: Option<Unlabelled>,
 }
 
 /// Which of a loop's states a rank has written in the first pass.
@@ -95,8 +119,7 @@ impl Shelf {
         shelf
     }
 
-    /// Ends a sweep. What has not been written by now will not be.
-    pub fn pause(&mut self) {
+    fn pause(&mut self) {
         (self.witness, self.waiting) = (None, None);
     }
 
@@ -116,56 +139,91 @@ impl Timeline {
     /// Sees to the disk level when a sweep has come to state `n`.
     pub fn shelve(&mut self, n: u64, values: &[Array]) -> io::Result<()> {
         let disk = self.trail().cursor.disk();
-        let mut stored = disk.position(n).map(|position| (position, values.to_vec()));
-        // All blocks must end their sweeps alike, whether or not they have a disk.
-        if let Some((_, values)) = &mut stored {
-            let stored = values.iter_mut().try_for_each(|array| self.machine.engine.store(array));
-            stored.map_err(|_| io::ErrorKind::Interrupted)?;
-        }
-        if self.shelf.allotment.is_none() {
+        if self.machine.is_lazy {
+            return self.shelve_behind(n, values);
+        } else if self.shelf.allotment.is_none() {
             return Ok(());
         }
         self.write_if_complete()?;
-        let witness = |machine: &Machine| machine.engine.lasting_witness(values);
-        let shelf = &mut self.shelf;
-        if let Some((position, values)) = stored {
-            let snapshot = Snapshot::new(values, self.machine.link.snapshot(true));
-            let witnesses = [shelf.witness.take(), witness(&self.machine)];
-            shelf.waiting = Some((position, snapshot, witnesses));
+        if let Some(position) = disk.position(n) {
+            let witnesses = [self.shelf.witness.take(), Some(checksum(values))];
+            self.shelf.waiting =
+                Some(Unlabelled { witnesses, ..self.unlabelled(position, values) });
         }
         if disk.position(n + 1).is_some() {
-            shelf.witness = witness(&self.machine);
+            self.shelf.witness = Some(checksum(values));
         }
-        // No message crosses a block's state, and its next sweep writes halos into those fields.
-        if self.machine.is_lazy { self.write_if_complete() } else { Ok(()) }
+        Ok(())
+    }
+
+    /// The same for a block. All must queue the same work, whatever becomes of their disks.
+    fn shelve_behind(&mut self, n: u64, values: &[Array]) -> io::Result<()> {
+        let disk = self.trail().cursor.disk();
+        let labelled =
+            if n.is_multiple_of(disk.period) { self.label_fields(false) } else { Ok(()) };
+        if let Some(position) = disk.position(n) {
+            let slot = self.shelf.slot(self.trails.len() - 1, position);
+            let (state, rows) =
+                (self.unlabelled(position, values), Rows(self.shelf.allotment.clone(), slot));
+            self.machine.fields().shelve(state, rows, disk.period);
+        }
+        if disk.position(n + 1).is_some() {
+            self.machine.fields().precede_shelving(values);
+        }
+        labelled
+    }
+
+    fn unlabelled(&mut self, position: u64, values: &[Array]) -> Unlabelled {
+        let snapshot = Snapshot::new(values.into(), self.machine.link.snapshot(true));
+        let (witnesses, fields, row_bytes, receipt) = Default::default();
+        Unlabelled { position, snapshot, witnesses, fields, row_bytes, receipt }
+    }
+
+    /// For the states whose fields and numbers are ready, or for `all`.
+    fn label_fields(&mut self, all: bool) -> io::Result<()> {
+        let states = self.machine.fields().end_shelving(all).map_err(io::Error::other)?;
+        let label = |state: Unlabelled| match state.receipt {
+            Some(_) => self.label(state),
+            None => Err(io::ErrorKind::StorageFull.into()),
+        };
+        Vec::from_iter(states.into_iter().map(label)).into_iter().collect()
+    }
+
+    /// Ends a sweep. What has not been written by now will not be.
+    pub fn pause_shelving(&mut self) -> io::Result<()> {
+        self.shelf.pause();
+        if self.machine.is_lazy { self.label_fields(true) } else { Ok(()) }
     }
 
     /// Ends the first pass's sweep. A loop that has stopped early may still owe the disk a state.
     pub async fn finish_shelving(&mut self) -> Result<(), Stop> {
-        if let Some((_, snapshot, _)) = &self.shelf.waiting
+        if let Some(Unlabelled { snapshot, .. }) = &self.shelf.waiting
             && let Some(open) = &snapshot.crossing.0
         {
             self.machine.until(|endpoint| endpoint.await_complete(open)).await?;
             self.shelf.has_failed |= self.write_if_complete().is_err();
         }
-        self.shelf.pause();
+        self.shelf.has_failed |= self.pause_shelving().is_err();
         Ok(())
     }
 
     fn write_if_complete(&mut self) -> io::Result<()> {
-        let (disk, Self { shelf, machine, trails, .. }) = (self.trail().cursor.disk(), self);
-        let (Some(allotment), phase) = (&shelf.allotment, trails.len() - 1) else { return Ok(()) };
-        let is_complete =
-            |(_, snapshot, _): &mut (_, Snapshot, _)| machine.link.is_complete(&snapshot.crossing);
-        if let Some((position, snapshot, witnesses)) = shelf.waiting.take_if(is_complete) {
-            let slot = shelf.slot(phase, position);
-            shelf.overflows.remove(&slot.start);
-            let overflow = write(allotment, &slot, snapshot, witnesses)?;
-            shelf.overflows.extend(overflow.map(|overflow| (slot.start, overflow)));
-            let shelved = &mut trails[phase].shelved;
-            shelved.lose_up_to(position, disk);
-            shelved.end = position + 1;
-        }
+        let Self { shelf, machine, .. } = self;
+        let is_complete = |it: &mut Unlabelled| machine.link.is_complete(&it.snapshot.crossing);
+        shelf.waiting.take_if(is_complete).map_or(Ok(()), |state| self.label(state))
+    }
+
+    fn label(&mut self, state: Unlabelled) -> io::Result<()> {
+        let (disk, Self { shelf, trails, .. }) = (self.trail().cursor.disk(), self);
+        let (position, phase) = (state.position, trails.len() - 1);
+        let allotment = shelf.allotment.as_ref().ok_or(io::ErrorKind::StorageFull)?;
+        let slot = shelf.slot(phase, position);
+        shelf.overflows.remove(&slot.start);
+        let overflow = write(allotment, &slot, state)?;
+        shelf.overflows.extend(overflow.map(|overflow| (slot.start, overflow)));
+        let shelved = &mut trails[phase].shelved;
+        shelved.lose_up_to(position, disk);
+        shelved.end = position + 1;
         Ok(())
     }
 
@@ -202,9 +260,15 @@ impl Timeline {
     pub fn unshelve(&mut self, n: u64) -> Result<(), Stop> {
         let position = self.trail().cursor.disk().position(n).expect("the state is on disk");
         let (phase, shelf) = (self.trails.len() - 1, &mut self.shelf);
-        let volume = &*shelf.allotment.as_ref().expect("all ranks hold the state").volume;
+        let allotment = shelf.allotment.as_ref().expect("all ranks hold the state");
         let slot = shelf.slot(phase, position);
-        let (snapshot, witnesses) = read(volume, &slot, &mut self.machine).map_err(fault)?;
+        let (mut snapshot, Contents { witnesses, fields, row_bytes, receipt, .. }) =
+            read(&*allotment.volume, &slot, &self.machine).map_err(fault)?;
+        if let Some(receipt) = receipt {
+            let rows = Rows(Some(allotment.clone()), slot.clone()).last(row_bytes);
+            let read = self.machine.fields().unshelve(&receipt, rows)?;
+            fields.into_iter().zip(read).for_each(|(place, field)| snapshot.values[place] = field);
+        }
         // No state is loaded twice, so its late messages can go when the snapshot does.
         if let Some((open, overflow)) =
             snapshot.crossing.0.as_ref().zip(shelf.overflows.remove(&slot.start))
@@ -212,7 +276,7 @@ impl Timeline {
             open.rejoin(&overflow);
         }
         if let Some(next) = position.checked_sub(1).map(|next| shelf.slot(phase, next)) {
-            volume.expect(next.start, next.end - next.start);
+            allotment.volume.expect(next.start, next.end - next.start);
         }
         self.trails[phase].snapshots.push(snapshot);
         let offset = self.machine.around.plan.phases[phase].offset;
@@ -237,18 +301,19 @@ fn digest<'a>(slot: &Range<u64>, parts: impl IntoIterator<Item = &'a [u8]>) -> u
 fn write(
     allotment: &Allotment,
     slot: &Range<u64>,
-    Snapshot { values, crossing, .. }: Snapshot,
-    witnesses: Witnesses,
+    Unlabelled { snapshot, witnesses, fields, row_bytes, receipt, .. }: Unlabelled,
 ) -> io::Result<Option<Overflow>> {
-    let contents = Contents { extents: values.iter().map(Extent::of).collect(), witnesses };
+    let Snapshot { values, crossing, .. } = snapshot;
+    let lengths = values.iter().map(|array| array.len()).collect();
+    let contents = Contents { lengths, witnesses, fields, row_bytes, receipt };
     let mut contents = postcard::to_stdvec(&contents).map_err(io::Error::other)?;
     let overflow = crossing.write_resident(&mut contents)?;
-    let elements = || values.iter().map(bytes);
+    let elements = || values.iter().map(Array::as_bytes);
     let label: Label =
         [contents.len() as u64, digest(slot, [&contents[..]]), digest(slot, elements())];
     let mut offset = slot.start;
     for part in [bytemuck::bytes_of(&label), &contents].into_iter().chain(elements()) {
-        if offset + part.len() as u64 > slot.end {
+        if offset + part.len() as u64 + row_bytes > slot.end {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         allotment.write(offset, part)?;
@@ -260,8 +325,8 @@ fn write(
 fn read(
     volume: &dyn Volume,
     slot: &Range<u64>,
-    Machine { link, engine, .. }: &mut Machine,
-) -> io::Result<(Snapshot, Witnesses)> {
+    Machine { link, .. }: &Machine,
+) -> io::Result<(Snapshot, Contents)> {
     let mut offset = slot.start;
     let mut fill = |bytes: &mut [u8]| {
         offset += bytes.len() as u64;
@@ -274,20 +339,17 @@ fn read(
     let mut contents = vec![0; label[0].min(slot.end - slot.start) as usize];
     fill(&mut contents)?;
     require(digest(slot, [&contents[..]]) == label[1])?;
-    let (Contents { extents, witnesses }, mut rest) =
+    let (contents, mut rest): (Contents, _) =
         postcard::take_from_bytes(&contents).map_err(io::Error::other)?;
     let crossing = link.read_crossing(&mut rest)?;
     let mut sum = digest(slot, []);
     let mut take =
         |bytes: &mut [u8]| fill(bytes).map(|()| sum = XxHash3_64::oneshot_with_seed(sum, bytes));
-    let array = |extent| match extent {
-        Extent::Layers(layers) => engine.fields().expect("it wrote one").reload(layers, &mut take),
-        Extent::Elements(len) => {
-            let mut array = Array::scratch(len);
-            take(bytemuck::cast_slice_mut(array.make_mut())).map(|()| array)
-        }
+    let array = |&len| {
+        let mut array = Array::scratch(len);
+        take(bytemuck::cast_slice_mut(array.make_mut())).map(|()| array)
     };
-    let values = extents.into_iter().map(array).collect::<io::Result<_>>()?;
+    let values = contents.lengths.iter().map(array).collect::<io::Result<_>>()?;
     require(sum == label[2])?;
-    Ok((Snapshot::new(values, crossing), witnesses))
+    Ok((Snapshot::new(values, crossing), contents))
 }

@@ -1,6 +1,7 @@
 //! Whole jobs, run in this process.
 
 mod backlog;
+mod block_shelves;
 mod blocks;
 mod bounds;
 mod checkpoints;

@@ -15,21 +15,21 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// A sea with gauges, a kink in every step, a checked and recorded total, and a number to differentiate for.
 #[derive(Clone)]
-struct Model {
-    shape: [usize; 2],
-    steps: u64,
-    offsets: [[isize; 2]; 2],
-    gauges: Vec<[usize; 2]>,
-    period: u64,
+pub struct Model {
+    pub shape: [usize; 2],
+    pub steps: u64,
+    pub offsets: [[isize; 2]; 2],
+    pub gauges: Vec<[usize; 2]>,
+    pub period: u64,
     /// Whether a total is added up in the state, and whether it feeds the field.
-    adds_up: bool,
-    feeds: bool,
+    pub adds_up: bool,
+    pub feeds: bool,
     /// The steps from which each of two checks fails.
-    failing: [u64; 2],
+    pub failing: [u64; 2],
 }
 
 impl Model {
-    fn plain(shape: [usize; 2], steps: u64) -> Self {
+    pub fn plain(shape: [usize; 2], steps: u64) -> Self {
         Self {
             shape,
             steps,
@@ -42,7 +42,7 @@ impl Model {
         }
     }
 
-    fn random(dice: &mut Dice) -> Self {
+    pub fn random(dice: &mut Dice) -> Self {
         let shape = [(); 2].map(|()| 24 + dice.below(30) as usize);
         let cell = |_| shape.map(|len| dice.below(len as u64) as usize);
         Self {
@@ -55,7 +55,7 @@ impl Model {
         }
     }
 
-    fn case(&self) -> Case {
+    pub fn case(&self) -> Case {
         let (mut start, steps) = (wave(self.shape.iter().product(), 0.3), self.steps as usize);
         start[100] = 0.0;
         let arrays: [(&str, &[usize], &[f64]); 3] = [
@@ -91,7 +91,7 @@ impl Model {
 }
 
 /// With a log, and so few snapshots that most steps are repeated.
-fn logged(case: &Case, speeds: &[f64], snapshots: u64) -> PlannedJob {
+pub fn logged(case: &Case, speeds: &[f64], snapshots: u64) -> PlannedJob {
     let mut job = prepare_on(&case.program, &case.options, &machines(speeds)).unwrap();
     assert_eq!(job.pieces.len(), speeds.len(), "{}", job.plan);
     for phase in job.plan.phases.iter_mut().filter(|phase| phase.is_loop) {
@@ -128,8 +128,8 @@ impl Transport for Port {
 
 /// Runs blocks and delivers messages in a seeded order, but holds back the `late` block's rounds until
 /// nothing else can move. Also gives how far the first block had come each time. A `shelf` gets
-/// checkpoints one after another.
-fn withholding(
+/// checkpoints one after another. The `volumes` are for the logs, and any more for snapshots.
+pub fn withholding(
     case: &Case,
     job: &PlannedJob,
     (late, seed): (u64, u64),
@@ -148,7 +148,7 @@ fn withholding(
             library: library.clone(),
             disk: Arc::new(FileDisk::new(std::env::temp_dir())),
             payloads: Some(volumes[worker.0 as usize].clone() as Arc<dyn Volume>),
-            snapshots: None,
+            snapshots: volumes.get(placement.len() + worker.0 as usize).map(|it| it.clone() as _),
             parts_bytes: Arc::new(AtomicU64::new(0)),
             threads: 1,
         };

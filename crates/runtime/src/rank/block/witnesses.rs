@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 /// The checksum of one of a state's arrays.
 #[derive(Clone)]
-enum Sum {
+pub enum Sum {
     Known(u64),
     OfField(Pending),
     /// It is that of these numbers, which another pass may have settled already.
@@ -42,11 +42,15 @@ impl OnBlock {
         // Those that are ready become numbers, and let go of the arrays that they were taken of.
         while let Some(state) = self.witnesses.unknown.next_due(&self.engine) {
             if let Some(sums) = self.witnesses.first.remove(&state) {
-                let known = self.numbers(&sums)?.into_iter().map(Sum::Known).collect();
-                self.witnesses.first.insert(state, known);
+                let known = self.number_of(&sums)?;
+                self.restore_witness(state, known);
             }
         }
         Ok(())
+    }
+
+    pub(super) fn restore_witness(&mut self, state: u64, witness: u64) {
+        self.witnesses.first.entry(state).or_insert(vec![Sum::Known(witness)]);
     }
 
     /// For state `n` of the phase that starts at `offset`. A fault shows once the sums have come.
@@ -77,17 +81,19 @@ impl OnBlock {
     }
 
     fn compare(&mut self, Comparison { in_loop, sums }: Comparison) -> Result<(), Stop> {
-        match self.numbers(&sums[0])? == self.numbers(&sums[1])? {
+        match self.number_of(&sums[0])? == self.number_of(&sums[1])? {
             true => Ok(()),
             false => Err(Stop::drifted("the block", in_loop)),
         }
     }
 
-    fn numbers(&mut self, sums: &[Sum]) -> Result<Vec<u64>, Fault> {
-        sums.iter().map(|sum| self.number(sum)).collect()
+    /// It changes with any one of them, and that of one sum is that sum.
+    pub(super) fn number_of(&mut self, sums: &[Sum]) -> Result<u64, Fault> {
+        let mixed = |all: u64| all.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        sums.iter().try_fold(0, |all, sum| Ok(mixed(all).wrapping_add(self.number(sum)?)))
     }
 
-    fn sums(&mut self, values: &[Array]) -> Vec<Sum> {
+    pub(super) fn sums(&mut self, values: &[Array]) -> Vec<Sum> {
         let sum = |array: &Array| match array.held::<Field>() {
             Some(field) => Sum::OfField(self.engine.checksum(field)),
             None if is_unsettled(array) => Sum::OfUnsettled(array.clone()),
