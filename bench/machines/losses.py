@@ -3,9 +3,9 @@
     losses.py [--losses N [--apart] | --every SECONDS] [--machines N] [--cluster FILE] -- JOB ...
 
 The job runs unbroken, and then again while machines are lost at even intervals. Without
-`--cluster`, they are nodes on this machine, with one to spare: a victim goes silent, and comes back
-with an empty disk. With it, the losses are the caller's to cause, once `losing` is printed.
-A job's first loss costs it the most, so `--apart` gives each loss a run of its own.
+`--cluster`, they are nodes on this machine: a victim goes silent, and comes back with an empty
+disk. With it, the losses are the caller's to cause, once `losing` is printed. A job's first loss
+costs it the most, so `--apart` gives each loss a run of its own, which ends without the victim.
 
 A loss *stalls* the job while it is detected, while the next epoch starts, and while the lost steps
 are done again. It *adds* the growth of the job's lag behind the unbroken run, from that loss to the
@@ -78,8 +78,15 @@ class LocalMachines:
     def tend(self, status: dict[str, Any], is_due: bool) -> None:
         """Brings back a machine that the job has got over, and loses the next if that is due."""
         if self.lost and status["recoveries"] > self.lost[1] and status["stage"] in RUNNING:
+            self.bring_back()
+        self.lose(status, is_due)
+
+    def bring_back(self) -> None:
+        if self.lost:
             self.local.replace(self.lost[0])
-            self.lost = None
+        self.lost = None
+
+    def lose(self, status: dict[str, Any], is_due: bool) -> None:
         if is_due and not self.lost and status["stage"] in ("forward", "reverse"):
             self.lost = status["nodes"][self.losses % len(status["nodes"])], status["recoveries"]
             self.losses, self.last_s = self.losses + 1, status["time"]
@@ -87,8 +94,9 @@ class LocalMachines:
 
     def once(self, fraction: float) -> Callable[[dict[str, Any]], None]:
         """A watch for a run with one loss."""
-        before = self.losses
-        return lambda at: self.tend(at, self.losses == before and at["fraction"] > fraction)
+        self.bring_back()
+        self.local.await_all()
+        return lambda at: self.lose(at, at["fraction"] > fraction)
 
 
 def reached(trace: Trace, place: int) -> float:
@@ -152,6 +160,7 @@ def main() -> None:
     add("--losses", type=int, default=10)
     add("--apart", action="store_true", help="a run for each loss of a local node")
     add("--machines", type=int, default=4, help="those that hold ranks")
+    add("--spares", type=int, default=0, help="local nodes besides those")
     add("--every", type=float, help="the seconds between losses, instead of their number")
     add("--cluster", type=Path, help="real machines, which have compiled the job before")
     add("--json", type=Path, help="where to save both runs' statuses")
@@ -163,7 +172,7 @@ def main() -> None:
         print("losing", flush=True)
         broken = [bench.run(options)]
     else:
-        with nodes.running(given, given.machines + 1) as local:
+        with nodes.running(given, given.machines + given.spares) as local:
             bench = Bench(given, local.file)
             # The first run compiles the kernels.
             _, unbroken = bench.run(options), bench.run(options)

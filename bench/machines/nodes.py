@@ -20,7 +20,13 @@ from typing import Any
 
 PORTS_A_NODE, PATIENCE_S = 10, 60
 # The delay and the mean jitter in microseconds, and a link's megabytes a second.
-NETWORKS = {"quick": (0, 0, 100_000), "cloud": (500, 100, 400), "slow": (500, 300, 42)}
+NETWORKS = {
+    "quick": (0, 0, 100_000),
+    "cloud": (500, 100, 400),
+    "slow": (500, 300, 42),
+    # A small grid then waits for crossings about as much as the main job does on real machines.
+    "far": (8000, 4000, 400),
+}
 
 
 def ask(*words: object) -> Any:
@@ -73,6 +79,9 @@ class Nodes:
             link = (*address.split(":"), PORTS_A_NODE, *NETWORKS[self.given.network])
             self.relays[address] = self._spawn(relay, *link)
             self.start(address)
+        self.await_all()
+
+    def await_all(self) -> None:
         deadline = time.monotonic() + PATIENCE_S
         while self.count_up() < len(self.addresses):
             if time.monotonic() > deadline:

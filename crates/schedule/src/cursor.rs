@@ -19,6 +19,29 @@ pub enum Action {
     Unshelve(u64),
     /// Pop this state, and reverse its step. The state after it was popped last, or is the final.
     Reverse(u64),
+    /// Set all but the lowest so many states aside. Only an [`Early`](crate::Early) sweep does that.
+    Park(u64),
+    /// Put those back on top.
+    Unpark,
+}
+
+impl Action {
+    /// Those that it repeats.
+    pub fn steps(self) -> Option<Range<u64>> {
+        match self {
+            Self::Advance { from, to } | Self::Shelve { from, to } => Some(from..to),
+            _ => None,
+        }
+    }
+
+    /// The same as two actions, if it passes this state.
+    pub(crate) fn cut_at(self, state: u64) -> Option<[Self; 2]> {
+        let steps = self.steps().filter(|steps| steps.start < state && state < steps.end)?;
+        Some([(steps.start, state), (state, steps.end)].map(|(from, to)| match self {
+            Self::Shelve { .. } => Self::Shelve { from, to },
+            _ => Self::Advance { from, to },
+        }))
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -33,6 +56,8 @@ pub struct Cursor {
     holding: Holding,
     /// The states of the disk level after this one have been written since the turn.
     rewritten: u64,
+    /// A longer sweep writes the disk level if it can, though that may not spare a step.
+    in_memory: u64,
     /// The actions that follow the last, the next of them at the end.
     pending: Vec<Action>,
 }
@@ -48,6 +73,7 @@ impl Cursor {
             durable,
             holding,
             rewritten: u64::MAX,
+            in_memory: u64::MAX,
             pending,
         };
         cursor.store(0);
@@ -107,13 +133,27 @@ impl Cursor {
 
     /// The stretches of steps that the rest of the reversal repeats, in its order.
     pub fn repeats(self) -> impl Iterator<Item = Range<u64>> {
-        self.filter_map(|action| match action {
-            Action::Advance { from, to } | Action::Shelve { from, to } => Some(from..to),
-            _ => None,
-        })
+        self.filter_map(Action::steps)
     }
 
-    fn depth(&self) -> u64 {
+    pub(crate) fn snapshots(&self) -> u64 {
+        self.schedule.snapshots
+    }
+
+    /// Leaves so many to early sweeps, which then use the disk for any more than `in_memory` steps.
+    pub(crate) fn do_without(&mut self, snapshots: u64, in_memory: u64) {
+        assert_eq!(self.depth(), 1, "it has stored states already");
+        self.in_memory = in_memory;
+        self.schedule.snapshots -= snapshots;
+        self.schedule.stored = self.schedule.stored.min(self.schedule.snapshots);
+    }
+
+    /// Whether the state before the next step to reverse is at hand.
+    pub(crate) fn can_reverse(&self) -> bool {
+        self.stack.last().is_some_and(|state| state + 1 == self.end)
+    }
+
+    pub(crate) fn depth(&self) -> u64 {
         self.stack.len() as u64
     }
 
@@ -151,7 +191,8 @@ impl Cursor {
             ))
             .saturating_add(later.saturating_mul(each))
             .saturating_add(Schedule::repeats_in_stretch(self.end - to, snapshots - 1));
-        (with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots))
+        let is_long = to - from > self.in_memory;
+        (is_long || with_disk < Schedule::repeats_in_stretch(self.end - from, snapshots))
             .then_some((to, Action::Shelve { from: top, to }))
     }
 

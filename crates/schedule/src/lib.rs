@@ -7,6 +7,7 @@
 mod binomial;
 mod cursor;
 mod disk;
+mod early;
 mod planner;
 mod sharing;
 mod size;
@@ -15,5 +16,6 @@ mod stops;
 pub use binomial::{MOST_STEPS, Schedule};
 pub use cursor::{Action, Cursor};
 pub use disk::{Behind, DiskLevel, DiskLimits, Holding};
+pub use early::{Early, Rhythm};
 pub use planner::{Limits, Need, Phase, Pool, Refusal, peak_bytes, peaks, plan};
 pub use size::Size;

@@ -1,7 +1,8 @@
 //! The checkpoints of the first pass that a job needs, to do without its snapshots after a loss.
 
-use super::Plan;
+use super::{PhasePlan, Plan};
 use ebbtide_blocks::SWEEP_STEPS;
+use ebbtide_schedule::Rhythm;
 use serde::{Deserialize, Serialize};
 
 /// A resumed reverse pass stores all the states from one anchor to the next, if it has snapshots
@@ -19,6 +20,13 @@ pub struct Anchors {
 }
 
 impl Plan {
+    /// For the sweeps from anchors, if they can run beside the reversal. Only several blocks do that.
+    pub(crate) fn rhythm(&self, phase: &PhasePlan) -> Option<Rhythm> {
+        let periods = self.division.as_ref()?.periods();
+        let [forward, reverse] = [0, 1].map(|way| (SWEEP_STEPS[way] * periods[way]) as u64);
+        Some(Rhythm { forward, offset: phase.offset, reverse: forward * reverse })
+    }
+
     /// `None` if no loop is reversed.
     pub fn anchors(&self) -> Option<Anchors> {
         let reversed = || self.phases.iter().filter(|it| it.is_loop && it.schedule.steps > 0);

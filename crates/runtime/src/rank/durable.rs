@@ -10,6 +10,7 @@ use crate::{Boundary, Error, Part, PhasePlan};
 use ebbtide_comm::{Endpoint, Open, items};
 use ebbtide_ir::Array;
 use ebbtide_persist::{Verdict, damaged};
+use ebbtide_schedule::Early;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
@@ -131,7 +132,10 @@ impl Timeline {
             let Tally { steps, counts, ledger } = items::take(moving)?;
             let trail = |(steps, plan)| {
                 let kept = block::read(moving)?;
-                Ok(Trail { steps, kept, ..Trail::new(plan, link.read_crossing(moving)?) })
+                let mut trail = Trail::new(plan, link.read_crossing(moving)?);
+                let early =
+                    |rhythm| Early::new(&mut trail.cursor, &self.loadable(plan), steps, rhythm);
+                Ok(Trail { steps, kept, early: around.plan.rhythm(plan).and_then(early), ..trail })
             };
             self.trails = steps.into_iter().zip(plans).map(trail).collect::<io::Result<_>>()?;
             let open: &Open = crossing.0.as_ref().ok_or(io::ErrorKind::InvalidData)?;

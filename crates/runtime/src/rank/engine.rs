@@ -39,7 +39,7 @@ pub trait Engine: Send + Sync {
         Ok(())
     }
 
-    /// Follows a step of the first pass, with what that has kept for its adjoint.
+    /// Follows a step that the epoch takes for the first time, with what that has kept for its adjoint.
     fn remember(&mut self, _step: Step, _kept: &[Array]) {}
 
     /// Comes once a reversed step has begun. It may replace what a repeat has kept by the same numbers.

@@ -7,9 +7,10 @@
 //!
 //! An epoch that resumes lacks the earlier ones' snapshots, and may have far to go to its first
 //! reversed step. So checkpoints can be taken at the states that it makes for the first time.
+//! Several blocks make its later sweeps [beside the reversal](ebbtide_schedule::Early).
 
 use super::Stop;
-use super::timeline::Timeline;
+use super::timeline::{Snapshot, Timeline};
 use crate::code::ReverseCode;
 use crate::{Boundary, PhasePlan};
 use ebbtide_comm::{Endpoint, Pass};
@@ -32,6 +33,8 @@ pub struct Recomputation<'a> {
     action: Option<Action>,
     /// The state that an unfinished advance has come to.
     advanced: Option<Vec<Array>>,
+    /// The snapshots that have been set aside for a piece of a later sweep.
+    parked: Option<Vec<Snapshot>>,
     /// Whether the endpoint stands at the state on top of the stack.
     is_at_top: bool,
     /// The latest run of steps that this epoch has taken for the first time. It has taken none before.
@@ -47,11 +50,22 @@ impl<'a> Recomputation<'a> {
         states: usize,
         resumed_from: Option<Boundary>,
     ) -> Self {
-        let (ready, action, advanced, is_at_top, online_steps) = Default::default();
+        let (ready, action, advanced, parked, is_at_top, online_steps) = Default::default();
         let first = resumed_from
             .map_or(0, |from| from.state().map_or(u64::MAX, |n| n.saturating_sub(plan.offset)));
         let new_steps = first..u64::MAX;
-        Self { code, plan, states, ready, action, advanced, is_at_top, new_steps, online_steps }
+        Self {
+            code,
+            plan,
+            states,
+            ready,
+            action,
+            advanced,
+            parked,
+            is_at_top,
+            new_steps,
+            online_steps,
+        }
     }
 
     /// Notes that a step is repeated, and tells whether this epoch has not taken it before.
@@ -123,7 +137,10 @@ impl Timeline {
     fn next_action(&mut self, work: &mut Recomputation) -> Option<Action> {
         let trail = self.trail();
         loop {
-            work.action = work.action.or_else(|| trail.cursor.next());
+            work.action = work.action.or_else(|| match &mut trail.early {
+                Some(early) => early.next(&mut trail.cursor),
+                None => trail.cursor.next(),
+            });
             let top = trail.snapshots.len() - 1;
             if work.action.take_if(|action| *action == Action::Forget).is_some() {
                 trail.snapshots.remove(top - 1);
@@ -159,6 +176,15 @@ impl Timeline {
             Action::Unshelve(n) => {
                 return self.unshelve(n).and_then(|()| self.witness_top(plan, n));
             }
+            Action::Park(kept) => {
+                work.parked = Some(self.trail().snapshots.split_off(kept as usize));
+                return Ok(());
+            }
+            Action::Unpark => {
+                self.trail().snapshots.extend(work.parked.take().expect("some were parked"));
+                work.is_at_top = false;
+                return Ok(());
+            }
             Action::Reverse(_) | Action::Forget => unreachable!("it makes no state"),
         };
         let shelves = matches!(action, Action::Shelve { .. });
@@ -177,11 +203,17 @@ impl Timeline {
         self.machine.engine.name_state(step, &values);
         self.begin(step).await?;
         self.machine.call(&work.code.again, &mut values).await?;
+        let is_new = work.is_new(from);
+        if is_new {
+            self.machine.engine.remember(step, &values[work.states..]);
+        }
         self.end(plan, None).await?;
         if shelves {
             self.shelve(from + 1, &values).map_err(super::shelf::fault)?;
         }
-        if work.is_new(from)
+        // Nothing waits for a sweep that is early, so it takes no checkpoint's turn.
+        if is_new
+            && work.parked.is_none()
             && let Some(boundary) = after.map(|after| after.repeating(plan.offset + from + 1))
             && self.is_wanted(boundary).await?
         {

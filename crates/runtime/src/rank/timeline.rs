@@ -10,7 +10,7 @@ use crate::code::{self, PhaseCode, ReverseCode};
 use crate::{Boundary, PhasePlan};
 use ebbtide_comm::{Endpoint, Pass, Step};
 use ebbtide_ir::{Array, Site};
-use ebbtide_schedule::Cursor;
+use ebbtide_schedule::{Cursor, Early};
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
@@ -40,6 +40,8 @@ pub struct Trail {
     /// What the last step kept.
     pub kept: Vec<Array>,
     pub cursor: Cursor,
+    /// In a resumed epoch, it changes the order of the cursor's actions.
+    pub early: Option<Early>,
     /// The first has no values until the reversal: those are fixed.
     pub snapshots: Vec<Snapshot>,
     pub shelved: Shelved,
@@ -51,6 +53,7 @@ impl Trail {
             steps: 0,
             kept: Vec::new(),
             cursor: Cursor::new(plan.schedule),
+            early: None,
             snapshots: vec![Snapshot::new(Vec::new(), crossing)],
             shelved: Shelved::default(),
         }

@@ -59,6 +59,11 @@ impl Shelf {
         self.all().into_iter().filter(|boundary| !boundary.is_repeat()).collect()
     }
 
+    /// Loses the other checkpoints.
+    pub fn retain(&self, kept: &[Boundary]) {
+        self.moving.lock().unwrap().retain(|boundary, _| kept.contains(boundary));
+    }
+
     fn all(&self) -> Vec<Boundary> {
         let moving = self.moving.lock().unwrap();
         moving
