@@ -1,12 +1,12 @@
 //! When the leader gives up on a node.
 
-use super::ledger::{Boot, Cause, Command, Ledger, Member, NodeId};
+use super::ledger::{Boot, Cause, Command, Epoch, Ledger, Member, NodeId};
 use super::raft::{Raft, pause_as_leader};
 use super::{Beat, Controller, Probe, Request};
 use ebbtide_protocol::scaling;
 use ebbtide_protocol::timeouts::{
     BLAME_DOUBTED, DOUBTFUL, DOWN, ELECTION_MIN, LATE, LOSSES_GATHERED, MISSED, PROBE_PATIENCE,
-    REPLACED, TICK, Ticks, UNANSWERED, WARY,
+    REGROWTH, REPLACED, TICK, Ticks, UNANSWERED, WARY,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -195,8 +195,9 @@ impl FailureDetector {
         lost.into_iter().map(Command::Down).collect()
     }
 
-    /// The working nodes that seem gone, if all have spares. Those that are lost together fall silent
-    /// in turn, so none goes while another is in doubt. In a large cluster some are always late.
+    /// The working nodes that seem gone, once the wait has cost as much as a false alarm would. Those
+    /// that are lost together fall silent in turn, so none goes while another is in doubt. In a large
+    /// cluster some are always late.
     fn replace(&mut self, ledger: &Ledger, leaving: &BTreeSet<Boot>) -> Vec<Boot> {
         let staying = || ledger.up().filter(|member| !leaving.contains(&member.boot));
         let late = Vec::from_iter(staying().filter(|member| self.is_late(member)));
@@ -211,19 +212,27 @@ impl FailureDetector {
             let is_free = !seated.contains(&member.boot) && !ledger.is_drained(member);
             is_prompt && is_free && member.capacity.cores >= cores
         };
-        let are_gone = late.iter().all(|m| self.is_unanswering(m) && self.may_give_up_on(m));
-        if !are_gone || staying().filter(is_spare).count() < late.len() {
+        let gone = Vec::from_iter(late.iter().map(|member| member.boot));
+        let part = |epoch: &Epoch| {
+            let lost = epoch.seats.iter().filter(|seat| gone.contains(&seat.boot));
+            lost.count() as f64 / epoch.seats.len() as f64
+        };
+        let missing = match staying().filter(is_spare).count() < late.len() {
+            true => ledger.epochs().map(part).fold(0.0, f64::max),
+            false => 0.0,
+        };
+        let patience = UNANSWERED + (missing * REGROWTH as f64) as Ticks;
+        if !late.iter().all(|m| self.is_unanswering(m, patience) && self.may_give_up_on(m)) {
             return Vec::new();
         }
-        let gone = Vec::from_iter(late.iter().map(|member| member.boot));
         self.replaced.extend(&gone);
         gone
     }
 
-    fn is_unanswering(&self, member: &Member) -> bool {
+    fn is_unanswering(&self, member: &Member, patience: Ticks) -> bool {
         let due = self.heard.get(&member.boot).map(|heard| heard.next_by);
         let since = due.max(self.answered.get(&member.boot).copied()).unwrap_or(0);
-        self.is_late(member) && self.now > since + UNANSWERED
+        self.is_late(member) && self.now > since + patience
     }
 
     /// One that answers has only stepped aside.

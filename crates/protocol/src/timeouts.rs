@@ -96,6 +96,9 @@ pub const PROBE_PATIENCE: Duration = ms(300);
 /// A late node that answers no probe for this long is given up on at once, if a spare can take its
 /// work: the recovery then costs about as much as the rest of the wait would.
 pub const UNANSWERED: Ticks = ticks(ms(1200));
+/// With no spare, a false alarm also costs a job that machine's work for about this long. So the
+/// node gets its part of this time besides.
+pub const REGROWTH: Ticks = ticks(secs(10));
 /// A node that is silent for this long is given no new work,
 pub const DOUBTFUL: Ticks = ticks(secs(2));
 /// after this long loses what it has,
