@@ -14,6 +14,7 @@ mod batch;
 mod board;
 mod borders;
 mod collect;
+mod counts;
 mod cutter;
 mod division;
 mod halos;
@@ -25,6 +26,7 @@ mod margin;
 mod memory;
 mod milestone;
 mod order;
+mod pace;
 mod pipeline;
 mod points;
 mod post;
@@ -51,6 +53,7 @@ pub use division::Division;
 pub use kept::Keep;
 pub use layout::{Cells, Layout};
 pub use milestone::Milestone;
+pub use pace::Pace;
 pub use post::{Fault, Inbox, Peers, Post};
 pub use queue::Field;
 pub use reach::halo_depth;
@@ -72,7 +75,6 @@ use sinks::{Dense, Sink};
 use sources::Source;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 use team::Team;
 use threads::Threads;
 use window::Window;
@@ -130,6 +132,7 @@ pub struct Block {
     ended: u64,
     jobs: u64,
     window: Window,
+    counts: counts::Counts,
     lead: u64,
     plans: FxHashMap<Pattern, Arc<Plan>>,
     /// By the address of their cells.
@@ -198,6 +201,7 @@ impl Block {
             ended: 0,
             jobs: 0,
             window,
+            counts: Default::default(),
             lead: LEAST_LEAD,
             plans,
             points,
@@ -384,11 +388,6 @@ impl Block {
         self.advance(self.submitted, closed)
     }
 
-    /// How long the threads other than the caller have worked, together.
-    pub fn busy(&self) -> Duration {
-        self.threads.busy()
-    }
-
     /// From now on it keeps freed fields for reuse only while all its fields take no more than this.
     pub fn set_room(&mut self, bytes: usize) {
         self.room_bytes = bytes;
@@ -487,7 +486,7 @@ impl Block {
     fn advance(&mut self, ended: u64, merged: u64) -> Result<(), Fault> {
         loop {
             let now = self.threads.ended()?;
-            self.ended = now;
+            self.note_ended(now);
             let mut is_over = now >= ended;
             if let Some(Team { rounds, .. }) = &mut self.team {
                 rounds.advance(now, &self.threads).inspect_err(|&x| self.threads.fail(x))?;

@@ -9,7 +9,7 @@ use ebbtide_kernels::{Isa, Library, Source, fuse};
 use fastrand::Rng;
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
@@ -567,6 +567,8 @@ fn repeats_go_on_while_the_adjoint_waits_for_another_block() {
 
         is_closed.store(true, SeqCst);
         let _cotangent = model.steps(block, cotangent, 0..20, true);
+        let reversed = Arc::<AtomicU64>::default();
+        block.count_when_done(&reversed, 22);
         block.take_spans();
         let again = model.steps(block, snapshot, 8..60, false);
         let is_repeat = |span: &Span| span.is_reverse == Some(false) && !span.kernels.is_empty();
@@ -574,11 +576,12 @@ fn repeats_go_on_while_the_adjoint_waits_for_another_block() {
         eventually("the adjoint has sent nothing", || {
             gate.held.lock().unwrap().as_ref().is_some_and(|held| !held.is_empty())
         });
+        assert_eq!(reversed.load(SeqCst), 0, "steps count that are only queued");
         both.wait();
         gate.open();
         let sums = [last, again].map(|state| block.checksum(&state));
         let [first, again] = sums.map(|sum| block.wait(&sum).unwrap()[0].to_bits());
-        assert_eq!(first, again);
+        assert_eq!((first, reversed.load(SeqCst)), (again, 22));
         block.finish().unwrap();
     });
 }

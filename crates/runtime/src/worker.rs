@@ -270,6 +270,7 @@ impl Worker {
             this.keeper.iter().for_each(|keeper| _ = scope.spawn(|| keeper.serve()));
             scope.spawn(|| ebbtide_ir::stock_pool(this.stored_bytes, || !scheduler.is_finished()));
             while !scheduler.await_finish(WATCH_EVERY) {
+                this.tick();
                 this.exchange.nudge();
                 this.around.halos.iter().for_each(|halos| halos.give_way());
                 this.shelves.iter().for_each(|shelves| shelves.give_way());
@@ -297,12 +298,17 @@ impl Worker {
 
     /// For a simulation, instead of [`Worker::run`]: moves one rank, picked by `choice`, by at
     /// most one step, on this thread. Says whether any could move. Where there are several
-    /// workers, nudge the exchange now and then.
+    /// workers, nudge the exchange now and then, and call [`Worker::tick`].
     pub fn step(&self, choice: u64) -> bool {
         self.around.scheduler.is_stepwise.store(true, Relaxed);
         self.keeper.iter().for_each(|keeper| keeper.catch_up());
         self.shelves.iter().for_each(|shelves| shelves.give_way());
         self.around.scheduler.serve_once(choice, |task| self.poll(task))
+    }
+
+    /// Tells blocks that a tenth of a second has passed.
+    pub fn tick(&self) {
+        self.around.counters.iter().for_each(|counters| counters.pace.tick());
     }
 
     pub fn is_finished(&self) -> bool {

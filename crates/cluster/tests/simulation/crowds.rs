@@ -16,10 +16,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const SCENES: [(&str, fn()); 4] = [
+pub const SCENES: [(&str, fn()); 5] = [
     ("ten losses", ten_losses_cost_one_quick_recovery),
     ("losses at the start", losses_as_a_job_starts_are_blamed_on_nobody_else),
     ("lost leader", the_leader_may_be_among_the_lost),
+    ("one of many", one_of_many_machines_is_given_up_soon_with_no_spare),
     ("hiccups", pauses_and_cut_links_raise_no_alarm),
 ];
 
@@ -50,6 +51,28 @@ fn the_leader_may_be_among_the_lost() {
     let mut lost = crowd.draw(9);
     lost.insert(crowd.scene.leader());
     assert!(crowd.lose(lost).1 < 15.0);
+    crowd.finish(1);
+}
+
+fn one_of_many_machines_is_given_up_soon_with_no_spare() {
+    let mut crowd = Crowd::of(32, 32, STEPS);
+    crowd.await_checkpoint();
+    let pause = |crowd: &mut Crowd, lost: &BTreeSet<usize>| {
+        lost.iter().for_each(|&machine| crowd.scene.storm.hold(Fault::Pause(machine)));
+    };
+    for _ in 0..4 {
+        let paused = crowd.draw(1);
+        pause(&mut crowd, &paused);
+        crowd.scene.storm.pass(chance::millis(1000..1500));
+        crowd.scene.storm.relent();
+        crowd.scene.storm.pass(chance::millis(1000..2000));
+    }
+    assert_eq!(crowd.scene.status().recoveries, 0, "a hiccup is no loss");
+    crowd.lost = crowd.draw(1);
+    let (lost, start) = (crowd.lost.clone(), now());
+    pause(&mut crowd, &lost);
+    crowd.scene.until("a recovery", |status| status.recoveries > 0);
+    assert!(now() - start <= Duration::from_millis(2600), "it took {:?}", now() - start);
     crowd.finish(1);
 }
 
@@ -112,7 +135,10 @@ impl Crowd {
     fn new(steps: u64) -> Self {
         let sizes = std::env::var("EBBTIDE_CROWD").unwrap_or("260,70".into());
         let (machines, seats) = sizes.split_once(',').expect("two numbers");
-        let (machines, seats) = (machines.parse().unwrap(), seats.parse().unwrap());
+        Self::of(machines.parse().unwrap(), seats.parse().unwrap(), steps)
+    }
+
+    fn of(machines: usize, seats: usize, steps: u64) -> Self {
         let (mut storm, mut user) = Storm::new(machines, CONTROLLERS, None);
         user.machines.truncate(CONTROLLERS);
         storm.pass(Duration::from_secs(15));

@@ -395,6 +395,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             let moves = if may_move { MOVES_A_RANK_A_TURN * count } else { 0 };
             (0..moves).for_each(|_| _ = running.step(chance::any()));
             receiver.nudge();
+            running.tick();
             let (before, now) = (pulse.progress, running.progress());
             let seconds =
                 |at: Progress| RANK_S * at.fraction + REPEAT_S * at.recomputed_steps as f64;

@@ -41,9 +41,9 @@ pub struct Taken {
 }
 
 impl Taken {
-    /// In reverse, the way to its boundary may have been a long recomputation, which does not count.
+    /// With the way to its boundary, which lies beyond all that the workers had queued.
     fn took(&self) -> Duration {
-        if self.ended.1.is_reverse() { self.stored } else { self.ended.0 - self.began.0 }
+        self.ended.0 - self.began.0
     }
 }
 

@@ -33,7 +33,7 @@ use samples::Samples;
 use shelf::Drafts;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use witnesses::Witnesses;
 
 pub struct OnBlock {
@@ -55,7 +55,7 @@ pub struct OnBlock {
 }
 
 impl OnBlock {
-    pub fn new(frame: &Frame, piece: &Piece, around: &Surroundings) -> Self {
+    pub fn new(frame: &Frame, piece: &Piece, around: &Surroundings, counters: &Counters) -> Self {
         let Rank(block) = piece.rank;
         let Surroundings { plan, library, scheduler, .. } = around;
         let (mut engine, own) = match plan.division.clone().zip(around.links.clone()) {
@@ -70,6 +70,8 @@ impl OnBlock {
             }
             None => (Block::new(frame, library.clone(), around.threads), Area::whole(frame.shape)),
         };
+        engine.count_busy_time(counters.helped_ns.clone());
+        engine.keep_to(counters.pace.clone());
         engine.lend(piece.lent_bytes as usize);
         engine.set_queue_room(piece.queue_bytes as usize);
         engine.set_lead(plan.windows.lag as usize);
@@ -90,7 +92,6 @@ impl OnBlock {
     fn note_time(&mut self, counters: &Counters) {
         crate::profile::follow(&mut self.engine);
         counters.offline_steps.store(self.engine.offline_steps(), Relaxed);
-        counters.helped_ns.store(self.engine.busy().as_nanos() as u64, Relaxed);
     }
 
     /// Copies only this block's part of a constant.
@@ -212,6 +213,10 @@ impl Engine for OnBlock {
         self.engine.begin_step(step.pass == Pass::Reverse)?;
         self.write_samples()?;
         self.catch_up()
+    }
+
+    fn count(&mut self, counter: &Arc<AtomicU64>, value: u64) {
+        self.engine.count_when_done(counter, value);
     }
 
     fn remember(&mut self, step: Step, kept: &[Array]) {

@@ -14,7 +14,6 @@ use ebbtide_schedule::Early;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 #[derive(Default)]
@@ -56,7 +55,7 @@ impl Timeline {
         let phase = |trail: &Trail| (trail.kept.clone(), trail.snapshots[0].crossing.clone());
         let tally = Tally {
             steps: self.trails.iter().map(|trail| trail.steps).collect(),
-            counts: self.counters().steps.each_ref().map(|count| count.load(Relaxed)),
+            counts: self.counts,
             ledger: self.machine.ledger.clone(),
         };
         let Durable { fingerprint, fixed, .. } = self.durable;
@@ -145,7 +144,8 @@ impl Timeline {
             while keeps_results && moving.has_more()? {
                 self.machine.ledger.close(items::take(moving)?, &*around.disk)?;
             }
-            self.counters().steps.iter().zip(counts).for_each(|(count, n)| count.store(n, Relaxed));
+            self.counts = counts;
+            self.show_counts();
             Ok((values, adjoint))
         };
         resume().map_err(|error| failed_to_resume(from, error))

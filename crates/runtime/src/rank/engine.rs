@@ -13,6 +13,7 @@ use ebbtide_ir::{Array, BlockError, Rank};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -45,6 +46,11 @@ pub trait Engine: Send + Sync {
     /// Comes once a reversed step has begun. It may replace what a repeat has kept by the same numbers.
     fn recall(&mut self, _step: Step, _kept: &mut [Array]) -> Result<(), Fault> {
         Ok(())
+    }
+
+    /// Raises a counter to a value, once its work has come this far.
+    fn count(&mut self, counter: &Arc<AtomicU64>, value: u64) {
+        counter.store(value, Relaxed);
     }
 
     /// `work` is that of all the instructions so far.
@@ -148,7 +154,7 @@ impl Plain {
 
 impl Engine for Plain {
     fn end_step(&mut self, work: u64, counters: &Counters) {
-        counters.work.store(work, std::sync::atomic::Ordering::Relaxed);
+        counters.work.store(work, Relaxed);
     }
 
     fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {

@@ -72,15 +72,16 @@ pub struct Surroundings {
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Counters {
-    /// The steps of time loops, by [`Pass`].
-    pub steps: [AtomicU64; 3],
+    /// The steps of time loops that the work has come to, by [`Pass`].
+    pub steps: [Arc<AtomicU64>; 3],
     /// The repeated steps that used no network.
     pub offline_steps: AtomicU64,
     pub busy_ns: AtomicU64,
     /// As in its [`Machine`], unless it is a block.
     pub work: AtomicU64,
     /// That of a block's other threads.
-    pub helped_ns: AtomicU64,
+    pub helped_ns: Arc<AtomicU64>,
+    pub pace: Arc<ebbtide_blocks::Pace>,
 }
 
 impl Counters {
@@ -174,7 +175,7 @@ pub async fn run(
         RankCode::new(&sweeps, &piece.sizes);
     let mut engine: Box<dyn Engine> = match &piece.sizes.frame {
         Some(frame) => {
-            let mut block = OnBlock::new(frame, &piece, &around);
+            let mut block = OnBlock::new(frame, &piece, &around, &around.counters[task]);
             field_slots.into_iter().for_each(|(slot, x)| slots[slot] = block.constant(frame, &x));
             Box::new(block)
         }
@@ -209,6 +210,7 @@ pub async fn run(
         lagging: Default::default(),
         durable,
         shelf,
+        counts: [0; 3],
         first_pass_bytes: 0,
         has_shed: false,
     };
@@ -216,6 +218,9 @@ pub async fn run(
     // A damaged state could pass for a failure of the model, which is never retried.
     if matches!(ended, Ok(()) | Err(Stop::Model(_))) && !timeline.machine.fails_alone {
         ended = timeline.finish_work().and(ended);
+    }
+    if ended.is_ok() {
+        timeline.show_counts();
     }
     let (mut machine, first_pass_bytes) = (timeline.machine, timeline.first_pass_bytes);
     if let Some((_, reply)) = around.inspected.get().filter(|(rank, _)| *rank == machine.rank) {

@@ -70,6 +70,8 @@ pub struct Timeline {
     pub lagging: VecDeque<(Step, Vec<Array>)>,
     pub durable: Durable,
     pub shelf: Shelf,
+    /// The steps of time loops so far, by [`Pass`]. The engine may only have queued the latest.
+    pub counts: [u64; 3],
     /// The most that the first pass held, whose messages may use memory that is later for adjoints.
     pub first_pass_bytes: usize,
     /// Whether it has given up the first pass's snapshots, for the disk that their messages took.
@@ -276,8 +278,9 @@ impl Timeline {
 
     pub async fn end(&mut self, plan: &PhasePlan, stops: Option<Site>) -> Result<(), Stop> {
         if let Step { in_loop: Some(_), pass, .. } = self.machine.step {
-            let count = &self.counters().steps[pass as usize];
-            count.store(count.load(Relaxed) + plan.stride, Relaxed);
+            let (Machine { engine, around, .. }, pass_number) = (&mut self.machine, pass as usize);
+            self.counts[pass_number] += plan.stride;
+            engine.count(&around.counters[self.task].steps[pass_number], self.counts[pass_number]);
             if pass == Pass::First && self.machine.around.plan.is_reference(plan.offset) {
                 self.machine.ledger.reference.steps += plan.stride;
             }
@@ -317,6 +320,12 @@ impl Timeline {
         let Machine { engine, ledger, around, .. } = &mut self.machine;
         ledger.kinks += engine.finish(&around.counters[self.task])?;
         Ok(())
+    }
+
+    /// For when none of its steps has work left.
+    pub fn show_counts(&self) {
+        let counters = self.counters().steps.iter();
+        counters.zip(self.counts).for_each(|(counter, n)| counter.store(n, Relaxed));
     }
 
     pub fn counters(&self) -> &Counters {
