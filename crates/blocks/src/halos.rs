@@ -40,7 +40,7 @@ unsafe impl Send for Need {}
 unsafe impl Sync for Need {}
 
 impl Need {
-    fn is_fetched(&self) -> bool {
+    pub fn is_fetched(&self) -> bool {
         matches!(self.way, Way::Fetched(_))
     }
 

@@ -48,6 +48,7 @@ pub struct Catalogue {
     doubtful: FxHashMap<(Name, Depths), Arc<Kept>>,
     /// Their keys, after the sweeps that fetched them.
     order: VecDeque<(u64, (Name, Depths))>,
+    doubted_steps: FxHashMap<u64, u64>,
     /// Once one was not whole, no more are kept.
     has_failed: bool,
     pub has_kept: bool,
@@ -57,13 +58,16 @@ pub struct Catalogue {
 
 impl Catalogue {
     pub fn new(keep: Arc<dyn Keep>, patches: usize) -> Self {
-        let (doubtful, order, has_failed, has_kept, open) = Default::default();
-        Self { keep, patches, doubtful, order, has_failed, has_kept, open }
+        let (doubtful, order, doubted_steps, has_failed, has_kept, open) = Default::default();
+        Self { keep, patches, doubtful, order, doubted_steps, has_failed, has_kept, open }
     }
 
     /// It looks only at the rounds that every block has waited for, which cover the `sure` batches.
     pub fn way(&mut self, key: (Name, Depths), [sure, sweep]: [u64; 2]) -> Result<Way, Fault> {
-        while let Some((_, key)) = self.order.pop_front_if(|it| it.0 < sure) {
+        while let Some((sweep, key)) = self.order.pop_front_if(|it| it.0 < sure) {
+            if self.doubt(key.0.0) == Some(sweep) {
+                self.doubted_steps.remove(&key.0.0);
+            }
             let kept = self.doubtful.remove(&key).expect("each key has one");
             if kept.is_whole() {
                 let ((step, place), depths) = key;
@@ -85,7 +89,13 @@ impl Catalogue {
         let kept = Arc::new(Kept::new());
         self.doubtful.insert(key, kept.clone());
         self.order.push_back((sweep, key));
+        self.doubted_steps.insert(step, sweep);
         Ok(Way::Fetched(Some(kept)))
+    }
+
+    /// The last batch that has kept a halo of this step's state, if that is still in doubt.
+    pub fn doubt(&self, step: u64) -> Option<u64> {
+        self.doubted_steps.get(&step).copied()
     }
 
     fn note(&mut self, step: u64, changes: bool) -> Result<&mut Vec<Whole>, Fault> {

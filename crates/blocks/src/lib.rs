@@ -244,6 +244,7 @@ impl Block {
             if step.is_multiple_of(self.tuning.steps[0] as u64) {
                 self.flush();
             }
+            self.await_log(step);
             (0..).zip(state).for_each(|(place, field)| _ = field.name().set((step, place)));
         }
     }
@@ -462,6 +463,15 @@ impl Block {
         let sink = Arc::new(sink);
         self.queue.push(Work::Sink(sink.clone()), [Some(field)], []);
         Pending { sink, sweep: self.submitted }
+    }
+
+    /// A step that is repeated soon after its halos were kept waits for one round, and not for them all.
+    fn await_log(&mut self, step: u64) {
+        if let Some(batch) = self.team.as_ref().and_then(|team| team.kept.as_ref()?.doubt(step)) {
+            // A fault lasts, so the next wait gives it.
+            _ = self.await_round(batch + 1);
+            self.team.iter_mut().for_each(|team| team.sure = team.sure.max(batch + 1));
+        }
     }
 
     /// Waits until so many batches have all blocks' results.

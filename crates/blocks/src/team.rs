@@ -33,13 +33,13 @@ pub struct Team {
     span: Margin,
     /// By a field's place in the state, the deepest halo that a sweep has wanted of it.
     deepest: FxHashMap<usize, Margin>,
-    kept: Option<Catalogue>,
+    pub kept: Option<Catalogue>,
     /// Those of the round that is open.
     pub steps: usize,
     pub offline_steps: u64,
     /// That at which any sweep has begun.
     latest_step: u64,
-    /// Forward and in reverse, the last sweep, with its steps and those of the one before it.
+    /// Forward and in reverse, the last sweep that fetched, with its steps and those of the one before it.
     last: [(u64, [usize; 2]); 2],
     /// By kernel and output.
     reaches: FxHashMap<u32, FxHashMap<usize, Reach>>,
@@ -124,8 +124,7 @@ impl Team {
             surplus = Margin(self.span.0.map(|sides| sides.map(side)));
         }
         self.steps += batch.steps;
-        let last = &mut self.last[usize::from(is_reverse)];
-        let (before, steps) = std::mem::replace(last, (sweep, [batch.steps, last.1[0]]));
+        let (before, steps) = self.last[usize::from(is_reverse)];
         let mut needs = Vec::<Need>::new();
         for &(value, margin) in &plan.inputs {
             let field = &batch.fields[value];
@@ -145,6 +144,10 @@ impl Team {
                 let home = field.buffer().first();
                 needs.push(Need { value, home, route: Route { nth, ..first }, follows, way });
             }
+        }
+        // Repeats that read the log may come between two sweeps that follow one another.
+        if needs.iter().any(Need::is_fetched) {
+            self.last[usize::from(is_reverse)] = (sweep, [batch.steps, steps[0]]);
         }
         // Repeats start from the states that are stored without their successors. With all the
         // halo that this sweep computes, those need no more until its end.
