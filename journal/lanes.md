@@ -99,7 +99,7 @@ The last two rows are of a variant that halved a sweep's steps only if a batch h
 - **A larger grain.** With room for one lane a thread and not three, the large grid's first pass took 2.06 to 2.12 s, against 1.73 to 1.80.
 - **Counting steps as their work ends,** in commit 135ccdf2. Progress counts steps as they are queued, which in reverse is up to 96 batches early, and comes in bursts. The watch for stragglers gives no verdict
   on a window in which no step ends. But with the later count, jobs of the simulated scene "blocks in a squall" were still unfinished after 3,000 s in two seeds, though they advanced, so it was undone.
-  The simulation's clock charges by progress, and we suspect that a checkpoint, which is taken at the queue's head, then comes too late. That would hold on real machines too, so a deep queue's cost after a loss needs measuring.
+  The simulation's clock charges by progress, and we suspect that a checkpoint, which is taken at the queue's head, then comes too late. [That was so, and is mended](survivors.md#checkpoints-and-progress).
 - **Always taking a spare buffer.** A repeat then took one that the adjoint had yet to free, and stood still with it. A test that withholds the adjoint's messages found that.
 
 ## What is next

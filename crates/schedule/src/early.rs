@@ -28,7 +28,7 @@ pub struct Rhythm {
 #[derive(Debug)]
 pub struct Early {
     rhythm: Rhythm,
-    /// The snapshots that the cursor does without.
+    /// The most states that the sweeps may hold.
     room: u64,
     /// A copy of the cursor, which has passed the last of the sweeps.
     scout: Option<Cursor>,
@@ -61,11 +61,12 @@ impl Early {
         let most = Some(snapshots / 4).filter(|&most| most > PASSING)?;
         // One is left over, so that a short sweep does not keep the next from beginning.
         let reach = |room: u64| (room - PASSING - 1).saturating_mul(snapshots - 2 * room);
-        let room = match cursor.disk().states {
-            0 => least(PASSING + 1, most, |room| reach(room) >= longest),
-            _ => ROOM_BESIDE_DISK.min(most),
+        // A state is also held while it is written.
+        let (room, written) = match cursor.disk().states {
+            0 => (least(PASSING + 1, most, |room| reach(room) >= longest), 0),
+            _ => (ROOM_BESIDE_DISK.min(most), 1),
         };
-        cursor.do_without(room, reach(room));
+        cursor.do_without(room + written, reach(room));
         let (scout, sweeps, reversed, ready) = Default::default();
         Some(Self { rhythm, room, scout, sweeps, reversed, ready })
     }

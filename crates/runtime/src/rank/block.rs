@@ -319,8 +319,8 @@ impl Fields for OnBlock {
         self.engine.restore(own, layers).map(Array::holding)
     }
 
-    fn precede_shelving(&mut self, values: &[Array]) {
-        self.witness_before_shelving(values);
+    fn precede_shelving(&mut self, position: u64, values: &[Array]) {
+        self.witness_before_shelving(position, values);
     }
 
     fn shelve(&mut self, state: Unlabelled, rows: Rows, steps: u64) {
@@ -330,6 +330,10 @@ impl Fields for OnBlock {
 
     fn end_shelving(&mut self, all: bool) -> Result<Vec<Unlabelled>, Fault> {
         self.end_draft(all)
+    }
+
+    fn await_shelving(&mut self, position: u64) -> Result<Vec<Unlabelled>, Fault> {
+        self.await_draft(position)
     }
 
     fn unshelve(&mut self, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault> {

@@ -126,13 +126,16 @@ pub trait Fields {
     fn restore(&mut self, own: Array, layers: usize) -> Result<Array, Fault>;
 
     /// Takes the witness of the state before the next that goes to disk.
-    fn precede_shelving(&mut self, values: &[Array]);
+    fn precede_shelving(&mut self, position: u64, values: &[Array]);
 
     /// Writes a state's fields during so many `steps`. The one before must have been ended.
     fn shelve(&mut self, state: Unlabelled, rows: Rows, steps: u64);
 
     /// Comes after those steps. Gives the states that now lack only their labels, or waits for `all`.
     fn end_shelving(&mut self, all: bool) -> Result<Vec<Unlabelled>, Fault>;
+
+    /// Gives those up to the state at this position, if that lacks its label. It ends no batch.
+    fn await_shelving(&mut self, position: u64) -> Result<Vec<Unlabelled>, Fault>;
 
     /// It only queues the reading, so damage shows later.
     fn unshelve(&mut self, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault>;

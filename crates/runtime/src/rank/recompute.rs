@@ -224,7 +224,7 @@ impl Timeline {
             values.truncate(work.states);
             (work.action, work.advanced) = (Some(rest), Some(values));
         } else {
-            if shelves {
+            if shelves && work.parked.is_none() {
                 self.pause_shelving().map_err(super::shelf::fault)?;
             }
             let may_repeat = to + 1 < self.trail().cursor.end();

@@ -38,7 +38,7 @@ struct Contents {
 
 /// A state that is yet to be written, apart from its fields.
 pub struct Unlabelled {
-    position: u64,
+    pub position: u64,
     pub snapshot: Snapshot,
     pub witnesses: Witnesses,
     /// The places of a block's fields among the values, and what they take of the slot.
@@ -167,8 +167,8 @@ impl Timeline {
                 (self.unlabelled(position, values), Rows(self.shelf.allotment.clone(), slot));
             self.machine.fields().shelve(state, rows, disk.period);
         }
-        if disk.position(n + 1).is_some() {
-            self.machine.fields().precede_shelving(values);
+        if let Some(position) = disk.position(n + 1) {
+            self.machine.fields().precede_shelving(position, values);
         }
         labelled
     }
@@ -182,6 +182,10 @@ impl Timeline {
     /// For the states whose fields and numbers are ready, or for `all`.
     fn label_fields(&mut self, all: bool) -> io::Result<()> {
         let states = self.machine.fields().end_shelving(all).map_err(io::Error::other)?;
+        self.label_all(states)
+    }
+
+    fn label_all(&mut self, states: Vec<Unlabelled>) -> io::Result<()> {
         let label = |state: Unlabelled| match state.receipt {
             Some(_) => self.label(state),
             None => Err(io::ErrorKind::StorageFull.into()),
@@ -259,6 +263,11 @@ impl Timeline {
     /// Pushes state `n` of the loop that is being reversed.
     pub fn unshelve(&mut self, n: u64) -> Result<(), Stop> {
         let position = self.trail().cursor.disk().position(n).expect("the state is on disk");
+        if self.machine.is_lazy {
+            // A sweep that ran early did not wait for its labels.
+            let states = self.machine.fields().await_shelving(position)?;
+            self.label_all(states).map_err(fault)?;
+        }
         let (phase, shelf) = (self.trails.len() - 1, &mut self.shelf);
         let allotment = shelf.allotment.as_ref().expect("all ranks hold the state");
         let slot = shelf.slot(phase, position);

@@ -242,6 +242,8 @@ impl Timeline {
             self.end(plan, None).await?;
             self.trail().steps = n;
         }
+        // What an early sweep has left unwritten is of no more use.
+        _ = self.pause_shelving();
         self.conclude(&code.pass, adjoint);
         // A damaged state must show before the first block alone finds fault with a gradient.
         self.finish_work()

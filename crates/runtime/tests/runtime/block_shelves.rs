@@ -12,7 +12,7 @@ use ebbtide_schedule::DiskLevel;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// With a state on disk in every `period`.
-fn shelved(case: &Case, speeds: &[f64], snapshots: u64, period: u64) -> PlannedJob {
+pub fn shelved(case: &Case, speeds: &[f64], snapshots: u64, period: u64) -> PlannedJob {
     let mut job = logged(case, speeds, snapshots);
     let schedule = &mut job.plan.phases[1].schedule;
     schedule.disk = DiskLevel { states: (schedule.steps - 1) / period - 1, period };
@@ -22,7 +22,7 @@ fn shelved(case: &Case, speeds: &[f64], snapshots: u64, period: u64) -> PlannedJ
 }
 
 /// Each block's log, and then each one's snapshots.
-fn volumes(job: &PlannedJob) -> Vec<Arc<MemoryVolume>> {
+pub fn volumes(job: &PlannedJob) -> Vec<Arc<MemoryVolume>> {
     (0..2 * job.pieces.len()).map(|_| Arc::default()).collect()
 }
 

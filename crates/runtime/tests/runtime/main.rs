@@ -20,6 +20,7 @@ mod payloads;
 mod record;
 mod result_sizes;
 mod results;
+mod resumed_blocks;
 mod schedules;
 mod shelves;
 mod sums;

@@ -139,7 +139,7 @@ pub fn withholding(
     withholding_from(case, job, (late, seed), volumes, shelf, None)
 }
 
-fn withholding_from(
+pub fn withholding_from(
     case: &Case,
     job: &PlannedJob,
     (late, seed): (u64, u64),
@@ -332,53 +332,6 @@ fn no_checkpoint_passes_a_drifting_repeat_however_late_its_witness() {
         let last = reversed(&shelf).pop().unwrap();
         assert_eq!(bits(&sound.in_turns(&job, Some((&shelf, last))).0), expected, "{last:?}");
     }
-}
-
-/// Has a job take checkpoints, and keeps one of the reverse pass with anchors about so far `apart`.
-fn interrupted(case: &Case, job: &PlannedJob, step: u64, apart: u64) -> (Arc<Shelf>, Boundary) {
-    let shelf = case.in_turns(job, None).1;
-    let mut kept = Vec::from_iter(shelf.complete().into_iter().filter(|at| !at.is_reverse()));
-    kept.dedup_by_key(|at| at.step() / apart);
-    let from = reversed(&shelf).into_iter().find(|at| at.step() <= step).unwrap();
-    kept.push(from);
-    shelf.retain(&kept);
-    (shelf, from)
-}
-
-#[test]
-fn sweeps_that_run_early_change_no_bit() {
-    for seed in 0..4 {
-        let dice = &mut Dice::new(seed, 2);
-        let model = Model::random(dice);
-        let (expected, case) = (bits(&model.case().outcome().unwrap()), model.case().compiled());
-        let writer = logged(&case, &[1.0, 2.0, 1.0], 20);
-        let (shelf, last) = interrupted(&case, &writer, model.steps - 9, 20 + dice.below(90));
-        for from in [last, shelf.complete().into_iter().rfind(|at| !at.is_reverse()).unwrap()] {
-            let mut job = logged(&case, &[1.0, 1.0 + dice.below(3) as f64], 12 + dice.below(30));
-            let period = 1 + dice.below(2) as usize;
-            job.plan.division = job.plan.division.map(|division| division.with_period(period));
-            let volumes = volumes(&job);
-            volumes[0].fails_beyond.store([dice.below(100_000), u64::MAX][period - 1], Relaxed);
-            let resumed =
-                withholding_from(&case, &job, (1, seed), &volumes, None, Some((&shelf, from)));
-            assert_eq!(bits(&resumed.0.unwrap()), expected, "seed {seed}, from {from:?}");
-        }
-    }
-}
-
-#[test]
-fn a_resumed_reversal_stops_for_late_sums_only_near_its_anchors() {
-    let case = Model::plain([60, 90], 1200).case();
-    let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
-    let job = logged(&case, &[1.0; 3], 60);
-    let (shelf, from) = interrupted(&case, &job, 1190, 300);
-    let (outcome, stalls) =
-        withholding_from(&case, &job, (2, 0), &volumes(&job), None, Some((&shelf, from)));
-    assert_eq!(bits(&outcome.unwrap()), expected);
-    let mut steps = Vec::from_iter(stalls.iter().map(|it| it.reversed_steps));
-    steps.dedup();
-    // It has four anchors, and 25 stretches.
-    assert!(steps.len() <= 16, "{steps:?}");
 }
 
 #[test]

@@ -38,6 +38,10 @@ impl<T> Awaited<T> {
         (batches <= engine.merged() || self.weight > self.room).then(|| self.next_of_all())?
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.iter().map(|(.., item)| item)
+    }
+
     /// The oldest, whether it is due or not.
     pub fn next_of_all(&mut self) -> Option<T> {
         let (_, weight, item) = self.items.pop_front()?;

@@ -13,8 +13,8 @@ use std::sync::Arc;
 const DRAFT_BYTES: usize = 1024;
 
 pub struct Drafts {
-    /// The witness of the state before the next.
-    before: Option<Vec<Sum>>,
+    /// The witness of the state before the one at this position.
+    before: Option<(u64, Vec<Sum>)>,
     /// It takes the place of a snapshot in memory, as its fields do.
     newest: Option<Draft>,
     /// Those whose fields' jobs are all queued.
@@ -34,13 +34,14 @@ impl Drafts {
 }
 
 impl OnBlock {
-    pub(super) fn witness_before_shelving(&mut self, values: &[Array]) {
-        self.drafts.before = Some(self.sums(values));
+    pub(super) fn witness_before_shelving(&mut self, position: u64, values: &[Array]) {
+        self.drafts.before = Some((position, self.sums(values)));
     }
 
     pub(super) fn begin_draft(&mut self, mut state: Unlabelled, rows: Rows, steps: u64) {
         let (values, mut fields) = (&mut state.snapshot.values, Vec::new());
-        let sums = [self.drafts.before.take(), Some(self.sums(values))];
+        let before = self.drafts.before.take().filter(|before| before.0 == state.position);
+        let sums = [before.map(|before| before.1), Some(self.sums(values))];
         for (place, array) in values.iter_mut().enumerate() {
             if let Some(field) = array.held::<Field>() {
                 fields.push(field.clone());
@@ -64,17 +65,35 @@ impl OnBlock {
             self.drafts.before = None;
         }
         let mut ended = Vec::new();
-        while let Some(Draft { mut state, shelving, sums }) = match all {
+        while let Some(draft) = match all {
             true => self.drafts.older.next_of_all(),
             false => self.drafts.older.next_due(&self.engine),
         } {
-            state.snapshot.values.iter_mut().try_for_each(|array| self.await_numbers(array))?;
-            for (witness, sums) in state.witnesses.iter_mut().zip(sums) {
-                *witness = sums.map(|sums| self.number_of(&sums)).transpose()?;
-            }
-            state.receipt = self.engine.receipt(shelving)?;
-            ended.push(state);
+            ended.push(self.complete(draft)?);
         }
         Ok(ended)
+    }
+
+    /// The newest is never read back, since a sweep leaves its last state in memory.
+    pub(super) fn await_draft(&mut self, position: u64) -> Result<Vec<Unlabelled>, Fault> {
+        let mut ended = Vec::new();
+        while self.drafts.older.iter().any(|draft| draft.state.position == position)
+            && let Some(draft) = self.drafts.older.next_of_all()
+        {
+            ended.push(self.complete(draft)?);
+        }
+        Ok(ended)
+    }
+
+    fn complete(
+        &mut self,
+        Draft { mut state, shelving, sums }: Draft,
+    ) -> Result<Unlabelled, Fault> {
+        state.snapshot.values.iter_mut().try_for_each(|array| self.await_numbers(array))?;
+        for (witness, sums) in state.witnesses.iter_mut().zip(sums) {
+            *witness = sums.map(|sums| self.number_of(&sums)).transpose()?;
+        }
+        state.receipt = self.engine.receipt(shelving)?;
+        Ok(state)
     }
 }
