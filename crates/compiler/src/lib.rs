@@ -7,6 +7,7 @@ mod axes;
 mod branches;
 mod bundle;
 mod care;
+mod contract;
 mod fusion;
 mod known;
 mod overlap;
@@ -62,6 +63,8 @@ pub enum Pass {
     Simplify,
     /// Orders the sums of a block's reverse step as a walk down the rows meets their terms.
     Regroup,
+    /// Makes multiply-adds of the products that a block's reverse step adds to its cotangents.
+    Contract,
     /// Gives each definition a name of its own.
     Renumber,
     /// Turns pure stretches into kernels.
@@ -199,6 +202,11 @@ fn run(
             regroup::regroup(sweeps);
         }
         watch.sweeps(Pass::Regroup, rank, sweeps)?;
+
+        if frame.is_some() {
+            contract::contract(sweeps);
+        }
+        watch.sweeps(Pass::Contract, rank, sweeps)?;
 
         *sweeps = adjoint::renumber(std::mem::take(sweeps));
         watch.sweeps(Pass::Renumber, rank, sweeps)

@@ -89,7 +89,7 @@ impl Simplifier<'_> {
             Op::Slice(region) => first_if(region.iter().all(|span| span.step == 1)),
             Op::Const(_) | Op::Unary(_) | Op::Binary(_) | Op::Update { .. } => None,
             Op::Gather { .. } | Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => None,
-            Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) => None,
+            Op::Tridiagonal { .. } | Op::MulAdd { .. } | Op::StopGradient | Op::Fused(_) => None,
             stack_ops!() | ebbtide_ir::frame_ops!() | impure_ops!() => None,
         }
     }

@@ -20,7 +20,7 @@ impl Op {
             Self::Select | Self::Window { .. } | Self::Reduce { .. } | Self::Cumsum { .. } => {
                 SIMPLE
             }
-            Self::Total | Self::Spread { .. } => SIMPLE,
+            Self::Total | Self::Spread { .. } | Self::MulAdd { .. } => SIMPLE,
             Self::Gather { .. } | Self::Sample { .. } => GATHER,
             Self::Tridiagonal { .. } => SOLVE,
             Self::Const(_) | Self::Broadcast | Self::Reshape | Self::Transpose { .. } => 0,

@@ -9,6 +9,7 @@ macro_rules! array_ops {
             | $crate::Op::Unary(_)
             | $crate::Op::Binary(_)
             | $crate::Op::Select
+            | $crate::Op::MulAdd { .. }
             | $crate::Op::Broadcast
             | $crate::Op::Reshape
             | $crate::Op::Transpose { .. }

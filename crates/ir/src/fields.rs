@@ -30,6 +30,7 @@ pub(crate) fn gives_field(
     let takes_plane = |region: &[Span]| region.ends_with(&plane.map(|cells| (0..cells).into()));
     let is_sound = match op {
         Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast | Op::StopGradient => meet(args),
+        Op::MulAdd { .. } => meet(args),
         Op::Reshape => keeps_plane,
         Op::Transpose { order } => order.ends_with(&[layers, layers + 1]),
         Op::Slice(region) => takes_plane(region),

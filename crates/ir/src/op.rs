@@ -51,7 +51,8 @@ pub enum Op {
     /// `(x) -> y`, where the axis keeps an extent of 1. Folds from index 0 upwards, starting from
     /// the reduction's identity.
     Reduce { kind: Reduction, axis: usize },
-    /// `(x) -> y`: inclusive running sums, starting from zero.
+    /// `(x) -> y`: inclusive running sums, starting from zero. `(x, weights) -> y` sums their
+    /// products, as a scaled `MulAdd` would. Only passes write that.
     Cumsum { axis: usize, reverse: bool },
     /// `(lower, diagonal, upper, rhs) -> x`: tridiagonal systems along the axis. The coefficients
     /// broadcast to the shape of `rhs`; the first `lower` and last `upper` are read as zero.
@@ -173,6 +174,10 @@ pub enum Op {
     /// `(x) -> y`, of floats: zeros, to which the elements are added in order, where `Sample`
     /// would read them.
     Spread { cells: Arc<[usize]> },
+
+    /// `(a, b, c) -> a * b + c` with one rounding, elementwise, with NumPy's broadcasting. If `scaled`,
+    /// the product is a [`Binary::Scale`]. Only passes write it, once derivatives have been taken.
+    MulAdd { negates_product: bool, negates_addend: bool, scaled: bool },
 }
 
 impl Op {

@@ -95,6 +95,12 @@ pub fn output_types(
             has_axis(x, *axis)?;
             x.with_dtype(x.dtype.join(Int))
         }
+        (Op::Cumsum { axis, .. }, [x, weights]) => {
+            has_axis(x, *axis)?;
+            broadcasts_to(weights, x)?;
+            x.with_dtype(Float)
+        }
+        (Op::MulAdd { .. }, [_, _, _]) => Type::sharing(Float, joint_shape(&args)?),
         (Op::Tridiagonal { axis, .. }, [lower, diagonal, upper, rhs]) => {
             has_axis(rhs, *axis)?;
             [lower, diagonal, upper].iter().try_for_each(|band| broadcasts_to(band, rhs))?;
@@ -214,7 +220,7 @@ pub fn output_types(
         (Op::Const(_) | Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast, _)
         | (Op::Reshape | Op::Transpose { .. } | Op::Window { .. } | Op::Slice(_), _)
         | (Op::Update { .. } | Op::Gather { .. } | Op::Scatter { .. } | Op::Reduce { .. }, _)
-        | (Op::Cumsum { .. } | Op::Tridiagonal { .. } | Op::StopGradient, _)
+        | (Op::Cumsum { .. } | Op::Tridiagonal { .. } | Op::StopGradient | Op::MulAdd { .. }, _)
         | (stack_ops!() | frame_ops!() | impure_ops!(), _) => {
             return malformed(op, "other arguments");
         }

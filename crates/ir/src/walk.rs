@@ -86,6 +86,7 @@ impl Inst {
             Op::Reduce { kind: Reduction::Min | Reduction::Max, .. } => false,
             Op::Const(_) | Op::Select | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => false,
             Op::Window { .. } | Op::Slice(_) | Op::Gather { .. } | Op::Tridiagonal { .. } => false,
+            Op::MulAdd { .. } => false,
             Op::StopGradient | Op::Fused(_) | stack_ops!() | frame_ops!() | impure_ops!() => false,
         }
     }

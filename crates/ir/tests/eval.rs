@@ -55,6 +55,19 @@ fn along_an_axis() {
 }
 
 #[test]
+fn a_product_is_added_with_one_rounding() {
+    let terms = "v1: float[2] = const [134217729, 0] v2: float[2] = const [134217729, NaN] \
+        v3: float = const [18014398777917440] v9: float[2] = mul_add(v1, v2, v3)";
+    check(&format!(
+        "{terms} negates_product=true negates_addend=false scaled=false => [-1, NaN]
+         {terms} negates_product=false negates_addend=true scaled=true => [1, -1.801439877791744e16]
+         v1: float[3] = const [1, NaN, 2] v2: float[3] = const [2, 0, 1] v9: float[3] = cumsum(v1, v2) axis=0 reverse=true => [4, 2, 2]
+         v1: float[2, 1] = const [1, -1] v9: float[2, 3] = cumsum(v0, v1) axis=0 reverse=false => [1, 2, 3, -3, -3, -3]
+         v1: float[2] = const [-134217728, 134217729] v2: float[2] = const [134217730, 134217729] v9: float[2] = cumsum(v1, v2) axis=0 reverse=false => [-1.801439877791744e16, 1]"
+    ));
+}
+
+#[test]
 fn zeros_and_nans() {
     let pairs = "v1: float[4] = const [NaN, 1, 0, -0.0] v2: float[4] = const [0, NaN, inf, 0]";
     for (op, wanted) in [

@@ -58,6 +58,7 @@ pub enum Kind {
         add: bool,
     },
     Sum,
+    /// It may have weights as a second operand.
     Cumsum {
         reverse: bool,
     },
@@ -71,6 +72,11 @@ pub enum Pointwise {
     Unary(Unary),
     Binary(Binary),
     Select,
+    MulAdd {
+        negates_product: bool,
+        negates_addend: bool,
+        scaled: bool,
+    },
     /// The elements of an input at these indices. `last` is as in [`Fit::Index`].
     Gather {
         table: usize,
@@ -91,6 +97,7 @@ impl Pointwise {
             Self::Unary(f) => f.definition().traits,
             Self::Binary(f) => f.definition().traits,
             Self::Select => own(SIMPLE, "select"),
+            Self::MulAdd { .. } => Traits { nan: Nan::Shows, ..own(SIMPLE, "mul_add") },
             Self::Gather { .. } => own(GATHER, "gather"),
         }
     }
@@ -169,6 +176,9 @@ impl Graph {
             Op::Unary(unary) => Kind::Pointwise(Pointwise::Unary(*unary)),
             Op::Binary(binary) => Kind::Pointwise(Pointwise::Binary(*binary)),
             Op::Select => Kind::Pointwise(Pointwise::Select),
+            &Op::MulAdd { negates_product, negates_addend, scaled } => {
+                Kind::Pointwise(Pointwise::MulAdd { negates_product, negates_addend, scaled })
+            }
             Op::Window { offset } => {
                 let [down, y, x] = last_three(offset, 0).map(|along| along as i32);
                 let (from, to) = (self.nodes[node.args[0]].bounds.low, node.bounds.low);
@@ -210,11 +220,13 @@ impl Graph {
         let mut scaled = Vec::with_capacity(self.nodes.len());
         for node in &self.nodes {
             let inherited = inherits(node) && node.args.iter().any(|&arg| scaled[arg]);
-            let is_guarded = matches!(
-                node.kind,
-                Kind::Pointwise(Pointwise::Binary(Binary::Scale))
-                    | Kind::Tridiagonal { scaled: true }
-            );
+            let is_guarded = match node.kind {
+                Kind::Pointwise(Pointwise::Binary(binary)) => binary == Binary::Scale,
+                Kind::Pointwise(Pointwise::MulAdd { scaled, .. })
+                | Kind::Tridiagonal { scaled } => scaled,
+                Kind::Cumsum { .. } => node.args.len() == 2,
+                _ => false,
+            };
             scaled.push(inherited || is_guarded);
         }
         scaled

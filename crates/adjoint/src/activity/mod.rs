@@ -341,6 +341,7 @@ fn differentiable(inst: &Inst, tables: &Tables) -> &'static [usize] {
         Op::Reduce { .. } | Op::Cumsum { .. } | ebbtide_ir::frame_ops!() => &[0],
         Op::Binary(_) | Op::Update { .. } => &[0, 1],
         Op::Select => &[1, 2],
+        Op::MulAdd { .. } => &[0, 1, 2],
         Op::Scatter { .. } => &[0, 2],
         Op::Tridiagonal { .. } => &[0, 1, 2, 3],
         Op::Const(_) | Op::StopGradient | Op::Fused(_) | stack_ops!() | impure_ops!() => &[],

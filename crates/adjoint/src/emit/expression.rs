@@ -22,6 +22,7 @@ impl Expression {
             Op::Unary(_)
             | Op::Binary(_)
             | Op::Select
+            | Op::MulAdd { .. }
             | Op::Broadcast
             | Op::Reshape
             | Op::Transpose { .. }

@@ -100,7 +100,7 @@ fn singular_args(op: &Op) -> &'static [usize] {
         Op::Const(_) | Op::Select | Op::Broadcast | Op::Reshape | Op::Transpose { .. } => &[],
         Op::Window { .. } | Op::Slice(_) | Op::Update { .. } | Op::Gather { .. } => &[],
         Op::Scatter { .. } | Op::Reduce { .. } | Op::Cumsum { .. } => &[],
-        Op::Tridiagonal { .. } | Op::StopGradient | Op::Fused(_) => &[],
+        Op::Tridiagonal { .. } | Op::MulAdd { .. } | Op::StopGradient | Op::Fused(_) => &[],
         stack_ops!() | ebbtide_ir::frame_ops!() | impure_ops!() => &[],
     }
 }

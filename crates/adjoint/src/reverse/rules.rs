@@ -90,7 +90,12 @@ impl Reverser<'_> {
                 let args = [vec![g.value], self.primal.all(&args[1..])].concat();
                 g.on(self.e.apply(Op::Sample { cells: cells.clone() }, &args))
             }
-            Op::Const(_) | Op::StopGradient | Op::Fused(_) | stack_ops!() | impure_ops!() => {
+            Op::Const(_)
+            | Op::StopGradient
+            | Op::MulAdd { .. }
+            | Op::Fused(_)
+            | stack_ops!()
+            | impure_ops!() => {
                 unreachable!("`{}` is never active", op.name())
             }
         };

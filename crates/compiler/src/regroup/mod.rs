@@ -8,7 +8,7 @@
 mod terms;
 #[cfg(test)]
 mod tests;
-mod timing;
+pub mod timing;
 
 use crate::writer::{Writer, at_position};
 use ebbtide_ir::{Binary, Block, Inst, Op, Reduction, Region, Sweeps, Tables, Value};
@@ -16,12 +16,24 @@ use rustc_hash::FxHashMap;
 use terms::Sum;
 use timing::Times;
 
-pub fn regroup(Sweeps { tables, phases }: &mut Sweeps) {
+pub use terms::is_sum;
+
+pub fn regroup(sweeps: &mut Sweeps) {
+    for_each_reverse_step(sweeps, |step, tables, times| {
+        Regrouper::new(step, tables, times).block(step)
+    });
+}
+
+/// Rewrites those of time loops, and removes what is then dead.
+pub fn for_each_reverse_step(
+    Sweeps { tables, phases }: &mut Sweeps,
+    rewrite: impl Fn(&mut Block, &mut Tables, Times),
+) {
     for phase in phases.iter_mut().filter(|phase| phase.steps.is_some()) {
         let Some(reverse) = &mut phase.reverse else { continue };
         let step = &mut reverse.step;
         let times = Times::new(&step.params[2 * phase.finals.len() + reverse.kept..]);
-        Regrouper::new(step, tables, times).block(step);
+        rewrite(step, tables, times);
         ebbtide_adjoint::prune(step);
     }
 }

@@ -1,4 +1,5 @@
 use super::regroup;
+use crate::contract::contract;
 use ebbtide_ir::*;
 use fastrand::Rng;
 
@@ -28,7 +29,7 @@ fn random_step(rng: &mut Rng, b: &mut Builder, state: Value, g: Value) -> Built<
         let [x, y] = [(); 2].map(|()| values[values.len() - 1 - rng.usize(..values.len().min(4))]);
         let layer = rng.usize(..SHAPE[0]);
         let region = [layer..layer + 1, 0..SHAPE[1], 0..SHAPE[2]].map(Span::from);
-        values.push(match rng.u8(..12) {
+        values.push(match rng.u8(..14) {
             0..3 if reach + 5 <= MARGIN => {
                 let far = if rng.u8(..4) == 0 { 5 } else { 1 };
                 reach += far as usize;
@@ -38,6 +39,15 @@ fn random_step(rng: &mut Rng, b: &mut Builder, state: Value, g: Value) -> Built<
             5..7 => b.binary(Binary::Sub, x, y)?,
             7 => b.unary(Unary::Neg, x)?,
             8 => b.binary(Binary::Scale, x, state)?,
+            12 => {
+                let number = b.float(-2.0);
+                b.binary(Binary::Mul, number, x)?
+            }
+            13 => {
+                let product = b.binary(Binary::Scale, x, state)?;
+                let sum = b.reduce(Reduction::Sum, product, 0)?;
+                b.binary(Binary::Add, y, sum)?
+            }
             9 => {
                 let running = b.cumsum(x, 0, rng.bool())?;
                 let sum = b.reduce(Reduction::Sum, running, 0)?;
@@ -56,13 +66,16 @@ fn random_step(rng: &mut Rng, b: &mut Builder, state: Value, g: Value) -> Built<
 /// Small whole numbers add up to the same in any order.
 #[test]
 fn sums_keep_their_terms() {
-    let mut changed = 0;
+    let (mut changed, mut contracted) = (0, 0);
     for seed in 0..300 {
         let mut rng = Rng::with_seed(seed);
         let before = sweeps(|b, state, g| random_step(&mut rng, b, state, g));
         let mut after = before.clone();
         regroup(&mut after);
         changed += usize::from(after != before);
+        contract(&mut after);
+        let is_mul_add = |inst: &Inst| matches!(inst.op, Op::MulAdd { .. });
+        contracted += usize::from(step_of(&after).insts.iter().any(is_mul_add));
         let mut whole =
             || Vec::from_iter((0..SHAPE.iter().product()).map(|_| rng.i8(-2..=2).into()));
         let args = Vec::from_iter((0..3).map(|_| Array::from(&whole()[..])));
@@ -77,7 +90,7 @@ fn sums_keep_their_terms() {
         });
         assert_eq!(before, after, "seed {seed}");
     }
-    assert!(changed > 200);
+    assert!(changed > 200 && contracted > 50);
 }
 
 #[test]
@@ -98,4 +111,22 @@ fn a_cotangents_terms_come_row_by_row_and_a_forward_sum_stays() {
     };
     let names = Vec::from_iter(step_of(&sweeps).insts.iter().map(name));
     assert_eq!(names, ["1", "-1", "add", "add", "-1", "add", "1", "add"]);
+}
+
+#[test]
+fn only_a_cotangents_products_become_multiply_adds() {
+    let mut sweeps = sweeps(|b, state, g| {
+        let mut results = Vec::new();
+        for x in [state, g] {
+            let product = b.binary(Binary::Mul, x, state)?;
+            results.push(b.binary(Binary::Sub, x, product)?);
+        }
+        let (summed, shared) = (b.binary(Binary::Scale, g, state)?, b.binary(Binary::Scale, g, g)?);
+        results.extend([b.cumsum(summed, 0, true)?, b.binary(Binary::Add, g, shared)?, shared]);
+        Ok(results)
+    });
+    contract(&mut sweeps);
+    let each = step_of(&sweeps).insts.iter().map(|inst| (inst.op.name(), inst.args.len()));
+    let wanted = [("mul", 2), ("sub", 2), ("mul_add", 3), ("scale", 2), ("cumsum", 2), ("add", 2)];
+    assert_eq!(Vec::from_iter(each), wanted);
 }

@@ -241,9 +241,7 @@ fn solve(systems: &Systems, out: &mut [f64], args: [&[f64]; 4]) {
     let (&Systems { ref across, along, scaled }, [lower, diagonal, upper, rhs]) = (systems, args);
     const WIDTH: usize = 16;
     let times = |a, b| if scaled { crate::elementwise::scale(a, b) } else { a * b };
-    let minus_times = |c: f64, a: f64, b: f64| {
-        if scaled && (a == 0.0 || b == 0.0) { c } else { (-a).mul_add(b, c) }
-    };
+    let minus_times = |c, a: f64, b| super::products::plus_product(scaled, -a, b, c);
     let row = across.row;
     let mut ratios = Array::scratch(along.len * row.len.min(WIDTH));
     let ratios = ratios.make_mut();

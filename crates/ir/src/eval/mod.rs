@@ -5,6 +5,7 @@ mod along;
 mod assembly;
 mod block;
 pub(crate) mod loops;
+mod products;
 mod scalars;
 mod stack;
 mod strided;
@@ -19,6 +20,7 @@ use crate::*;
 use along::{Along, Systems};
 use assembly::Assembly;
 use loops::Rows;
+use products::{MulAdd, WeightedSums};
 use sharing::share_items;
 use std::sync::Arc;
 use strided::{Nest, View};
@@ -53,6 +55,7 @@ enum Work {
     Unary(Unary),
     Binary(Binary, Nest<3>),
     Select(Box<Nest<4>>),
+    MulAdd(Box<MulAdd>),
     Copy {
         nest: Nest<2>,
         pads: bool,
@@ -76,6 +79,7 @@ enum Work {
         along: Along,
         reverse: bool,
     },
+    WeightedSums(Box<WeightedSums>),
     Tridiagonal(Box<Systems>),
     Push {
         most: usize,
@@ -112,6 +116,10 @@ impl Prepared {
                 let views = [dense(), spread(0), spread(1), spread(2)];
                 Work::Select(Nest::new(&out.shape, views).into())
             }
+            &Op::MulAdd { negates_product, negates_addend, scaled } => {
+                let nest = Nest::new(&out.shape, [dense(), spread(0), spread(1), spread(2)]);
+                Work::MulAdd(MulAdd { nest, negates_product, negates_addend, scaled }.into())
+            }
             Op::Broadcast => copy(spread(0)),
             Op::Transpose { order } => {
                 let strides = View::dense(shape(0)).strides;
@@ -134,6 +142,9 @@ impl Prepared {
                     (Reduction::Max, _) => f64::NEG_INFINITY,
                 };
                 Work::Reduce { along: Along::new(shape(0), axis), kind, identity }
+            }
+            &Op::Cumsum { axis, reverse } if inst.args.len() == 2 => {
+                Work::WeightedSums(WeightedSums::new(shape(0), shape(1), axis, reverse).into())
             }
             &Op::Cumsum { axis, reverse } => {
                 Work::Cumsum { along: Along::new(shape(0), axis), reverse }
@@ -238,6 +249,8 @@ impl Prepared {
                 (f.definition().value)(Rows { nest: Some(nest), out, a: args[0], b: args[1] })
             }),
             Work::Select(nest) => loops::select(nest, out, args[0], args[1], args[2]),
+            Work::MulAdd(work) => products::mul_add(work, out, [args[0], args[1], args[2]]),
+            Work::WeightedSums(work) => products::weighted_sums(work, out, args[0], args[1]),
             Work::Copy { nest, pads: false } => {
                 nest.in_shares(out, |nest, out| nest.copy(out, args[0]))
             }

@@ -106,6 +106,7 @@ operations! {
     "const" Const(numbers),
     "step" Step,
     "select" Select,
+    "mul_add" MulAdd { negates_product, negates_addend, scaled },
     "broadcast" Broadcast,
     "reshape" Reshape,
     "transpose" Transpose { order },

@@ -178,7 +178,11 @@ impl<'a> Rules<'a> for Traced<'a> {
             | Op::ReceiveAdjoint
             | Op::ReverseSums { .. }
             | stack_ops!()
+            | Op::MulAdd { .. }
             | Op::Fused(_) => return refuse("cannot be in a traced program"),
+            Op::Cumsum { .. } if inst.args.len() > 1 => {
+                return refuse("cannot have weights in a traced program");
+            }
             Op::AddMisfit | Op::Record { .. } if in_rule() => {
                 return refuse("cannot be in a custom rule, which runs only in reverse");
             }

@@ -66,7 +66,7 @@ fn role_of_operation(inst: &Inst, tables: &Tables) -> Role {
         Op::Reshape if from == to => Role::View,
         Op::Window { offset } if is_stencil(offset) => Role::View,
         Op::Slice(region) if is_one_layer(region) => Role::View,
-        Op::Unary(_) | Op::Binary(_) | Op::Select => Role::Work,
+        Op::Unary(_) | Op::Binary(_) | Op::Select | Op::MulAdd { .. } => Role::Work,
         Op::Update { region, .. } if is_one_layer(region) => Role::Work,
         Op::Reduce { kind: Reduction::Sum, axis }
         | Op::Cumsum { axis, .. }

@@ -40,6 +40,8 @@ pub fn why_unfused(inst: &Inst, tables: &Tables) -> Option<&'static str> {
         Op::Reduce { .. } | Op::Cumsum { .. } | Op::Tridiagonal { .. } => {
             "it sums or solves along rows or columns, not layers"
         }
-        Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast => "it works on a single column",
+        Op::Unary(_) | Op::Binary(_) | Op::Select | Op::MulAdd { .. } | Op::Broadcast => {
+            "it works on a single column"
+        }
     })
 }

@@ -135,7 +135,6 @@ impl<'a, M: Memory> Body<'a, M> {
             _ => step.args().map(|arg| self.operand(arg)).collect(),
         };
         let (all, carry) = (args.join(", "), format!("&mut carry{id}{EACH}"));
-        let guard = |scaled: bool| if scaled { "GUARDED" } else { "false" };
         let value = match step.action {
             Action::Zero => "splat(0.0)".into(),
             Action::Number(index) => format!("splat({})", self.memory.number(index)),
@@ -170,6 +169,9 @@ impl<'a, M: Memory> Body<'a, M> {
                     true => picked,
                     false => format!("if k == {at} {{ {picked} }} else {{ {all} }}"),
                 }
+            }
+            Action::Cumsum { .. } if args.len() == 2 => {
+                format!("accumulate_product::<GUARDED>({carry}, {all})")
             }
             Action::Sum | Action::Cumsum { .. } => format!("accumulate({carry}, {all})"),
             Action::Pivot => format!("pivot({carry}, {all})"),
@@ -217,6 +219,13 @@ impl<'a, M: Memory> Body<'a, M> {
         };
         let call = match op {
             Pointwise::Select => format!("select({}, {}, {})", truth(0), args[1], args[2]),
+            Pointwise::MulAdd { negates_product, negates_addend, scaled } => {
+                // The negations become part of the instruction.
+                let signed = |negates: bool, x| if negates { format!("op_neg({x})") } else { x };
+                let a = signed(!negates_product, args[0].clone());
+                let c = signed(negates_addend, args[2].clone());
+                format!("minus_scaled::<{}>({c}, {a}, {})", guard(scaled), args[1])
+            }
             Pointwise::Gather { table, last } => {
                 let (index, last) = (&args[0], self.memory.number(last));
                 format!("gather(*arrays.add({table}), keep(is_index({index}, {last}), {index}))")
@@ -262,6 +271,10 @@ fn at_layer(
             format!("if 0 <= {k} && {k} < {layers} {{ {} }} else {{ splat(0.0) }}", read(&k))
         }
     }
+}
+
+fn guard(scaled: bool) -> &'static str {
+    if scaled { "GUARDED" } else { "false" }
 }
 
 fn is_test(op: Pointwise) -> bool {

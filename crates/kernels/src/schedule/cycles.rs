@@ -70,6 +70,7 @@ fn best_gait(column: &Column, passes: &Passes) -> Gait {
 /// The cycles for which a layer holds up the next.
 const ADDITION: usize = 2;
 const MULTIPLICATION: usize = 3;
+const MULTIPLY_ADD: usize = 4;
 const QUOTIENT: usize = 13;
 
 /// What a pass does in one of its middle layers.
@@ -168,6 +169,7 @@ impl Work {
         let (operations, chain) = match step.action {
             _ if is_hoisted => (0, 0),
             Action::InLayers { .. } | Action::Recall(_) | Action::Store(_) => (0, 0),
+            Action::Cumsum { .. } if step.args().count() == 2 => (1, MULTIPLY_ADD),
             Action::Sum | Action::Cumsum { .. } => (1, ADDITION),
             Action::Pivot => (6, ADDITION + 2 * MULTIPLICATION + QUOTIENT),
             Action::Eliminate { .. } => (3, ADDITION + 2 * MULTIPLICATION),

@@ -145,7 +145,9 @@ impl Expansion<'_> {
             Kind::Sum => {
                 column.push(Action::Sum, &args[..1], self.graph.nodes[node.args[0]].layers)
             }
-            Kind::Cumsum { reverse } => column.push(Action::Cumsum { reverse }, &args[..1], layers),
+            Kind::Cumsum { reverse } => {
+                column.push(Action::Cumsum { reverse }, &args[..node.args.len()], layers)
+            }
             Kind::Tridiagonal { scaled } => column.tridiagonal(args, scaled, layers),
         };
         Some(Made { step, is_clean, is_wild })
@@ -165,7 +167,9 @@ impl Expansion<'_> {
             matches!(self.graph.nodes[node.args[position]].kind, Kind::Number { finite: true, .. })
         };
         match node.kind {
-            Kind::Copy | Kind::Window { .. } | Kind::Sum | Kind::Cumsum { .. } => within(0),
+            Kind::Copy | Kind::Window { .. } | Kind::Sum | Kind::Cumsum { .. } => {
+                node.args.len() == 1 && within(0)
+            }
             Kind::Pointwise(Pointwise::Unary(Unary::Neg)) => within(0),
             Kind::Pointwise(Pointwise::Select) => within(1) && within(2),
             Kind::SetLayer { .. }

@@ -58,6 +58,10 @@ fn supports(graph: &Graph, signless: &[bool]) -> Vec<Option<Bounds>> {
         };
         let cells = match node.kind {
             Kind::Zero => None,
+            Kind::Cumsum { .. } if node.args.len() == 2 => overlap(of(0), of(1)),
+            Kind::Pointwise(Pointwise::MulAdd { scaled: true, .. }) => {
+                hull(overlap(of(0), of(1)), of(2))
+            }
             Kind::Copy | Kind::Sum | Kind::Cumsum { .. } => of(0),
             Kind::Window { offset, .. } => of(0).map(|cells| cells.moved(opposite(offset))),
             Kind::Tridiagonal { scaled: true } => of(3),

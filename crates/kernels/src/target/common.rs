@@ -205,7 +205,7 @@ pub unsafe fn op_scale<const GUARDED: bool>(a: V, b: V) -> V {
 }
 
 #[inline(always)]
-unsafe fn minus_scaled<const GUARDED: bool>(c: V, a: V, b: V) -> V {
+pub unsafe fn minus_scaled<const GUARDED: bool>(c: V, a: V, b: V) -> V {
     let difference = minus_product(c, a, b);
     if GUARDED { select(and(truth(a), truth(b)), difference, c) } else { difference }
 }
@@ -223,6 +223,12 @@ pub unsafe fn op_max(a: V, b: V) -> V {
 #[inline(always)]
 pub unsafe fn accumulate(sum: &mut V, term: V) -> V {
     *sum = op_add(*sum, term);
+    *sum
+}
+
+#[inline(always)]
+pub unsafe fn accumulate_product<const GUARDED: bool>(sum: &mut V, a: V, b: V) -> V {
+    *sum = minus_scaled::<GUARDED>(*sum, op_neg(a), b);
     *sum
 }
 

@@ -34,7 +34,12 @@ pub fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
         };
         let made = match rng.usize(..21) {
             0 => b.unary(UNARY[rng.usize(..UNARY.len())], x),
-            1..=4 => match BINARY[rng.usize(..BINARY.len())] {
+            4 => {
+                let op =
+                    Op::MulAdd { negates_product: rng.bool(), negates_addend: rng.bool(), scaled };
+                b.infer(op, &[x, y, z], None).map(|outs| outs[0])
+            }
+            1..=3 => match BINARY[rng.usize(..BINARY.len())] {
                 Binary::Mul | Binary::Div if scaled => b.binary(Binary::Scale, x, y),
                 binary => b.binary(binary, x, y),
             },
@@ -63,6 +68,10 @@ pub fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
                 b.window(sum, &back, &shape)
             }
             12 => b.reduce(Reduction::Sum, x, 0),
+            13 if scaled && rng.bool() => {
+                let op = Op::Cumsum { axis: 0, reverse: rng.bool() };
+                b.infer(op, &[x, y], None).map(|outs| outs[0])
+            }
             13 => b.cumsum(x, 0, rng.bool()),
             14 if scaled => {
                 let args = [values[2], values[1], values[4], x];

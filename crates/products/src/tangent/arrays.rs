@@ -67,7 +67,12 @@ impl Forward<'_> {
                 self.product(factors, axis)[1]
             }
             Op::Tridiagonal { axis, .. } => self.tridiagonal(args, y, axis),
-            Op::Const(_) | Op::StopGradient | Op::Fused(_) | stack_ops!() | impure_ops!() => {
+            Op::Const(_)
+            | Op::StopGradient
+            | Op::MulAdd { .. }
+            | Op::Fused(_)
+            | stack_ops!()
+            | impure_ops!() => {
                 unreachable!("`{}` is never active", inst.op.name())
             }
         }

@@ -16,7 +16,7 @@ impl Columns {
         let is_field = |value: &Value| tables[*value].is_field;
         // The rules of types keep these off the grid's axes, if they give a field.
         let is_apart = match &inst.op {
-            Op::Unary(_) | Op::Binary(_) | Op::Select | Op::Broadcast => true,
+            Op::Unary(_) | Op::Binary(_) | Op::Select | Op::MulAdd { .. } | Op::Broadcast => true,
             Op::Transpose { .. } | Op::Slice(_) | Op::Update { .. } => true,
             Op::Reduce { .. } | Op::Cumsum { .. } | Op::Tridiagonal { .. } => true,
             Op::Window { offset } => offset.ends_with(&[0, 0]),

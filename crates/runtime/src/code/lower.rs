@@ -315,6 +315,7 @@ impl Lowering<'_> {
                     Op::Unary(_)
                         | Op::Binary(_)
                         | Op::Reduce { .. }
+                        | Op::MulAdd { .. }
                         | Op::Cumsum { .. }
                         | Op::Tridiagonal { .. }
                 );

@@ -431,6 +431,7 @@ impl Rules for Placing<'_> {
             }
             op @ (control_ops!()
             | result_ops!()
+            | Op::MulAdd { .. }
             | stack_ops!()
             | ebbtide_ir::frame_ops!()
             | Op::Fused(_)) => {

@@ -260,6 +260,7 @@ impl Rules for Sorting<'_> {
             message_ops!() => return Received,
             op @ (control_ops!()
             | result_ops!()
+            | Op::MulAdd { .. }
             | stack_ops!()
             | ebbtide_ir::frame_ops!()
             | Op::Fused(_)) => {

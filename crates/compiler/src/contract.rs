@@ -1,0 +1,109 @@
+//! Makes multiply-adds of the products that a block's reverse step adds to its cotangents.
+//!
+//! Forward values keep their bits, so the reverse step takes the branches that the forward one took.
+//! A block has one program for the whole grid, so nothing here depends on how that is divided.
+
+use crate::regroup::timing::Times;
+use crate::writer::{Writer, at_position};
+use ebbtide_ir::{Binary, Block, DType, Inst, Op, Reduction, Sweeps, Tables, Value};
+use rustc_hash::FxHashMap;
+
+pub fn contract(sweeps: &mut Sweeps) {
+    crate::regroup::for_each_reverse_step(sweeps, |step, tables, mut times| {
+        step.insts.iter().for_each(|inst| times.learn(inst, tables));
+        let products = products(step, tables, &times);
+        let mut writer = Writer::new(tables);
+        for mut inst in std::mem::take(&mut step.insts) {
+            writer.site = inst.site;
+            take_in(&mut inst, &products, &mut writer);
+            writer.insts.push(inst);
+        }
+        step.insts = writer.insts;
+    });
+}
+
+#[derive(Clone)]
+struct Product {
+    factors: [Value; 2],
+    scaled: bool,
+    /// The window through which the first factor is seen. The second is then the same everywhere.
+    window: Option<Op>,
+    users: usize,
+}
+
+/// Whether an instruction could multiply for itself, in place of reading this product.
+fn adds(inst: &Inst, product: Value, tables: &Tables) -> bool {
+    let elements = |value: Value| tables[value].elements();
+    match inst.op {
+        Op::Binary(Binary::Add | Binary::Sub) => {
+            inst.args[0] != inst.args[1] && elements(inst.outs[0]) == elements(product)
+        }
+        Op::Cumsum { axis, .. } | Op::Reduce { kind: Reduction::Sum, axis } => {
+            axis + 3 == tables[product].shape.len() && tables[product].shape[axis] > 1
+        }
+        _ => false,
+    }
+}
+
+/// The products that are only ever added to something. One with another user is made anyway.
+fn products(step: &Block, tables: &Tables, times: &Times) -> FxHashMap<Value, Product> {
+    let mut products = FxHashMap::<Value, Product>::default();
+    let is_shift = |inst: &Inst, product: &Product| {
+        matches!(inst.op, Op::Window { .. })
+            && crate::regroup::is_sum(inst, tables)
+            && product.window.is_none()
+            && !product.scaled
+            && !tables[product.factors[1]].is_field
+    };
+    let mut others = step.results.clone();
+    for inst in &step.insts {
+        for value in inst.uses() {
+            let Some(product) = products.get_mut(&value) else { continue };
+            product.users += 1;
+            if is_shift(inst, product) {
+                let moved = Product { window: Some(inst.op.clone()), users: 0, ..product.clone() };
+                products.insert(inst.outs[0], moved);
+            } else if !adds(inst, value, tables) {
+                others.push(value);
+            }
+        }
+        if let Op::Binary(f @ (Binary::Mul | Binary::Scale)) = inst.op
+            && let Some(at) = (0..2).find(|&at| tables[inst.args[at]] == tables[inst.outs[0]])
+            && tables[inst.outs[0]].is_field
+            && tables[inst.outs[0]].dtype == DType::Float
+            && times.of(inst.outs[0]).lag.is_some()
+        {
+            let (factors, scaled) = ([inst.args[at], inst.args[1 - at]], f == Binary::Scale);
+            products.insert(inst.outs[0], Product { factors, scaled, window: None, users: 0 });
+        }
+    }
+    others.iter().for_each(|value| _ = products.remove(value));
+    products
+}
+
+fn take_in(inst: &mut Inst, products: &FxHashMap<Value, Product>, writer: &mut Writer) {
+    let added = inst.args.iter().enumerate().rev().filter_map(|(at, &arg)| {
+        Some((at, products.get(&arg).filter(|_| adds(inst, arg, writer.tables))?))
+    });
+    let Some((at, product)) = added.min_by_key(|(_, product)| product.users) else { return };
+    let Product { factors: [mut a, b], scaled, window, .. } = product.clone();
+    let op = inst.op.clone();
+    if !scaled && !matches!(op, Op::Binary(_)) {
+        return;
+    }
+    if let Some(window) = window {
+        a = writer.push(window, &[a], Some(writer.tables[a].clone()))[0];
+    }
+    (inst.op, inst.args) = match op {
+        Op::Binary(f) => {
+            let [negates_addend, negates_product] = [0, 1].map(|own| f == Binary::Sub && at == own);
+            (Op::MulAdd { negates_product, negates_addend, scaled }, vec![a, b, inst.args[1 - at]])
+        }
+        Op::Reduce { axis, .. } => {
+            let (shape, running) = (writer.shape(a), Op::Cumsum { axis, reverse: false });
+            let last = at_position(&shape, axis, shape[axis] - 1);
+            (Op::Slice(last.into()), vec![writer.apply(running, &[a, b])])
+        }
+        running => (running, vec![a, b]),
+    };
+}
