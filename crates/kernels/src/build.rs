@@ -113,7 +113,9 @@ impl Source {
 fn crate_text(jobs: &[&Source], isa: Isa) -> String {
     let (common, math) = (include_str!("target/common.rs"), ebbtide_ir::MATH_SOURCE);
     let (verdict, vectors) = (include_str!("verdict.rs"), isa.prelude());
-    let strips = include_str!("target/strips.rs");
+    // `rustc` would check it though nothing used it.
+    let has_strips = jobs.iter().any(|source| source.text.contains("strips::"));
+    let strips = if has_strips { include_str!("target/strips.rs") } else { "" };
     let rows = concat!(include_str!("target/rows.rs"), include_str!("rows/backlog.rs"));
     let mut text = format!(
         "#![no_std]\n#![allow(warnings)]\nuse prelude::*;\n\

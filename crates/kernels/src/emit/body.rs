@@ -20,16 +20,29 @@ struct Segment {
 
 /// How a stage reaches what it does not compute. Each method gives Rust text.
 pub trait Memory {
+    /// Whether a layer's stores follow all its loads, which the optimiser can then share.
+    const STORES_LAST: bool = false;
+
     fn load(&mut self, buffer: Buffer, offset: Offset, k: &str) -> String;
     fn store(&mut self, buffer: Buffer, k: &str, value: &str) -> String;
     /// The lanes that lie in these cells and in the stage's.
     fn mask(&mut self, cells: Bounds) -> String;
     fn number(&self, index: usize) -> String;
 
-    /// What must come before the pass that has just been written.
-    fn before_pass(&mut self, _pass: usize) -> String {
-        String::new()
+    /// What goes with the pass that has just been written.
+    fn round_pass(&mut self, _pass: usize) -> RoundPass {
+        RoundPass::default()
     }
+}
+
+#[derive(Default)]
+pub struct RoundPass {
+    /// Comes before the loop, once for each vector.
+    pub start: String,
+    /// Comes before the loop, once for the vectors that go through it together.
+    pub before: String,
+    /// Ends each layer.
+    pub advance: String,
 }
 
 pub struct Body<'a, M> {
@@ -39,20 +52,34 @@ pub struct Body<'a, M> {
     segments: Vec<Segment>,
     /// The statements of the segment under way.
     text: String,
+    /// Those that end it.
+    stores: String,
     pub column_elements: usize,
     /// Where each value that outlives its pass is kept.
     slots: BTreeMap<usize, usize>,
     /// The layered steps that the current pass already has in variables.
     in_scope: BTreeSet<usize>,
+    /// The layers in which the current pass does otherwise than in the one above.
+    seams: BTreeSet<i32>,
 }
 
 impl<'a, M: Memory> Body<'a, M> {
     /// `in_pass` has further statements for each pass.
     pub fn new(graph: &'a Graph, stage: &'a Stage, memory: M, in_pass: &[String]) -> Self {
         let Stage { column, passes, .. } = stage;
-        let (segments, text, slots, in_scope) = Default::default();
-        let mut body =
-            Self { graph, stage, memory, segments, text, column_elements: 0, slots, in_scope };
+        let (segments, text, stores, column_elements, slots, in_scope, seams) = Default::default();
+        let mut body = Self {
+            graph,
+            stage,
+            memory,
+            segments,
+            text,
+            stores,
+            column_elements,
+            slots,
+            in_scope,
+            seams,
+        };
 
         let slot_size = WIDEST * passes.passes.iter().map(|pass| pass.layers).max().unwrap_or(0);
         let mut busy_until: Vec<usize> = Vec::new();
@@ -108,19 +135,22 @@ impl<'a, M: Memory> Body<'a, M> {
         steps.iter().for_each(|&id| self.step(id));
         let (layers, reverse) =
             (passes.passes[pass].layers, passes.passes[pass].reverse == Some(true));
-        let before = self.memory.before_pass(pass);
-        if self.text.contains("= if ") {
-            // The guarded form seldom runs, and is not worth compiling three times.
-            let head =
-                format!("peeled(!GUARDED, {layers}, {reverse}, #[inline(always)] |k: isize|");
-            self.end_segment([format!("{before}{head} {{\n"), "});\n".into()], Some(pass));
-        } else {
-            let order = if reverse { ".rev()" } else { "" };
-            self.end_segment(
-                [format!("{before}for k in (0..{layers}isize){order} {{\n"), "}\n".into()],
-                Some(pass),
-            );
-        }
+        let RoundPass { start, before, advance } = self.memory.round_pass(pass);
+        self.segments.last_mut().expect("one has just ended").text += &start;
+        self.text += &(std::mem::take(&mut self.stores) + &advance);
+        // The guarded form seldom runs, and is not worth compiling three times.
+        let seams = std::mem::take(&mut self.seams);
+        let [top, bottom] = [1, layers as i32 - 1]
+            .map(|seam| if seams.contains(&seam) { "!GUARDED" } else { "false" });
+        let around = match seams.is_empty() {
+            true if reverse => [format!("for k in (0..{layers}isize).rev() {{\n"), "}\n".into()],
+            true => [format!("for k in 0..{layers}isize {{\n"), "}\n".into()],
+            false => {
+                let head = format!("peeled([{top}, {bottom}], {layers}, {reverse}");
+                [format!("{head}, #[inline(always)] |k: isize| {{\n"), "});\n".into()]
+            }
+        };
+        self.end_segment([before + &around[0], around[1].clone()], Some(pass));
         self.in_scope.clear();
         for id in steps.iter().filter(|&&id| column.steps[id].gives_one_layer()) {
             line!(self.text, "let v{id}{EACH} = carry{id}{EACH};");
@@ -140,16 +170,20 @@ impl<'a, M: Memory> Body<'a, M> {
             Action::Number(index) => format!("splat({})", self.memory.number(index)),
             Action::Load { buffer, offset, layer } => {
                 let layers = self.graph.nodes[buffer.node(self.graph)].layers;
-                at_layer(layer, [layers, step.layers], |k| self.memory.load(buffer, offset, k))
+                self.at_layer(layer, [layers, step.layers], |this, k| {
+                    this.memory.load(buffer, offset, k)
+                })
             }
             Action::Store(buffer) => {
                 let k = if step.layers > 1 { "k" } else { "0" };
-                return line!(self.text, "{}", self.memory.store(buffer, k, &all));
+                let store = self.memory.store(buffer, k, &all);
+                return self.store(store, step.layers);
             }
             Action::Pointwise(op) => self.pointwise(id, op, &args),
             Action::Mask(cells) => format!("keep({}, {all})", self.memory.mask(cells)),
             Action::InLayers { from, to } => {
-                format!("if {from} <= k && k < {to} {{ {} }} else {{ {} }}", args[0], args[1])
+                self.seams.extend([from, to]);
+                format!("in_layers({from}, {to}, k, {all})")
             }
             // Within one pass, it is the layer just visited.
             Action::Recall(_) if passes.place[step.arg(0)] == passes.place[id] => {
@@ -157,8 +191,8 @@ impl<'a, M: Memory> Body<'a, M> {
             }
             Action::Recall(layer) => {
                 let layers = column.steps[step.arg(0)].layers;
-                at_layer(layer, [layers, step.layers], |k| {
-                    format!("load({})", self.slot(step.arg(0), k))
+                self.at_layer(layer, [layers, step.layers], |this, k| {
+                    format!("load({})", this.slot(step.arg(0), k))
                 })
             }
             Action::Pick(at) => {
@@ -167,7 +201,10 @@ impl<'a, M: Memory> Body<'a, M> {
                 let picked = format!("core::mem::replace({carry}, {all})");
                 match at == last {
                     true => picked,
-                    false => format!("if k == {at} {{ {picked} }} else {{ {all} }}"),
+                    false => {
+                        self.seams.extend([at as i32, at as i32 + 1]);
+                        format!("if k == {at} {{ {picked} }} else {{ {all} }}")
+                    }
                 }
             }
             Action::Cumsum { .. } if args.len() == 2 => {
@@ -185,8 +222,13 @@ impl<'a, M: Memory> Body<'a, M> {
         line!(self.text, "let v{id}{EACH} = {value};");
         self.in_scope.insert(id);
         if self.slots.contains_key(&id) {
-            line!(self.text, "store({}, v{id}{EACH});", self.slot(id, "k"));
+            self.store(format!("store({}, v{id}{EACH});", self.slot(id, "k")), step.layers);
         }
+    }
+
+    fn store(&mut self, statement: String, layers: usize) {
+        let text = if M::STORES_LAST && layers > 1 { &mut self.stores } else { &mut self.text };
+        line!(text, "{statement}");
     }
 
     /// The variable that holds a step, fetched first if this pass has not met it yet.
@@ -203,7 +245,29 @@ impl<'a, M: Memory> Body<'a, M> {
     }
 
     fn slot(&self, id: usize, k: &str) -> String {
-        format!("at(kept{EACH}, {} + {k} * LANES)", self.slots[&id])
+        format!("slot(kept{EACH}, {}, {k})", self.slots[&id])
+    }
+
+    /// In a pass over `within` layers, reads one of `layers`, given the way to read layer `k`.
+    fn at_layer(
+        &mut self,
+        layer: Layer,
+        [layers, within]: [usize; 2],
+        read: impl Fn(&mut Self, &str) -> String,
+    ) -> String {
+        match layer {
+            Layer::At(at) => {
+                assert!(at < layers);
+                read(self, &at.to_string())
+            }
+            Layer::Down(0) if layers >= within => read(self, "k"),
+            Layer::Down(down) => {
+                let [from, to] = [-down, layers as i32 - down];
+                self.seams.extend([from, to]);
+                let value = read(self, &format!("(k + {down})"));
+                format!("if is_within({from}, {to}, k) {{ {value} }} else {{ splat(0.0) }}")
+            }
+        }
     }
 
     /// A test gives a lane mask `m`, beside the 0 or 1 that is its value.
@@ -252,25 +316,6 @@ impl<'a, M: Memory> Body<'a, M> {
 /// The statements once for each of the vectors that go abreast.
 pub fn for_each(text: &str, abreast: usize) -> String {
     (0..abreast).map(|nth| text.replace(EACH, &format!("_{nth}"))).collect()
-}
-
-/// In a pass over `within` layers, reads one of `layers`, given the way to read layer `k`.
-fn at_layer(
-    layer: Layer,
-    [layers, within]: [usize; 2],
-    mut read: impl FnMut(&str) -> String,
-) -> String {
-    match layer {
-        Layer::At(at) => {
-            assert!(at < layers);
-            read(&at.to_string())
-        }
-        Layer::Down(0) if layers >= within => read("k"),
-        Layer::Down(down) => {
-            let k = format!("(k + {down})");
-            format!("if 0 <= {k} && {k} < {layers} {{ {} }} else {{ splat(0.0) }}", read(&k))
-        }
-    }
 }
 
 fn guard(scaled: bool) -> &'static str {

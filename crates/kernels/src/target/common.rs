@@ -103,20 +103,27 @@ impl Ahead {
     }
 }
 
-/// A pass whose end layers have code of their own, so that the others need no tests of `k`.
+/// A pass whose top or bottom layer has code of its own, so that the others need no tests of `k`.
 #[inline(always)]
-pub fn peeled(peels: bool, layers: isize, reverse: bool, mut layer: impl FnMut(isize)) {
+pub fn peeled([top, bottom]: [bool; 2], layers: isize, reverse: bool, mut layer: impl FnMut(isize)) {
     let nth = |n: isize| if reverse { layers - 1 - n } else { n };
-    let ends = isize::from(peels);
-    if peels {
+    let (first, last) = if reverse { (bottom, top) } else { (top, bottom) };
+    if first {
         layer(nth(0));
     }
-    for n in ends..layers - ends {
+    for n in first as isize..layers - last as isize {
         layer(nth(n));
     }
-    if peels {
+    if last {
         layer(nth(layers - 1));
     }
+}
+
+// `rustc` checks each operator and each untyped number slowly, so kernels call these instead.
+functions! {
+    is_within(from: isize, to: isize, k: isize) -> bool = from <= k && k < to;
+    in_layers(from: isize, to: isize, k: isize, a: V, b: V) -> V = if is_within(from, to, k) { a } else { b };
+    slot(kept: *mut f64, start: isize, k: isize) -> *mut f64 = at(kept, start + k * LANES);
 }
 
 #[inline(always)]

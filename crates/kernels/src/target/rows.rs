@@ -12,11 +12,28 @@ pub fn floor(column: isize) -> isize {
     column & -LANES
 }
 
-/// Where layer `k` lies of the vector that has the column `by` to the right of `x`.
 #[inline(always)]
-pub fn locate(x: isize, by: isize, layers: isize, k: isize) -> isize {
-    // All the rows of one height share an index.
-    index(x * layers + k * LANES) + floor(by) * layers
+pub unsafe fn row(rows: *const *mut f64, nth: usize) -> *mut f64 {
+    *rows.add(nth)
+}
+
+/// The place of the vector that is so many layers on. All the rows of one height share it.
+#[inline(always)]
+pub fn deeper(place: isize, layers: isize) -> isize {
+    index(place + layers * LANES)
+}
+
+/// The vector that has the column `by` to the right of the one at `place`, so many layers `down`.
+#[inline(always)]
+pub fn vector(row: *mut f64, place: isize, layers: isize, by: isize, down: isize) -> *mut f64 {
+    at(row, place + (floor(by) * layers + down * LANES))
+}
+
+/// The columns from there on, where `BY` is `by % GROUP`.
+#[inline(always)]
+pub unsafe fn shifted<const BY: i32>(row: *mut f64, place: isize, layers: isize, by: isize, down: isize) -> V {
+    let [low, high] = [vector(row, place, layers, by, down), vector(row, place, layers, by + LANES - 1, down)];
+    join::<BY>(load(low), load(high))
 }
 
 /// Asks for a line in the first-level cache.

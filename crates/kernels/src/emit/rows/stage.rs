@@ -1,12 +1,13 @@
 //! One stage's loop along a row. Its text names no row, only their order of use.
 
 use super::Context;
-use crate::emit::body::{Body, EACH, Memory, for_each};
+use crate::emit::body::{Body, EACH, Memory, RoundPass, for_each};
 use crate::emit::position;
 use crate::frame::{Bounds, Offset};
 use crate::rows::{GROUP, Link, Row, RowStage};
 use crate::schedule::column::{Action, Buffer};
 use crate::schedule::cycles::{Gait, gait};
+use crate::schedule::passes::Pass;
 use crate::schedule::stages::Stage;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,17 +46,6 @@ pub fn prefetches(Context { graph, layout, .. }: &Context) -> Vec<Vec<usize>> {
 pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage, String) {
     let Stage { column, passes, .. } = stage;
     let steps = Vec::from_iter(steps(stage));
-    let mut rows = Vec::new();
-    let mut ask = |layers: usize, k: &str| {
-        rows.push(Row::Ahead(layers));
-        format!("prefetch(at(*rows.add({}), locate(x{EACH}, 0, {layers}, {k})));\n", rows.len() - 1)
-    };
-    let in_pass = passes.passes.iter().zip(prefetches);
-    let in_pass = in_pass.map(|(pass, &count)| (0..count).map(|_| ask(pass.layers, "k")).collect());
-    let in_pass: Vec<String> = in_pass.collect();
-    let flat = if passes.passes.is_empty() { 0 } else { FLAT_PREFETCHES };
-    let mut flat: String = (0..flat).map(|_| ask(1, "0")).collect();
-
     let Gait { abreast, together, .. } = gait(stage);
     // The guarded form seldom runs, and is not worth compiling several times.
     let abreast = if context.is_guarded { 1 } else { abreast };
@@ -63,20 +53,21 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
         steps[pass] * passes.passes[pass].layers * if together[pass] { abreast } else { 1 }
     };
     let operations = (0..passes.passes.len()).map(operations).collect();
-    let memory = Rows {
-        context,
-        rows,
-        ahead: &stage.ahead,
-        operations,
-        in_pass: BTreeSet::new(),
-        lone: BTreeSet::new(),
-    };
+    let (rows, in_pass, heights, lone) = Default::default();
+    let mut memory = Rows { context, stage, rows, operations, in_pass, heights, lone };
+    let in_pass = passes.passes.iter().zip(prefetches);
+    let in_pass = in_pass.map(|(pass, &count)| memory.prefetch(count, pass.layers));
+    let in_pass: Vec<String> = in_pass.collect();
+    let mut flat = memory.prefetch(if passes.passes.is_empty() { 0 } else { FLAT_PREFETCHES }, 1);
     let body = Body::new(context.graph, stage, memory, &in_pass);
     let kept = body.column_elements;
     // The processor foresees no lone line, and the passes would wait for each.
     for [nth, layers, k] in body.memory.lone.iter().filter(|_| !passes.passes.is_empty()) {
-        let next = format!("locate(x{EACH}, {abreast} * LANES, {layers}, 0)");
-        line!(flat, "fetch(at(*rows.add({nth}), {next} + {k} * LANES));");
+        let next = format!("x{layers}{EACH}, {layers}, {abreast} * LANES, {k}");
+        line!(flat, "fetch(vector(row(rows, {nth}), {next}));");
+    }
+    for layers in &body.memory.heights {
+        flat.insert_str(0, &format!("let x{layers}{EACH} = index(x{EACH} * {layers});\n"));
     }
 
     let mut text = String::from("use crate::*;\nuse crate::rows::*;\n");
@@ -131,59 +122,70 @@ fn links(context: &Context, Stage { column, ahead, .. }: &Stage) -> Vec<Link> {
 
 struct Rows<'a> {
     context: &'a Context<'a>,
+    stage: &'a Stage,
     rows: Vec<Row>,
-    ahead: &'a BTreeMap<Buffer, i32>,
     /// Those on vectors, for one run of each pass.
     operations: Vec<usize>,
-    /// The rows that the pass under way has used.
-    in_pass: BTreeSet<usize>,
+    /// The rows that the pass under way has used, with their layers. A profile has no place in a row.
+    in_pass: BTreeMap<usize, Option<usize>>,
+    /// The layers of all rows.
+    heights: BTreeSet<usize>,
     /// The lines that are used outside the passes: by row, its layers, and the layer.
     lone: BTreeSet<[usize; 3]>,
 }
 
 impl Rows<'_> {
-    /// Each pass loads its own pointers, so that no others take up its registers.
-    fn pointer(&mut self, row: Row, k: &str) -> String {
-        let nth = position(&mut self.rows, row);
-        if k.parse::<usize>().is_ok() {
-            return format!("*rows.add({nth})");
-        }
-        self.in_pass.insert(nth);
-        format!("row{nth}")
+    /// Asks for so many more rows, at the vector's own place.
+    fn prefetch(&mut self, count: usize, layers: usize) -> String {
+        let place = format!("{}{layers}{EACH}", if layers == 1 { "x" } else { "i" });
+        self.heights.insert(layers);
+        let ask = |_| {
+            self.rows.push(Row::Ahead(layers));
+            format!("prefetch(at(row(rows, {}), {place}));\n", self.rows.len() - 1)
+        };
+        (0..count).map(ask).collect()
     }
 
-    fn address(&mut self, row: Row, buffer: Buffer, by: &str, k: &str) -> String {
+    /// The arguments of `vector`. Each pass loads its own pointers, so that no others take up its
+    /// registers, and finds all its vectors at constant offsets from one place for each height.
+    fn place(&mut self, row: Row, buffer: Buffer, by: i32, k: &str) -> String {
         let layers = self.context.graph.nodes[buffer.node(self.context.graph)].layers;
-        let pointer = self.pointer(row, k);
         let nth = position(&mut self.rows, row);
-        self.lone.extend(k.parse().map(|k| [nth, layers, k]));
-        // All that a pass reads is then at constant offsets from one index.
-        let base = if k.parse::<usize>().is_ok() { "0" } else { "k" };
-        format!("at({pointer}, locate(x{EACH}, {by}, {layers}, {base}) + ({k} - {base}) * LANES)")
+        self.heights.insert(layers);
+        if let Ok(k) = k.parse() {
+            self.lone.insert([nth, layers, k]);
+            return format!("row(rows, {nth}), x{layers}{EACH}, {layers}, {by}, {k}");
+        }
+        self.in_pass.insert(nth, Some(layers));
+        let down = if k == "k" { "0".into() } else { format!("{k} - k") };
+        format!("row{nth}, i{layers}{EACH}, {layers}, {by}, {down}")
     }
 }
 
 impl Memory for Rows<'_> {
+    const STORES_LAST: bool = true;
+
     fn load(&mut self, buffer: Buffer, [down, across]: Offset, k: &str) -> String {
         if let Buffer::Input(index) = buffer
             && buffer.is_profile(self.context.graph)
         {
-            return format!("load_one(at({}, {k}))", self.pointer(Row::Whole(index), k));
-        }
-        let row = Row::Read(self.context.place(buffer), down);
-        let low = format!("load({})", self.address(row, buffer, &across.to_string(), k));
-        match across.rem_euclid(GROUP as i32) {
-            0 => low,
-            lanes => {
-                let high = self.address(row, buffer, &format!("{across} + LANES - 1"), k);
-                format!("join::<{lanes}>({low}, load({high}))")
+            let nth = position(&mut self.rows, Row::Whole(index));
+            if k.parse::<usize>().is_ok() {
+                return format!("load_one(at(row(rows, {nth}), {k}))");
             }
+            self.in_pass.insert(nth, None);
+            return format!("load_one(at(row{nth}, {k}))");
+        }
+        let place = self.place(Row::Read(self.context.place(buffer), down), buffer, across, k);
+        match across.rem_euclid(GROUP as i32) {
+            0 => format!("load(vector({place}))"),
+            lanes => format!("shifted::<{lanes}>({place})"),
         }
     }
 
     fn store(&mut self, buffer: Buffer, k: &str, value: &str) -> String {
-        let row = Row::Write(self.context.place(buffer), self.ahead[&buffer]);
-        format!("store({}, {value});", self.address(row, buffer, "0", k))
+        let row = Row::Write(self.context.place(buffer), self.stage.ahead[&buffer]);
+        format!("store(vector({}), {value});", self.place(row, buffer, 0, k))
     }
 
     fn mask(&mut self, _: Bounds) -> String {
@@ -194,12 +196,17 @@ impl Memory for Rows<'_> {
         self.context.numbers[index].clone()
     }
 
-    fn before_pass(&mut self, pass: usize) -> String {
-        let backlog = position(&mut self.rows, Row::Backlog);
-        let mut text = format!("drain(*rows.add({backlog}), {});\n", self.operations[pass]);
-        for nth in std::mem::take(&mut self.in_pass) {
-            line!(text, "let row{nth} = *rows.add({nth});");
+    fn round_pass(&mut self, pass: usize) -> RoundPass {
+        let (backlog, mut round) = (position(&mut self.rows, Row::Backlog), RoundPass::default());
+        line!(round.before, "drain(row(rows, {backlog}), {});", self.operations[pass]);
+        let Pass { layers: own, reverse } = self.stage.passes.passes[pass];
+        let (first, step) = if reverse == Some(true) { (own - 1, -1) } else { (0, 1) };
+        let used = std::mem::take(&mut self.in_pass);
+        used.keys().for_each(|nth| line!(round.before, "let row{nth} = row(rows, {nth});"));
+        for layers in BTreeSet::from_iter(used.into_values().flatten().chain([own])) {
+            line!(round.start, "let mut i{layers}{EACH} = deeper(x{layers}{EACH}, {first});");
+            line!(round.advance, "i{layers}{EACH} = deeper(i{layers}{EACH}, {step});");
         }
-        text
+        round
     }
 }
