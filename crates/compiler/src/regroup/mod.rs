@@ -5,6 +5,7 @@
 //! waits for them. A sum over the layers goes the way of the pass that makes its terms. The order
 //! depends on the program alone, and forward values keep their bits.
 
+mod by_parts;
 mod terms;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use timing::Times;
 pub use terms::is_sum;
 
 pub fn regroup(sweeps: &mut Sweeps) {
+    for_each_reverse_step(sweeps, by_parts::sum_by_parts);
     for_each_reverse_step(sweeps, |step, tables, times| {
         Regrouper::new(step, tables, times).block(step)
     });

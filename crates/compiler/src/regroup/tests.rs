@@ -23,6 +23,15 @@ fn step_of(sweeps: &Sweeps) -> &Block {
     &sweeps.phases[0].reverse.as_ref().unwrap().step
 }
 
+/// A running sum of the state, with some of each layer's own.
+fn pressure(rng: &mut Rng, b: &mut Builder, state: Value) -> Built<Value> {
+    let (running, number) = (b.cumsum(state, 0, rng.bool())?, b.float(2.0));
+    let own = [state, b.binary(Binary::Mul, number, state)?, b.binary(Binary::Mul, state, state)?];
+    let mut sides = [running, own[rng.usize(..3)]];
+    rng.shuffle(&mut sides);
+    b.binary(if rng.bool() { Binary::Add } else { Binary::Sub }, sides[0], sides[1])
+}
+
 fn random_step(rng: &mut Rng, b: &mut Builder, state: Value, g: Value) -> Built<Vec<Value>> {
     let (mut values, mut reach) = (vec![g], 0);
     for _ in 0..rng.usize(5..25) {
@@ -44,7 +53,8 @@ fn random_step(rng: &mut Rng, b: &mut Builder, state: Value, g: Value) -> Built<
                 b.binary(Binary::Mul, number, x)?
             }
             13 => {
-                let product = b.binary(Binary::Scale, x, state)?;
+                let factor = if rng.bool() { pressure(rng, b, state)? } else { state };
+                let product = b.binary(Binary::Scale, x, factor)?;
                 let sum = b.reduce(Reduction::Sum, product, 0)?;
                 b.binary(Binary::Add, y, sum)?
             }
@@ -129,4 +139,17 @@ fn only_a_cotangents_products_become_multiply_adds() {
     let each = step_of(&sweeps).insts.iter().map(|inst| (inst.op.name(), inst.args.len()));
     let wanted = [("mul", 2), ("sub", 2), ("mul_add", 3), ("scale", 2), ("cumsum", 2), ("add", 2)];
     assert_eq!(Vec::from_iter(each), wanted);
+}
+
+#[test]
+fn a_sum_by_parts_goes_the_way_of_the_cotangent() {
+    let mut sweeps = sweeps(|b, state, g| {
+        let above = b.cumsum(state, 0, false)?;
+        let product = b.binary(Binary::Scale, g, above)?;
+        [g, product].map(|x| b.reduce(Reduction::Sum, x, 0)).into_iter().collect()
+    });
+    regroup(&mut sweeps);
+    let each = Vec::from_iter(step_of(&sweeps).insts.iter().map(|inst| &inst.op));
+    let up = &Op::Cumsum { axis: 0, reverse: true };
+    assert_eq!(Vec::from_iter(each.iter().map(|&op| op == up)), [true, false, false, true, false]);
 }

@@ -16,7 +16,7 @@ const BINARY: [Binary; 12] = {
 /// The structure comes from `seed` alone, so tiles of different sizes mostly share kernels.
 /// With `scaled`, products are guarded, and nothing is sensitive to the sign of a zero.
 pub fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
-    let mut rng = Rng::with_seed(seed);
+    let (mut rng, mut more) = (Rng::with_seed(seed), Rng::with_seed(!seed));
     let nz = rng.usize(2..6);
     let shapes: [&[usize]; 7] =
         [&[nz, ny, nx], &[nz, ny, nx], &[ny, nx], &[ny, nx], &[nz, 1, 1], &[nx], &[ny, 1]];
@@ -34,12 +34,7 @@ pub fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
         };
         let made = match rng.usize(..21) {
             0 => b.unary(UNARY[rng.usize(..UNARY.len())], x),
-            4 => {
-                let op =
-                    Op::MulAdd { negates_product: rng.bool(), negates_addend: rng.bool(), scaled };
-                b.infer(op, &[x, y, z], None).map(|outs| outs[0])
-            }
-            1..=3 => match BINARY[rng.usize(..BINARY.len())] {
+            1..=4 => match BINARY[rng.usize(..BINARY.len())] {
                 Binary::Mul | Binary::Div if scaled => b.binary(Binary::Scale, x, y),
                 binary => b.binary(binary, x, y),
             },
@@ -68,10 +63,6 @@ pub fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
                 b.window(sum, &back, &shape)
             }
             12 => b.reduce(Reduction::Sum, x, 0),
-            13 if scaled && rng.bool() => {
-                let op = Op::Cumsum { axis: 0, reverse: rng.bool() };
-                b.infer(op, &[x, y], None).map(|outs| outs[0])
-            }
             13 => b.cumsum(x, 0, rng.bool()),
             14 if scaled => {
                 let args = [values[2], values[1], values[4], x];
@@ -86,11 +77,24 @@ pub fn stencil(seed: u64, [ny, nx]: [usize; 2], scaled: bool) -> Sweeps {
             17..=19 => indexing(&mut b, &mut rng, [x, y]),
             _ => b.broadcast(x, &[nz, ny, nx]),
         };
-        values.extend(made.ok());
+        values.extend(made.ok().map(|made| with_product(&mut b, &mut more, [made, y, z], scaled)));
     }
     let mut results = vec![b.bool(true)];
     results.extend(values[inputs..].iter().rev().step_by(rng.usize(2..12)));
     sweeps(b, &results)
+}
+
+/// Now and then, a multiply-add or a weighted sum of the first value, of its type.
+fn with_product(b: &mut Builder, rng: &mut Rng, args: [Value; 3], scaled: bool) -> Value {
+    let (op, count) = match rng.u8(..12) {
+        0 | 1 => {
+            (Op::MulAdd { negates_product: rng.bool(), negates_addend: rng.bool(), scaled }, 3)
+        }
+        2 if scaled => (Op::Cumsum { axis: 0, reverse: rng.bool() }, 2),
+        _ => return args[0],
+    };
+    let made = b.infer(op, &args[..count], None).map(|outs| outs[0]).ok();
+    made.filter(|&made| b.type_of(made) == b.type_of(args[0])).unwrap_or(args[0])
 }
 
 /// Integer arithmetic on `x`, and a gather from `table`. In one case in six it may leave its range.
