@@ -458,7 +458,8 @@ fn a_parted_stencil_repeats_cheap_work_and_is_handed_what_is_costly() {
 fn a_damaged_cache_entry_is_built_again() {
     let (source, dir) = (fuse(&mut [stencil(1, [4, 9], false)]), tempfile::tempdir().unwrap());
     let whole = source.build(Isa::Sse2, dir.path()).unwrap();
-    let entry = std::fs::read_dir(dir.path()).unwrap().next().unwrap().unwrap().path();
+    let mut files = std::fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().path());
+    let entry = files.find(|path| path.extension().is_some_and(|it| it == "kernels")).unwrap();
     let mut bytes = std::fs::read(&entry).unwrap();
     bytes[1000] ^= 1;
     std::fs::write(&entry, bytes).unwrap();
