@@ -31,12 +31,18 @@ pub struct Layout {
     lanes: [Vec<u8>; 2],
     /// For each group, the nearest computed ones: at or after it, and the end of that at or before.
     nearest: Vec<[i32; 2]>,
-    /// Where each row's group 0 would be.
-    starts: Vec<isize>,
+    rows: Vec<Row>,
     /// The groups of one layer, with the slack at both ends.
     pub(crate) size: usize,
     /// How the elements lie within a group.
     pub(crate) vector: Lanes,
+}
+
+struct Row {
+    /// Where its group 0 would be.
+    start: isize,
+    /// The groups that it computes, unless there is land between them.
+    water: Option<Range<i32>>,
 }
 
 impl Layout {
@@ -54,7 +60,7 @@ impl Layout {
             .map(|halos| grown(frame, halos * frame.halo, &held, [rows, groups]));
         // A stage reads its neighbouring rows wherever it works, however short they are.
         let slack = 2 * columns.div_ceil(GROUP) + 2;
-        let (mut nearest, mut starts) = (vec![[0; 2]; rows * groups], Vec::new());
+        let (mut nearest, mut places) = (vec![[0; 2]; rows * groups], Vec::new());
         let mut size = slack;
         for (lanes, nearest) in lanes[1].chunks(groups).zip(nearest.chunks_mut(groups)) {
             let (mut next, mut end) = (groups as i32, 0);
@@ -63,7 +69,10 @@ impl Layout {
                 next = if lanes[back] == 0 { next } else { back as i32 };
                 (nearest[x][1], nearest[back][0]) = (end, next);
             }
-            starts.push(size as isize - next.min(end) as isize);
+            let water = next.min(end)..end;
+            let has_gaps = lanes[water.start as usize..end as usize].contains(&0);
+            let start = size as isize - water.start as isize;
+            places.push(Row { start, water: (!has_gaps).then_some(water) });
             size += (end - next).max(0) as usize;
         }
         let own = division.own(block).meet(&held).within(&held);
@@ -75,7 +84,7 @@ impl Layout {
             groups,
             lanes,
             nearest,
-            starts,
+            rows: places,
             size: size + slack,
             vector: Lanes::default(),
         }
@@ -124,6 +133,10 @@ impl Layout {
         if !(0..self.shape[0] as i32).contains(&y) || from >= to {
             return 0..0;
         }
+        // The table of the nearest groups is too large to stay in a cache.
+        if let Some(water) = &self.rows[y as usize].water {
+            return area::meet(water, &x);
+        }
         let row = &self.nearest[y as usize * self.groups..];
         row[from as usize][0]..row[to as usize - 1][1]
     }
@@ -143,7 +156,7 @@ impl Layout {
     /// A row beyond the frame is taken for the last one, since it is only garbage that reads it.
     #[inline]
     pub(crate) fn start(&self, y: i32) -> isize {
-        self.starts[y.clamp(0, self.shape[0] as i32 - 1) as usize]
+        self.rows[y.clamp(0, self.shape[0] as i32 - 1) as usize].start
     }
 
     #[inline]

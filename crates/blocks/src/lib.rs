@@ -35,6 +35,7 @@ mod reach;
 mod rings;
 mod rotation;
 mod rounds;
+mod scans;
 mod shelf;
 mod sinks;
 mod sources;

@@ -1,11 +1,11 @@
 //! Takes what leaves the fields from their rows. No result depends on how the rows are divided.
 
-use crate::area::{lanes, mask};
 use crate::memory::Line;
 use crate::points::Points;
+use crate::scans::{checksum, count, only};
 use crate::{Cells, Layout};
 use ebbtide_ir::{Array, ExactSum};
-use ebbtide_kernels::rows::{GROUP, Lanes};
+use ebbtide_kernels::rows::GROUP;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -52,8 +52,24 @@ impl Dense {
 /// What one task has taken so far.
 #[derive(Default)]
 pub struct Partial {
-    sums: Vec<(ExactSum, Vec<Line>)>,
+    sums: Vec<Terms>,
     number: u64,
+}
+
+/// A sum, and what has yet to be added to it.
+#[derive(Default)]
+struct Terms(ExactSum, Vec<Line>);
+
+impl Terms {
+    #[inline]
+    fn add(&mut self, lines: &[Line]) {
+        let Self(sum, waiting) = self;
+        waiting.extend_from_slice(lines);
+        if waiting.len() * GROUP >= TERMS {
+            waiting.as_flattened().chunks_exact(TERMS).for_each(|terms| sum.add_slice(terms));
+            waiting.drain(..waiting.len() - waiting.len() % (TERMS / GROUP));
+        }
+    }
 }
 
 /// What a sink has taken from the cells of some blocks.
@@ -90,15 +106,17 @@ impl Sink {
         match self {
             Self::Totals(totals, _) => {
                 partial.sums.resize_with(*totals, Default::default);
-                let run = layers / totals;
-                for (&lanes, lines) in exact.iter().zip(row.chunks(layers)) {
-                    for (total, (sum, terms)) in partial.sums.iter_mut().enumerate() {
-                        for layer in total * run..(total + 1) * run {
-                            let line = vector.layer(lines, layer);
-                            terms.push(if lanes == !0 { line } else { only(lanes, &line) });
-                            if terms.len() * GROUP == TERMS {
-                                sum.add_slice(terms.as_flattened());
-                                terms.clear();
+                let (run, mut rest) = (layers / totals, row);
+                for alike in exact.chunk_by(|&a, &b| a & b == !0) {
+                    let groups = rest.split_off(..alike.len() * layers).expect("it has them");
+                    for (total, terms) in partial.sums.iter_mut().enumerate() {
+                        if alike[0] == !0 && run == layers {
+                            terms.add(groups);
+                            continue;
+                        }
+                        for group in groups.chunks(layers) {
+                            for layer in total * run..(total + 1) * run {
+                                terms.add(&[only(alike[0], &vector.layer(group, layer))]);
                             }
                         }
                     }
@@ -135,7 +153,7 @@ impl Sink {
     pub fn commit(&self, partial: Partial) {
         match self {
             Self::Totals(_, sums) => {
-                for (total, (mut sum, terms)) in partial.sums.into_iter().enumerate() {
+                for (total, Terms(mut sum, terms)) in partial.sums.into_iter().enumerate() {
                     sum.add_slice(terms.as_flattened());
                     sums.lock()[total].merge(&sum);
                 }
@@ -204,99 +222,4 @@ impl Sink {
             Self::Sample(_, dense) | Self::Export(_, dense) => dense.array.clone(),
         }
     }
-}
-
-#[inline(always)]
-fn only<T: Copy + Default>(lanes: u8, line: &[T; GROUP]) -> [T; GROUP] {
-    std::array::from_fn(|lane| if lanes >> lane & 1 == 1 { line[lane] } else { T::default() })
-}
-
-/// Those of a group, with zeros in its other lanes.
-#[inline(always)]
-fn elements(vector: Lanes, lanes: u8, group: &[Line]) -> impl Iterator<Item = f64> {
-    (0..group.len()).flat_map(move |layer| only(lanes, &vector.layer(group, layer)))
-}
-
-/// A sum over columns, in each of which every step is one to one, so that any one changed element
-/// shows. All NaNs count as one, because their bits depend on how a kernel was compiled.
-#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn checksum(vector: Lanes, place: usize, exact: &[u8], row: &[Line]) -> u64 {
-    match vector.0 {
-        2 => checksum_by::<2>(place, exact, row),
-        4 => checksum_by::<4>(place, exact, row),
-        _ => checksum_by::<GROUP>(place, exact, row),
-    }
-}
-
-/// It reads whole vectors in the order in which they lie. With the width chosen inside the loop,
-/// the compiler would piece each together from single numbers.
-#[inline(always)]
-fn checksum_by<const LANES: usize>(place: usize, exact: &[u8], row: &[Line]) -> u64 {
-    // Each layer of a column waits for the one before, so several vectors go abreast.
-    const ABREAST: usize = 4;
-    let (vectors, layers) = (row.as_flattened().as_chunks::<LANES>().0, row.len() / exact.len());
-    let (count, mut sums) = (exact.len() * GROUP / LANES, [0u64; LANES]);
-    for first in (0..count).step_by(ABREAST) {
-        let (mut columns, mut hashes) = ([&vectors[..layers]; ABREAST], [[0u64; LANES]; ABREAST]);
-        for nth in 0..ABREAST {
-            columns[nth] = &vectors[(first + nth).min(count - 1) * layers..][..layers];
-            let column = place * GROUP + (first + nth) * LANES;
-            hashes[nth] = std::array::from_fn(|lane| (column + lane) as u64);
-        }
-        for layer in 0..layers {
-            for (hashes, column) in hashes.iter_mut().zip(columns) {
-                for (hash, x) in hashes.iter_mut().zip(column[layer]) {
-                    let bits = if x.is_nan() { !0 } else { x.to_bits() };
-                    *hash = hash.wrapping_add(bits).rotate_left(23);
-                }
-            }
-        }
-        for (nth, hashes) in hashes.iter().enumerate() {
-            let column = (first + nth) * LANES;
-            let lanes = exact.get(column / GROUP).map_or(0, |lanes| lanes >> (column % GROUP));
-            let wanted = &LANE_MASKS[usize::from(lanes)];
-            for ((sum, hash), &wanted) in sums.iter_mut().zip(hashes).zip(wanted) {
-                *sum = sum.wrapping_add((hash ^ hash >> 29) & i64::from(wanted) as u64);
-            }
-        }
-    }
-    sums.into_iter().fold(0, u64::wrapping_add)
-}
-
-/// For each set of lanes, all ones in those and zeros in the others.
-static LANE_MASKS: [[i8; GROUP]; 256] = {
-    let (mut masks, mut at) = ([[0; GROUP]; 256], 0);
-    while at < 256 * GROUP {
-        masks[at / GROUP][at % GROUP] = -(((at / GROUP) >> (at % GROUP) & 1) as i8);
-        at += 1;
-    }
-    masks
-};
-
-#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn count(vector: Lanes, exact: &[u8], row: &[Line]) -> u64 {
-    let flat = row.as_flattened();
-    if flat.iter().fold(0, |any, x| any | x.to_bits() << 1) == 0 {
-        return 0;
-    }
-    let groups = exact.iter().zip(row.chunks(row.len() / exact.len()));
-    let cells = groups.flat_map(|(&lanes, lines)| elements(vector, lanes, lines));
-    cells.filter(|&x| x != 0.0).count() as u64
-}
-
-/// Whether every exact cell in some `columns` of these groups is finite. Other NaNs become zeros,
-/// which is what any cotangent is there, since a later sweep could shift them onto exact cells and
-/// take them for right.
-#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-pub fn verify(vector: Lanes, exact: &[u8], columns: Range<i32>, row: &mut [Line]) -> bool {
-    // The greatest exponent alone carries into the sign.
-    let flagged = |x: &f64| (x.to_bits() & 0x7ff << 52) + (1 << 52);
-    if row.as_flattened().iter().fold(0, |any, x| any | flagged(x)) >> 63 == 0 {
-        return true;
-    }
-    let wanted = (0..).zip(exact).map(|(group, exact)| exact & mask(lanes(group, &columns)));
-    let mut groups = wanted.zip(row.chunks(row.len() / exact.len()));
-    let is_finite = groups.all(|(lanes, lines)| elements(vector, lanes, lines).all(f64::is_finite));
-    row.as_flattened_mut().iter_mut().for_each(|x| *x = if x.is_nan() { 0.0 } else { *x });
-    is_finite
 }
