@@ -5,6 +5,7 @@ use crate::frame::{Bounds, Offset};
 use crate::graph::{Graph, Pointwise};
 use crate::schedule::column::{Action, Buffer, Layer};
 use crate::schedule::stages::Stage;
+use ebbtide_ir::cost::SIMPLE;
 use ebbtide_ir::elementwise::Vector;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,8 +21,9 @@ struct Segment {
 
 /// How a stage reaches what it does not compute. Each method gives Rust text.
 pub trait Memory {
-    /// Whether a layer's stores follow all its loads, which the optimiser can then share.
-    const STORES_LAST: bool = false;
+    /// Then a layer's stores follow all its loads, which the optimiser can so share, and flat values
+    /// are made late, so that fewer are spilled round the passes.
+    const IS_ROWS: bool = false;
 
     fn load(&mut self, buffer: Buffer, offset: Offset, k: &str) -> String;
     fn store(&mut self, buffer: Buffer, k: &str, value: &str) -> String;
@@ -61,13 +63,26 @@ pub struct Body<'a, M> {
     in_scope: BTreeSet<usize>,
     /// The layers in which the current pass does otherwise than in the one above.
     seams: BTreeSet<i32>,
+    /// Those that were put off, and are in variables now.
+    flat_in_scope: BTreeSet<usize>,
+    is_in_pass: bool,
 }
 
 impl<'a, M: Memory> Body<'a, M> {
     /// `in_pass` has further statements for each pass.
     pub fn new(graph: &'a Graph, stage: &'a Stage, memory: M, in_pass: &[String]) -> Self {
         let Stage { column, passes, .. } = stage;
-        let (segments, text, stores, column_elements, slots, in_scope, seams) = Default::default();
+        let (
+            segments,
+            text,
+            stores,
+            column_elements,
+            slots,
+            in_scope,
+            seams,
+            flat_in_scope,
+            is_in_pass,
+        ) = Default::default();
         let mut body = Self {
             graph,
             stage,
@@ -79,6 +94,8 @@ impl<'a, M: Memory> Body<'a, M> {
             slots,
             in_scope,
             seams,
+            flat_in_scope,
+            is_in_pass,
         };
 
         let slot_size = WIDEST * passes.passes.iter().map(|pass| pass.layers).max().unwrap_or(0);
@@ -95,7 +112,11 @@ impl<'a, M: Memory> Body<'a, M> {
                 busy_until[slot] = until;
                 body.slots.insert(id, slot * slot_size);
             }
-            flat.into_iter().for_each(|id| body.step(id));
+            for id in flat {
+                if !body.is_put_off(id) {
+                    body.step(id);
+                }
+            }
             if let Some(first) = in_pass.get(pass).filter(|_| !layered.is_empty()) {
                 body.pass(pass, &layered, first);
             }
@@ -125,18 +146,23 @@ impl<'a, M: Memory> Body<'a, M> {
         self.segments.push(Segment { around, text: std::mem::take(&mut self.text), pass });
     }
 
+    fn add_before_pass(&mut self, text: &str) {
+        self.segments.last_mut().expect("a segment ends before each pass").text += text;
+    }
+
     fn pass(&mut self, pass: usize, steps: &[usize], first: &str) {
         let Stage { column, passes, .. } = self.stage;
         for id in steps.iter().filter(|&&id| !column.steps[id].is_elementwise()) {
             line!(self.text, "let mut carry{id}{EACH} = splat(0.0);");
         }
         self.end_segment(Default::default(), None);
+        self.is_in_pass = true;
         self.text += first;
         steps.iter().for_each(|&id| self.step(id));
         let (layers, reverse) =
             (passes.passes[pass].layers, passes.passes[pass].reverse == Some(true));
         let RoundPass { start, before, advance } = self.memory.round_pass(pass);
-        self.segments.last_mut().expect("one has just ended").text += &start;
+        self.add_before_pass(&start);
         self.text += &(std::mem::take(&mut self.stores) + &advance);
         // The guarded form seldom runs, and is not worth compiling three times.
         let seams = std::mem::take(&mut self.seams);
@@ -152,6 +178,10 @@ impl<'a, M: Memory> Body<'a, M> {
         };
         self.end_segment([before + &around[0], around[1].clone()], Some(pass));
         self.in_scope.clear();
+        self.is_in_pass = false;
+        // A row is as near as the stack.
+        self.flat_in_scope
+            .retain(|&id| !matches!(column.steps[id].action, Action::Load { offset: [_, 0], .. }));
         for id in steps.iter().filter(|&&id| column.steps[id].gives_one_layer()) {
             line!(self.text, "let v{id}{EACH} = carry{id}{EACH};");
         }
@@ -227,13 +257,34 @@ impl<'a, M: Memory> Body<'a, M> {
     }
 
     fn store(&mut self, statement: String, layers: usize) {
-        let text = if M::STORES_LAST && layers > 1 { &mut self.stores } else { &mut self.text };
+        let text = if M::IS_ROWS && layers > 1 { &mut self.stores } else { &mut self.text };
         line!(text, "{statement}");
+    }
+
+    /// Whether a flat step waits until something needs it. A division is better begun early.
+    fn is_put_off(&self, id: usize) -> bool {
+        let step = self.stage.column.steps[id];
+        let is_quick = match step.action {
+            Action::Pointwise(op) => op.traits().cost == SIMPLE,
+            action => matches!(action, Action::Load { .. }),
+        };
+        M::IS_ROWS && step.layers == 1 && is_quick
     }
 
     /// The variable that holds a step, fetched first if this pass has not met it yet.
     fn operand(&mut self, id: usize) -> String {
         let column = &self.stage.column;
+        if self.is_put_off(id) && self.flat_in_scope.insert(id) {
+            if std::mem::take(&mut self.is_in_pass) {
+                let layer = std::mem::take(&mut self.text);
+                self.step(id);
+                let before = std::mem::replace(&mut self.text, layer);
+                self.add_before_pass(&before);
+                self.is_in_pass = true;
+            } else {
+                self.step(id);
+            }
+        }
         if column.height(id) > 1 && self.in_scope.insert(id) {
             if self.stage.passes.place[id].is_none() {
                 self.step(id);
@@ -281,7 +332,11 @@ impl<'a, M: Memory> Body<'a, M> {
                 _ => format!("truth(v{arg}{EACH})"),
             }
         };
+        let is_zero = |at: usize| column.steps[column.steps[id].arg(at)].action == Action::Zero;
         let call = match op {
+            // With AVX2, the optimiser would test the mask again to find these out.
+            Pointwise::Select if is_zero(2) => format!("keep({}, {})", truth(0), args[1]),
+            Pointwise::Select if is_zero(1) => format!("keep(not({}), {})", truth(0), args[2]),
             Pointwise::Select => format!("select({}, {}, {})", truth(0), args[1], args[2]),
             Pointwise::MulAdd { negates_product, negates_addend, scaled } => {
                 // The negations become part of the instruction.

@@ -62,10 +62,14 @@ pub fn emit(context: &Context, stage: &Stage, prefetches: &[usize]) -> (RowStage
     let body = Body::new(context.graph, stage, memory, &in_pass);
     let kept = body.column_elements;
     // The processor foresees no lone line, and the passes would wait for each.
-    for [nth, layers, k] in body.memory.lone.iter().filter(|_| !passes.passes.is_empty()) {
-        let next = format!("x{layers}{EACH}, {layers}, {abreast} * LANES, {k}");
-        line!(flat, "fetch(vector(row(rows, {nth}), {next}));");
+    let mut ends = String::new();
+    for &[nth, layers, k] in body.memory.lone.iter().filter(|_| !passes.passes.is_empty()) {
+        let (text, by) = if layers == 1 { (&mut flat, "GROUP") } else { (&mut ends, "LANES") };
+        let next = format!("x{layers}{EACH}, {layers}, {abreast} * {by}, {k}");
+        line!(text, "fetch(vector(row(rows, {nth}), {next}));");
     }
+    // The vectors of a group share each line of a flat row.
+    let mut flat = format!("if x{EACH} % GROUP == 0 {{\n{flat}}}\n{ends}");
     for layers in &body.memory.heights {
         flat.insert_str(0, &format!("let x{layers}{EACH} = index(x{EACH} * {layers});\n"));
     }
@@ -163,7 +167,7 @@ impl Rows<'_> {
 }
 
 impl Memory for Rows<'_> {
-    const STORES_LAST: bool = true;
+    const IS_ROWS: bool = true;
 
     fn load(&mut self, buffer: Buffer, [down, across]: Offset, k: &str) -> String {
         if let Buffer::Input(index) = buffer
