@@ -31,6 +31,8 @@ const OVERHEAD: f64 = 0.02;
 /// Whoever stores a checkpoint shares the ranks' cores, and slows them by up to a half while it
 /// does. So it rests this many times as long as it worked.
 const REST: u32 = 10;
+/// The tenths of a second that an agreement on a boundary may take before it holds a block up.
+const AGREEING_TICKS: usize = 3;
 const LEAST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A rank's checkpoint is stored in two parts, so that the first need not be written every time.
@@ -147,6 +149,8 @@ struct Round {
     cost: Duration,
     /// For how long it wrote fixed parts.
     on_fixed: Duration,
+    /// How far it had come at the last ticks, if it proposes boundaries ahead.
+    marks: VecDeque<Boundary>,
 }
 
 #[derive(Clone, Copy)]
@@ -174,6 +178,7 @@ impl Checkpoints {
             ended: now,
             cost,
             on_fixed: cost,
+            marks: VecDeque::new(),
         };
         let reached = (0..ranks).map(|_| Reached::default()).collect();
         Self {
@@ -214,7 +219,14 @@ impl Checkpoints {
         Boundary::at_place(next.unwrap_or(0).saturating_sub(1))
     }
 
-    /// The earliest boundary that this worker can still save. Its ranks stop there until
+    /// From now on it proposes the boundary that it will soon have come to.
+    pub(crate) fn tick(&self) {
+        let marks = &mut self.round.lock().marks;
+        marks.extend(Some(self.next_boundary()).filter(|&next| next > Boundary(0)));
+        marks.drain(..marks.len().saturating_sub(AGREEING_TICKS));
+    }
+
+    /// A boundary that this worker can still save. Its ranks stop there until
     /// [`decide`](Self::decide). `None` while the last checkpoint is under way, since the budget
     /// has room for only one.
     pub fn propose(&self) -> Option<Boundary> {
@@ -224,7 +236,10 @@ impl Checkpoints {
         }
         // A rank notes its boundary and then reads the flag, so it is seen here or it sees this.
         self.is_open.store(true, SeqCst);
-        let earliest = self.next_boundary();
+        let next = self.next_boundary();
+        // In reverse, the queue is deep enough to last while its caller is held.
+        let mark = round.marks.front().filter(|_| !next.is_reverse());
+        let earliest = mark.map_or(next, |mark| Boundary::forward(2 * next.step() - mark.step()));
         (round.order, round.started) = (Order::HoldAt(earliest), Instant::now());
         Some(earliest)
     }

@@ -309,6 +309,9 @@ impl Worker {
     /// Tells blocks that a tenth of a second has passed.
     pub fn tick(&self) {
         self.around.counters.iter().for_each(|counters| counters.pace.tick());
+        if self.around.links.is_some() {
+            self.around.checkpoints.tick();
+        }
     }
 
     pub fn is_finished(&self) -> bool {

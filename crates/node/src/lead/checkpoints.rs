@@ -158,9 +158,12 @@ impl Lead {
         fixed: &mut Option<Fixed>,
         is_last: bool,
     ) -> Result<Result<Option<Taken>>, EpochError> {
-        let began = Instant::now();
+        // Blocks propose a boundary that they have yet to come to, and work on while they agree.
+        let (began, are_blocks) = (Instant::now(), ready.planned.dealer.is_none());
+        let place = if are_blocks { self.locate().await? } else { None };
         let from = latest(self.ask_all(|_| Task::Propose).await?);
-        let (held, stride) = (began.elapsed(), ready.planned.anchors.map_or(1, |it| it.stride));
+        let held = if are_blocks { Duration::ZERO } else { began.elapsed() };
+        let stride = ready.planned.anchors.map_or(1, |it| it.stride);
         let capture = Capture {
             from: from.map(|from| match from.is_reverse() {
                 false if !is_last => Boundary(from.next_resumable().0.next_multiple_of(stride)),
@@ -185,12 +188,20 @@ impl Lead {
         let (stored, anchors) = (captured[captured.len() / 2].took, self.anchors(ready, &captured));
         let workers = &ready.planned.workers;
         let committed = self.commit(workers, capture, spent, captured, anchors, fixed).await;
-        let is_measured = self.spans_machines() && from.is_some_and(|from| !from.is_reverse());
-        let ended = Instant::now();
-        let to = if is_measured { latest(self.ask_all(|_| Task::Locate).await?) } else { from };
+        let (ended, from) = (Instant::now(), from.map(|from| place.unwrap_or(from)));
+        let is_measured = from.is_some_and(|from| !from.is_reverse());
+        let to = if is_measured { self.locate().await?.or(from) } else { from };
         let taken =
             |(from, to)| Taken { began: (began, from), ended: (ended, to), held, stored, anchors };
         Ok(committed.map(|()| from.zip(to).map(taken)))
+    }
+
+    /// How far the ranks have come. Only a job on several machines measures its checkpoints by that.
+    async fn locate(&self) -> Result<Option<Boundary>, EpochError> {
+        match self.spans_machines() {
+            true => Ok(latest(self.ask_all(|_| Task::Locate).await?)),
+            false => Ok(None),
+        }
     }
 
     fn has_own_disks(&self) -> bool {

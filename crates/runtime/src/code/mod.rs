@@ -60,6 +60,10 @@ pub struct Code {
 }
 
 impl Code {
+    pub fn queues_work(&self) -> bool {
+        self.instructions.iter().any(|instruction| instruction.kind.queues_work())
+    }
+
     /// Asks for what the instructions after this one will read. Where a thread has many ranks, a
     /// rank's code has left the cache by its next turn.
     #[inline]

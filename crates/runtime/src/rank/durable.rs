@@ -6,11 +6,13 @@ use super::link::Crossing;
 use super::saved::{Reader, Saved, Tally};
 use super::timeline::{Snapshot, Timeline, Trail};
 use super::{Stop, Surroundings};
+use crate::code::PhaseCode;
 use crate::{Boundary, Error, Part, PhasePlan};
-use ebbtide_comm::{Endpoint, Open, items};
+use ebbtide_comm::{Endpoint, Open, Pass, Step, items};
 use ebbtide_ir::Array;
 use ebbtide_persist::{Verdict, damaged};
 use ebbtide_schedule::Early;
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
@@ -24,6 +26,8 @@ pub struct Durable {
     pub last: Option<Boundary>,
     /// A save that awaits the work which the engine had queued at its boundary.
     pub queued: Option<Box<Saved>>,
+    /// The steps before that boundary whose lagging blocks had not run, and which its ledger lacks.
+    pub unchecked: VecDeque<(Step, Vec<Array>)>,
     /// One that awaits the messages which cross its boundary.
     pub incomplete: Option<Box<Saved>>,
     /// One that is being written. The rank drops it last, so that its meter sees the arrays go.
@@ -82,13 +86,57 @@ impl Timeline {
         Ok(())
     }
 
-    /// Waits for the work that a save needs, if one does.
+    /// The same in the first pass, where no checkpoint is complete past an unfinished check. One of
+    /// several blocks goes on meanwhile, and leaves its checks to [`check_save`](Self::check_save).
+    pub async fn save_flood(
+        &mut self,
+        phase: &PhaseCode,
+        boundary: Boundary,
+        values: &[Array],
+    ) -> Result<(), Stop> {
+        if self.machine.around.links.is_none() || phase.lagging.queues_work() {
+            self.catch_up(phase, 0).await?;
+        }
+        self.save(boundary, Some(values), &[]).await?;
+        self.durable.unchecked = self.lagging.clone();
+        Ok(())
+    }
+
+    /// Runs the lagging blocks that a save lacks on its own ledger, and waits for their sums. Blocks
+    /// do that at different times, so it changes nothing else. The job runs them again in their turn.
+    pub async fn check_save(&mut self, phase: &PhaseCode) -> Result<(), Stop> {
+        let (Durable { queued, unchecked, .. }, machine) = (&mut self.durable, &mut self.machine);
+        let Some(saved) = queued.as_mut().filter(|_| !unchecked.is_empty()) else { return Ok(()) };
+        saved.tally.ledger.is_copy = true;
+        std::mem::swap(&mut machine.ledger, &mut saved.tally.ledger);
+        let mut checked = Ok(());
+        while checked.is_ok()
+            && let Some((step, mut deferred)) = unchecked.front().cloned()
+        {
+            deferred.iter_mut().try_for_each(|array| machine.engine.settle(array))?;
+            machine.step = Step { pass: Pass::Repeat, ..step };
+            checked = machine.call(&phase.lagging, &mut deferred).await;
+            unchecked.pop_front_if(|_| checked.is_ok());
+        }
+        std::mem::swap(&mut machine.ledger, &mut saved.tally.ledger);
+        match checked {
+            // The job will meet that failure itself, on all blocks alike.
+            Ok(()) | Err(Stop::Model(_)) => {
+                machine.fails_alone = false;
+                self.end_save()
+            }
+            Err(stop) => Err(stop),
+        }
+    }
+
+    /// Waits for the work that a save needs, if one does. It drops one that has not passed its checks.
     pub fn end_save(&mut self) -> Result<(), Stop> {
         if let Some(mut saved) = self.durable.queued.take() {
             let kinks = self.machine.engine.end_save(&mut saved.arrays_mut())?;
             saved.tally.ledger.kinks += kinks;
             self.machine.ledger.kinks += kinks;
-            self.durable.incomplete = Some(saved);
+            let unchecked = std::mem::take(&mut self.durable.unchecked);
+            self.durable.incomplete = unchecked.is_empty().then_some(saved);
         }
         Ok(())
     }

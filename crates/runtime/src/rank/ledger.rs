@@ -48,6 +48,9 @@ pub struct Ledger {
     /// The bytes that have gone to disk since this was last taken.
     #[serde(skip)]
     pub newly_spilled: u64,
+    /// A checkpoint's copy keeps the few rows that it closes, or the disk would have them twice.
+    #[serde(skip)]
+    pub is_copy: bool,
 }
 
 /// An output's closed rows.
@@ -101,7 +104,7 @@ impl Ledger {
         }
         let log = self.logs.entry(entry.target).or_default();
         postcard::to_io(&entry, &mut log.closed).map_err(io::Error::other)?;
-        if log.closed.len() * self.open.len() >= log_bytes(self.open.len()) {
+        if !self.is_copy && log.closed.len() * self.open.len() >= log_bytes(self.open.len()) {
             drop(entry);
             let mut page = postcard::to_stdvec(&log.spilled).map_err(io::Error::other)?;
             page.extend(std::mem::take(&mut log.closed));

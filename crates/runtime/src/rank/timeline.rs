@@ -118,9 +118,10 @@ impl Timeline {
             self.keep_to_disk_cap()?;
             let boundary = Boundary::forward(plan.offset + n);
             if self.is_wanted(boundary).await? {
-                // No checkpoint is complete past an unfinished check.
-                self.catch_up(phase, 0).await?;
-                self.save(boundary, Some(&values), &[]).await?;
+                self.save_flood(phase, boundary, &values).await?;
+            }
+            if self.machine.engine.can_end_save() {
+                self.check_save(phase).await?;
             }
             self.shed_if_crowded();
             if plan.schedule.disk.states > 0 && !self.has_shed {
@@ -168,6 +169,7 @@ impl Timeline {
             }
         }
         self.catch_up(phase, 0).await?;
+        self.check_save(phase).await?;
         self.finish_shelving().await?;
         self.trail().kept = values.split_off(phase.pass.finals.len());
         self.conclude(&phase.pass, values);
@@ -271,7 +273,8 @@ impl Timeline {
         self.machine.around.scheduler.offer_pause(self.task).await;
         self.machine.until(|endpoint| endpoint.begin_step(step)).await?;
         self.machine.engine.begin_step(step, &self.machine.around.counters[self.task])?;
-        if self.durable.queued.is_some() && self.machine.engine.can_end_save() {
+        let Durable { queued, unchecked, .. } = &self.durable;
+        if queued.is_some() && unchecked.is_empty() && self.machine.engine.can_end_save() {
             self.end_save()?;
         }
         self.tend_saves();
@@ -309,7 +312,7 @@ impl Timeline {
 
     /// The last lagging steps, which a block that has failed alone cannot run.
     fn steps_that_need_all(&self, phase: &PhaseCode) -> usize {
-        let is_local = phase.lagging.instructions.iter().all(|it| !it.kind.queues_work());
+        let is_local = !phase.lagging.queues_work();
         let can_run = |(_, deferred): &&(Step, Vec<Array>)| {
             is_local && deferred.iter().all(|array| self.machine.engine.can_settle_alone(array))
         };

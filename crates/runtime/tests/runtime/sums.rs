@@ -316,6 +316,43 @@ fn reversed_steps_go_on_while_a_checkpoint_waits_for_its_sums() {
 }
 
 #[test]
+fn so_does_the_first_pass_and_its_checkpoints_have_every_earlier_record() {
+    let case = Model { period: 3, ..Model::plain([30, 40], 1000) }.case();
+    let (expected, case) = (bits(&case.outcome().unwrap()), case.compiled());
+    let mut job = logged(&case, &[1.0; 3], 40);
+    job.plan.windows.lag = 256;
+    let shelf = Shelf::for_blocks(&job);
+    let (outcome, stalls) = withholding(&case, &job, (1, 0), &volumes(&job), Some(&shelf));
+    assert_eq!(bits(&outcome.unwrap()), expected);
+    let stalls = Vec::from_iter(stalls.iter().map(|it| it.forward_steps));
+    assert!(stalls.iter().filter(|step| (1..990).contains(*step)).count() <= 5, "{stalls:?}");
+    let saved = Vec::from_iter(shelf.complete().into_iter().filter(|at| !at.is_reverse()));
+    assert!(saved.iter().filter(|at| at.step() > 200).count() > 1, "{saved:?}");
+    for from in saved {
+        assert_eq!(bits(&case.in_turns(&job, Some((&shelf, from))).0), expected, "{from:?}");
+    }
+}
+
+#[test]
+fn slow_steps_are_queued_only_a_few_batches_ahead() {
+    let case = Model::plain([30, 40], 600).case().compiled();
+    let job = logged(&case, &[1.0; 2], 100);
+    let deepest = |ticks: usize| {
+        let mut deepest = 0;
+        let watch = |workers: &[Worker]| {
+            (0..ticks).for_each(|_| workers.iter().for_each(Worker::tick));
+            let queued = job.plan.progress_at(workers[0].checkpoints().last_boundary());
+            let done = workers[0].progress().reversed_steps;
+            deepest = deepest.max(queued.reversed_steps.saturating_sub(done));
+        };
+        case.run_in_turns(&job, &crate::payloads::on(&volumes(&job)), None, watch).unwrap();
+        deepest
+    };
+    let [quick, slow] = [0, 10].map(deepest);
+    assert!(quick > 40 && slow < 20, "{quick} and {slow}");
+}
+
+#[test]
 fn no_checkpoint_passes_a_drifting_repeat_however_late_its_witness() {
     let sound = Model::plain([30, 40], 400).case().compiled();
     let (job, expected) = (logged(&sound, &[1.0; 3], 40), bits(&sound.outcome().unwrap()));
