@@ -9,7 +9,7 @@ use crate::{blocks, chance};
 use ebbtide_protocol::{JobId, Stage, Status};
 use std::time::Duration;
 
-/// Steps and snapshots. A checkpoint costs about six steps here, so only the first can afford its anchors.
+/// Steps and snapshots. The second can afford its anchors only if a checkpoint empties no queue.
 const ROOMY: [u64; 2] = [6000, 100];
 const CRAMPED: [u64; 2] = [3000, 50];
 const BRIEF: [u64; 2] = [400, 50];

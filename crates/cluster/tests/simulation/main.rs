@@ -131,13 +131,11 @@ fn anchors_stand_in_for_lost_snapshots() {
 }
 
 #[test]
-#[should_panic = " repeats"]
 fn so_they_do_in_a_job_that_can_afford_few() {
     assert_all_pass(anchors::DEAR[0].0, 0..3);
 }
 
 #[test]
-#[should_panic = " repeats"]
 fn and_after_a_second_loss_in_such_a_job() {
     assert_all_pass(anchors::DEAR[1].0, 0..1);
 }

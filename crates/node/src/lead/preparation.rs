@@ -148,17 +148,16 @@ impl Lead {
 
     async fn earlier_deal(&self) -> Result<Option<Deal>, EpochError> {
         let key = self.deal_key();
-        let mut deal = self.node.deals().recall(key);
+        let deal = self.node.deals().recall(key);
         if self.allocation.recoveries == 0 {
             return Ok(deal.filter(|deal| !deal.is_tight));
+        } else if deal.is_some() {
+            return Ok(deal);
         }
         // The last lead and its standby keep their seats, or have moved to the front.
-        for seat in 1..self.allocation.seats.len().min(SEATS_ASKED) {
-            if deal.is_none() {
-                deal = self.ask(seat, Task::Recall(key)).await?;
-            }
-        }
-        Ok(deal)
+        let seats = 1..self.allocation.seats.len().min(SEATS_ASKED);
+        let asks = seats.map(|seat| self.ask::<Option<Deal>>(seat, Task::Recall(key)));
+        Ok(try_join_all(asks).await?.into_iter().flatten().next())
     }
 
     /// Tells a second node the deal, so that the loss of this one moves no other ranks.
