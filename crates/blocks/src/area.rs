@@ -57,6 +57,17 @@ impl Area {
         }
     }
 
+    /// Before and after a row, or a column.
+    pub(crate) fn split(&self, is_across: bool, at: i32) -> [Self; 2] {
+        let Self { rows, columns } = self;
+        match is_across {
+            true => [rows.start..at, at..rows.end].map(|rows| Self { rows, ..self.clone() }),
+            false => {
+                [columns.start..at, at..columns.end].map(|columns| Self { columns, ..self.clone() })
+            }
+        }
+    }
+
     /// Counted from the corner of another.
     pub(crate) fn within(&self, other: &Self) -> Self {
         let shift = |own: &Range<i32>, by: &Range<i32>| own.start - by.start..own.end - by.start;

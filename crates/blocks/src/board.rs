@@ -5,6 +5,7 @@
 
 use crate::halos::Exchange;
 use crate::lane::Lane;
+use crate::moves::Staying;
 use crate::order::{END, Progress, Wait};
 use crate::post::Label;
 use crate::rings::Rack;
@@ -22,6 +23,8 @@ pub enum Errand {
     Keep(Arc<Exchange>),
     /// Taking rows of a snapshot to or from disk.
     Chore(Chore),
+    /// Taking cells that stay with the block to another division's buffers.
+    Copy(Staying),
 }
 
 /// Other blocks wait for borders, and for the adjoint behind them. Repeats fill the time that is left.
@@ -49,7 +52,7 @@ impl Job {
         let urgency = match &self.errand {
             Errand::Lane(lane) if lane.sweep.is_reverse => Urgency::Reverse,
             Errand::Lane(_) | Errand::Chore(_) => Urgency::Forward,
-            Errand::Patch(..) | Errand::Keep(_) => Urgency::Border,
+            Errand::Patch(..) | Errand::Keep(_) | Errand::Copy(_) => Urgency::Border,
         };
         (urgency, self.progress.number)
     }
@@ -64,7 +67,7 @@ impl Job {
     fn worthwhile(&self) -> i32 {
         match &self.errand {
             Errand::Lane(lane) => self.end.min(self.turn + lane.sweep.tiling.grain),
-            Errand::Patch(..) | Errand::Keep(_) | Errand::Chore(_) => self.end,
+            Errand::Patch(..) | Errand::Keep(_) | Errand::Chore(_) | Errand::Copy(_) => self.end,
         }
     }
 

@@ -14,6 +14,14 @@ impl Block {
         let arrival = self.fill(Array::default());
         let arrival = self.checksum(&arrival);
         self.wait(&arrival)?;
+        let division = self
+            .team
+            .as_ref()
+            .expect("it has peers")
+            .course
+            .itinerary
+            .division(self.layout.division)
+            .clone();
         let (stored, sweep, part) = (self.store(field)?, self.submitted, COLLECTED);
         let header = Header { sweep, part, digest: self.team.as_ref().map_or(0, |x| x.digest) };
         let mut own = header.bytes().to_vec();
@@ -27,7 +35,7 @@ impl Block {
         for from in 0..peers.division.blocks() {
             let message =
                 own.take().map_or_else(|| self.receive(Label { from, sweep, part }), Ok)?;
-            let (mut rest, area) = (header.body(&message)?, peers.division.own(from));
+            let (mut rest, area) = (header.body(&message)?, division.own(from));
             for plane in dense.make_mut().chunks_mut(rows * columns) {
                 for y in area.rows.clone() {
                     let first = y as usize * columns + area.columns.start as usize;

@@ -14,7 +14,7 @@ pub struct Counts {
 }
 
 impl Block {
-    /// Raises a counter to a value, once the batches so far have ended. So a step counts when its own
+    /// Sets a counter to a value, once the batches so far have ended. So a step counts when its own
     /// batch is next, even if nothing has closed that yet.
     pub fn count_when_done(&mut self, counter: &Arc<AtomicU64>, value: u64) {
         let (batches, due) = (self.submitted, &mut self.counts.due);
@@ -42,7 +42,7 @@ impl Block {
     fn raise_counts(&mut self) {
         while let Some((_, counter, value)) = self.counts.due.pop_front_if(|it| it.0 <= self.ended)
         {
-            counter.fetch_max(value, Relaxed);
+            counter.store(value, Relaxed);
         }
     }
 }

@@ -3,6 +3,7 @@
 use crate::borders::Borders;
 use crate::kept::{self, Way};
 use crate::memory::Line;
+use crate::order::Progress;
 use crate::post::{Header, Label};
 use crate::strips::{Route, Strips};
 use crate::{Area, Fault, Peers};
@@ -20,8 +21,9 @@ pub struct Patch {
     pub area: Area,
     /// The receiver's own cells, from which depths are counted.
     pub receiver: Area,
-    /// Its crossings of one direction follow one another.
     pub strips: Mutex<Strips>,
+    /// The last job that sent or received it, which the next must follow.
+    pub last: Mutex<Option<Arc<Progress>>>,
 }
 
 /// A stored value whose halo must be deepened.

@@ -3,9 +3,9 @@
 //! A sender may leave a strip out only if the receiver has it. So a halo is read back only once a
 //! round has told all blocks that every one of them has kept it.
 
-use crate::Fault;
 use crate::margin::Margin;
 use crate::sinks::Sink;
+use crate::{DivisionId, Fault};
 use ebbtide_ir::Array;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -31,8 +31,8 @@ pub trait Keep: Send + Sync {
 /// A step, and a place in the state before it.
 pub type Name = (u64, usize);
 
-/// A field's halo before and after it is deepened.
-type Depths = [Margin; 2];
+/// A field's halo before and after it is deepened, and the division that it is of.
+pub type Depths = ([Margin; 2], DivisionId);
 
 pub enum Way {
     /// From the owners, and perhaps kept.
@@ -43,7 +43,6 @@ pub enum Way {
 /// Knows which halos have been kept. Only those of the last few sweeps take memory.
 pub struct Catalogue {
     keep: Arc<dyn Keep>,
-    patches: usize,
     /// Those of which not all blocks may know yet whether they are whole.
     doubtful: FxHashMap<(Name, Depths), Arc<Kept>>,
     /// Their keys, after the sweeps that fetched them.
@@ -57,13 +56,18 @@ pub struct Catalogue {
 }
 
 impl Catalogue {
-    pub fn new(keep: Arc<dyn Keep>, patches: usize) -> Self {
+    pub fn new(keep: Arc<dyn Keep>) -> Self {
         let (doubtful, order, doubted_steps, has_failed, has_kept, open) = Default::default();
-        Self { keep, patches, doubtful, order, doubted_steps, has_failed, has_kept, open }
+        Self { keep, doubtful, order, doubted_steps, has_failed, has_kept, open }
     }
 
     /// It looks only at the rounds that every block has waited for, which cover the `sure` batches.
-    pub fn way(&mut self, key: (Name, Depths), [sure, sweep]: [u64; 2]) -> Result<Way, Fault> {
+    pub fn way(
+        &mut self,
+        key: (Name, Depths),
+        patches: usize,
+        [sure, sweep]: [u64; 2],
+    ) -> Result<Way, Fault> {
         while let Some((sweep, key)) = self.order.pop_front_if(|it| it.0 < sure) {
             if self.doubt(key.0.0) == Some(sweep) {
                 self.doubted_steps.remove(&key.0.0);
@@ -82,7 +86,7 @@ impl Catalogue {
         if let Some(&Whole { entry, .. }) = self.note(step, false)?.iter().find(is_it) {
             // A batch is queued long before it runs, so the disk has time.
             entry.inspect(|entry| self.keep.expect(entry.offset, entry.bytes));
-            return Ok(Way::Read(Found { entry, patches: self.patches, table: OnceLock::new() }));
+            return Ok(Way::Read(Found { entry, patches, table: OnceLock::new() }));
         } else if self.has_failed || self.doubtful.contains_key(&key) {
             return Ok(Way::Fetched(None));
         }

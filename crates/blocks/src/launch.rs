@@ -21,18 +21,21 @@ const MOST_PLANS: usize = 256;
 impl Block {
     pub(crate) fn launch(&mut self, batch: Batch) {
         let plan = self.plan(&batch.pattern);
-        let prepare =
-            |team: &mut crate::Team| team.prepare((&batch, &plan), self.submitted, self.is_reverse);
+        let mut jobs = self.move_in(plan.inputs.iter().map(|&(value, _)| &batch.fields[value]));
+        let prepare = |team: &mut crate::Team| {
+            team.prepare((&batch, &plan, &self.layout), self.submitted, self.is_reverse)
+        };
         let Extent { surplus, exchange } = self.team.as_mut().map(prepare).unwrap_or_default();
         let wanted = self.layout.own.grown(surplus).meet(&Area::whole(self.layout.shape));
-        let (mut jobs, mut sweeps) = (Vec::new(), Vec::new());
+        let mut sweeps = Vec::new();
         exchange.into_iter().for_each(|it| self.exchange(it.into(), &batch.fields, &mut jobs));
 
         let lanes = self.lanes_wanted(&plan);
         let mut fields = Vec::from_iter(batch.fields.into_iter().map(Some));
         let mut works = batch.works.into_iter().enumerate();
         for Part { nodes, plan, spent } in &plan.sweeps {
-            let tiling = plan.tiling(lanes, || self.tiling(plan, &wanted, lanes));
+            let tiling =
+                plan.tiling((lanes, self.layout.division), || self.tiling(plan, &wanted, lanes));
             let areas = tiling.tiles.iter().map(Area::from);
             let (mut order, mut homes) =
                 (self.wave(areas, plan.reach), vec![std::ptr::null_mut(); fields.len()]);
@@ -42,7 +45,7 @@ impl Block {
                 homes[value] = field(value).buffer().first();
             }
             for &value in &plan.results {
-                field(value).house(self.buffer(field(value).layers()));
+                field(value).house(self.buffer(field(value).layers()), &self.layout);
                 order.replaces(&mut field(value).buffer().uses());
                 homes[value] = field(value).buffer().first();
             }
@@ -81,15 +84,15 @@ impl Block {
             let areas = busy.iter().map(|&patch| patches[patch].area.clone());
             let mut order = self.wave(areas, Margin::default());
             for need in &exchange.needs {
-                let uses = &mut fields[need.value].buffer().uses();
+                let buffer = fields[need.value].buffer();
+                let uses = &mut buffer.uses();
                 if is_sent { order.reads(uses) } else { order.amends(uses) }
             }
             let errand = |nth: usize| Errand::Patch(exchange.clone(), busy[nth], None);
-            let team = self.team.as_mut().expect("only a team exchanges");
             for (mut job, &patch) in jobs_of(&order, [0, 0], errand).zip(&busy) {
                 // Its strips are predicted from those before them.
                 if exchange.crosses(&patches[patch]) {
-                    let last = &mut team.crossings[patch][usize::from(self.is_reverse)];
+                    let last = &mut *patches[patch].last.lock();
                     job.waits.extend(last.replace(job.progress.clone()).map(Wait::for_end));
                 }
                 received.extend((!is_sent).then(|| Wait::for_end(job.progress.clone())));
@@ -103,17 +106,31 @@ impl Block {
     }
 
     pub(crate) fn buffer(&self, layers: usize) -> Buffer {
-        self.pool.take(self.layout.size * layers, self.is_reverse, (self.ended, self.room_bytes))
+        self.pool.take(
+            self.layout.capacity * layers,
+            self.is_reverse,
+            (self.ended, self.room_bytes),
+        )
     }
 
-    fn progress(&mut self, first_row: i32) -> Arc<Progress> {
+    pub(crate) fn progress(&mut self, first_row: i32) -> Arc<Progress> {
         self.jobs += 1;
-        Progress::new(self.jobs - 1, first_row)
+        Progress::new(
+            self.jobs - 1,
+            first_row,
+            self.team.as_ref().and_then(|team| team.course.timer()),
+        )
     }
 
     pub(crate) fn wave(&mut self, areas: impl Iterator<Item = Area>, reach: Margin) -> Order {
         let parts = areas.map(|area| (area.clone(), self.progress(area.rows.start))).collect();
-        let wave = Wave { batch: self.submitted, is_reverse: self.is_reverse, reach, parts };
+        let wave = Wave {
+            batch: self.submitted,
+            is_reverse: self.is_reverse,
+            division: self.layout.division,
+            reach,
+            parts,
+        };
         Order::new(wave, self.ended)
     }
 
@@ -153,7 +170,7 @@ impl Block {
 }
 
 /// One for each part of a wave.
-fn jobs_of(
+pub fn jobs_of(
     order: &Order,
     leads: [i32; 2],
     errand: impl Fn(usize) -> Errand,

@@ -2,7 +2,7 @@
 
 use crate::area::{self, mask};
 use crate::margin::Margin;
-use crate::{Area, Division};
+use crate::{Area, Division, DivisionId};
 use ebbtide_ir::Frame;
 use ebbtide_kernels::rows::{GROUP, Lanes};
 use std::ops::Range;
@@ -21,6 +21,7 @@ pub enum Cells {
 /// groups, unless they are called cells.
 pub struct Layout {
     pub(crate) frame: [usize; 2],
+    pub(crate) division: DivisionId,
     /// In the frame.
     pub(crate) held: Area,
     /// The rest is its halo.
@@ -34,6 +35,9 @@ pub struct Layout {
     rows: Vec<Row>,
     /// The groups of one layer, with the slack at both ends.
     pub(crate) size: usize,
+    /// The greatest size that the block can have. All its buffers have that, and so suit any division.
+    pub(crate) capacity: usize,
+    cost: usize,
     /// How the elements lie within a group.
     pub(crate) vector: Lanes,
 }
@@ -58,8 +62,7 @@ impl Layout {
         let groups = columns.div_ceil(GROUP);
         let lanes = [Frame::EXACT_HALOS, Frame::COMPUTED_HALOS]
             .map(|halos| grown(frame, halos * frame.halo, &held, [rows, groups]));
-        // A stage reads its neighbouring rows wherever it works, however short they are.
-        let slack = 2 * columns.div_ceil(GROUP) + 2;
+        let slack = slack(columns);
         let (mut nearest, mut places) = (vec![[0; 2]; rows * groups], Vec::new());
         let mut size = slack;
         for (lanes, nearest) in lanes[1].chunks(groups).zip(nearest.chunks_mut(groups)) {
@@ -76,8 +79,12 @@ impl Layout {
             size += (end - next).max(0) as usize;
         }
         let own = division.own(block).meet(&held).within(&held);
-        Self {
+        let size = size + slack;
+        let capacity = division.leeway.as_ref().map_or(size, |leeway| leeway.sizes[block]);
+        assert!(size <= capacity, "a block is larger than was planned");
+        let mut this = Self {
             frame: frame.shape,
+            division: DivisionId::HOME,
             held,
             own,
             shape,
@@ -85,9 +92,30 @@ impl Layout {
             lanes,
             nearest,
             rows: places,
-            size: size + slack,
+            size,
+            capacity,
+            cost: 0,
             vector: Lanes::default(),
-        }
+        };
+        let computed = division.computed(&division.own(block)).meet(&this.held);
+        this.cost = GROUP * this.work_in(&computed.within(&this.held));
+        this
+    }
+
+    /// The cells that it computes for a step, with its margins.
+    pub fn cost(&self) -> usize {
+        self.cost
+    }
+
+    /// For an undivided frame: the `size` of a block that holds this area of it.
+    pub(crate) fn size_within(&self, held: &Area) -> usize {
+        let rows = held.rows.clone().map(|y| self.trimmed(y, held.tile().x).len());
+        rows.sum::<usize>() + 2 * slack(held.columns.len().max(1))
+    }
+
+    /// The block's own cells of the frame.
+    pub fn own_area(&self) -> Area {
+        self.own.within(&Area::default().within(&self.held))
     }
 
     /// For each of the block's own rows, the columns of the frame within which it computes any cell.
@@ -104,13 +132,17 @@ impl Layout {
 
     /// How many of its own groups it computes.
     pub fn own_work(&self) -> usize {
-        let rows = self.own.rows.clone().map(|y| self.lanes(Cells::Computed, y, self.own.tile().x));
+        self.work_in(&self.own)
+    }
+
+    fn work_in(&self, area: &Area) -> usize {
+        let rows = area.rows.clone().map(|y| self.lanes(Cells::Computed, y, area.tile().x));
         rows.flatten().filter(|&&lanes| lanes != 0).count()
     }
 
     /// The memory that a stored field takes.
     pub fn field_bytes(&self, layers: usize) -> usize {
-        crate::memory::footprint(self.size * layers)
+        crate::memory::footprint(self.capacity * layers)
     }
 
     /// The frame's row and column at which a group begins.
@@ -163,6 +195,11 @@ impl Layout {
     pub(crate) fn lanes(&self, cells: Cells, y: i32, x: Range<i32>) -> &[u8] {
         &self.lanes[cells as usize][y as usize * self.groups..][x.start as usize..x.end as usize]
     }
+}
+
+/// A stage reads its neighbouring rows wherever it works, however short they are.
+fn slack(columns: usize) -> usize {
+    2 * columns.div_ceil(GROUP) + 2
 }
 
 /// The cells of an area that lie within a distance of the near ones.

@@ -7,17 +7,21 @@
 //! caches. This crate knows nothing of programs or schedules. `journal/lanes.md` has the design.
 //!
 //! Several blocks share a frame by a [`Division`]. Each is asked for the same work, and does it on
-//! its own cells. They send each other `halos`, and merge their results in `rounds`.
+//! its own cells. They send each other `halos`, and merge their results in `rounds`. A `balancer`
+//! slides the cuts, an `itinerary` says where each step runs, and `moves` take the fields there.
 
 mod area;
+mod balancer;
 mod batch;
 mod board;
 mod borders;
 mod collect;
 mod counts;
+mod course;
 mod cutter;
 mod division;
 mod halos;
+mod itinerary;
 mod kept;
 mod lane;
 mod launch;
@@ -25,6 +29,7 @@ mod layout;
 mod margin;
 mod memory;
 mod milestone;
+mod moves;
 mod order;
 mod pace;
 mod pipeline;
@@ -38,6 +43,7 @@ mod rounds;
 mod scans;
 mod shelf;
 mod sinks;
+mod slider;
 mod sources;
 mod spans;
 mod stored;
@@ -51,6 +57,7 @@ mod window;
 
 pub use area::Area;
 pub use division::Division;
+pub use itinerary::{Decision, DivisionId};
 pub use kept::Keep;
 pub use layout::{Cells, Layout};
 pub use milestone::Milestone;
@@ -60,11 +67,13 @@ pub use queue::Field;
 pub use reach::halo_depth;
 pub use rings::{OWN_RING_BYTES, Sketch};
 pub use shelf::{Receipt, Shelving, Slot};
+pub use slider::Slider;
 pub use spans::Span;
 pub use stored::Stored;
 pub use tiling::Tuning;
 
 use batch::Plan;
+use course::Course;
 use ebbtide_ir::{Array, Frame, Fused, Meter};
 use ebbtide_kernels::Library;
 use margin::Margin;
@@ -92,7 +101,9 @@ pub const STEPS_QUEUED: [usize; 2] = steps_of(window::LEAST + 1);
 /// The batches by which the first pass may always lead the last round that has come back. They cover
 /// the window, a round, and a quick way up and down the tree.
 const LEAST_LEAD: u64 = 16;
-/// The same in steps, if batches have the usual length.
+/// The same at the start of a job whose cuts may slide.
+const FIRST_LEAD: u64 = 8;
+/// `LEAST_LEAD` in steps, if batches have the usual length.
 pub const STEPS_AHEAD: usize = steps_of(LEAST_LEAD)[0];
 /// An inner loop's turns are cut into sweeps too, since margins grow with every kernel.
 const MOST_QUEUED: usize = 96;
@@ -116,6 +127,7 @@ pub struct Pending {
 pub struct Block {
     /// First, so that they end before the memory and the code that they use are dropped.
     threads: Threads,
+    /// That of the division in which the queue will run.
     layout: Arc<Layout>,
     library: Arc<Library>,
     pool: Arc<Pool>,
@@ -154,7 +166,7 @@ impl Block {
     pub fn tuned(frame: &Frame, library: Arc<Library>, threads: usize, tuning: Tuning) -> Self {
         // It waits for no other, and a deeper queue would only delay its checkpoints.
         let tuning = Tuning { window: [tuning.window[0]; 2], ..tuning };
-        Self::of(Layout::new(frame), library, threads, tuning, None)
+        Self::of(frame, Layout::new(frame), library, threads, tuning, None)
     }
 
     /// One of several. The calling thread then only queues, beside the `threads`, unless there are none.
@@ -170,10 +182,11 @@ impl Block {
         }
         let layout = Layout::of(frame, &peers.division, peers.block);
         let steps = [0, 1].map(|way| tuning.steps[way] * peers.division.periods()[way]);
-        Self::of(layout, library, threads, Tuning { steps, ..tuning }, Some(peers))
+        Self::of(frame, layout, library, threads, Tuning { steps, ..tuning }, Some(peers))
     }
 
     fn of(
+        frame: &Frame,
         mut layout: Layout,
         library: Arc<Library>,
         threads: usize,
@@ -182,8 +195,9 @@ impl Block {
     ) -> Self {
         layout.vector = library.lanes;
         let layout = Arc::new(layout);
-        let team = peers.as_ref().map(|peers| Team::new(peers, &layout, &tuning));
-        let threads = Threads::new(threads, peers);
+        let threads = Threads::new(threads, peers.clone());
+        let course = |peers| Course::new(frame, peers, &layout, threads.count());
+        let team = peers.as_ref().map(|peers| Team::new(peers, course(peers), &tuning));
         threads.add_ring_room(threads.count() * tuning.thread_bytes);
         let (pool, queue, [is_reverse, has_turned], window, plans, points, kinks) =
             Default::default();
@@ -278,14 +292,24 @@ impl Block {
         self.source(Source::Dense(dense, area), layers)
     }
 
-    /// The only cells of the frame that it needs of what is imported.
+    /// The only cells of the frame that it needs of what is imported now.
     pub fn held(&self) -> &Area {
         &self.layout.held
     }
 
-    /// As [`Layout::own_columns`].
-    pub fn own_columns(&self) -> Arc<[std::ops::Range<i32>]> {
-        self.layout.own_columns()
+    /// That of the present division.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// That of the planned division.
+    pub fn home(&self) -> &Layout {
+        self.team.as_ref().map_or(&self.layout, |team| &team.course.home)
+    }
+
+    /// The [`cost`](Layout::cost) of all the loops' steps that one of several has queued.
+    pub fn cost(&self) -> u64 {
+        self.team.as_ref().map_or(0, |team| team.course.cost)
     }
 
     /// With one number for each layer.
@@ -342,8 +366,14 @@ impl Block {
         self.sink(field, Sink::Sample(points, samples))
     }
 
-    /// One element, whose bits are the checksum of the exact cells.
+    /// One element, whose bits are the checksum of the exact cells. It is taken in the field's
+    /// own division, which it then stays in, so that looking at an old snapshot moves nothing.
     pub fn checksum(&mut self, field: &Field) -> Pending {
+        if field.division().is_some_and(|id| id != self.layout.division) {
+            // The queue may be about to move it.
+            self.flush();
+            self.enter(field.layout().division);
+        }
         self.sink(field, Sink::Checksum(0.into()))
     }
 
@@ -490,7 +520,14 @@ impl Block {
 
     /// The most batches since the last whose round has come back.
     fn ahead(&self) -> u64 {
-        self.lead + if self.has_turned { self.tuning.window[1] } else { 0 }
+        match self.has_turned {
+            true => self.lead + self.tuning.window[1],
+            // New cuts hold only once all have waited for them, and the first are the most urgent.
+            false if self.team.iter().any(|team| team.peers.division.may_slide()) => {
+                self.lead.min(FIRST_LEAD.max(self.submitted / 4))
+            }
+            false => self.lead,
+        }
     }
 
     /// Waits until so many batches have ended here, and so many have all blocks' results.
@@ -499,8 +536,10 @@ impl Block {
             let now = self.threads.ended()?;
             self.note_ended(now);
             let mut is_over = now >= ended;
-            if let Some(Team { rounds, .. }) = &mut self.team {
-                rounds.advance(now, &self.threads).inspect_err(|&x| self.threads.fail(x))?;
+            if let Some(Team { rounds, course, .. }) = &mut self.team {
+                rounds
+                    .advance(now, &self.threads, |efforts| course.judge(efforts))
+                    .inspect_err(|&x| self.threads.fail(x))?;
                 is_over &= rounds.merged >= merged;
             }
             if is_over {

@@ -1,6 +1,6 @@
 //! Lets a checkpoint wait for the work before it, while its block goes on.
 
-use crate::{Block, Fault, Field, Pending, Stored};
+use crate::{Block, DivisionId, Fault, Field, Pending, Stored};
 use std::collections::VecDeque;
 
 /// A place in a block's work.
@@ -12,8 +12,12 @@ pub struct Milestone {
 
 impl Block {
     /// All blocks must call this alike. Each may then wait for what came before, or not, as it likes.
-    pub fn milestone(&mut self) -> Milestone {
+    /// The `fields` are replaced by copies that stay in the planned division.
+    pub fn milestone(&mut self, fields: &mut [Field]) -> Milestone {
         self.flush();
+        fields.iter_mut().for_each(|field| *field = field.pinned());
+        self.enter(DivisionId::HOME);
+        self.bring(fields);
         self.close_round(self.submitted);
         Milestone { batches: self.submitted, kinks: std::mem::take(&mut self.kinks) }
     }
@@ -29,9 +33,9 @@ impl Block {
         kinks.1.iter().try_fold(kinks.0, |sum, it| Ok(sum + self.wait(it)?[0].to_bits()))
     }
 
-    /// For a field from before a milestone. It waits for no later work.
+    /// For one of a milestone's fields. It waits for no later work.
     pub fn store_at(&mut self, milestone: &Milestone, field: &Field) -> Result<Stored, Fault> {
         self.advance(milestone.batches, 0)?;
-        Ok(Stored::new(field, &self.layout))
+        Ok(Stored::new(field))
     }
 }

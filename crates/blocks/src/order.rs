@@ -3,11 +3,12 @@
 //! Work is queued in the program's order, but only the buffers that it shares order it. Each
 //! remembers the jobs that write and read it. A later job waits for those whose cells it meets.
 
-use crate::Area;
 use crate::margin::Margin;
+use crate::{Area, DivisionId};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 /// The progress of a job that has ended.
 pub const END: i32 = i32::MAX / 2;
@@ -21,11 +22,17 @@ pub struct Progress {
     done: AtomicI32,
     /// The least `done` for which another job sleeps.
     alarm: AtomicI32,
+    /// The nanoseconds of its round, if they count towards the block's speed.
+    timer: Option<Arc<AtomicU64>>,
 }
 
 impl Progress {
-    pub fn new(number: u64, first_row: i32) -> Arc<Self> {
-        Arc::new(Self { number, done: first_row.into(), alarm: END.into() })
+    pub fn new(number: u64, first_row: i32, timer: Option<Arc<AtomicU64>>) -> Arc<Self> {
+        Arc::new(Self { number, done: first_row.into(), alarm: END.into(), timer })
+    }
+
+    pub fn charge(&self, time: Duration) {
+        self.timer.iter().for_each(|timer| _ = timer.fetch_add(time.as_nanos() as u64, SeqCst));
     }
 
     pub fn done(&self) -> i32 {
@@ -69,6 +76,8 @@ impl Wait {
 pub struct Wave {
     pub batch: u64,
     pub is_reverse: bool,
+    /// Another division's cells lie elsewhere in a buffer, so its jobs can only be waited out.
+    pub division: DivisionId,
     /// How far beyond its area a job reads.
     pub reach: Margin,
     pub parts: Vec<(Area, Arc<Progress>)>,
@@ -122,8 +131,11 @@ impl Order {
     /// For a wave whose areas cover the block. Whoever waits for it then waits for all before it.
     pub fn replaces(&mut self, uses: &mut Uses) {
         self.amends(uses);
-        uses.readers.clear();
-        uses.writers.drain(..uses.writers.len() - 1);
+        // A block may have no cells in this division.
+        if !self.wave.parts.is_empty() {
+            uses.readers.clear();
+            uses.writers.drain(..uses.writers.len() - 1);
+        }
     }
 
     fn prune(&self, uses: &mut Uses) {
@@ -144,6 +156,10 @@ impl Order {
     pub fn waits(&self, area: &Area, [read_lead, write_lead]: [i32; 2]) -> Vec<Wait> {
         let mut waits = Vec::new();
         for (wave, hazard) in &self.earlier {
+            if wave.division != self.wave.division {
+                waits.extend(wave.parts.iter().map(|(_, on)| Wait::for_end(on.clone())));
+                continue;
+            }
             let (met, lag) = match hazard {
                 Hazard::ReadAfterWrite => (area.grown(self.wave.reach), read_lead),
                 Hazard::WriteAfterRead => {

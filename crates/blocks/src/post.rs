@@ -15,6 +15,11 @@ pub trait Post: Send + Sync {
         false
     }
 
+    /// A simulation's threads take no time, so it says how long one of them takes for a cell's step.
+    fn cell_s(&self) -> Option<f64> {
+        None
+    }
+
     /// A block with no threads calls this where it would sleep, so that a simulation can run others.
     fn idle(&self) {}
 }
@@ -42,6 +47,7 @@ impl Inbox {
 /// A block's place among others, which must all be asked for the same work in the same order.
 #[derive(Clone)]
 pub struct Peers {
+    /// As it was planned.
     pub division: Division,
     pub block: usize,
     pub post: Arc<dyn Post>,

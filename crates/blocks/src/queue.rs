@@ -2,9 +2,10 @@
 
 use crate::kept::Name;
 use crate::margin::Margin;
-use crate::memory::{Buffer, Line};
+use crate::memory::Buffer;
 use crate::sinks::Sink;
 use crate::sources::Source;
+use crate::{DivisionId, Layout};
 use ebbtide_ir::{Array, Fused};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -19,7 +20,8 @@ struct Handle {
     layers: usize,
     /// Its number in the queue, while it has no buffer.
     queued: usize,
-    buffer: OnceLock<Buffer>,
+    /// A move gives it others. The old buffer lasts while a checkpoint reads it.
+    place: Mutex<Option<(Arc<Buffer>, Arc<Layout>)>>,
     /// Until then, what one of its cells needs of the batch's other values.
     reach: Margin,
     /// From then on, how far its buffer is right beyond the block's own cells.
@@ -31,9 +33,24 @@ struct Handle {
 }
 
 impl Field {
-    pub(crate) fn stored(layers: usize, buffer: Buffer) -> Self {
-        let (reach, halo, sweep, name) = Default::default();
-        Self(Handle { layers, queued: 0, buffer: buffer.into(), reach, halo, sweep, name }.into())
+    pub(crate) fn stored(layers: usize, buffer: Arc<Buffer>, layout: Arc<Layout>) -> Self {
+        let (place, (reach, halo, sweep, name)) =
+            (Some((buffer, layout)).into(), Default::default());
+        Self(Handle { layers, queued: 0, place, reach, halo, sweep, name }.into())
+    }
+
+    /// Another handle to a stored field, which no move of this one affects.
+    pub(crate) fn pinned(&self) -> Self {
+        Self::stored(self.layers(), self.buffer(), self.layout())
+    }
+
+    /// That in which it is stored, unless it is still queued.
+    pub(crate) fn division(&self) -> Option<DivisionId> {
+        self.0.place.lock().as_ref().map(|(_, layout)| layout.division)
+    }
+
+    fn is_stored(&self) -> bool {
+        self.0.place.lock().is_some()
     }
 
     pub fn layers(&self) -> usize {
@@ -41,7 +58,7 @@ impl Field {
     }
 
     pub(crate) fn reach(&self) -> Margin {
-        if self.0.buffer.get().is_some() { Margin::default() } else { self.0.reach }
+        if self.is_stored() { Margin::default() } else { self.0.reach }
     }
 
     pub(crate) fn sweep(&self) -> &OnceLock<u64> {
@@ -58,16 +75,22 @@ impl Field {
         (std::mem::replace(halo, halo.max(least)), *halo)
     }
 
-    pub(crate) fn house(&self, buffer: Buffer) {
-        assert!(self.0.buffer.set(buffer).is_ok(), "one sweep makes it");
+    /// Nothing of a new buffer is right beyond the block's own cells.
+    pub(crate) fn rehouse(&self, buffer: Buffer, layout: &Arc<Layout>) {
+        *self.0.halo.lock() = Margin::default();
+        self.house(buffer, layout);
     }
 
-    pub(crate) fn buffer(&self) -> &Buffer {
-        self.0.buffer.get().expect("the sweep that makes it has been launched")
+    pub(crate) fn house(&self, buffer: Buffer, layout: &Arc<Layout>) {
+        *self.0.place.lock() = Some((buffer.into(), layout.clone()));
     }
 
-    pub(crate) fn home(&self) -> *const Line {
-        self.buffer().first()
+    pub(crate) fn buffer(&self) -> Arc<Buffer> {
+        self.0.place.lock().as_ref().expect("the sweep that makes it has been launched").0.clone()
+    }
+
+    pub(crate) fn layout(&self) -> Arc<Layout> {
+        self.0.place.lock().as_ref().expect("the sweep that makes it has been launched").1.clone()
     }
 }
 
@@ -163,9 +186,9 @@ impl Queue {
         let args = args.into_iter().map(|arg| arg.map(|field| self.number(field))).collect();
         let first = self.fields.len();
         for (layers, reach) in outs {
-            let (queued, (buffer, halo, sweep, name)) = (self.fields.len(), Default::default());
+            let (queued, (place, halo, sweep, name)) = (self.fields.len(), Default::default());
             self.reach = self.reach.max(reach.widest());
-            self.add(Field(Handle { layers, queued, buffer, reach, halo, sweep, name }.into()));
+            self.add(Field(Handle { layers, queued, place, reach, halo, sweep, name }.into()));
         }
         let kind = match &work {
             Work::Kernel(call, _) => Kind::Kernel(call.kernel),
@@ -183,7 +206,7 @@ impl Queue {
     }
 
     fn number(&mut self, field: &Field) -> usize {
-        if field.0.buffer.get().is_none() {
+        if !field.is_stored() {
             return field.0.queued;
         }
         let next = self.fields.len();
@@ -197,7 +220,7 @@ impl Queue {
     pub fn close(self) -> Batch {
         let Self { mut pattern, works, fields, .. } = self;
         for (value, Field(handle)) in fields.iter().enumerate() {
-            if Arc::strong_count(handle) > 1 && handle.buffer.get().is_none() {
+            if Arc::strong_count(handle) > 1 && handle.place.lock().is_none() {
                 pattern.kept.push((value, Margin::default()));
             }
         }

@@ -7,8 +7,7 @@ use crate::board::{Errand, Job};
 use crate::margin::Margin;
 use crate::memory::Line;
 use crate::order::Order;
-use crate::stored::own_area;
-use crate::{Area, Block, Fault, Field, Layout};
+use crate::{Area, Block, DivisionId, Fault, Field};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -28,16 +27,16 @@ pub trait Slot: Send + Sync {
 /// Says what a slot holds.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Receipt {
-    /// With the width of a vector, the cells of the frame decide where each element lies.
-    pub held: Area,
-    pub own: Area,
-    vector: usize,
     fields: Vec<Entry>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
     layers: usize,
+    /// With the width of a vector, the cells that it holds decide where each element lies.
+    division: DivisionId,
+    held: Area,
+    vector: usize,
     halo: Margin,
     /// By band, unless it could not be written.
     checksums: Vec<Option<u64>>,
@@ -117,7 +116,10 @@ impl Chore {
 impl Block {
     /// What a slot must have for these.
     pub fn shelf_bytes(&self, fields: &[Field]) -> u64 {
-        fields.iter().map(|it| (self.layout.size * it.layers() * size_of::<Line>()) as u64).sum()
+        fields
+            .iter()
+            .map(|it| (self.layout.capacity * it.layers() * size_of::<Line>()) as u64)
+            .sum()
     }
 
     /// Spreads the writing over so many forward `steps`, and holds the fields no longer. All blocks
@@ -141,7 +143,7 @@ impl Block {
         }
         if let Some(mut unwritten) = self.unwritten.take() {
             unwritten.shares = 1;
-            unwritten.begin(&self.layout);
+            unwritten.begin();
             let job = self.write_share(unwritten);
             self.submit_chores(Vec::from_iter(job));
         }
@@ -162,24 +164,19 @@ impl Block {
         receipt: &Receipt,
         slot: Arc<dyn Slot>,
     ) -> Result<Vec<Field>, Fault> {
-        let Layout { held, vector, .. } = &*self.layout;
-        if (&receipt.held, &receipt.own, receipt.vector)
-            != (held, &own_area(&self.layout), vector.0)
-        {
-            return Err(Fault::Lost);
-        }
         self.flush();
         // It belongs to the chain of repeats, and takes its memory as they do.
         self.is_reverse = false;
-        let stored = |entry: &Entry| {
-            let field = Field::stored(entry.layers, self.buffer(entry.layers));
-            field.deepen(entry.halo);
-            field
-        };
-        let (fields, mut jobs) = (Vec::from_iter(receipt.fields.iter().map(stored)), Vec::new());
-        let mut bands = bands(&self.layout, &fields).into_iter();
-        for (field, Entry { checksums, .. }) in fields.iter().zip(&receipt.fields) {
-            let own = Vec::from_iter(bands.by_ref().take(checksums.len()));
+        let (mut fields, mut jobs, mut offset) = (Vec::new(), Vec::new(), 0);
+        for Entry { layers, division, held, vector, halo, checksums } in &receipt.fields {
+            self.enter(*division);
+            if (held, *vector) != (&self.layout.held, self.layout.vector.0) {
+                self.threads.fail(Fault::Lost);
+                return Err(Fault::Lost);
+            }
+            let field = Field::stored(*layers, self.buffer(*layers).into(), self.layout.clone());
+            field.deepen(*halo);
+            let own = bands(&field, fields.len(), &mut offset);
             let areas = Vec::from_iter(own.iter().map(|band| self.across(band.rows.clone())));
             let mut order = self.wave(areas.into_iter(), Margin::default());
             order.replaces(&mut field.buffer().uses());
@@ -191,6 +188,7 @@ impl Block {
                     Chore::Read(Transfer(slot.clone(), vec![band]), checksum),
                 ));
             }
+            fields.push(field);
         }
         self.fit_pool();
         self.submit_chores(jobs);
@@ -204,7 +202,7 @@ impl Block {
         if unwritten.bands.is_some() {
             return self.write_share(unwritten);
         }
-        unwritten.begin(&self.layout);
+        unwritten.begin();
         self.unwritten = Some(unwritten);
         None
     }
@@ -215,7 +213,8 @@ impl Block {
         let bands = bands.as_mut().expect("it has begun");
         let share = Vec::from_iter(bands.drain(..bands.len().div_ceil(*shares)));
         let job = (!share.is_empty()).then(|| {
-            let all = self.across(0..self.layout.shape[0] as i32);
+            // This covers any division's rows.
+            let all = Area::whole(self.layout.frame);
             let mut order = self.wave([all].into_iter(), Margin::default());
             for own in share.chunk_by(|a, b| a.field == b.field) {
                 order.reads(&mut fields[own[0].field].buffer().uses());
@@ -243,39 +242,40 @@ impl Block {
 
 impl Unwritten {
     /// Once the fields have their buffers. Their halos can only grow from here on.
-    fn begin(&mut self, layout: &Layout) {
+    fn begin(&mut self) {
         if self.bands.is_some() {
             return;
         }
-        let (bands, Layout { held, vector, .. }) = (bands(layout, &self.fields), layout);
+        let (mut offset, each) = (0, self.fields.iter().enumerate());
+        let bands = Vec::from_iter(each.flat_map(|(nth, field)| bands(field, nth, &mut offset)));
         let entry = |(nth, field): (usize, &Field)| Entry {
             layers: field.layers(),
+            division: field.layout().division,
+            held: field.layout().held.clone(),
+            vector: field.layout().vector.0,
             halo: field.deepen(Margin::default()).0,
             checksums: bands.iter().filter(|band| band.field == nth).map(|_| None).collect(),
         };
-        let (fields, own) = (self.fields.iter().enumerate().map(entry).collect(), own_area(layout));
-        self.shelving.0.lock().receipt =
-            Receipt { held: held.clone(), own, vector: vector.0, fields };
+        self.shelving.0.lock().receipt.fields = self.fields.iter().enumerate().map(entry).collect();
+        self.fields.iter_mut().for_each(|field| *field = field.pinned());
         self.bands = Some(bands);
     }
 }
 
-/// They lie one after another in a slot. Each field has at least one.
-fn bands(layout: &Layout, fields: &[Field]) -> Vec<Band> {
-    let (mut bands, mut offset, rows) = (Vec::new(), 0, layout.shape[0]);
-    for (place, field) in fields.iter().enumerate() {
-        let group_bytes = field.layers() * size_of::<Line>();
-        let count = (layout.size * group_bytes / BAND_BYTES).clamp(1, rows);
-        for nth in 0..count {
-            let rows = (rows * nth / count) as i32..(rows * (nth + 1) / count) as i32;
-            let [from, to] = [rows.start, rows.end].map(|y| layout.groups_before(y) * group_bytes);
-            let first = field.buffer().first().cast::<u8>().wrapping_add(from);
-            let memory = std::ptr::slice_from_raw_parts_mut(first, to - from);
-            bands.push(Band { field: place, nth, rows, memory, offset });
-            offset += (to - from) as u64;
-        }
-    }
-    bands
+/// They lie one after another in a slot, from the `offset` on. A field has at least one.
+fn bands(field: &Field, place: usize, offset: &mut u64) -> Vec<Band> {
+    let (layout, group_bytes) = (field.layout(), field.layers() * size_of::<Line>());
+    let rows = layout.shape[0];
+    let count = (layout.size * group_bytes / BAND_BYTES).clamp(1, rows);
+    let band = |nth: usize| {
+        let rows = (rows * nth / count) as i32..(rows * (nth + 1) / count) as i32;
+        let [from, to] = [rows.start, rows.end].map(|y| layout.groups_before(y) * group_bytes);
+        let first = field.buffer().first().cast::<u8>().wrapping_add(from);
+        let memory = std::ptr::slice_from_raw_parts_mut(first, to - from);
+        let offset = std::mem::replace(offset, *offset + (to - from) as u64);
+        Band { field: place, nth, rows, memory, offset }
+    };
+    (0..count).map(band).collect()
 }
 
 fn job(order: &Order, nth: usize, chore: Chore) -> Job {

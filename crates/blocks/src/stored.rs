@@ -1,5 +1,6 @@
 //! Fields that any thread can read, while their block goes on.
 
+use crate::memory::Buffer;
 use crate::sources::Source;
 use crate::{Area, Block, Cells, Fault, Field, Layout};
 use ebbtide_ir::Array;
@@ -10,7 +11,8 @@ use std::sync::Arc;
 
 /// A field whose sweep has ended. Nothing writes its own cells for as long as this lives.
 pub struct Stored {
-    field: Field,
+    layers: usize,
+    buffer: Arc<Buffer>,
     layout: Arc<Layout>,
 }
 
@@ -21,10 +23,11 @@ impl Block {
         self.advance(self.submitted, 0)
     }
 
-    /// Waits for all of this block's work.
+    /// Brings it to the present division, and waits for all of this block's work.
     pub fn store(&mut self, field: &Field) -> Result<Stored, Fault> {
+        self.bring(slice::from_ref(field));
         self.drain()?;
-        Ok(Stored::new(field, &self.layout))
+        Ok(Stored::new(field))
     }
 
     /// From `[layers, rows, columns]` of the block's own area. Its halo is fetched when it is needed.
@@ -32,27 +35,23 @@ impl Block {
         assert_eq!(own.len(), layers * self.layout.own.cells());
         // In a sweep of its own, nothing asks for its other cells.
         self.flush();
-        let field = self.source(Source::Dense(own, own_area(&self.layout)), layers);
-        self.store(&field).map(|stored| stored.field)
+        let field = self.source(Source::Dense(own, self.layout.own_area()), layers);
+        self.drain().map(|()| field)
     }
-}
-
-pub(crate) fn own_area(layout: &Layout) -> Area {
-    layout.own.within(&Area::default().within(&layout.held))
 }
 
 impl Stored {
-    pub(crate) fn new(field: &Field, layout: &Arc<Layout>) -> Self {
-        Self { field: field.clone(), layout: layout.clone() }
+    pub(crate) fn new(field: &Field) -> Self {
+        Self { layers: field.layers(), buffer: field.buffer(), layout: field.layout() }
     }
 
     pub fn layers(&self) -> usize {
-        self.field.layers()
+        self.layers
     }
 
     /// The block's own cells of the frame.
     pub fn area(&self) -> Area {
-        own_area(&self.layout)
+        self.layout.own_area()
     }
 
     /// As `[layers, rows, columns]` of that area.
@@ -76,14 +75,14 @@ impl Stored {
         let own = Area { rows, ..self.area() }.within(&layout.held).meet(&layout.own);
         assert!(layer < layers);
         let (home, mut dense, x) =
-            (self.field.home(), Array::filled(own.cells(), 0.0), own.tile().x);
+            (self.buffer.first(), Array::filled(own.cells(), 0.0), own.tile().x);
         for (y, row) in own.rows.clone().zip(dense.make_mut().chunks_mut(own.columns.len().max(1)))
         {
             let lanes = layout.lanes(cells, y, x.clone());
             let groups =
                 (layout.start(y) + x.start as isize..).zip(lanes).zip(row.chunks_mut(GROUP));
             for ((group, &lanes), cells) in groups.filter(|((_, lanes), _)| **lanes != 0) {
-                // SAFETY: a group with a computed cell lies in the buffer, which `field` keeps.
+                // SAFETY: a group with a computed cell lies in the buffer, which this keeps.
                 let group =
                     unsafe { slice::from_raw_parts(home.add(group as usize * layers), layers) };
                 let line = layout.vector.layer(group, layer);

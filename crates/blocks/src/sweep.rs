@@ -7,7 +7,7 @@ use crate::queue::{Pattern, Work};
 use crate::rings::ring_bytes;
 use crate::spans::{Shares, shares};
 use crate::tiling::{Tile, Tiling, pieces};
-use crate::{Area, Layout};
+use crate::{Area, DivisionId, Layout};
 use ebbtide_kernels::Library;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -28,8 +28,8 @@ pub struct SweepPlan {
     /// Whether its results are written past the caches.
     pub streams: bool,
     pub kernels: Shares,
-    /// By how many lanes were wanted. The first sweep with each decides which cells are work.
-    tilings: Mutex<FxHashMap<usize, Arc<Tiling>>>,
+    /// By how many lanes were wanted, and in which division. The first sweep with each decides which cells are work.
+    tilings: Mutex<FxHashMap<(usize, DivisionId), Arc<Tiling>>>,
 }
 
 impl SweepPlan {
@@ -69,8 +69,8 @@ impl SweepPlan {
         pieces(x, most).map(move |x| Tile { y: y.clone(), x })
     }
 
-    pub fn tiling(&self, lanes: usize, make: impl FnOnce() -> Tiling) -> Arc<Tiling> {
-        self.tilings.lock().entry(lanes).or_insert_with(|| make().into()).clone()
+    pub fn tiling(&self, key: (usize, DivisionId), make: impl FnOnce() -> Tiling) -> Arc<Tiling> {
+        self.tilings.lock().entry(key).or_insert_with(|| make().into()).clone()
     }
 }
 

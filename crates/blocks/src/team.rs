@@ -3,10 +3,10 @@
 
 use crate::batch::Plan;
 use crate::borders::Borders;
+use crate::course::Course;
 use crate::halos::{Exchange, Need};
-use crate::kept::{Catalogue, Name, Way};
+use crate::kept::{Catalogue, Depths, Name, Way};
 use crate::margin::Margin;
-use crate::order::Progress;
 use crate::queue::{Batch, Kind, Work};
 use crate::reach::Reach;
 use crate::rounds::Rounds;
@@ -19,9 +19,10 @@ use std::sync::Arc;
 
 pub struct Team {
     pub peers: Peers,
-    pub borders: Arc<Borders>,
-    /// By patch and direction, the last job that sent or received it.
-    pub crossings: Vec<[Option<Arc<Progress>>; 2]>,
+    pub course: Course,
+    /// Forward and in reverse, those of the division that last exchanged.
+    borders: [Arc<Borders>; 2],
+    patch: [usize; 2],
     pub rounds: Rounds,
     /// The batches whose rounds every block has waited for, by the time that it queues the next.
     pub sure: u64,
@@ -53,19 +54,20 @@ pub struct Extent {
 }
 
 impl Team {
-    pub fn new(peers: &Peers, layout: &Arc<Layout>, tuning: &Tuning) -> Self {
-        let borders = Borders::new(peers, layout, tuning.patch);
+    pub fn new(peers: &Peers, course: Course, tuning: &Tuning) -> Self {
+        let borders = || Borders::new(peers, &course.home, tuning.patch, &peers.division).into();
         Self {
             peers: peers.clone(),
-            crossings: vec![Default::default(); borders.patches.len()],
+            borders: [borders(), borders()],
+            patch: tuning.patch,
+            course,
             sure: 0,
             rounds: Rounds::new(peers),
             depth: peers.division.depth,
             digest: FxBuildHasher.hash_one((&peers.division, tuning.patch)),
             span: Margin::default(),
             deepest: FxHashMap::default(),
-            kept: peers.keep.clone().map(|keep| Catalogue::new(keep, borders.patches.len())),
-            borders: borders.into(),
+            kept: peers.keep.clone().map(Catalogue::new),
             steps: 0,
             offline_steps: 0,
             latest_step: 0,
@@ -75,13 +77,23 @@ impl Team {
     }
 
     pub fn close_round(&mut self, sweeps: u64) {
-        self.rounds.close(sweeps, self.digest);
+        self.rounds.close(sweeps, self.digest, self.course.take_effort());
         self.steps = 0;
     }
 
-    fn way(&mut self, key: (Name, [Margin; 2]), sweep: u64) -> Way {
+    /// The packer's pasts begin afresh whenever a direction's exchanges change their division.
+    fn borders(&mut self, layout: &Arc<Layout>, is_reverse: bool) -> Arc<Borders> {
+        let borders = &mut self.borders[usize::from(is_reverse)];
+        if borders.layout.division != layout.division {
+            let division = self.course.itinerary.division(layout.division);
+            *borders = Borders::new(&self.peers, layout, self.patch, division).into();
+        }
+        borders.clone()
+    }
+
+    fn way(&mut self, key: (Name, Depths), patches: usize, sweep: u64) -> Way {
         let Some(kept) = &mut self.kept else { return Way::Fetched(None) };
-        let way = kept.way(key, [self.sure, sweep]).unwrap_or_else(|fault| {
+        let way = kept.way(key, patches, [self.sure, sweep]).unwrap_or_else(|fault| {
             // No task runs after a fault, so the other blocks never learn of this choice.
             self.peers.inbox.0.fail(fault);
             Way::Fetched(None)
@@ -110,7 +122,7 @@ impl Team {
     /// Fetching those would take more bytes than all other halos together.
     pub fn prepare(
         &mut self,
-        (batch, plan): (&Batch, &Plan),
+        (batch, plan, layout): (&Batch, &Plan, &Arc<Layout>),
         sweep: u64,
         is_reverse: bool,
     ) -> Extent {
@@ -124,6 +136,7 @@ impl Team {
             surplus = Margin(self.span.0.map(|sides| sides.map(side)));
         }
         self.steps += batch.steps;
+        self.course.count(layout, batch.steps);
         let (before, steps) = self.last[usize::from(is_reverse)];
         let mut needs = Vec::<Need>::new();
         for &(value, margin) in &plan.inputs {
@@ -139,7 +152,9 @@ impl Team {
             let nth = needs.iter().filter(|need| Route { nth: 0, ..need.route } == first).count();
             let follows = field.sweep().get() == Some(&before) && steps[0] == steps[1];
             if has != wants {
-                let kept = |&name| self.way((name, [has, wants]), sweep);
+                let patches = self.borders(layout, is_reverse).patches.len();
+                let kept =
+                    |&name| self.way((name, ([has, wants], layout.division)), patches, sweep);
                 let way = name(value).map_or(Way::Fetched(None), kept);
                 let home = field.buffer().first();
                 needs.push(Need { value, home, route: Route { nth, ..first }, follows, way });
@@ -166,9 +181,10 @@ impl Team {
                 self.rounds.open.push(sink.clone());
             }
         }
-        self.digest = FxBuildHasher.hash_one((self.digest, &batch.pattern, &needs));
-        let (borders, digest) = (self.borders.clone(), self.digest);
-        let exchange = (!needs.is_empty()).then(|| Exchange::new(borders, needs, sweep, digest));
+        self.digest =
+            FxBuildHasher.hash_one((self.digest, &batch.pattern, &needs, layout.division));
+        let exchange = (!needs.is_empty())
+            .then(|| Exchange::new(self.borders(layout, is_reverse), needs, sweep, self.digest));
         let start = plan.inputs.iter().filter_map(|&(value, _)| step(value)).max();
         let is_repeat = start.is_some_and(|start| start < self.latest_step);
         self.latest_step = self.latest_step.max(start.unwrap_or(0));

@@ -106,12 +106,15 @@ impl Shared {
         let started = Instant::now();
         let run = AssertUnwindSafe(|| self.run(thread, &mut job));
         let outcome = MutexGuard::unlocked(state, || catch_unwind(run));
-        state.busy += if thread == 0 { Duration::ZERO } else { started.elapsed() };
+        let took = started.elapsed();
+        job.progress.charge(took);
+        state.busy += if thread == 0 { Duration::ZERO } else { took };
         if let Some(spans) = &mut state.spans {
             let (is_reverse, kernels) = match &job.errand {
                 Errand::Lane(lane) => (lane.sweep.is_reverse, lane.sweep.plan.kernels.clone()),
                 Errand::Patch(it, ..) | Errand::Keep(it) => (it.is_reverse(), Arc::default()),
                 Errand::Chore(_) => (false, Arc::default()),
+                Errand::Copy(it) => (it.is_reverse, Arc::default()),
             };
             let (time, is_reverse) = (started..Instant::now(), Some(is_reverse));
             spans.push(Span { thread, time, is_reverse, kernels });
@@ -133,6 +136,7 @@ impl Shared {
             Errand::Patch(exchange, patch, message) => exchange.cross(*patch, message.take())?,
             Errand::Keep(exchange) => exchange.keep(),
             Errand::Chore(chore) => chore.run()?,
+            Errand::Copy(staying) => staying.copy(),
             Errand::Lane(_) => {
                 self.follow(thread, job);
                 return Ok(());

@@ -1,8 +1,8 @@
 //! Random stencils on random coasts have the interpreter's bits, however blocks, sweeps and tasks are cut.
 
 use ebbtide_blocks::{
-    Block, Cells, Division, Fault, Field, Inbox, Keep, Operand, Peers, Post, Span, Tuning,
-    halo_depth,
+    Area, Block, Cells, Decision, Division, DivisionId, Fault, Field, Inbox, Keep, Operand, Peers,
+    Post, Slider, Span, Tuning, halo_depth,
 };
 use ebbtide_ir::*;
 use ebbtide_kernels::{Isa, Library, Source, fuse};
@@ -105,8 +105,38 @@ fn random_tuning(rng: &mut Rng) -> Tuning {
     }
 }
 
+/// Draws new cuts, which may leave blocks without cells. All blocks draw the same.
+struct Slides(Option<(Slider, usize)>, Rng, u32);
+
+impl Slides {
+    fn none() -> Self {
+        Self(None, Rng::with_seed(0), 0)
+    }
+
+    fn of(case: &Case, division: &Division, seed: u64) -> Self {
+        let slider = (Slider::new(&case.frame, division.clone()), division.blocks());
+        Self(division.may_slide().then_some(slider), Rng::with_seed(seed), 0)
+    }
+
+    fn now_and_then(&mut self, block: &mut Block, one_in: u8, abandons: bool) {
+        let Self(Some((slider, blocks)), rng, count) = self else { return };
+        if rng.u8(..one_in) == 0 {
+            let weight = |_| if rng.u8(..5) == 0 { 0.0 } else { rng.f64() };
+            let areas = slider.divide(&Vec::from_iter((0..*blocks).map(weight)));
+            *count += 1;
+            let abandoned = (0..*count).filter(|_| abandons && rng.bool()).map(DivisionId);
+            block.slide(Decision { areas, abandoned: abandoned.collect() });
+        }
+    }
+}
+
+/// Every other one lets any block have the whole frame.
+fn maybe_sliding(division: Division, case: &Case, seed: u64) -> Division {
+    if seed.is_multiple_of(2) { division } else { division.with_leeway(&case.frame, 1e6, false) }
+}
+
 /// Gives the checksum of the last state.
-fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
+fn check(case: &Case, block: &mut Block, seed: u64, mut slides: Slides) -> u64 {
     let (mut rng, cells, layers) = (Rng::with_seed(seed), case.frame.cells(), case.layers);
     let first = &case.sweeps.phases[0].first;
     let [inst @ Inst { op: Op::Fused(call), .. }] = &first.insts[..] else { panic!("{first:?}") };
@@ -125,12 +155,16 @@ fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
     let mut dense =
         Array::from(&Vec::from_iter((0..layers * cells).map(|at| profile[at / cells]))[..]);
     let (mut pending, mut snapshots, mut kinks) = (Vec::new(), Vec::<(Field, _)>::new(), 0);
-    let keeps_all = rng.bool();
+    let (keeps_all, mut saves) = (rng.bool(), Vec::new());
     block.set_queue_room(if rng.bool() { 0 } else { usize::MAX });
     for n in 0..STEPS {
         if n % 10 < 5 {
             block.name_state(n as u64, [&state]);
         }
+        slides.now_and_then(block, 3, true);
+        // Reversed steps go back, and one is outside the loop.
+        let step = if n % 10 < 5 { n } else { n / 10 * 10 + 9 - n % 10 };
+        block.enter_step(Some(step as u64).filter(|_| n != 17), n / 5 % 2 == 1);
         block.begin_step(n / 5 % 2 == 1).unwrap();
         let added = Vec::from_iter((0..layers * points.len()).map(|_| rng.f64()));
         let mut forcing = vec![0.0; layers * cells];
@@ -171,8 +205,24 @@ fn check(case: &Case, block: &mut Block, seed: u64) -> u64 {
                 state = block.restore(Vec::from_iter(own)[..].into(), layers).unwrap();
             }
             6 if !snapshots.is_empty() => (state, dense) = rng.choice(&snapshots).unwrap().clone(),
+            7 => {
+                let mut fields = [state.clone()];
+                saves.push((block.milestone(&mut fields), fields, case.exact_cells(&dense)));
+            }
             _ => {}
         }
+    }
+    for (milestone, [field], expected) in saves {
+        kinks -= block.pass(&milestone).unwrap();
+        let stored = block.store_at(&milestone, &field).unwrap();
+        let Area { rows, columns } = stored.area();
+        assert_eq!(stored.area(), block.home().own_area());
+        let rows = expected
+            .chunks(case.frame.shape[1])
+            .zip((0..case.frame.shape[0] as i32).cycle())
+            .filter(|(_, y)| rows.contains(y));
+        let own = rows.flat_map(|(row, _)| columns.clone().map(|x| row[x as usize]));
+        assert!(own.eq(stored.dense(Cells::Exact).iter().copied()), "seed {seed}");
     }
     let checksum = block.checksum(&fixed_fields[0]);
     snapshots.push((state, dense));
@@ -249,21 +299,32 @@ fn any_blocks_sweeps_and_tasks_give_the_interpreters_bits() {
         let libraries =
             binaries.each_ref().map(|all| Arc::new(all[seed as usize].load(cache.path()).unwrap()));
         let (library, mut rng) = (&libraries[2], Rng::with_seed(seed));
-        let checksum = check(case, &mut Block::new(&case.frame, library.clone(), 1), seed);
+        let checksum =
+            check(case, &mut Block::new(&case.frame, library.clone(), 1), seed, Slides::none());
         for threads in [1, 2, 3, 8] {
             let (library, tuning) = (libraries[threads % 3].clone(), random_tuning(&mut rng));
             let block = &mut Block::tuned(&case.frame, library, threads, tuning);
-            assert_eq!(check(case, block, seed), checksum, "seed {seed}");
+            assert_eq!(check(case, block, seed, Slides::none()), checksum, "seed {seed}");
         }
         for blocks in [2, rng.usize(3..8), rng.usize(18..40)] {
             let weights = Vec::from_iter((0..blocks).map(|_| 0.2 + rng.f64()));
             let depth = halo_depth(library.row_kernel(0)) * rng.usize(1..=2);
             let Tuning { steps, patch, window, .. } = random_tuning(&mut rng);
-            let checksums = on_blocks(&Division::new(&case.frame, &weights, depth), |peers| {
+            let division = maybe_sliding(
+                Division::new(&case.frame, &weights, depth),
+                case,
+                seed + blocks as u64,
+            );
+            let checksums = on_blocks(&division, |peers| {
                 let rng = &mut Rng::with_seed(seed + peers.block as u64);
                 let tuning = Tuning { steps, patch, window, ..random_tuning(rng) };
                 let (library, threads) = (libraries[peers.block % 3].clone(), rng.usize(1..4));
-                check(case, &mut Block::among(&case.frame, library, threads, tuning, peers), seed)
+                check(
+                    case,
+                    &mut Block::among(&case.frame, library, threads, tuning, peers),
+                    seed,
+                    Slides::of(case, &division, seed),
+                )
             });
             assert_eq!(checksums, vec![checksum; blocks], "seed {seed}");
         }
@@ -302,7 +363,7 @@ impl Keep for Disk {
 }
 
 /// Gives the checksums of some repeated states, and how many steps made them.
-fn repeat(case: &Case, block: &mut Block, seed: u64) -> (Vec<u64>, u64) {
+fn repeat(case: &Case, block: &mut Block, seed: u64, mut slides: Slides) -> (Vec<u64>, u64) {
     let (mut rng, first) = (Rng::with_seed(seed), &case.sweeps.phases[0].first);
     let [inst @ Inst { op: Op::Fused(call), .. }] = &first.insts[..] else { panic!("{first:?}") };
     let weight = |&is_near| if is_near { rng.f64() } else { f64::NAN };
@@ -315,6 +376,7 @@ fn repeat(case: &Case, block: &mut Block, seed: u64) -> (Vec<u64>, u64) {
     block.drain().unwrap();
     let advance = |block: &mut Block, state: Field, n: u64| {
         block.name_state(n, [&state]);
+        block.enter_step(Some(n), false);
         block.begin_step(false).unwrap();
         let fields = [state, start.clone(), weights.clone(), near.clone()];
         let operand = |arg| match fields.get(first.params.iter().position(|x| x == arg).unwrap()) {
@@ -326,6 +388,7 @@ fn repeat(case: &Case, block: &mut Block, seed: u64) -> (Vec<u64>, u64) {
     let (mut state, mut snapshots) = (start.clone(), Vec::new());
     for n in 0..160 {
         snapshots.extend((n % 7 == 0 && (14..60).contains(&n)).then(|| (n, state.clone())));
+        slides.now_and_then(block, 16, false);
         state = advance(block, state, n);
     }
     let (mut checksums, mut repeats) = (Vec::new(), 0);
@@ -349,9 +412,11 @@ fn repeats_from_any_snapshot_need_no_network() {
     for ((seed, case), binary) in (0..).zip(&cases).zip(binaries) {
         let (library, mut rng) =
             (Arc::new(binary.load(cache.path()).unwrap()), Rng::with_seed(seed));
-        let alone = repeat(case, &mut Block::new(&case.frame, library.clone(), 1), seed);
+        let alone =
+            repeat(case, &mut Block::new(&case.frame, library.clone(), 1), seed, Slides::none());
         for blocks in [2, rng.usize(3..8), rng.usize(18..40)] {
-            let division = Division::new(&case.frame, &vec![1.0; blocks], 16);
+            let division =
+                maybe_sliding(Division::new(&case.frame, &vec![1.0; blocks], 16), case, seed);
             let (steps, Tuning { patch, window, .. }) =
                 ([rng.usize(2..5), 1], random_tuning(&mut rng));
             on_blocks(&division, |peers| {
@@ -359,8 +424,11 @@ fn repeats_from_any_snapshot_need_no_network() {
                 let tuning = Tuning { steps, patch, window, ..random_tuning(rng) };
                 let peers = Peers { keep: Some(Arc::new(Disk::default())), ..peers };
                 let block = &mut Block::among(&case.frame, library.clone(), 2, tuning, peers);
-                assert_eq!(repeat(case, block, seed), alone, "seed {seed}");
-                assert_eq!(block.offline_steps(), alone.1, "seed {seed}");
+                let slides = Slides::of(case, &division, seed);
+                assert_eq!(repeat(case, block, seed, slides), alone, "seed {seed}");
+                // A batch that crosses to another division fetches the fixed fields.
+                let least = if division.may_slide() { alone.1 / 4 } else { alone.1 };
+                assert!((least..=alone.1).contains(&block.offline_steps()), "seed {seed}");
             });
         }
     }

@@ -314,12 +314,22 @@ impl Worker {
         }
     }
 
+    /// For a simulation: the seconds that its block is taken to need for one step of a cell.
+    pub fn set_cell_time(&self, seconds: f64) {
+        self.around.links.iter().for_each(|links| *links.cell_s.lock() = seconds);
+    }
+
+    /// Those that its block now computes for a step, with its margins.
+    pub fn cells(&self) -> u64 {
+        self.around.counters[0].cells.load(Relaxed)
+    }
+
     pub fn is_finished(&self) -> bool {
         self.around.scheduler.is_finished()
     }
 
     /// Tells the planner's nanoseconds for all that the plain ranks have run. Data may choose their
-    /// branches and end their loops, so no plan knows that.
+    /// branches and end their loops, so no plan knows that. A block counts cells, which its cuts decide.
     pub fn work_meter(&self) -> impl Fn() -> u64 + use<> {
         let around = Arc::downgrade(&self.around);
         move || {

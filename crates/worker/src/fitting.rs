@@ -61,7 +61,7 @@ impl Room {
     /// The plan for machines of like speed, or the refusal.
     pub fn fit(&self, summary: &Summary) -> Result<PlannedJob> {
         let speeds = vec![1.0; self.seats.len()];
-        let job = self.fit_by_speeds(summary, &speeds)?;
+        let job = self.fit_by_speeds(summary, &speeds, false)?;
         if job.plan.block.is_none() && self.seats.len() > 1 {
             self.deal_evenly(&job)?;
         }
@@ -69,8 +69,13 @@ impl Room {
     }
 
     /// Plain ranks are yet to be dealt out.
-    pub(super) fn fit_by_speeds(&self, summary: &Summary, speeds: &[f64]) -> Result<PlannedJob> {
-        let machines = machines(&self.seats, speeds, &self.layout);
+    pub(super) fn fit_by_speeds(
+        &self,
+        summary: &Summary,
+        speeds: &[f64],
+        may_drift: bool,
+    ) -> Result<PlannedJob> {
+        let machines = machines(&self.seats, speeds, &self.layout, may_drift);
         if let Some(job) = blocks_without_stragglers(summary, self, &machines) {
             return Ok(job);
         }
@@ -102,7 +107,7 @@ impl Room {
     }
 }
 
-fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout) -> Machines {
+fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout, may_drift: bool) -> Machines {
     let slowest = speeds.iter().copied().fold(f64::INFINITY, f64::min);
     let are_alike = speeds.iter().all(|&speed| speed < ALIKE * slowest);
     let share = |(seat, &speed): (&Capacity, &f64)| MachineShare {
@@ -111,7 +116,7 @@ fn machines(seats: &[Capacity], speeds: &[f64], layout: &Layout) -> Machines {
         speed: if are_alike { 1.0 } else { speed },
     };
     let shares = seats.iter().zip(speeds).map(share).collect();
-    Machines { shares, ranks_per_block: layout.ranks_per_process }
+    Machines { shares, ranks_per_block: layout.ranks_per_process, may_drift }
 }
 
 fn planned(

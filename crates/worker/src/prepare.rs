@@ -52,9 +52,10 @@ pub fn screen(summary: &[u8], room: Room) -> Result<()> {
 }
 
 pub fn plan(planning: Planning) -> Result<Planned> {
-    let Planning { summary, room, earlier, speeds } = planning;
+    let Planning { summary, room, earlier, speeds, may_drift } = planning;
     let (summary, readers): (Summary, Readers) = wire::decode(&summary)?;
-    let (job, Room { layout, seats, .. }) = (room.fit_by_speeds(&summary, &speeds)?, &room);
+    let (job, Room { layout, seats, .. }) =
+        (room.fit_by_speeds(&summary, &speeds, may_drift)?, &room);
     let (dealer, is_plain) = (Dealer::new(readers, &job, layout, seats), job.plan.block.is_none());
     let earlier = earlier.filter(|deal| is_plain && fits(deal, &job, seats));
     let (mut workers, follows_speeds) = match earlier {

@@ -175,6 +175,8 @@ pub struct Planning {
     pub earlier: Option<Deal>,
     /// By seat, the speeds by which blocks are sized.
     pub speeds: Vec<f64>,
+    /// As in [`Machines`](ebbtide_runtime::Machines).
+    pub may_drift: bool,
 }
 
 /// Where a job's ranks have been.

@@ -35,7 +35,8 @@ pub fn a_slow_machine_costs_one_move_and_the_next_job_none() {
     let usual = lab.run(|_, _| {});
     lab.slow_down(Some(chance::below(MACHINES)));
     let [first, next] = [(); 2].map(|()| lab.run(|_, _| {}));
-    assert_eq!([usual.moves, first.moves, next.moves], [0, 1, 0]);
+    let are_blocks = blocks::ARE_USED.get();
+    assert_eq!([usual.moves, first.moves, next.moves], [0, u32::from(!are_blocks), 0]);
     assert!(first.wait_s < 1.1 * LEAST_SLOWDOWN * usual.wait_s);
     assert!(next.wait_s < 1.03 * LEAST_SLOWDOWN * usual.wait_s);
 

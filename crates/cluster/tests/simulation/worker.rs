@@ -24,8 +24,8 @@ use tokio::time::sleep;
 
 const TURN: Duration = Duration::from_millis(100);
 const KERNELS: &str = env!("CARGO_TARGET_TMPDIR");
-/// A block with so many cells takes as long as a rank.
-const RANK_CELLS: f64 = 60.0;
+/// A block that computes so many cells, with its margins, takes as long as a rank.
+const RANK_CELLS: f64 = 107.0;
 const MOVES_A_RANK_A_TURN: usize = 2;
 /// What a whole job takes a rank at a speed of 1, and what each step that it repeats adds.
 const RANK_S: f64 = 150.0;
@@ -319,8 +319,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
     line.events.send(Event::Listening(port.1)).await.ok()?;
     let Order::Run(assignment) = line.next_order().await? else { panic!("an order out of turn") };
     let (me, count) = (assignment.worker, assignment.portion.pieces.len());
-    let size =
-        assignment.portion.area.as_ref().map_or(count as f64, |it| it.cells() as f64 / RANK_CELLS);
+    let is_block = assignment.portion.area.is_some();
     let Portion { threads, bytes, .. } = assignment.portion;
     port.with(|me| me.load = Some(Load { epoch: assignment.config.epoch, threads, bytes }));
     network.shared().workers.check_that_all_fit(machine);
@@ -393,6 +392,11 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
             owed_s = (owed_s - paid_s).max(0.0);
             let may_move = owed_s < paid_s && !network.shared().workers.are_within_a_step;
             let moves = if may_move { MOVES_A_RANK_A_TURN * count } else { 0 };
+            let speed = network.shared().workers.speeds.get(machine).copied();
+            // Where work takes no time, blocks are told of speeds that swing wildly, so that cuts slide.
+            let swing = u64::from(port.1) << 32 | u64::from(port.with(|me| me.turns) / 8);
+            let wild = (swing.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 61) as f64 + 1.0;
+            running.set_cell_time(REPEAT_S / RANK_CELLS * speed.map_or(wild, f64::recip));
             (0..moves).for_each(|_| _ = running.step(chance::any()));
             receiver.nudge();
             running.tick();
@@ -401,7 +405,7 @@ async fn run(network: Network, machine: usize, mut line: Line) -> Option<()> {
                 |at: Progress| RANK_S * at.fraction + REPEAT_S * at.recomputed_steps as f64;
             // A resumed job starts with a leap.
             let done_s = if before.fraction > 0.0 { seconds(now) - seconds(before) } else { 0.0 };
-            let speed = network.shared().workers.speeds.get(machine).copied();
+            let size = if is_block { running.cells() as f64 / RANK_CELLS } else { count as f64 };
             let worked_s = speed.map_or(0.0, |speed| done_s.max(0.0) * size / speed);
             owed_s += worked_s;
             (pulse.phase, pulse.work) = (phase(), work());

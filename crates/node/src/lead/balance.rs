@@ -26,12 +26,8 @@ const WAVERING: f64 = 1.15;
 /// no more often than they would have been, and repeats overlap with waiting.
 const REPEATING: f64 = 0.7;
 /// Speeds are watched for this part of what a job's first move would cost. One that has begun again
-/// before may have seen a slowness pass, and watches for the whole cost. So do blocks, for which any
-/// difference in speed makes a better deal.
+/// before may have seen a slowness pass, and watches for the whole cost.
 const WATCHED_OF_COST: f64 = 0.2;
-/// Blocks compute while their halos travel. So unless some machine works for this part of the time,
-/// it is the network that sets their pace, and other shares would gain nothing.
-const SATURATED: f64 = 0.85;
 
 impl Lead {
     pub async fn deal_at_start(&self, ready: PreparedJob) -> Result<PreparedJob, EpochError> {
@@ -59,18 +55,16 @@ impl Lead {
     }
 
     /// Returns only if the job should start a new epoch, with the deal that this node then retains.
+    /// Blocks never do, since they would lose their snapshots and their log: see `journal/sliding-cuts.md`.
     pub async fn find_better_deal(&self, ready: &PreparedJob) {
-        if !self.spans_machines() {
+        if !self.spans_machines() || ready.planned.dealer.is_none() {
             return std::future::pending().await;
         }
         let (seats, old) = (&self.room().seats, self.workloads(&ready.planned));
-        let are_blocks = ready.planned.dealer.is_none();
         let (mut patience, mut next_try) = (SPEEDS_WATCHED.0, Instant::now());
         loop {
             sleep(REPORT_INTERVAL * self.node.slack()).await;
-            let Some(outlook) =
-                self.outlook(&old, are_blocks).filter(|_| Instant::now() >= next_try)
-            else {
+            let Some(outlook) = self.outlook(&old).filter(|_| Instant::now() >= next_try) else {
                 continue;
             };
             let speeds = &outlook.whole.speeds;
@@ -108,18 +102,16 @@ impl Lead {
 
     /// Each epoch that the job has had doubles the least watch, so that it cannot flap. Where steps
     /// are long, it is they that set the least.
-    fn outlook(&self, workloads: &[Workload], are_blocks: bool) -> Option<Outlook> {
+    fn outlook(&self, workloads: &[Workload]) -> Option<Outlook> {
         let progress =
             slowest(self.seat_statuses.borrow().iter().filter_map(|status| status.progress))?;
         let cost_s = self.cost_of_moving_s(progress);
         let (timesheet, recoveries) = (self.timesheet.lock().unwrap(), self.allocation.recoveries);
         let least = SPEEDS_WATCHED.0.max(timesheet.shortest()?) * (1 << recoveries.min(16));
-        let part = if recoveries == 0 && !are_blocks { WATCHED_OF_COST } else { 1.0 };
+        let part = if recoveries == 0 { WATCHED_OF_COST } else { 1.0 };
         let span = Duration::from_secs_f64(part * cost_s).max(least).min(SPEEDS_WATCHED.1);
         let [first, second, whole] = timesheet.latest(span, workloads)?;
-        let (left, least_busy) =
-            (1.0 - progress.fraction, if are_blocks { SATURATED } else { 0.0 });
-        Some(Outlook { halves: [first, second], whole, left, cost_s, least_busy })
+        Some(Outlook { halves: [first, second], whole, left: 1.0 - progress.fraction, cost_s })
     }
 
     /// The snapshots are lost, so most steps that are yet to be reversed are repeated once more.
@@ -156,19 +148,14 @@ struct Outlook {
     /// The part of the job that is still to do.
     left: f64,
     cost_s: f64,
-    /// The part of the time for which the slowest machine must have worked.
-    least_busy: f64,
 }
 
 impl Outlook {
     /// Both halves must say so, which a moment's load cannot bring about.
     fn pays(&self, old: &[Workload], new: &[Workload], seats: &[Capacity]) -> bool {
         self.halves.iter().all(|Stretch { speeds, job_s, .. }| {
-            let busy_s = time(old, seats, speeds);
-            let saved_s = busy_s - WAVERING * time(new, seats, speeds);
-            busy_s >= self.least_busy * job_s
-                && saved_s > WORTH_A_MOVE * job_s
-                && self.left * saved_s > self.cost_s
+            let saved_s = time(old, seats, speeds) - WAVERING * time(new, seats, speeds);
+            saved_s > WORTH_A_MOVE * job_s && self.left * saved_s > self.cost_s
         })
     }
 }

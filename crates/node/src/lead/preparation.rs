@@ -127,8 +127,8 @@ impl Lead {
         earlier: Option<Deal>,
         speeds: Vec<f64>,
     ) -> Result<Planned, EpochError> {
-        let planning =
-            Planning { summary: job.summary.clone(), room: self.room(), earlier, speeds };
+        let (room, may_drift) = (self.room(), self.spans_machines());
+        let planning = Planning { summary: job.summary.clone(), room, earlier, speeds, may_drift };
         match self.node.start_worker(Order::Plan(planning))?.answer().await? {
             Event::Planned(planned) => Ok(planned),
             _ => Err(EpochError::out_of_turn()),

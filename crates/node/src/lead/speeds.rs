@@ -53,6 +53,7 @@ pub struct Timesheet {
     pub rated: Vec<f64>,
     /// By phase and seat, the work that the whole job would have if it were all like that phase.
     work: Vec<Vec<f64>>,
+    are_blocks: bool,
     /// The time loop of which all the readings are.
     phase: usize,
     /// Of the seats that have ranks.
@@ -77,6 +78,7 @@ pub struct Stretch {
 
 impl Timesheet {
     pub fn expect(&mut self, planned: &Planned) {
+        self.are_blocks = planned.dealer.is_none();
         let all: f64 = planned.workers.iter().map(|portion| portion.work).sum();
         let scaled = |phase| {
             let work = planned.work_in(phase..=phase, self.rated.len());
@@ -151,20 +153,25 @@ impl Timesheet {
         let ran = |(_, (before, after)): (_, (&Reading, &Reading))| {
             after.work.saturating_sub(before.work) as f64
         };
-        // Data may have dealt the work out otherwise than the plan supposed. Blocks count none.
+        // Data may have dealt the work out otherwise than the plan supposed, and so do sliding cuts.
+        let doubt = if self.are_blocks { 1.0 } else { COUNT_DOUBTED };
         let [all_planned, all_ran] = [each().map(planned).sum::<f64>(), each().map(ran).sum()];
         let speed = |it @ (seat, (before, after)): (usize, (&Reading, &Reading))| {
             let counted = if all_ran > 0.0 { all_planned * ran(it) / all_ran } else { planned(it) };
-            let work = planned(it).max(counted / COUNT_DOUBTED).min(counted * COUNT_DOUBTED);
+            let work = planned(it).max(counted / doubt).min(counted * doubt);
             let of_job = workloads[seat].work * (after.fraction - before.fraction);
             let speed = work / (after.busy_s - before.busy_s);
             (work > NEGLIGIBLE * of_job && speed.is_normal() && speed > 0.0).then_some(speed)
         };
-        let shown: Vec<_> = each().map(speed).collect::<Option<_>>()?;
-        let scale = geometric_mean(&shown)
-            / geometric_mean(&Vec::from_iter(working().map(|seat| self.rated[seat])));
+        let shown = Vec::from_iter(each().filter_map(|it| Some((it.0, speed(it)?))));
+        // A block that has lost all its cells keeps its rating.
+        if shown.is_empty() || !self.are_blocks && shown.len() < working().count() {
+            return None;
+        }
+        let ratios = Vec::from_iter(shown.iter().map(|&(seat, speed)| speed / self.rated[seat]));
+        let scale = geometric_mean(&ratios);
         let mut speeds = Vec::from_iter(self.rated.iter().map(|rating| scale * rating));
-        working().zip(shown).for_each(|(seat, speed)| speeds[seat] = speed);
+        shown.into_iter().for_each(|(seat, speed)| speeds[seat] = speed);
         let lasted = *end - *start;
         let job_s = lasted.as_secs_f64() / (after.first()?.fraction - before.first()?.fraction);
         Some(Stretch { lasted, job_s, speeds })

@@ -27,7 +27,7 @@ const ENDING: Duration = Duration::from_secs(30);
 struct Effort {
     /// The planner's estimate for the phases that were under way.
     work: f64,
-    /// Its estimate for what the ranks really ran, which data may have chosen. Blocks all run the same.
+    /// Its estimate for what the ranks really ran, which data or sliding cuts may have chosen.
     ran: f64,
     threads: usize,
     busy_s: f64,

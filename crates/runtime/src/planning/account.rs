@@ -245,6 +245,10 @@ impl Account {
         self.phases.iter().map(|phase| phase.state).fold(0.0, f64::max)
     }
 
+    pub fn checkpoint_bytes(&self) -> f64 {
+        self.checkpoint
+    }
+
     pub fn deferred_bytes(&self) -> f64 {
         self.phases.iter().map(|phase| phase.deferred).fold(0.0, f64::max)
     }

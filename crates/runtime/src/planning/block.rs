@@ -92,9 +92,13 @@ impl Summary {
             let period = if thrift == Thrift::None { forward } else { 0 };
             self.ring_bytes.get(period).copied().unwrap_or(0.0)
         };
+        // A move takes all that a checkpoint would hold, in new buffers and in messages.
+        let may_slide = division.as_ref().is_some_and(|division| division.may_slide());
+        let moving_bytes = if may_slide { 2.0 * self.accounts[0].checkpoint_bytes() } else { 0.0 };
         let account = |is_first, others: usize, share, thrift| {
             let own = self.account_of(is_first, others, share, thrift);
             let own = own.with_more((1 + others) as f64 * (rings(thrift) + lead_bytes(thrift)));
+            let own = own.with_more(share * moving_bytes);
             if thrift == Thrift::None { own.with_queue(period) } else { own }
         };
         let (disk, behind) = divided.disks(&pooled);

@@ -12,6 +12,11 @@ pub(super) const LONG_PERIOD: usize = 2;
 /// With halos that make the fields larger than this, it costs more work and snapshots than it saves.
 const MOST_SWELLING: f64 = 1.6;
 
+/// How much a block may grow as cuts slide. It is the first that adds no more than `DEAREST_LEEWAY`
+/// to the reverse pass, since that room is taken from the snapshots.
+const GROWTHS: [f64; 2] = [1.3, 1.15];
+const DEAREST_LEEWAY: f64 = 1.05;
+
 /// What a job's blocks may use. Plain ranks are dealt out after they are planned.
 #[derive(Clone, Debug)]
 pub struct Machines {
@@ -19,13 +24,15 @@ pub struct Machines {
     pub shares: Vec<MachineShare>,
     /// With `None`, one block for each machine.
     pub ranks_per_block: Option<usize>,
+    /// Whether their speeds may drift apart, so that blocks need room to slide their cuts.
+    pub may_drift: bool,
 }
 
 impl Machines {
     /// So many like machines, whose memory only the job's options limit.
     pub fn alike(count: usize, cores: usize) -> Self {
         let shares = vec![MachineShare { cores, bytes: u64::MAX, speed: 1.0 }; count];
-        Self { shares, ranks_per_block: None }
+        Self { shares, ranks_per_block: None, may_drift: false }
     }
 
     pub fn this_one() -> Self {
@@ -132,7 +139,7 @@ impl Summary {
         &self,
         options: &Options,
         ranks: u32,
-        Machines { shares, ranks_per_block }: &Machines,
+        Machines { shares, ranks_per_block, may_drift }: &Machines,
     ) -> Result<PlannedJob, Error> {
         // The interpreter has only whole arrays.
         let most = self.sizes.frame.as_ref().map_or(1, |_| ranks as usize);
@@ -142,8 +149,20 @@ impl Summary {
         let within = |options: &Options, machines: &[MachineShare]| {
             let by = |rooms: &[MachineShare], weight: fn(&MachineShare) -> f64| {
                 let seats = seats(rooms, weight, blocks, most_threads);
-                let plan = |divided: Divided| self.plan_within(options, ranks, &divided, machines);
+                let weights = Vec::from_iter(seats.iter().map(|seat| seat.weight));
                 let is_roomy = |job: &PlannedJob| job.plan.block.is_some_and(|it| !it.is_eager());
+                let plan = |divided: Divided| {
+                    let fixed = self.plan_within(options, ranks, &divided, machines)?;
+                    let plan = |options: &_, growth| {
+                        let sliding = self.with_leeway(&divided, &weights, growth)?;
+                        self.plan_within(options, ranks, &sliding, machines).ok().filter(is_roomy)
+                    };
+                    let slides = *may_drift && divided.is_networked();
+                    Ok(slides
+                        .then(|| with_most_leeway(options, &fixed, plan))
+                        .flatten()
+                        .unwrap_or(fixed))
+                };
                 let long =
                     Some(self.divide(seats.clone(), LONG_PERIOD)).filter(Divided::suits_period);
                 let long = long.and_then(|long| plan(long).ok()).filter(is_roomy);
@@ -188,6 +207,19 @@ impl Summary {
         };
         let field_shares = seats.iter_mut().enumerate().map(share).collect();
         Divided { seats, division: Some(division), field_shares }
+    }
+
+    fn with_leeway(&self, divided: &Divided, weights: &[f64], growth: f64) -> Option<Divided> {
+        let (frame, mut seats) = (self.sizes.frame.as_ref()?, divided.seats.clone());
+        let division = divided.division.clone()?.evened(frame, weights);
+        let division = division.with_leeway(frame, growth, self.loops_read());
+        let share = |(block, seat): (usize, &mut BlockSeat)| {
+            let layout = Layout::of(frame, &division, block);
+            seat.weight = layout.cost().max(1) as f64;
+            self.sizes.share_of(&layout)
+        };
+        let field_shares = seats.iter_mut().enumerate().map(share).collect();
+        Some(Divided { seats, division: Some(division), field_shares })
     }
 
     /// A schedule is chosen for all the blocks together, but each has a fullest moment of its own, and
@@ -245,6 +277,19 @@ impl Summary {
             }
         }
     }
+}
+
+/// The plan for the greatest growth that costs little beside the one with `fixed` cuts.
+fn with_most_leeway(
+    options: &Options,
+    fixed: &PlannedJob,
+    plan: impl Fn(&Options, f64) -> Option<PlannedJob>,
+) -> Option<PlannedJob> {
+    // Its first repeat would also cost a job the writing of a log.
+    let max_recompute = if fixed.plan.recomputed_steps == 0 { 0.0 } else { options.max_recompute };
+    let options = Options { max_recompute, ..options.clone() };
+    let mut plans = GROWTHS.into_iter().filter_map(|growth| plan(&options, growth));
+    plans.find(|job| job.plan.reverse_estimate <= DEAREST_LEEWAY * fixed.plan.reverse_estimate)
 }
 
 /// Queues and wide halos take a budget's room from the snapshots as soon as the limit on repeats

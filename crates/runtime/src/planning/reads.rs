@@ -12,6 +12,7 @@ use std::sync::Arc;
 pub(super) struct BlockRead {
     input: Arc<str>,
     is_of_records: bool,
+    is_in_loop: bool,
     selection: Selection,
     /// The place in the selection of the frame's corner, if each block reads only the part that it holds.
     corner: Option<[isize; 2]>,
@@ -27,6 +28,7 @@ pub(super) fn block_reads(sweeps: &Sweeps, sizes: &Sizes) -> Vec<BlockRead> {
                 let read = BlockRead {
                     input: input.clone(),
                     is_of_records: !inst.args.is_empty(),
+                    is_in_loop: phase.steps.is_some(),
                     selection: selection.clone(),
                     corner: sizes.corner_of(inst.outs[0]),
                 };
@@ -40,6 +42,11 @@ pub(super) fn block_reads(sweeps: &Sweeps, sizes: &Sizes) -> Vec<BlockRead> {
 }
 
 impl Summary {
+    /// Whether a loop reads any input cell by cell.
+    pub(super) fn loops_read(&self) -> bool {
+        self.block_reads.iter().flatten().any(|read| read.is_in_loop && read.corner.is_some())
+    }
+
     /// By block, all of an input that it may ever read. It is `None` unless the job has several.
     pub fn stretches_by_block(
         &self,
@@ -53,7 +60,9 @@ impl Summary {
             let cover = |picks: &[Pick]| stretches_of(shape, read.is_of_records, picks);
             let whole = cover(&read.selection);
             for (block, own) in all.iter_mut().enumerate() {
-                let part = |corner| part_in(&division.held(block), &read.selection, corner).0;
+                let area =
+                    if read.is_in_loop { division.range(block) } else { division.held(block) };
+                let part = |corner| part_in(&area, &read.selection, corner).0;
                 own.extend(read.corner.map_or_else(|| whole.clone(), |at| cover(&part(at))));
             }
         }

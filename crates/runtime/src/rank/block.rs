@@ -25,7 +25,7 @@ use crate::Piece;
 use crate::code::{FieldWork, part_in};
 use awaited::Awaited;
 use ebbtide_blocks::{
-    Area, Block, Cells, Fault, Field, Milestone, Operand, Peers, Receipt, Tuning,
+    Area, Block, Cells, DivisionId, Fault, Field, Milestone, Operand, Peers, Receipt, Tuning,
 };
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Array, Frame, Rank, selection_runs};
@@ -38,8 +38,6 @@ use witnesses::Witnesses;
 
 pub struct OnBlock {
     engine: Block,
-    /// Its cells of the frame.
-    own: Area,
     /// As in [`BlockPlan`](crate::BlockPlan).
     is_eager: bool,
     is_first: bool,
@@ -58,17 +56,16 @@ impl OnBlock {
     pub fn new(frame: &Frame, piece: &Piece, around: &Surroundings, counters: &Counters) -> Self {
         let Rank(block) = piece.rank;
         let Surroundings { plan, library, scheduler, .. } = around;
-        let (mut engine, own) = match plan.division.clone().zip(around.links.clone()) {
+        let mut engine = match plan.division.clone().zip(around.links.clone()) {
             Some((division, post)) => {
                 let (block, inbox) = (block as usize, scheduler.inbox.clone());
                 let (reverses, keep) =
                     (!plan.reversed_steps().is_empty(), around.halos.clone().map(|it| it as _));
                 let threads = if scheduler.is_stepwise() { 0 } else { around.threads };
-                let (own, peers) =
-                    (division.own(block), Peers { division, block, post, inbox, reverses, keep });
-                (Block::among(frame, library.clone(), threads, Tuning::default(), peers), own)
+                let peers = Peers { division, block, post, inbox, reverses, keep };
+                Block::among(frame, library.clone(), threads, Tuning::default(), peers)
             }
-            None => (Block::new(frame, library.clone(), around.threads), Area::whole(frame.shape)),
+            None => Block::new(frame, library.clone(), around.threads),
         };
         engine.count_busy_time(counters.helped_ns.clone());
         engine.keep_to(counters.pace.clone());
@@ -77,7 +74,6 @@ impl OnBlock {
         engine.set_lead(plan.windows.lag as usize);
         Self {
             engine,
-            own,
             is_first: block == 0,
             field_rooms: piece.field_rooms.clone(),
             is_eager: plan.block.is_some_and(|block| block.is_eager()),
@@ -92,6 +88,8 @@ impl OnBlock {
     fn note_time(&mut self, counters: &Counters) {
         crate::profile::follow(&mut self.engine);
         counters.offline_steps.store(self.engine.offline_steps(), Relaxed);
+        self.engine.count_when_done(&counters.work, self.engine.cost());
+        self.engine.count_when_done(&counters.cells, self.engine.layout().cost() as u64);
     }
 
     /// Copies only this block's part of a constant.
@@ -161,9 +159,10 @@ impl OnBlock {
                     None => Ok(arg.clone()),
                 });
                 let own = own.collect::<Result<_, _>>()?;
-                let made = match self.own.is_empty() {
+                let area = engine.layout().own_area();
+                let made = match area.is_empty() {
                     true => Array::default(),
-                    false => work.on(self.own.shape()).eval(own)?.remove(0),
+                    false => work.on(area.shape()).eval(own)?.remove(0),
                 };
                 Array::holding(engine.restore(made, work.layers())?)
             }
@@ -209,6 +208,7 @@ impl Engine for OnBlock {
     }
 
     fn begin_step(&mut self, step: Step, counters: &Counters) -> Result<(), Fault> {
+        self.engine.enter_step(step.in_loop.map(|_| step.number), step.pass == Pass::Reverse);
         self.note_time(counters);
         self.engine.begin_step(step.pass == Pass::Reverse)?;
         self.write_samples()?;
@@ -237,8 +237,11 @@ impl Engine for OnBlock {
         self.is_on_its_way(array)
     }
 
-    fn begin_save(&mut self) {
-        self.milestone = Some(self.engine.milestone());
+    fn begin_save(&mut self, arrays: &mut dyn Iterator<Item = &mut Array>) {
+        let places = Vec::from_iter(arrays.filter(|array| array.held::<Field>().is_some()));
+        let mut fields = Vec::from_iter(places.iter().filter_map(|it| it.held::<Field>()).cloned());
+        self.milestone = Some(self.engine.milestone(&mut fields));
+        places.into_iter().zip(fields).for_each(|(place, field)| *place = Array::holding(field));
     }
 
     fn can_end_save(&self) -> bool {
@@ -289,12 +292,12 @@ impl Fields for OnBlock {
         self.engine.held()
     }
 
-    fn own(&self) -> &Area {
-        &self.own
+    fn own(&self) -> Area {
+        self.engine.home().own_area()
     }
 
     fn own_columns(&self) -> Arc<[Range<i32>]> {
-        self.engine.own_columns()
+        self.engine.home().own_columns()
     }
 
     fn make_room(&mut self) {
@@ -316,6 +319,7 @@ impl Fields for OnBlock {
     }
 
     fn restore(&mut self, own: Array, layers: usize) -> Result<Array, Fault> {
+        self.engine.enter(DivisionId::HOME);
         self.engine.restore(own, layers).map(Array::holding)
     }
 

@@ -55,7 +55,6 @@ impl Timeline {
     ) -> Result<(), Stop> {
         self.check_used_snapshots()?;
         self.end_save()?;
-        self.machine.engine.begin_save();
         let phase = |trail: &Trail| (trail.kept.clone(), trail.snapshots[0].crossing.clone());
         let tally = Tally {
             steps: self.trails.iter().map(|trail| trail.steps).collect(),
@@ -63,7 +62,7 @@ impl Timeline {
             ledger: self.machine.ledger.clone(),
         };
         let Durable { fingerprint, fixed, .. } = self.durable;
-        let saved = Saved {
+        let mut saved = Saved {
             fingerprint,
             columns: self.machine.engine.fields().map(|it| it.own_columns()).unwrap_or_default(),
             fixed: self.machine.slots.0[..fixed].into(),
@@ -74,6 +73,7 @@ impl Timeline {
             phases: self.trails.iter().map(phase).collect(),
             record: self.machine.link.0.save_record(),
         };
+        self.machine.engine.begin_save(&mut saved.arrays_mut());
         let Durable { last, queued, incomplete, lent, .. } = &mut self.durable;
         (*last, *queued, *incomplete, *lent) = (Some(boundary), Some(saved.into()), None, None);
         // The caller of a lone block does its work, and so loses nothing by waiting.

@@ -66,8 +66,8 @@ pub trait Engine: Send + Sync {
         true
     }
 
-    /// Comes at a boundary that is saved.
-    fn begin_save(&mut self) {}
+    /// Comes at a boundary that is saved, with its arrays, which later work must leave as they are.
+    fn begin_save(&mut self, _arrays: &mut dyn Iterator<Item = &mut Array>) {}
 
     /// Whether all that came before that boundary has ended, so that `end_save` would not wait.
     fn can_end_save(&self) -> bool {
@@ -103,8 +103,8 @@ pub trait Fields {
     /// The only cells that it needs of an input.
     fn held(&self) -> &Area;
 
-    /// The cells that it saves and restores.
-    fn own(&self) -> &Area;
+    /// The cells that it saves and restores, which are those that were planned for it.
+    fn own(&self) -> Area;
 
     /// For each of its own rows, the columns that a checkpoint must have.
     fn own_columns(&self) -> Arc<[Range<i32>]>;

@@ -77,8 +77,10 @@ pub struct Counters {
     /// The repeated steps that used no network.
     pub offline_steps: AtomicU64,
     pub busy_ns: AtomicU64,
-    /// As in its [`Machine`], unless it is a block.
-    pub work: AtomicU64,
+    /// As in its [`Machine`]. A block among several counts the cells that its steps compute.
+    pub work: Arc<AtomicU64>,
+    /// Those that a block now computes for a step, with its margins.
+    pub cells: Arc<AtomicU64>,
     /// That of a block's other threads.
     pub helped_ns: Arc<AtomicU64>,
     pub pace: Arc<ebbtide_blocks::Pace>,

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 pub fn machines(speeds: &[f64]) -> Machines {
     let share = |&speed| MachineShare { cores: 2, bytes: u64::MAX, speed };
-    Machines { shares: speeds.iter().map(share).collect(), ranks_per_block: None }
+    Machines { shares: speeds.iter().map(share).collect(), ranks_per_block: None, may_drift: false }
 }
 
 impl Case {

@@ -23,6 +23,7 @@ mod results;
 mod resumed_blocks;
 mod schedules;
 mod shelves;
+mod slides;
 mod sums;
 mod windows;
 

@@ -21,6 +21,8 @@ pub struct Links {
     blocks: u32,
     /// What has come, by its sender.
     flags: Arc<Mutex<BTreeMap<Worker, VecDeque<u128>>>>,
+    /// What a simulation has given as [`Post::cell_s`].
+    pub cell_s: Mutex<f64>,
 }
 
 impl Links {
@@ -43,7 +45,7 @@ impl Links {
                 host.wake_all();
             }
         });
-        Arc::new(Self { direct, scheduler, block, blocks, flags })
+        Arc::new(Self { direct, scheduler, block, blocks, flags, cell_s: Mutex::default() })
     }
 
     pub fn receiver(&self) -> Arc<dyn Receiver> {
@@ -81,6 +83,10 @@ impl Post for Links {
 
     fn is_near(&self, to: usize) -> bool {
         self.direct.is_near(Worker(to as u32))
+    }
+
+    fn cell_s(&self) -> Option<f64> {
+        self.scheduler.is_stepwise().then(|| *self.cell_s.lock())
     }
 
     fn idle(&self) {

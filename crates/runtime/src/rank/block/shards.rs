@@ -65,7 +65,7 @@ pub fn read_shards(
             continue;
         }
         let block = block.as_deref_mut().ok_or_else(|| damaged("it has a block's fields"))?;
-        let own = block.own();
+        let own = &block.own();
         if shards.iter().map(|shard| shard.area.meet(own).cells()).sum::<usize>() != own.cells() {
             return Err(damaged("its shards do not cover the block"));
         }
