@@ -18,4 +18,4 @@ The first rules stay as they were, since the lift to a block rests on them. If t
 - An extreme kept what it knew from a loop's first round, after the state had lost its form. A rolled tile was so proved, with a misfit of 4.784 for 4.642.
 - A rule for sums that `owns_element` masks proved none of three trials, for a cause that was not found, and was removed.
 
-**Left open.** `rank_check` does not name the line that lost the proof, and no block runs what only these rules prove.
+**Left open.** No block runs what only these rules prove. [Pieces](pieces.md) came later.

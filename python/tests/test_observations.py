@@ -381,7 +381,6 @@ def test_ranks_that_give_different_cells_are_not_proved(gradient):
         gradient(model, {"f": np.arange(252.0).reshape(SHAPE)}, wrt="f", ranks=2, interpret=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is compared instead")
 def test_the_number_of_points_does_not_cost_a_model_its_proof(gradient):
     def model(comm, inputs):
         grid = eb.Grid(comm, inputs["mask"].shape, wet=inputs["mask"])

@@ -104,6 +104,8 @@ impl Grid {
         attempt(py, || match name {
             "interior" => self.0.interior(field.get()).export(py),
             "sum" => self.0.sum(field.get()).export(py),
+            "sum along y" => self.0.sum_along(field.get(), 0).export(py),
+            "sum along x" => self.0.sum_along(field.get(), 1).export(py),
             "min" => self.0.min(field.get()).export(py),
             "max" => self.0.max(field.get()).export(py),
             _ => unknown(name),

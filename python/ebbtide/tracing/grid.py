@@ -10,6 +10,7 @@ from ebbtide.errors import InputError
 from ebbtide.tracing.array import Array, as_shape, refuse, require_laid_out
 from ebbtide.tracing.comm import Comm
 from ebbtide.tracing.control import NOTES, State, count_of, note_no_map, note_rows, trace_step
+from ebbtide.tracing.edges import Edge, Side
 from ebbtide.tracing.in_place import LoopState
 from ebbtide.tracing.inputs import Input, native_input, part_of
 from ebbtide.tracing.looks import TRACING
@@ -78,8 +79,16 @@ class Grid:
         note_position("row numbers")
         return self._grid.indices()
 
+    def edge(self, side: Side, *, inset: int = 0) -> Edge:
+        """The outermost row or column on one side, or the one that is `inset` cells from it."""
+        note_position("an edge")
+        return Edge(self, side, inset)
+
     def read(self, input: Any, record: Any = None) -> Array:
-        """This rank's tile of an input, or of `input[record]`, which streams long forcing."""
+        """This rank's tile of an input, or of `input[record]`, which streams long forcing.
+
+        An input that is one short along an axis lies on the faces between the cells, as ROMS stores
+        `u` and `v`. Each cell gets its east or north face, and the last has zero."""
         return part_of(input, self._grid.read(self._map(input), record, None))
 
     def read_padded(self, input: Any, record: Any = None, *, fill: Any = 0) -> Array:
@@ -127,9 +136,17 @@ class Grid:
         note_position("a stencil")
         return self._grid.difference(padded, source, to)
 
-    def sum(self, field: Any) -> Array:
-        """The exact sum over the whole grid, with each cell counted once."""
-        return self._grid.apply("sum", field)
+    def sum(self, field: Any, axis: int | None = None, *, keepdims: bool = False) -> Array:
+        """The exact sum over the whole grid, with each cell counted once. With an `axis`, which is
+        y or x of the field, it sums along all of that, for each of the tile's columns or rows."""
+        if axis is None:
+            total = self._grid.apply("sum", field)
+            return total.reshape((1,) * np.ndim(field)) if keepdims else total
+        from_end = axis - np.ndim(field) if axis >= 0 else axis
+        if from_end not in (-2, -1):
+            refuse(f"axis {axis} of a field is not y or x. Sum its layers with `field.sum({axis})`")
+        sums = self._grid.apply(f"sum along {'yx'[from_end]}", field)
+        return sums if keepdims else np.squeeze(sums, from_end)  # type: ignore[return-value]
 
     def min(self, field: Any) -> Array:
         """The least value on the whole grid. In a tie, the first cell gets the derivative."""

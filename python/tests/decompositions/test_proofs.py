@@ -39,6 +39,13 @@ def local(f):
     return tuple(map(slice, f.shape))
 
 
+def opened(grid, f, inputs):
+    for side, inset in ("west", 0), ("south", 0), ("north", 1), ("east", 0):
+        edge = grid.edge(side, inset=inset)
+        f = edge.set(f, 0.3 * edge.read(inputs["tide"], 2) + 0.5 * edge.take(f, 1) * edge.take(f))
+    return f
+
+
 def in_steps(step):
     def model(comm, inputs):
         grid, f = on_grid(comm, inputs)
@@ -100,6 +107,15 @@ RIGHT_STEPS = {
     "plain mask": lambda c, g, f, i: np.where((np.add.outer(LINE, LINE) > 2)[g.tile], f, 0.5),
     "input's tile": lambda c, g, f, i: f * i["g"][g.tile],
     "rows and columns": lambda c, g, f, i: f * np.sin(LINE[g.tile[0], None]) + LINE[g.tile[1]],
+    "by row": lambda c, g, f, i: f * i["tide"][0][g.tile[0]][:, None] + 1e-3 * g.indices()[0],
+    "by indices": lambda c, g, f, i: np.where(
+        g.indices()[0] == 11, i["tide"][1, g.indices()[1]], f
+    ),
+    "slice of zeros": lambda c, g, f, i: f + diffused(g, np.ones_like(np.stack([f, f]))[0]),
+    "zonal mean": lambda c, g, f, i: f - g.sum(f, -1, keepdims=True) / 24 + g.sum(f * f, 0) / 99,
+    "own edge": lambda c, g, f, i: f.at[:, 0].set(f[:, 1] ** 2) if g.tile[1].start == 0 else f,
+    "open edges": lambda c, g, f, i: opened(g, diffused(g, f), i),
+    "edges and a solver": lambda c, g, f, i: solved(c, g, opened(g, f, i) * LINE[g.tile[0], None]),
     "product": lambda c, g, f, i: np.tanh(features(f) @ WEIGHTS[:3, :3]) @ i["p"][...],
     "flattened": lambda c, g, f, i: (features(f).reshape(-1, 3) @ i["p"][...]).reshape(f.shape) / 3,
     "einsum": lambda c, g, f, i: np.einsum("yxk,k->yx", features(f), i["p"][...]) / 3,
@@ -113,6 +129,10 @@ WRONG_STEPS = {
     "plain corner": lambda c, g, f, i: f * WEIGHTS[local(f)],
     "input's corner": lambda c, g, f, i: f * i["f"][local(f)],
     "columns for rows": lambda c, g, f, i: f * LINE[g.tile[1]][: len(f), None],
+    "edge of every tile": lambda c, g, f, i: f.at[0].set(f[1]),
+    "first stretch": lambda c, g, f, i: g.edge("west").set(f, i["tide"][0, : len(f)]),
+    "own zonal mean": lambda c, g, f, i: f - f.mean(axis=0),
+    "own indices": lambda c, g, f, i: np.where(np.arange(len(f))[:, None] == 0, 1.0, f),
     "product along x": lambda c, g, f, i: f + features(f).sum(axis=1, keepdims=True)[..., 0],
     "shifted features": lambda c, g, f, i: eb.shift(features(f), 1, 1, 0)[..., 0],
     "scrambled": lambda c, g, f, i: features(f).reshape(3, *f.shape)[0],

@@ -71,6 +71,15 @@ impl Comm {
         call.replicated(request.wait().data, Reduction::Sum)
     }
 
+    /// The sums along the last axis and over all ranks, of which the caller tells the proof.
+    #[track_caller]
+    pub(crate) fn sum_rows(&self, rows: Traced) -> Traced {
+        let shape = rows.shape();
+        let totals = Type::new(DType::Float, &shape[..shape.len() - 1]);
+        let call = self.collective(format!("sum along an axis into {totals}"));
+        call.replicated(call.engine_sum(rows, totals, 0).wait().data, Reduction::Sum)
+    }
+
     #[track_caller]
     pub(crate) fn start_sum(&self, x: Traced, shape: &[usize], blocking: bool) -> Request {
         let totals = Type::new(x.dtype().join(DType::Int), shape);

@@ -246,7 +246,8 @@ impl Grid {
         self.read_region(input, Some(record.into()), None)
     }
 
-    /// The general read: of one record if it is given, and padded if a fill is.
+    /// The general read: of one record if it is given, and padded if a fill is. An input that is one
+    /// short along an axis lies on the faces between the cells, and the last cell has the fill or zero.
     #[track_caller]
     pub fn read_region(
         &self,
@@ -257,12 +258,16 @@ impl Grid {
         let shape = input.shape().get(usize::from(record.is_some())..).unwrap_or_default();
         let (name, given, wanted) =
             (input.name(), ShapeText(input.shape()), ShapeText(&self.shape));
-        let fits = shape.ends_with(&self.shape);
+        let plane = shape.last_chunk::<2>().copied().unwrap_or_default();
+        let is_staggered =
+            |axis: usize| !self.periodic[axis] && plane[axis] + 1 == self.shape[axis];
+        let fits = (0..2)
+            .all(|axis| plane[axis] == self.shape[axis] || plane[axis] > 0 && is_staggered(axis));
         ensure!(fits, Shape, "input `{name}` has shape {given}, which does not end in {wanted}");
         let (mut picks, mut outside) = (whole(&shape[..shape.len() - 2]), Vec::new());
         let (tile, width) = (self.tile(), fill.map_or(0, |_| self.width));
         for (axis, own) in [tile.y, tile.x].into_iter().enumerate() {
-            let extent = self.shape[axis];
+            let extent = plane[axis];
             let past = (width.saturating_sub(own.start), (own.end + width).saturating_sub(extent));
             if self.periodic[axis] && past != (0, 0) {
                 let wrap = |cell: usize| (cell + extent * width - width) % extent;
@@ -274,7 +279,7 @@ impl Grid {
             }
         }
         let cells = input.read_picks(record, &picks);
-        let cells = fill.map_or(cells, |fill| cells.pad(&outside, fill));
+        let cells = cells.pad(&outside, fill.unwrap_or(Traced::from(false).cast(input.dtype())));
         self.note(cells, Origin::Read { input: input.clone(), record, fill });
         self.marked(cells, Made::Directly)
     }
@@ -400,13 +405,30 @@ impl Grid {
     #[track_caller]
     pub fn indices(&self) -> [Traced; 2] {
         let Tile { y, x } = self.tile();
-        [(arange(y.len()) + y.start).expand_dims(1), arange(x.len()) + x.start]
+        let [y, x] = [y, x].map(Vec::from_iter);
+        [Traced::from(&y[..]).expand_dims(1), Traced::from(&x[..])]
     }
 
     /// The exact sum of a field over the whole grid, each cell counted once.
     #[track_caller]
     pub fn sum(&self, field: Traced) -> Traced {
         self.comm.sum(self.in_water(field, 0))
+    }
+
+    /// The exact sums of a field along all of y, which is axis 0, or of x. They are those of the tile's
+    /// columns or rows, and the axis keeps one element.
+    #[track_caller]
+    pub fn sum_along(&self, field: Traced, axis: usize) -> Traced {
+        ensure!(axis < 2, Bounds, "a grid has the axes 0 and 1, not {axis}");
+        let (tile, Tile { y, x }) = (self.in_water(field.cast(DType::Float), 0), self.tile());
+        let (own, all) = ([x, y][axis].clone(), self.shape[1 - axis]);
+        let start = Moment::now();
+        let runs = if axis == 0 { tile.moveaxis(-1, -2) } else { tile };
+        let sums = self.comm.sum_rows(runs.pad(&[(own.start, all - own.end), (0, 0)], 0.0));
+        let made = start.0..Moment::now().0;
+        trace::with(|recorder| recorder.collections.push(made));
+        let sums = Claim::make(self, Subject::SumAlong { axis }, &[tile], sums);
+        sums.narrow(-1, own).expand_dims(axis as isize - 2)
     }
 
     /// A field's least value and its row-major position in the global field. Ties go to the first.

@@ -14,7 +14,7 @@ use crate::{Input, Traced};
 use ebbtide_ir::*;
 
 impl Writer<'_> {
-    fn layout(&self, value: Value) -> Option<Layout> {
+    pub fn layout(&self, value: Value) -> Option<Layout> {
         self.forms.of(value).map(|form| form.layout)
     }
 
@@ -24,7 +24,11 @@ impl Writer<'_> {
 
     /// An argument of an operation that broadcasts it to a field.
     fn operand(&mut self, value: Value) -> Built<Value> {
-        self.get(value, if self.held(value).0 == Held::Flat { Held::Flat } else { Held::Field })
+        match self.held(value).0 {
+            Held::Flat => self.get(value, Held::Flat),
+            Held::AsWritten | Held::Later => self.on_frame(value),
+            _ => self.get(value, Held::Field),
+        }
     }
 
     fn zero_outside(&mut self, cells: Cells, x: Value) -> Built<Value> {
@@ -33,14 +37,14 @@ impl Writer<'_> {
     }
 
     /// A window with these offsets along y and x, and these extents there.
-    fn moved(&mut self, x: Value, by: [isize; 2], to: [usize; 2]) -> Built<Value> {
+    pub fn moved(&mut self, x: Value, by: [isize; 2], to: [usize; 2]) -> Built<Value> {
         let shape = self.b.type_of(x).shape.clone();
         let layers = &shape[..shape.len() - 2];
         self.window(x, &[&vec![0; layers.len()], &by[..]].concat(), &[layers, &to].concat())
     }
 
     /// Its last two extents are the frame's, or the grid's, which are less.
-    fn window(&mut self, x: Value, offset: &[isize], shape: &[usize]) -> Built<Value> {
+    pub fn window(&mut self, x: Value, offset: &[isize], shape: &[usize]) -> Built<Value> {
         let is_field = shape.ends_with(&self.framing.shape);
         let ty = Type { is_field, ..Type::new(self.b.type_of(x).dtype, shape) };
         let is_same = *self.b.type_of(x) == ty && offset.iter().all(|&by| by == 0);
@@ -76,6 +80,14 @@ impl Writer<'_> {
                 (Held::Extreme(kind), self.get(tile, Held::Field)?)
             }
             Call::Extreme(..) => return self.refuse(ONLY_COMPARED),
+            Call::SumAlong(axis, x) => {
+                let field = self.get(x, Held::Field)?;
+                let cells = self.on_grid(field)?;
+                let mut order = Vec::from_iter(0..=ty.shape.len());
+                order[ty.shape.len() - 1..].rotate_left(1 - axis);
+                let runs = if axis == 1 { cells } else { self.b.transpose(cells, &order)? };
+                (Held::AsWritten, self.emit(Op::Total, &[runs], &ty)?)
+            }
             Call::Collect(samples) => (Held::AsWritten, self.get(samples, Held::AsWritten)?),
             Call::Sum(x) => {
                 let totals = self.total(x, &ty.shape)?;
@@ -121,7 +133,12 @@ impl Writer<'_> {
         let cells =
             self.b.read(input.name(), &Type::new(input.dtype(), input.shape()), &picks, record)?;
         let field = self.moved(cells, [-(self.framing.margin as isize); 2], self.framing.shape)?;
-        fill.map_or(Ok(field), |fill| self.b.select(self.mask(Cells::Grid), field, fill))
+        let Some(fill) = fill else { return Ok(field) };
+        let plane = *input.shape().last_chunk::<2>().expect("it is a map");
+        let is_staggered = plane != self.framing.grid.shape();
+        let given =
+            if is_staggered { self.marks([0; 2], plane, &[1.0])? } else { self.mask(Cells::Grid) };
+        self.b.select(given, field, fill)
     }
 
     /// What the proof has found to do the same in every cell. `ty` is that of the result.
@@ -149,6 +166,12 @@ impl Writer<'_> {
                 let x = if is_all { x } else { self.b.slice(x, &kept)? };
                 let by = [0, 1].map(|axis| region[layers + axis].start as isize + grown);
                 self.moved(x, by, self.framing.shape)
+            }
+            Op::Update { region, .. }
+                if region[layers..]
+                    != whole::<Span>(&self.forms.tables[args[0]].shape[layers..]) =>
+            {
+                self.update_box(inst, &self.place_of(inst.outs[0]))
             }
             Op::Update { region, add } => {
                 let is_number = self.forms.tables[args[1]].shape.is_empty();

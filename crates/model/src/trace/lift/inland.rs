@@ -3,6 +3,7 @@
 use super::needs::Call;
 use super::writer::Writer;
 use crate::trace::Source;
+use crate::trace::proof::Layout;
 use ebbtide_ir::*;
 use rustc_hash::FxHashMap;
 
@@ -45,10 +46,13 @@ impl Inland<'_> {
         let Source::Inst(inst @ Inst { op, args, .. }) = writer.sources[value] else { return None };
         let keeps_cells = |layers_stay: bool, corner: &[isize]| {
             let trim = writer.pad(args[0]) as isize - writer.pad(value) as isize;
-            layers_stay && corner == [trim; 2]
+            let is_field = matches!(writer.layout(value), Some(Layout::Field { .. }));
+            is_field && layers_stay && corner == [trim; 2]
         };
         match (writer.needs.call(inst), op) {
-            (Some(Call::Read { input, record: None, .. }), _) if input.shape().len() == 2 => {
+            (Some(Call::Read { input, record: None, .. }), _)
+                if input.shape() == writer.framing.grid.shape() =>
+            {
                 let map = writer.shaping(input.name())?;
                 Some(Vec::from_iter(self.cells.iter().map(|&cell| map[cell]))[..].into())
             }

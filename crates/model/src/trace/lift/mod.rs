@@ -2,9 +2,11 @@
 //!
 //! That is done only if all that the job's ranks do is proved to be what that rank does. `needs`
 //! finds the instructions that matter, `writer` and `fields` write them again by their forms, and
-//! `frame` has the cells that they then work on. `inland` sees that no check needs others.
+//! `frame` has the cells that they then work on. `inland` sees that no check needs others. `boxes`
+//! puts edges and whole arrays on the frame.
 
 mod bounds;
+mod boxes;
 mod fields;
 mod frame;
 mod inland;

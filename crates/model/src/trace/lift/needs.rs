@@ -20,6 +20,7 @@ pub enum Call<'a> {
     SampleAt([Value; 3]),
     Collect(Value),
     Sum(Value),
+    SumAlong(usize, Value),
     /// With no kind, the cell that has it.
     Extreme(Option<Reduction>, Value),
 }
@@ -43,6 +44,7 @@ impl<'a> Needs<'a> {
             let call = match (&claim.subject, &claim.args[..]) {
                 (Subject::Gauges { how: How::Collected, .. }, &[x]) => Call::Collect(x),
                 (Subject::Sampled, &[field, y, x]) => Call::SampleAt([field, y, x]),
+                (&Subject::SumAlong { axis }, &[x]) => Call::SumAlong(axis, x),
                 (&Subject::Extreme { kind, is_index }, &[x]) => {
                     Call::Extreme(Some(kind).filter(|_| !is_index), x)
                 }
@@ -53,7 +55,9 @@ impl<'a> Needs<'a> {
         main.visit(&mut |inst| match inst.op {
             Op::StartSum { keys: 0, .. } => _ = summed.insert(inst.outs[0], inst.args[0]),
             Op::FinishSum { .. } => {
-                calls.extend(summed.get(&inst.args[0]).map(|&x| (inst.outs[0], Call::Sum(x))))
+                if let Some(&x) = summed.get(&inst.args[0]) {
+                    calls.entry(inst.outs[0]).or_insert(Call::Sum(x));
+                }
             }
             _ => {}
         });
@@ -98,7 +102,7 @@ impl<'a> Needs<'a> {
                     Some(Call::Exchange(x) | Call::Sample(x, _) | Call::Collect(x) | Call::Sum(x)),
                     _,
                 ) => vec![x],
-                (Some(Call::Extreme(_, x)), _) => vec![x],
+                (Some(Call::Extreme(_, x) | Call::SumAlong(_, x)), _) => vec![x],
                 (Some(Call::SampleAt(args)), _) => args.to_vec(),
                 (None, Op::When { then, otherwise }) => {
                     let [a, b] = [then, otherwise].map(|way| self.carried(inst, &way.results));

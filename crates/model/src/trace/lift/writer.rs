@@ -1,11 +1,12 @@
 //! Writes one rank's instructions again: its loops, its branches, and all that has no field.
 
 use super::bounds::ONLY_COMPARED;
+use super::boxes::Place;
 use super::frame::{Cells, Framing};
 use super::needs::Needs;
 use crate::Grid;
 use crate::trace::proof::{Forms, Layout};
-use crate::trace::{Sources, Trace};
+use crate::trace::{Source, Sources, Trace};
 use ebbtide_ir::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
@@ -23,6 +24,8 @@ pub enum Held {
     Sum,
     /// As a field, of whose near cells it is the least or the greatest.
     Extreme(Reduction),
+    /// Not at all, as yet. It comes from a box of a field, and is written once it is known where it goes.
+    Later,
 }
 
 pub struct Writer<'a> {
@@ -35,14 +38,17 @@ pub struct Writer<'a> {
     /// One for each kind of [`Cells`].
     masks: Vec<Value>,
     values: FxHashMap<Value, (Held, Value)>,
+    /// Those for [`Held::Later`] that have been wanted as they are.
+    written: FxHashMap<Value, (Held, Value)>,
+    pub framed: FxHashMap<(Value, Place), Value>,
 }
 
 /// The error names the line that it cannot write.
 pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
     let main = &serial.program.ranks[0].main;
-    let (forms, needs) = (&Forms::new(serial, 0, Some(grid)), &Needs::of(serial));
+    let (forms, needs) = (&Forms::new(serial), &Needs::of(serial));
     let framing = &Framing::new(grid);
-    let (b, masks, values) = Default::default();
+    let (b, masks, values, written, framed) = Default::default();
     let mut writer = Writer {
         b,
         forms,
@@ -52,6 +58,8 @@ pub fn write(serial: &Trace, grid: &Grid) -> Result<WholeGrid, String> {
         serial,
         masks,
         values,
+        written,
+        framed,
     };
     let mut written = || {
         for cells in Cells::ALL {
@@ -102,7 +110,7 @@ impl Writer<'_> {
         let Type { dtype, shape, .. } = &self.forms.tables[value];
         let (layers, cells) = shape.split_at(shape.len().saturating_sub(2));
         let cells = match held {
-            Held::AsWritten => cells.to_vec(),
+            Held::AsWritten | Held::Later => cells.to_vec(),
             Held::Flat => cells.iter().map(|&extent| extent.min(1)).collect(),
             Held::Field => self.framing.shape.to_vec(),
             Held::Sum | Held::Extreme(_) => return Type::scalar(DType::Float),
@@ -112,7 +120,10 @@ impl Writer<'_> {
 
     /// One of the trace's values, held as it is wanted.
     pub fn get(&mut self, value: Value, wanted: Held) -> Built<Value> {
-        let ((held, x), ty) = (self.held(value), self.ty(value, wanted));
+        if wanted == Held::Field && matches!(self.held(value).0, Held::AsWritten | Held::Later) {
+            return self.on_frame(value).and_then(|x| self.widened(x));
+        }
+        let ((held, x), ty) = (self.written(value)?, self.ty(value, wanted));
         match held {
             _ if *self.b.type_of(x) == ty && (held == wanted || held == Held::Flat) => Ok(x),
             Held::Flat if let Some(number) = self.b.known_number(x) => {
@@ -122,6 +133,37 @@ impl Writer<'_> {
             Held::Extreme(_) => self.refuse(ONLY_COMPARED),
             _ => self.refuse("work on a field that is not the same in every cell"),
         }
+    }
+
+    fn written(&mut self, value: Value) -> Built<(Held, Value)> {
+        let (Held::Later, Source::Inst(inst)) = (self.held(value).0, &self.sources[value]) else {
+            return Ok(self.held(value));
+        };
+        let inst = *inst;
+        if !self.written.get(&value).is_some_and(|&(_, x)| self.b.in_scope(x)) {
+            let made = self.at_line_of(inst, |this| this.made(inst))?;
+            self.written.insert(value, made);
+        }
+        Ok(self.written[&value])
+    }
+
+    pub fn at_line_of<T>(
+        &mut self,
+        inst: &Inst,
+        write: impl FnOnce(&mut Self) -> Built<T>,
+    ) -> Built<T> {
+        let site = self.b.site();
+        self.at(inst);
+        write(self).inspect(|_| self.b.use_site(site))
+    }
+
+    fn is_for_later(&self, inst: &Inst) -> bool {
+        let is_whole = matches!(self.layout(inst.outs[0]), Some(Layout::Whole { .. }));
+        let has_box = |&x: &Value| matches!(self.held(x).0, Held::Field | Held::Later);
+        is_whole
+            && inst.op.is_pure()
+            && self.needs.call(inst).is_none()
+            && inst.args.iter().any(has_box)
     }
 
     fn all(&mut self, values: &[Value], wanted: &[Held]) -> Built<Vec<Value>> {
@@ -148,6 +190,10 @@ impl Writer<'_> {
                 Op::When { then, otherwise } => self.when(inst, [then, otherwise]),
                 Op::TimeLoop { body, .. } | Op::Repeat { body, .. } => self.looped(inst, body),
                 result_ops!() => self.effect(inst),
+                _ if self.is_for_later(inst) => {
+                    self.values.insert(inst.outs[0], (Held::Later, inst.outs[0]));
+                    Ok(())
+                }
                 _ => {
                     let (out, (held, made)) = (inst.outs[0], self.made(inst)?);
                     if *self.b.type_of(made) != self.ty(out, held)
@@ -173,6 +219,8 @@ impl Writer<'_> {
             return Ok((held, self.on_field(inst, &ty)?));
         } else if let Some(sum) = self.subtotal(inst)? {
             return Ok((Held::Sum, sum));
+        } else if let Some(cut) = self.out_of_field(inst)? {
+            return Ok((held, cut));
         }
         let made = match &inst.op {
             op if op.communicates() => return self.refuse("a request that is carried"),

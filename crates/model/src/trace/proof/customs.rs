@@ -29,7 +29,7 @@ impl<'a> Forms<'a> {
 
     fn hand_on(&mut self, from: &[Value], to: &[Value], site: Site) {
         for (&from, &to) in from.iter().zip(to) {
-            self.set_placed(to, self.placed(from));
+            self.copy(from, to);
             self.rounded.extend(self.rounded.contains(&from).then_some(to));
             self.note_loss(to, &[from], site);
         }
@@ -40,7 +40,7 @@ impl<'a> Forms<'a> {
         match layout {
             Field { pad, .. } => pad == 0 && self.grid.is_some_and(|grid| !grid.has_inland()),
             Gauges { .. } | Listed { .. } => self.subtotal(value).is_some(),
-            Whole { .. } | Stripes { .. } | Subtotal(_) => false,
+            Whole { .. } | Subtotal(_) => false,
         }
     }
 

@@ -57,7 +57,8 @@ impl<'a> Wholes<'a> {
 }
 
 /// For each rank, its part of every length of axis that the ranks' first reads share out exactly.
-pub(super) fn shared_out(job: &Program) -> Vec<BTreeMap<usize, Pick>> {
+/// The rows or the columns of a grid that lies in bands are no such list.
+pub(super) fn shared_out(job: &Program, grid: Option<&Grid>) -> Vec<BTreeMap<usize, Pick>> {
     let firsts = |rank: &RankProgram| {
         let mut parts = BTreeMap::new();
         rank.main.visit(&mut |inst| {
@@ -80,7 +81,17 @@ pub(super) fn shared_out(job: &Program) -> Vec<BTreeMap<usize, Pick>> {
             each.all(|index| !std::mem::replace(&mut is_taken[index], true))
         }) && !is_taken.contains(&false)
     };
-    let exact = Vec::from_iter(ranks[0].keys().copied().filter(is_exact));
+    let is_band = |all: &usize| {
+        let is_along = |grid: &Grid, axis: usize| {
+            let is_tile = |(parts, tile): (&BTreeMap<_, _>, &Tile)| {
+                are_same(&parts[all], &[&tile.y, &tile.x][axis].clone().into())
+            };
+            grid.shape()[axis] == *all && ranks.iter().zip(grid.tiles()).all(is_tile)
+        };
+        grid.is_some_and(|grid| is_along(grid, 0) || is_along(grid, 1))
+    };
+    let exact =
+        Vec::from_iter(ranks[0].keys().copied().filter(|all| is_exact(all) && !is_band(all)));
     ranks.iter_mut().for_each(|parts| parts.retain(|all, _| exact.contains(all)));
     ranks
 }
@@ -141,6 +152,7 @@ impl<'a> Cuts<'a> {
                 Subject::Extreme { .. }
                 | Subject::OverRanks { .. }
                 | Subject::Found
+                | Subject::SumAlong { .. }
                 | Subject::Sampled => {}
             }
         }
@@ -165,15 +177,7 @@ impl<'a> Cuts<'a> {
             let [y, x] = [(0, y), (1, x)].map(|(axis, own)| {
                 (grid.shape()[axis] + 2 * pad, Pick::from(own.start..own.end + 2 * pad))
             });
-            let (stripes, one) = (Layout::Stripes { pad }, (1, Pick::from(0..1)));
-            let ways = [
-                (Layout::field(pad), [y.clone(), x.clone()]),
-                (stripes, [y, one.clone()]),
-                (stripes, [one, x]),
-            ];
-            for (way, (layout, axes)) in ways.into_iter().enumerate() {
-                self.add(hash(("tile", pad, way)), layout, || axes.into());
-            }
+            self.add(hash(("tile", pad)), Layout::field(pad), || vec![y, x]);
         }
     }
 
@@ -186,13 +190,9 @@ impl<'a> Cuts<'a> {
     /// Each way to cut an array of this shape, with what stands for it and the rank's picks.
     fn ways(&self, shape: &[usize]) -> impl Iterator<Item = (u64, Placing, Vec<&Pick>)> {
         self.divisions.iter().flat_map(move |Division { name, layout, axes }| {
-            let is_striped = matches!(layout, Layout::Stripes { .. });
-            (0..if is_striped { 1 } else { shape.len() }).filter_map(move |after| {
+            (0..shape.len()).filter_map(move |after| {
                 let placing = Placing { layout: *layout, after };
-                let own = &shape[placing.axes(shape.len())];
-                let (lacked, axes) = axes.split_at(axes.len() - own.len());
-                let fits = lacked.iter().all(|axis| is_striped && axis.0 == 1)
-                    && axes.iter().map(|axis| &axis.0).eq(own);
+                let fits = axes.iter().map(|axis| &axis.0).eq(&shape[placing.axes(shape.len())]);
                 fits.then(|| (hash((name, after)), placing, axes.iter().map(|x| &x.1).collect()))
             })
         })

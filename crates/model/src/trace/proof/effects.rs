@@ -7,7 +7,8 @@ pub(in crate::trace) use digests::Wanted;
 
 use super::Share;
 use super::cuts::{Cuts, Wholes, sampled_gauges, shared_out};
-use super::forms::{Effect, Forms, Kind, Part};
+use super::forms::{Effect, Forms, Kind, Part, Rules};
+use super::serial::Serial;
 use crate::Grid;
 use crate::trace::Trace;
 use rayon::prelude::*;
@@ -30,11 +31,6 @@ struct Listed<'a> {
 impl<'a> Listed<'a> {
     fn new(trace: &'a Trace, rank: usize, effects: Vec<Effect>) -> Self {
         Self { effects, lines: &trace.program.ranks[rank].tables.sites }
-    }
-
-    /// By the rules for what a block can run.
-    fn narrow(trace: &'a Trace, rank: usize) -> Self {
-        Self::new(trace, rank, Forms::new(trace, rank, grid_of(trace, rank)).effects)
     }
 
     fn placed(&self, effect: &Effect) -> Placed<'a> {
@@ -70,22 +66,15 @@ pub(in crate::trace) struct Effects<'a> {
 impl<'a> Effects<'a> {
     /// `None` unless `serial` has one rank, and the job's grid is that rank's, divided among all.
     pub fn of(job: &'a Trace, serial: &'a Trace) -> Option<Self> {
-        Self::listed_by(job, serial, Listed::narrow)
+        Self::listed_by(job, serial, Rules::ForBlocks)
     }
 
     /// The same for plain ranks, and not blocks.
     pub(super) fn with_few_rules(job: &'a Trace, serial: &'a Trace) -> Option<Self> {
-        Self::listed_by(job, serial, |trace, rank| {
-            let forms = Forms::on_plain_ranks(trace, rank, grid_of(trace, rank), None);
-            Listed::new(trace, rank, forms.effects)
-        })
+        Self::listed_by(job, serial, Rules::Few)
     }
 
-    fn listed_by(
-        job: &'a Trace,
-        serial: &'a Trace,
-        list: fn(&'a Trace, usize) -> Listed<'a>,
-    ) -> Option<Self> {
+    fn listed_by(job: &'a Trace, serial: &'a Trace, rules: Rules) -> Option<Self> {
         let ([alone], [first, ..]) = (&serial.recorders[..], &job.recorders[..]) else {
             return None;
         };
@@ -96,29 +85,43 @@ impl<'a> Effects<'a> {
             }
             (grid, whole) => grid.is_none() && whole.is_none(),
         };
-        is_like_serial.then(|| Self {
-            ranks: (0..job.recorders.len()).into_par_iter().map(|rank| list(job, rank)).collect(),
-            serial: list(serial, 0),
-        })
+        is_like_serial.then(|| Self::guided(job, serial, rules, |_| rules))
+    }
+
+    fn guided<'r>(
+        job: &'a Trace,
+        serial: &'a Trace,
+        rules: Rules,
+        rules_of: impl Fn(usize) -> Rules<'r> + Sync,
+    ) -> Self {
+        let guide = Serial::new(serial, rules);
+        let of_rank = |rank| {
+            Listed::new(job, rank, guide.effects_of(job, rank, grid_of(job, rank), rules_of(rank)))
+        };
+        Self {
+            ranks: (0..job.recorders.len()).into_par_iter().map(of_rank).collect(),
+            serial: Listed::new(serial, 0, guide.effects().to_vec()),
+        }
     }
 
     /// For traces that [`of`](Self::of) accepts.
     pub(super) fn with_all_rules(job: &'a Trace, serial: &'a Trace) -> Self {
-        let (wholes, parts) = (Wholes::of(&serial.program.ranks[0]), shared_out(&job.program));
+        let wholes = Wholes::of(&serial.program.ranks[0]);
+        let parts = shared_out(&job.program, grid_of(job, 0));
         let gauges = sampled_gauges(serial, 0);
         let lacks = (0..parts.len()).any(|rank| sampled_gauges(job, rank) != gauges);
-        let listed = |trace: &'a Trace, rank: usize, parts, only: Option<&FxHashSet<_>>| {
-            let cuts = Cuts::new(trace, rank, grid_of(trace, rank), parts, &wholes, only, lacks);
-            let forms = Forms::on_plain_ranks(trace, rank, grid_of(trace, rank), Some(&cuts));
-            (Listed::new(trace, rank, forms.effects), forms.cuts_made)
-        };
         let all = parts[0].keys().map(|&all| (all, (0..all).into())).collect();
-        let each =
-            parts.into_par_iter().enumerate().map(|(rank, own)| listed(job, rank, own, None));
-        let (ranks, made): (Vec<_>, Vec<_>) = each.unzip();
+        let of_rank =
+            |(rank, own)| Cuts::new(job, rank, grid_of(job, rank), own, &wholes, None, lacks);
+        let cuts: Vec<_> = parts.into_par_iter().enumerate().map(of_rank).collect();
+        let rules = |rank: usize| Rules::All(&cuts[rank]);
         // An array may look like a cut on one rank by chance, as if that has all the gauges.
-        let everywhere = made.into_iter().reduce(|a, b| &a & &b).unwrap_or_default();
-        Self { ranks, serial: listed(serial, 0, all, Some(&everywhere)).0 }
+        let made =
+            |rank| Forms::of_rank(job, rank, grid_of(job, rank), rules(rank), None).cuts_made;
+        let everywhere = (0..cuts.len()).into_par_iter().map(made).reduce_with(|a, b| &a & &b);
+        let alone =
+            Cuts::new(serial, 0, grid_of(serial, 0), all, &wholes, everywhere.as_ref(), lacks);
+        Self::guided(job, serial, Rules::All(&alone), rules)
     }
 
     /// The first line that keeps any effect from being proved, and what the effect is.

@@ -2,6 +2,8 @@
 
 use super::cuts::{Cut, Cuts};
 use super::extremes::Candidates;
+use super::pieces::Piece;
+use super::serial::{Guide, Step, Steps};
 use super::within::Placing;
 use super::{Claim, How, Share, Subject};
 use crate::Grid;
@@ -35,8 +37,6 @@ pub(in crate::trace) enum Layout {
     Field { pad: usize, fresh: [[usize; 2]; 2], is_zero_on_land: bool },
     /// The rank's gauges, along the last axis.
     Gauges { places: u64, own: u64, share: Share },
-    /// What broadcasts to a field that is fresh throughout, as a function of `y` alone does.
-    Stripes { pad: usize },
     /// Some items of a list, such as a mesh's nodes, along the last axis. If it has just those that
     /// are `owned`, each item is on one rank.
     Listed { list: u64, owned: Option<usize> },
@@ -53,7 +53,7 @@ impl Layout {
 /// A formula, with the rank's share of its elements unless it has all of them.
 pub(super) type Part = (u64, Option<Share>);
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) enum Kind {
     Term,
     Record(Arc<str>),
@@ -64,12 +64,22 @@ pub(super) enum Kind {
     Call,
 }
 
+#[derive(Clone)]
 pub(super) struct Effect {
     pub kind: Kind,
     /// Its hash also stands for the loops and branches that the effect is in.
     pub part: Option<Part>,
     /// With no part, the line at which a form was lost. Otherwise its own.
     pub site: Site,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Rules<'a> {
+    /// Blocks make every total exact, where plain ranks round their subtotals.
+    ForBlocks,
+    /// The same ones, for plain ranks.
+    Few,
+    All(&'a Cuts<'a>),
 }
 
 pub(in crate::trace) struct Forms<'a> {
@@ -86,41 +96,50 @@ pub(in crate::trace) struct Forms<'a> {
     /// With none, it keeps to what a block can run.
     pub(super) cuts: Option<&'a Cuts<'a>>,
     pub(super) cuts_made: FxHashSet<Cut>,
-    /// Whether it is for blocks, which make every total exact. Plain ranks round their subtotals.
     is_for_blocks: bool,
     /// The subtotals whose rounding depends on the division.
     pub(super) rounded: FxHashSet<Value>,
     pub(super) candidates: FxHashMap<Value, Candidates>,
+    /// Of the serial run of a grid, and the updates that it leaves out.
+    pub(super) steps: Option<Steps<'a>>,
+    missed: Vec<Value>,
+    /// For any other run of a grid.
+    pub(super) guide: Option<&'a Guide<'a>>,
+    pub(super) pieces: FxHashMap<Value, Vec<Piece>>,
+    /// By the guide's constant, the rank's that is taken for it.
+    pub(super) constants: FxHashMap<Value, Value>,
 }
 
 impl<'a> Forms<'a> {
-    /// For blocks.
-    pub fn new(trace: &'a Trace, rank: usize, grid: Option<&'a Grid>) -> Self {
-        Self::with(trace, rank, grid, None, true)
+    /// Of one rank, for blocks.
+    pub fn new(serial: &'a Trace) -> Self {
+        Self::of_serial(serial, Rules::ForBlocks, &[])
     }
 
-    pub(super) fn on_plain_ranks(
+    pub(super) fn of_serial(trace: &'a Trace, rules: Rules<'a>, missed: &[Value]) -> Self {
+        let grid = Grid::first_of(&trace.recorders[0]);
+        let (steps, missed) = (grid.map(|_| Steps::default()), missed.to_vec());
+        Self { steps, missed, ..Self::blank(trace, 0, grid, rules) }.followed(trace, 0)
+    }
+
+    pub(super) fn of_rank(
         trace: &'a Trace,
         rank: usize,
         grid: Option<&'a Grid>,
-        cuts: Option<&'a Cuts<'a>>,
+        rules: Rules<'a>,
+        guide: Option<&'a Guide<'a>>,
     ) -> Self {
-        Self::with(trace, rank, grid, cuts, false)
+        Self { guide, ..Self::blank(trace, rank, grid, rules) }.followed(trace, rank)
     }
 
-    fn with(
-        trace: &'a Trace,
-        rank: usize,
-        grid: Option<&'a Grid>,
-        cuts: Option<&'a Cuts<'a>>,
-        is_for_blocks: bool,
-    ) -> Self {
-        let RankProgram { tables, main } = &trace.program.ranks[rank];
+    fn blank(trace: &'a Trace, rank: usize, grid: Option<&'a Grid>, rules: Rules<'a>) -> Self {
+        let tables = &trace.program.ranks[rank].tables;
         let (marks, recorder, values) =
             (&trace.marks[rank], &trace.recorders[rank], tables.types.len());
         let (forms, numbers, losses) = (vec![None; values], vec![None; values], vec![None; values]);
-        let (effects, cuts_made, rounded, candidates) = Default::default();
-        let mut this = Self {
+        let (effects, cuts_made, rounded, candidates, steps, missed, guide, pieces, constants) =
+            Default::default();
+        Self {
             tables,
             grid,
             marks,
@@ -129,14 +148,22 @@ impl<'a> Forms<'a> {
             numbers,
             losses,
             effects,
-            cuts,
+            cuts: if let Rules::All(cuts) = rules { Some(cuts) } else { None },
             cuts_made,
-            is_for_blocks,
+            is_for_blocks: matches!(rules, Rules::ForBlocks),
             rounded,
             candidates,
-        };
-        this.block(main, 0);
-        this
+            steps,
+            missed,
+            guide,
+            pieces,
+            constants,
+        }
+    }
+
+    fn followed(mut self, trace: &'a Trace, rank: usize) -> Self {
+        self.block(&trace.program.ranks[rank].main, 0);
+        self
     }
 
     /// `None` too if its divided axes are not its last.
@@ -149,12 +176,63 @@ impl<'a> Forms<'a> {
         self.forms[value.0 as usize]
     }
 
-    fn set(&mut self, value: Value, form: Option<Form>) {
+    pub(super) fn set(&mut self, value: Value, form: Option<Form>) {
         self.set_placed(value, form.map(Form::placed));
     }
 
     pub(super) fn set_placed(&mut self, value: Value, form: Option<(u64, Placing)>) {
         self.forms[value.0 as usize] = form;
+        self.pieces.remove(&value);
+        if let Some((steps, (formula, _))) = self.steps.as_mut().zip(form) {
+            steps.formulas.insert(formula);
+        }
+    }
+
+    /// Gives a value all that is known of another.
+    pub(super) fn copy(&mut self, from: Value, to: Value) {
+        self.set_placed(to, self.placed(from));
+        self.pieces.extend(self.pieces.get(&from).cloned().map(|pieces| (to, pieces)));
+    }
+
+    /// An instruction with one output and no blocks.
+    fn make(&mut self, inst: &'a Inst, out: Value) {
+        if self.missed.contains(&out) {
+            return self.set(out, self.like_field(inst.args[0]));
+        }
+        let is_same = self.takes_all_in_order(inst);
+        if is_same && self.steps.is_none() {
+            return self.copy(inst.args[0], out);
+        }
+        let made = match is_same {
+            true => self.placed(inst.args[0]),
+            false => self.cut(inst).or_else(|| self.made_anywhere(inst)),
+        };
+        self.set_placed(out, made);
+        let is_on_grid =
+            |form: Form| matches!(form.layout, Layout::Whole { .. } | Layout::Field { .. });
+        let (form, is_own) = (self.of(out).filter(|&x| is_on_grid(x)), !inst.op.communicates());
+        // A tile of one row is an edge too, and may lose that axis without being summed.
+        let is_summed = made.is_some_and(|x| matches!(x.1.layout, Layout::Subtotal(_)));
+        if let Some(guide) =
+            self.guide.filter(|_| is_own && (form.is_some() == made.is_some() || is_summed))
+        {
+            self.set_guided(inst, form, guide);
+            if is_summed {
+                self.forms[out.0 as usize] = self.placed(out).or(made);
+            }
+        } else if self.steps.is_some()
+            && let Some(out) = form.filter(|_| is_own)
+            && let Some(args) = inst.args.iter().map(|&x| self.of(x)).collect()
+        {
+            self.steps.as_mut().expect("tested above").list.push(Step { inst, args, out });
+        }
+    }
+
+    /// Stands for what comes from other ranks. Two calls may look the same from a tile, and still differ.
+    pub(super) fn numbered(&self, formula: u64) -> u64 {
+        let is_local = !self.missed.is_empty() || self.guide.is_some_and(|guide| guide.is_local);
+        let calls = self.effects.iter().filter(|effect| effect.kind == Kind::Call);
+        if is_local { hash((formula, calls.count())) } else { formula }
     }
 
     pub(super) fn one_rank(&self) -> Share {
@@ -209,8 +287,7 @@ impl<'a> Forms<'a> {
                         self.numbers[inst.outs[0].0 as usize] = Some(numbers);
                     }
                     if let [out] = inst.outs[..] {
-                        let form = self.cut(inst).or_else(|| self.made_anywhere(inst));
-                        self.set_placed(out, form);
+                        self.make(inst, out);
                     }
                     if self.cuts.is_some() {
                         self.follow_candidates(inst);
@@ -251,17 +328,18 @@ impl<'a> Forms<'a> {
         }
         match self.marks.get(&value) {
             Some(&Mark::Gives { call, given, .. }) => {
-                let part =
-                    self.placed(given).filter(|x| !matches!(x.1.layout, Layout::Whole { .. }));
+                let part = self.divided_form(given);
                 self.call(part.map(|(formula, _)| hash((call, formula))), given, site);
             }
             Some(Mark::Claims(claim)) => {
                 let form = self.claimed(claim);
+                let form = form.map(|x| Form { formula: self.numbered(x.formula), ..x });
                 self.set(claim.result, form);
                 self.losses[claim.result.0 as usize] = Some(self.loss(&claim.args, site));
                 // Each rank may have filled its tile with another number.
                 if let Subject::Extreme { .. }
                 | Subject::Sampled
+                | Subject::SumAlong { .. }
                 | Subject::OverRanks { .. }
                 | Subject::Mesh { call: OnMesh::Exchange, .. } = claim.subject
                 {
@@ -275,7 +353,7 @@ impl<'a> Forms<'a> {
     fn given_by_grid(&self, grid: &Grid, origin: &Origin) -> Option<Form> {
         let (formula, pad) = match origin {
             Origin::Exchange { field, .. } => {
-                (hash(("exchange", self.as_field(*field)?.formula)), grid.halo())
+                (self.numbered(hash(("exchange", self.as_field(*field)?.formula))), grid.halo())
             }
             Origin::Read { input, record, fill } => {
                 let whole = |x: &Option<crate::Traced>| match x.map(|x| (x.value(), x)) {
@@ -314,6 +392,13 @@ impl<'a> Forms<'a> {
                 let cells = [self.whole(args[1])?, self.whole(args[2])?];
                 let formula = hash(("sampled", self.as_field(args[0])?.formula, cells));
                 Some(Form { formula, layout: Layout::Whole { flat: 0 } })
+            }
+            Subject::SumAlong { axis } => {
+                let total = self.subtotal(args[0]).filter(|_| self.as_field(args[0]).is_some())?.0;
+                Some(Form {
+                    formula: hash(("along", axis, total)),
+                    layout: Layout::Whole { flat: 0 },
+                })
             }
             Subject::Extreme { kind, is_index } => {
                 let formula = hash(("extreme", kind, is_index, self.as_field(args[0])?.formula));
@@ -356,7 +441,7 @@ impl<'a> Forms<'a> {
         for (i, &out) in inst.outs.iter().enumerate() {
             let results = ways.map(|block| block.results[i]);
             let form = || {
-                let placing = self.joined_at(&results)?;
+                let placing = self.common(results)?;
                 let [a, b] = results.map(|result| self.operand_at(result, placing));
                 Some((hash(("when", test?, a?, b?)), placing.settled()))
             };
@@ -376,7 +461,7 @@ impl<'a> Forms<'a> {
         }
         let first_layout = |&first: &Value| Some(self.as_share(first)?.1.settled());
         let mut layouts = Vec::from_iter(firsts.iter().map(first_layout));
-        let start = self.effects.len();
+        let (start, mut may_restart) = (self.effects.len(), true);
         // A state's layout must hold for every turn. Each round can only weaken it.
         loop {
             for (i, (&param, layout)) in state.iter().zip(&layouts).enumerate() {
@@ -388,12 +473,19 @@ impl<'a> Forms<'a> {
             }
             self.block(body, depth + 1);
             let lasting = |(&param, &next): (&Value, &Value)| {
-                let (now, was) = (self.joined_at(&[param, next])?, self.placed(param)?.1);
+                let (now, was) = (self.common([param, next])?, self.placed(param)?.1);
                 let [kind, before] = [now, was].map(|x| std::mem::discriminant(&x.layout));
                 (kind == before).then_some(now)
             };
             let next = Vec::from_iter(state.iter().zip(&body.results[1..]).map(lasting));
-            if std::mem::replace(&mut layouts, next) == layouts {
+            // A whole array may have the shape of a share by chance.
+            let whole = |i: usize| self.whole(firsts[i]).and(self.placed(firsts[i])).map(|x| x.1);
+            let is_mistaken =
+                |&i: &usize| next[i].is_none() && whole(i).is_some_and(|x| Some(x) != layouts[i]);
+            let mistaken = Vec::from_iter((0..state.len()).filter(is_mistaken));
+            if std::mem::take(&mut may_restart) && !mistaken.is_empty() {
+                mistaken.into_iter().for_each(|i| layouts[i] = whole(i));
+            } else if std::mem::replace(&mut layouts, next) == layouts {
                 break;
             }
             self.effects.truncate(start);
@@ -422,12 +514,16 @@ impl<'a> Forms<'a> {
 
     /// The line to blame for what is made there from these values, if it has no form.
     fn loss(&self, from: &[Value], site: Site) -> Site {
-        let lost = from.iter().filter(|&&x| self.placed(x).is_none());
+        let lost = from.iter().filter(|&&x| self.is_lost(x));
         lost.filter_map(|x| self.losses[x.0 as usize]).next().unwrap_or(site)
     }
 
+    fn is_lost(&self, value: Value) -> bool {
+        self.placed(value).is_none() && !self.pieces.contains_key(&value)
+    }
+
     pub(super) fn note_loss(&mut self, value: Value, from: &[Value], site: Site) {
-        if self.placed(value).is_none() && self.losses[value.0 as usize].is_none() {
+        if self.is_lost(value) && self.losses[value.0 as usize].is_none() {
             self.losses[value.0 as usize] = Some(self.loss(from, site));
         }
     }
@@ -437,7 +533,12 @@ impl<'a> Forms<'a> {
     }
 
     fn call(&mut self, formula: Option<u64>, given: Value, site: Site) {
-        self.effect(Kind::Call, formula.map(|formula| (formula, None)), &[given], site);
+        self.effect(
+            Kind::Call,
+            formula.map(|formula| (self.numbered(formula), None)),
+            &[given],
+            site,
+        );
     }
 
     fn enclose(&mut self, start: usize, within: Option<u64>, loss: Site) {

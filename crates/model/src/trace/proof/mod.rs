@@ -3,6 +3,7 @@
 //! Each value gets a `Form`: a hash of the formula that makes it, in terms of whole fields, and the
 //! part of that which the rank holds. `rules` is the short list of what keeps a form, and `forms`
 //! follows them through loops and branches. All else has none, and a term with none is not proved.
+//! `pieces` adds whatever can be shown, cell by cell, to be part of an array of the `serial` run.
 //! `effects` then sets what the ranks do against what one rank does.
 //!
 //! That much is what a block can run. If it does not suffice, the proof is tried again with the rules
@@ -14,7 +15,10 @@ mod effects;
 mod extremes;
 mod forms;
 mod meshes;
+mod pieces;
 mod rules;
+mod serial;
+mod stretches;
 mod within;
 
 use super::{Mark, Trace};
@@ -66,6 +70,8 @@ pub(crate) enum Subject {
     Gauges { how: How, places: u64, own: Arc<[usize]>, share: Share },
     /// A tile's values on the whole grid, at the rows and the columns in two lists.
     Sampled,
+    /// A field's exact sums along y or x, for all of the other axis.
+    SumAlong { axis: usize },
     /// A field's least or greatest value on the whole grid, or the first cell that has it.
     Extreme { kind: Reduction, is_index: bool },
     /// The least or the greatest of what all the job's ranks give.

@@ -14,14 +14,14 @@ impl Layout {
         match self {
             Whole { .. } | Subtotal(_) => 0,
             Gauges { .. } | Listed { .. } => 1,
-            Field { .. } | Stripes { .. } => 2,
+            Field { .. } => 2,
         }
     }
 
     /// Stands for what its divided axes run over.
     pub(super) fn span(self) -> u64 {
         match self {
-            Field { pad, .. } | Stripes { pad } => pad as u64,
+            Field { pad, .. } => pad as u64,
             Listed { list, .. } => list,
             Whole { .. } | Gauges { .. } | Subtotal(_) => 0,
         }
@@ -46,9 +46,6 @@ impl Layout {
             (Field { pad, fresh: a, .. }, Field { pad: other, fresh: b, .. }) if pad == other => {
                 let fresh = [0, 1].map(|axis| [0, 1].map(|side| a[axis][side].min(b[axis][side])));
                 Some(Field { pad, fresh, is_zero_on_land: false })
-            }
-            (Stripes { pad }, field @ Field { .. }) | (field @ Field { .. }, Stripes { pad }) => {
-                field.and(Self::field(pad))
             }
             _ => (self == other).then_some(self),
         }
@@ -76,9 +73,10 @@ impl Forms<'_> {
 
     /// Stands for a value as a part of an array with this layout, if it can be one.
     pub(super) fn operand(&self, value: Value, layout: Layout) -> Option<u64> {
-        let form = self.of(value)?;
-        let fits = form.layout.and(layout)?.divided() == layout.divided();
-        fits.then(|| hash((form.formula, self.extents(value, layout))))
+        let fits =
+            |form: &Form| form.layout.and(layout).is_some_and(|x| x.divided() == layout.divided());
+        let form = self.of(value).filter(fits).or_else(|| self.cut_to_tile(value).filter(fits))?;
+        Some(hash((form.formula, self.extents(value, layout))))
     }
 
     /// Stands for an array that the rank has all of.
@@ -99,14 +97,31 @@ impl Forms<'_> {
     }
 
     /// A field, or an array of its shape that is the same in every cell.
+    fn field_or_flat(&self, value: Value) -> Option<Form> {
+        let Form { formula, layout } = self.of(value)?;
+        Some(Form { formula, layout: layout.and(Layout::field(self.pad_of(value)?))? })
+    }
+
+    /// One of those, or the tile of a whole array.
+    pub(super) fn like_field(&self, value: Value) -> Option<Form> {
+        self.field_or_flat(value).or_else(|| self.cut_to_tile(value))
+    }
+
+    /// The same, with its layers in the formula.
     pub(super) fn as_field(&self, value: Value) -> Option<Form> {
-        let layout = self.of(value)?.layout.and(Layout::field(self.pad_of(value)?))?;
-        Some(Form { formula: self.operand(value, layout)?, layout })
+        let Form { formula, layout } = self.like_field(value)?;
+        Some(Form { formula: hash((formula, self.extents(value, layout))), layout })
+    }
+
+    /// The form of an array of which each rank has its own part.
+    pub(super) fn divided_form(&self, value: Value) -> Option<(u64, Placing)> {
+        let own = self.placed(value).filter(|x| !matches!(x.1.layout, Whole { .. }));
+        own.or_else(|| self.like_field(value).map(Form::placed))
     }
 
     /// Stands for the sum of a value's elements on all ranks, if each is on just one.
     pub fn subtotal(&self, value: Value) -> Option<(u64, Share)> {
-        let ((formula, placing), shape) = (self.placed(value)?, self.shape(value));
+        let ((formula, placing), shape) = (self.divided_form(value)?, self.shape(value));
         let share = match placing.layout {
             Subtotal(share) => return Some((formula, share)),
             Listed { owned: Some(owned), .. } if shape[placing.axes(shape.len())] == [owned] => {
@@ -118,7 +133,7 @@ impl Forms<'_> {
             {
                 Share { own: 1, all: self.grid?.tiles().len() }
             }
-            Field { .. } | Whole { .. } | Stripes { .. } | Listed { .. } => return None,
+            Field { .. } | Whole { .. } | Listed { .. } => return None,
         };
         Some((hash(("total", formula, self.extents_at(value, placing))), share))
     }
@@ -131,7 +146,7 @@ impl Forms<'_> {
             return Some((hash((formula, way)), Some(self.subtotal(value)?.1)));
         }
         let is_divided = self.grid.is_some_and(|grid| shape.ends_with(&grid.shape()));
-        let form = self.as_field(value).filter(|_| is_divided).or(self.of(value))?;
+        let form = self.field_or_flat(value).filter(|_| is_divided).or(self.of(value))?;
         let (layers, cells) = at.split_at(at.len().checked_sub(form.layout.divided())?);
         let share = match (form.layout, cells) {
             (Whole { .. }, _) => None,
@@ -154,25 +169,27 @@ impl Forms<'_> {
             Field { pad, fresh, .. } if fresh == [[pad; 2]; 2] => {
                 Some(Share { own: 1, all: self.grid?.tiles().len() })
             }
-            Field { .. } | Stripes { .. } | Listed { .. } | Subtotal(_) => return None,
+            Field { .. } | Listed { .. } | Subtotal(_) => return None,
         };
         Some((hash((formula, self.extents(value, layout))), share))
     }
 
     /// Of an instruction with one output and no blocks.
     pub(super) fn made_anywhere(&self, inst: &Inst) -> Option<(u64, Placing)> {
-        if self.cuts.is_some() && self.takes_all_in_order(inst) {
-            return self.placed(inst.args[0]);
-        }
         let within = || self.cuts.filter(|_| inst.op.is_pure()).and_then(|_| self.within(inst));
         let made = self.made(inst).map(Form::placed).or_else(within);
         made.filter(|_| self.have_one_list(&inst.args))
-            .or_else(|| self.summed(inst).map(Form::placed))
+            .or_else(|| self.summed(inst).or_else(|| self.on_one_rank(inst)).map(Form::placed))
     }
 
     /// An input is indexed by a read of the sorted indices, and then by such a gather.
-    fn takes_all_in_order(&self, Inst { op, args, .. }: &Inst) -> bool {
+    pub(super) fn takes_all_in_order(&self, Inst { op, args, .. }: &Inst) -> bool {
         let Op::Gather { axis } = *op else { return false };
+        // The lift holds a flat array without its last axes.
+        let is_flat = self.of(args[0]).is_some_and(|form| form.layout == Whole { flat: 2 });
+        if self.cuts.is_none() && (is_flat || self.grid.is_none()) {
+            return false;
+        }
         let extent = self.shape(args[0])[axis];
         let is_in_order = |all: &[f64]| all.iter().map(|&index| index as usize).eq(0..extent);
         self.shape(args[1]) == [extent] && self.numbers[args[1].0 as usize].is_some_and(is_in_order)
@@ -213,14 +230,14 @@ impl Forms<'_> {
             }
             &Op::StartSum { group: Group::All, totals, keys: 0, .. } => {
                 let (given, Placing { layout, after }) =
-                    (inst.args[0], self.placed(inst.args[0])?.1);
+                    (inst.args[0], self.divided_form(inst.args[0])?.1);
                 let rows: usize =
                     parted(self.shape(given), layout.divided() + after).0.iter().product();
                 let splits_rows = layout.divided() > 0 && rows.is_multiple_of(totals);
                 let total = self.subtotal(given).filter(|_| totals == 1 || splits_rows)?.0;
                 let is_exact =
                     self.tables[given].dtype != DType::Float || !self.rounded.contains(&given);
-                whole(hash((total, totals))).filter(|_| is_exact)
+                whole(self.numbered(hash((total, totals)))).filter(|_| is_exact)
             }
             Op::FinishSum { .. } => whole(hash(("sum", self.whole(inst.args[0])?))),
             op if op.communicates() => None,
@@ -263,10 +280,7 @@ impl Forms<'_> {
         if let Op::Gather { .. } | Op::Scatter { .. } = inst.op {
             index = Some(self.whole(args.remove(1))?);
         }
-        let is_striped =
-            |&x: &Value| self.of(x).is_some_and(|x| matches!(x.layout, Stripes { .. }));
-        let from =
-            self.joined(&args).filter(|x| x.divided() > 0 && !args.iter().any(is_striped))?;
+        let from = self.joined(&args).filter(|x| x.divided() > 0)?;
         let divided = from.divided();
         let held = *args.iter().find(|&&x| self.of(x).is_some_and(|x| x.layout.divided() > 0))?;
         let ((layers, cells), first) =
@@ -333,13 +347,15 @@ impl Forms<'_> {
 
     /// Of a sum of the rank's elements, or a linear function of such sums.
     fn summed(&self, inst: &Inst) -> Option<Form> {
+        let is_own = |x: Value| self.placed(x).is_some_and(|x| !matches!(x.1.layout, Whole { .. }));
+        let subtotal = |x: Value| self.subtotal(x).filter(|_| is_own(x));
         let number = |x: Value| self.whole(x).filter(|_| self.shape(x).is_empty());
         let scaled = |x: Value, by: Value| {
-            let (total, share) = self.subtotal(x)?;
+            let (total, share) = subtotal(x)?;
             Some((hash((inst.op.name(), total, number(by)?)), share))
         };
         let (formula, share) = match (&inst.op, &inst.args[..]) {
-            (Op::Reshape | Op::Reduce { kind: Reduction::Sum, .. }, &[x]) => self.subtotal(x)?,
+            (Op::Reshape | Op::Reduce { kind: Reduction::Sum, .. }, &[x]) => subtotal(x)?,
             (Op::Binary(Binary::Mul), &[a, b]) => scaled(a, b).or_else(|| scaled(b, a))?,
             (Op::Binary(Binary::Div), &[a, b]) => scaled(a, b)?,
             _ => return None,

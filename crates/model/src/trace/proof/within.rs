@@ -52,6 +52,12 @@ impl Forms<'_> {
         Some(Placing { layout, ..first })
     }
 
+    /// The same for values that take each other's place, of which one may be a tile of a whole array.
+    pub(super) fn common(&self, [a, b]: [Value; 2]) -> Option<Placing> {
+        let as_fields = || self.like_field(a)?.layout.and(self.like_field(b)?.layout);
+        self.joined_at(&[a, b]).or_else(|| as_fields().map(Placing::from))
+    }
+
     /// As `operand`, with the divided axes anywhere.
     pub(super) fn operand_at(&self, value: Value, at: Placing) -> Option<u64> {
         if at.after == 0 {
@@ -90,12 +96,7 @@ impl Forms<'_> {
         let from = self.joined_at(&args).filter(|from| from.layout.divided() > 0)?;
         let is_pointwise = matches!(inst.op, Op::Unary(_) | Op::Binary(_) | Op::Select)
             || matches!(inst.op, Op::Broadcast | Op::StopGradient);
-        let (what, to) = match from.layout {
-            Stripes { .. } if !is_pointwise => return None,
-            Stripes { pad } if self.pad_of(out) == Some(pad) => (0, Layout::field(pad).into()),
-            Stripes { .. } => (0, from),
-            _ => self.moved(inst, &args, from, is_pointwise, is_lookup)?,
-        };
+        let (what, to) = self.moved(inst, &args, from, is_pointwise, is_lookup)?;
         let args = args.iter().map(|&x| self.operand_at(x, from)).collect::<Option<Vec<_>>>()?;
         Some((hash((inst.op.name(), what, args, whole, self.extents_at(out, to))), to))
     }
@@ -109,9 +110,8 @@ impl Forms<'_> {
         is_pointwise: bool,
         is_lookup: bool,
     ) -> Option<(u64, Placing)> {
-        let is_held = |x: &&Value| {
-            self.placed(**x).is_some_and(|x| !matches!(x.1.layout, Whole { .. } | Stripes { .. }))
-        };
+        let is_held =
+            |x: &&Value| self.placed(**x).is_some_and(|x| !matches!(x.1.layout, Whole { .. }));
         let (shape, made) = (self.shape(*args.iter().find(is_held)?), self.shape(inst.outs[0]));
         let (cells, axes) = (&shape[from.axes(shape.len())], from.axes(made.len()));
         // A part that is written may be the only operand with a share.

@@ -1,6 +1,7 @@
 //! Whole-grid programs, interpreted as one plain rank, against the ranks that they were lifted from.
 
 mod at_random;
+mod edges;
 mod lifted;
 mod obstacles;
 mod operations;
@@ -11,7 +12,7 @@ use ebbtide_runtime::{Goal, Options, Outcome};
 use std::sync::Arc;
 
 const SHAPE: [usize; 2] = [13, 17];
-const WRT: [&str; 4] = ["x", "k", "rate", "forcing"];
+const WRT: [&str; 7] = ["x", "k", "rate", "forcing", "west", "south", "faces"];
 type Model<'a> = &'a (dyn Fn(&Comm) + Sync);
 
 fn data() -> Arrays {
@@ -23,6 +24,9 @@ fn data() -> Arrays {
     x(&[2, ny, nx], &numbers(2 * cells))
         .with("k", &SHAPE, &numbers(3 * cells)[2 * cells..])
         .with("forcing", &[4, ny, nx], &numbers(5 * cells)[cells..])
+        .with("west", &[4, 2, ny], &numbers(9 * ny)[ny..])
+        .with("south", &[4, 2, nx], &numbers(10 * nx)[2 * nx..])
+        .with("faces", &[ny, nx - 1], &numbers(cells)[ny..])
         .with("rate", &[], [0.11])
         .with("bay", &SHAPE, mask)
         .with("shore", &SHAPE, shore)

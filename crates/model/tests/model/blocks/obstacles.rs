@@ -29,7 +29,7 @@ fn porting_mistakes_are_not_lifted() {
     });
     assert_stands_in_the_way(&[1, 4], "proved", |_, u| u.cumsum(-1));
     assert_stands_in_the_way(&[1, 4], "proved", |_, u| u - 0.001 * u.sum());
-    assert_stands_in_the_way(&[1, 4], "proved", |grid, u| u + 0.01 * arange(grid.tile_shape()[1]));
+    assert_stands_in_the_way(&[4, 7], "proved", |grid, u| u + 0.01 * arange(grid.tile_shape()[1]));
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! The same proof, for ranks that are traced in other processes.
 
-use super::{Effects, Listed, are_same, grid_of};
+use super::{Effects, Listed, grid_of};
 use crate::Grid;
 use crate::trace::proof::Share;
-use crate::trace::proof::forms::{Effect, Forms, Kind};
+use crate::trace::proof::forms::{Effect, Forms, Kind, Rules};
+use crate::trace::proof::serial::Serial;
 use crate::trace::{Recorder, Trace};
 
 /// For each of a rank's effects, which of one rank's has its kind and formula, and the rank's share
@@ -13,25 +14,33 @@ pub type Digest = Vec<(usize, Option<(usize, usize)>)>;
 /// What one rank does.
 pub(in crate::trace) struct Wanted<'a> {
     serial: Listed<'a>,
+    guide: Serial<'a>,
     /// The job's.
     grid: &'a Grid,
 }
 
 impl<'a> Wanted<'a> {
-    /// Whether some of a job's ranks do only what has a form, and all exchange the same.
+    /// Whether some of a job's ranks all exchange the same, as far as can be told without one rank's run.
     pub fn may_be_met_by(some: &Trace) -> bool {
-        let ranks = Vec::from_iter((0..some.recorders.len()).map(|nth| Listed::narrow(some, nth)));
-        ranks.iter().all(|rank| {
-            rank.effects.iter().all(|effect| effect.part.is_some())
-                && are_same(&rank.of(&Kind::Call), &ranks[0].of(&Kind::Call)).is_ok()
-        })
+        let calls = |nth| {
+            let forms = Forms::of_rank(some, nth, grid_of(some, nth), Rules::ForBlocks, None);
+            let calls = forms.effects.into_iter().filter(|effect| effect.kind == Kind::Call);
+            calls.map(|call| call.part).collect::<Option<Vec<_>>>()
+        };
+        let known = Vec::from_iter((0..some.recorders.len()).filter_map(calls));
+        known.iter().all(|calls| *calls == known[0])
     }
 
     /// `None` as for [`Effects::of`].
     pub fn of(serial: &'a Trace, first: &'a Recorder) -> Option<Self> {
         let (grid, whole) = (Grid::first_of(first)?, grid_of(serial, 0)?);
         (grid.is_like(whole) && grid.tiles().len() == first.ranks)
-            .then(|| Self { serial: Listed::narrow(serial, 0), grid })
+            .then(|| Serial::new(serial, Rules::ForBlocks))
+            .map(|guide| Self {
+                serial: Listed::new(serial, 0, guide.effects().to_vec()),
+                guide,
+                grid,
+            })
     }
 
     /// `None` if this rank of a trace does anything that one rank does not.
@@ -42,7 +51,11 @@ impl<'a> Wanted<'a> {
             let is_it = |it: &Effect| it.kind == kind && it.part.is_some_and(|x| x.0 == formula);
             Some((self.serial.effects.iter().position(is_it)?, share.map(|it| (it.own, it.all))))
         };
-        Forms::new(trace, nth, Some(grid)).effects.into_iter().map(numbered).collect()
+        self.guide
+            .effects_of(trace, nth, Some(grid), Rules::ForBlocks)
+            .into_iter()
+            .map(numbered)
+            .collect()
     }
 
     /// Takes a digest for each of the job's ranks.
