@@ -273,6 +273,10 @@ impl Engine for OnBlock {
         self.take_witness(state, values)
     }
 
+    fn has_witness(&self, state: u64) -> bool {
+        self.witnesses.has(state)
+    }
+
     fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) -> Result<(), Stop> {
         self.queue_comparison(offset, n, values);
         Ok(())

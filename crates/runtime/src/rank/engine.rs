@@ -88,6 +88,8 @@ pub trait Engine: Send + Sync {
     /// Takes a state's checksum, unless it has one.
     fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault>;
 
+    fn has_witness(&self, state: u64) -> bool;
+
     /// For state `n` of the phase that starts at `offset`. A lazy engine may find the fault later.
     fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) -> Result<(), Stop>;
 
@@ -163,6 +165,10 @@ impl Engine for Plain {
     fn witness(&mut self, state: u64, values: &[Array]) -> Result<(), Fault> {
         self.witnesses.entry(state).or_insert_with(|| checksum(values));
         Ok(())
+    }
+
+    fn has_witness(&self, state: u64) -> bool {
+        self.witnesses.contains_key(&state)
     }
 
     fn check_witness(&mut self, offset: u64, n: u64, values: &[Array]) -> Result<(), Stop> {

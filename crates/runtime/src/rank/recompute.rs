@@ -11,6 +11,7 @@
 
 use super::Stop;
 use super::timeline::{Snapshot, Timeline};
+use super::witnesses::Chain;
 use crate::code::ReverseCode;
 use crate::{Boundary, PhasePlan};
 use ebbtide_comm::{Endpoint, Pass};
@@ -41,6 +42,7 @@ pub struct Recomputation<'a> {
     new_steps: Range<u64>,
     /// For so many more repeats the ranks stay online, so that a checkpoint becomes complete.
     online_steps: u32,
+    pub chain: Chain,
 }
 
 impl<'a> Recomputation<'a> {
@@ -53,7 +55,7 @@ impl<'a> Recomputation<'a> {
         let (ready, action, advanced, parked, is_at_top, online_steps) = Default::default();
         let first = resumed_from
             .map_or(0, |from| from.state().map_or(u64::MAX, |n| n.saturating_sub(plan.offset)));
-        let new_steps = first..u64::MAX;
+        let (new_steps, chain) = (first..u64::MAX, Chain::default());
         Self {
             code,
             plan,
@@ -65,6 +67,7 @@ impl<'a> Recomputation<'a> {
             is_at_top,
             new_steps,
             online_steps,
+            chain,
         }
     }
 
@@ -219,6 +222,9 @@ impl Timeline {
         {
             self.save(boundary, Some(&values), &[]).await?;
             work.online_steps = self.machine.around.plan.windows.reverse + 2;
+        }
+        if work.parked.is_none() {
+            work.chain.extend(from, self.machine.engine.has_witness(plan.offset + from + 1));
         }
         if from + 1 < to {
             values.truncate(work.states);

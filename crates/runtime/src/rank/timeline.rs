@@ -220,7 +220,8 @@ impl Timeline {
             self.keep_to_disk_cap()?;
             let boundary = Boundary::reverse(plan.offset + n);
             if self.is_wanted(boundary).await? {
-                for (n, state) in (0..=n).rev().zip(&recomputation.ready) {
+                let Recomputation { ready, chain, .. } = &recomputation;
+                for (n, state) in (0..=n).rev().zip(ready).filter(|it| !chain.vouches_for(it.0)) {
                     self.check_witness(plan.offset, n, state)?;
                 }
                 self.save(boundary, saved, &adjoint).await?;

@@ -7,6 +7,27 @@ use super::Stop;
 use super::timeline::Timeline;
 use crate::PhasePlan;
 use ebbtide_ir::Array;
+use std::ops::Range;
+
+/// The latest repeated steps that have each started from the state which the one before made.
+#[derive(Default)]
+pub struct Chain {
+    steps: Range<u64>,
+    /// Whether its last state had a witness before it was made.
+    is_witnessed: bool,
+}
+
+impl Chain {
+    pub fn extend(&mut self, step: u64, is_witnessed: bool) {
+        let start = if self.steps.end == step { self.steps.start } else { step };
+        *self = Self { steps: start..step + 1, is_witnessed };
+    }
+
+    /// Whether a state was sound when it was used, if the chain's first and last states are.
+    pub fn vouches_for(&self, state: u64) -> bool {
+        self.is_witnessed && self.steps.start < state && state < self.steps.end
+    }
+}
 
 impl Timeline {
     /// For state `n` of a phase. It keeps the witness that it has.

@@ -97,18 +97,22 @@ fn a_flipped_bit_on_a_blocks_disk_is_a_fault_of_the_machine() {
 }
 
 #[test]
-fn a_repeat_from_disk_is_held_against_the_first_pass() {
-    let mut case = Model::plain([30, 40], 400).case().compiled();
-    let job = shelved(&case, &[1.0; 3], 56, 48);
-    // The stretch before the one in memory is repeated soundly.
-    let drifting = Flaky((3 * (400 + 60)).into(), |x| {
-        x[0] = 1.000_001;
-        Ok(())
-    });
-    case.inputs.get_mut("tide").unwrap().source = Arc::new(drifting);
-    let result = withholding(&case, &job, (2, 0), &volumes(&job), None).0;
-    let is_found = |why: &str| why.contains("not what the first pass made");
-    assert!(matches!(&result, Err(Error::Machine(why)) if is_found(why)), "{result:?}");
+fn a_repeat_from_disk_is_held_against_the_first_pass_before_any_checkpoint() {
+    let sound = Model::plain([30, 40], 400).case().compiled();
+    let (job, expected) = (shelved(&sound, &[1.0; 3], 56, 48), bits(&sound.outcome().unwrap()));
+    for repeats in [60, 110, 180] {
+        let (mut case, shelf) = (Model::plain([30, 40], 400).case(), Shelf::for_blocks(&job));
+        let drifting = Flaky((3 * (400 + repeats)).into(), |x| {
+            x[0] = 1.000_001;
+            Ok(())
+        });
+        case.inputs.get_mut("tide").unwrap().source = Arc::new(drifting);
+        let result = withholding(&case, &job, (2, 0), &volumes(&job), Some(&shelf)).0;
+        let is_found = |why: &str| why.contains("not what the first pass made");
+        assert!(matches!(&result, Err(Error::Machine(why)) if is_found(why)), "{result:?}");
+        let last = shelf.complete().pop().unwrap();
+        assert_eq!(bits(&sound.in_turns(&job, Some((&shelf, last))).0), expected, "{last:?}");
+    }
 }
 
 #[test]

@@ -27,6 +27,12 @@ pub struct Witnesses {
     comparisons: Awaited<Comparison>,
 }
 
+impl Witnesses {
+    pub fn has(&self, state: u64) -> bool {
+        self.first.contains_key(&state)
+    }
+}
+
 struct Comparison {
     in_loop: u64,
     sums: [Vec<Sum>; 2],
