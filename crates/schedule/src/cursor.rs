@@ -136,6 +136,20 @@ impl Cursor {
         self.filter_map(Action::steps)
     }
 
+    /// The state that it will take from the disk level next, if that is there already, and memory has
+    /// room for it from now on.
+    pub fn next_from_disk(&self) -> Option<u64> {
+        let mut scout = self.clone();
+        while scout.depth() <= self.schedule.snapshots {
+            match scout.next()? {
+                Action::Unshelve(state) => return Some(state),
+                Action::Shelve { .. } | Action::Load(_) => return None,
+                _ => {}
+            }
+        }
+        None
+    }
+
     pub(crate) fn snapshots(&self) -> u64 {
         self.schedule.snapshots
     }

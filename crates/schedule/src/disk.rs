@@ -34,6 +34,8 @@ pub struct DiskLimits {
 pub struct Behind {
     /// Of copying a byte to the system and back.
     pub copy_cost: f64,
+    /// The part of a state's room that is written. The rest is there in case its cells move.
+    pub filled: f64,
     /// What the system takes at once, however slow the disks.
     pub cached_bytes: u64,
     /// If repeats run beside the reversal, the steps of their batches and of its batches.
@@ -157,16 +159,16 @@ impl Disks<'_> {
     /// For the disks. Reading ahead has all the reversal's time, so only writing behind can lack any.
     fn waiting(&self, plan: &[Schedule]) -> f64 {
         let (bytes, DiskLimits { byte_cost, behind, .. }) = (self.bytes(plan, 1), self.limits);
-        let Some(Behind { cached_bytes, .. }) = behind else { return bytes * byte_cost };
+        let Some(Behind { cached_bytes, filled, .. }) = behind else { return bytes * byte_cost };
         let each = plan.iter().zip(self.phases);
         let steps: f64 = each.map(|(s, phase)| s.disk.steps() as f64 * phase.step_cost).sum();
-        ((bytes - cached_bytes as f64) * byte_cost / 2.0 - steps).max(0.0)
+        ((filled * bytes - cached_bytes as f64) * byte_cost / 2.0 - steps).max(0.0)
     }
 
     /// Of the repeats and the disk together.
     pub fn cost(&self, plan: &[Schedule]) -> f64 {
         let bytes = self.bytes(plan, 1);
-        let copies = self.limits.behind.map_or(0.0, |behind| bytes * behind.copy_cost);
+        let copies = self.limits.behind.map_or(0.0, |it| it.filled * bytes * it.copy_cost);
         let fixed = if bytes > 0.0 { self.limits.fixed_cost } else { 0.0 };
         crate::planner::cost(self.phases, plan) + fixed + copies + self.waiting(plan)
     }

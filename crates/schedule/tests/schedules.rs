@@ -9,6 +9,8 @@ struct Counts {
     /// The states that were pushed and then had another pushed on them.
     writes: u64,
     loads: u64,
+    /// The states on disk that could be read a stretch early.
+    foreseen: u64,
 }
 
 /// Runs the first pass over `first`, reverses the steps before its end, and checks every action.
@@ -31,7 +33,14 @@ fn carry_out_holding(
     let (disk, mut written) = (schedule.disk, 0..0);
     cursor.hold(holding);
     cursor.turn(end, durable.clone());
-    for action in cursor {
+    let mut foreseen = None;
+    while let Some(action) = cursor.next() {
+        if let Action::Unshelve(state) = action {
+            assert!(foreseen.is_none_or(|foreseen| foreseen == state));
+            foreseen = cursor.next_from_disk();
+            counts.foreseen += u64::from(foreseen.is_some());
+        }
+        assert!(foreseen.is_none() || stack.len() as u64 <= schedule.snapshots);
         match action {
             Action::Unshelve(state) => {
                 let is_held = holding.groups & disk.group(disk.position(state).unwrap()) != 0;
@@ -411,5 +420,14 @@ fn no_durable_state_makes_a_reversal_repeat_more() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn a_state_on_disk_is_read_early_only_if_the_stretch_before_leaves_room() {
+    for (snapshots, foreseen) in [(8, 0), (24, 0), (25, 8), (40, 8)] {
+        let disk = DiskLevel { states: 9, period: 24 };
+        let schedule = Schedule { disk, ..Schedule::alone(250, snapshots) };
+        assert_eq!(carry_out(schedule, 0..250, Vec::new()).foreseen, foreseen, "{snapshots}");
     }
 }

@@ -191,7 +191,8 @@ impl Divided {
         let free = all.saturating_sub(pooled.rank_bytes.unwrap_or(all / 2));
         let periods = self.division.as_ref().filter(|_| self.is_networked()).map(Division::periods);
         let behind = Behind {
-            copy_cost: cost::CACHED_BYTE,
+            copy_cost: cost::FRESH_BYTE + 2.0 * cost::COPIED_BYTE,
+            filled: 1.0,
             cached_bytes: (free as f64 * cost::UNWRITTEN_SHARE) as u64,
             batches: periods.map(|it| [0, 1].map(|way| (it[way] * SWEEP_STEPS[way]) as u64)),
         };

@@ -24,8 +24,8 @@ pub const FRESH_BYTE: f64 = 1.5;
 
 /// Writing a byte to disk and reading it back, at 400 MB/s, during which a machine's cores wait.
 pub const DISK_BYTE: f64 = 5.0;
-/// Copying a byte into fresh pages of the system's cache and out again, with its two checksums.
-pub const CACHED_BYTE: f64 = FRESH_BYTE + 0.5;
+/// Copying a byte into the system's cache or out of it, with its checksum.
+pub const COPIED_BYTE: f64 = 0.25;
 /// The part of the free memory that Linux lets wait for the disk, before it holds writers back.
 pub const UNWRITTEN_SHARE: f64 = 0.15;
 pub const CORES_A_DISK: usize = 32;

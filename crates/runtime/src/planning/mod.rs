@@ -302,7 +302,7 @@ impl Summary {
         });
         let mut plan = Plan::new(self, phases, windows, keeps_payloads, options, &graph);
         let shelved = |needs: &Vec<Need>| plan.shelf_bytes(needs.iter().map(|need| need.snapshot));
-        plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum());
+        plan.set_disk_snapshot_bytes(needs.iter().map(shelved).sum(), disk(windows).behind);
         // Fresh memory takes time too, so a plan may leave some that it has.
         let ample = Options { rank_bytes: Some(AMPLE_BYTES), ..options.clone() };
         plan.wants_memory = plan.may_miss_aim()

@@ -1,12 +1,12 @@
 //! The schedule that all ranks follow, and what it costs.
 
-use super::cost::{DISK_BYTE, StepCosts};
+use super::cost::{COPIED_BYTE, DISK_BYTE, StepCosts};
 use super::{BlockPlan, Graph, Options, ResultSize, Summary, Windows};
 use crate::{Boundary, Compared, Error, Inputs, Progress};
 use ebbtide_blocks::Division;
 use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{RankCount, Run, ShapeText, Type};
-use ebbtide_schedule::{Schedule, Size};
+use ebbtide_schedule::{Behind, Schedule, Size};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -175,10 +175,11 @@ impl Plan {
         self.reverse_estimate * ESTIMATE_ERROR > REVERSE_AIM
     }
 
-    /// The reverse pass reads them back, which is half of what the disk costs.
-    pub(super) fn set_disk_snapshot_bytes(&mut self, bytes: u64) {
+    /// The reverse pass reads them back, which is half of what the disk costs unless it reads ahead.
+    pub(super) fn set_disk_snapshot_bytes(&mut self, bytes: u64, behind: Option<Behind>) {
         self.disk_snapshot_bytes = bytes;
-        self.reverse_estimate += bytes as f64 * DISK_BYTE / 2.0 / work(&self.phases)[0];
+        let each = behind.map_or(DISK_BYTE / 2.0, |behind| behind.filled * COPIED_BYTE);
+        self.reverse_estimate += bytes as f64 * each / work(&self.phases)[0];
     }
 
     /// Refuses inputs that are missing, or not of the shapes that the model was traced for.

@@ -91,6 +91,8 @@ pub struct Shelf {
     /// One that awaits the messages which cross it. It takes the place of the
     /// snapshot in memory that its sweep has yet to store.
     waiting: Option<Unlabelled>,
+    /// The next that the reversal wants, if that has been read already.
+    ahead: Option<Snapshot>,
 }
 
 /// Which of a loop's states a rank has written in the first pass.
@@ -260,8 +262,22 @@ impl Timeline {
         Ok(())
     }
 
-    /// Pushes state `n` of the loop that is being reversed.
+    /// Pushes state `n` of the loop that is being reversed. Several blocks also read the next, which may
+    /// have to come from other machines, and then has the time of a whole stretch for that.
     pub fn unshelve(&mut self, n: u64) -> Result<(), Stop> {
+        let snapshot = self.shelf.ahead.take().map_or_else(|| self.read_shelved(n), Ok)?;
+        let (is_among, trail) = (self.machine.around.links.is_some(), self.trail());
+        trail.snapshots.push(snapshot);
+        if is_among
+            && trail.early.is_none()
+            && let Some(next) = trail.cursor.next_from_disk()
+        {
+            self.shelf.ahead = Some(self.read_shelved(next)?);
+        }
+        Ok(())
+    }
+
+    fn read_shelved(&mut self, n: u64) -> Result<Snapshot, Stop> {
         let position = self.trail().cursor.disk().position(n).expect("the state is on disk");
         if self.machine.is_lazy {
             // A sweep that ran early did not wait for its labels.
@@ -287,14 +303,13 @@ impl Timeline {
         if let Some(next) = position.checked_sub(1).map(|next| shelf.slot(phase, next)) {
             allotment.volume.expect(next.start, next.end - next.start);
         }
-        self.trails[phase].snapshots.push(snapshot);
         let offset = self.machine.around.plan.phases[phase].offset;
         for (state, witness) in (offset + n - 1..).zip(witnesses) {
             if let Some(witness) = witness {
                 self.machine.engine.recall_witness(state, witness);
             }
         }
-        Ok(())
+        Ok(snapshot)
     }
 }
 
