@@ -48,5 +48,4 @@ The last three rows were settings of `Tuning` and `Outflow::suits`, and none was
 ## What is next
 
 - A third of the walk is now the copy of an adjoint's rows. Letting them leave between passes won all three pairs on the large block, by 1 to 6%, but [lost once before](avx2-sweeps.md). It needs longer runs, in a changing order.
-- Storing every second state, and repeating the others inside the reversed sweep, is not built. Four steps in a sweep gain 2% at most without it. It would also halve the checksums.
 - The models of `bench/suite` and AVX-512 were not timed on an idle machine.

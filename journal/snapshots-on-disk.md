@@ -44,3 +44,45 @@ have come, so nothing waits for it. Blocks had kept no witnesses with states on 
 
 **The price** (`schedule/src/disk.rs`) is 2 ns of one core for each byte. Beyond 15% of the memory that the budgets leave free, which Linux lets wait for the disk, a byte also takes the disk's time,
 less that of the steps which it hides behind. Both figures are estimates.
+
+**Reading ahead.** Several blocks read each state one stretch earlier than its repeats need it, if the stretch leaves a snapshot spare. That is for cuts that slide: the state may lie on machines that have
+no cells any more, and must then cross the network. Its gain was not measured.
+
+## What it gains
+
+These are the coastal model's first pass + reverse in seconds, in three turns on an idle virtual machine of 32 cores with AVX2. Four nodes of 8 threads shared 362 x 362 x 16 cells, behind relays that
+added 0.6 ms each way. The job had 4,000 steps and 67 MiB for each of 64 ranks, so that its repeats were about those of the main job. Its checksum did not change.
+
+| | Repeats a step | First turn | Second | Third |
+|---|---|---|---|---|
+| No snapshots on disk | 1.54 | 6.33 + 19.75 | 5.79 + 18.21 | 6.58 + 21.41 |
+| **Stretches of 48 steps from disk** | 0.98 | 7.05 + 18.25 | 5.90 + 15.83 | 5.96 + 19.21 |
+
+So the reverse pass gained 1.08 to 1.15. The first pass lost 11% and 2%, and once gained 9%. The system's cache held all the snapshots. **No job was timed on a disk that had to keep up.**
+
+## The caller's waits
+
+A temporary line noted each wait of one block's caller, in a job of 2,400 steps on four nodes with 48 snapshots on disk and checkpoints on. Between the turn and the last step, the queue was 96 batches deep
+at every wait, and was still 94 deep after it in the mean. A stretch of the main job has 29 batches, so its repeats are queued three stretches before they are wanted. What holds them back is memory:
+with 113 snapshots and stretches of 96, a repeat waits until the adjoint is 17 steps from having freed its place. That was worked out, and not traced.
+
+A checkpoint in reverse used to take checksums of all the states that were left of its stretch, in one batch of the adjoint. That is 48 states in the mean, or 0.7 GB on each machine. If a stretch's last
+state has a witness from the first pass, it vouches for those that it was made from, and only the first is now read (`Chain` in `rank/witnesses.rs`). That was not timed.
+
+## What was not kept
+
+- **Storing every second state** has [its own page](every-second-state.md).
+- **Repeats that need the network, before the adjoint.** Four blocks with `--disk 0` behind far relays took 5.43, 5.33 and 5.98 s in reverse, against 5.32, 5.11 and 5.71 with those repeats last. To rank
+  them *with* the adjoint would change next to nothing: among equals the oldest job goes first, and a stretch's repeats are queued after the adjoint beside which they run. Those blocks kept their cores
+  busy, so machines that mostly wait may differ.
+- **Each machine's own schedule** has nothing left to gain, since no schedule repeats a step less than once.
+
+## What is next
+
+1. Time the first pass on real disks. A machine writes its log and its snapshots at once, and Linux holds a writer back once about 15% of the free memory waits for the disk. The log gives up on a slow
+   disk, but snapshots do not.
+2. Room for sliding cuts is taken from the snapshots, and so shortens the stretches. A slot on disk is as long as the largest box, and the plan counts all of it against the disk's room, though the file
+   has holes. Slots that are dealt out as they are written would not.
+3. A state on disk has its halos, which are a third of it. Packing it as a checkpoint is packed would halve the rest.
+4. A job that is short enough to repeat each step once from memory has stretches that shrink, end inside batches, and leave no memory spare.
+5. A block that loses a state makes all blocks do without it. With their logs, only that block would have to repeat more.
