@@ -195,6 +195,14 @@ impl Block {
         Ok(fields)
     }
 
+    /// Takes a state to where its step would be repeated now, so that no repeat need wait for that.
+    pub fn bring_for_repeat(&mut self, step: u64, fields: &[Field]) {
+        if let Some([_, id]) = self.team.as_ref().map(|team| team.course.itinerary.forward(step)) {
+            self.enter(id);
+            self.bring(fields);
+        }
+    }
+
     /// For a batch that is being launched. The first has made the fields, and writing them then would
     /// hold up the halos of the second.
     pub(crate) fn write_behind(&mut self) -> Option<Job> {

@@ -72,7 +72,7 @@ impl Summary {
         &self,
         pooled: &Options,
         ranks: u32,
-        divided @ Divided { seats, division, field_shares }: &Divided,
+        divided @ Divided { seats, division, field_shares, .. }: &Divided,
     ) -> Result<PlannedJob, Error> {
         let disk_bytes = pooled.disk_bytes.map(|bytes| bytes.saturating_mul(ranks.into()));
         let pooled = Options { disk_bytes, networked: false, ..pooled.clone() };
@@ -192,7 +192,7 @@ impl Divided {
         let periods = self.division.as_ref().filter(|_| self.is_networked()).map(Division::periods);
         let behind = Behind {
             copy_cost: cost::FRESH_BYTE + 2.0 * cost::COPIED_BYTE,
-            filled: 1.0,
+            filled: self.filled,
             cached_bytes: (free as f64 * cost::UNWRITTEN_SHARE) as u64,
             batches: periods.map(|it| [0, 1].map(|way| (it[way] * SWEEP_STEPS[way]) as u64)),
         };

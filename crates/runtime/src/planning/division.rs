@@ -56,6 +56,8 @@ pub(super) struct Divided {
     pub division: Option<Division>,
     /// By block, the most that a field takes there, as a part of what it takes undivided.
     pub field_shares: Vec<f64>,
+    /// The part of those that the blocks' cells fill together. The rest lets cuts slide.
+    pub filled: f64,
 }
 
 impl Divided {
@@ -195,7 +197,7 @@ impl Summary {
 
     fn divide(&self, mut seats: Vec<BlockSeat>, period: usize) -> Divided {
         let Some(frame) = self.sizes.frame.as_ref().filter(|_| seats.len() > 1) else {
-            return Divided { seats, division: None, field_shares: vec![1.0] };
+            return Divided { seats, division: None, field_shares: vec![1.0], filled: 1.0 };
         };
         let weights = Vec::from_iter(seats.iter().map(|seat| seat.weight));
         let division = Division::new(frame, &weights, self.halo_depth).with_period(period);
@@ -206,7 +208,7 @@ impl Summary {
             self.sizes.share_of(&layout)
         };
         let field_shares = seats.iter_mut().enumerate().map(share).collect();
-        Divided { seats, division: Some(division), field_shares }
+        Divided { seats, division: Some(division), field_shares, filled: 1.0 }
     }
 
     fn with_leeway(&self, divided: &Divided, weights: &[f64], growth: f64) -> Option<Divided> {
@@ -218,8 +220,9 @@ impl Summary {
             seat.weight = layout.cost().max(1) as f64;
             self.sizes.share_of(&layout)
         };
-        let field_shares = seats.iter_mut().enumerate().map(share).collect();
-        Some(Divided { seats, division: Some(division), field_shares })
+        let field_shares = Vec::from_iter(seats.iter_mut().enumerate().map(share));
+        let filled = divided.field_shares.iter().sum::<f64>() / field_shares.iter().sum::<f64>();
+        Some(Divided { seats, division: Some(division), field_shares, filled })
     }
 
     /// A schedule is chosen for all the blocks together, but each has a fullest moment of its own, and

@@ -344,8 +344,9 @@ impl Fields for OnBlock {
         self.await_draft(position)
     }
 
-    fn unshelve(&mut self, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault> {
+    fn unshelve(&mut self, step: u64, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault> {
         let fields = self.engine.unshelve(receipt, Arc::new(rows))?;
+        self.engine.bring_for_repeat(step, &fields);
         self.keep_up();
         Ok(fields.into_iter().map(Array::holding).collect())
     }

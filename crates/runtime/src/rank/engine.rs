@@ -139,8 +139,8 @@ pub trait Fields {
     /// Gives those up to the state at this position, if that lacks its label. It ends no batch.
     fn await_shelving(&mut self, position: u64) -> Result<Vec<Unlabelled>, Fault>;
 
-    /// It only queues the reading, so damage shows later.
-    fn unshelve(&mut self, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault>;
+    /// For the state before a step. It only queues the reading, so damage shows later.
+    fn unshelve(&mut self, step: u64, receipt: &Receipt, rows: Rows) -> Result<Vec<Array>, Fault>;
 }
 
 /// The engine of a plain rank, whose machine does all work at once.

@@ -286,12 +286,13 @@ impl Timeline {
         }
         let (phase, shelf) = (self.trails.len() - 1, &mut self.shelf);
         let allotment = shelf.allotment.as_ref().expect("all ranks hold the state");
+        let offset = self.machine.around.plan.phases[phase].offset;
         let slot = shelf.slot(phase, position);
         let (mut snapshot, Contents { witnesses, fields, row_bytes, receipt, .. }) =
             read(&*allotment.volume, &slot, &self.machine).map_err(fault)?;
         if let Some(receipt) = receipt {
             let rows = Rows(Some(allotment.clone()), slot.clone()).last(row_bytes);
-            let read = self.machine.fields().unshelve(&receipt, rows)?;
+            let read = self.machine.fields().unshelve(offset + n, &receipt, rows)?;
             fields.into_iter().zip(read).for_each(|(place, field)| snapshot.values[place] = field);
         }
         // No state is loaded twice, so its late messages can go when the snapshot does.
@@ -303,7 +304,6 @@ impl Timeline {
         if let Some(next) = position.checked_sub(1).map(|next| shelf.slot(phase, next)) {
             allotment.volume.expect(next.start, next.end - next.start);
         }
-        let offset = self.machine.around.plan.phases[phase].offset;
         for (state, witness) in (offset + n - 1..).zip(witnesses) {
             if let Some(witness) = witness {
                 self.machine.engine.recall_witness(state, witness);

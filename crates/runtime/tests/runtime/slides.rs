@@ -64,6 +64,21 @@ fn a_machine_that_turns_slow_in_reverse_hands_over_cells_too() {
 }
 
 #[test]
+fn so_it_does_with_the_snapshots_on_its_disk() {
+    let (case, expected) = (block(20, 2 * STEPS), sea(1, 2 * STEPS, f64::MAX).outcome().unwrap());
+    let mut job = sliding(&case);
+    let schedule = &mut job.plan.phases[1].schedule;
+    schedule.disk = ebbtide_schedule::DiskLevel { states: 2 * STEPS / 24 - 1, period: 24 };
+    (job.plan.disk_snapshots, job.plan.recomputed_steps) =
+        (schedule.disk.states, schedule.repeats());
+    let pace = |block, at: Progress| if block == 2 && at.reversed_steps > 0 { 6.0 } else { 1.0 };
+    let (outcome, sizes) = paced(&case, &job, None, pace);
+    assert_eq!(bits(&outcome), bits(&expected));
+    assert!(sizes[2].len() > 1, "{sizes:?}");
+    assert_eq!(outcome.statistics.recomputed_steps, job.plan.recomputed_steps);
+}
+
+#[test]
 fn swinging_cuts_keep_to_the_plan_and_their_checkpoints_suit_any_division() {
     let (case, expected) = (block(20, STEPS), sea(1, STEPS, f64::MAX).outcome().unwrap());
     let machines = Machines { may_drift: true, ..machines(&[1.0; 3]) };
