@@ -6,6 +6,11 @@
 use crate::{Area, Division};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A run of repeats ends in the division that it began in, so that the adjoint behind it moves only
+/// once. One that has so many steps is on its way to a later stretch, and need not.
+const LONG_RUN: u64 = 128;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(Serialize, Deserialize)]
@@ -33,6 +38,9 @@ pub struct Itinerary {
     states: Legs,
     /// These give way to the newest division.
     abandoned: Vec<DivisionId>,
+    /// Those two as they hold for the present run of repeats, and that run's steps so far.
+    in_force: (Vec<DivisionId>, DivisionId),
+    run: Range<u64>,
     /// No step from this one on has been taken.
     untaken: u64,
 }
@@ -61,8 +69,8 @@ impl Legs {
 
 impl Itinerary {
     pub fn new(home: Division) -> Self {
-        let (first, states, abandoned) = Default::default();
-        Self { divisions: vec![home], first, states, abandoned, untaken: 0 }
+        let (first, states, abandoned, in_force, run) = Default::default();
+        Self { divisions: vec![home], first, states, abandoned, in_force, run, untaken: 0 }
     }
 
     pub fn division(&self, DivisionId(id): DivisionId) -> &Division {
@@ -91,7 +99,12 @@ impl Itinerary {
         let is_repeat = step < self.untaken;
         self.untaken = self.untaken.max(step + 1);
         if !is_reverse {
-            let id = self.forward(step)[usize::from(is_repeat)];
+            if step != self.run.end || step - self.run.start >= LONG_RUN {
+                (self.in_force, self.run.start) = ((self.abandoned.clone(), self.newest()), step);
+            }
+            self.run.end = step + 1;
+            let (first, (abandoned, instead)) = (self.first.at(step), &self.in_force);
+            let id = if is_repeat && abandoned.contains(&first) { *instead } else { first };
             [step, step + 1].into_iter().for_each(|state| self.states.set(state, id));
         }
         self.states.at(step)
@@ -115,4 +128,7 @@ fn a_step_is_repeated_where_it_ran_and_reversed_where_its_state_lies() {
     assert_eq!(take(&mut itinerary, 1..2, false), [2]);
     assert_eq!(take(&mut itinerary, 0..6, true), [0, 2, 2, 0, 1, 1]);
     assert_eq!(itinerary.states.0.len(), 4);
+    itinerary.follow(decision(Vec::new()), 4);
+    assert_eq!(take(&mut itinerary, 2..3, false), [2], "its run goes on");
+    assert_eq!(take(&mut itinerary, 0..1, false), [0]);
 }

@@ -12,12 +12,11 @@ pub struct Milestone {
 
 impl Block {
     /// All blocks must call this alike. Each may then wait for what came before, or not, as it likes.
-    /// The `fields` are replaced by copies that stay in the planned division.
+    /// The `fields` are brought to the last step's division, and replaced by handles that stay there.
     pub fn milestone(&mut self, fields: &mut [Field]) -> Milestone {
-        self.flush();
-        fields.iter_mut().for_each(|field| *field = field.pinned());
-        self.enter(DivisionId::HOME);
+        self.enter(self.team.as_ref().map_or(DivisionId::HOME, |team| team.of_step));
         self.bring(fields);
+        fields.iter_mut().for_each(|field| *field = field.pinned());
         self.close_round(self.submitted);
         Milestone { batches: self.submitted, kinks: std::mem::take(&mut self.kinks) }
     }

@@ -63,7 +63,9 @@ impl Block {
         {
             self.slide(decision);
         }
-        if let Some(id) = self.team.as_mut().map(|team| team.course.take(step, is_reverse)) {
+        if let Some(team) = &mut self.team {
+            let id = team.course.take(step, is_reverse);
+            team.of_step = id;
             self.enter(id);
         }
     }

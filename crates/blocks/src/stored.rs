@@ -54,6 +54,11 @@ impl Stored {
         self.layout.own_area()
     }
 
+    /// As [`Layout::own_columns`].
+    pub fn columns(&self) -> Arc<[Range<i32>]> {
+        self.layout.own_columns()
+    }
+
     /// As `[layers, rows, columns]` of that area.
     pub fn dense(&self, cells: Cells) -> Array {
         let plane = self.area().cells();

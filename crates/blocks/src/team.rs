@@ -11,7 +11,7 @@ use crate::queue::{Batch, Kind, Work};
 use crate::reach::Reach;
 use crate::rounds::Rounds;
 use crate::strips::Route;
-use crate::{Field, Layout, Peers, Tuning};
+use crate::{DivisionId, Field, Layout, Peers, Tuning};
 use ebbtide_kernels::Library;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::hash::BuildHasher;
@@ -20,6 +20,8 @@ use std::sync::Arc;
 pub struct Team {
     pub peers: Peers,
     pub course: Course,
+    /// The division of the last step that has begun.
+    pub of_step: DivisionId,
     /// Forward and in reverse, those of the division that last exchanged.
     borders: [Arc<Borders>; 2],
     patch: [usize; 2],
@@ -61,6 +63,7 @@ impl Team {
             borders: [borders(), borders()],
             patch: tuning.patch,
             course,
+            of_step: DivisionId::HOME,
             sure: 0,
             rounds: Rounds::new(peers),
             depth: peers.division.depth,

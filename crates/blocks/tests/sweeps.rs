@@ -207,16 +207,22 @@ fn check(case: &Case, block: &mut Block, seed: u64, mut slides: Slides) -> u64 {
             6 if !snapshots.is_empty() => (state, dense) = rng.choice(&snapshots).unwrap().clone(),
             7 => {
                 let mut fields = [state.clone()];
-                saves.push((block.milestone(&mut fields), fields, case.exact_cells(&dense)));
+                let milestone = block.milestone(&mut fields);
+                saves.push((
+                    milestone,
+                    fields,
+                    block.layout().own_area(),
+                    case.exact_cells(&dense),
+                ));
             }
             _ => {}
         }
     }
-    for (milestone, [field], expected) in saves {
+    for (milestone, [field], area, expected) in saves {
         kinks -= block.pass(&milestone).unwrap();
         let stored = block.store_at(&milestone, &field).unwrap();
         let Area { rows, columns } = stored.area();
-        assert_eq!(stored.area(), block.home().own_area());
+        assert_eq!(stored.area(), area);
         let rows = expected
             .chunks(case.frame.shape[1])
             .zip((0..case.frame.shape[0] as i32).cycle())

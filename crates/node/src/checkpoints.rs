@@ -34,7 +34,7 @@ pub struct Manifest {
     /// Which adjoint the job has. No other fits the checkpoint.
     #[serde(default, rename = "fallen_back")]
     pub variant: u32,
-    /// If its ranks are blocks, their areas.
+    /// If its ranks are blocks, areas that cover their cells in both parts.
     #[serde(default)]
     pub areas: Vec<Area>,
 }
@@ -74,6 +74,8 @@ pub struct Captured {
     /// For how long pieces were being stored. The wait for ranks that lag is no part of that.
     pub took: Duration,
     pub written: Manifest,
+    /// By block.
+    pub areas: BTreeMap<u32, Area>,
     /// Of the node's disk.
     pub free_bytes: u64,
     /// By worker.
@@ -123,8 +125,8 @@ impl WorkerGroup {
         handles.iter().for_each(|handle| handle.order(Order::Capture { from, stored_stage }));
         let free_bytes = node.store_status.lock().unwrap().scratch.free_bytes;
         if from.is_none() {
-            let (took, written) = Default::default();
-            return Ok(Ok(Captured { took, written, free_bytes, reached: vec![None] }));
+            let (took, written, areas) = Default::default();
+            return Ok(Ok(Captured { took, written, areas, free_bytes, reached: vec![None] }));
         }
         let copies = node.checkpoint_copies();
         let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
@@ -132,7 +134,7 @@ impl WorkerGroup {
             loop {
                 let (rank, part, piece) = match handle.answer().await {
                     Event::Piece(rank, part, piece) => (rank, part, piece),
-                    Event::Captured(reached) => return Ok(reached),
+                    Event::Captured(reached, area) => return Ok((reached, area)),
                     _ => return Err(EpochError::out_of_turn()),
                 };
                 let (store, turn) = (node.store.clone(), room.clone().acquire_owned().await);
@@ -144,7 +146,8 @@ impl WorkerGroup {
                 }));
             }
         }));
-        let (reached, mut written) = (reached.await?, Manifest::default());
+        let (reached, areas): (_, Vec<_>) = reached.await?.into_iter().unzip();
+        let (areas, mut written) = (areas.into_iter().flatten().collect(), Manifest::default());
         let writes = try_join_all(writes.into_inner().unwrap()).await;
         let writes = writes.map_err(Error::unavailable)?;
         let took = covered(writes.iter().map(|(.., span)| span.clone()).collect());
@@ -153,7 +156,7 @@ impl WorkerGroup {
             pieces.entry(rank).or_default().push(blob?);
             Ok(())
         });
-        Ok(listed.map(|()| Captured { took, written, free_bytes, reached }))
+        Ok(listed.map(|()| Captured { took, written, areas, free_bytes, reached }))
     }
 }
 

@@ -59,6 +59,11 @@ impl Checkpoint {
         self.owner.scheduler.is_finished()
     }
 
+    /// The cells that a block writes.
+    pub fn area(&self) -> Area {
+        self.saved.as_ref().expect("it is not dropped").area()
+    }
+
     /// Streams a part out in many small writes, so `out` should buffer.
     pub fn write(&self, part: Part, out: &mut dyn io::Write) -> io::Result<()> {
         let started = Instant::now();
@@ -111,9 +116,9 @@ pub struct Resume {
 /// Which of the blocks that wrote a checkpoint, with these `areas`, a block must read. Only the
 /// first of each division has the results so far.
 pub fn writers_for(areas: &[Area], block: Rank, own: &Area) -> Vec<Rank> {
-    let is_needed = |&(n, area): &(u32, &Area)| {
-        !area.meet(own).is_empty() || n == 0 && (block == Rank(0) || own.is_empty())
-    };
+    let meets = |area: &Area| !area.meet(own).is_empty();
+    let needs_first = block == Rank(0) || !areas.iter().any(meets);
+    let is_needed = |&(n, area): &(u32, &Area)| meets(area) || n == 0 && needs_first;
     (0..).zip(areas).filter(is_needed).map(|(n, _)| Rank(n)).collect()
 }
 
@@ -151,6 +156,8 @@ struct Round {
     on_fixed: Duration,
     /// How far it had come at the last ticks, if it proposes boundaries ahead.
     marks: VecDeque<Boundary>,
+    /// The stage whose fixed part is not wanted.
+    stored_stage: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -179,6 +186,7 @@ impl Checkpoints {
             cost,
             on_fixed: cost,
             marks: VecDeque::new(),
+            stored_stage: None,
         };
         let reached = (0..ranks).map(|_| Reached::default()).collect();
         Self {
@@ -217,6 +225,15 @@ impl Checkpoints {
     pub fn last_boundary(&self) -> Boundary {
         let next = self.reached.iter().map(|it| it.0.load(SeqCst)).min();
         Boundary::at_place(next.unwrap_or(0).saturating_sub(1))
+    }
+
+    /// Says that a stage's fixed part will not be written. All workers must say so before one decision.
+    pub fn spare_fixed_part(&self, stage: Option<usize>) {
+        self.round.lock().stored_stage = stage;
+    }
+
+    pub(crate) fn has_fixed_part(&self, stage: usize) -> bool {
+        self.round.lock().stored_stage != Some(stage)
     }
 
     /// From now on it proposes the boundary that it will soon have come to.

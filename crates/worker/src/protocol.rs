@@ -77,7 +77,8 @@ pub enum Event {
     /// The next bytes of a rank's part of a checkpoint.
     Piece(u32, Part, Bytes),
     /// With `None` the ranks never got there, and what they sent is no checkpoint.
-    Captured(Option<Reached>),
+    /// A block also gives its number, and the cells that it has written.
+    Captured(Option<Reached>, Option<(u32, Area)>),
     Need(Need),
     Parcels(u64, Vec<Bytes>),
     /// With the index of the worker's share.

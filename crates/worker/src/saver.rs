@@ -33,6 +33,7 @@ impl Saver {
             Order::Propose => send(Event::Proposed(self.checkpoints.propose())),
             Order::Locate => send(Event::Proposed(Some(self.checkpoints.next_boundary()))),
             Order::Capture { from, stored_stage } => {
+                from.inspect(|_| self.checkpoints.spare_fixed_part(stored_stage));
                 self.checkpoints.decide(from);
                 (self.awaited, self.stored_stage) = (from.map_or(0, |_| self.ranks), stored_stage);
             }
@@ -55,7 +56,7 @@ impl Saver {
     pub fn work(&mut self, within: Duration, finished: bool, send: Send) {
         if finished {
             self.awaited = 0;
-            return send(Event::Captured(None));
+            return send(Event::Captured(None, None));
         }
         let Some(checkpoint) = self.checkpoints.take(within) else { return };
         let boundary = checkpoint.boundary;
@@ -68,11 +69,12 @@ impl Saver {
             }
             return send(Event::Failed(ebbtide_protocol::Error::unavailable(error)));
         }
+        let area = self.plan.block.map(|_| (checkpoint.rank.0, checkpoint.area()));
         drop(checkpoint);
         self.awaited -= 1;
         if self.awaited == 0 {
             let progress = self.plan.progress_at(boundary);
-            send(Event::Captured(Some(Reached { boundary, stage, progress })));
+            send(Event::Captured(Some(Reached { boundary, stage, progress }), area));
         }
     }
 }

@@ -11,10 +11,11 @@ use ebbtide_controller::Allocation;
 use ebbtide_controller::ledger::{Cause, Checkpoint, Report};
 use ebbtide_protocol::timeouts::{CHECKPOINT_SETTLING, RESTART, SHEDDING};
 use ebbtide_protocol::{Error, Result, Spent, stored};
-use ebbtide_runtime::{Anchors, Boundary, build};
+use ebbtide_runtime::{Anchors, Area, Boundary, build};
 use ebbtide_store::Group;
 use ebbtide_worker::Portion;
 use futures::future::{FutureExt, join_all};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -36,6 +37,7 @@ struct Fixed {
     stage: usize,
     group: Group,
     pieces: Pieces,
+    areas: Vec<Area>,
 }
 
 impl Lead {
@@ -249,7 +251,8 @@ impl Lead {
             return Ok(());
         }
         let variant = Manifest::variant(self.is_careful.load(Relaxed));
-        let areas = workers.iter().filter_map(|portion| portion.area.clone()).collect();
+        let areas = BTreeMap::from_iter(captured.iter().flat_map(|it| it.areas.clone()));
+        let areas = Vec::from_iter(areas.into_values());
         let mut manifest = Manifest { build: build(), variant, areas, ..Manifest::default() };
         for Captured { written, .. } in captured {
             manifest.fixed.extend(written.fixed);
@@ -257,6 +260,9 @@ impl Lead {
         }
         let shared = stored.as_ref().filter(|stored| stored.stage == reached.stage);
         let fixed = shared.map_or(capture.fixed, |shared| shared.group);
+        // Cuts may have slid since the fixed parts were written.
+        let of_fixed = shared.map_or(&manifest.areas, |shared| &shared.areas).clone();
+        manifest.areas.iter_mut().zip(&of_fixed).for_each(|(area, old)| *area = area.join(old));
         manifest.fixed = shared.map_or(manifest.fixed, |shared| shared.pieces.clone());
         let ranks = workers.iter().map(|portion| portion.pieces.len()).sum::<usize>();
         assert!(
@@ -272,7 +278,12 @@ impl Lead {
         *self.stored.lock().unwrap() = Some(manifest.pieces());
         // The ledger may drop any other at once, and its groups are then dead for good.
         if !reached.boundary.is_repeat() {
-            *stored = Some(Fixed { stage: reached.stage, group: fixed, pieces: manifest.fixed });
+            *stored = Some(Fixed {
+                stage: reached.stage,
+                group: fixed,
+                pieces: manifest.fixed,
+                areas: of_fixed,
+            });
         }
         Ok(())
     }

@@ -31,7 +31,6 @@ use ebbtide_comm::{Pass, Step};
 use ebbtide_ir::{Array, Frame, Rank, selection_runs};
 use samples::Samples;
 use shelf::Drafts;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use witnesses::Witnesses;
@@ -298,10 +297,6 @@ impl Fields for OnBlock {
 
     fn own(&self) -> Area {
         self.engine.home().own_area()
-    }
-
-    fn own_columns(&self) -> Arc<[Range<i32>]> {
-        self.engine.home().own_columns()
     }
 
     fn make_room(&mut self) {

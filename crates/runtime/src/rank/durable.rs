@@ -62,9 +62,11 @@ impl Timeline {
             ledger: self.machine.ledger.clone(),
         };
         let Durable { fingerprint, fixed, .. } = self.durable;
+        // Fields that are not written need not come to the checkpoint's division.
+        let Surroundings { checkpoints, plan, .. } = &*self.machine.around;
+        let fixed = if checkpoints.has_fixed_part(plan.stage(boundary)) { fixed } else { 0 };
         let mut saved = Saved {
             fingerprint,
-            columns: self.machine.engine.fields().map(|it| it.own_columns()).unwrap_or_default(),
             fixed: self.machine.slots.0[..fixed].into(),
             values: values.map(Vec::from),
             crossing: Crossing(Some(self.machine.link.with(Endpoint::capture))),

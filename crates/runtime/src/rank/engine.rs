@@ -11,7 +11,6 @@ use ebbtide_blocks::{Area, Fault, Receipt};
 use ebbtide_comm::Step;
 use ebbtide_ir::{Array, BlockError, Rank};
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -105,11 +104,8 @@ pub trait Fields {
     /// The only cells that it needs of an input.
     fn held(&self) -> &Area;
 
-    /// The cells that it saves and restores, which are those that were planned for it.
+    /// The cells that it restores, which are those that were planned for it.
     fn own(&self) -> Area;
-
-    /// For each of its own rows, the columns that a checkpoint must have.
-    fn own_columns(&self) -> Arc<[Range<i32>]>;
 
     /// Comes before each instruction, which may take memory that fields have had.
     fn make_room(&mut self);

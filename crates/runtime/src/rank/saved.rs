@@ -11,6 +11,7 @@ use super::engine::Fields;
 use super::ledger::Ledger;
 use super::link::{Crossing, Link};
 use crate::{Boundary, CheckpointSource, Part, build};
+use ebbtide_blocks::{Area, Stored};
 use ebbtide_comm::items::{put, take};
 use ebbtide_comm::{Disk, SavedRecord};
 use ebbtide_ir::{Array, Rank};
@@ -18,14 +19,10 @@ use ebbtide_persist::damaged;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::io::{self, Read};
-use std::ops::Range;
-use std::sync::Arc;
 
 pub struct Saved {
     /// Of the rank's program: no other may resume from this.
     pub fingerprint: [u8; 32],
-    /// A block's [`own_columns`](ebbtide_blocks::Layout::own_columns).
-    pub columns: Arc<[Range<i32>]>,
     pub fixed: Vec<Array>,
     /// The state, and what the step before it kept. A reversal saves none that it can recompute.
     pub values: Option<Vec<Array>>,
@@ -57,15 +54,23 @@ impl Saved {
             .flatten()
     }
 
+    /// A block's cells, which may differ from one checkpoint to the next.
+    pub fn area(&self) -> Area {
+        let kept = self.phases.iter().map(|(kept, _)| kept);
+        let mut all =
+            [&self.fixed, &self.adjoint].into_iter().chain(&self.values).chain(kept).flatten();
+        all.find_map(Array::held::<Stored>).map(Stored::area).unwrap_or_default()
+    }
+
     pub fn write(&self, part: Part, disk: &dyn Disk, out: &mut dyn io::Write) -> io::Result<()> {
         put(&(build(), self.fingerprint), out)?;
         if part == Part::Fixed {
-            block::write_shard(&[], self.fixed.iter(), &self.columns, out)?;
+            block::write_shard(&[], self.fixed.iter(), out)?;
             return block::write(&self.fixed, out);
         }
         let kept = self.phases.iter().map(|(kept, _)| kept);
         let others = [&self.adjoint].into_iter().chain(kept).flatten();
-        block::write_shard(self.values.as_deref().unwrap_or_default(), others, &self.columns, out)?;
+        block::write_shard(self.values.as_deref().unwrap_or_default(), others, out)?;
         put(&self.values.is_some(), out)?;
         self.crossing.write(out)?;
         self.values.iter().chain([&self.adjoint]).try_for_each(|each| block::write(each, out))?;

@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 /// Keeps only the first fixed part of each stage, as a store would.
 pub struct Shelf {
     plan: Plan,
-    /// If blocks write to it.
-    areas: Vec<Area>,
+    /// By block, all the cells that it has written.
+    areas: Mutex<Vec<Area>>,
     fixed: Mutex<HashMap<(usize, Rank), Vec<u8>>>,
     moving: Mutex<BTreeMap<Boundary, BTreeMap<Rank, Vec<u8>>>>,
 }
@@ -28,12 +28,12 @@ impl Shelf {
     }
 
     pub fn for_blocks(job: &PlannedJob) -> Arc<Self> {
-        Self::with_areas(&job.plan, (0..job.pieces.len()).filter_map(|n| job.area(n)).collect())
+        Self::with_areas(&job.plan, vec![Area::default(); job.pieces.len()])
     }
 
     fn with_areas(plan: &Plan, areas: Vec<Area>) -> Arc<Self> {
         let (fixed, moving) = Default::default();
-        Arc::new(Self { plan: plan.clone(), areas, fixed, moving })
+        Arc::new(Self { plan: plan.clone(), areas: areas.into(), fixed, moving })
     }
 
     /// Stores what is ready, and asks for the next checkpoint if the last is done.
@@ -46,6 +46,9 @@ impl Shelf {
                 bytes
             });
             let Checkpoint { rank, boundary, .. } = checkpoint;
+            if let Some(area) = self.areas.lock().unwrap().get_mut(rank.0 as usize) {
+                *area = area.join(&checkpoint.area());
+            }
             self.fixed.lock().unwrap().entry((self.plan.stage(boundary), rank)).or_insert(fixed);
             self.moving.lock().unwrap().entry(boundary).or_default().insert(rank, moving);
         }
@@ -85,7 +88,8 @@ impl Shelf {
         job: &PlannedJob,
         block: usize,
     ) -> Resume {
-        let writers = writers_for(&self.areas, Rank(block as u32), &job.area(block).unwrap());
+        let writers =
+            writers_for(&self.areas.lock().unwrap(), Rank(block as u32), &job.area(block).unwrap());
         let writers = self.all().into_iter().map(|at| (at, writers.clone())).collect();
         Resume { writers, ..self.resume(from) }
     }

@@ -15,7 +15,6 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
-use std::ops::Range;
 
 #[derive(Serialize, Deserialize)]
 struct Shard {
@@ -27,19 +26,19 @@ struct Shard {
     of_state: usize,
 }
 
-/// `columns` are those to write of each row.
+/// All its fields lie in one division.
 pub fn write_shard<'a>(
     state: &'a [Array],
     others: impl Iterator<Item = &'a Array>,
-    columns: &[Range<i32>],
     out: &mut dyn Write,
 ) -> io::Result<()> {
     let mut fields = Vec::from_iter(state.iter().filter_map(Array::held::<Stored>));
     let of_state = fields.len();
     fields.extend(others.filter_map(Array::held::<Stored>));
     let area = fields.first().map(|field| field.area()).unwrap_or_default();
+    let columns = fields.first().map(|field| field.columns()).unwrap_or_default();
     let layers = fields.iter().map(|field| field.layers()).collect();
-    let shard = Shard { bands: bands::cut(&area, columns), area, layers, of_state };
+    let shard = Shard { bands: bands::cut(&area, &columns), area, layers, of_state };
     put(&shard, out)?;
     fields.into_iter().try_for_each(|field| {
         let written = Vec::from_iter(shard.bands.iter().map(|band| bands::write(field, band)));
