@@ -42,6 +42,7 @@ from ebbtide.tracing.control import (
     when,
     while_loop,
 )
+from ebbtide.tracing.fortran import Fortran
 from ebbtide.tracing.grid import Gauges, Grid
 from ebbtide.tracing.inputs import Input, Inputs, default_wrt
 from ebbtide.tracing.jax_functions import from_jax
@@ -75,6 +76,7 @@ __all__ = [
     "Cluster",
     "Comm",
     "Error",
+    "Fortran",
     "Gauges",
     "Grid",
     "Input",

@@ -30,12 +30,17 @@ DOCS = Path(__file__).parents[2] / "docs"
         "products.md",
         "observations.md",
         "jax.md",
+        "fortran.md",
     ],
 )
 def test_the_code_runs(page, tmp_path, monkeypatch):
     blocks = re.findall(r"```python\n(.*?)```", (DOCS / page).read_text(), re.DOTALL)
     assert blocks
     (tmp_path / "page.py").write_text("\n".join(blocks))
+    for name, text in re.findall(
+        r"Save this as `(\S+90)`.*?```fortran\n(.*?)```", (DOCS / page).read_text(), re.DOTALL
+    ):
+        (tmp_path / name).write_text(text)
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     subprocess.run([sys.executable, "page.py"], cwd=tmp_path, check=True)
     if page in ("calibration.md", "first-steps.md"):  # Their commands use the files that they save.

@@ -24,6 +24,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Ends the trace with what [`attempt`](crate::attempt) has returned.
+    pub fn throw(self) -> ! {
+        throw(self)
+    }
+
     /// Ends all tracing for a cause that is not the model's, such as Ctrl-C. After [`raise`], a job
     /// goes on if only its trace on fewer ranks has failed.
     pub fn interrupt(cause: impl Into<Cause>) -> ! {

@@ -9,6 +9,7 @@ mod comm;
 mod control;
 mod errors;
 mod files;
+mod fortran;
 mod grid;
 mod jobs;
 mod mesh;
@@ -51,6 +52,8 @@ mod _native {
     use crate::errors::{printable, printable_line};
     #[pymodule_export]
     use crate::files::{name_axes, replace_whole, write_npz};
+    #[pymodule_export]
+    use crate::fortran::FortranSource;
     #[pymodule_export]
     use crate::grid::Grid;
     #[pymodule_export]

@@ -19,6 +19,10 @@ pub fn dtype(name: &str) -> PyResult<DType> {
     found.map(|(dtype, _)| *dtype).ok_or_else(|| PyValueError::new_err(name.to_owned()))
 }
 
+pub fn dtype_name(dtype: DType) -> &'static str {
+    DTYPES.iter().find(|(known, _)| *known == dtype).expect("all are listed").1
+}
+
 /// What a Python `Array` holds. It knows its type even after its trace has ended.
 #[pyclass(frozen)]
 pub struct Handle {
@@ -41,7 +45,7 @@ impl Handle {
 
     #[getter]
     fn dtype(&self) -> &str {
-        DTYPES.iter().find(|(dtype, _)| *dtype == self.ty.dtype).expect("all are listed").1
+        dtype_name(self.ty.dtype)
     }
 }
 

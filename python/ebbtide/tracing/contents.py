@@ -27,6 +27,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from ebbtide import _native
 from ebbtide.tracing.array import Array
 from ebbtide.tracing.inputs import Input, Inputs
 from ebbtide.tracing.looks import WatchedDataset
@@ -43,7 +44,16 @@ ATOMS |= {np.float64, np.int64, np.bool_}
 RANDOM = (random.Random, np.random.RandomState, np.random.BitGenerator)
 # These never change, or only in ways that a model does not read.
 INERT = (
-    *(Array, Inputs, WatchedDataset, np.ufunc, type(np.sum), re.Pattern, struct.Struct),
+    *(
+        _native.FortranSource,
+        Array,
+        Inputs,
+        WatchedDataset,
+        np.ufunc,
+        type(np.sum),
+        re.Pattern,
+        struct.Struct,
+    ),
     type(collections.namedtuple("Pair", "field").field),  # type: ignore[attr-defined]
     *(types.CodeType, types.GetSetDescriptorType, types.MemberDescriptorType),
     *(types.WrapperDescriptorType, types.MethodDescriptorType, types.ClassMethodDescriptorType),

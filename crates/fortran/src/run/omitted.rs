@@ -1,0 +1,263 @@
+//! Procedures that are left out. All that one could have changed is unset afterwards, so the trace is
+//! refused if any of that reaches a result.
+
+use super::Machine;
+use super::arithmetic::Numbers;
+use super::calls::{Actual, Procedure};
+use super::expressions::Value;
+use super::names::Scope;
+use crate::graph::Node;
+use crate::halt::{refuse, require};
+use crate::memory::{Numeric, Type, View};
+use crate::read::syntax::*;
+use rustc_hash::FxHashMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+/// A procedure's reach, judged from its text alone.
+#[derive(Default)]
+struct Reach {
+    /// By procedure, which of its arguments it may change. All, until that is known.
+    arguments: FxHashMap<*const Unit, Vec<Name>>,
+    /// The variables that outlive the call.
+    lasting: Vec<(Rc<Scope>, Name)>,
+}
+
+impl Machine {
+    pub(super) fn is_omitted(&self, name: &str) -> bool {
+        self.options.omit.iter().any(|each| {
+            each.strip_suffix('*').map_or(each == name, |start| name.starts_with(start))
+        })
+    }
+
+    pub(super) fn omit(
+        &self,
+        name: &Name,
+        procedures: impl Iterator<Item = Procedure>,
+        segment: &Segment,
+    ) -> Option<View> {
+        let (mut reach, procedures) = (Reach::default(), Vec::from_iter(procedures));
+        let mark = self.graph().mark(&format!("what `{name}` may change, which is omitted"));
+        for changed in self.changed_arguments(&mut reach, &procedures, segment) {
+            if let Expr::Path(path) = changed
+                && self.entity(&path[0].name, !path[0].lists.is_empty()).is_some()
+                && !self.is_constant(changed)
+                && let Actual::Storage(view, origin) = self.actual(changed)
+            {
+                self.spoil(&origin.map_or(view, |origin| origin.0), mark);
+            }
+        }
+        for (owner, name) in &reach.lasting {
+            self.spoil(&self.within(owner, || self.variable(name)), mark);
+        }
+        let result = procedures.first().and_then(|each| {
+            let scope = Scope::lasting(each.unit.clone(), each.host.clone());
+            Some(self.within(&scope, || {
+                self.sort_of(&each.unit.declared[each.unit.result.as_ref()?]).into()
+            }))
+            .flatten()
+        });
+        let result = self.temporary(&result.unwrap_or(Type::Numeric(Numeric::Integer(4))), &[]);
+        self.spoil(&result, mark);
+        Some(result)
+    }
+
+    pub(super) fn spoil(&self, view: &View, mark: f64) {
+        self.deeper(|| match &view.ty {
+            Type::Numeric(Numeric::Complex(_)) | Type::Record(_) => {
+                (0..view.fields().len()).for_each(|at| self.spoil(&view.field(at), mark))
+            }
+            &Type::Numeric(ty) => {
+                self.assign(view, &Numbers::scalar(Node::Number(mark, ty.dtype()), ty).into())
+            }
+            Type::Text(_) => self.assign(view, &Value::Text(Err(0))),
+            Type::Slot(_) => view
+                .elements(self.graph())
+                .filter_map(|slot| self.pointee(slot))
+                .for_each(|target| self.spoil(&target, mark)),
+        });
+    }
+
+    /// Without a source, that is all of them.
+    fn changed_arguments<'a>(
+        &self,
+        reach: &mut Reach,
+        procedures: &[Procedure],
+        segment: &'a Segment,
+    ) -> Vec<&'a Expr> {
+        let changed = Vec::from_iter(procedures.iter().map(|each| self.follow(reach, each)));
+        let may_change = |&(at, argument): &(usize, &Argument)| {
+            let by = |(each, changed): (&Procedure, &Vec<Name>)| {
+                argument
+                    .keyword
+                    .as_ref()
+                    .or(each.unit.dummies.get(at))
+                    .is_some_and(|dummy| changed.contains(dummy))
+            };
+            procedures.is_empty() || procedures.iter().zip(&changed).any(by)
+        };
+        segment
+            .lists
+            .iter()
+            .take(1)
+            .flatten()
+            .enumerate()
+            .filter(may_change)
+            .map(|(_, argument)| &argument.value)
+            .collect()
+    }
+
+    /// Gives the arguments that it may change.
+    fn follow(&self, reach: &mut Reach, procedure: &Procedure) -> Vec<Name> {
+        let unit = &procedure.unit;
+        if let Some(known) = reach.arguments.get(&Arc::as_ptr(unit)) {
+            return known.clone();
+        }
+        reach.arguments.insert(Arc::as_ptr(unit), unit.dummies.clone());
+        let (scope, mut changed, first) =
+            (Scope::lasting(unit.clone(), procedure.host.clone()), Vec::new(), reach.lasting.len());
+        self.within(&scope, || {
+            any_statement(&unit.body, &mut |statement| {
+                self.go_to(&statement.site);
+                self.changed_by(reach, &statement.action, &mut changed);
+                false
+            })
+        });
+        // Its inner procedures may have changed its arguments too.
+        changed.extend(
+            reach
+                .lasting
+                .extract_if(first.., |(owner, _)| Rc::ptr_eq(owner, &scope))
+                .map(|(_, name)| name),
+        );
+        changed.retain(|name| {
+            let found = self.owners(&scope, name).first().cloned().or_else(|| {
+                let host = scope
+                    .chain()
+                    .skip(1)
+                    .filter(|host| host.unit.mentions.contains(name))
+                    .last()?;
+                Some((host.clone(), name.clone()))
+            });
+            let Some((owner, own)) = found else { return false };
+            let (declared, is_own) = (owner.unit.declared.get(&own), Rc::ptr_eq(&owner, &scope));
+            let is_variable = declared.map_or(
+                owner.unit.mentions.contains(&own) && self.procedure(&owner, &own).is_none(),
+                |each| {
+                    !each.is_parameter && !each.is_external && (!each.is_only_in || each.is_pointer)
+                },
+            );
+            if is_variable && (!is_own || declared.is_some_and(|each| each.common.is_some())) {
+                reach.lasting.push((
+                    if is_own {
+                        Scope::lasting(unit.clone(), procedure.host.clone())
+                    } else {
+                        owner
+                    },
+                    own,
+                ));
+            }
+            is_variable && is_own
+        });
+        scope.clear();
+        reach.arguments.insert(Arc::as_ptr(unit), changed.clone());
+        changed
+    }
+
+    fn changed_by(&self, reach: &mut Reach, action: &Action, changed: &mut Vec<Name>) {
+        let root = |expression: &Expr| {
+            if let Expr::Path(path) = expression { Some(path[0].name.clone()) } else { None }
+        };
+        match action {
+            Action::Assign(path, _) => changed.push(path[0].name.clone()),
+            // What has another name may be changed through that.
+            Action::Point(path, target) => {
+                changed.extend([path[0].name.clone()].into_iter().chain(root(target)))
+            }
+            Action::Associate(pairs, _) => {
+                changed.extend(pairs.iter().filter_map(|(_, selector)| root(selector)))
+            }
+            Action::SelectType(_, selector, _) => changed.extend(root(selector)),
+            Action::Do(each) => {
+                changed.extend(each.control.iter().map(|control| control.counter.clone()))
+            }
+            Action::Allocate(_, paths, options) | Action::Deallocate(paths, options) => {
+                changed.extend(
+                    paths
+                        .iter()
+                        .map(|path| path[0].name.clone())
+                        .chain(keyword(options, "stat").and_then(root)),
+                );
+            }
+            Action::Transfer(verb, options, _) if !matches!(&**verb, "read" | "inquire") => {
+                let is_text = |name: &Name| {
+                    self.owner(name).is_some_and(|(owner, own)| {
+                        owner
+                            .unit
+                            .declared
+                            .get(&own)
+                            .and_then(|each| each.ty.as_ref())
+                            .is_some_and(|ty| ty.base == Base::Character)
+                    })
+                };
+                changed.extend(
+                    ["iostat", "newunit"]
+                        .iter()
+                        .filter_map(|name| keyword(options, name))
+                        .filter_map(root),
+                );
+                changed.extend(keyword(options, "unit").and_then(root).filter(is_text));
+            }
+            Action::Transfer(..) => {
+                action.any_path(&mut |path| {
+                    let group = self
+                        .owner(&path[0].name)
+                        .and_then(|(owner, own)| owner.unit.namelists.get(&own).cloned());
+                    changed.extend(group.unwrap_or(vec![path[0].name.clone()]));
+                    false
+                });
+            }
+            Action::Block(unit) => {
+                require!(unit.uses.is_empty(), "what a BLOCK with USE may change cannot be told")
+            }
+            Action::Refused(reason) => refuse!("{reason}"),
+            _ => {}
+        }
+        action.any_path(&mut |path| {
+            let (segment, is_subroutine) = (
+                &path[path.len() - 1],
+                matches!(action, Action::Call(own) if std::ptr::eq(own, path)),
+            );
+            if path.len() > 1 {
+                require!(
+                    !is_subroutine && !self.source.binding_names.contains(&segment.name),
+                    "what a bound procedure may change cannot be told"
+                );
+            } else if is_subroutine || !segment.lists.is_empty() {
+                let procedures = Vec::from_iter(
+                    self.procedure(&self.scope(), &segment.name)
+                        .into_iter()
+                        .chain(self.specifics(&segment.name)),
+                );
+                let is_foreign = self.owner(&segment.name).map_or_else(
+                    || !super::intrinsics::is_intrinsic(&segment.name),
+                    |(owner, own)| {
+                        owner.unit.declared.get(&own).is_some_and(|each| {
+                            each.extents.is_empty()
+                                && !each.is_intrinsic
+                                && each.ty.as_ref().is_none_or(|ty| ty.base != Base::Character)
+                        })
+                    },
+                );
+                if is_subroutine || is_foreign || !procedures.is_empty() {
+                    changed.extend(
+                        self.changed_arguments(reach, &procedures, segment)
+                            .into_iter()
+                            .filter_map(root),
+                    );
+                }
+            }
+            false
+        });
+    }
+}

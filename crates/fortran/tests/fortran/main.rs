@@ -1,0 +1,8 @@
+//! Fortran is traced and run, and compared with what gfortran makes of it.
+
+mod features;
+mod harness;
+mod mangled;
+mod nests;
+mod programs;
+mod refusals;

@@ -1,0 +1,148 @@
+//! Whole programs, with their time loops and their messages.
+
+use crate::harness::*;
+use std::rc::Rc;
+
+const RING: &str = include_str!("ring.f90");
+
+fn line_of(text: &str, start: &str) -> String {
+    format!("t.f90:{}", 1 + text.lines().position(|line| line.trim().starts_with(start)).unwrap())
+}
+
+fn number(variables: &Variables, name: &str) -> usize {
+    traced(&or_raise(variables.get(name))).known().unwrap() as usize
+}
+
+/// The misfit is the program's own total, and `x` its speeds. The last of `x` is the damping.
+fn ring(
+    text: &str,
+    ranks: usize,
+    x: &[f64],
+    change: impl Fn(&mut Program) + Sync,
+) -> Result<(f64, Vec<f64>), String> {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(
+        folder.path().join("ring.nml"),
+        "! A run\n&run\n dt = 0.3, ! seconds\n steps = 9\n/\n",
+    )
+    .unwrap();
+    let source = Arc::new(Source::parse("t.f90", text, &Reading::default())?);
+    let outcome = run(ranks, &[13], x, &|comm| {
+        let replace = vec![("damping".into(), input("x").read_part(index![12]).into())];
+        let options = Options {
+            folder: folder.path().into(),
+            means_turns: true,
+            replace,
+            ..Options::default()
+        };
+        let mut program = Program {
+            time_loop: Some(line_of(RING, "do step")),
+            period: 2,
+            runs_to_its_end: true,
+            ..Program::default()
+        };
+        change(&mut program);
+        let hooks = |moment: Moment, variables: &Variables| {
+            match moment {
+                Moment::Before => {
+                    let (first, n) = (number(variables, "first"), number(variables, "n"));
+                    or_raise(
+                        variables
+                            .set("speed", &input("x").read_part(index![first..first + n]).into()),
+                    );
+                }
+                Moment::Force(_, n) => return Some((0.01 * n).into()),
+                Moment::End => add_misfit(traced(&or_raise(variables.get("own + step")))),
+                _ => {}
+            }
+            None
+        };
+        or_raise(source.run(comm, &options, &program, Rc::new(hooks)));
+    })?;
+    Ok((outcome.misfit, outcome.gradients["x"].elements.to_vec()))
+}
+
+fn start() -> Vec<f64> {
+    [&[1.0; 12][..], &[0.1]].concat()
+}
+
+fn compiled_ring(text: &str) -> f64 {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("ring.nml"), "&run dt = 0.3, steps = 9 /\n").unwrap();
+    std::fs::write(folder.path().join("ring.f90"), text).unwrap();
+    compiled(&[file("serial.f90"), "ring.f90".into()], folder.path()).iter().sum()
+}
+
+#[test]
+fn a_program_with_mpi_gives_the_answer_of_gfortran_on_any_ranks() {
+    if !has_gfortran() {
+        return;
+    }
+    let moved = |by: f64| {
+        compiled_ring(
+            &RING
+                .replace("damping = 0.1d0", &format!("damping = {}d0", 0.1 + by))
+                .replace("speed = 1", &format!("speed = {}d0", 1.0 + by)),
+        )
+    };
+    let (expected, slope) = (moved(0.0), (moved(1e-5) - moved(-1e-5)) / 2e-5);
+    for (ranks, peel, period) in [(1, 0, 2), (3, 1, 2), (5, 2, 6)] {
+        let (misfit, gradient) =
+            ring(RING, ranks, &start(), |program| (program.peel, program.period) = (peel, period))
+                .unwrap();
+        assert!(is_close(misfit, expected, 1e-12), "{misfit} is not {expected}");
+        assert!(
+            is_close(gradient.iter().sum(), slope, 1e-6),
+            "{gradient:?} do not add up to {slope}"
+        );
+    }
+    let forced =
+        ring(RING, 2, &start(), |program| program.forcing = vec!["push".into()]).unwrap().0;
+    assert!(is_close(
+        forced,
+        compiled_ring(&RING.replace("+ push", "+ 0.01d0 * (step - 1)")),
+        1e-12
+    ));
+}
+
+#[test]
+fn a_time_loop_may_have_no_count() {
+    let text = RING
+        .replace("total = 0", "total = 0; step = 1")
+        .replace("do step = 1, steps", "do while (step <= steps)");
+    let text = text.replace("previous = own", "previous = own; step = step + 1");
+    let with = |steps, peel| {
+        ring(&text, 2, &start(), |program| (program.steps, program.peel) = (Some(steps), peel))
+    };
+    assert!(is_close(with(20, 1).unwrap().0, ring(RING, 1, &start(), |_| {}).unwrap().0, 1e-13));
+    assert!(with(5, 1).unwrap_err().contains("more `steps`"));
+    assert!(with(20, 0).unwrap_err().contains("middle of a `period`"));
+}
+
+#[test]
+fn mistakes_with_messages_and_steps_are_refused() {
+    let wait = "call mpi_waitall";
+    let cases = [
+        (wait, "field(1) = field(0); call mpi_waitall", "has not been waited for"),
+        (wait, "field(n) = 0; call mpi_waitall", "while a message uses it"),
+        (wait, "if (.false.) call mpi_waitall", "while a message uses it"),
+        ("field(0), 1, mpi_double_precision", "field(0), 1, mpi_real", "not that of the buffer"),
+        ("left, 0, team", "mpi_any_source, 0, team", "MPI_ANY_SOURCE"),
+        ("if (step > 1) total", "total", "`previous`"),
+        ("previous = own", "read (*, *) previous", "input cannot be traced within a time loop"),
+    ];
+    for (old, new, words) in cases {
+        let message = ring(&RING.replacen(old, new, 1), 2, &start(), |_| {}).expect_err(new);
+        assert!(message.contains(words) && message.contains("t.f90:"), "{new}: {message}");
+    }
+    assert!(
+        ring(RING, 1, &start(), |program| program.period = 1)
+            .unwrap_err()
+            .contains("give `period`")
+    );
+    assert!(
+        ring(RING, 1, &start(), |program| program.time_loop = Some("t.f90:1".into()))
+            .unwrap_err()
+            .contains("no DO at t.f90:1")
+    );
+}

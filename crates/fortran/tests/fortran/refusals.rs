@@ -1,0 +1,139 @@
+//! What would otherwise be silently wrong is refused, or fails the job, at its line.
+
+use crate::harness::*;
+
+/// The body begins on line 2. Procedures may follow an `end`.
+fn outcome(options: &Options, body: &str) -> Result<Vec<f64>, String> {
+    let text = format!("subroutine f(x, y); real(8) :: x(64), y(400), t, a(4)\n{body}\nend");
+    let source = Arc::new(Source::parse("t.f90", text, &Reading::default())?);
+    run_case(&source, options, "f", Mode::Traced).map(|(y, ..)| y)
+}
+
+#[track_caller]
+fn assert_refused(options: &Options, body: &str, words: &[&str]) {
+    let message = outcome(options, body).map(|y| y[0]).expect_err(body);
+    assert!(
+        words.iter().all(|word| message.contains(word)),
+        "{body}: {words:?} are not in: {message}"
+    );
+}
+
+#[test]
+fn each_danger_is_refused_at_its_line() {
+    let cases: &[(&str, &[&str])] = &[
+        ("if (t > 0) y = 1", &["t.f90:2", "`t`", "unset=0"]),
+        ("a(1:3) = x(1:3)\ny(1) = max(0d0, sum(a))", &["`a`", "not been set"]),
+        ("if (x(1) > 9) t = 1\nif (t > 0) y = x(1)", &["t.f90:3", "`t`"]),
+        ("s = x(1)\ny = s", &["single precision at t.f90:2", "real=8"]),
+        ("n = 2**30\nn = n * 2\ny = n", &["overflows at t.f90:3"]),
+        ("n = 2**30 + int(x(1))\ny = n * 4", &["t.f90:3", "overflows"]),
+        ("n = int(x(1))\ny = 1 / n", &["t.f90:3", "divided by zero"]),
+        ("n = 64\ndo i = 1, n\ny(i) = x(i + 1)\nend do", &["t.f90:4", "`x`", "bounds 1:64"]),
+        ("y = x(65 + int(x(1)))", &["t.f90:2", "bounds 1:64"]),
+        ("y(1:3) = x(1:4)", &["t.f90:2", "shape"]),
+        ("y(1:int(x(1))) = 1", &["t.f90:2", "must be known"]),
+        ("if (x(1) < 9) stop", &["t.f90:2", "stops"]),
+        (
+            "integer, save :: calls = 0\ncalls = calls + 1\ny = calls",
+            &["changes `calls`", "`after`"],
+        ),
+        (
+            "logical g\nif (x(1) > 0 .and. g(t)) y = 1\nend\nlogical function g(t); real(8) t; t = 1; g = .true.",
+            &["t.f90:3", "may skip"],
+        ),
+        (
+            "call g(1.0)\nend\nsubroutine g(t); real(8) t",
+            &["t.f90:4", "real(8)", "called from t.f90:2"],
+        ),
+        ("call g(a)\nend\nsubroutine g(t); real(8) t(5)", &["5 elements"]),
+        (
+            "t = 1\ndo i = 1, 20\nt = t / 2 + x(1)\nif (t > 0) exit\nend do\ny = t",
+            &["slopes=\"turns\""],
+        ),
+        ("t = x(1)\ndo while (t < 5)\nt = t + 1\nend do", &["t.f90:3", "`most`"]),
+        ("common /c/ t\nt = 1\ncall g\nend\nsubroutine g; common /c/ i, j; i = 1", &["COMMON /c/"]),
+        ("equivalence (t, a(2))\nt = 1\nentry g(x)\nsync all", &["t.f90:2", "t.f90:4", "t.f90:5"]),
+        (
+            "real(8), pointer :: p(:); real(8), target :: u(2), v(2)\np => u\nif (x(1) > 0) p => v\np = 1",
+            &["t.f90:5", "depends on the model's state"],
+        ),
+        ("use netcdf\ny = nf90_noerr", &["t.f90:3", "module `netcdf`"]),
+        ("call random_number(t)", &["t.f90:2", "`random_number`"]),
+        ("call cpu_time(t)\ny = t", &["clock that is read at t.f90:2"]),
+        ("y = (1\ny = 1\ncall\ny = 2", &["t.f90:2"]),
+    ];
+    cases.iter().for_each(|(body, words)| assert_refused(&Options::default(), body, words));
+}
+
+#[test]
+fn what_never_reaches_a_result_is_not_refused() {
+    let body = "s = x(1); print *, s, t; call cpu_time(t); if (t > 1) print *, t
+                if (x(1) < 9) a(1) = 2
+                y(1) = a(1); y(2:3) = merge(a(2:3), 1d0, .false.)";
+    assert_eq!(outcome(&Options::default(), body).unwrap()[..3], [2.0, 1.0, 1.0]);
+    assert_eq!(
+        outcome(&Options { unset: Some(0.0), ..Options::default() }, "y = t + 1").unwrap()[0],
+        1.0
+    );
+}
+
+#[test]
+fn an_omitted_routine_spoils_just_what_it_could_change() {
+    let options = Options { omit: vec!["report".into()], ..Options::default() };
+    let routines = "end; module m; real(8) :: g, h; end module
+        subroutine report(u, v); use m; real(8) :: u(4), v; call deep(v); print *, u, h; call foreign(u(1) + 1); end
+        subroutine deep(v); use m; real(8) :: v; v = 1; g = 2";
+    let body = |result: &str| {
+        format!(
+            "call inner(y); end; subroutine inner(y); use m; real(8) :: y(1), a(4), t
+        a = 1; t = 1; g = 1; h = 1; call report(a, t); y = {result}\n{routines}"
+        )
+    };
+    assert_eq!(outcome(&options, &body("a(1) + h")).unwrap()[0], 2.0);
+    ["t", "g"]
+        .iter()
+        .for_each(|result| assert_refused(&options, &body(result), &["`report` may change"]));
+}
+
+#[test]
+fn what_is_too_large_or_would_not_end_is_refused() {
+    let options = Options { most_statements: 100_000, ..Options::default() };
+    let deep = format!("y = {}1{}", "(".repeat(5000), ")".repeat(5000));
+    assert_refused(&options, &deep, &["t.f90:2", "nested"]);
+    assert_refused(
+        &options,
+        &("if (x(1) > 0) then\n".repeat(500) + &"end if\n".repeat(500) + "y = 1"),
+        &["nested"],
+    );
+    assert_refused(&options, "do\nend do", &["t.f90:2", "most_statements"]);
+    assert_refused(&options, "1 go to 1", &["t.f90:2", "most_statements"]);
+    assert_refused(&options, "call g\nend\nrecursive subroutine g\ncall g", &["t.f90:", "nested"]);
+    assert_refused(
+        &options,
+        "real(8) :: b(100000, 100000)\nb(1, 1) = 1",
+        &["t.f90:3", "too large"],
+    );
+    assert_eq!(outcome(&options, &format!("y = 0{}", " + 1".repeat(20_000))).unwrap()[0], 20_000.0);
+}
+
+#[test]
+fn a_fixed_line_past_column_72_needs_its_length() {
+    let text = format!(
+        "      subroutine f(x, y)\n      real*8 x(64), y(400)\n{:72}+ 2\n      end",
+        "      y = 1"
+    );
+    let read = |line_length| {
+        Source::parse(
+            "t.f",
+            &text,
+            &Reading { fixed: Some(true), line_length, ..Reading::default() },
+        )
+    };
+    assert!(read(None).err().unwrap().contains("t.f:3: this line goes past column 72"));
+    let y = |length| {
+        run_case(&read(Some(length)).unwrap().into(), &Options::default(), "f", Mode::Traced)
+            .unwrap()
+            .0[0]
+    };
+    assert_eq!([y(72), y(132)], [1.0, 3.0]);
+}

@@ -1,0 +1,208 @@
+"""Fortran from Python. The language itself is compared with gfortran in crates/fortran."""
+
+import numpy as np
+import pytest
+import tank
+
+import ebbtide as eb
+
+PHYSICS = """
+module physics
+  implicit none
+  real(8), parameter :: expansion = EXPANSION
+  real(8) :: background = 0.1d0
+  real(8), allocatable :: table(:)
+  type column_data
+    integer :: levels
+    real(8), pointer :: heat(:) => null()
+    real(8) :: total, never
+    character(len=6) :: scheme = 'upwind'
+  end type
+contains
+  subroutine set_up(n)
+    integer :: n, k
+    table = [(0.01d0 * k, k = 1, n)]
+  end subroutine
+  elemental real(8) function density(t, offset)
+    real(8), intent(in) :: t
+    real(8), intent(in), optional :: offset
+    density = 1 - expansion * t * (1 + 0.1d0 * t)
+    if (present(offset)) density = density + offset
+  end function
+  subroutine mix(nz, t, flux)
+    integer :: nz, k
+    real(8) :: t(nz), flux(0:nz)
+    flux = 0
+    do k = 1, nz - 1
+      flux(k) = background + table(k)
+      if (density(t(k)) > density(t(k + 1))) flux(k) = 0.4d0
+      flux(k) = flux(k) * (t(k + 1) - t(k))
+    end do
+    do k = 1, nz
+      t(k) = t(k) + flux(k) - flux(k - 1)
+    end do
+  end subroutine
+  subroutine add_up(c)
+    type(column_data) :: c
+    integer :: k
+    c%total = 0
+    do k = 1, c%levels
+      if (c%scheme == 'upwind') c%total = c%total / 2 + c%heat(k)
+    end do
+  end subroutine
+  real function single(x)
+    real :: x
+    single = 0.1 * x
+  end function
+end module
+"""
+T = np.random.default_rng(0).uniform(0, 1, (5, 24, 32))
+
+
+@pytest.fixture
+def path(tmp_path):
+    (tmp_path / "physics.F90").write_text(PHYSICS)
+    return tmp_path / "physics.F90"
+
+
+@pytest.fixture
+def source(path):
+    return eb.Fortran(path, defines={"EXPANSION": "0.2d0"})
+
+
+def density(t, expansion):
+    return 1 - expansion * t * (1 + 0.1 * t)
+
+
+def mixed(t, expansion, background):
+    rho, calm = density(t, expansion), background + 0.01 * np.arange(1, 5)[:, None, None]
+    flux = np.pad(
+        np.where(rho[:-1] > rho[1:], 0.4, calm) * (t[1:] - t[:-1]), [(1, 1), (0, 0), (0, 0)]
+    )
+    return t + flux[1:] - flux[:-1]
+
+
+def test_a_model_that_calls_routines_is_proved_and_runs_on_blocks(source):
+    def model_with(physics):
+        def model(comm, inputs):
+            grid = eb.Grid(comm, T.shape[1:])
+            mix, rho = physics(inputs["p"][0], inputs["p"][1])
+
+            def step(t, _):
+                return mix(0.9 * t + 0.1 * grid.at(grid.exchange(t), x=1))
+
+            eb.add_misfit(rho(eb.time_loop(step, grid.read(inputs["t"]), 4)) ** 2)
+
+        return model
+
+    def in_fortran(expansion, background):
+        library = source.library(replace={"expansion": expansion})
+        library = library.setting({"background": background}).after("set_up", 5)
+        return lambda t: library("mix", 5, t, None, columns=2)[1], lambda t: library("density", t)
+
+    def in_numpy(expansion, background):
+        return lambda t: mixed(t, expansion, background), lambda t: density(t, expansion)
+
+    inputs = {"t": T, "p": [0.2, 0.15]}
+    ours, twin = (
+        eb.gradient(model_with(physics), inputs, wrt=["t", "p"], ranks=4)
+        for physics in (in_fortran, in_numpy)
+    )
+    assert ours.misfit == pytest.approx(twin.misfit, rel=1e-14)
+    for name in inputs:
+        np.testing.assert_allclose(ours.gradient[name], twin.gradient[name], rtol=1e-11)
+    report = str(eb.inspect(model_with(in_fortran), inputs, wrt="t", ranks=4))
+    assert "blocks      one" in report  # Only what is proved runs on blocks.
+
+
+def traced(call):
+    """What a call gives on `T`, which must be known or have a shape."""
+    found = []
+    eb.trace(lambda comm, inputs: found.append(call(inputs["t"])), {"t": T}, ranks=1)
+    return found[0]
+
+
+def test_dicts_are_derived_types_and_known_values_stay_plain(source):
+    library = source.library()
+    (column,) = traced(lambda t: library("add_up", {"levels": 3, "heat": t}, columns=2))
+    assert column.keys() == {"levels", "heat", "total", "scheme"}
+    assert (column["levels"], column["scheme"], column["total"].shape) == (3, "upwind", T.shape[1:])
+    assert traced(lambda t: library("physics.density", 0, offset=[1, 2])).tolist() == [2, 3]
+    (loop,) = traced(lambda t: library.unrolled("add_up", {"levels": 3, "heat": t}, columns=2))
+    assert loop == "physics.F90:41: `c%total` passes from one turn to another"
+
+
+@pytest.mark.parametrize(
+    ("call", "words"),
+    [
+        (lambda lib, t: lib("mix", 5, t, None, columns=2), "physics.F90:29: `table` is not alloc"),
+        (lambda lib, t: lib("mix", 4, t, None, columns=2), r"`t` needs an array of shape \[4\]"),
+        (lambda lib, t: lib("mix", 5, t, None), "1 dimensions"),
+        (lambda lib, t: lib("mix", 5.5, t, None, columns=2), "`nz` is an integer"),
+        (lambda lib, t: lib("set_up", 5), "changes `table`.*`after`"),
+        (lambda lib, t: lib("density"), "needs its argument `t`"),
+        (lambda lib, t: lib("nothing"), "not among the sources"),
+        (lambda lib, t: lib("single", t, columns=3), "real=8"),
+        (lambda lib, t: lib.setting({"expansion": 1})("density", t), "no module has a variable"),
+    ],
+)
+def test_mistakes_in_a_call_name_the_line_in_python_too(source, call, words):
+    with pytest.raises(eb.TraceError, match=rf"(?s)test_fortran.py:\d+: .*{words}"):
+        traced(lambda t: call(source.library(), t))
+
+
+def test_single_precision_may_be_promoted(path):
+    library = eb.Fortran(path, defines={"EXPANSION": 1}, real=8).library()
+    result = eb.gradient(
+        lambda comm, inputs: eb.add_misfit(library("single", inputs["x"])),
+        {"x": 2.0},
+        wrt="x",
+        ranks=1,
+    )
+    assert result.gradient["x"] == 0.1
+
+
+def test_a_source_that_cannot_be_read_lists_its_mistakes(tmp_path):
+    (tmp_path / "a.f90").write_text("subroutine f\nx = = 1\nend\n")
+    with pytest.raises(eb.InputError, match=r"a.f90:2: .*\n.*b.f90: No such file"):
+        eb.Fortran([tmp_path / "a.f90", tmp_path / "b.f90"])
+
+
+def test_the_example_has_the_gradient_of_its_differences():
+    inputs = tank.make_inputs(12, 16, 60)
+    result = eb.gradient(tank.tank, inputs, ranks=3)
+    above, below = (
+        eb.forward(tank.tank, inputs | {"friction": inputs["friction"] + by}, ranks=1).misfit
+        for by in (1e-5, -1e-5)
+    )
+    assert result.gradient["friction"].values.sum() == pytest.approx((above - below) / 2e-5, 1e-6)
+
+
+def test_hooks_force_and_watch_each_step(tmp_path):
+    (tmp_path / "decay.f90").write_text(
+        "real(8) :: h, rain, rate\nread *, rate\nh = rate\ndo n = 1, 3\nh = h * rate + rain\n"
+        "end do\nh = -h\nend\n"
+    )
+    (tmp_path / "rate").write_text("7\n")
+    source = eb.Fortran(tmp_path / "decay.f90")
+
+    def model(comm, inputs, each=lambda variables, n: eb.record("h", variables["h"])):
+        def set_rate(variables):
+            variables["rate"] = variables["rate"] * inputs["x"]
+
+        source.run(
+            comm,
+            "decay.f90:4",
+            stdin="rate",
+            at={"decay.f90:3": set_rate},
+            forcing={"rain": lambda variables, n: inputs["rain"][n]},
+            each=each,
+            end=lambda variables: eb.add_misfit(variables["h * n"]),
+        )
+
+    inputs = {"x": 2 / 7, "rain": [1.0, 2.0, 3.0]}
+    result = eb.gradient(model, inputs, wrt="rain", ranks=1)
+    assert result.outputs["h"].values.tolist() == [5, 12, 27]
+    assert (result.misfit, result.gradient["rain"].values.tolist()) == (-108, [-16, -8, -4])
+    with pytest.raises(eb.TraceError, match="only `forcing`"):
+        eb.trace(lambda *given: model(*given, lambda v, n: v.__setitem__("h", 0)), inputs, ranks=1)
