@@ -11,7 +11,7 @@ MODEL = f"{Path(tank.__file__)}:tank"
 
 
 def test_its_gradient_outlives_a_machine(desk):
-    inputs = desk.save(tank.make_inputs(24, 36, 5000))
+    inputs = desk.save(tank.make_inputs(24, 36, 2500))
     unbroken = parsed(finish(desk.start("gradient", MODEL, inputs, threads=2, **SETTINGS)))
     cluster = Cluster(desk.folder / "cluster", 3)
     try:

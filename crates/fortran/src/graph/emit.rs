@@ -175,7 +175,7 @@ impl Graph {
                     .reshape(&shape)
                     .take(self.traced(&args[1], args[1].axes()), first as isize)
             }
-            Op::Scatter(cells) => self.scattering(cells, args),
+            Op::Scatter(cells, adds) => self.scattering(cells, args, *adds),
             Op::Reduce(kind, over) => {
                 let all = joint([args[0].axes(), over]);
                 let places =
@@ -218,7 +218,10 @@ impl Graph {
         whole.expect("an assembly has a part")
     }
 
-    fn scattering(&self, cells: &[Axis], args: &[Node]) -> Traced {
+    fn scattering(&self, cells: &[Axis], args: &[Node], adds: bool) -> Traced {
+        let put = |base: Traced, at: Index, values: Traced| {
+            if adds { base.add_at(&[at], values) } else { base.set(&[at], values) }
+        };
         let (size, axes) = (size_of(cells), joint([args[2].axes(), args[1].axes()]));
         let (base, values) =
             (self.traced(&args[0], cells).ravel(), self.traced(&args[2], &axes).ravel());
@@ -227,11 +230,11 @@ impl Graph {
             at.windows(2).all(|pair| pair[1] == pair[0] + 1.0) && at[at.len() - 1] < size as f64
         };
         let whole = match positions.filter(|at| is_a_run(at)) {
-            Some(at) => base.set(&[slice(at[0] as usize, 1, at.len())], values),
-            None => base
-                .pad(&[(0, 1)], 0.0)
-                .set(&[self.traced(&args[1], &axes).ravel().into()], values)
-                .narrow(0, 0..size),
+            Some(at) => put(base, slice(at[0] as usize, 1, at.len()), values),
+            None => {
+                put(base.pad(&[(0, 1)], 0.0), self.traced(&args[1], &axes).ravel().into(), values)
+                    .narrow(0, 0..size)
+            }
         };
         whole.reshape(&lens(cells))
     }

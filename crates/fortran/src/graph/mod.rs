@@ -62,8 +62,8 @@ enum Op {
     Assemble(Rc<[Vec<Place>]>),
     /// The second argument counts along these axes of the first, as if they were one.
     Gather(Axes),
-    /// Likewise, with values to put there. A position past the end is dropped.
-    Scatter(Axes),
+    /// Likewise, with values to put there, or with `true` to add. A position past the end is dropped.
+    Scatter(Axes, bool),
     Reduce(Reduction, Axes),
 }
 

@@ -248,21 +248,35 @@ impl Graph {
     }
 
     /// `base`, which has no axes but `cells`, with values at these positions. One past the end is dropped.
-    pub fn scatter(&self, base: &Node, cells: &[Axis], position: &Node, values: &Node) -> Node {
+    /// Values that it `adds` must be set.
+    pub fn scatter(
+        &self,
+        base: &Node,
+        cells: &[Axis],
+        position: &Node,
+        values: &Node,
+        adds: bool,
+    ) -> Node {
         let args = [base, position, values];
         if !args.iter().all(|arg| arg.is_known()) {
             return self.made(
-                Op::Scatter(cells.into()),
+                Op::Scatter(cells.into(), adds),
                 &args,
                 cells.into(),
                 base.dtype(),
-                |array| array.range = hull([base, values]),
+                |array| {
+                    if !adds {
+                        array.range = hull([base, values])
+                    }
+                },
             );
         }
         let (mut data, axes) =
             (self.spread(base, cells).into_owned(), joint([values.axes(), position.axes()]));
         for (&at, &value) in self.spread(position, &axes).iter().zip(&*self.spread(values, &axes)) {
-            data.get_mut(at as usize).into_iter().for_each(|cell| *cell = value);
+            if let Some(cell) = data.get_mut(at as usize).filter(|cell| !adds || !is_mark(**cell)) {
+                *cell = if adds { *cell + value } else { value };
+            }
         }
         self.known(cells, base.dtype(), data)
     }

@@ -123,8 +123,11 @@ impl Graph {
                 &Vec::from_iter(places.iter().cloned().zip(of[1..].iter().cloned())),
             ),
             Op::Gather(merged) if can_follow(1) => self.gathered(&of[0], merged, &args[1]),
-            Op::Scatter(cells) if can_follow(1) => self.scatter(&of[0], cells, &args[1], &of[2]),
-            Op::Scatter(_) => {
+            Op::Scatter(_, true) => of[0].clone(),
+            Op::Scatter(cells, _) if can_follow(1) => {
+                self.scatter(&of[0], cells, &args[1], &of[2], false)
+            }
+            Op::Scatter(..) => {
                 either(&of[0], &self.reduce(Reduction::Max, &of[2], &joint([of[2].axes()])))
             }
             Op::Gather(over) | Op::Reduce(_, over) => self.reduce(Reduction::Max, &of[0], over),

@@ -46,6 +46,11 @@ impl Frame<'_> {
         graph.take(&graph.pruned(node, graph.without(Mask::ALWAYS, careless)), picks)
     }
 
+    fn position(&self, key: &[Part]) -> Node {
+        let index = |(at, part): (usize, &Part)| (self.cell(at), part.node(self.graph));
+        self.graph.position(&Vec::from_iter(key.iter().enumerate().rev().map(index)))
+    }
+
     /// No two runs share an axis, and none has one of these.
     fn distinct(&self, key: &[Part], taken: &[Axis]) -> Key {
         let mut taken = Axes::from(taken);
@@ -273,13 +278,24 @@ impl Content {
         });
     }
 
+    /// Adds terms at known places that may repeat. Nothing here may have a lane that the key lacks.
+    pub fn add_at(&mut self, frame: Frame, key: &[Part], terms: &Node, mask: Mask) {
+        let (graph, cells) = (frame.graph, frame.cells());
+        let (base, zero) =
+            (self.read(frame, &whole(frame.shape)), Node::Number(0.0, terms.dtype()));
+        let (terms, position) =
+            (graph.select(&graph.test(mask), terms, &zero), frame.position(key));
+        *self = Self::new(graph.binary(
+            Binary::Add,
+            &base,
+            &graph.scatter(&zero, &cells, &position, &terms, true),
+        ));
+    }
+
     fn scatter(&mut self, frame: Frame, key: &[Part], value: &Node, mask: Mask) {
         let (graph, cells, axes) = (frame.graph, frame.cells(), axes_of(key));
         let (base, test) = (self.read(frame, &whole(frame.shape)), graph.test(mask));
-        let indices = Vec::from_iter(
-            key.iter().enumerate().rev().map(|(at, part)| (frame.cell(at), part.node(graph))),
-        );
-        let (position, outside) = (graph.position(&indices), Node::from(size_of(&cells) as i64));
+        let (position, outside) = (frame.position(key), Node::from(size_of(&cells) as i64));
         let is_apart = |axis: &&Axis| {
             axis.is_lane() && (frame.own_lanes.contains(axis) || !known_axes(key).contains(axis))
         };
@@ -292,6 +308,7 @@ impl Content {
                 &cells,
                 &graph.select(&test, &position, &outside),
                 value,
+                false,
             ));
         };
         // Each turn has its own copy. If all write the same places, each element looks its value up.

@@ -30,7 +30,10 @@ impl Record<'_> {
             Touch::Reduce(kind, lanes) if lanes.contains(&axis) => Some(*kind),
             _ => None,
         };
-        if let Some(kind) = self.accesses.iter().find_map(|access| reduction(access)) {
+        let adds = |access: &&Access| matches!(&access.touch, Touch::Reduce(Reduction::Sum, lanes) if lanes.contains(&axis) || lanes.is_empty());
+        if self.accesses.iter().all(adds) {
+            return true;
+        } else if let Some(kind) = self.accesses.iter().find_map(|access| reduction(access)) {
             return self.accesses.iter().all(|access| reduction(access) == Some(kind));
         }
         let follows = |access: &&Access| known_axes(&access.key).contains(&axis);

@@ -36,6 +36,11 @@ pub fn axes_of(key: &[Part]) -> Axes {
     })
 }
 
+pub(super) fn is_box(key: &[Part]) -> bool {
+    let runs = key.iter().filter(|part| matches!(part, Part::Run { .. })).count();
+    !key.iter().any(|part| matches!(part, Part::Any(_))) && runs == axes_of(key).len()
+}
+
 /// The axes along which it is known to move.
 pub fn known_axes(key: &[Part]) -> Axes {
     joint(key.iter().filter(|part| !part.is_traced()).map(Part::axes))

@@ -152,8 +152,8 @@ impl Store {
 }
 
 impl Table {
-    pub fn new(name: Name, shape: Shape, birth: Birth, is_of_slots: bool) -> Rc<Self> {
-        let cells = vec![Entry::from([(Mask::ALWAYS, Held::Nothing)]); shape.iter().product()];
+    pub fn new(name: Name, shape: Shape, birth: Birth, is_of_slots: bool, fill: Held) -> Rc<Self> {
+        let cells = vec![Entry::from([(Mask::ALWAYS, fill)]); shape.iter().product()];
         Rc::new(Self { name, shape, birth, is_of_slots, cells: cells.into() })
     }
 }
@@ -238,6 +238,31 @@ impl Memory {
     }
 
     fn change(&self, store: &Rc<Store>, key: &[Part], value: &Node, mask: Mask, touch: Touch) {
+        self.prepare(store, key, mask, touch);
+        store.content.borrow_mut().write(
+            store.frame(&self.graph),
+            key,
+            value,
+            mask,
+            store.birth.mask,
+        );
+    }
+
+    /// For elements that move with every open lane, and that several turns may share. `added` gives
+    /// the sum of the terms and what it is given.
+    pub fn accumulate(&self, store: &Rc<Store>, key: &[Part], added: impl FnOnce(Node) -> Node) {
+        let (graph, mask) = (&self.graph, self.mask.get());
+        let touch = Touch::Reduce(Reduction::Sum, Axes::new());
+        let old = store.peek(graph, key, mask);
+        if key::is_box(key) {
+            return self.change(store, key, &added(old), mask, touch);
+        }
+        let terms = self.require_set(&added(Node::Number(0.0, old.dtype())));
+        self.prepare(store, key, mask, touch);
+        store.content.borrow_mut().add_at(store.frame(graph), key, &terms, mask);
+    }
+
+    fn prepare(&self, store: &Rc<Store>, key: &[Part], mask: Mask, touch: Touch) {
         if self
             .in_flight
             .borrow()
@@ -259,13 +284,6 @@ impl Memory {
                     .push(Undo::Content(store.clone(), store.content.borrow().clone()));
             }
         }
-        store.content.borrow_mut().write(
-            store.frame(&self.graph),
-            key,
-            value,
-            mask,
-            store.birth.mask,
-        );
     }
 
     fn note(&self, store: &Rc<Store>, key: &[Part], mask: Mask, touch: Touch) {
@@ -275,6 +293,16 @@ impl Memory {
                 .raise()
         }
         log.push(Access { store: store.clone(), key: key.into(), mask, touch });
+    }
+
+    /// Whether [`accumulate`](Self::accumulate) can take these elements.
+    pub fn can_accumulate(&self, store: &Store, key: &[Part]) -> bool {
+        let (moves, lanes) = (axes_of(key), self.lanes());
+        let is_shared = |lane: &Axis| moves.contains(lane) != store.birth.lanes.contains(lane);
+        let has_own_copies = || lanes.iter().any(|lane| store.birth.lanes.contains(lane));
+        !key.iter().any(Part::is_traced)
+            && lanes.iter().all(is_shared)
+            && (key::is_box(key) || !has_own_copies())
     }
 
     /// The open lanes in all of whose turns these elements have so far been one and the same.

@@ -10,7 +10,7 @@ use crate::graph::{Mask, Node};
 use crate::halt::{refuse, require};
 use crate::memory::{Data, Held, Numeric, Type, View};
 use crate::read::syntax::*;
-use ebbtide_model::Reduction;
+use ebbtide_model::{Binary, Reduction};
 use std::rc::Rc;
 
 const ASSIGNMENT: &str = "assignment(=)";
@@ -229,18 +229,40 @@ impl Machine {
         let lanes = self.memory.lanes_across(store, &key);
         let is_extreme = matches!(kind, Reduction::Min | Reduction::Max);
         // The order of a sum shows in single precision.
-        if lanes.is_empty() || target.size() == 0 || self.is_single(ty) && !is_extreme {
+        let accumulates = lanes.is_empty()
+            && kind == Reduction::Sum
+            && matches!(ty, Numeric::Real(_))
+            && self.memory.can_accumulate(store, &key);
+        if lanes.is_empty() && !accumulates
+            || target.size() == 0
+            || self.is_single(ty) && !is_extreme
+        {
             return false;
         }
         let term = |(operator, term): &(&Operator, &Expr)| {
             let term = self.numbers(term);
             self.require_conformance(target, &term.clone().into());
-            let is_exact =
-                self.alike(&term, &Numbers::scalar(Node::Number(0.0, ty.dtype()), ty))[0].ty == ty;
+            let widest =
+                self.alike(&term, &Numbers::scalar(Node::Number(0.0, ty.dtype()), ty))[0].ty;
+            let is_exact = widest == ty
+                || matches!((widest, ty), (Numeric::Real(_), Numeric::Real(_)))
+                    && !self.is_single(ty);
             require!(is_exact, "`{}` is rounded in every turn", store.name);
             let term = self.converted(&term, ty);
             if **operator == Operator::Sub { self.negated(&term) } else { term }
         };
+        if accumulates {
+            let terms = Vec::from_iter(terms.iter().map(|&(operator, each)| {
+                (
+                    if *operator == Operator::Sub { Binary::Sub } else { Binary::Add },
+                    term(&(&Operator::Add, each)),
+                )
+            }));
+            self.memory.accumulate(store, &key, |old| {
+                terms.iter().fold(old, |sum, (f, term)| graph.binary(*f, &sum, &term.node))
+            });
+            return true;
+        }
         let huge = if let Numeric::Integer(kind) = ty { huge_integer(kind) } else { f64::INFINITY };
         let (operator, idle) = match (kind, ty) {
             (Reduction::Sum, _) => (Some(Operator::Add), 0.0),

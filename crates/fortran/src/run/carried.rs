@@ -192,21 +192,25 @@ impl Machine {
                     after.iter().any(|node| node.dtype() != DType::Float && node.rests_on_reals());
                 is_settled &= !follows_reals || each.store.follows_reals.replace(true);
                 for (piece, after) in own.into_iter().zip(after).filter(|_| each.is_state) {
-                    let old = pieces
-                        .get(next.len())
-                        .filter(|old| Rc::ptr_eq(&old.store, &piece.store) && old.key == piece.key);
                     let unset =
                         graph.reduce(Reduction::Max, &graph.shadow(after, true), &[Axis::PHASE]);
-                    let unset = graph.binary(
-                        Binary::Max,
-                        &unset,
-                        old.map_or(&piece.unset, |old| &old.unset),
-                    );
-                    is_settled &= old.is_some_and(|old| {
-                        graph.binary(Binary::Equal, &old.unset, &unset).number() == Some(1.0)
-                    });
                     next.push(Piece { unset, ..piece });
                 }
+            }
+            // Until all that changes is in the state, a variable looks unset in more than the first turn.
+            let is_alike = |(old, new): (&Piece, &Piece)| {
+                Rc::ptr_eq(&old.store, &new.store) && old.key == new.key
+            };
+            let is_complete = next.len() == pieces.len() && pieces.iter().zip(&next).all(is_alike);
+            for (at, new) in next.iter_mut().enumerate() {
+                new.unset = if is_complete {
+                    graph.binary(Binary::Max, &new.unset, &pieces[at].unset)
+                } else {
+                    0.into()
+                };
+                is_settled &= is_complete
+                    && graph.binary(Binary::Equal, &new.unset, &pieces[at].unset).number()
+                        == Some(1.0);
             }
             if is_settled && next.len() == pieces.len() {
                 let needs = effects.iter().flat_map(|effect| &effect.needs);

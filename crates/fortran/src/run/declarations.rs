@@ -5,7 +5,7 @@ use super::expressions::Value;
 use super::names::{Entity, Scope};
 use crate::graph::{MOST_DIMENSIONS, Node, Shape};
 use crate::halt::{refuse, require};
-use crate::memory::{Birth, Data, Numeric, Store, Table, Type, View};
+use crate::memory::{Birth, Data, Held, Numeric, Store, Table, Type, View};
 use crate::read::syntax::*;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -315,11 +315,16 @@ impl Machine {
             )),
             Type::Text(_) | Type::Slot(_) => {
                 self.graph().spend(size / 8);
+                let fill = match (ty, self.options.unset) {
+                    (&Type::Text(length), Some(_)) => Held::Text(vec![0; length].into()),
+                    _ => Held::Nothing,
+                };
                 Data::Cells(Table::new(
                     name.clone(),
                     shape,
                     birth.clone(),
                     matches!(ty, Type::Slot(_)),
+                    fill,
                 ))
             }
             Type::Record(layout) => {

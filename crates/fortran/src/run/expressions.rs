@@ -431,7 +431,7 @@ impl Machine {
             Some(Held::Target(target)) => Some(target),
             Some(_) => None,
             None => refuse!(
-                "what `{}` points to, or whether it is allocated, depends on the model's state or on the step. \
+                "what `{}` points to, or whether it is allocated, depends on the model's state, the step or an omitted routine. \
                  If only a time loop's first steps differ, give `peel`. If it comes round after a few, give `period`",
                 table.name
             ),

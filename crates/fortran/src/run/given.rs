@@ -172,7 +172,8 @@ impl Machine {
             (Given::Unset, _) => {}
             (_, Type::Slot(declared)) => {
                 let bounds = Vec::from_iter(self.shape_given(given, declared.declaration.extents.len()).into_iter().map(|len| (1, len)));
-                let target = self.pointee(view.clone()).unwrap_or_else(|| self.allocate(view, declared, &bounds, length_given(given).map(Type::Text)));
+                let (table, at) = self.cell(view);
+let target = self.memory.held(table, at).and_then(|_| self.pointee(view.clone())).unwrap_or_else(|| self.allocate(view, declared, &bounds, length_given(given).map(Type::Text)));
                 self.put(&target, given, columns, name);
             }
             (Given::Record(parts), _) => {

@@ -32,6 +32,11 @@ enum Failure {
 }
 
 impl Files {
+    /// What is open can be read no further.
+    pub fn lose_places(&mut self) {
+        self.open.clear();
+    }
+
     pub fn with_input(path: Option<PathBuf>) -> Self {
         Self {
             open: path.map(|path| (STANDARD_INPUT, (path, None))).into_iter().collect(),
@@ -293,7 +298,7 @@ impl Machine {
             "a file was opened or moved where the model's state decides, so no more can be read"
         );
         let (path, cursor) = files.open.get(&unit).unwrap_or_else(|| {
-            refuse!("no file is open as unit {unit}. For the standard input, give `stdin`")
+            refuse!("no file is open as unit {unit}, or an omitted routine may have read it. For the standard input, give `stdin`")
         });
         require!(
             !files.written.contains(path),

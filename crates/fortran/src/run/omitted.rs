@@ -8,7 +8,7 @@ use super::expressions::Value;
 use super::names::Scope;
 use crate::graph::Node;
 use crate::halt::{refuse, require};
-use crate::memory::{Numeric, Type, View};
+use crate::memory::{Held, Numeric, Type, View};
 use crate::read::syntax::*;
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
@@ -21,6 +21,8 @@ struct Reach {
     arguments: FxHashMap<*const Unit, Vec<Name>>,
     /// The variables that outlive the call.
     lasting: Vec<(Rc<Scope>, Name)>,
+    /// Whether it may move within a file.
+    moves_files: bool,
 }
 
 impl Machine {
@@ -47,6 +49,9 @@ impl Machine {
                 self.spoil(&origin.map_or(view, |origin| origin.0), mark);
             }
         }
+        if reach.moves_files {
+            self.files.borrow_mut().lose_places();
+        }
         for (owner, name) in &reach.lasting {
             self.spoil(&self.within(owner, || self.variable(name)), mark);
         }
@@ -71,10 +76,15 @@ impl Machine {
                 self.assign(view, &Numbers::scalar(Node::Number(mark, ty.dtype()), ty).into())
             }
             Type::Text(_) => self.assign(view, &Value::Text(Err(0))),
-            Type::Slot(_) => view
-                .elements(self.graph())
-                .filter_map(|slot| self.pointee(slot))
-                .for_each(|target| self.spoil(&target, mark)),
+            Type::Slot(_) => {
+                for slot in view.elements(self.graph()) {
+                    let (table, at) = self.cell(&slot);
+                    match self.memory.held(table, at) {
+                        Some(Held::Target(target)) => self.spoil(&target, mark),
+                        _ => self.memory.forget(table, at),
+                    }
+                }
+            }
         });
     }
 
@@ -168,6 +178,7 @@ impl Machine {
         let root = |expression: &Expr| {
             if let Expr::Path(path) = expression { Some(path[0].name.clone()) } else { None }
         };
+        reach.moves_files |= matches!(action, Action::Transfer(verb, ..) if matches!(&**verb, "read" | "rewind" | "backspace"));
         match action {
             Action::Assign(path, _) => changed.push(path[0].name.clone()),
             // What has another name may be changed through that.

@@ -44,6 +44,8 @@ fn only_loops_that_carry_something_are_unrolled() {
     assert_eq!(nest("if (x(i, j) > 0) w(1) = x(1, j); if (x(i, j) > 0) y(i, j) = w(1)"), none);
     assert_eq!(nest("row(i) = x(i, j); if (x(i, j) > 0) cycle; y(i, j) = row(i)"), none);
     assert_eq!(nest("k = i; if (x(i, j) > 0) k = i - 1; y(i, j) = x(k, j)"), none);
+    assert_eq!(nest("y(i, j) = y(i, j) - x(i, j); y(i - 1, j) = y(i - 1, j) + x(i, j)"), none);
+    assert_eq!(nest("k = mod(i * j, 7) + 1; y(k, 2) = y(k, 2) + x(i, j)"), none);
     assert_eq!(nest("y(i, j) = y(i, j - 1) + x(i, j)"), ["2"]);
     assert_eq!(nest("y(i, j) = y(i - 1, j - 1) + x(i, j)"), ["3"]);
     assert_eq!(nest("y(i, j) = y(i - 1, j) + x(i, j)"), ["3"]);

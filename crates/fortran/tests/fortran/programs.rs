@@ -116,7 +116,7 @@ fn a_time_loop_may_have_no_count() {
     };
     assert!(is_close(with(20, 1).unwrap().0, ring(RING, 1, &start(), |_| {}).unwrap().0, 1e-13));
     assert!(with(5, 1).unwrap_err().contains("more `steps`"));
-    assert!(with(20, 0).unwrap_err().contains("middle of a `period`"));
+    assert!(with(20, 2).unwrap_err().contains("middle of a `period`"));
 }
 
 #[test]
