@@ -14,11 +14,10 @@ Snapshots were at first saved by the task that applies entries, on the ground th
 while its own disk hangs. It then stopped at its next snapshot, and no job was saved for 76 to 80 s in three runs of three, where 0.4.0 paused for 1 and 2 s. So a task of its own saves
 the snapshot, and applying waits for it for half a second at most. A later one is put off, and handed to Raft at its next asking. Only one is on its way at a time, so none overtakes another.
 
-A review found two narrow risks by reading, and neither has been reproduced.
+A review found two narrow risks by reading.
 
-- Stopping Raft does not wait for a snapshot that is being saved, as in 0.4.0. So the save could land after `parting.rs` has replaced the log, and put the parted ledger on the new one. A count of
-  rewrites, checked under the database's lock, would prevent that.
-- If the disk hangs between a late snapshot's save and Raft's next asking, the purge that follows holds up Raft's core.
+- Stopping Raft does not wait for a snapshot that is being saved, as in 0.4.0. So the save could [land on a log that had been replaced](bugs/snapshot-landed-on-the-next-log.md). That is mended.
+- If the disk hangs between a late snapshot's save and Raft's next asking, the purge that follows holds up Raft's core. That has not been reproduced.
 
 ## Why a log may go back
 

@@ -56,7 +56,7 @@ pub struct Log {
     reopen: Reopen,
     fence: Fence,
     memory: Arc<Mutex<Memory>>,
-    /// Held while the head is changed.
+    /// Held while the head is changed, or a snapshot is saved.
     heading: Arc<Mutex<()>>,
     /// Held while appended entries are written.
     flushing: Arc<Mutex<()>>,
@@ -70,6 +70,8 @@ struct Memory {
     head: Head,
     entries: BTreeMap<u64, Entry>,
     image: Option<Image>,
+    /// How often it has been rewritten since it was opened.
+    rewrites: u64,
     /// The last of the entries, which the disk may lack.
     unsynced: Vec<Entry>,
     /// Those who wait to hear that it has them.
@@ -159,6 +161,7 @@ impl Log {
             head,
             entries: BTreeMap::new(),
             image: None,
+            rewrites: 0,
             unsynced: Vec::new(),
             appenders: Vec::new(),
             writes: VecDeque::new(),
@@ -370,10 +373,7 @@ impl Log {
             (head.id, head.vote, head.purged) = (id, None, None);
             head.address = Some(address.into());
         };
-        self.change_head(renew, |records| Ok(records.retain(|_, _| false)?))?;
-        let mut memory = self.memory();
-        (memory.entries, memory.image) = Default::default();
-        Ok(())
+        self.rewrite(renew, BTreeMap::new(), None)
     }
 
     /// Empties the log, for a voter that is to keep its id. It keeps its vote too, and so starts
@@ -405,6 +405,7 @@ impl Log {
             image.iter().try_for_each(|image| insert(records, IMAGE, image))?;
             entries.iter().try_for_each(|(&index, entry)| insert(records, index, entry))
         };
+        self.memory().rewrites += 1;
         self.change_head(change, copy)?;
         let mut memory = self.memory();
         (memory.entries, memory.image) = (entries, image);
@@ -498,11 +499,22 @@ impl Log {
         self.memory().image.clone()
     }
 
-    /// Nobody sees it before the disk has it.
-    pub(super) fn save_image(&self, image: &Image) -> io::Result<()> {
-        self.commit(|records| insert(records, IMAGE, image))?;
-        self.memory().image = Some(image.clone());
-        Ok(())
+    pub(super) fn rewrites(&self) -> u64 {
+        self.memory().rewrites
+    }
+
+    /// Nobody sees it before the disk has it. Raft stops without waiting for this, so it is refused
+    /// unless it is of the log as that has been since so many `rewrites`.
+    pub(super) fn save_image(&self, image: &Image, rewrites: u64) -> io::Result<()> {
+        blocking(|| {
+            let _turn = self.heading.lock().unwrap();
+            if self.rewrites() != rewrites {
+                return Err(io::Error::other("the log has been replaced"));
+            }
+            self.commit(|records| insert(records, IMAGE, image))?;
+            self.memory().image = Some(image.clone());
+            Ok(())
+        })
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {

@@ -176,6 +176,8 @@ impl From<Image> for Snapshot {
 
 pub struct Machine {
     log: Log,
+    /// The log's, when this began.
+    rewrites: u64,
     ledger: watch::Sender<Ledger>,
     meta: SnapshotMetaOf<Types>,
     terms: Vec<LogId>,
@@ -185,7 +187,8 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(log: Log, ledger: watch::Sender<Ledger>) -> Self {
-        Self { log, ledger, meta: Default::default(), terms: Vec::new(), saving: None }
+        let rewrites = log.rewrites();
+        Self { log, rewrites, ledger, meta: Default::default(), terms: Vec::new(), saving: None }
     }
 
     fn image(&self) -> Image {
@@ -255,8 +258,8 @@ impl RaftStateMachine<Types> for Machine {
         if let Some(Ok(late)) = self.saved().await {
             return Some(Builder(Ok(late)));
         }
-        let (log, image) = (self.log.clone(), self.image());
-        self.saving = Some(tokio::spawn(async move { log.save_image(&image).map(|()| image) }));
+        let (log, image, rewrites) = (self.log.clone(), self.image(), self.rewrites);
+        self.saving = Some(tokio::spawn(async move { log.save_image(&image, rewrites).map(|()| image) }));
         match tokio::time::timeout(SNAPSHOT_AWAITED, self.saved()).await.ok()?? {
             Err(error) if ebbtide_persist::is_full(&error) => {
                 tracing::warn!(event = "no_room_for_a_snapshot");
@@ -269,7 +272,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn get_snapshot_builder(&mut self) -> Builder {
         self.saved().await;
         let image = self.image();
-        Builder(self.log.save_image(&image).map(|()| image))
+        Builder(self.log.save_image(&image, self.rewrites).map(|()| image))
     }
 
     async fn install_snapshot(
@@ -281,7 +284,7 @@ impl RaftStateMachine<Types> for Machine {
         let ledger = image.ledger().map_err(io::Error::other)?;
         // An older one must not land on top of it.
         self.saved().await;
-        self.log.save_image(&image)?;
+        self.log.save_image(&image, self.rewrites)?;
         self.publish(ledger, &image);
         Ok(())
     }

@@ -281,6 +281,22 @@ async fn entries_are_applied_while_the_disk_hangs_under_a_snapshot() {
 }
 
 #[tokio::test]
+async fn a_snapshot_that_outlives_its_raft_does_not_land_on_the_next_log() {
+    let rewrites: [fn(&Log) -> io::Result<()>; 3] =
+        [|log| log.renew(7, "a"), |log| log.forget("a"), |log| log.rewind(1)];
+    for rewrite in rewrites {
+        let file = File::default();
+        let (log, mut machine) = busy_machine(&file).await;
+        // The task that saves it has yet to run.
+        assert!(machine.try_create_snapshot_builder(false).now_or_never().is_none());
+        drop(machine);
+        rewrite(&log).unwrap();
+        tokio::task::yield_now().await;
+        assert!(log.image().is_none() && file.copy().log(2).image().is_none());
+    }
+}
+
+#[tokio::test]
 async fn a_snapshot_that_finds_no_room_is_put_off_so_that_raft_purges_nothing() {
     let disk = Crowded::default();
     let (mut log, mut machine) = busy_machine(&disk).await;
