@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -136,6 +137,14 @@ def eventually(look, what):
 def alive(process):
     with suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def may_run(process):
+    """Whether it has neither ended nor been sent SIGKILL, which stays pending while it ends."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        pending = Path(f"/proc/{process.pid}/status").read_text().split("ShdPnd:")[1].split()[0]
+        return not int(pending, 16) >> (signal.SIGKILL - 1) & 1 and alive(process)
     return False
 
 

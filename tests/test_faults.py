@@ -22,6 +22,7 @@ from harness import (
     ebbtide,
     eventually,
     finish,
+    may_run,
     nodes,
     parsed,
     start,
@@ -125,7 +126,8 @@ def test_losing_a_worker(start_cluster, inputs, unbroken, number):
         send(list(new)[:1], number)
         after = job.resumed(before | {"recoveries": before["recoveries"] + 1})
         assert after["machines"] == 3, "a machine is not blamed for its worker"
-        assert not any(worker.is_running() for worker in old)
+        assert not any(map(may_run, old))
+        eventually(lambda old=old: not any(it.is_running() for it in old), "their reaping")
 
     with cluster.one_store_left():
         stuck_saving(job)

@@ -27,6 +27,14 @@ pub struct Launcher {
 struct Worker(Child);
 
 impl Worker {
+    /// Only one that runs compilers has a group of its own.
+    fn kill_group(&self) {
+        // It has an id only until it is reaped, so no other group can have that.
+        if let Some(pid) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            _ = rustix::process::kill_process_group(pid, Signal::KILL);
+        }
+    }
+
     /// A large process takes seconds to end, and the signal stays pending throughout.
     fn is_being_killed(&self) -> bool {
         let pending = || {
@@ -55,10 +63,7 @@ impl Worker {
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        // The process has not been reaped, so no other group can have its id.
-        if let Some(pid) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) {
-            _ = rustix::process::kill_process_group(pid, Signal::KILL);
-        }
+        self.kill_group();
     }
 }
 
@@ -89,7 +94,10 @@ impl Launcher {
             match spawned.await {
                 Ok(Ok(mut worker)) => {
                     let kills = || memory_kills(Path::new("/"));
-                    relay(socket, settings, to_send, received, kills, &mut worker).await
+                    relay(socket, settings, to_send, received, kills, &mut worker).await;
+                    // Tokio reaps a child that is only dropped at some later SIGCHLD.
+                    worker.kill_group();
+                    _ = worker.0.kill().await;
                 }
                 Ok(Err(error)) => {
                     let error = Error::Unavailable(format!("cannot start a worker: {error}"));
