@@ -253,7 +253,7 @@ def test_a_power_cut_and_a_damaged_checkpoint(start_cluster, inputs, unbroken):
     assert (0, 0) < place(job.status()["resumed_from"]) < place(before["checkpoint"])
 
 
-def test_a_job_waits_for_the_holders_of_its_checkpoint(start_cluster, inputs, unbroken):
+def test_a_job_goes_on_without_the_holders_of_its_checkpoint(start_cluster, inputs, unbroken):
     cluster = start_cluster(5)
     job = cluster.submit(inputs)
     job.checkpointed("forward")

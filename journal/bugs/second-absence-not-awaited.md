@@ -9,4 +9,4 @@
 **Fix.** It also goes once the job's ranks have run for 2 s, which shows that they have read the checkpoint. Dropping it as soon as an epoch begins would
 let a node that keeps restarting put it off for ever.
 
-**Test.** `each_absence_of_a_checkpoints_holders_is_awaited_afresh` in the controller. **Cost.** None.
+**Test.** `each_absence_of_the_holders_of_a_searchs_state_is_awaited_afresh` in the controller, since [only a search still waits](../absent-holders.md). **Cost.** None.

@@ -246,6 +246,8 @@ pub struct Allocation {
     pub blobs: Vec<Blob>,
     pub seats: Vec<Seat>,
     pub resume: Vec<Checkpoint>,
+    /// The checkpoints that have been set aside, if one of them is later than those.
+    pub aside: Vec<Checkpoint>,
     pub recoveries: u32,
     /// The sweeps' times in earlier epochs, as far as their last checkpoints.
     pub earlier: Spent,
@@ -784,6 +786,7 @@ fn allocation(ledger: &Ledger, id: JobId, job: &Job, epoch: &Epoch, heard: &Soft
         blobs: job.spec.uploads().map(blob).collect(),
         seats: epoch.seats.iter().map(Seat::as_used).collect(),
         resume: epoch.resume.clone(),
+        aside: job.later_checkpoint().map_or(Vec::new(), |_| job.aside.clone()),
         recoveries: job.epochs - 1,
         earlier: Spent::in_sweeps(&job.attempts),
         impatient: epoch.impatient,

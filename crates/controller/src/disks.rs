@@ -79,7 +79,7 @@ impl Disks {
         job: &Job,
         full_since: Option<Ticks>,
     ) -> Verdict {
-        let waits = full_since.is_some() && job.checkpoints.is_empty() && job.spec.detached;
+        let waits = full_since.is_some() && !job.has_checkpoints() && job.spec.detached;
         // Disks that the job has filled by itself have room again soon after.
         if waits || full_since.is_some_and(|since| now - since >= SETTLED) {
             self.trying.remove(&id);
@@ -87,7 +87,7 @@ impl Disks {
         }
         let Some(reason) = lack_of_room(job) else { return Verdict::Try };
         self.trying.entry(id).or_insert(now);
-        match job.checkpoints.is_empty() && self.has_awaited_room(now, id) {
+        match !job.has_checkpoints() && self.has_awaited_room(now, id) {
             true => Verdict::GiveUp(reason.into()),
             false => Verdict::Try,
         }

@@ -170,7 +170,9 @@ impl Controller {
         let searches =
             ledger.jobs.get(&job)?.setbacks.iter().rev().map_while(|it| match it.cause {
                 Cause::InputsAway { as_of } => Some(Some(as_of)),
-                Cause::HoldersAway { .. } | Cause::CutOff(_) => Some(None),
+                Cause::HoldersAway { .. } | Cause::CheckpointAway(_) | Cause::CutOff(_) => {
+                    Some(None)
+                }
                 _ => None,
             });
         // The holders were down by the first search, whichever machines have gone since.

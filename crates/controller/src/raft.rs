@@ -259,7 +259,8 @@ impl RaftStateMachine<Types> for Machine {
             return Some(Builder(Ok(late)));
         }
         let (log, image, rewrites) = (self.log.clone(), self.image(), self.rewrites);
-        self.saving = Some(tokio::spawn(async move { log.save_image(&image, rewrites).map(|()| image) }));
+        self.saving =
+            Some(tokio::spawn(async move { log.save_image(&image, rewrites).map(|()| image) }));
         match tokio::time::timeout(SNAPSHOT_AWAITED, self.saved()).await.ok()?? {
             Err(error) if ebbtide_persist::is_full(&error) => {
                 tracing::warn!(event = "no_room_for_a_snapshot");

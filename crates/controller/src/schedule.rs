@@ -13,8 +13,8 @@ use super::raft::{Raft, Vote};
 use super::{Beat, Controller, EpochStatus, StoreStatus, searches};
 use crate::metrics::METRICS;
 use ebbtide_protocol::timeouts::{
-    ABSENCE_NOTED, CHECKPOINT_AWAITED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, INPUTS_SOUGHT,
-    LONGEST_BACKOFF, MACHINES_AWAITED, PROMPT, RESUMED, SETTLED, SHUNNED, TICK, Ticks, UNATTENDED,
+    ABSENCE_NOTED, DOUBTFUL, EXPIRY_INTERVAL, GATHERING, INPUTS_SOUGHT, LONGEST_BACKOFF,
+    MACHINES_AWAITED, PROMPT, RESUMED, SETTLED, SHUNNED, STATE_AWAITED, TICK, Ticks, UNATTENDED,
 };
 use ebbtide_protocol::{Error, JobId, Stage};
 use ebbtide_store::Backlog;
@@ -41,7 +41,7 @@ pub struct SoftState {
     attended: BTreeMap<JobId, Ticks>,
     /// Since when each job has been queued, by the stamp at which it was.
     queued: BTreeMap<(JobId, Stamp), Ticks>,
-    /// When each job that waits for holders is to do without them.
+    /// When each search that waits for the holders of its state is to do without them.
     deadlines: BTreeMap<JobId, Ticks>,
     /// Since when the ranks of each epoch have been running.
     running: BTreeMap<Stamp, Ticks>,
@@ -283,19 +283,20 @@ impl SoftState {
             let waited = self.detector.now
                 - *self.queued.entry((id, job.changed)).or_insert(self.detector.now);
             let cause = job.setbacks.last().map(|setback| setback.cause);
-            if let Some(Cause::HoldersAway { .. }) = cause {
-                // Its checkpoint may hold the work of an earlier submission.
+            if job.is_search() && matches!(cause, Some(Cause::HoldersAway { .. })) {
+                // Its state may hold the work of an earlier submission.
                 let tried_s: f64 =
                     job.attempts.iter().filter_map(|it| Some(it.ended? - it.began)).sum();
                 let run = (job.changed - job.submitted).max((tried_s * 1e6) as u64)
                     / TICK.as_micros() as u64;
-                let patience = run.clamp(CHECKPOINT_AWAITED.0, CHECKPOINT_AWAITED.1);
+                let patience = run.clamp(STATE_AWAITED.0, STATE_AWAITED.1);
                 self.deadlines.entry(id).or_insert(self.detector.now + patience);
             }
             if self.deadlines.get(&id).is_some_and(|&deadline| self.detector.now >= deadline) {
                 impatient.insert(id);
             }
-            let hopeless = cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
+            let hopeless = job.is_search()
+                && cause == Some(Cause::HoldersAway { as_of: Some(ledger.members_stamp) });
             let has_looked = cause == Some(Cause::InputsAway { as_of: ledger.members_stamp });
             let pause = if has_looked { INPUTS_SOUGHT } else { backoff(job) };
             if waited < pause || (hopeless && !impatient.contains(&id)) {
@@ -377,7 +378,7 @@ impl SoftState {
     /// could not tell, since the machine may be back by the time that the job is planned.
     fn misses_a_machine(&self, ledger: &Ledger, job: &Job) -> bool {
         let is_displaced = job.shortages().count() < job.setbacks.len();
-        let has_run = is_displaced || !job.checkpoints.is_empty();
+        let has_run = is_displaced || job.has_checkpoints();
         let is_missed = |member: &Member| match member.down_since {
             // A shared folder's nodes never come back, so only a job that has had them hopes for their like.
             Some(_) => has_run || !self.has_shared_disk,
@@ -422,6 +423,7 @@ fn backoff(job: &Job) -> Ticks {
             | Cause::Redealt
             | Cause::Outgrown
             | Cause::LostCheckpoint(_)
+            | Cause::HoldersBack
             | Cause::Upgrade,
         ) => 0,
         Some(_) => ((1 << (job.setbacks.len() - 1).min(16)) - 1).min(LONGEST_BACKOFF),

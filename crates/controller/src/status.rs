@@ -91,6 +91,11 @@ impl Controller {
                 (Stage::Failed(error.clone()), why)
             }
         };
+        let kept = "a later checkpoint is kept, in case its holders return";
+        let note = match job.later_checkpoint().filter(|_| job.is_live()) {
+            Some(_) => Some(note.map_or(kept.into(), |note| format!("{note}; {kept}"))),
+            None => note,
+        };
         Status {
             place: soft_state.queue.places.get(&id).copied().filter(|_| stage == Stage::Queued),
             stage,

@@ -7,6 +7,7 @@ pub use reading::Stored;
 use super::Node;
 use super::epoch_error::EpochError;
 use super::worker_group::{BLOBS_AT_ONCE, WorkerGroup};
+use ebbtide_controller::ledger::DURABLE_COPIES;
 use ebbtide_protocol::timeouts::CAPTURE_HOLD;
 use ebbtide_protocol::{Error, Reached, Result, scaling};
 use ebbtide_runtime::{Area, Boundary, Part, Rank, writers_for};
@@ -128,7 +129,9 @@ impl WorkerGroup {
             let (took, written, areas) = Default::default();
             return Ok(Ok(Captured { took, written, areas, free_bytes, reached: vec![None] }));
         }
-        let copies = node.checkpoint_copies();
+        // Many checkpoints share the fixed parts, so no two machines may have all their copies.
+        let (fixed, moving) =
+            ((fixed, node.copies(DURABLE_COPIES)), (moving, node.checkpoint_copies()));
         let (room, writes) = (Arc::new(Semaphore::new(BLOBS_AT_ONCE)), Mutex::new(Vec::new()));
         let reached = try_join_all(handles.iter_mut().map(|handle| async {
             loop {
@@ -138,7 +141,7 @@ impl WorkerGroup {
                     _ => return Err(EpochError::out_of_turn()),
                 };
                 let (store, turn) = (node.store.clone(), room.clone().acquire_owned().await);
-                let group = if part == Part::Fixed { fixed } else { moving };
+                let (group, copies) = if part == Part::Fixed { fixed } else { moving };
                 writes.lock().unwrap().push(tokio::spawn(async move {
                     let (_turn, began) = (turn, Instant::now());
                     let blob = store.put_here(group, piece, copies).await;

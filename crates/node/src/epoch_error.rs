@@ -104,9 +104,21 @@ impl MembershipSnapshot<'_> {
         Some(EpochError::setback(cause, format_args!("cannot read {what}: {why}")))
     }
 
-    /// Only its holders can say that a checkpoint is gone, so one that this node cannot reach never
-    /// is. An `impatient` job has stopped hoping for those that are down, or whose disks have failed.
-    pub fn on_checkpoint(&self, at: Boundary, error: store::Error, impatient: bool) -> EpochError {
+    /// Only its holders can say that a checkpoint is gone, so one that this node cannot reach never is.
+    pub fn on_checkpoint(&self, at: Boundary, error: store::Error) -> EpochError {
+        let (cause, why) = match &error {
+            store::Error::Unavailable(why) => (self.unanswered(), &**why),
+            store::Error::Failing(why) => (Cause::CheckpointAway(at), &**why),
+            store::Error::Lost(_) if !self.is_complete() => {
+                (Cause::CheckpointAway(at), "no machine that is up has all of it")
+            }
+            _ => return EpochError::lost_checkpoint(at, error.into()),
+        };
+        EpochError::setback(cause, format_args!("cannot read a checkpoint: {why}"))
+    }
+
+    /// For a search, which waits for holders that are down or whose disks fail until it is `impatient`.
+    pub fn on_state(&self, at: Boundary, error: store::Error, impatient: bool) -> EpochError {
         let has_given_up = impatient && !matches!(error, store::Error::Unavailable(_));
         let (error, if_down) =
             (error.into(), Cause::HoldersAway { as_of: Some(self.roster_stamp) });

@@ -2,6 +2,7 @@
 //!
 //! The lead reaches its own node only through a [`NodeView`], and every seat through `tasks`.
 
+mod absences;
 mod balance;
 mod checkpoints;
 mod inputs;
@@ -103,7 +104,7 @@ impl Node {
             began: self.host.wall_clock(),
             born: Instant::now(),
             manifests: OnceCell::new(),
-            has_checkpoint: (!allocation.resume.is_empty()).into(),
+            has_checkpoint: (!allocation.resume.is_empty() || !allocation.aside.is_empty()).into(),
             is_careful: AtomicBool::new(false),
             timesheet: Mutex::default(),
             seats_of_workers: Mutex::default(),
@@ -148,6 +149,11 @@ impl Lead {
             }
             report = refusal.map_or(report, Report::Failed);
         }
+        if let Report::Interrupted(Setback { cause, .. }) = &report
+            && matches!(cause, Cause::CheckpointAway(_) | Cause::LostCheckpoint(_))
+        {
+            self.set_aside_the_unreadable().await;
+        }
         self.report(report).await;
     }
 
@@ -182,6 +188,7 @@ impl Lead {
         let ((result, misfit), ready) = tokio::select! {
             biased;
             failure = self.follow_seats() => return Err(failure),
+            never = self.watch_for_holders() => match never {},
             computed = compute => computed?,
         };
         self.result_bytes.store(result.len(), Relaxed);
@@ -246,8 +253,8 @@ impl Lead {
         let start = |seat: usize| {
             let (vectors, portions) = (seats[seat].share.vectors, portions[seat].clone());
             let writers = portions.values().map(|portion| writers(resume, portion)).collect();
-            let (resume, impatient) = (excerpts(resume, &portions), self.allocation.impatient);
-            Task::Start(Box::new(Start { vectors, portions, resume, writers, impatient }))
+            let resume = excerpts(resume, &portions);
+            Task::Start(Box::new(Start { vectors, portions, resume, writers }))
         };
         self.tell(|status| {
             status.steps = planned.steps;

@@ -83,8 +83,6 @@ pub struct Start {
     pub resume: Manifests,
     /// In the order of the workers, as in their [`Assignment`]s.
     pub writers: Vec<BTreeMap<Boundary, Vec<Rank>>>,
-    /// Whether to stop hoping that the checkpoint's holders will come back.
-    pub impatient: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -357,11 +355,11 @@ impl WorkerGroup {
 
     async fn run(&self, node: &Node) -> Result<(), EpochError> {
         let start = self.start.lock().unwrap().take().ok_or_else(EpochError::out_of_turn)?;
-        let Start { vectors, portions, resume, writers, impatient } = *start;
+        let Start { vectors, portions, resume, writers } = *start;
         let config = std::mem::take(&mut *self.configs.lock().unwrap()).remove(&vectors);
         let config = config.ok_or_else(EpochError::out_of_turn)?;
         self.peers.get_or_init(|| config.peers.clone());
-        self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume, impatient));
+        self.stored.get_or_init(|| Stored::new(node.calls.node.clone(), resume));
         let handles = self.handles.lock().await;
         let inputs = self.inputs.lock().unwrap();
         let inputs =

@@ -138,11 +138,12 @@ pub const STEPPED_ASIDE: Duration = mins(1);
 pub const UNATTENDED: Ticks = ticks(secs(5));
 /// How long a job that names its number of machines waits for them to come up.
 pub const MACHINES_AWAITED: Ticks = ticks(secs(10));
-/// A job waits for the holders of its checkpoint for as long as it has run, within these bounds.
-pub const CHECKPOINT_AWAITED: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(30)));
+/// A calibration must repeat no gradient, so its search waits for the holders of its state for as long
+/// as it has run, within these bounds.
+pub const STATE_AWAITED: (Ticks, Ticks) = (ticks(mins(2)), ticks(mins(30)));
 /// Between a job's searches for inputs whose holders are down, while the members stay as they are.
 pub const INPUTS_SOUGHT: Ticks = ticks(secs(20));
-/// A job that has run for so long has read its checkpoint, and waits afresh for the next absence.
+/// A search that has run for so long has read its state, and waits afresh for the next absence.
 pub const RESUMED: Ticks = ticks(secs(2));
 /// How long a job shuns a machine or a link. Each time that it has gone back doubles this.
 pub const SHUNNED: Ticks = ticks(mins(1));

@@ -68,6 +68,12 @@ pub struct Group {
 const LOGS: std::ops::Range<u64> = 1 << 63..u64::MAX;
 
 impl Group {
+    /// Whether the second copy of a blob with a [`Home`] is on the next neighbour but one. Two nodes
+    /// that have both copies of a blob in such a group have both of none in the other groups.
+    pub fn skips_a_neighbour(self) -> bool {
+        self.serial > 0 && self.serial.is_multiple_of(4) && !self.is_log()
+    }
+
     /// A group that is [appended](crate::Store::append) to, with the number of its first piece.
     pub fn log(lease: u64, first_piece: u64) -> Self {
         Self { lease, serial: LOGS.start + first_piece }

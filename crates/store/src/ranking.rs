@@ -40,7 +40,12 @@ pub fn ranked(nodes: BTreeMap<String, bool>, zones: &Zones, id: ChunkId) -> Vec<
         places.splice(1..1, zones.partners(ring.iter().map(|(node, _)| node), first));
     }
     let mut ring: Vec<_> = ring.into_iter().map(|(node, up)| up.then_some(node)).collect();
-    places.into_iter().filter_map(|i| ring[i].take()).collect()
+    let next = usize::from(ring.get(first).is_some_and(Option::is_some));
+    let mut ranked = Vec::from_iter(places.into_iter().filter_map(|i| ring[i].take()));
+    if id.home.is_some() && id.group.skips_a_neighbour() && next + 1 < ranked.len() {
+        ranked.swap(next, next + 1);
+    }
+    ranked
 }
 
 #[cfg(test)]
@@ -78,6 +83,24 @@ mod tests {
             };
             let fatal = (0..TRIALS).filter(is_fatal).count();
             assert!(fatal < TRIALS / 20, "{fatal} of {TRIALS}, on {nodes} nodes in {zones} zones");
+        }
+    }
+
+    #[test]
+    fn no_two_nodes_have_both_copies_of_blobs_in_both_kinds_of_group() {
+        for (nodes, up) in [(4, 4), (5, 5), (12, 12), (12, 7)] {
+            let all = BTreeMap::from_iter((0..nodes).map(|node| (node.to_string(), node < up)));
+            let [near, far] = [2, 4].map(|serial| {
+                let id = ChunkId::label(Group { lease: 1, serial }, Hash([0; 32]));
+                let pair = |node: usize| {
+                    let id = ChunkId { home: Some(Home::of(&node.to_string())), ..id };
+                    let ranked = ranked(all.clone(), &Zones::default(), id);
+                    assert_eq!(ranked[0], node.to_string());
+                    BTreeSet::from_iter(ranked.into_iter().take(2))
+                };
+                BTreeSet::from_iter((0..up).map(pair))
+            });
+            assert!(near.is_disjoint(&far), "{up} of {nodes}");
         }
     }
 

@@ -275,7 +275,11 @@ impl Store {
         let mut unseen = BTreeSet::from_iter(blobs.iter().flat_map(|blob| blob.chunks()));
         let mut by_node = BTreeMap::<_, BTreeSet<_>>::new();
         blocking(|| {
-            for &id in &unseen {
+            // The chunks of a group that have one home have the same holders.
+            let mut homes = BTreeSet::new();
+            for &id in
+                unseen.iter().filter(|id| id.home.is_none_or(|it| homes.insert((id.group, it))))
+            {
                 for node in self.ranked(id).into_iter().take(USUAL_HOLDERS) {
                     by_node.entry(node).or_default().insert(id.group);
                 }

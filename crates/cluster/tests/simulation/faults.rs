@@ -54,6 +54,7 @@ pub struct Storm {
     excuses: Arc<Excuses>,
     /// `None` where the promises do not cover the loss of a disk.
     victim: Option<usize>,
+    has_lost_data: bool,
     /// Whether a log may go back in the midst of other faults, and so be forgotten for a while.
     pub is_reckless: bool,
     /// Whether another machine is then off for minutes.
@@ -149,6 +150,7 @@ impl Storm {
                 world,
                 excuses,
                 victim,
+                has_lost_data: false,
                 is_reckless: false,
                 has_late_witnesses: false,
                 backups,
@@ -242,6 +244,7 @@ impl Storm {
 
     fn lose(&mut self, loss: Loss) {
         let victim = self.victim.unwrap();
+        self.has_lost_data = true;
         let disk = self.world.machines[victim].disk.clone();
         if let Loss::FlipInStore = loss {
             return disk.state().contents.damage_file(|_| true);
@@ -320,6 +323,17 @@ impl Storm {
                 Fault::Flaky => shared.flaky = true,
                 _ => {}
             }
+        }
+        let lonely = self.active.iter().filter_map(|&(fault, _)| match fault {
+            Fault::Isolate(machine) | Fault::Cut(machine, _) | Fault::OneWayCut(machine, _) => {
+                Some(machine)
+            }
+            _ => None,
+        });
+        let off = (0..count).filter(|&it| down[it] || paused[it] || !self.world.is_running(it));
+        let harmed = self.victim.filter(|_| self.has_lost_data);
+        if BTreeSet::from_iter(lonely.chain(off).chain(harmed)).len() > 1 {
+            *self.excuses.pair_away.lock().unwrap() = Some(now());
         }
         drop(shared);
         for machine in 0..count {

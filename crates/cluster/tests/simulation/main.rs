@@ -7,6 +7,7 @@
 //! `EBBTIDE_SEED=7 cargo test ... -- --ignored --nocapture` tells the story of one, or with
 //! `EBBTIDE_SCENE=pause` that of a scene.
 
+mod absences;
 mod anchors;
 mod blocks;
 mod chance;
@@ -75,6 +76,7 @@ fn one_seed() {
         let scene = std::env::var(SCENE).unwrap_or(STORM.into());
         let named = scenes::SCENES
             .into_iter()
+            .chain(absences::SCENES)
             .chain(anchors::SCENES)
             .chain(anchors::DEAR)
             .chain(blocks::SCENES)
@@ -120,6 +122,13 @@ fn the_promises_hold_though_witnesses_are_minutes_late() {
 fn the_promises_hold_on_blocks() {
     for ((scene, _), all) in blocks::SCENES.into_iter().zip(["0..100", "0..4", "0..4", "0..24"]) {
         assert_all_pass(scene, seeds(all));
+    }
+}
+
+#[test]
+fn no_job_waits_for_a_checkpoint_or_gives_one_up() {
+    for (scene, _) in absences::SCENES {
+        assert_all_pass(scene, seeds("0..6"));
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Plan {
 pub struct Excuses {
     /// The hashes of uploads, which stay in the store for an hour.
     pub uploads: Mutex<Vec<String>>,
+    /// When two machines were last out of reach, or had lost data, so that a checkpoint could be too.
+    pub pair_away: Mutex<Option<Duration>>,
 }
 
 #[derive(Clone)]
@@ -267,10 +269,11 @@ impl User {
                 assert_eq!(self.submit(&work).await, job);
             }
         }
-        let mut before = self.status(job, HOLD).await;
+        let (mut seen, mut before) = (now(), self.status(job, HOLD).await);
         loop {
+            let asked = now();
             let status = self.status(job, HOLD).await;
-            self.check_resumption(&before, &status);
+            self.check_resumption((&before, seen), &status);
             match (&status.stage, &work.expected) {
                 (Stage::Saved, Ok(checksum)) => {
                     self.check_result(&status, checksum, promised).await;
@@ -288,11 +291,11 @@ impl User {
                 }
                 (stage, expected) => assert!(!stage.is_final(), "P4: {stage:?}, not {expected:?}"),
             }
-            before = status;
+            (seen, before) = (asked, status);
         }
     }
 
-    fn check_resumption(&self, before: &Status, now: &Status) {
+    fn check_resumption(&self, (before, seen): (&Status, Duration), now: &Status) {
         let done = |progress: Option<runtime::Progress>| progress.map_or(0.0, |p| p.fraction);
         let began = now.recoveries > before.recoveries && !now.nodes.is_empty();
         if began || now.checkpoint != before.checkpoint {
@@ -304,7 +307,16 @@ impl User {
         }
         if began {
             let resumed = done(now.resumed_from) >= done(before.checkpoint);
-            assert!(resumed, "P4: a job resumes from its last checkpoint");
+            // The leader counts a machine as down until it has joined again.
+            let pair_away = *self.excuses.pair_away.lock().unwrap();
+            let is_excused = pair_away.is_some_and(|at| at + Duration::from_secs(10) > seen);
+            assert!(resumed || is_excused, "P4: a job resumes from its last checkpoint");
+            let is_kept = now.note.as_ref().is_some_and(|it| it.contains("checkpoint is kept"));
+            let has_passed = done(now.checkpoint) >= done(before.checkpoint);
+            assert!(
+                resumed || is_kept || has_passed,
+                "P4: a checkpoint is kept until it is passed"
+            );
         }
     }
 

@@ -54,7 +54,7 @@ impl Ledger {
         {
             return None;
         }
-        let has_checkpoints = job.is_some_and(|job| !job.checkpoints.is_empty());
+        let has_checkpoints = job.is_some_and(Job::has_checkpoints);
         // The nodes of a shared folder's earlier allocations will not come back, and drained ones may not.
         let may_return = |m: &Member| !self.is_drained(m) && (!has_shared_disk || has_checkpoints);
         let counts = |m: &&Member| m.down_since.is_none() || may_return(m);
@@ -231,7 +231,7 @@ impl Ledger {
         if !job.is_live() {
             (job.submitted, job.turn, job.started) = (now, now, None);
             (job.setbacks, job.blames, job.pardons) = (Vec::new(), Vec::new(), 0);
-            if job.checkpoints.is_empty() {
+            if !job.has_checkpoints() {
                 (job.epochs, job.attempts) = (0, Vec::new());
             }
         }
@@ -345,7 +345,7 @@ impl Ledger {
     fn forget_stopped(&mut self) {
         let stopped = || self.jobs.iter().filter(|(_, job)| !job.is_live());
         if stopped().count() >= STOPPED_KEPT {
-            let least = stopped().min_by_key(|(_, job)| (!job.checkpoints.is_empty(), job.changed));
+            let least = stopped().min_by_key(|(_, job)| (job.has_checkpoints(), job.changed));
             let id = *least.expect("there are many").0;
             self.jobs.remove(&id);
         }
@@ -408,6 +408,7 @@ impl Job {
             epochs: 0,
             attempts: Vec::new(),
             checkpoints: Vec::new(),
+            aside: Vec::new(),
             setbacks: Vec::new(),
             blames: Vec::new(),
             pardons: 0,

@@ -2,8 +2,11 @@
 //!
 //! Besides the latest there are *anchors*: those that hold a state of the first pass, from which a
 //! resumed reverse pass recomputes. Some were taken in the first pass, and some among repeats.
+//!
+//! No job waits for one that cannot be read. That is *set aside* until the job has passed it, in case
+//! its holders return.
 
-use super::{Checkpoint, Ledger};
+use super::{Checkpoint, Job, Ledger};
 use ebbtide_protocol::Spec;
 use ebbtide_runtime::Boundary;
 
@@ -20,11 +23,70 @@ impl Ledger {
         other.options.compiled = !spec.options.compiled;
         if let Some(job) = self.jobs.get(&self.id_for(user, &other))
             && job.spec.options.compiled == other.options.compiled
-            && !job.checkpoints.is_empty()
+            && job.has_checkpoints()
         {
             *spec = Spec { forecast: job.spec.forecast.clone(), ..other };
         }
     }
+}
+
+impl Job {
+    pub fn has_checkpoints(&self) -> bool {
+        !self.checkpoints.is_empty() || !self.aside.is_empty()
+    }
+
+    /// The furthest of those set aside, if it would be a better start than any that the job has.
+    pub fn later_checkpoint(&self) -> Option<&Checkpoint> {
+        let last = self.aside.iter().rfind(|it| !it.reached.boundary.is_repeat());
+        last.filter(|it| Some(place(it)) > reach(&self.checkpoints))
+    }
+
+    pub(super) fn keep(&mut self, checkpoint: Checkpoint) {
+        if keep(&mut self.checkpoints, checkpoint) {
+            self.setbacks.clear();
+            if self.later_checkpoint().is_none() {
+                self.aside.clear();
+            }
+        }
+    }
+
+    pub(super) fn set_aside(&mut self, is_unreadable: impl Fn(&Checkpoint) -> bool) {
+        self.aside.extend(self.checkpoints.extract_if(.., |it| is_unreadable(it)));
+        self.put_in_order();
+    }
+
+    /// Tells whether the job now has a better start.
+    pub(super) fn take_up(&mut self, is_readable: impl Fn(&Checkpoint) -> bool) -> bool {
+        let before = reach(&self.checkpoints);
+        self.checkpoints.extend(self.aside.extract_if(.., |it| is_readable(it)));
+        self.put_in_order();
+        reach(&self.checkpoints) > before
+    }
+
+    fn put_in_order(&mut self) {
+        arrange(&mut self.checkpoints);
+        while let Some(last) = self.checkpoints.pop_if(|it| it.reached.boundary.is_repeat()) {
+            self.aside.push(last);
+        }
+        arrange(&mut self.aside);
+    }
+
+    /// Keeps only so many of the newest, and one to return to.
+    pub(super) fn shed(&mut self, count: usize) {
+        self.aside = Vec::from_iter(self.later_checkpoint().copied().filter(|_| count > 0));
+        super::job::keep_last(&mut self.checkpoints, count);
+    }
+}
+
+/// For a list that has been joined from two.
+fn arrange(all: &mut Vec<Checkpoint>) {
+    all.sort_by_key(place);
+    all.dedup_by_key(|it| place(it));
+    let most = all.iter().map(most_anchors).max().unwrap_or(0);
+    let latest = all.split_off(all.len().saturating_sub(LATEST_KEPT));
+    all.retain(|older| older.reached.boundary.state().is_some());
+    thin(all, most);
+    all.extend(latest);
 }
 
 fn most_anchors(newest: &Checkpoint) -> usize {
@@ -43,7 +105,7 @@ pub fn reach(kept: &[Checkpoint]) -> Option<u64> {
 }
 
 /// Tells whether the job has gained ground.
-pub fn keep(kept: &mut Vec<Checkpoint>, new: Checkpoint) -> bool {
+fn keep(kept: &mut Vec<Checkpoint>, new: Checkpoint) -> bool {
     if new.reached.boundary.is_repeat() {
         return keep_anchor(kept, new);
     }

@@ -5,7 +5,7 @@ use ebbtide_protocol::tokens::Issuer;
 use ebbtide_protocol::{
     Asker, Change, Error, Iterate, JobId, Spec, Spent, Upload, abridge, limits,
 };
-use ebbtide_store::{Blob, Hash};
+use ebbtide_store::{Blob, Group, Hash};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -207,6 +207,10 @@ pub enum Report {
     },
     /// Only in older logs, from when late messages needed another plan.
     Outgrown(Outgrowth),
+    /// The checkpoints whose manifests are in these groups cannot be read.
+    SetAside(BTreeSet<Group>),
+    /// Those can be read again. The epoch ends if one is later than the job's last.
+    TakeUp(BTreeSet<Group>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,6 @@
 //! Giving a job machines, and taking in what its lead reports from them.
 
 use super::command::Outgrowth;
-use super::job::keep_last;
 use super::{
     Boot, Cause, Checkpoint, Edition, Job, Ledger, Receipt, Report, Setback, Stamp, State,
 };
@@ -23,7 +22,7 @@ pub struct Epoch {
     pub seats: Vec<Seat>,
     /// The job's checkpoints when it began, which its ranks may read at any time.
     pub resume: Vec<Checkpoint>,
-    /// Whether a checkpoint whose holders are away counts as lost.
+    /// Whether a search's state counts as lost if its holders are away.
     pub impatient: bool,
     /// Whether it has less than an idle cluster would give it.
     pub is_shrunk: bool,
@@ -160,11 +159,18 @@ impl Ledger {
             Report::Sized(bytes) => self.foresee(id, bytes),
             Report::Reached(iterate) => self.advance(id, iterate),
             Report::Searched { gradients } => job.course.end(Some(gradients)),
-            Report::Shed => keep_last(&mut job.checkpoints, 1),
+            Report::Shed => job.shed(1),
+            Report::SetAside(groups) => job.set_aside(|it| groups.contains(&it.manifest.group)),
+            Report::TakeUp(groups) => {
+                if job.take_up(|it| groups.contains(&it.manifest.group)) {
+                    let reason = "the holders of a later checkpoint have returned".into();
+                    job.interrupt(Setback { reason, cause: Cause::HoldersBack }, now);
+                }
+            }
             Report::Spoilt(serial) => current.last_serial = current.last_serial.max(serial),
             Report::Computed { checkpoints_kept } => {
                 current.last_serial = COMPUTED;
-                keep_last(&mut job.checkpoints, checkpoints_kept);
+                job.shed(checkpoints_kept);
             }
             Report::Saved { result, steps, misfit, spent } => {
                 let mut attempts = std::mem::take(&mut job.attempts);

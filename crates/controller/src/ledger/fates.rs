@@ -13,13 +13,13 @@ impl Ledger {
     /// A group that is dead stays dead, so a node may act on this answer however late it comes.
     pub fn fates(&self, groups: &[Group]) -> Vec<(Group, Fate)> {
         let running: BTreeMap<_, _> = self.epochs().map(|e| (e.id, e.last_serial)).collect();
-        let checkpoints = self.jobs.values().flat_map(|job| &job.checkpoints);
+        let checkpoints = self.jobs.values().flat_map(|it| it.checkpoints.iter().chain(&it.aside));
         let checkpoints = checkpoints.chain(self.epochs().flat_map(Epoch::needs));
-        let checkpoints = checkpoints.flat_map(|c| [c.manifest.group, c.fixed]);
         let extra = extra_copies(self.members.len());
         let copies = ebbtide_protocol::scaling::checkpoint_copies(self.members.len()) + extra;
-        let checkpoints = checkpoints.map(|group| (group, Fate::Kept { copies }));
         let durable = Fate::Kept { copies: DURABLE_COPIES + extra };
+        let checkpoints = checkpoints
+            .flat_map(|it| [(it.fixed, durable), (it.manifest.group, Fate::Kept { copies })]);
         let pins = self.pins.values();
         let pins =
             pins.map(|pin| (pin.group, if pin.loose.is_none() { durable } else { Fate::Open }));

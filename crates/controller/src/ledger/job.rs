@@ -30,6 +30,9 @@ pub struct Job {
     pub attempts: Vec<Attempt>,
     /// In the order of a job's steps. It goes on from the last.
     pub checkpoints: Vec<Checkpoint>,
+    /// In the same order, those that could not be read when they were last looked for.
+    #[serde(default)]
+    pub aside: Vec<Checkpoint>,
     /// What has interrupted it since its last checkpoint.
     pub setbacks: Vec<Setback>,
     /// Pairs of nodes that it should not use together, as accuser and accused.
@@ -85,8 +88,8 @@ pub enum Cause {
     LostCheckpoint(Boundary),
     /// The machines have too little memory free. The job needs this much, or 0 if that is not known.
     Shortage { least_bytes: u64 },
-    /// The nodes that hold its inputs or its checkpoint are out of reach. If they are known to be
-    /// down, there is no use in trying again before the members change from how they were `as_of`.
+    /// The nodes that hold its inputs or its checkpoint are out of reach. If those of a search's state
+    /// are down, there is no use in trying again before the members change from how they were `as_of`.
     HoldersAway { as_of: Option<Stamp> },
     /// Another build of Ebbtide wrote the checkpoints, so the job starts again without them.
     Upgrade,
@@ -113,6 +116,11 @@ pub enum Cause {
     /// A worker was killed or paused from outside, on this node if that is known. No job is to blame.
     #[strum(serialize = "crash")]
     Struck(Option<Boot>),
+    /// The holders of some part of this checkpoint are down, or their disks fail.
+    #[strum(serialize = "holders_away")]
+    CheckpointAway(Boundary),
+    /// A later checkpoint, which had been set aside, can be read again.
+    HoldersBack,
 }
 
 impl Job {
@@ -140,12 +148,6 @@ impl Job {
         })
     }
 
-    pub(super) fn keep(&mut self, checkpoint: Checkpoint) {
-        if checkpoints::keep(&mut self.checkpoints, checkpoint) {
-            self.setbacks.clear();
-        }
-    }
-
     /// Gives the machines that remain their old seats, and so the ranks whose payloads they have kept.
     pub(super) fn reseat(&mut self, seats: &mut [Seat]) {
         let kind = |seat: &Seat| (seat.share.cores, seat.share.vectors);
@@ -163,7 +165,7 @@ impl Job {
         if let State::Failed(error) = &state
             && (self.is_search() || matches!(error, Error::Job(ebbtide_runtime::Error::Model(_))))
         {
-            self.checkpoints.clear();
+            self.shed(0);
         }
         self.end_attempt(now);
         (self.state, self.changed) = (state, now);
@@ -206,7 +208,8 @@ impl Job {
             Cause::Blame { by, on } => self.blames.push((by, on)),
             Cause::Full(boot) | Cause::OutOfMemory(Some(boot)) => self.blames.push((boot, boot)),
             Cause::LostCheckpoint(at) => checkpoints::lose(&mut self.checkpoints, at),
-            Cause::Upgrade | Cause::Outgrown => self.checkpoints.clear(),
+            Cause::CheckpointAway(at) => self.set_aside(|it| it.reached.boundary == at),
+            Cause::Upgrade | Cause::Outgrown => self.shed(0),
             _ => {}
         }
         let is_last = |most: usize, is_alike: fn(Cause) -> bool| {

@@ -437,7 +437,10 @@ fn no_fault_costs_a_job_its_turn() {
     let lost = LostCheckpoint(ebbtide_runtime::Boundary(1));
     let (away, short) = (HoldersAway { as_of: None }, Shortage { least_bytes: 1 });
     // A departure with every machine still there is that of one which has come back.
-    for causes in [&[away][..], &[lost], &[Upgrade], &[Departure], &[Crash, short]] {
+    let aside = CheckpointAway(ebbtide_runtime::Boundary(1));
+    for causes in
+        [&[away][..], &[lost], &[aside], &[HoldersBack], &[Upgrade], &[Departure], &[Crash, short]]
+    {
         let mut lab = Lab::new(4, 4);
         let mut spec = job(16, 4);
         spec.layout.machines = Some(4);
@@ -454,9 +457,9 @@ fn no_fault_costs_a_job_its_turn() {
 }
 
 #[test]
-fn a_job_that_is_submitted_again_awaits_its_checkpoint_for_as_long_as_it_has_run() {
+fn a_search_that_is_submitted_again_awaits_its_state_for_as_long_as_it_has_run() {
     let mut lab = Lab::new(3, 4);
-    let id = lab.submit("ada", job(4, 1), 1e6);
+    let id = lab.submit("ada", calibration("ada"), 1e6);
     lab.pass(1000);
     let (epoch, spec) =
         (lab.ledger.jobs[&id].epoch().unwrap().id, lab.ledger.jobs[&id].spec.clone());
@@ -472,9 +475,9 @@ fn a_job_that_is_submitted_again_awaits_its_checkpoint_for_as_long_as_it_has_run
 }
 
 #[test]
-fn each_absence_of_a_checkpoints_holders_is_awaited_afresh() {
+fn each_absence_of_the_holders_of_a_searchs_state_is_awaited_afresh() {
     let mut lab = Lab::new(3, 4);
-    let id = lab.submit("ada", job(4, 1), 1e6);
+    let id = lab.submit("ada", calibration("ada"), 1e6);
     for _ in 0..2 {
         lab.pass(200);
         let waits = std::iter::repeat_with(|| {

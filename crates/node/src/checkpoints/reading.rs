@@ -21,21 +21,14 @@ const MOST_AHEAD: usize = 24;
 pub struct Stored {
     node: Weak<Node>,
     manifests: Manifests,
-    impatient: bool,
     room: Semaphore,
     /// The pieces that are fetched before they are asked for, oldest first.
     ahead: Mutex<VecDeque<(Need, JoinSet<Option<Bytes>>)>>,
 }
 
 impl Stored {
-    pub fn new(node: Weak<Node>, manifests: Manifests, impatient: bool) -> Self {
-        Self {
-            node,
-            manifests,
-            impatient,
-            room: Semaphore::new(BLOBS_AT_ONCE),
-            ahead: Mutex::default(),
-        }
+    pub fn new(node: Weak<Node>, manifests: Manifests) -> Self {
+        Self { node, manifests, room: Semaphore::new(BLOBS_AT_ONCE), ahead: Mutex::default() }
     }
 
     pub async fn read(&self, need: Need) -> Result<Bytes, EpochError> {
@@ -56,7 +49,7 @@ impl Stored {
         }
         let (membership, _turn) = (node.membership(), self.room.acquire().await);
         let read = node.epochs_store().get(piece).await;
-        read.map_err(|error| membership.on_checkpoint(need.boundary, error, self.impatient))
+        read.map_err(|error| membership.on_checkpoint(need.boundary, error))
     }
 
     /// A block asks for one piece at a time, while all its threads wait. So this starts on the `later`

@@ -27,6 +27,9 @@ const MOST_PIECES: u64 = 1 << 16;
 /// Anchors take at most one in so many of the bytes that are free on any of the job's disks.
 const DISK_SHARE: u64 = 4;
 
+/// Each checkpoint has the choice of so many, for its two groups.
+const SERIALS: u64 = 4;
+
 const LONGEST_REST_WHEN_FULL: Duration = Duration::from_secs(30);
 
 /// One in so many of a job's steps. The checkpoints that the first pass leaves are about that close.
@@ -38,6 +41,8 @@ struct Fixed {
     group: Group,
     pieces: Pieces,
     areas: Vec<Area>,
+    /// Of that checkpoint's other parts.
+    moving: Group,
 }
 
 impl Lead {
@@ -50,7 +55,7 @@ impl Lead {
                 Ok(bytes) => {
                     stored::decode(&bytes).map_err(|it| EpochError::lost_checkpoint(at, it))
                 }
-                Err(error) => Err(membership.on_checkpoint(at, error, self.allocation.impatient)),
+                Err(error) => Err(membership.on_checkpoint(at, error)),
             };
             (at, manifest)
         });
@@ -131,7 +136,7 @@ impl Lead {
             };
             stored_at = spoilt.is_none().then(Instant::now);
             if spoilt.is_some() {
-                self.report(Report::Spoilt(2 * number)).await;
+                self.report(Report::Spoilt(SERIALS * number)).await;
             }
             if let Some(Error::Full(_)) = spoilt {
                 self.report(Report::Shed).await;
@@ -166,6 +171,7 @@ impl Lead {
         let from = latest(self.ask_all(|_| Task::Propose).await?);
         let held = if are_blocks { Duration::ZERO } else { began.elapsed() };
         let stride = ready.planned.anchors.map_or(1, |it| it.stride);
+        let moving = self.next_group(number, fixed);
         let capture = Capture {
             from: from.map(|from| match from.is_reverse() {
                 false if !is_last => Boundary(from.next_resumable().0.next_multiple_of(stride)),
@@ -173,8 +179,8 @@ impl Lead {
                 _ => from.next_resumable(),
             }),
             stored_stage: fixed.as_ref().map(|fixed| fixed.stage),
-            fixed: self.group(2 * number - 1),
-            moving: self.group(2 * number),
+            fixed: self.group(moving.serial - 1),
+            moving,
         };
         let spent = self.spent();
         let mut captured: Vec<Option<Result<Captured>>> =
@@ -204,6 +210,14 @@ impl Lead {
             true => Ok(latest(self.ask_all(|_| Task::Locate).await?)),
             false => Ok(None),
         }
+    }
+
+    /// One with other holders than the last checkpoint's, so that no two machines can take both.
+    fn next_group(&self, number: u64, last: &Option<Fixed>) -> Group {
+        let resumed = self.allocation.resume.last().map(|it| it.manifest.group);
+        let last = last.as_ref().map(|it| it.moving).or(resumed);
+        let is_far = last.is_some_and(|group| !group.skips_a_neighbour());
+        self.group(SERIALS * number - if is_far { 0 } else { 2 })
     }
 
     fn has_own_disks(&self) -> bool {
@@ -283,6 +297,7 @@ impl Lead {
                 group: fixed,
                 pieces: manifest.fixed,
                 areas: of_fixed,
+                moving: capture.moving,
             });
         }
         Ok(())

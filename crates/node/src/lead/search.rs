@@ -138,11 +138,7 @@ impl Lead {
                 if let Some(state) =
                     self.allocation.resume.iter().find(|it| it.manifest == blob) =>
             {
-                Err(membership.on_checkpoint(
-                    state.reached.boundary,
-                    error,
-                    self.allocation.impatient,
-                ))
+                Err(membership.on_state(state.reached.boundary, error, self.allocation.impatient))
             }
             // If it is gone for good, the next epoch has it computed again.
             Err(error) => Err(EpochError::setback(

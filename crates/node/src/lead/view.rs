@@ -65,6 +65,10 @@ impl NodeView {
         look(&self.0.known.borrow().roster)
     }
 
+    pub async fn until_roster_after(&self, stamp: Stamp) {
+        _ = self.0.known.subscribe().wait_for(|known| known.roster.stamp != stamp).await;
+    }
+
     /// Of all the members, up or down.
     pub fn capacities(&self) -> BTreeMap<Boot, Capacity> {
         self.with_roster(|roster| roster.members.iter().map(|it| (it.boot, it.capacity)).collect())
