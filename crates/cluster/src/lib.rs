@@ -35,7 +35,6 @@ use ebbtide_worker::Settings;
 use std::cell::Cell;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
-use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::os::unix::fs::DirBuilderExt;
@@ -72,9 +71,9 @@ pub struct NodeOptions {
     /// The ports that workers may listen on, one for each process [default: any]
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_ports)]
     pub worker_ports: Option<RangeInclusive<u16>>,
-    /// The cores to give to jobs [default: all]
+    /// The cores to give to jobs. With 0 it runs none, but stores and votes [default: all]
     #[arg(long, value_name = "N")]
-    pub threads: Option<NonZeroUsize>,
+    pub threads: Option<usize>,
     /// The memory to give to jobs [default: four fifths of what is free]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<bytesize::ByteSize>,
@@ -376,13 +375,15 @@ impl<'a> Process<'a> {
         let bootstrap = self.bootstrap(credentials).map_or(Ok(None), |file| file.read())?;
         let declared = options.life.map(Declared::Life);
         let declared = options.restored.then_some(Declared::Restored).or(declared);
+        let cores = options.threads.unwrap_or(machine.cores);
+        let memory_bytes = options.memory.map_or(machine.memory_bytes, |size| size.as_u64());
         Node::new(Setup {
             host: Arc::new(host),
             address: self.address.clone(),
             zone: options.zone.clone(),
             capacity: Capacity {
-                cores: options.threads.map_or(machine.cores, usize::from),
-                memory_bytes: options.memory.map_or(machine.memory_bytes, |size| size.as_u64()),
+                cores,
+                memory_bytes: if cores > 0 { memory_bytes } else { 0 },
                 ..machine
             },
             founders: credentials.addresses.clone(),

@@ -318,7 +318,7 @@ impl SoftState {
             if machines > offers.len() && job.epochs == 0 && !job.is_search() {
                 let short =
                     format!("{machines} machines were asked for, and {} are up", offers.len());
-                let are_known = machines <= ledger.members.len();
+                let are_known = machines <= ledger.workforce().count();
                 if waited < MACHINES_AWAITED && !(are_known && self.settled_for.is_some()) {
                     self.waits.insert(id, short.into());
                     continue;
@@ -357,7 +357,8 @@ impl SoftState {
         let is_in_doubt =
             |boot| self.detector.is_awaited(boot) || self.detector.is_unaccounted_for(boot);
         if ledger.up().any(|member| is_in_doubt(member.boot)) {
-            let has_most = self.detector.now >= GATHERING && 2 * offers.len() > ledger.up().count();
+            let has_most = self.detector.now >= GATHERING
+                && 2 * offers.len() > ledger.up().filter(|it| it.runs_jobs()).count();
             ready
                 .retain(|(_, job)| has_most && is_small(job) && job.spec.layout.machines.is_none());
             if ready.is_empty() {
@@ -391,13 +392,14 @@ impl SoftState {
             }
             None => !self.is_fit(member.boot),
         };
-        job.epochs > 0 && ledger.members.values().any(is_missed)
+        job.epochs > 0 && ledger.workforce().any(is_missed)
     }
 
     /// What is free, in the order of the machines' boots.
     fn offers<'a>(&self, ledger: &'a Ledger) -> Vec<Offer<'a>> {
-        let fit =
-            ledger.up().filter(|member| self.is_fit(member.boot) && !ledger.is_drained(member));
+        let fit = ledger.up().filter(|member| {
+            member.runs_jobs() && self.is_fit(member.boot) && !ledger.is_drained(member)
+        });
         let offer = |member: &'a Member| Offer {
             member,
             free: member.capacity,

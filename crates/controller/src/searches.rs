@@ -117,7 +117,7 @@ fn begin(
     held: &mut BTreeMap<Boot, u64>,
 ) -> Option<Command> {
     let memory_bytes = job.spec.search_bytes();
-    let most = ledger.members.values().map(|member| member.capacity.memory_bytes).max();
+    let most = ledger.workforce().map(|member| member.capacity.memory_bytes).max();
     let hoped = most.max(job.spec.accepted_with.map(|memory| memory.first_bytes));
     if let Some(most) = hoped.filter(|&most| most < memory_bytes) {
         let (needed, most) = (Size(memory_bytes), Size(most));

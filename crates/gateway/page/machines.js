@@ -50,7 +50,7 @@ function totals(all) {
 
 function square(machine) {
   const { address, used_cores, capacity } = machine;
-  const [kind, part] = state(machine) === "up" ? ["used", used_cores / capacity.cores] : [state(machine), 1];
+  const [kind, part] = state(machine) === "up" ? ["used", used_cores / (capacity.cores || 1)] : [state(machine), 1];
   const title = `${address}: ${state(machine)}, ${used_cores} of ${capacity.cores} cores held`;
   return h(`span.${kind}`, { style: `--part: ${100 * part}%`, title });
 }
@@ -72,7 +72,7 @@ function rows(machines) {
     ["State", "", (m) => tag(state(m))],
     ["Role", "", role],
     ["Jobs", ".prose.wide", (m) => m.seats.map(occupant)],
-    ["", ".text.short.wide", (m) => state(m) === "up" && bar([["used", m.used_cores / m.capacity.cores]])],
+    ["", ".text.short.wide", (m) => state(m) === "up" && bar([["used", m.used_cores / (m.capacity.cores || 1)]])],
     ["Cores held", ".number", (m) => (state(m) === "up" || m.used_cores ? `${m.used_cores} of ${m.capacity.cores}` : "–")],
     ["Memory reserved", ".number.wide", (m) => (state(m) === "up" || m.used_bytes ? `${size(m.used_bytes)} of ${size(m.capacity.memory_bytes)}` : "–")],
     ["To repair", ".number.wide", (m) => count(m.backlog.chunks)],

@@ -422,7 +422,8 @@ impl Lead {
         const MOST_ATTEMPTS: usize = 60;
         let has_failed = |boot| self.allocation.count(Cause::Unexplained(Some(boot))) > 0;
         let is_untried = |member: &Member| {
-            !has_failed(member.boot) && (member.down_since.is_none() || !self.node.shares_disk())
+            let may_come = member.down_since.is_none() || !self.node.shares_disk();
+            member.runs_jobs() && may_come && !has_failed(member.boot)
         };
         has_failed(seat.boot)
             && self.allocation.causes.len() < MOST_ATTEMPTS

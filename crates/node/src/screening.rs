@@ -61,7 +61,7 @@ impl Node {
             return Ok(None);
         };
         let mut seats = spec.layout.roomiest(machines, spec.ranks);
-        spec.accepted_with = Some(Memory::of(&seats, spec.ranks));
+        spec.accepted_with = (!seats.is_empty()).then(|| Memory::of(&seats, spec.ranks));
         // A client that follows a job which starts at once hears as soon from its lead.
         let Some(&largest) = seats.first().filter(|_| may_wait || !is_followed) else {
             return Ok(None);

@@ -57,6 +57,7 @@ impl Layout {
         ranks: u32,
     ) -> Vec<Capacity> {
         let mut machines = Vec::from_iter(machines.into_iter().map(|whole| self.usable(whole)));
+        machines.retain(|machine| machine.cores > 0);
         machines.sort_by_key(|machine| Reverse((machine.memory_bytes, machine.cores)));
         machines.truncate(self.machines.unwrap_or(usize::MAX).min(ranks as usize));
         let best =

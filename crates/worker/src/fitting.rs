@@ -80,7 +80,13 @@ impl Room {
             return Ok(job);
         }
         let within = |room: &Self| planned(summary, &room.options, &room.seats, &machines);
-        within(self).map_err(|error| match error {
+        let job = within(self).or_else(|error| match &error {
+            Error::Job(Refused(refusal)) if refusal.of_machines => {
+                blocks_without_the_smallest(summary, self, &machines).ok_or(error)
+            }
+            _ => Err(error),
+        });
+        job.map_err(|error| match error {
             Error::Job(Refused(refusal))
                 if within(&self.clone().with_free_disk(u64::MAX)).is_ok() =>
             {
@@ -162,15 +168,37 @@ pub fn usual_speed(speeds: &[f64]) -> f64 {
 }
 
 /// A straggler would delay every halo however small its block, so it gets none if the others suffice.
-fn blocks_without_stragglers(
+fn blocks_without_stragglers(summary: &Summary, room: &Room, all: &Machines) -> Option<PlannedJob> {
+    let speeds = Vec::from_iter(all.shares.iter().map(|share| share.speed));
+    let least = ALIKE * usual_speed(&speeds) / SLOWNESS;
+    blocks_on_some(summary, room, all, |share| share.speed > least)
+}
+
+/// Even a block of one row takes some memory, so a small machine may have room for none.
+fn blocks_without_the_smallest(
+    summary: &Summary,
+    room: &Room,
+    all: &Machines,
+) -> Option<PlannedJob> {
+    let mut least = 0;
+    loop {
+        let sizes = all.shares.iter().map(|share| share.bytes);
+        least = sizes.filter(|&bytes| bytes >= least).min()?.checked_mul(2)?.max(1);
+        if let Some(job) = blocks_on_some(summary, room, all, |share| share.bytes >= least) {
+            return Some(job);
+        }
+    }
+}
+
+/// `None` unless that leaves some machines out, and the others suffice.
+fn blocks_on_some(
     summary: &Summary,
     Room { options, seats, .. }: &Room,
     all: &Machines,
+    is_kept: impl Fn(&MachineShare) -> bool,
 ) -> Option<PlannedJob> {
-    let speeds = Vec::from_iter(all.shares.iter().map(|share| share.speed));
-    let least = ALIKE * usual_speed(&speeds) / SLOWNESS;
-    let kept = Vec::from_iter((0..seats.len()).filter(|&seat| speeds[seat] > least));
-    if kept.len() == seats.len() {
+    let kept = Vec::from_iter((0..seats.len()).filter(|&seat| is_kept(&all.shares[seat])));
+    if !(1..seats.len()).contains(&kept.len()) {
         return None;
     }
     let shares = kept.iter().map(|&seat| all.shares[seat]).collect();

@@ -1,11 +1,11 @@
 //! Jobs that lack disk or memory, for a while or for good.
 
-use crate::chance;
 use crate::faults::{Fault, Storm};
 use crate::keeping::{fetch, save, started};
 use crate::storage::until;
 use crate::users::{Plan, STEPS, User, Work, work, work_of};
-use crate::world::tell;
+use crate::world::{CAPACITY, machine_at, now, tell};
+use crate::{blocks, chance};
 use ebbtide_model::{Arrays, Index, add_own_misfit, input, record, time_loop, trace};
 use ebbtide_protocol::{Error, JobId, Stage};
 use ebbtide_runtime::Error::Refused;
@@ -15,7 +15,9 @@ use std::time::Duration;
 
 pub const UNEQUAL: &str = "unequal memories";
 
-pub const SCENES: [(&str, fn()); 4] = [
+pub const SCENES: [(&str, fn()); 6] = [
+    ("tiny controllers", || small_controllers_hold_no_job_up(CAPACITY.cores)),
+    ("idle controllers", || small_controllers_hold_no_job_up(0)),
     (UNEQUAL, a_job_is_refused_at_once_or_is_saved),
     ("slow screening", a_refusal_that_takes_long_does_not_wait_for_its_turn),
     ("too large", a_job_that_no_disk_can_hold_ends_whatever_else_they_hold),
@@ -133,4 +135,27 @@ fn a_refusal_that_takes_long_does_not_wait_for_its_turn() {
     let [unfit, fit] = [unfit, fit].map(|job| until(&mut storm, &user, job, |_| true).stage);
     assert!(matches!(unfit, Stage::Failed(Error::Job(Refused(_)))), "{unfit:?}");
     assert_eq!(fit, Stage::Queued);
+}
+
+/// A job asks for the four other machines, and loses one.
+fn small_controllers_hold_no_job_up(cores: usize) {
+    let (mut storm, mut user) = Storm::new(7, 3, None);
+    user.machines.truncate(3);
+    for controller in &mut storm.world.machines[..3] {
+        (controller.cores, controller.memory_bytes) = (Some(cores), Some(1 << 10));
+    }
+    storm.pass(Duration::from_secs(10));
+    let mut work = blocks::work(Plan::Wait, 8, 4 * STEPS);
+    (work.spec.layout.machines, work.spec.layout.ranks_per_process) = (Some(4), None);
+    let work = Arc::new(work);
+    let (asker, asked) = (user.clone(), work.clone());
+    let job = storm.complete("a submission", async move { asker.submit(&asked).await });
+    let before = until(&mut storm, &user, job, |status| status.checkpoint.is_some());
+    storm.hold(Fault::Crash(machine_at(&before.nodes[chance::below(4)])));
+    let start = now();
+    let after = until(&mut storm, &user, job, |it| it.recoveries > 0 && it.stage == Stage::Running);
+    assert!(now() - start < Duration::from_secs(10), "it took {:?}", now() - start);
+    assert!(cores > 0 || (after.recoveries, after.machines) == (1, 3), "{after:?}");
+    until(&mut storm, &user, job, |status| status.stage == Stage::Saved);
+    fetch(&mut storm, &user, job, &work);
 }

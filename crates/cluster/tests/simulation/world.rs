@@ -248,6 +248,7 @@ pub struct Machine {
     pub zone: Option<String>,
     /// If it has less than the usual.
     pub memory_bytes: Option<u64>,
+    pub cores: Option<usize>,
     pub paused: bool,
     /// As when that has no room.
     pub lacks_log: bool,
@@ -320,6 +321,7 @@ impl World {
             zone: self.machines[machine].zone.clone(),
             capacity: Capacity {
                 memory_bytes: self.machines[machine].memory_bytes.unwrap_or(CAPACITY.memory_bytes),
+                cores: self.machines[machine].cores.unwrap_or(CAPACITY.cores),
                 ..CAPACITY
             },
             founders: self.machines[machine].founders.as_ref().unwrap_or(&self.founders).clone(),

@@ -188,7 +188,7 @@ impl Ledger {
         let earlier = self.jobs.get(&id);
         // A new job may wait for machines to join, but an accepted one must not be staked on that.
         let machines = |spec: &Spec| spec.layout.machines.unwrap_or(1).min(spec.ranks as usize);
-        let (asked, known) = (machines(&spec), self.members.len());
+        let (asked, known) = (machines(&spec), self.workforce().count());
         let is_accepted =
             |job: &Job| matches!(job.state, State::Queued) && machines(&job.spec) <= known;
         if asked > known && earlier.is_some_and(is_accepted) && self.edition != Edition::First {

@@ -17,7 +17,18 @@ pub struct Member {
     pub zone: Option<String>,
 }
 
+impl Member {
+    pub fn runs_jobs(&self) -> bool {
+        self.capacity.cores > 0
+    }
+}
+
 impl Ledger {
+    /// The members that run jobs, up or down.
+    pub fn workforce(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().filter(|member| member.runs_jobs())
+    }
+
     pub fn up(&self) -> impl Iterator<Item = &Member> {
         self.members.values().filter(|member| member.down_since.is_none())
     }

@@ -76,7 +76,7 @@ impl NodeView {
 
     pub fn machines_up(&self) -> Vec<Capacity> {
         self.with_roster(|roster| {
-            let up = roster.members.iter().filter(|member| member.down_since.is_none());
+            let up = roster.members.iter().filter(|it| it.down_since.is_none() && it.runs_jobs());
             up.map(|member| member.capacity).collect()
         })
     }
